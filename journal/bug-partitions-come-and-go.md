@@ -9,7 +9,7 @@ could be booked.
 whenever its partitions or their files change, and a difference stops the connector for good. The catalogue alone would not do: it cannot tell a
 `TRUNCATE` from a `VACUUM FULL`, nor whether a dropped partition was empty.
 
-**Cost.** A partitioned table is read whole each time, beside the stream, and the graph is wrong until that is done. The first sum is only a
-starting point, so a partition that goes before it is saved is missed if the connector restarts just then. A hash for each changed row.
+**Cost.** A partitioned table is read whole each time, beside the stream, and the graph is wrong until that is done.
+A hash for each changed row.
 
 **Test.** `python/tests/packaged/test_postgres_partitions.py`.

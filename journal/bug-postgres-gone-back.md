@@ -10,9 +10,8 @@ said a word.
 commit, and a mark for each scan. Each session has the server send the stretch from the slot to the saved place again, and compares.
 `postgres/history.rs` has the rules.
 
-**Cost.** The position is longer. After a reconnection the last transaction may be sent again, and passed over. Still unnoticed: a restore
-on the same timeline, while the connector is down, after which somebody makes the slot anew between the last lost commit and the saved
-place.
+**Cost.** The position is longer. After a reconnection the last transaction may be sent again, and passed over. A slot that was made by hand
+hides all this, which is [a bug of its own](bug-restore-with-slot-made-by-hand.md).
 
 **Test.** `test_a_server_that_went_back_while_the_connector_was_down`, `test_a_server_that_lost_rows_which_only_the_snapshot_saw` and
 `test_it_follows_a_promoted_replica_that_lost_nothing` in `python/tests/packaged/test_postgres_stops.py`.

@@ -330,7 +330,6 @@ def test_other_tables_and_upkeep_do_not_stop_it(
     assert connector.is_running
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="See the README's known issues.")
 @pytest.mark.parametrize(
     "change",
     [
@@ -355,7 +354,6 @@ def test_it_notices_a_change_that_leaves_the_catalogue_sound(
     assert not connector.is_running or client.matching().graph_digest == digest(postgres.sql("TABLE edges"))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="See the README's known issues.")
 def test_it_notices_a_restore_after_which_the_slot_was_made_by_hand(
     cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
 ) -> None:

@@ -12,8 +12,10 @@ use pgwire_replication::{Lsn, ReplicationEvent};
 use roundhouse_client::{Body, Op, Update};
 use serde::{Deserialize, Serialize};
 
+use super::audit::Gone;
 use super::history::{Commit, History, ensure_same_past};
 use super::origin::Origin;
+use super::stamp::{Doubts, Stamp};
 use super::table::{Row, Signs, Table};
 use super::tally::{Tally, term};
 use crate::inward::{Groups, Place, Rejects};
@@ -34,9 +36,10 @@ pub struct Position {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub part: Option<(u64, u64)>,
     pub signs: Signs,
-    /// For a partitioned table: the checksum of its rows at `lsn`, once they have been [tallied](super::tally).
+    /// The [checksum](super::tally) of the table's rows at `lsn`. No row is saved before it is known.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sum: Option<u32>,
+    pub stamp: Stamp,
     pub history: History,
 }
 
@@ -57,6 +60,8 @@ pub enum Snapshot {
     /// The rows up to the one with these ends are saved.
     After(Option<[String; 2]>),
     Done,
+    /// It begins again once the stream has got to this place. The changes before that may have weights that are out of date.
+    DueAt(u64),
 }
 
 /// One request: updates, and the position after them.
@@ -82,6 +87,11 @@ pub struct Changes<'a> {
     awaited: Option<Commit>,
     /// How far the stream has got, which at first is less than the position.
     reached_lsn: u64,
+    /// Whether a table has been described since this was last cleared. Postgres does that before the first change that follows
+    /// one to the table's definition.
+    pub is_described: bool,
+    /// In an audit, the changes go here and into no request.
+    pub gone: Option<Gone>,
 }
 
 struct Transaction {
@@ -119,7 +129,22 @@ impl<'a> Changes<'a> {
             open: None,
             awaited,
             reached_lsn: slot_lsn,
+            is_described: false,
+            gone: None,
         }
+    }
+
+    pub fn reached_lsn(&self) -> u64 {
+        self.reached_lsn
+    }
+
+    /// Takes the table's present stamp over and says so, unless that calls for an audit.
+    pub fn adopt(&mut self, stamp: Stamp) -> bool {
+        let is_harmless = stamp.doubts_since(&self.position.stamp) == Doubts::default();
+        if is_harmless {
+            self.position.stamp = stamp;
+        }
+        is_harmless
     }
 
     pub fn has_committed(&self) -> bool {
@@ -173,7 +198,10 @@ impl<'a> Changes<'a> {
         self.position.lsn = self.position.lsn.max(lsn);
         self.position.part.take_if(|&mut (commit_lsn, _)| commit_lsn < lsn);
         ensure_same_past(!self.position.history.misses_any(lsn))?;
-        self.tally.reach(&mut self.position.sum, lsn, &self.table.name)
+        if matches!(self.position.snapshot, Snapshot::DueAt(due) if due <= lsn) {
+            self.position.snapshot = Snapshot::After(None);
+        }
+        self.tally.reach(self.position.sum, lsn, &self.table.name)
     }
 
     fn take_message(&mut self, message: Message, rejects: &mut Rejects) -> Result<()> {
@@ -201,6 +229,7 @@ impl<'a> Changes<'a> {
 
     /// Notes how the table, or one of its partitions, is logged from here on.
     fn describe(&mut self, oid: u32, columns: &[ColumnInfo], replica_identity: u8) {
+        self.is_described = true;
         let place = |wanted: &String| columns.iter().position(|column| *column.name == **wanted);
         let is_logged = |end| place(end).is_some_and(|place| replica_identity == b'f' || columns[place].is_key());
         match self.table.columns[..2].iter().all(is_logged) {
@@ -213,12 +242,11 @@ impl<'a> Changes<'a> {
         }
     }
 
-    /// The delete of an old row's edge, if it had one.
-    fn delete(&mut self, old: Old, place: impl Fn() -> String, rejects: &mut Rejects) -> Result<Option<Update>> {
-        let (Old::Logged(tuple) | Old::SameKey(tuple)) = old;
-        let (row, is_logged) = (row(&self.places, tuple), matches!(old, Old::Logged(_)));
+    /// Fails unless an old row has its true ends.
+    fn ensure_ends(&self, old: Old, place: impl Fn() -> String) -> Result<()> {
+        let is_blank = || !matches!(old, Old::Logged(tuple) if !row(&self.places, tuple)[..2].contains(&None));
         // A change does not say which partition it is of, so it may be of any.
-        if !self.lacking_ends.is_empty() && (!is_logged || row[..2].contains(&None)) {
+        if !self.lacking_ends.is_empty() && is_blank() {
             let name = &self.table.name;
             fatal!(
                 "{} does not say which edge went, as the replica identity of {name} or of a partition lacked an end. \
@@ -226,6 +254,13 @@ impl<'a> Changes<'a> {
                 place()
             );
         }
+        Ok(())
+    }
+
+    /// The delete of an old row's edge, if it had one.
+    fn delete(&mut self, old: Old, place: impl Fn() -> String, rejects: &mut Rejects) -> Result<Option<Update>> {
+        let (Old::Logged(tuple) | Old::SameKey(tuple)) = old;
+        let (row, is_logged) = (row(&self.places, tuple), matches!(old, Old::Logged(_)));
         match self.table.update(Op::Delete, &row, &mut self.position.signs) {
             Ok(delete) => Ok(Some(delete)),
             // These are the row's true ends, so it never had an edge.
@@ -246,8 +281,9 @@ impl<'a> Changes<'a> {
             return ensure_same_past(commit == self.position.history.last);
         }
         let gone = old.map(|(Old::Logged(tuple) | Old::SameKey(tuple))| tuple);
-        let [gone, come] = [gone, new].map(|tuple| tuple.map_or(0, |tuple| term(&row(&self.places, tuple))));
-        open.terms = open.terms.wrapping_add(come).wrapping_sub(gone);
+        let [gone, come] = [gone, new].map(|tuple| tuple.map(|tuple| row(&self.places, tuple)));
+        let [minus, plus] = [gone, come].map(|row| row.as_ref().map_or(0, term));
+        open.terms = open.terms.wrapping_add(plus).wrapping_sub(minus);
         if self.position.part.is_some_and(|(lsn, saved_count)| lsn == commit_lsn && count <= saved_count) {
             return Ok(());
         }
@@ -255,9 +291,16 @@ impl<'a> Changes<'a> {
             fatal!("the changes to {} no longer have the column {wanted}. {START_AFRESH}", self.table.name);
         }
         let place = || format!("change {count} of the transaction at {}", Lsn::from_u64(commit_lsn));
+        if let Some(old) = old {
+            self.ensure_ends(old, place)?;
+        }
+        if let Some(audited) = &mut self.gone {
+            audited.note(commit_lsn, gone, come);
+            return Ok(());
+        }
         let delete = old.map_or(Ok(None), |old| self.delete(old, place, rejects))?;
         let mut insert = None;
-        if let Some(new) = new.map(|new| row(&self.places, new)) {
+        if let Some(new) = come {
             match self.table.update(Op::Insert, &new, &mut self.position.signs) {
                 Ok(update) => insert = Some(update),
                 Err(why) => rejects.reject(&place(), &why, self.table.describe(&new))?,

@@ -1,11 +1,13 @@
 //! The connectors from and to Postgres.
 
+mod audit;
 mod changes;
 mod history;
 mod origin;
 mod server;
 mod sink;
 mod source;
+mod stamp;
 mod table;
 mod tally;
 mod tunnel;

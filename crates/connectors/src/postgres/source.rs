@@ -9,13 +9,14 @@
 //! case, of a server that has gone back.
 
 use std::cmp::Ordering;
+use std::mem::take;
 use std::pin::pin;
 
 use anyhow::{Context as _, Result, bail, ensure};
 use futures::{FutureExt, TryStreamExt};
 use pgwire_replication::{Lsn, ReplicationClient};
 use roundhouse_client::{Body, Op};
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_postgres::Client;
 
@@ -23,6 +24,7 @@ use super::changes::{Changes, Position, Request, START_AFRESH, Snapshot};
 use super::history::{History, ensure_same_past};
 use super::origin::Origin;
 use super::server::{ServerFlags, await_transactions, leave_mark, wal_end};
+use super::stamp::Stamp;
 use super::table::{Row, Signs, Table, TableFlags};
 use super::tally::Tally;
 use crate::graphs::Graph;
@@ -54,14 +56,14 @@ pub struct FromPostgres {
 }
 
 /// The half of the connector that talks to Postgres.
-struct Reader {
-    server: ServerFlags,
+pub(super) struct Reader {
+    pub server: ServerFlags,
     flags: TableFlags,
-    table: Table,
-    slot: String,
+    pub table: Table,
+    pub slot: String,
     publication: String,
     rejects: Rejects,
-    metrics: Metrics,
+    pub metrics: Metrics,
 }
 
 impl FromPostgres {
@@ -145,7 +147,7 @@ impl Reader {
         while self.slot_lsn(sql).await? == Some(0) {
             sleep(IDLE_TICK / 10).await;
         }
-        let lsn = wal_end(sql).await?;
+        let (stamp, lsn) = (Stamp::of(sql, &self.table).await?, wal_end(sql).await?);
         // A commit is in the WAL a moment before others see it. One that is just before `lsn` must be seen by the scan.
         tracing::info!("waiting for the transactions that are under way");
         await_transactions(sql).await?;
@@ -156,6 +158,7 @@ impl Reader {
             part: None,
             signs: Signs::default(),
             sum: None,
+            stamp,
             history: History::new(timeline(sql).await?, lsn),
         }))
     }
@@ -187,7 +190,7 @@ impl Reader {
     }
 
     /// Where the slot is. It fails for good unless the slot has every change after `position`.
-    async fn check_slot(&self, sql: &Client, position: &Position) -> Result<u64> {
+    pub async fn check_slot(&self, sql: &Client, position: &Position) -> Result<u64> {
         let slot = &self.slot;
         match self.slot_lsn(sql).await? {
             None => lost!("the slot {slot} is gone or has lost its WAL, and changes with it. {START_AFRESH}"),
@@ -205,6 +208,21 @@ impl Reader {
         Ok(sql.query_opt(query, &[&self.slot]).await?.map(|row| row.get::<_, i64>(0) as u64))
     }
 
+    /// The changes from the position's last commit on, and where the slot is.
+    pub async fn replicate(&self, sql: &Client, position: &Position) -> Result<(ReplicationClient, u64)> {
+        // The server takes a moment to notice that a stream has been dropped.
+        let (held, deadline) =
+            ("SELECT FROM pg_replication_slots WHERE slot_name = $1 AND active", Instant::now() + IDLE_TICK);
+        while Instant::now() < deadline && sql.query_opt(held, &[&self.slot]).await?.is_some() {
+            sleep(IDLE_TICK / 50).await;
+        }
+        let start = Lsn::from_u64(position.history.last.lsn);
+        let stream = self.server.replicate(sql, &self.slot, &self.publication, start).await?;
+        // Postgres begins at the slot's own position, if that is later. It stands still only now that it is held.
+        Ok((stream, self.check_slot(sql, position).await?))
+    }
+
+    /// Reads until something fails, or a new session must audit or copy the table.
     async fn read(&mut self, requests: mpsc::Sender<Request>, saved: watch::Receiver<Position>) -> Result<()> {
         let (sql, mut position) = (self.server.connect().await?, saved.borrow().clone());
         let check_table = self.table_check(&sql, &position);
@@ -222,20 +240,23 @@ impl Reader {
         };
         let (tally, server, table, slot) =
             (Tally::default(), self.server.clone(), self.table.clone(), self.slot.clone());
+        let audited = Notify::new();
+        let tallying = async {
+            audited.notified().await;
+            tally.keep(&server, &sql, &table, &slot).await
+        };
         let reading = async {
-            if position.snapshot != Snapshot::Done {
-                self.scan(&sql, &mut position, &requests).await?;
-            }
-            let start = Lsn::from_u64(position.history.last.lsn);
-            let stream = self.server.replicate(&sql, &self.slot, &self.publication, start).await?;
-            // Postgres begins at the slot's own position, if that is later. It stands still only now that it is held.
-            let slot_lsn = self.check_slot(&sql, &position).await?;
-            self.stream(stream, Changes::new(&table, &tally, position, slot_lsn), &requests, saved).await
+            self.audit(&sql, &mut position).await?;
+            requests.send((Groups::default(), position.clone())).await?;
+            audited.notify_one();
+            self.scan(&sql, &mut position, &requests).await?;
+            let (stream, slot_lsn) = self.replicate(&sql, &position).await?;
+            self.stream(&sql, stream, Changes::new(&table, &tally, position, slot_lsn), &requests, saved).await
         };
         tokio::select! {
             outcome = reading => outcome,
             outcome = measuring => outcome,
-            outcome = tally.keep(&server, &sql, &table, &slot) => outcome,
+            outcome = tallying => outcome,
         }
     }
 
@@ -260,8 +281,10 @@ impl Reader {
             match self.table.update(Op::Insert, &row, &mut position.signs) {
                 Ok(update) => updates.push(update),
                 Err(why) => {
-                    let row = self.table.describe(&row);
-                    self.rejects.reject(&format!("the row {row} of the snapshot"), &why, row.clone())?;
+                    let shown = self.table.describe(&row);
+                    self.rejects.reject(&format!("the row {shown} of the snapshot"), &why, shown.clone())?;
+                    // If only its weight is bad, an earlier copy may have had a good one.
+                    updates.extend(self.table.update(Op::Delete, &row, &mut position.signs.clone()));
                 }
             }
             if let (Body::UPDATES_MAX, [Some(src), Some(dst), _]) = (updates.len(), texts) {
@@ -279,12 +302,13 @@ impl Reader {
 
     async fn stream(
         &mut self,
+        sql: &Client,
         mut stream: ReplicationClient,
         mut changes: Changes<'_>,
         requests: &mpsc::Sender<Request>,
         saved: watch::Receiver<Position>,
     ) -> Result<()> {
-        let mut tick = Instant::now() + IDLE_TICK;
+        let (mut tick, mut looked) = (Instant::now() + IDLE_TICK, Instant::now());
         loop {
             let event = match stream.recv().now_or_never() {
                 Some(event) => Some(event),
@@ -301,9 +325,20 @@ impl Reader {
             if is_due || taken.is_err() {
                 changes.flush();
             }
+            // Nothing that follows a change of the table's definition is saved before that has been looked at.
+            if !changes.ready.is_empty() && (take(&mut changes.is_described) || looked.elapsed() >= IDLE_TICK) {
+                if !changes.adopt(Stamp::of(sql, &self.table).await?) {
+                    return Ok(());
+                }
+                looked = Instant::now();
+            }
             while let Some(request) = changes.ready.pop_front() {
+                let is_copy_due = matches!(request.1.snapshot, Snapshot::After(_));
                 self.rejects.sync()?;
                 requests.send(request).await?;
+                if is_copy_due {
+                    return taken;
+                }
                 if taken.is_ok() && changes.is_past_proved() {
                     stream.update_applied_lsn(Lsn::from_u64(saved.borrow().lsn));
                 }

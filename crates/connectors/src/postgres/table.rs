@@ -20,11 +20,16 @@ const COLUMNS: &str = "
     FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
     WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped AND attgenerated = '' ORDER BY attnum";
 
-/// Whether a unique index is on no columns but `$2`, and is checked at once, so that no two rows ever are the same edge.
-/// Then whether other tables inherit from the table `$1`, and whether any part of it is unlogged.
+/// As `keys`, the unique indexes of the table `$1` that are on no columns but `$2`, and are checked at once. While there is one,
+/// no two rows are the same edge. One is touched if a transaction has set out to alter or drop it.
+pub const KEYS: &str = "
+    keys (oid, is_touched) AS (SELECT indexrelid, xmax::text <> '0' FROM pg_index
+        WHERE indrelid = $1 AND indisunique AND indisvalid AND indimmediate
+            AND indpred IS NULL AND indexprs IS NULL AND (indkey::int2[])[0:indnkeyatts - 1] <@ $2::int2[])";
+
+/// Whether the table `$1` has one of those, whether other tables inherit from it, and whether any part of it is unlogged.
 const SOUNDNESS: &str = "
-    SELECT EXISTS (SELECT FROM pg_index WHERE indrelid = $1 AND indisunique AND indisvalid AND indimmediate
-            AND indpred IS NULL AND indexprs IS NULL AND (indkey::int2[])[0:indnkeyatts - 1] <@ $2::int2[]),
+    SELECT EXISTS (SELECT FROM keys),
         bool_or(oid <> $1 AND NOT relispartition), bool_or(relkind = 'r' AND relpersistence <> 'p')
     FROM pg_class JOIN tree USING (oid)";
 
@@ -121,10 +126,15 @@ impl TableFlags {
 }
 
 impl Table {
+    /// The catalogue's numbers for its columns.
+    pub fn numbers(&self) -> Vec<i16> {
+        self.forms.iter().map(|form| form.0).collect()
+    }
+
     /// What would let the graph come to differ from the table without a trace in the stream, and how to prevent that.
     pub async fn flaw(&self, sql: &Client) -> Result<Option<String>> {
-        let (name, numbers) = (&self.name, [self.forms[0].0, self.forms[1].0]);
-        let found = sql.query_one(&format!("{TREE} {SOUNDNESS}"), &[&self.oid, &&numbers[..]]).await?;
+        let (name, numbers) = (&self.name, self.numbers());
+        let found = sql.query_one(&format!("{TREE}, {KEYS} {SOUNDNESS}"), &[&self.oid, &&numbers[..2]]).await?;
         // Both are null if the table has just been dropped.
         let (has_heirs, is_unlogged): (bool, bool) = (found.try_get(1)?, found.try_get(2)?);
         Ok(if has_heirs {

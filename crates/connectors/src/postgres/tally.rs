@@ -3,8 +3,8 @@
 //! The stream says nothing of a partition that is attached, detached, dropped or truncated. The catalogue shows that something
 //! happened, but a `VACUUM FULL`, a new partition or the drop of an empty one look much the same, and do no harm. So the rows decide.
 //!
-//! The position of a partitioned table has a checksum of the ends of all its rows, which each change in the stream keeps current.
-//! At each connection, and whenever the partitions have changed, the table is summed again while the stream goes on. Once the
+//! A position has a checksum of the ends of all the table's rows, which each change in the stream keeps current. At each
+//! connection, and whenever the partitions have changed, a partitioned table is summed again while the stream goes on. Once the
 //! transactions that this *census* did not see are added to it, the two sums must be equal.
 
 use std::future::pending;
@@ -39,13 +39,13 @@ struct Pending {
     census: Option<Census>,
 }
 
-struct Census {
+pub struct Census {
     sum: u32,
     /// It saw no transaction from this one on, nor those that were under way.
     xid_end: u32,
     xids_under_way: Vec<u32>,
     /// All that it saw had committed by this place.
-    lsn: u64,
+    pub lsn: u64,
 }
 
 /// What a row adds to the sum.
@@ -56,6 +56,17 @@ pub fn term(row: &Row) -> u32 {
 }
 
 impl Tally {
+    /// One for [`Tally::sum_before`].
+    pub fn noting_commits() -> Self {
+        Self(Mutex::new(Pending { commits: Some(Vec::new()), census: None }))
+    }
+
+    /// What the sum was where the stream began, if the table has had only the stream's changes between there and `census`.
+    pub fn sum_before(&self, census: &Census) -> u32 {
+        let commits = self.lock().commits.take().into_iter().flatten();
+        commits.filter(|&(xid, _)| census.has_seen(xid)).fold(census.sum, |sum, (_, terms)| sum.wrapping_sub(terms))
+    }
+
     fn lock(&self) -> MutexGuard<'_, Pending> {
         self.0.lock().expect("nobody panics with it")
     }
@@ -68,15 +79,13 @@ impl Tally {
         }
     }
 
-    /// Compares the `sum` of a stream that has got to `lsn` with the census, if one is due. The first census gives the sum.
-    pub fn reach(&self, sum: &mut Option<u32>, lsn: u64, table: &str) -> Result<()> {
+    /// Compares the `sum` of a stream that has got to `lsn` with the census, if one is due.
+    pub fn reach(&self, sum: Option<u32>, lsn: u64, table: &str) -> Result<()> {
         let mut pending = self.lock();
         let Some(census) = pending.census.take_if(|census| census.lsn <= lsn) else { return Ok(()) };
-        let is_unseen =
-            |xid: u32| xid.wrapping_sub(census.xid_end).cast_signed() >= 0 || census.xids_under_way.contains(&xid);
-        let unseen = pending.commits.take().into_iter().flatten().filter(|&(xid, _)| is_unseen(xid));
+        let unseen = pending.commits.take().into_iter().flatten().filter(|&(xid, _)| !census.has_seen(xid));
         let found = unseen.fold(census.sum, |found, (_, terms)| found.wrapping_add(terms));
-        if *sum.get_or_insert(found) != found {
+        if sum != Some(found) {
             lost!(
                 "{table} has gained or lost rows that were not replicated, as by a partition that was attached, detached, \
                  dropped or truncated. {START_AFRESH}"
@@ -111,8 +120,12 @@ impl Tally {
 }
 
 impl Census {
+    fn has_seen(&self, xid: u32) -> bool {
+        xid.wrapping_sub(self.xid_end).cast_signed() < 0 && !self.xids_under_way.contains(&xid)
+    }
+
     /// It gives way to whoever has locked a partition, and to a census that an earlier session has left running.
-    async fn take(sql: &Client, table: &Table, slot: &str) -> Result<Option<Self>> {
+    pub async fn take(sql: &Client, table: &Table, slot: &str) -> Result<Option<Self>> {
         sql.batch_execute("SET row_security = off; SET statement_timeout = 0; SET lock_timeout = '100ms'").await?;
         // Unlike a cast, `concat` writes a value as the stream does.
         let ends = format!("concat({}, ',', {})", quoted(&table.columns[0]), quoted(&table.columns[1]));
@@ -151,9 +164,9 @@ mod tests {
             *tally.lock() = Pending { commits: Some(Vec::new()), census: Some(census) };
             for (xid, terms) in commits {
                 tally.commit(&mut sum, xid, terms);
-                tally.reach(&mut sum, 99, "edges").unwrap();
+                tally.reach(sum, 99, "edges").unwrap();
             }
-            assert_eq!(tally.reach(&mut sum, 100, "edges").is_ok(), is_right);
+            assert_eq!(tally.reach(sum, 100, "edges").is_ok(), is_right);
         }
     }
 }

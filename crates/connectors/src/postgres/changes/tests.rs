@@ -72,6 +72,7 @@ fn first() -> Position {
         part: None,
         signs: Signs::default(),
         sum: None,
+        stamp: Stamp::default(),
         history: History::default(),
     }
 }

@@ -1,0 +1,158 @@
+//! Letting the rows decide whether a table still agrees with its stream, once its [stamp](super::stamp) leaves a doubt.
+//!
+//! An audit reads the stream ahead to the present, and saves none of it. So a crash loses no evidence, and no change is applied
+//! to a graph that is wrong. It can ask two things:
+//!
+//! - Does a [census](super::tally), less the transactions that it saw, give the position's checksum? If not, rows were rewritten,
+//!   or the server is a copy that lacks some. The first audit, which comes before the snapshot, gives that checksum.
+//! - Does an edge whose last change is a delete have a row? If so it had two, and the graph would lose it.
+//!
+//! Weights are in no checksum, as an old row is seldom logged with its weight. If they may have been rewritten, the table is
+//! copied again. That keeps every claim.
+
+use std::collections::HashSet;
+
+use anyhow::{Context, Result};
+use tokio::time::sleep;
+use tokio_postgres::Client;
+
+use super::changes::{Changes, Position, START_AFRESH, Snapshot};
+use super::quoted;
+use super::server::{await_transactions, leave_mark};
+use super::source::Reader;
+use super::stamp::{Doubts, Stamp};
+use super::table::{Row, Table};
+use super::tally::{Census, Tally};
+use crate::inward::{IDLE_TICK, RejectFlags};
+use crate::sessions::lost;
+
+/// How many deleted edges are looked for in one query.
+const LOOKUP_MAX: usize = 50_000;
+
+/// For the columns `$2` of the table `$1`, types that its index can compare with, and that hold all that they have ever held.
+const TYPES: &str = "
+    SELECT CASE WHEN typoutput::text IN ('int2out', 'int4out') THEN 'int8'
+        ELSE format_type(coalesce(nullif(typbasetype, 0), atttypid), -1) END
+    FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
+    WHERE attrelid = $1 AND attnum = ANY ($2) ORDER BY array_position($2, attnum)";
+
+type Ends = [String; 2];
+
+/// The edges whose last change so far is a delete.
+#[derive(Default)]
+pub struct Gone {
+    /// Only deletes that committed before this place count.
+    end_lsn: u64,
+    unchecked: HashSet<Ends>,
+    /// Those that have a row all the same. Each must be inserted again further on.
+    found: HashSet<Ends>,
+}
+
+impl Gone {
+    pub fn note(&mut self, commit_lsn: u64, old: Option<Row>, new: Option<Row>) {
+        let text = |end: Option<&[u8]>| String::from_utf8(end?.into()).ok();
+        let ends = |[src, dst, _]: Row| Some([text(src)?, text(dst)?]);
+        self.unchecked.extend(old.filter(|_| commit_lsn < self.end_lsn).and_then(ends));
+        if let Some(ends) = new.and_then(ends) {
+            self.unchecked.remove(&ends);
+            self.found.remove(&ends);
+        }
+    }
+
+    /// Looks for their rows. Returns a place by which those that it found had committed.
+    async fn look_up(&mut self, sql: &Client, table: &Table) -> Result<u64> {
+        let types = sql.query(TYPES, &[&table.oid, &&table.numbers()[..2]]).await?;
+        let tests = types.iter().zip(&table.columns).zip(["src", "dst"]);
+        let tests: Vec<String> = tests
+            .map(|((row, column), end)| format!("t.{} = gone.{end}::{}", quoted(column), row.get::<_, &str>(0)))
+            .collect();
+        let query = format!(
+            "SELECT src, dst FROM unnest($1::text[], $2::text[]) gone (src, dst) WHERE EXISTS (SELECT FROM {} t WHERE {})",
+            table.name,
+            tests.join(" AND ")
+        );
+        let (srcs, dsts): (Vec<String>, Vec<String>) = self.unchecked.drain().map(Into::into).unzip();
+        self.found.extend(sql.query(&query, &[&srcs, &dsts]).await?.iter().map(|row| [row.get(0), row.get(1)]));
+        Ok(leave_mark(sql).await?.by_lsn)
+    }
+}
+
+/// What one reading found.
+struct Findings {
+    /// What the position's checksum should be, if there was a census.
+    sum: Option<u32>,
+    /// An edge that had two rows.
+    doubled: Option<Ends>,
+    /// All that the stamp shows had committed by this place.
+    lsn: u64,
+}
+
+impl Reader {
+    /// Fails for good if the table has parted from its stream. Otherwise `position` gets the present stamp.
+    pub(super) async fn audit(&self, sql: &Client, position: &mut Position) -> Result<()> {
+        let (name, stamp) = (&self.table.name, Stamp::of(sql, &self.table).await?);
+        let mut doubts = stamp.doubts_since(&position.stamp);
+        // If the slot is not past the last commit, the stream itself shows whether the server has lost that.
+        doubts.is_restarted &= self.check_slot(sql, position).await? > position.history.last.lsn;
+        if doubts != Doubts::default() || position.sum.is_none() {
+            tracing::info!("comparing {name} with its changes");
+            let is_wrong = |found: &Findings| found.sum.zip(position.sum).is_some_and(|(found, saved)| found != saved);
+            let mut found = self.read_ahead(position, doubts, false).await?;
+            // A commit is streamed a moment before others see it. Waiting that out may take long, and is seldom needed.
+            if is_wrong(&found) || found.doubled.is_some() {
+                found = self.read_ahead(position, doubts, true).await?;
+            }
+            // The first checksum would hide a rewrite that came before it.
+            let is_blind =
+                position.sum.is_none() && Stamp::of(sql, &self.table).await?.doubts_since(&position.stamp).has_new_ends;
+            if is_wrong(&found) || is_blind {
+                lost!(
+                    "{name} has changed in a way that was not replicated: a column was rewritten, a partition came or went, \
+                     or the server has gone back. {START_AFRESH}"
+                );
+            }
+            if let Some([src, dst]) = found.doubled {
+                lost!("two rows of {name} were the same edge, ({src:.40}, {dst:.40}), and one went. {START_AFRESH}");
+            }
+            position.sum = position.sum.or(found.sum);
+            if doubts.has_new_weights {
+                tracing::info!("the weights of {name} may have been rewritten, so it will be copied again");
+                position.snapshot = Snapshot::DueAt(found.lsn);
+            }
+        }
+        position.stamp = stamp;
+        Ok(())
+    }
+
+    async fn read_ahead(&self, position: &Position, doubts: Doubts, is_patient: bool) -> Result<Findings> {
+        let (sql, table) = (self.server.connect().await?, &self.table);
+        sql.batch_execute("SET row_security = off; SET statement_timeout = 0").await?;
+        let lsn = leave_mark(&sql).await?.by_lsn;
+        if is_patient {
+            await_transactions(&sql).await?;
+        }
+        let mut census = None;
+        while census.is_none() && (doubts.is_restarted || doubts.has_new_ends || position.sum.is_none()) {
+            census = Census::take(&self.server.connect().await?, table, &self.slot).await?;
+            if census.is_none() {
+                sleep(IDLE_TICK / 10).await;
+            }
+        }
+        let (mut stream, slot_lsn) = self.replicate(&sql, position).await?;
+        let (tally, mut rejects) = (Tally::noting_commits(), RejectFlags::default().open(&self.metrics)?);
+        let mut changes = Changes::new(table, &tally, position.clone(), slot_lsn);
+        changes.gone = Some(Gone { end_lsn: if doubts.has_new_key { lsn } else { 0 }, ..Gone::default() });
+        let mut end = census.as_ref().map_or(lsn, |census| census.lsn);
+        loop {
+            changes.take(stream.recv().await?.context("the stream ended")?, &mut rejects)?;
+            let (reached, gone) = (changes.reached_lsn(), changes.gone.as_mut().expect("it was set above"));
+            if gone.unchecked.len() >= LOOKUP_MAX || (reached >= lsn && !gone.unchecked.is_empty()) {
+                end = gone.look_up(&sql, table).await?;
+            }
+            if reached >= end {
+                let sum = census.map(|census| tally.sum_before(&census));
+                return Ok(Findings { sum, doubled: gone.found.drain().next(), lsn });
+            }
+        }
+    }
+}

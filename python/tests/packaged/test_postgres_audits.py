@@ -1,0 +1,119 @@
+"""Where the catalogue cannot tell upkeep from a change that was not replicated, from-postgres lets the rows decide."""
+
+import itertools
+from pathlib import Path
+
+import pytest
+from conftest import Cluster, eventually
+from services import Connect, Connector, Postgres, digest, while_running
+from services import connect as connect
+from test_postgres import await_table, feeding
+from test_postgres import postgres as postgres
+from test_postgres_stops import await_slot, rows, stop
+
+from roundhouse import Client
+
+INDEX = "CREATE UNIQUE INDEX {0}_ends ON {0} (src, dst)"
+TABLE = "CREATE TABLE {0} (src int, dst int){1}; " + INDEX + "; ALTER TABLE {0} REPLICA IDENTITY FULL"
+
+
+@pytest.mark.parametrize("is_running", [True, False])
+def test_it_applies_nothing_after_a_change_that_was_not_replicated(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, is_running: bool
+) -> None:
+    twin = "DROP INDEX {0}_ends; INSERT INTO {0} VALUES (1, 1); "
+    cases = {
+        "rewritten": ("rewritten", "ALTER TABLE {0} ALTER src TYPE int USING src + 1"),
+        "swapped": ("rewritten", "ALTER TABLE {0} ALTER src TYPE int USING dst, ALTER dst TYPE int USING src"),
+        "deleted": ("same edge, (1, 1)", twin + "DELETE FROM {0} WHERE ctid = '(0,1)'; " + INDEX),
+        "moved": ("same edge, (1, 1)", twin + "UPDATE {0} SET dst = 5 WHERE ctid = '(0,1)'; " + INDEX),
+    }  # fmt: skip
+
+    def launch(name: str) -> Connector:
+        return connect(cluster, "from-postgres", "--postgres", postgres.url, "--table", name, "--graph", name)
+
+    for name in cases:
+        client.create_graph(name)
+        postgres.sql(f"{TABLE.format(name, '')}; INSERT INTO {name} VALUES (1, 1), (2, 3)")
+    connectors = {name: launch(name) for name in cases}
+    eventually("the rows", lambda: all(cluster.status()["saved_updates"][name] == 2 for name in cases))
+    for name, (_, change) in cases.items():
+        if not is_running:
+            connectors[name].kill()
+        postgres.sql(f"{change.format(name)}; INSERT INTO {name} VALUES (9, 9)")
+        connectors[name] = connectors[name] if is_running else launch(name)
+    for name, (words, _) in cases.items():
+        assert words in connectors[name].failure(), name
+        assert "stopped for good" in launch(name).failure(), name
+        assert cluster.status()["saved_updates"][name] == 2, name
+
+
+@pytest.mark.parametrize("is_partitioned", [False, True])
+def test_upkeep_that_looks_the_same_stops_nothing(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, is_partitioned: bool
+) -> None:
+    postgres.sql(TABLE.format("edges", " PARTITION BY RANGE (src)" * is_partitioned))
+    if is_partitioned:
+        postgres.sql("CREATE TABLE rest PARTITION OF edges DEFAULT; ALTER TABLE rest REPLICA IDENTITY FULL")
+    postgres.sql(rows(1, 100))
+    connector, turns, count = connect(cluster, *feeding(postgres)), itertools.count(), 100
+    await_slot(postgres)
+
+    def change() -> None:
+        """The same edges go and come all the time."""
+        nonlocal count
+        src = 1 + next(turns) % 3
+        postgres.sql(f"DELETE FROM edges WHERE src = {src}")
+        postgres.sql(rows(src, 1))
+        count += 2
+
+    def keep_up() -> None:
+        nonlocal connector
+        remake = f"DROP INDEX edges_ends; {INDEX.format('edges')}"
+        for statement in ["ALTER TABLE edges ALTER dst TYPE bigint", remake]:
+            audit_count = connector.output.count("comparing")
+            postgres.sql(statement)
+            eventually("an audit", lambda: connector.output.count("comparing") > audit_count)  # noqa: B023
+            await_slot(postgres)
+        stop(connector, postgres)
+        for statement in [
+            "REINDEX TABLE CONCURRENTLY edges",
+            "VACUUM FULL edges",
+            "ALTER TABLE edges ALTER dst TYPE int",
+        ]:
+            postgres.sql(statement)
+        connector = connect(cluster, *feeding(postgres))
+        await_slot(postgres)
+
+    while_running(keep_up, change)
+    await_slot(postgres)
+    await_table(client, postgres)
+    assert cluster.saved_updates() == count
+
+
+def test_weights_that_were_rewritten_are_copied_again(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, tmp_path: Path
+) -> None:
+    client.create_graph("berlin", "matching", weighted=True)
+    postgres.sql("""CREATE TABLE edges (src int, dst int, weight int, PRIMARY KEY (src, dst));
+        INSERT INTO edges VALUES (1, 1, 5), (2, 2, 6), (3, 3, 7)""")
+    words = feeding(postgres, "--graph", "berlin", "--rejects", tmp_path / "rejects")
+    connector = connect(cluster, *words)
+
+    def await_weights() -> None:
+        wanted = digest(postgres.sql("SELECT * FROM edges WHERE weight > 0"))
+        eventually("the weights", lambda: client.matching(graph="berlin").graph_digest == wanted)
+
+    await_weights()
+    assert client.claim(1, 1, 7, graph="berlin")
+    postgres.sql("ALTER TABLE edges ALTER weight TYPE bigint USING nullif(weight, 6) * 100")
+    await_weights()
+
+    # The stream has this row only with its old weight.
+    stop(connector, postgres)
+    postgres.sql("INSERT INTO edges VALUES (4, 4, 8); ALTER TABLE edges ALTER weight TYPE bigint USING weight + 1")
+    connect(cluster, *words)
+    await_weights()
+    await_slot(postgres)
+    await_weights()
+    assert client.matching(graph="berlin").claimed == 1
