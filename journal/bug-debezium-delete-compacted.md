@@ -7,6 +7,6 @@ passed over the record that was left.
 
 **Fix.** Such a record that comes after a gap in the offsets deletes the edge in its key.
 
-**Cost.** None. A key that lacks an end cannot say which edge went, so a compacted topic with such keys can still lose old rows unnoticed.
+**Cost.** None. A key that lacks an end cannot say which edge went, so [such a topic stops the connector](bug-debezium-update-compacted.md).
 
 **Test.** `test_a_delete_of_debezium_that_was_compacted_away_still_counts` in `python/tests/packaged/test_kafka_model.py`.

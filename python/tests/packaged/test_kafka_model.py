@@ -151,11 +151,11 @@ def test_a_delete_of_debezium_that_was_compacted_away_still_counts(
     assert cluster.saved_updates() == 5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="See the README's known issues.")
 def test_so_does_an_update_that_was_compacted_away_if_the_key_lacks_an_end(
     cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect
 ) -> None:
     key = json.dumps({"load": 1})
+    broker.topic_settings["cleanup.policy"] = "compact"
     broker.create("offers")
     broker.write("offers", [(key, json.dumps(change("c", None, (1, 40))))])
     # Here was the update from carrier 40 to 41.
@@ -166,6 +166,27 @@ def test_so_does_an_update_that_was_compacted_away_if_the_key_lacks_an_end(
     eventually("the last change", lambda: cluster.saved_updates() >= 3 or not connector.is_running)
     eventually("its result", lambda: not any(cluster.status()["waiting_ms"].values()))
     assert not connector.is_running or client.matching().graph_digest == digest([(1, 42)])
+
+
+@pytest.mark.parametrize("policy", ["compact", "delete"])
+def test_a_gap_before_a_key_that_lacks_an_end_stops_it_only_in_a_compacted_topic(
+    cluster: Cluster, broker: ModelBroker, connect: Connect, policy: str
+) -> None:
+    """In another, it is a transaction's marker."""
+    key = json.dumps({"load": 1})
+    broker.topic_settings["cleanup.policy"] = policy
+    broker.create("offers")
+    broker.write("offers", [(key, json.dumps(change("c", None, (1, 40))))])
+    broker.topics["offers"][0].end += 1
+    broker.write("offers", [(key, None), ('{"load": 2}', json.dumps(change("c", None, (2, 40))))])
+    words = ("from-kafka", *on(broker, "offers"), "--format", "debezium", "--src", "load", "--dst", "carrier")
+    connector = connect(cluster, *words)
+    if policy == "compact":
+        assert "must not be compacted" in connector.failure()
+        broker.topic_settings["cleanup.policy"] = "delete"
+        assert "stopped for good" in connect(cluster, *words).failure()
+    else:
+        eventually("the records", lambda: cluster.saved_updates() == 2)
 
 
 def pairs(broker: ModelBroker, isolation: str = "read_committed") -> dict[int, int]:

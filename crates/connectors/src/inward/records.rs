@@ -120,6 +120,12 @@ impl Decoder {
         self.update(Some(Op::Delete), |name| key.field(name)).ok()
     }
 
+    /// Whether compaction loses nothing by keeping only a key's last record. With Debezium, it loses old rows unless the key is an edge.
+    #[cfg(feature = "kafka")]
+    pub fn may_be_compacted(&self, key: Option<&[u8]>) -> bool {
+        self.mapping.format != Format::Debezium || self.compacted_delete(key).is_some()
+    }
+
     fn json(&self, bytes: &[u8], op: Option<Op>, updates: &mut Vec<Routed>) -> Result<(), String> {
         for object in serde_json::Deserializer::from_str(text(bytes)?).into_iter::<Object>() {
             let object = object.map_err(|error| format!("it is no JSON object: {error}"))?;

@@ -3,7 +3,7 @@
 //! A compacted topic keeps a record without a value only for `delete.retention.ms`. A reader that is further behind than that
 //! gets no error, only a gap in the offsets, and would keep the edge for ever.
 
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Result;
 use rdkafka::admin::{AdminClient, AdminOptions, ResourceSpecifier};
@@ -15,27 +15,45 @@ use super::brokers::{BrokerFlags, Listener, TIMEOUT};
 pub const SAVED_STEP_S: u64 = 60;
 /// Transactions leave gaps too. So that a mere restart does not look like a loss, no retention counts as less than this.
 const RETENTION_MIN: Duration = Duration::from_secs(2 * SAVED_STEP_S);
+/// Brokers look for work for their cleaner every 15 seconds.
+const ANSWER_LIFE: Duration = Duration::from_secs(10);
 
 pub fn now_s() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_secs())
 }
 
-/// How long a topic keeps its deletes, once that has been asked.
+/// How long a topic keeps its deletes, once that has been asked. One that is not compacted keeps them for ever.
 #[derive(Default)]
-pub struct Retention(Option<Duration>);
+pub struct Retention(Option<(Duration, Instant)>);
 
 impl Retention {
     /// Whether a delete that was written after `since_s` may be gone.
     pub fn has_passed(&mut self, since_s: u64, brokers: &BrokerFlags) -> Result<bool> {
         let age = Duration::from_secs(now_s().saturating_sub(since_s));
-        if age > RETENTION_MIN && self.0.is_none() {
-            self.0 = Some(ask(brokers)?.unwrap_or(Duration::MAX));
+        Ok(age > RETENTION_MIN && age > self.get(brokers)?)
+    }
+
+    pub fn is_compacted(&mut self, brokers: &BrokerFlags) -> Result<bool> {
+        Ok(self.get(brokers)? < Duration::MAX)
+    }
+
+    /// A topic's settings may be changed at any time, so an answer is good for only a moment.
+    fn get(&mut self, brokers: &BrokerFlags) -> Result<Duration> {
+        if let Some((retention, _)) = self.0.filter(|(_, asked)| asked.elapsed() < ANSWER_LIFE) {
+            return Ok(retention);
         }
-        Ok(self.0.is_some_and(|retention| age > retention.max(RETENTION_MIN)))
+        let found = ask(brokers)?;
+        if found.is_none() && self.0.is_none() {
+            tracing::warn!(
+                "cannot read the settings of {}, so what compaction takes would go unnoticed",
+                brokers.topic
+            );
+        }
+        Ok(self.0.insert((found.unwrap_or(Duration::MAX), Instant::now())).0)
     }
 }
 
-/// The topic's retention of deletes, if it is known to be compacted.
+/// The topic's retention of deletes, if its settings can be read.
 fn ask(brokers: &BrokerFlags) -> Result<Option<Duration>> {
     let admin: AdminClient<Listener> = brokers.client(&[], &[])?;
     let options = AdminOptions::new().request_timeout(Some(TIMEOUT));
@@ -46,13 +64,7 @@ fn ask(brokers: &BrokerFlags) -> Result<Option<Duration>> {
         answer => answer?.pop().and_then(Result::ok),
     };
     let setting = |name| settings.as_ref()?.get(name)?.value.as_deref();
-    let Some(policy) = setting("cleanup.policy") else {
-        tracing::warn!(
-            "cannot read the settings of {}, so deletes that have expired would go unnoticed",
-            brokers.topic
-        );
-        return Ok(None);
-    };
+    let Some(policy) = setting("cleanup.policy") else { return Ok(None) };
     let retention_ms = setting("delete.retention.ms").and_then(|text| text.parse().ok());
-    Ok(retention_ms.filter(|_| policy.contains("compact")).map(Duration::from_millis))
+    Ok(if policy.contains("compact") { retention_ms.map(Duration::from_millis) } else { Some(Duration::MAX) })
 }

@@ -1,0 +1,13 @@
+# From-kafka kept an old edge when compaction had discarded Debezium's change to it
+
+**How it showed.** A table's key was only the load. Its row went from carrier 40 to 41 to 42, compaction discarded the first change, and the graph kept carrier 40.
+
+**Cause.** Only the discarded record named that edge, and nothing looked at the gap that it left.
+
+**Fix.** In a compacted topic, a gap in the offsets before a key that lacks an end stops the connector for good. The topic's settings are asked for again
+after ten seconds, since compaction may be switched on at any time.
+
+**Cost.** In such a topic a transaction's marker stops it too, as does a gap from before its first reading: a consumer cannot tell them from the others.
+
+**Test.** `test_so_does_an_update_that_was_compacted_away_if_the_key_lacks_an_end` and `test_a_gap_before_a_key_that_lacks_an_end_stops_it_only_in_a_compacted_topic`
+in `python/tests/packaged/test_kafka_model.py`.
