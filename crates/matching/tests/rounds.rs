@@ -127,6 +127,15 @@ fn an_audit_ends_when_the_bidders_have_lighter_pairs_than_those_they_outbid() {
     }
 }
 
+/// Expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "thirty rounds or more"]
+fn twelve_thousand_such_bids_take_under_thirty_rounds_in_small_cells() {
+    let mut grid = Checked::with_weights(setup(1, (1, 3), 2 << 20), true);
+    let [_, exchanges] = common::lighter_bidders(12_000).map(|updates| grid.run(&updates).exchanges);
+    assert!(exchanges < 29, "it takes thirty rounds or more: {exchanges} exchanges");
+}
+
 /// So many fleets of 20 places, each full of pairs of weight 1.
 fn full_fleets(count: u64) -> Vec<Update> {
     let capacities = (0..count).map(|right| Update::capacity(right, 20));
