@@ -9,4 +9,4 @@
 **Cost.** One more round trip in a change of members.
 
 **Test.** `a_log_node_that_never_started_does_not_hold_up_a_full_restart` in the simulation.
-A cluster of one node still waits for any log node that its file lists: it cannot tell whether its own disk is an old copy.
+A cluster of one node [needed more](bug-first-node-waits-for-one-that-never-started.md).

@@ -53,6 +53,8 @@ pub struct Listing {
     /// The nodes that have left for good. They are neither asked nor answered: with an old configuration and an old or empty
     /// disk, they could make a majority of the group as it once was.
     pub left: Vec<NodeId>,
+    /// The present nodes that had not been seen to run, and so had not been offered a place in the group.
+    pub unstarted: Vec<NodeId>,
 }
 
 /// One node's handle on the log. Clones share everything.

@@ -28,6 +28,10 @@ pub(crate) struct Node {
     pub contact_made: Notify,
     /// Every log node that has spoken to this one. After the loss of its disk they may be all that it knows of.
     pub acquaintances: Mutex<BTreeSet<NodeId>>,
+    /// The later nodes that must answer before this one believes a disk which says that it is alone.
+    pub awaited: Mutex<BTreeSet<NodeId>>,
+    /// The nodes that the configuration calls unstarted, until they answer.
+    pub unstarted: Mutex<BTreeSet<NodeId>>,
     /// What has come of a leader's cut.
     pub incoming_cut: Mutex<Assembly>,
     pub applied: watch::Sender<u64>,
@@ -69,6 +73,8 @@ impl Node {
             contacts: Mutex::new(Contacts::new(host.id())),
             contact_made: Notify::new(),
             acquaintances: Mutex::default(),
+            awaited: Mutex::new(settings.later_nodes.iter().copied().collect()),
+            unstarted: Mutex::new(settings.listing.unstarted.iter().copied().collect()),
             incoming_cut: Mutex::default(),
             applied: watch::Sender::new(0),
             applied_term: Mutex::new(ORIGIN.leader_id),

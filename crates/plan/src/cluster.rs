@@ -117,6 +117,9 @@ pub struct NodeConfig {
     /// The command that listed it, if that has not ended. The log may then know of it or not.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub pending: Option<Pending>,
+    /// It is to add a copy of the log, and that command has not seen it run. Until it has, it does not tell the log of it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unstarted: bool,
     /// It was drained or replaced, and is not started any more. It stays in the list, which fixes others' roles.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub left: bool,
@@ -282,6 +285,7 @@ impl NodeConfig {
             memory_bytes: None,
             joined: false,
             pending: None,
+            unstarted: false,
             left: false,
         }
     }

@@ -100,5 +100,6 @@ impl Sequencer {
 
 fn listing(plan: &Plan) -> Listing {
     let left = plan.cluster().nodes.iter().filter(|node| node.left).map(|node| node.id).collect();
-    Listing { cluster: plan.fingerprint() as u32, present: plan.log_contacts(), left }
+    let unstarted = plan.cluster().present().filter(|node| node.unstarted).map(|node| node.id).collect();
+    Listing { cluster: plan.fingerprint() as u32, present: plan.log_contacts(), left, unstarted }
 }

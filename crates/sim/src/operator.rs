@@ -37,7 +37,9 @@ impl Operation {
         let call = match change {
             Change::AddWorker => Admin::Add({
                 let zone = machines.plan.cluster().smallest_zone().map(String::from);
-                start_new(machines.plan.roles_to_add(), zone, machines)
+                let new = start_new(machines.plan.roles_to_add(), zone, machines);
+                set_unstarted(new.id, new.roles.log, machines);
+                new
             }),
             Change::Drain(node) => Admin::Drain(node),
             Change::ReplaceLogNode(old) => {
@@ -55,6 +57,14 @@ impl Operation {
 
     /// Says whether it is over. Panics if it is refused for a reason that does not hold.
     pub(crate) fn poll(&mut self, machines: &mut Machines) -> bool {
+        if let Admin::Add(new) = &self.call
+            && machines.plan.cluster().node(new.id).is_some_and(|node| node.unstarted)
+        {
+            if !machines.world.is_up(new.id) {
+                return false;
+            }
+            set_unstarted(new.id, false, machines);
+        }
         let now = machines.world.now();
         match self.asking.as_mut().map_or(Some(None), Task::poll).map(Option::flatten) {
             Some(Some(Ok(Progress::Done))) => {
@@ -94,4 +104,10 @@ fn start_new(roles: Roles, zone: Option<String>, machines: &mut Machines) -> Nod
     machines.plan = Arc::new(Plan::new(&cluster).expect("the configuration is still sound"));
     machines.start(id);
     machines.plan.entry(id).expect("it has just been added")
+}
+
+fn set_unstarted(id: NodeId, is_unstarted: bool, machines: &mut Machines) {
+    let mut cluster = machines.plan.cluster().clone();
+    cluster.nodes[id.index()].unstarted = is_unstarted;
+    machines.plan = Arc::new(Plan::new(&cluster).expect("the configuration is still sound"));
 }

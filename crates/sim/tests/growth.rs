@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::http::Method;
 use roundhouse_model::{Grid, NodeId, Update};
 use roundhouse_node::kinds;
-use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
+use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING, Plan};
 use roundhouse_protocol::{Board, LogClient};
 use roundhouse_sim::{Change, Simulation};
 use roundhouse_worker::{Parts, Worker};
@@ -280,11 +280,29 @@ fn a_log_node_that_never_started_does_not_hold_up_a_full_restart() {
     restart_without_the_new_node(3, Change::ReplaceLogNode(NodeId(1)));
 }
 
-/// Expected to fail: see the README's known issues.
 #[test]
-#[should_panic = "the updates are never saved"]
 fn nor_does_one_that_was_to_join_a_lone_node() {
     restart_without_the_new_node(1, Change::AddWorker);
+}
+
+/// The first node's file may be the one that was copied out for the second to start from.
+#[test]
+fn a_first_node_that_has_lost_its_disk_waits_for_the_others_even_if_its_file_calls_them_unstarted() {
+    let mut sim = Simulation::start(&Cluster::of_size(1), 1);
+    sim.save(lone_edges(0..10));
+    (0..2).for_each(|_| sim.make(Change::AddWorker));
+    sim.save(lone_edges(10..20));
+    (0..3).for_each(|id| sim.machines.world.cut_power(NodeId(id)));
+    sim.machines.world.disk(NodeId(0)).wipe();
+    let mut stale = sim.machines.plan.cluster().clone();
+    stale.nodes[1..].iter_mut().for_each(|node| node.unstarted = true);
+    sim.machines.plan = Arc::new(Plan::new(&stale).unwrap());
+    sim.machines.start(NodeId(0));
+    sim.run_for(30 * SECOND);
+    assert_eq!(ask(&mut sim, Method::GET, "status", "").1["leader"], Value::Null);
+    sim.machines.start_all();
+    let saved = sim.save(lone_edges(20..30));
+    assert_eq!(sim.summary_through(saved.batch).edges, 30);
 }
 
 #[test]

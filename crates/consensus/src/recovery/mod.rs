@@ -28,6 +28,8 @@ use crate::timing::{CALL_TIMEOUT, PROPOSAL_TIMEOUT};
 const PAUSE: Duration = Duration::from_millis(100);
 /// How often a node that cannot recover says why.
 const WARNING_PERIOD: Duration = Duration::from_secs(10);
+/// How long a node that was alone asks those that may never have started.
+const UNSTARTED_PATIENCE: Duration = Duration::from_secs(5);
 
 /// What this node tells one that asks.
 pub(crate) fn report(node: &Node, copy: &LocalCopy) -> Report {
@@ -36,7 +38,7 @@ pub(crate) fn report(node: &Node, copy: &LocalCopy) -> Report {
     let (vote, own_id) = (copy.vote(), node.host.id());
     // An empty or old disk of a node that was once alone says that it still is. It would ask nobody, and start a second log.
     if members.iter().eq([&own_id]) {
-        members.extend(&node.settings.later_nodes);
+        members.extend(node.awaited.lock().iter());
     }
     let leads = vote.committed && vote.leader_id.node_id == own_id.0;
     let can_lead = leads || copy.outline(|outline| outline.can_lead(own_id));
@@ -128,9 +130,10 @@ impl<'a> Recovery<'a> {
 
     /// Asks until all members answer in one round.
     async fn sweep(&self) -> Result<Sweep, Ending> {
-        let mut warned_at = Instant::now();
+        let [began_at, mut warned_at] = [Instant::now(); 2];
         loop {
             let reports = self.gather().await;
+            self.excuse_unstarted(&reports, began_at.elapsed());
             self.set_aside_if_foreign(&reports).await?;
             let vetted = history::vetted(&reports);
             if let Ok(vetted) = &vetted {
@@ -160,6 +163,19 @@ impl<'a> Recovery<'a> {
             reports.extend(reply.ok().flatten().map(|report| (peer, report)));
         }
         reports
+    }
+
+    /// Stops waiting for nodes that never ran, and so cannot have joined.
+    ///
+    /// This machine's configuration may be older than their start. So they are asked for a while all the same, and one that has
+    /// answered is never excused. Nor does an empty disk excuse anybody, as all the data may then be theirs.
+    fn excuse_unstarted(&self, reports: &BTreeMap<NodeId, Report>, waited: Duration) {
+        let has_entries = reports[&self.node.host.id()].holds.entry.index > 0;
+        let mut unstarted = self.node.unstarted.lock();
+        unstarted.retain(|node| !reports.contains_key(node));
+        if has_entries && waited >= UNSTARTED_PATIENCE {
+            self.node.awaited.lock().retain(|node| !unstarted.contains(node));
+        }
     }
 
     /// Ends this life without its log, if the group's history is another.

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use roundhouse_model::NodeId;
 use roundhouse_plan::{Cluster, NodeConfig, Pending, Plan};
-use roundhouse_protocol::{Admin, AdminError, GetStatus, NodeEntry, Progress, Roles};
+use roundhouse_protocol::{Admin, AdminError, GetStatus, NodeEntry, Progress, Roles, WhoLeads};
 
 use super::Place;
 use crate::connect::{self, Target};
@@ -62,6 +62,7 @@ impl Membership {
                         roles: Some(roles),
                         joined: true,
                         pending: Some(pending),
+                        unstarted: roles.log && pending == Pending::Add,
                         ..NodeConfig::new(id, address)
                     };
                     let neighbour = cluster.present().find(|other| other.machine() == node.machine());
@@ -87,6 +88,14 @@ impl Membership {
 
     /// Has the log take in a listed node. If it refuses, the node is listed no more.
     pub fn finish(&mut self, new: &NodeEntry, pending: Pending) -> Result<()> {
+        if self.plan.cluster().node(new.id).is_some_and(|node| node.unstarted) {
+            // A lone node does not wait for an unstarted one, so the file must say otherwise before that can get a vote.
+            self.await_answer(new.id)?;
+            self.edit(|cluster| {
+                cluster.nodes.iter_mut().for_each(|node| node.unstarted &= node.id != new.id);
+                Ok(())
+            })?;
+        }
         let outcome = self.change(&match pending {
             Pending::Add => Admin::Add(new.clone()),
             Pending::Replace(old) => Admin::ReplaceLogNode { old, new: new.clone() },
@@ -136,6 +145,22 @@ impl Membership {
         self.plan = Plan::new(&cluster)?;
         local::write_json(&self.path, &cluster).with_context(cannot_write)?;
         Ok(outcome)
+    }
+
+    /// Waits until the log node `id` runs.
+    fn await_answer(&self, id: NodeId) -> Result<()> {
+        remark!("waiting for node {id} to start");
+        connect::as_guest(&self.plan, &self.path, async |host, _| {
+            let began = Instant::now();
+            while host.call(id, &WhoLeads, ASK_TIMEOUT.min(self.patience)).await.is_err() {
+                ensure!(
+                    began.elapsed() < self.patience,
+                    "no progress: node {id} does not run, and it is safe to ask again"
+                );
+                tokio::time::sleep(ASK_PAUSE).await;
+            }
+            Ok(())
+        })
     }
 
     /// Waits until the leader hears `nodes`, if they were started here.

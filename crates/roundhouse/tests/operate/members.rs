@@ -34,6 +34,7 @@ async fn the_first_two_nodes_that_join_a_lone_one_hold_the_log_and_serve_clients
     let dir = Dir::new();
     assert_eq!(insert(&dir.up("--nodes 1"), 1).await, 1);
     succeeds(&dir, "add --count 3");
+    assert!(!fs::read_to_string(dir.0.path().join("config.json")).unwrap().contains("unstarted"));
     let nodes = up(&dir);
     assert_eq!(Vec::from_iter(nodes.iter().map(|node| node["roles"].as_array().unwrap().len())), [3, 3, 3, 1]);
     kill(&nodes[0]);
