@@ -7,6 +7,8 @@ Inserts would have filled them, but a full cluster takes none.
 
 **Fix.** A job that brings a cell no more than half as many inserts as deletes closes the gaps once they are a 1,024th of its records.
 
+[A later fix](bug-room-back-a-batch-late.md) has every job do so.
+
 **Cost.** Such a job may visit all of the cell's edges, where it used to be short.
 
 **Test.** `so_is_the_room_of_a_few_deletes_in_a_cell_that_takes_no_more_inserts` in the matching.

@@ -226,7 +226,7 @@ impl<W: Weight> Turn<'_, W> {
             // All copies agree now, and no answer is under way that names a slot.
             store.sides[Side::Right].dissolve_fleets();
             Side::BOTH.into_iter().for_each(|side| homes::forget_unused(store, side));
-            store.compact_if_sparse(2 * self.state.applied.inserted > self.state.applied.deleted);
+            store.compact_if_sparse();
         }
         self.quote(Side::Left);
     }

@@ -378,12 +378,20 @@ fn so_is_that_of_several_hundred_thousand_on_a_small_cluster() {
     }
 }
 
-/// Expected to fail: see the README's known issues.
 #[test]
-#[should_panic = "room came back a batch late"]
 fn so_is_that_of_deletes_among_as_many_inserts() {
     let [at_once, later] = needs_after_deletes(&mut Weighed::new(1, 3, 28 << 20), SHAPES[0], [120_000, 5_000, 5_000]);
     assert!(at_once <= later, "room came back a batch late: {at_once} bytes, and then {later}");
+}
+
+/// These free so little that the last vertices are moved into the gaps, one by one.
+#[test]
+fn so_is_that_of_a_few_deletes_among_inserts_of_any_shape() {
+    for shape in SHAPES {
+        let mut grid = Weighed::new(1, 1, 28 << 20);
+        let [at_once, later] = needs_after_deletes(&mut grid, shape, [60_000, 600, 600]);
+        assert!(at_once <= later, "{at_once} bytes, and then {later}");
+    }
 }
 
 #[test]

@@ -104,10 +104,23 @@ impl Ids {
         self.rebuild_index(|_| false);
     }
 
+    /// Drops the slots from `len` on, which must be the vacant ones.
+    pub(super) fn truncate(&mut self, len: Slot) {
+        self.ids.truncate(len);
+        if self.index.is_too_large_for(len as usize) {
+            // With room for fewer, or a cell that keeps shrinking would do this in every job.
+            self.rebuild_index_for((len - len / 16) as usize, |_| false);
+        }
+    }
+
     fn rebuild_index(&mut self, is_vacant: impl Fn(Slot) -> bool) {
+        self.rebuild_index_for(self.slots() as usize, is_vacant);
+    }
+
+    fn rebuild_index_for(&mut self, len: usize, is_vacant: impl Fn(Slot) -> bool) {
         // The old one goes first: there is no room for both.
         self.index = Index::default();
-        self.index = Index::with_room(self.slots() as usize);
+        self.index = Index::with_room(len);
         for slot in 0..self.slots() {
             self.index.prefetch(self.hash(self.ids[(slot + BUNCH as Slot).min(self.slots() - 1)]));
             if !is_vacant(slot) {

@@ -72,7 +72,16 @@ impl Default for Index {
 impl Index {
     /// An index that `len` slots fill to 70%, which is 6.1 bytes each.
     pub fn with_room(len: usize) -> Self {
-        Self { buckets: vec![Bucket::default(); len * 100 / (70 * BUCKET_LEN) + 1] }
+        Self { buckets: vec![Bucket::default(); Self::buckets_for(len)] }
+    }
+
+    fn buckets_for(len: usize) -> usize {
+        len * 100 / (70 * BUCKET_LEN) + 1
+    }
+
+    /// Whether it takes more than `len` slots are charged for.
+    pub fn is_too_large_for(&self, len: usize) -> bool {
+        self.buckets.len() > Self::buckets_for(len)
     }
 
     /// Whether `len` slots would fill it to more than 84%, where many buckets overflow.

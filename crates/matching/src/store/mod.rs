@@ -38,6 +38,8 @@ pub type Slot = u32;
 pub const SLOTS_MAX: Slot = (1 << 24) - 1;
 /// How many lookups are begun together: enough that the first has arrived by the time the last is begun.
 const BUNCH: usize = 32;
+/// About how many records or edges can be visited in order, in the time that it takes to move one.
+const VISITS_PER_MOVE: u64 = 16;
 
 /// A number of edges, capacities or pairs, with their weight and their digest. All wrap, so it also holds a difference.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, bytemuck::Pod, bytemuck::Zeroable)]
@@ -212,14 +214,56 @@ impl<W: Weight> Store<W> {
         }
     }
 
-    /// Closes the gaps that vertices have left, if there are enough to pay for visiting every edge. Slots then change.
+    /// Closes the gaps that vertices have left, unless they are very few. Slots then change.
     ///
-    /// Inserts fill gaps. A cell that gets few may be in a full cluster, which takes none until the gaps' room is back.
-    pub fn compact_if_sparse(&mut self, is_refilled: bool) {
+    /// Inserts would fill them. But the cell may be in a full cluster, which takes none until the gaps' room is back.
+    pub fn compact_if_sparse(&mut self) {
         let slots: u64 = self.contents().records.iter().sum();
-        if self.sides.iter().map(Vertices::vacancies).sum::<u64>() <= slots / if is_refilled { 16 } else { 1024 } + 32 {
+        if self.sides.iter().map(Vertices::vacancies).sum::<u64>() <= slots / 1024 + 32 {
             return;
         }
+        let moves: u64 = self.sides.iter().map(Vertices::moves_to_fill_gaps).sum();
+        // A pair that has changed may name a carrier that has no link back to it.
+        if moves * VISITS_PER_MOVE <= slots + self.sums.edges.count
+            && self.sides[Side::Left].queues.changed.count() == 0
+        {
+            Side::BOTH.into_iter().for_each(|side| self.fill_gaps(side));
+        } else {
+            self.renumber();
+        }
+    }
+
+    /// Moves the last vertices of `side` into its gaps, which visits only their own edges.
+    fn fill_gaps(&mut self, side: Side) {
+        let (near, far) = side.split(&mut self.sides);
+        let len = near.occupied_count();
+        let mut gap = 0;
+        for from in len..near.ids.slots() {
+            if near.is_vacant(from) {
+                continue;
+            }
+            gap = near.move_down(from, gap);
+            while let Some(link) = near.adjacency.links(from).next() {
+                let neighbour = link.neighbour();
+                near.adjacency.remove(from, neighbour);
+                near.adjacency.put(gap, link);
+                far.adjacency.redirect(neighbour, from, gap);
+                if side == Side::Right && self.mates[neighbour].slot() == Some(from) {
+                    self.mates[neighbour].slot_plus_one = Mate::at(gap).slot_plus_one;
+                }
+            }
+            if side == Side::Left {
+                self.mates[gap] = self.mates[from];
+            }
+        }
+        near.truncate(len);
+        if side == Side::Left {
+            self.mates.truncate(len);
+        }
+    }
+
+    /// Moves all vertices down over the gaps, which visits every record and edge.
+    fn renumber(&mut self) {
         let [loads, carriers] = self.sides.each_mut().map(Vertices::take_gaps);
         self.sides[Side::Left].compact(&loads, &carriers);
         self.sides[Side::Right].compact(&carriers, &loads);

@@ -41,7 +41,7 @@ impl<T: Word + Default> Paged<T> {
         self.pages.iter_mut().zip(page_lens(self.len)).map(|(page, len)| &mut page[..len])
     }
 
-    fn truncate(&mut self, len: u32) {
+    pub fn truncate(&mut self, len: u32) {
         self.len = len;
         self.pages.truncate((len as usize).div_ceil(PAGE_LEN));
         if self.pages.capacity() > 2 * self.pages.len() {

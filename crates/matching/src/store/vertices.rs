@@ -197,6 +197,42 @@ impl<W: Weight> Vertices<W> {
         self.vacant.set(slot);
     }
 
+    pub(super) fn occupied_count(&self) -> Slot {
+        self.ids.slots() - self.vacancies() as Slot
+    }
+
+    /// How many records and links would have to move for the last vertices to fill all gaps.
+    pub(super) fn moves_to_fill_gaps(&self) -> u64 {
+        let last = (self.occupied_count()..self.ids.slots()).filter(|&slot| !self.is_vacant(slot));
+        last.map(|slot| 1 + self.adjacency.degree(slot) as u64).sum()
+    }
+
+    /// Moves a vertex, but not its links, to the first vacant slot that is `least` or higher. Returns that.
+    pub(super) fn move_down(&mut self, from: Slot, least: Slot) -> Slot {
+        let (to, id) = (self.vacant.first_from(least).expect("there is a gap for each"), self.ids.id(from));
+        self.ids.vacate(from);
+        self.ids.occupy(to, id);
+        self.vacant.clear(to);
+        self.records[to] = std::mem::take(&mut self.records[from]);
+        if let Some(usage) = self.fleets.remove(&from) {
+            self.fleets.insert(to, usage);
+        }
+        for queue in self.queues.all_mut().filter(|queue| queue.has(from)) {
+            queue.clear(from);
+            queue.set(to);
+        }
+        to
+    }
+
+    /// Drops the slots from `len` on, once all their vertices have moved down.
+    pub(super) fn truncate(&mut self, len: Slot) {
+        self.vacant.clear_all();
+        self.ids.truncate(len);
+        self.records.truncate(len);
+        self.adjacency.truncate(len);
+        self.fit_marks();
+    }
+
     /// Takes the vacant slots, to close them.
     pub(super) fn take_gaps(&mut self) -> Gaps {
         std::mem::take(&mut self.vacant).into_gaps()

@@ -183,7 +183,30 @@ impl<W: Weight> Adjacency<W> {
     /// Adds a link that is not there yet.
     #[inline]
     pub fn add(&mut self, slot: Slot, neighbour: Slot, weight: W) {
-        let link = Link::to(neighbour, weight);
+        self.put(slot, Link::to(neighbour, weight));
+    }
+
+    /// Has the link of `slot` to the neighbour `from` lead to `to`.
+    pub(super) fn redirect(&mut self, slot: Slot, from: Slot, to: Slot) {
+        const MISSING: &str = "an edge has a link at both ends";
+        // Only a hub keeps its links in order.
+        if let Place::Hub { .. } = self.place(slot) {
+            let link = self.remove(slot, from).expect(MISSING);
+            self.put(slot, link.moved_to(to));
+        } else {
+            let link = self.link_mut(slot, from).expect(MISSING);
+            *link = link.moved_to(to);
+        }
+    }
+
+    /// Drops the slots from `len` on, which have no links.
+    pub(super) fn truncate(&mut self, len: Slot) {
+        self.heads.truncate(len);
+    }
+
+    /// Adds a link as it is, be it a pair's or not.
+    #[inline]
+    pub(super) fn put(&mut self, slot: Slot, link: Link<W>) {
         match self.place(slot) {
             Place::Bare => self.set_lone(slot, link),
             Place::List { len, at } if len < ROOMS[slab_for(len)] => {
