@@ -74,6 +74,8 @@ pub enum Command {
     Halt(MeasureId),
     /// Gives up on the cells of a new layout, whose import did not come to the graph that the old ones had.
     Reimport(MeasureId),
+    /// Notes that an insert has been refused for want of room, so that every later leader warns of it too.
+    NoteFull,
 }
 
 /// What goes with the end of a batch.

@@ -40,6 +40,8 @@ pub struct Ledger {
     pub(crate) producers: Producers,
     pub(crate) tickets: Tickets,
     pub(crate) precedence: Option<Precedence>,
+    /// How many hundredths full the cluster was when an insert last found no room.
+    pub(crate) refused_percent: Option<u32>,
     pub(crate) tracks: BTreeMap<MeasureId, Track>,
     pub(crate) skips: Skips,
     pub(crate) seats: Seats,
@@ -79,6 +81,7 @@ impl Ledger {
             producers: Producers::default(),
             tickets: Tickets::default(),
             precedence: None,
+            refused_percent: None,
             tracks: (0..).map(MeasureId).zip(empty).map(track).collect(),
             skips: Skips::default(),
             seats: Seats::new(plan, empty.len()),
@@ -166,6 +169,7 @@ impl Ledger {
             Command::Found(first) if !self.is_founded => {
                 *self = Self { is_founded: true, end: self.end, cuts: self.cuts.clone(), ..Self::clone(first) };
             }
+            Command::NoteFull => self.refused_percent = Some(self.settled_percent()),
             Command::Halt(measure) => self.halt(*measure),
             Command::Stabilize(measure, batch) => self.stabilize(*measure, *batch),
             Command::Weigh(measure) => self.weigh(*measure),

@@ -15,7 +15,7 @@ use roundhouse_protocol::{Handover, RESTORE_PREFIX, Request};
 
 use crate::needs::Depth;
 use crate::seats::Member;
-use crate::{Ledger, Obstacle, Precedence, Task};
+use crate::{Command, Ledger, Obstacle, Precedence, Task};
 
 /// For this long after a node took in a lost node's cell, its being full is put down to the fault.
 const CROWDING_EXCUSE_MS: u64 = 60_000;
@@ -108,12 +108,17 @@ impl Ledger {
         self.fullness_at(Depth::Past)
     }
 
-    /// The same without the room that comes back by itself.
-    pub fn settled_fullness(&self) -> f64 {
-        self.fullness_at(Depth::Settled)
+    /// The entry that notes a refusal for want of room, unless it would change nothing.
+    pub fn note_of_refusal(&self) -> Option<Command> {
+        (self.refused_percent != Some(self.settled_percent())).then_some(Command::NoteFull)
     }
 
-    fn fullness_at(&self, depth: Depth) -> f64 {
+    /// How many hundredths full the cluster is, without the room that comes back by itself.
+    pub(crate) fn settled_percent(&self) -> u32 {
+        (100. * self.fullness_at(Depth::Settled)) as u32
+    }
+
+    pub(crate) fn fullness_at(&self, depth: Depth) -> f64 {
         let claims = self.claims_bytes(depth, None);
         let share = |member| claims.on(member) as f64 / member.room_bytes().max(1) as f64;
         self.seats.members.values().map(share).fold(0.0, f64::max)

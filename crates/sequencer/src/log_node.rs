@@ -90,8 +90,6 @@ pub(crate) struct Tenure {
     pub watchers: BTreeMap<NodeId, (u64, Instant)>,
     /// When an insert last found room that only a checkpoint can free.
     pub wanted_room_ms: Option<u64>,
-    /// How full the cluster was when an insert last found no room at all.
-    pub refused_fullness: Option<f64>,
     /// The last batch that a client has asked the leader to close.
     pub asked_batch: Option<Batch>,
     /// What it knows of graphs that should move.
@@ -113,7 +111,6 @@ impl Tenure {
             waiters: Waiters::default(),
             watchers: BTreeMap::new(),
             wanted_room_ms: None,
-            refused_fullness: None,
             asked_batch: None,
             growth: Growth::default(),
             contradiction: None,

@@ -78,6 +78,13 @@ impl Writes {
             Err(Refusal::Full) if Box::pin(growth::makes_room(&self.log_node, refused)).await == Ok(true) => {
                 Ok(Err(Obstacle::Moving.into()))
             }
+            Err(Refusal::Full) => {
+                // If that fails, the next refusal does it.
+                if let Some(note) = self.log_node.read(Ledger::note_of_refusal) {
+                    let _ = Box::pin(self.log_node.propose(note)).await;
+                }
+                Ok(Err(Refusal::Full))
+            }
             fate => Ok(fate),
         }
     }
@@ -139,9 +146,6 @@ fn judge(log_node: &LogNode, ledger: &Ledger, tenure: &mut Tenure, request: &Req
     if let Verdict::Refuse(obstacle) = verdict {
         if obstacle == Obstacle::Past {
             tenure.wanted_room_ms = Some(tenure.now_ms());
-        }
-        if obstacle == Obstacle::Full {
-            tenure.refused_fullness = Some(ledger.settled_fullness());
         }
         if !ledger.remedies(obstacle).is_empty() {
             log_node.unmet.send_replace(Some(obstacle));

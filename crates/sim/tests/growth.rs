@@ -321,9 +321,7 @@ fn an_updates_wait_goes_on_while_the_log_has_no_leader() {
     assert!(status["waiting_ms"]["compat"].as_u64().is_some_and(|ms| (23_000..27_000).contains(&ms)), "{status}");
 }
 
-/// Expected to fail: see the README's known issues.
 #[test]
-#[should_panic = "the refusal is forgotten"]
 fn a_new_leader_still_warns_that_inserts_were_refused() {
     let mut sim = Simulation::start(&Cluster { room_bytes_max: Some(1 << 20), ..Cluster::of_size(3) }, 1);
     sim.await_health();

@@ -10,6 +10,7 @@ use roundhouse_plan::REPLICAS;
 use roundhouse_protocol::{CellFailure, MeasureStatus, Vitals};
 
 use super::Survey;
+use crate::needs::Depth;
 use crate::{Duty, Task};
 
 /// The most problems that are spelled out. The rest are counted.
@@ -46,25 +47,35 @@ impl Survey<'_> {
     }
 
     /// What an operator should see to, although the cluster may be healthy.
-    ///
-    /// A large request is refused well before the cluster is full, so that counts too, for as long as the cluster is
-    /// about as full as it was then, at `refused_fullness`.
-    pub fn warnings(&self, refused_fullness: Option<f64>) -> Vec<String> {
-        let fullness = self.ledger.settled_fullness();
-        let is_refusing = refused_fullness.is_some_and(|refused| fullness > refused * NEARLY_FULL);
-        let full = (fullness > NEARLY_FULL || is_refusing).then(|| {
-            let refusals = if is_refusing { ", and has refused inserts" } else { "" };
-            format!(
-                "the cluster is {:.0}% full{refusals}: add nodes, give them more memory, or delete edges",
-                100. * fullness
-            )
-        });
+    pub fn warnings(&self) -> Vec<String> {
         let restored = self.vitals().into_iter().filter(|(_, vitals)| vitals.restored_files > 0);
         let nodes: Vec<u32> = restored.map(|(node, _)| node.0).take(PROBLEMS_MAX).collect();
         let restored = (!nodes.is_empty()).then(|| {
             format!("nodes {nodes:?} have put back files that were removed while they ran: find out what removes them")
         });
-        full.into_iter().chain(self.lost_twins()).chain(restored).chain(self.zone_warnings()).collect()
+        self.nearly_full().into_iter().chain(self.lost_twins()).chain(restored).chain(self.zone_warnings()).collect()
+    }
+
+    /// A large request is refused well before the cluster is full, so that counts too, for as long as the cluster is
+    /// about as full as it was then.
+    ///
+    /// What is kept only for a replay does not count. On a quiet cluster it stays until an insert wants it, however much was deleted.
+    fn nearly_full(&self) -> Option<String> {
+        let [settled, reserved] = [Depth::Settled, Depth::Reserved].map(|depth| self.ledger.fullness_at(depth));
+        let is_refusing =
+            self.ledger.refused_percent.is_some_and(|then| 100. * settled > f64::from(then) * NEARLY_FULL);
+        let (fullness, remark) = match () {
+            () if is_refusing => (settled, ", and has refused inserts"),
+            () if settled > NEARLY_FULL => (settled, ""),
+            () if reserved > NEARLY_FULL => {
+                (reserved, " with the room that is reserved for unpublished inserts. If that lasts")
+            }
+            () => return None,
+        };
+        Some(format!(
+            "the cluster is {:.0}% full{remark}: add nodes, give them more memory, or delete edges",
+            100. * fullness
+        ))
     }
 
     /// A lost twin is given a successor at once if there is room, so one that is missing needs an operator.
