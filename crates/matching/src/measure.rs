@@ -53,11 +53,6 @@ impl Matching {
         self.budget.claims_max as u32
     }
 
-    /// Whether its cells are so large that one with more memory would hold no more vertices, and only more edges among them.
-    pub fn has_most_vertices(&self) -> bool {
-        self.budget.is_short_of_slots()
-    }
-
     /// The cell whose view has the entries of `vertex`.
     pub fn home(&self, side: Side, vertex: u64) -> CellId {
         self.layout.home(side, vertex)
@@ -140,6 +135,10 @@ impl Measure for Matching {
                 }
             }
         }
+    }
+
+    fn has_most_vertices(&self) -> bool {
+        self.budget.is_short_of_slots()
     }
 
     fn weighed(&self, weights: &[Bytes]) -> Option<Need> {

@@ -54,6 +54,11 @@ pub trait Measure: Any + Send + Sync {
     /// The cell whose view has `key`. A graph that moves to another grid takes the past of its views along by this.
     fn home_of(&self, key: Key) -> CellId;
 
+    /// Whether its cells are so large that one with more memory would hold no more vertices, and only more edges among them.
+    fn has_most_vertices(&self) -> bool {
+        false
+    }
+
     /// Whether readers count the milliseconds. If not, its cells give way to other work on their machines.
     fn is_urgent(&self) -> bool {
         true

@@ -56,7 +56,7 @@ async fn status(log_node: Arc<LogNode>) -> FromLeader<Status> {
         log_node.correct_waits(ledger, &mut measures);
         Status {
             problems: tenure.contradiction.clone().into_iter().chain(log_problems).chain(survey.problems()).collect(),
-            warnings: survey.warnings(),
+            warnings: survey.warnings(&log_node.kinds),
             leader: log_node.host.id(),
             open_batch: ledger.open_batch(),
             measures,

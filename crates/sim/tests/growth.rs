@@ -4,6 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::Method;
+use roundhouse_ledger::Ledger;
+use roundhouse_ledger::leader::{Roll, Survey};
 use roundhouse_model::{Grid, NodeId, Update};
 use roundhouse_node::kinds;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING, Plan};
@@ -337,4 +339,18 @@ fn a_new_leader_still_warns_that_inserts_were_refused() {
     sim.machines.world.cut_power(before.leader.unwrap());
     sim.machines.start(before.leader.unwrap());
     assert!(!health(&mut sim).warnings.is_empty(), "the refusal is forgotten");
+}
+
+#[test]
+fn the_warning_advises_more_memory_only_while_it_would_hold_more_vertices() {
+    let advises_memory = |mib: u64| {
+        let plan = Plan::new(&Cluster { memory_bytes: mib << 20, ..Cluster::of_size(1) }).unwrap();
+        let kinds = kinds(plan.cluster());
+        let mut outcomes = plan.first_measures(&kinds).map(|measure| measure.empty());
+        outcomes[MATCHING.index()].cell_bytes = plan.budget(NodeId(0)).room_bytes(2, 2) / 100 * 95;
+        let warning = Survey::new(&Ledger::new(&plan, &outcomes), &Roll::new(1, None, 0), 0).warnings(&kinds).concat();
+        assert!(warning.contains("% full"), "{warning}");
+        warning.contains("more memory")
+    };
+    assert_eq!([64, 450, 700, 4096].map(advises_memory), [true, true, false, false]);
 }

@@ -10,6 +10,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::http::request::Parts;
 use roundhouse_matching::Matching;
 use roundhouse_protocol::{CloseBatch, Refusal, Status};
+use roundhouse_rounds::Measure;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 

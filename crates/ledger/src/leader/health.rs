@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use roundhouse_model::{MeasureId, NodeId};
 use roundhouse_plan::REPLICAS;
 use roundhouse_protocol::{CellFailure, MeasureStatus, Vitals};
+use roundhouse_rounds::Kinds;
 
 use super::Survey;
 use crate::needs::Depth;
@@ -47,20 +48,25 @@ impl Survey<'_> {
     }
 
     /// What an operator should see to, although the cluster may be healthy.
-    pub fn warnings(&self) -> Vec<String> {
+    pub fn warnings(&self, kinds: &Kinds) -> Vec<String> {
         let restored = self.vitals().into_iter().filter(|(_, vitals)| vitals.restored_files > 0);
         let nodes: Vec<u32> = restored.map(|(node, _)| node.0).take(PROBLEMS_MAX).collect();
         let restored = (!nodes.is_empty()).then(|| {
             format!("nodes {nodes:?} have put back files that were removed while they ran: find out what removes them")
         });
-        self.nearly_full().into_iter().chain(self.lost_twins()).chain(restored).chain(self.zone_warnings()).collect()
+        self.nearly_full(kinds)
+            .into_iter()
+            .chain(self.lost_twins())
+            .chain(restored)
+            .chain(self.zone_warnings())
+            .collect()
     }
 
     /// A large request is refused well before the cluster is full, so that counts too, for as long as the cluster is
     /// about as full as it was then.
     ///
     /// What is kept only for a replay does not count. On a quiet cluster it stays until an insert wants it, however much was deleted.
-    fn nearly_full(&self) -> Option<String> {
+    fn nearly_full(&self, kinds: &Kinds) -> Option<String> {
         let [settled, reserved] = [Depth::Settled, Depth::Reserved].map(|depth| self.ledger.fullness_at(depth));
         let is_refusing =
             self.ledger.refused_percent.is_some_and(|then| 100. * settled > f64::from(then) * NEARLY_FULL);
@@ -72,10 +78,19 @@ impl Survey<'_> {
             }
             () => return None,
         };
-        Some(format!(
-            "the cluster is {:.0}% full{remark}: add nodes, give them more memory, or delete edges",
-            100. * fullness
-        ))
+        Some(format!("the cluster is {:.0}% full{remark}: {}", 100. * fullness, self.remedies_for_room(kinds)))
+    }
+
+    /// What would give the largest graph more room.
+    fn remedies_for_room(&self, kinds: &Kinds) -> String {
+        let largest = self.measures().into_iter().max_by_key(|(_, status)| status.memory_bytes);
+        let measure = |id| self.ledger.board().measures[id].graph.measure(kinds);
+        match largest.as_ref().filter(|(id, _)| measure(id).is_some_and(|measure| measure.has_most_vertices())) {
+            Some((_, MeasureStatus { name, .. })) => {
+                format!("add nodes, or delete edges. Larger nodes would hold no more of the vertices of {name}")
+            }
+            None => "add nodes, give them more memory, or delete edges".into(),
+        }
     }
 
     /// A lost twin is given a successor at once if there is room, so one that is missing needs an operator.

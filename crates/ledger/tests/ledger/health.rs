@@ -47,7 +47,10 @@ fn a_cluster_warns_above_nine_tenths_of_its_room() {
     for (cell_mib, warning_count) in [(17, 0), (19, 1)] {
         let mut bench = Bench::new(Cluster { room_bytes_max: Some(20 * MIB), ..Cluster::of_size(3) });
         bench.run(false, [cell_mib * MIB, 0]);
-        assert_eq!(Survey::new(&bench.ledger, &Roll::new(1, None, 0), 0).warnings().len(), warning_count);
+        assert_eq!(
+            Survey::new(&bench.ledger, &Roll::new(1, None, 0), 0).warnings(&Default::default()).len(),
+            warning_count
+        );
     }
 }
 
@@ -72,7 +75,7 @@ fn a_twin_that_is_lost_and_finds_no_room_is_a_warning() {
         let mut crew = Crew::new(Cluster::of_size(8), cell_bytes);
         crew.kill(NodeId(7));
         crew.run_ms(30_000);
-        let warnings = Survey::new(&crew.bench.ledger, &crew.roll, crew.bench.now_ms).warnings();
+        let warnings = Survey::new(&crew.bench.ledger, &crew.roll, crew.bench.now_ms).warnings(&Default::default());
         assert_eq!((crew.problems(), warnings.len()), (vec![], warning_count), "{warnings:?}");
     }
 }
@@ -83,6 +86,6 @@ fn room_that_has_long_been_reserved_is_a_warning_too() {
     bench.save(crate::bench::insert(BETWEENNESS, 990)).unwrap();
     bench.try_close(false).unwrap();
     bench.pass_ms(60_000);
-    let warnings = Survey::new(&bench.ledger, &Roll::new(1, None, 0), bench.now_ms).warnings();
+    let warnings = Survey::new(&bench.ledger, &Roll::new(1, None, 0), bench.now_ms).warnings(&Default::default());
     assert!(bench.ledger.fullness() <= 0.9 || !warnings.is_empty(), "full by its status, with no warning");
 }

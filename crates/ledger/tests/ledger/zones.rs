@@ -16,7 +16,7 @@ fn zone_count(nodes: &[NodeId]) -> usize {
 }
 
 fn warnings(crew: &Crew) -> Vec<String> {
-    Survey::new(&crew.bench.ledger, &crew.roll, crew.bench.now_ms).warnings()
+    Survey::new(&crew.bench.ledger, &crew.roll, crew.bench.now_ms).warnings(&Default::default())
 }
 
 #[test]
