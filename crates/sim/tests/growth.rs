@@ -1,5 +1,7 @@
 //! Growing, moving and dropping, above all while a node stays away.
 
+use std::cell::RefCell;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +16,9 @@ use roundhouse_sim::{Change, Simulation};
 use roundhouse_worker::{Parts, Worker};
 use serde_json::Value;
 use tokio::sync::watch;
+use tracing::Level;
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
 
 const SECOND: Duration = Duration::from_secs(1);
 const ROOM_BYTES: u64 = 6 << 20;
@@ -353,4 +358,46 @@ fn the_warning_advises_more_memory_only_while_it_would_hold_more_vertices() {
         warning.contains("more memory")
     };
     assert_eq!([64, 450, 700, 4096].map(advises_memory), [true, true, false, false]);
+}
+
+thread_local! {
+    /// What the supervisors of this thread's simulation have said.
+    static SAID: RefCell<Vec<u8>> = RefCell::default();
+}
+
+struct Said;
+
+impl io::Write for Said {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        SAID.with_borrow_mut(|said| said.write(bytes))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// Under manual batches, the room of deletes is freed by a checkpoint that all cells replay for.
+#[test]
+fn copies_that_replay_with_no_fault_say_why() {
+    let supervisors = Targets::new().with_target("roundhouse_worker::supervisor", Level::INFO);
+    tracing_subscriber::registry().with(supervisors).with(tracing_subscriber::fmt::layer().with_writer(|| Said)).init();
+    let mut sim = start(Cluster { manual_batches: true, ..Cluster::of_size(1) });
+    let close = |sim: &mut Simulation| {
+        assert_eq!(insist(sim, Method::POST, "batches", "").0, 200);
+        sim.run_for(2 * SECOND);
+    };
+    create(&mut sim, "g");
+    let count = fill(&mut sim, "g", 0..1_000_000);
+    close(&mut sim);
+    let deletes = String::from_iter((0..count).map(|id| format!("delete_left,{id}\n")));
+    for part in Vec::from_iter(deletes.lines()).chunks(STEP as usize) {
+        assert_eq!(insist(&mut sim, Method::POST, "graphs/g/updates", &part.join("\n")).0, 200);
+    }
+    close(&mut sim);
+    assert_eq!(fill(&mut sim, "compat", 0..5 * STEP), 5 * STEP);
+
+    let said = String::from_utf8(SAID.take()).unwrap();
+    let stops = Vec::from_iter(said.lines().filter(|line| line.contains("stopping")));
+    assert!(!stops.is_empty() && stops.iter().all(|line| line.contains("ordered late")), "{said}");
 }

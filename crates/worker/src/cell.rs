@@ -89,8 +89,12 @@ pub(crate) async fn run(
         let (job, last_page, idle) = tokio::select! {
             biased;
             handover = handover::ordered(shared, handle.measure, after) => {
-                // The open batch now belongs to the next layout, and only a replay can undo its pages here.
-                if copy.has_pages { handle.ask_for_restart() } else { copy.export(handover).await? }
+                // The open batch now belongs to the next layout.
+                if copy.has_pages {
+                    handle.ask_for_restart("its graph moves, and only a replay can undo the updates of the open batch");
+                } else {
+                    copy.export(handover).await?;
+                }
                 return std::future::pending().await;
             }
             taken = copy.take_pages(after) => taken,
@@ -149,7 +153,7 @@ async fn stop_after_panic<T>(shared: &Shared, handle: &CopyHandle, error: &str) 
     if is_again {
         handle.failure.get_or_init(|| error.chars().take(ERROR_CHARS_MAX).collect());
     } else {
-        handle.ask_for_restart();
+        handle.ask_for_restart("its work has panicked");
     }
     std::future::pending().await
 }

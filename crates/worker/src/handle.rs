@@ -1,6 +1,6 @@
 //! The side of a running copy that the rest of the node sees.
 
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -42,7 +42,7 @@ pub(crate) struct CopyHandle {
     /// Held while a cell applies a page or runs a job, and while it counts for another layout. It goes in turn.
     pub(crate) turn: tokio::sync::Mutex<()>,
     reached: AtomicU64,
-    needs_restart: AtomicBool,
+    restart_reason: OnceLock<&'static str>,
     restart_wanted: Arc<Notify>,
 }
 
@@ -71,7 +71,7 @@ impl CopyHandle {
             failure: OnceLock::new(),
             turn: tokio::sync::Mutex::default(),
             reached: AtomicU64::new(start.0),
-            needs_restart: AtomicBool::new(false),
+            restart_reason: OnceLock::new(),
             restart_wanted: shared.restart_wanted.clone(),
         })
     }
@@ -90,12 +90,13 @@ impl CopyHandle {
     }
 
     /// Has the supervisor start this copy afresh, because something that only a replay can make again is lost.
-    pub(crate) fn ask_for_restart(&self) {
-        self.needs_restart.store(true, Ordering::Relaxed);
+    /// The `reason` is for the node's messages.
+    pub(crate) fn ask_for_restart(&self, reason: &'static str) {
+        self.restart_reason.get_or_init(|| reason);
         self.restart_wanted.notify_one();
     }
 
-    pub(crate) fn needs_restart(&self) -> bool {
-        self.needs_restart.load(Ordering::Relaxed)
+    pub(crate) fn restart_reason(&self) -> Option<&'static str> {
+        self.restart_reason.get().copied()
     }
 }

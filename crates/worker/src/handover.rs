@@ -101,7 +101,9 @@ impl RunningCell<'_> {
         tokio::select! {
             biased;
             // The export then has another name, and this node may miss the board that holds its new cells back.
-            _ = until_saved(self.shared, handover.from), if handover.saved_as.is_none() => self.handle.ask_for_restart(),
+            _ = until_saved(self.shared, handover.from), if handover.saved_as.is_none() => {
+                self.handle.ask_for_restart("its graph now moves by way of the disks");
+            }
             imported = self.read_exports(handover) => return imported,
         }
         std::future::pending().await
@@ -135,7 +137,7 @@ impl RunningCell<'_> {
             if call.start.is_some_and(|start| start.checksum != part.checksum) {
                 // The holder of the listed file may never come back. No disk is to blame.
                 tracing::error!(export = ?call.export, "two copies of an export differ, so the import begins afresh");
-                self.handle.ask_for_restart();
+                self.handle.ask_for_restart("two copies of an export differ");
                 return std::future::pending().await;
             }
             quickest = Some(took.min(quickest.unwrap_or(took)));

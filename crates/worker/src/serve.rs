@@ -97,7 +97,7 @@ impl Server {
             let resent = handle.outbox.read(receiver, start, bytes_max.min(RESENT_BYTES_MAX) as usize);
             resent.map(|resent| resent.part(offset)).unwrap_or_else(|error| {
                 shared.ailments.note_disk_error("reading sent letters", &error);
-                handle.ask_for_restart();
+                handle.ask_for_restart("its sent letters cannot be read");
                 Resent::default()
             })
         };
@@ -228,7 +228,7 @@ impl Server {
 
     fn ask_for_restart(&self, handle: &CopyHandle, error: &io::Error) -> ReadError {
         self.shared.ailments.note_disk_error("reading a result", error);
-        handle.ask_for_restart();
+        handle.ask_for_restart("its results cannot be read");
         ReadError::Unable
     }
 }

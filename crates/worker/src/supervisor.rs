@@ -50,17 +50,14 @@ async fn reconcile(shared: &Arc<Shared>, board: &Board, running: &mut BTreeMap<(
     // Work that comes later does not make the node unready, or a load balancer would drop those that take over from a dead one.
     shared.was_ready.store(shared.is_ready(), Ordering::Relaxed);
     let wanted = assigned(board, shared.host.id());
-    // The letters before the stable checkpoint are being dropped, so a copy that has not reached it never would.
-    let is_useful = |key: &_, handle: &CopyHandle| {
-        let suits = |part: &&MeasureBoard| part.graph == handle.graph && handle.reached() >= part.stable.batch;
-        !handle.needs_restart() && wanted.get(key).is_some_and(suits)
-    };
-    let useless: Vec<_> = running.extract_if(.., |key, copy| !is_useful(key, &copy.handle)).collect();
+    let why_useless = |key: &_, handle: &CopyHandle| reason_to_stop(handle, wanted.get(key).copied());
+    let useless: Vec<_> = running.extract_if(.., |key, copy| why_useless(key, &copy.handle).is_some()).collect();
     let is_retired = |measure| board.handover_from(measure).is_some_and(|handover| !board.runs_old_cells(handover));
     shared.retired.lock().retain(|&(measure, _), _| is_retired(measure));
     // Stop first: the new copies may have been given the room of the old ones.
     for (key, Running { handle, task, .. }) in &useless {
-        tracing::info!(measure = %key.0, copy = ?key.1, reached = %handle.reached(), "stopping");
+        let why = why_useless(key, handle);
+        tracing::info!(measure = %key.0, copy = ?key.1, reached = %handle.reached(), why, "stopping");
         if is_retired(key.0) && handle.readable_through().is_some() {
             handle.outbox.seal();
             handle.outbox.trim(Batch(u64::MAX));
@@ -83,6 +80,17 @@ async fn reconcile(shared: &Arc<Shared>, board: &Board, running: &mut BTreeMap<(
         }
     }
     shared.board_version.store(board.version, Ordering::Relaxed);
+}
+
+/// Why a copy cannot go on, if it cannot. `part` is its graph's part of the board, unless the copy is no longer to run here.
+fn reason_to_stop(handle: &CopyHandle, part: Option<&MeasureBoard>) -> Option<&'static str> {
+    match part {
+        None => Some("this node is no longer to run it"),
+        Some(part) if part.graph != handle.graph => Some("its graph's entry in the catalogue has changed"),
+        // The letters before the stable checkpoint are being dropped, so a copy that has not reached it never would.
+        Some(part) if handle.reached() < part.stable.batch => Some("it is behind the stable checkpoint"),
+        Some(_) => handle.restart_reason(),
+    }
 }
 
 /// The copies that `node` should run, each with its graph's part of the board.
@@ -112,7 +120,7 @@ fn start(shared: &Arc<Shared>, measure: MeasureId, sender: Sender, part: &Measur
             };
             let Err(error) = error;
             shared.ailments.note_disk_error("running a copy", &error);
-            handle.ask_for_restart();
+            handle.ask_for_restart("its disk has failed");
         }
     });
     Some(Running { handle, task, leases })

@@ -54,7 +54,7 @@ async fn seek_pending(shared: &Arc<Shared>, which: Holding) {
     }
     // This copy lost the file, or had gone past before it was ordered. If no other has it, a replay must make it.
     if let Some(copy) = copy.filter(|copy| copy.reached() >= which.batch) {
-        copy.ask_for_restart();
+        copy.ask_for_restart("only a replay can make a checkpoint that was ordered late, to free room, or was lost");
     }
 }
 
