@@ -7,7 +7,7 @@
 and a lone edge has come to cost 63 bytes. Three cells with twins would be worse: a node would hold two, each with working memory of its own.
 
 **Fix.** Such a node set 12 MiB aside for its process, mostly for code, which it [can now do without](bug-smallest-nodes-pass-cap.md). In a cluster whose replicas
-leave the matching one cell, 7 of those are room. It is full at 530,000. Other clusters have the room that they had.
+leave the matching one cell, 7 of those are room. It is full at 530,000.
 
 **Cost.** Those nodes come nearer to their cap, and so unmap their code sooner. Full and under siege, one had 44 MiB of its own, and peaked at under 60.
 

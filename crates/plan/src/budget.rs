@@ -16,8 +16,9 @@
 //! sixteenth is for the allocator's waste and the rest is room. With less, all but the process shrink, a little faster
 //! than in proportion.
 //!
-//! Where replicas leave a matching only one cell, a node holds the whole graph. If it has the log too, 7 of its process's
-//! 12 are room. They are those of the program's own pages, which a node unmaps when it nears its cap.
+//! Among three workers, replicas leave a matching only one cell, and a node holds the whole graph. So in a cluster that asks for
+//! replicas, whatever size it begins with, 7 of the 12 of a log node's process are room.
+//! They are those of the program's own pages, which a node unmaps when it nears its cap.
 
 use roundhouse_protocol::Roles;
 use serde::{Deserialize, Serialize};

@@ -49,7 +49,7 @@ pub struct Plan {
     pub(crate) founders: Vec<NodeEntry>,
     pub(crate) policies: Vec<Policy>,
     pub(crate) replicas: usize,
-    /// Whether it was founded with replicas of the matching, and with too few workers to give those more than one cell.
+    /// Whether it asks for replicas of the matching which have only one cell among the fewest workers. Any cluster may come to those.
     pub(crate) has_whole_replicas: bool,
 }
 
@@ -79,7 +79,7 @@ impl Plan {
         let usual_replicas = REPLICAS + usize::from(runs_on_all || is_vast);
         let replicas = worker_count.min(cluster.checkpoint_replicas.unwrap_or(usual_replicas));
         let founders = configs.into_iter().zip(roles).map(|(node, roles)| entry(cluster, node, roles)).collect();
-        let Policy { grid, copies, .. } = policies[MATCHING.index()];
+        let Policy { grid, copies, .. } = shape::policies(cluster, REPLICAS, REPLICAS)[MATCHING.index()];
         let has_whole_replicas = copies > 1 && grid.cell_count() == 1;
         Ok(Self { cluster: cluster.clone(), founders, policies, replicas, has_whole_replicas })
     }
