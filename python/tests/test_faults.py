@@ -1,5 +1,7 @@
 """The client while nodes fail."""
 
+import multiprocessing
+import os
 import signal
 import time
 
@@ -71,3 +73,24 @@ def test_a_subscriber_misses_no_batch_when_its_gateway_dies(start: Start) -> Non
         changes = next(feed)
         pairs = pairs - set(changes.removed) | set(changes.added)
         assert (changes.batch, changes.is_snapshot, pairs) == (batch, False, set(writer.pairs(batch=batch)))
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_a_forked_process_shares_neither_a_connection_nor_a_producer(cluster: Cluster, client: Client) -> None:
+    client.insert("compat", [(0, 0)])
+    inherited = open_sockets()
+
+    def write() -> None:
+        client.insert("compat", [(1, 1)])
+        assert open_sockets() - inherited, "it could have read an answer that was meant for its parent"
+
+    child = multiprocessing.get_context("fork").Process(target=write)
+    child.start()
+    child.join()
+    assert child.exitcode == 0
+    assert client.matching(after=client.insert("compat", [(2, 2)])).edges == 3
+
+
+def open_sockets() -> set[str]:
+    targets = (os.path.realpath(f"/proc/self/fd/{number}") for number in os.listdir("/proc/self/fd"))
+    return {os.path.basename(target) for target in targets if "socket:" in target}

@@ -51,13 +51,20 @@ class Gateways:
             raise ValueError("a client needs the address of at least one gateway")
         self._turn = random.SystemRandom().randrange(len(self._urls))
         self._headers = {"Authorization": f"Bearer {token.strip()}"} if token else {}
-        self._pool = urllib3.PoolManager(
-            len(self._urls), ca_certs=ca_file and os.fspath(ca_file), maxsize=4, retries=False
-        )
+        self._ca_file = ca_file and os.fspath(ca_file)
+        self._pools: dict[int, urllib3.PoolManager] = {}
         self.patience_s = _PATIENCE_S if patience_s is None else patience_s
         self._gives_up_early = patience_s is None
         self._ticket = "0"
         self._taken_over: set[str | None] = {None}
+
+    @property
+    def _pool(self) -> urllib3.PoolManager:
+        """This process's own. On a connection that a fork has shared, either side may read the other's answer."""
+        if (process := os.getpid()) not in self._pools:
+            pool = urllib3.PoolManager(len(self._urls), ca_certs=self._ca_file, maxsize=4, retries=False)
+            self._pools = {process: pool}
+        return self._pools[process]
 
     def close(self) -> None:
         """Closes the idle connections."""

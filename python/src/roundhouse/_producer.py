@@ -1,6 +1,7 @@
 """Writing: each request is applied exactly once, however often it has to be sent."""
 
 import json
+import os
 import secrets
 import threading
 import time
@@ -62,6 +63,7 @@ class Producer:
     def __init__(self, gateways: Gateways, name: str | None, next_seq: int) -> None:
         self._gateways = gateways
         self._is_anonymous = name is None
+        self._process = os.getpid()
         self._lock = threading.Lock()
         self.place = _fresh() if name is None else _Place(name, next_seq, time.time())
 
@@ -105,8 +107,9 @@ class Producer:
     def _begin(self) -> None:
         if self.place.unsaved is not None or self.place.unanswered is not None:
             raise RoundhouseError("the outcome of the last write is unknown; call resume() first")
-        if self._is_anonymous and time.time() - self.place.used_at > _IDLE_MAX_S:
-            self.place = _fresh()
+        # After a fork, the name and its numbers stay the parent's.
+        if self._is_anonymous and (time.time() - self.place.used_at > _IDLE_MAX_S or self._process != os.getpid()):
+            self.place, self._process = _fresh(), os.getpid()
         self.place = replace(self.place, sent_at=time.time())
 
     def _target(self, graph: str, route: str) -> str:
