@@ -130,3 +130,8 @@ def test_input_is_saved_exactly_or_not_at_all(cluster: Cluster, client: Client, 
     for rows in taken:
         assert set(cluster.client().pairs(graph="bids", after=client.insert("bids", rows))) == {(17, 44), (18, 40)}
         assert client.matching(graph="bids", after=client.delete("bids", FRAME)).edges == 0
+
+
+def test_columns_that_can_be_read_only_once_lose_no_row(client: Client) -> None:
+    columns = {"src": (TOP - load for load in range(2)), "dst": map(int, [TOP, TOP - 5])}
+    assert set(client.pairs(after=client.insert("compat", columns))) == {(TOP, TOP), (TOP - 1, TOP - 5)}

@@ -37,6 +37,8 @@ _EXACT_BITS = {pa.float16(): 11, pa.float32(): 24, pa.float64(): 53}
 
 _TEXTS = {pa.string(), pa.large_string(), pa.string_view(), pa.binary(), pa.large_binary(), pa.binary_view()}
 
+_ARRAY_METHODS = ("__array__", "__arrow_array__", "__arrow_c_array__")
+
 _NAMED_TWICE = object()
 """Stands for the columns that share a name, which matters only if that one is chosen."""
 
@@ -207,6 +209,8 @@ def _sequence(columns: Mapping[str, Any], name: str) -> Any:
 def _column(columns: Mapping[str, Any], name: str) -> Any:
     values = _sequence(columns, name)
     if not isinstance(values, pa.ChunkedArray):
+        # It may be gone through twice below, and a generator would be empty the second time.
+        values = values if any(hasattr(values, method) for method in _ARRAY_METHODS) else list(values)
         try:
             values = pa.array(values)
         except OverflowError:
