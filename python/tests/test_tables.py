@@ -135,3 +135,34 @@ def test_input_is_saved_exactly_or_not_at_all(cluster: Cluster, client: Client, 
 def test_columns_that_can_be_read_only_once_lose_no_row(client: Client) -> None:
     columns = {"src": (TOP - load for load in range(2)), "dst": map(int, [TOP, TOP - 5])}
     assert set(client.pairs(after=client.insert("compat", columns))) == {(TOP, TOP), (TOP - 1, TOP - 5)}
+
+
+class DatabaseRow(tuple[int, ...]):
+    """Like SQLAlchemy's, whose class does not know its fields."""
+
+    @property
+    def _fields(self) -> tuple[str, ...]:
+        return ("dst", "src")
+
+
+def test_the_names_of_a_rows_fields_are_heeded(client: Client) -> None:
+    client.create_graph("bids", weighted=True)
+    bid = pd.DataFrame({"load": [17], "carrier": [44], "weight": [950], "left": [17], "right": [44]})
+    refused: list[Any] = [bid[["load", "carrier"]].to_records()]
+    for order in (["right", "left"], ["load", "weight"], ["weight", "load", "carrier"], ["right", "left", "weight"]):
+        refused += [bid[order].itertuples(index=False), bid[order].to_records(index=False)]
+    for rows in refused:
+        with pytest.raises(ValueError, match=r"index|order"):
+            client.insert("bids", rows)
+    assert client.next_seq == 1
+
+    taken: list[Any] = [
+        FRAME[:1].to_records(),
+        FRAME[["dst", "src"]][:1].to_records(index=False),
+        bid[["load", "carrier", "weight"]].to_records(index=False),
+        bid[["left", "right"]].itertuples(index=False),
+        [DatabaseRow((44, 17))],
+    ]
+    for rows in taken:
+        assert list(client.pairs(graph="bids", after=client.insert("bids", rows))) == [(17, 44)]
+        assert client.matching(graph="bids", after=client.delete("bids", FRAME)).edges == 0

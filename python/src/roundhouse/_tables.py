@@ -67,7 +67,7 @@ def edge_updates(
         if len(columns) != 2 and not {"src", "dst"} <= columns.keys():
             raise ValueError(f"choose src and dst among the columns {list(columns)}")
         src, dst = ("src", "dst") if {"src", "dst"} <= columns.keys() else columns
-        if src in {"dst", "right", *_NO_END} or dst in {"src", "left", *_NO_END}:
+        if _belie_their_order(src, dst):
             raise ValueError(f"choose src and dst: the columns {list(columns)} do not seem to be those, in that order")
     if op == "insert" and "op" in columns.keys() - {src, dst, weight} and _has_other_ops(columns):
         raise ValueError("the column 'op' says that not all rows are inserts: give the table to `apply`")
@@ -175,8 +175,9 @@ def _columns_of_rows(rows: list[Any], may_have_weights: Callable[[], bool]) -> d
     # Text has a length and items too, so that "12" would pass for the edge (1, 2).
     if any(issubclass(kind, str | bytes) or not issubclass(kind, Sized) for kind in kinds):
         raise TypeError("each edge must be a tuple: (src, dst), or (src, dst, weight)")
-    labels = {getattr(kind, "_fields", ()) for kind in kinds}
-    if telling := [fields for fields in labels if {"src", "dst", "capacity"} & set(fields)]:
+    labels = {()} if kinds <= {tuple, list} else set(map(_field_names, rows))
+    is_pair = len(labels) == 1 and all(len(set(fields)) == 2 for fields in labels)
+    if telling := [fields for fields in labels if is_pair or {"src", "dst", "capacity"} & set(fields)]:
         if len(labels) > 1:
             raise ValueError(f"some rows have the fields {telling[0]}, and others do not")
         return {name: [row[at] for row in rows] for at, name in enumerate(telling[0])}
@@ -186,9 +187,22 @@ def _columns_of_rows(rows: list[Any], may_have_weights: Callable[[], bool]) -> d
     # They may be the rows of `itertuples()`, which begin with the table's index.
     if widths == {3} and not may_have_weights():
         raise ValueError("the graph has no weights, so its edges are (src, dst)")
-    if widths == {3} and any(fields[:1] == ("Index",) for fields in labels):
+    if widths == {3} and any(fields[:1] in (("Index",), ("index",)) for fields in labels):
         raise ValueError("the rows begin with a table's index: give the table itself, or `itertuples(index=False)`")
+    if odd := [fields for fields in labels if len(fields) > 1 and _belie_their_order(*fields)]:
+        raise ValueError(f"the fields {odd[0]} do not seem to be in the order (src, dst, weight)")
     return {name: [row[at] for row in rows] for at, name in enumerate(["src", "dst", "weight"][: max(widths)])}
+
+
+def _field_names(row: Any) -> tuple[str, ...]:
+    """Those of a named tuple, a database's row or a record of NumPy."""
+    return tuple(getattr(row, "_fields", None) or getattr(getattr(row, "dtype", None), "names", None) or ())
+
+
+def _belie_their_order(src: str, dst: str, weight: str = "weight", *_: str) -> bool:
+    """Whether the names of the columns that come in these places say that they hold something else."""
+    is_end_misplaced = src in {"dst", "right", *_NO_END} or dst in {"src", "left", *_NO_END}
+    return is_end_misplaced or weight in {"left", "right", *_NO_END} - {"weight"}
 
 
 def _sequence(columns: Mapping[str, Any], name: str) -> Any:
