@@ -39,7 +39,7 @@ async fn check(State(names): State<Arc<Names>>, request: Request, next: Next) ->
 fn objection(names: &Names, headers: &HeaderMap) -> Option<&'static str> {
     let header = |name: &str| headers.get(name).map(|value| value.to_str().unwrap_or("?"));
     let host = header("host");
-    if host.is_some_and(|host| !names.include(host)) {
+    if host.is_some_and(|host| !names.include(host) && !is_placeholder(host, headers)) {
         return Some(
             "a gateway without tokens does not answer to this Host: add it to `gateway_names` in the configuration",
         );
@@ -53,6 +53,13 @@ fn objection(names: &Names, headers: &HeaderMap) -> Option<&'static str> {
         (site, None) => site.is_some_and(|site| site != "none"),
     };
     is_foreign.then_some("a gateway without tokens serves no web page but its own console")
+}
+
+/// Whether `host` is only the word that a program puts into a head which it writes by hand, as in `Host: x`.
+///
+/// A browser names the port unless that is 80. And it always sends `Accept-Encoding`, which no page can take out.
+fn is_placeholder(host: &str, headers: &HeaderMap) -> bool {
+    !host.contains(['.', ':']) && !["accept-encoding", "origin"].into_iter().any(|name| headers.contains_key(name))
 }
 
 impl Names {
@@ -105,6 +112,23 @@ mod tests {
         {
             let head = format!("Host: {name}; Origin: http://{name}; Sec-Fetch-Site: same-origin");
             assert!(!is_served(&local, &head), "{head}");
+        }
+    }
+
+    #[test]
+    fn a_program_may_write_any_word_for_the_host_and_a_page_may_not() {
+        let none = Names(BTreeSet::new());
+        for head in ["Host: x", "Host: roundhouse; User-Agent: probe; Connection: close", "Host: "] {
+            assert!(is_served(&none, head), "{head}");
+        }
+        for head in [
+            "Host: intranet; Accept-Encoding: gzip, deflate",
+            "Host: intranet; Accept-Encoding: identity; Range: bytes=0-",
+            "Host: intranet; Origin: http://intranet",
+            "Host: intranet:7400",
+            "Host: evil.example",
+        ] {
+            assert!(!is_served(&none, head), "{head}");
         }
     }
 }

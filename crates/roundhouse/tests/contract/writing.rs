@@ -1,6 +1,8 @@
 //! The contract's section "Writing".
 
 use std::collections::BTreeSet;
+use std::io::{Write, read_to_string};
+use std::net::TcpStream;
 
 use roundhouse_client::Update;
 use roundhouse_workload::reference::digest;
@@ -164,4 +166,16 @@ fn a_leader_that_stalls_in_the_middle_of_a_request_fails_no_calm_test() {
         cluster.await_health();
     }
     assert_eq!(cluster.gateway(0).await_batch(1).number("edges"), 1);
+}
+
+#[test]
+fn a_head_that_is_written_by_hand_is_served() {
+    let cluster = Cluster::new(1, "");
+    let head = format!("POST {UPDATES} HTTP/1.1\r\nHost: x\r\nConnection: close\r\nContent-Type: text/csv\r\n");
+    let answer = eventually("an answer", || {
+        let mut socket = TcpStream::connect(&cluster.gateway(0).address).unwrap();
+        write!(socket, "{head}Content-Length: 10\r\n\r\ninsert,1,2").unwrap();
+        Some(read_to_string(socket).unwrap()).filter(|answer| !answer.starts_with("HTTP/1.1 503"))
+    });
+    assert!(answer.starts_with("HTTP/1.1 200"), "{answer}");
 }
