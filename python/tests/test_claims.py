@@ -118,3 +118,20 @@ def test_a_booking_is_released_though_the_write_that_broke_it_off_is_refused(cli
         finally:
             client._gateways.patience_s = 60
     assert client.claim(12, 40, 8)
+
+
+@pytest.mark.parametrize("by_command", [False, True])
+def test_a_release_ends_a_killed_programs_claim_that_is_in_its_own_batch(start: Start, by_command: bool) -> None:
+    cluster = start(1, "--manual-batches")
+    client = cluster.client()
+    client.insert("compat", [(12, 40)])
+    # This leaves the claim saved and not judged, as a kill would.
+    cluster.run("load", "-", "--src", 1, "--dst", 2, "--owner", 3, stdin=b"12,40,7\n")
+    with ThreadPoolExecutor() as pool:
+        release = pool.submit(
+            lambda: cluster.run("release", 12, 40, "--owner", 7) if by_command else cluster.client().release(12, 40, 7)
+        )
+        eventually("the release to be saved", lambda: cluster.saved_updates() > 2)
+        eventually("the release to end", lambda: client.close_batch() and release.done())
+        release.result()
+    assert client.partner("left", 12, min_batch=client.close_batch()).owner is None

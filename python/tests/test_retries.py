@@ -27,6 +27,10 @@ def scripted(*answers: bytes, tickets: list[str] | None = None) -> Iterator[tupl
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
+            # A release may look whether it has ended the claim.
+            if "/matching/left/" in self.path:
+                self.wfile.write(answer(200, b'{"right": null, "owner": null}'))
+                return
             requests.append((self.path, self.rfile.read(int(self.headers.get("Content-Length", 0)))))
             if tickets is not None:
                 tickets.append(self.headers["Roundhouse-Ticket"])

@@ -77,9 +77,16 @@ impl Booking {
     pub async fn release(self, out: &mut impl Write) -> Result<()> {
         let Self { left, right, owner, graph, json, connect } = self;
         let client = connect.client()?;
-        let receipt = client.producer().taking_over().send(graph, &[Claim { left, right, owner }.release()]).await?;
-        let shown =
-            client.on(graph).matching(At::showing(receipt)).await.context("it is saved, but no result shows it yet")?;
+        let mut producer = client.producer().taking_over();
+        // A killed command's claim may be saved in the release's own batch, and is then judged after it.
+        let (receipt, shown) = loop {
+            let receipt = producer.send(graph, &[Claim { left, right, owner }.release()]).await?;
+            let shown = client.on(graph).left(left, At::showing(receipt)).await;
+            let shown = shown.context("it is saved, but no result shows yet whether the claim has ended")?;
+            if (shown.right, shown.owner) != (Some(right), Some(owner)) {
+                break (receipt, shown);
+            }
+        };
         Ok(match json {
             true => write_json(out, &receipt),
             false => {

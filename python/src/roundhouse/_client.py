@@ -203,10 +203,21 @@ class Client:
         return outcome
 
     def release(self, left: Vertex, right: Vertex, owner: int, *, graph: Graph = "compat") -> Receipt:
-        """Ends a claim, if `owner` holds it. That includes one whose outcome this client never learned."""
+        """Ends a claim, if `owner` holds it. That includes one whose outcome this client never learned.
+
+        It also includes one that a killed run has left. For that, a release in the same batch as this client's first
+        write to the graph returns only once that batch is published.
+        """
         claim = self._claim(graph, left, right, owner)
         self._producer.settle(claim)
-        return self._producer.send(graph, release_update(claim.left, claim.right, claim.owner))
+        update = release_update(claim.left, claim.right, claim.owner)
+        receipt = self._producer.send(graph, update)
+        # A claim that is saved in the release's own batch is judged after it.
+        if receipt.batch <= self._producer.first_batches[graph]:
+            shown = json.loads(self._read(graph, f"matching/left/{claim.left}", {"after": receipt})[1])
+            if (shown["right"], shown["owner"]) == (claim.right, claim.owner):
+                return self._producer.send(graph, update)
+        return receipt
 
     @contextmanager
     def booking(self, left: Vertex, right: Vertex, owner: int, *, graph: Graph = "compat") -> Iterator[ClaimOutcome]:

@@ -65,6 +65,8 @@ class Producer:
         self._is_anonymous = name is None
         self._process = os.getpid()
         self._lock = threading.Lock()
+        self.first_batches: dict[str, int] = {}
+        """For each graph, the batch of its first request. Nothing that a killed run has sent is in a later one."""
         self.place = _fresh() if name is None else _Place(name, next_seq, time.time())
 
     def send(self, graph: str, updates: pa.Table, graph_id: int | None = None) -> Receipt:
@@ -134,6 +136,7 @@ class Producer:
         except BaseException as error:
             error.add_note("The pair may be held. Claim it again to find out, or release it.")
             raise
+        self.first_batches.setdefault(claim.graph, outcome.batch)
         self.place = _Place(place.name, place.next_seq + 1, started_at)
         return outcome
 
@@ -174,6 +177,7 @@ class Producer:
             numbered=(place.next_seq, place.sent_at),
             writes_to=place.graph,
         )
+        self.first_batches.setdefault(place.graph, receipt.batch)
         unsaved, saved_rows = rest if len(rest) else None, place.saved_rows + len(rows)
         self.place = replace(
             place,
