@@ -228,3 +228,12 @@ fn damaged_requests_leave_it_serving() {
         prop_assert!(rest(open(address, CLOSE)).unwrap().ends_with("hello"));
     });
 }
+
+/// Some clients end a body with a line break that its length leaves out.
+#[test]
+fn bytes_behind_the_last_request_do_not_cost_its_answer() {
+    let address = start();
+    assert!(rest(open(address, format!("{}ok\r\n", echo_head(2)))).unwrap().ends_with("ok"));
+    let long = rest(open(address, "GET /long HTTP/1.1\r\nConnection: close\r\n\r\n\r\n")).unwrap();
+    assert!(long.ends_with("\r\n0\r\n\r\n"));
+}

@@ -198,7 +198,7 @@ impl Server {
                 None => (response, None),
             };
             send::respond(&mut client, &self.spooler, response, manners).await?;
-            if is_refused {
+            if is_refused || (!manners.keeps_alive && client.has_sent_more()) {
                 client.hear_out().await?;
             }
             if !manners.keeps_alive {

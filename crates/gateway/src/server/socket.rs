@@ -117,6 +117,11 @@ impl<'a> Client<'a> {
         Ok(())
     }
 
+    /// Whether any of its bytes are waiting to be read.
+    pub fn has_sent_more(&self) -> bool {
+        try_peek(self.socket, |bytes| Some(!bytes.is_empty())).unwrap_or(false)
+    }
+
     /// Discards what the client still sends. Closing on unread bytes would reset the connection, and a client that
     /// reads only after it has sent everything would never see why it was refused.
     pub async fn hear_out(&mut self) -> io::Result<()> {
