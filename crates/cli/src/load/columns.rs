@@ -83,7 +83,7 @@ impl Choice {
             }
             (_, Some(ends)) => (ends, named("op"), named("weight").filter(|_| is_weighted)),
             (Heading::Bare(3), None) if is_weighted => ((0, 1), None, Some(2)),
-            _ if heading.width() == 2 => ((0, 1), None, None),
+            _ if heading.width() == 2 && !belies_its_order(heading) => ((0, 1), None, None),
             _ => bail!("choose columns with --src and --dst: {}", offer(heading)),
         };
         ensure!(!self.delete || op.is_none(), "its rows name their own ops, so --delete does not apply");
@@ -106,6 +106,14 @@ impl Choice {
             owner: op.and(named("owner")),
         })
     }
+}
+
+/// Whether the names of two columns say that they are not `src` and `dst`, in that order.
+fn belies_its_order(heading: &Heading) -> bool {
+    let Heading::Names(names) = heading else { return false };
+    // The last is what pandas calls an index without a name.
+    let is_no_end = |name: &String| ["op", "weight", "owner", "__index_level_0__"].contains(&name.as_str());
+    names.iter().any(is_no_end) || matches!(&*names[0], "dst" | "right") || matches!(&*names[1], "src" | "left")
 }
 
 fn find(heading: &Heading, column: &str) -> Result<usize> {

@@ -89,6 +89,15 @@ fn other_files_are_refused_before_any_row() {
 }
 
 #[test]
+fn two_columns_whose_names_say_otherwise_are_not_taken_for_the_ends() {
+    for header in ["right,left", "dst,load", "carrier,src", "load,weight", "left,owner"] {
+        let words = read("", format!("{header}\n1,2\n").as_bytes());
+        assert!(words.starts_with("! choose columns with --src and --dst"), "{header}: {words}");
+    }
+    check(&[("", "left,right\n1,2\n", "insert,1,2"), ("--src left --dst right", "right,left\n1,2\n", "insert,2,1")]);
+}
+
+#[test]
 fn a_file_of_another_kind_gives_no_row() {
     for start in [&b"\xfd7zXZ\0\0"[..], b"PK\x03\x04", b"\xff\xfea\0"] {
         assert!(read("", &[start, b",b\n1,2\n"].concat()).starts_with("! it is not CSV"));
