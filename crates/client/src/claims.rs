@@ -77,7 +77,10 @@ impl Producer {
         let body = serde_json::to_vec(&claim).expect("a claim is plain data").into();
         let mut post = Post::new(graph, "matching/claims", body);
         post.is_slow = true;
-        if self.is_owing(&post) { self.repeat(post).await } else { self.begin(post).await }
+        let outcome: ClaimOutcome =
+            if self.is_owing(&post) { self.repeat(post).await } else { self.begin(post).await }?;
+        self.client.note_seen(graph, outcome.batch);
+        Ok(outcome)
     }
 
     /// As [`Self::claim`], but it tries again for as long as the claim is only [contended](Reason::Contended).

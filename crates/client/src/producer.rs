@@ -69,7 +69,7 @@ impl Post {
 
 /// A sender of numbered requests, one at a time. To send in parallel, use several.
 pub struct Producer {
-    client: Client,
+    pub(crate) client: Client,
     name: String,
     next_seq: u64,
     /// The request that has `next_seq`, from when it is first sent until its outcome is known.

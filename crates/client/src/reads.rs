@@ -122,7 +122,7 @@ impl Client {
         Ok(Rows::new(batch, response, self.options.stream_silence_max))
     }
 
-    fn note_seen(&self, graph: Graph, batch: Batch) {
+    pub(crate) fn note_seen(&self, graph: Graph, batch: Batch) {
         self.shared.newest_seen.lock().entry(graph).and_modify(|seen| *seen = batch.max(*seen)).or_insert(batch);
     }
 

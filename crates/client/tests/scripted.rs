@@ -207,3 +207,13 @@ async fn a_claim_of_unknown_outcome_cannot_be_released_until_it_is_repeated() {
     assert!(producer.claim(Graph::Compat, claim).await.unwrap().granted);
     assert_eq!((script.seqs(), producer.next_seq()), (vec!["1".into(); 2], 2));
 }
+
+#[tokio::test]
+async fn no_read_goes_back_before_the_outcome_of_a_claim() {
+    let replies = [Reply::Chunks(&[r#"{"batch": 41, "granted": true}"#]), Reply::Chunks(&[""])];
+    let (script, client) = Script::serve(&replies, unhurried()).await;
+    client.producer().claim(Graph::Compat, Claim { left: 1, right: 2, owner: 7 }).await.unwrap();
+    client.all_claims(At::CACHED).await.unwrap();
+    let (_, target, _) = &script.requests.lock()[1];
+    assert!(target.contains("min_batch=41&"), "{target}");
+}
