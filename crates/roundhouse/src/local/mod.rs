@@ -34,8 +34,12 @@ pub fn config_path(dir: &Path) -> PathBuf {
     dir.join("config.json")
 }
 
+fn output_dir(dir: &Path) -> PathBuf {
+    dir.join("output")
+}
+
 fn output_path(dir: &Path, id: NodeId) -> PathBuf {
-    dir.join(format!("output/node-{id}.txt"))
+    output_dir(dir).join(format!("node-{id}.txt"))
 }
 
 /// Waits until no one else holds the folder, and holds it until the result is dropped.

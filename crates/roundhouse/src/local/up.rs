@@ -1,6 +1,6 @@
 //! `roundhouse up`.
 
-use std::fs;
+use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
@@ -42,10 +42,11 @@ impl Up {
         let dir = dir.with_context(|| format!("cannot use {}", self.dir.display()))?;
         ensure!(dir.to_str().is_some(), "the path of the cluster's folder must be UTF-8");
         super::copies::separate(&dir)?;
+        let turn = take_turn(&dir)?;
         if let Some(memory) = self.settings.memory.filter(|_| super::config_path(&dir).exists()) {
             self.change_memory(&dir, memory.as_u64())?;
         }
-        self.start_all(&dir)?;
+        self.start_all(&dir, Some(turn))?;
         members::finish_interrupted(&dir)?;
         let manifest = ClusterFile::read(&dir.join("cluster.json"))?;
         let urls: Vec<String> = manifest.gateways().map(|address| format!("http://{address}")).collect();
@@ -65,7 +66,7 @@ impl Up {
         ensure!(is_stopped, "the cluster runs with another cap on memory: stop it with `roundhouse down` first");
         // Only the log knows what the cells need, and they may need their old memory to move to a layout that takes less.
         if resize::shrinks(&stored, plan.cluster()) {
-            let agreed = self.start_all(dir).and_then(|()| resize::agree(dir, &plan));
+            let agreed = self.start_all(dir, None).and_then(|()| resize::agree(dir, &plan));
             processes::stop(processes::find(&path)?)?;
             agreed?;
         }
@@ -73,7 +74,8 @@ impl Up {
         Ok(super::write_json(&path, &resize::with_memory(config::read(&path)?, memory_bytes))?)
     }
 
-    fn start_all(&self, dir: &Path) -> Result<()> {
+    /// Gives up the `turn` once the nodes have their processes.
+    fn start_all(&self, dir: &Path, turn: Option<File>) -> Result<()> {
         let lock = super::lock(dir)?;
         ensure!(
             !self.unless_running
@@ -99,7 +101,7 @@ impl Up {
             manifest.nodes.push(member);
         }
         super::write_json(&dir.join("cluster.json"), &manifest)?;
-        drop(lock);
+        drop((lock, turn));
 
         // A node that was joining may not even be able to start.
         let is_needed = |id| plan.cluster().node(id).is_some_and(|node| node.pending.is_none());
@@ -152,6 +154,16 @@ impl Up {
         }
         Ok(Plan::new(&stored)?)
     }
+}
+
+/// Waits until no other `up` is starting nodes, or changing their memory. One that came between would start them with the old cap.
+///
+/// The folder's own lock will not do, as a change of memory may take minutes, and `down` must not wait for that.
+fn take_turn(dir: &Path) -> Result<File> {
+    let folder = super::output_dir(dir);
+    fs::create_dir_all(&folder)
+        .and_then(|()| super::lock(&folder))
+        .with_context(|| format!("cannot use {}", folder.display()))
 }
 
 pub(super) fn start(dir: &Path, member: &NodeEntry) -> Result<Child> {

@@ -94,6 +94,18 @@ fn up_starts_only_what_is_not_running_and_keeps_its_settings() {
 }
 
 #[test]
+fn several_ups_that_lower_the_memory_at_once_leave_the_cluster_running() {
+    let dir = Dir::new();
+    dir.up("--nodes 3 --memory 128MiB");
+    dir.run("down");
+    let ups = [(); 3].map(|()| dir.command("up --memory 64MiB").stdout(Stdio::null()).stderr(Stdio::piped()).spawn());
+    for output in ups.map(|up| up.unwrap().wait_with_output().unwrap()) {
+        assert!(output.status.success(), "{output:?}");
+    }
+    assert!(dir.run("graphs").status.success());
+}
+
+#[test]
 fn a_command_whose_words_nobody_reads_still_says_by_its_status_how_it_went() {
     let dir = Dir::new();
     for (words, code) in [("up --nodes 1", 0), ("up --nodes 3", 1), ("down", 0)] {
