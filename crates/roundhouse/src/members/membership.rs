@@ -118,6 +118,18 @@ impl Membership {
         self.pending().iter().filter(|(_, other)| *other == pending).try_for_each(|(rival, _)| self.withdraw(rival))
     }
 
+    /// Sees through the workers that an interrupted `add` has listed on this machine. They may run already, and do nothing.
+    pub fn finish_earlier_workers(&mut self) -> Result<()> {
+        let Some(dir) = self.dir.clone() else { return Ok(()) };
+        for (new, pending) in self.pending().into_iter().filter(|(node, it)| !node.roles.log && *it == Pending::Add) {
+            let Some(node) = self.plan.cluster().present().find(|node| node.id == new.id) else { continue };
+            local::members::start(&dir, &self.plan, node)?;
+            self.finish(&new, pending)?;
+            remark!("node {} has joined too, which another command had begun", new.id);
+        }
+        Ok(())
+    }
+
     pub fn is_pending(&self, id: NodeId) -> bool {
         self.plan.cluster().node(id).is_some_and(|node| node.pending.is_some())
     }

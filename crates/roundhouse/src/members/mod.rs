@@ -85,6 +85,7 @@ impl Add {
         for new in workers.iter().filter(|new| !new.roles.log) {
             members.finish(new, Pending::Add)?;
         }
+        members.finish_earlier_workers()?;
         for (voter, pending) in members.pending().into_iter().filter(|(node, it)| node.roles.log && *it == Pending::Add)
         {
             remark!("node {0} has yet to join the log: start it, or call that off with `drain --id {0}`", voter.id);

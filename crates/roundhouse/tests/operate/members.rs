@@ -122,3 +122,25 @@ async fn an_interrupted_add_to_a_lone_node_is_finished_by_up() {
     interrupt(&dir, "add");
     assert_eq!(insert(&up(&dir)[1..], 2).await, 2);
 }
+
+#[tokio::test]
+async fn the_workers_of_an_interrupted_add_join_with_those_of_the_next() {
+    let dir = Dir::new();
+    let nodes = dir.up("--nodes 3");
+    succeeds(&dir, "down");
+    interrupt(&dir, "add");
+    // Not by `up`, which would finish it.
+    let running = Vec::from_iter(nodes.iter().map(|node| crate::command(node).stderr(Stdio::null()).spawn().unwrap()));
+    let output = dir.run("add");
+    let words = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && words.contains("node 4 is a worker"), "{output:?}");
+    assert!(!fs::read_to_string(dir.0.path().join("config.json")).unwrap().contains("pending"), "{output:?}");
+    let client = Client::new(nodes.iter().filter_map(|node| node["http"].as_str())).unwrap();
+    let began = std::time::Instant::now();
+    while client.members().await.unwrap().len() < 5 {
+        assert!(began.elapsed().as_secs() < 120, "a worker has not joined");
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    }
+    succeeds(&dir, "down");
+    running.into_iter().for_each(|mut node| drop(node.wait()));
+}
