@@ -145,6 +145,19 @@ fn down_finds_a_paused_node_that_someone_else_restarted_and_spares_other_cluster
 }
 
 #[test]
+fn down_finds_the_nodes_of_a_folder_that_has_been_moved_or_was_behind_a_link() {
+    let (dir, other) = (Dir::new(), Dir::new());
+    let (old, new) = (dir.0.path(), other.0.path());
+    std::os::unix::fs::symlink(old.parent().unwrap(), new.join("link")).unwrap();
+    for (name, given) in [("moved", new.join("moved")), ("gone", new.join("link").join(old.file_name().unwrap()))] {
+        let nodes = dir.up("--nodes 1");
+        fs::rename(old, new.join(name)).unwrap();
+        let output = Command::new(env!("CARGO_BIN_EXE_roundhouse")).args(["down", "--dir"]).arg(given).output();
+        assert!(output.unwrap().status.success() && !is_running(&nodes[0]), "{name}");
+    }
+}
+
+#[test]
 fn clusters_that_start_at_once_share_no_address() {
     let dirs = [(); 4].map(|()| Dir::new());
     let clusters = std::thread::scope(|scope| {
