@@ -8,10 +8,9 @@ with its next result, but an import has none, and manual batches give a halted g
 
 **Fix.** A graph that has halted is offered no layout, and the ledger declines its move. The note goes when any job of it is reported.
 
-Still open: a graph that stops in the middle of its move holds up other graphs' moves, and backups, until it is mended or dropped. A move
-cannot be undone, and the ledger's accounts of room allow one at a time.
+A graph that stops in the middle of its move has [an entry of its own](bug-a-failing-move-holds-up-others.md).
 
 **Cost.** None.
 
 **Test.** `a_graph_whose_job_panics_begins_no_move_and_so_holds_up_no_other` and `a_mended_program_goes_on_from_a_move_whose_import_panics` in
-`sim/tests/troubled`. `other_graphs_spread_while_the_import_of_one_keeps_failing` is expected to fail.
+`sim/tests/troubled`.

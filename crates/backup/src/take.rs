@@ -4,6 +4,7 @@
 //! claims come first, since that is a race with the next checkpoint. The checkpoints, which are the bulk, are leased.
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +15,7 @@ use roundhouse_client::{Definition, Graph};
 use roundhouse_host::Host;
 use roundhouse_model::{Batch, MeasureId, Update};
 use roundhouse_protocol::{
-    Board, CloseForAll, GetBoard, GetStatus, GraphEntry, LogClient, MeasureBoard, Newest, Positions,
+    Board, CloseForAll, GetBoard, GetStatus, GraphEntry, LogClient, MeasureBoard, MeasureStatus, Newest, Positions,
 };
 use roundhouse_rounds::{Figures, Kind, Kinds, Measure};
 use tokio::time::{Instant, sleep, timeout};
@@ -80,9 +81,9 @@ impl Source {
 
     async fn attempt(&self, named: Option<Batch>, archive: &Archive) -> Result<Manifest> {
         let board = self.log.ask(&GetBoard, self.patience).await?;
-        ensure!(board.handovers.is_empty(), Missed("a graph that is moving to another grid".into()));
         board.nodes.iter().for_each(|node| self.host.net().assume(node.id, &node.address));
         let chosen = self.choose(&board, named)?;
+        ensure_steady(&chosen, &board, &self.log.ask(&GetStatus, self.patience).await?.measures, named)?;
         let copying = async {
             let reached = self.reach(&board, &chosen, named).await?;
             let copies = stream::iter(&chosen).map(|&(id, part)| self.copy_checkpoints(id, part));
@@ -293,5 +294,52 @@ impl Source {
             graph_digest: format!("{graph_digest:016x}"),
         };
         Ok((contents, claims))
+    }
+}
+
+/// Fails if one of the `chosen` graphs is moving, or will not come to the batch. What the others do does not matter.
+fn ensure_steady(
+    chosen: &[Chosen<'_>],
+    board: &Board,
+    measures: &BTreeMap<MeasureId, MeasureStatus>,
+    named: Option<Batch>,
+) -> Result<()> {
+    let is_moving = |id| board.handover_to(id).is_some();
+    for &(id, _) in chosen {
+        let Some(MeasureStatus { name, published, is_halted: true, .. }) = measures.get(&id) else { continue };
+        ensure!(
+            !is_moving(id) && named.is_some_and(|batch| batch <= *published),
+            "the job of graph {name} keeps failing, so it has no result to back up: see the status, and meanwhile \
+             name the other graphs with --graph"
+        );
+    }
+    ensure!(!chosen.iter().any(|&(id, _)| is_moving(id)), Missed("a graph that is moving to another grid".into()));
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use roundhouse_plan::{Cluster, Plan};
+    use roundhouse_protocol::Handover;
+
+    use super::*;
+
+    #[test]
+    fn a_move_that_keeps_failing_is_named_and_holds_up_no_backup_of_other_graphs() {
+        let mut board = Plan::new(&Cluster::of_size(3)).unwrap().first_board(2);
+        let [other, from, to] = [0, 1, 2].map(MeasureId);
+        board.measures.insert(to, board.measures[&from].clone());
+        board.handovers.push(Handover { from, to, saved_as: None, is_imported: false });
+        let outcome = |ids: &[MeasureId], is_halted| {
+            let (memory_bytes, published, saved_updates, waiting_ms, freshness_ms) = Default::default();
+            let name = "routes".into();
+            let status =
+                MeasureStatus { name, memory_bytes, published, saved_updates, waiting_ms, freshness_ms, is_halted };
+            let chosen = Vec::from_iter(ids.iter().map(|id| (*id, &board.measures[id])));
+            ensure_steady(&chosen, &board, &[(to, status)].into(), None)
+        };
+        assert!(outcome(&[other], true).is_ok() && outcome(&[other], false).is_ok());
+        assert!(outcome(&[other, from, to], false).unwrap_err().is::<Missed>());
+        assert!(outcome(&[other, from, to], true).unwrap_err().to_string().contains("graph routes keeps failing"));
     }
 }

@@ -28,10 +28,14 @@ impl Ledger {
         urgent
     }
 
-    /// Notes that the oldest job of `measure` keeps failing, if it still has one.
+    /// Notes that a cell of `measure` keeps failing, if anything still waits for it.
     pub(crate) fn halt(&mut self, measure: MeasureId) {
-        let track = self.track_mut(measure);
-        track.is_halted = !track.in_flight.is_empty();
+        self.track_mut(measure).is_halted = self.is_awaited(measure);
+    }
+
+    /// Whether a job waits for the cells of `measure`, or a move for their first checkpoint.
+    pub(crate) fn is_awaited(&self, measure: MeasureId) -> bool {
+        !self.track(measure).in_flight.is_empty() || self.board().handover_to(measure).is_some()
     }
 
     /// What keeps `measure` from taking another job, if anything does.
@@ -131,6 +135,7 @@ impl Ledger {
         (board.stable, board.pending) = (Checkpoint { batch, closed_at }, None);
         if let Some(handover) = self.board().handover_to(measure) {
             self.remove_track(handover.from);
+            self.track_mut(measure).is_halted = false;
         }
     }
 

@@ -21,6 +21,9 @@ use serde::{Deserialize, Serialize};
 use crate::seats::Member;
 use crate::{Closing, Duty, FirstPlacement, Ledger, Move, Standing};
 
+/// A graph whose import has been refused this often has halted, although it goes on trying.
+const REFUSED_IMPORTS_MAX: usize = 3;
+
 /// All that the ledger needs to give a graph another layout.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Regrid {
@@ -51,9 +54,9 @@ impl Ledger {
         self.has(measure) && self.board().handover_from(measure).is_none()
     }
 
-    /// Whether some graph has two layouts.
+    /// Whether some graph has two layouts, and is expected to be rid of one soon. One that has halted must hold up no other.
     pub fn is_moving(&self) -> bool {
-        !self.board().handovers.is_empty()
+        self.board().handovers.iter().any(|handover| !self.track(handover.to).is_halted)
     }
 
     /// The newest layout of the graph that has or had the layout `measure`.
@@ -71,7 +74,7 @@ impl Ledger {
     /// Begins a handover in the entry that has just been counted, and says whether that was still possible.
     pub(crate) fn regrid(&mut self, regrid: &Regrid) -> bool {
         let (from, to) = (regrid.from, self.board().next_measure);
-        if !self.has(from) || self.is_moving() || !self.can_export(from) {
+        if !self.is_graph(from) || self.is_moving() || !self.can_export(from) {
             return false;
         }
         let duties = regrid.placement.iter().map(|&(node, task, number)| (node, Duty { measure: to, task, number }));
@@ -138,6 +141,8 @@ impl Ledger {
         let mut track = self.track(refused).clone();
         track.trail.inherit((refused, self.end.index));
         let former_ids = [&old_part.graph.former_ids[..], &[refused]].concat();
+        let from = self.board().handover_to(refused).expect("it is importing").from;
+        track.is_halted = former_ids.iter().filter(|&&id| id > from).count() >= REFUSED_IMPORTS_MAX;
         let graph = Arc::new(GraphEntry { former_ids, ..GraphEntry::clone(&old_part.graph) });
         let part = MeasureBoard { pending: old_part.pending, ..MeasureBoard::unplaced(graph, old_part.stable) };
         let duties = self.seats.members.iter().flat_map(|(&node, member)| {

@@ -36,7 +36,7 @@ pub(crate) struct Track {
     pub in_flight: VecDeque<InFlight>,
     /// Whether the newest result's cells had work left over.
     pub is_unfinished: bool,
-    /// Whether its oldest job has been seen to fail whenever it is tried.
+    /// Whether its oldest job, or the move that leads to it, has been seen to fail whenever it is tried.
     pub is_halted: bool,
     /// Whether the last request, claims aside, had no inserts.
     was_deleting: bool,
@@ -185,6 +185,7 @@ impl Track {
             saved_updates: self.saved_updates,
             waiting_ms: oldest_ms.map_or(0, |oldest_ms| now_ms.saturating_sub(oldest_ms)),
             freshness_ms: self.freshness_ms,
+            is_halted: self.is_halted,
         }
     }
 

@@ -76,4 +76,6 @@ pub struct MeasureStatus {
     pub waiting_ms: u64,
     /// How long the oldest update waited that went into the latest result to have any.
     pub freshness_ms: u64,
+    /// Whether its job or its move keeps failing, so that no result is to be expected.
+    pub is_halted: bool,
 }

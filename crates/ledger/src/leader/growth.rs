@@ -2,7 +2,7 @@
 //!
 //! A graph's *capacity* on a grid is the number of cells times the memory that the tightest of them could have, given
 //! what the other graphs claim. A graph moves to the grid of most capacity that it fits, if it has a reason to move and
-//! gains enough by it. One graph moves at a time, and none while nodes are coming and going.
+//! gains enough by it. One graph moves at a time, those aside that have halted, and none while nodes are coming and going.
 //!
 //! Whether it fits a layout is for [its cells to say](super::prospects).
 

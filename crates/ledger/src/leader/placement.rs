@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use roundhouse_model::NodeId;
 use roundhouse_plan::Policy;
-use roundhouse_protocol::NodeEntry;
+use roundhouse_protocol::{Handover, NodeEntry};
 
 use super::Survey;
 use crate::room::Claims;
@@ -88,7 +88,11 @@ impl Survey<'_> {
     ///
     /// The old cells go when the new ones have a checkpoint, and those cannot make one while any of them has no node.
     pub(super) fn rescue_by_way_of_disks(&self) -> Option<Command> {
-        let handover = self.ledger.board().handovers.iter().copied().find(|it| it.saved_as.is_none())?;
+        let side_by_side = self.ledger.board().handovers.iter().filter(|it| it.saved_as.is_none());
+        side_by_side.copied().find_map(|handover| self.rescue_in_turns(handover))
+    }
+
+    fn rescue_in_turns(&self, handover: Handover) -> Option<Command> {
         let is_stopped = |&duty: &Duty| {
             [handover.from, handover.to].contains(&duty.measure) && duty.task != Task::Keep && self.is_orphan(duty)
         };

@@ -92,15 +92,19 @@ impl<'a> Survey<'a> {
         })
     }
 
-    /// A measure whose job waits for a cell that all its live nodes have given up, unless the ledger knows already.
+    /// A measure that waits for a cell which all its live nodes have given up, unless the ledger knows already.
     fn newly_halted(&self) -> Option<MeasureId> {
-        let is_new = |&CellFailure { measure, cell, .. }: &CellFailure| {
-            let (track, duty) = (self.ledger.track(measure), Duty { measure, task: Task::Run, number: cell.0 });
+        let ledger = self.ledger;
+        let halted = |&CellFailure { measure, cell, .. }: &CellFailure| {
+            let duty = Duty { measure, task: Task::Run, number: cell.0 };
             let has_failed = |node| self.failures().any(|(other, it)| (other, it.measure) == (node, measure));
             let is_hopeless = |&node: &NodeId| !self.is_live(node) || has_failed(node);
-            !track.is_halted && !track.in_flight.is_empty() && self.ledger.seats.holders(duty).iter().all(is_hopeless)
+            // An import waits for the old cells' last jobs, and then for their exports.
+            let importer = ledger.board().handover_from(measure).filter(|it| !it.is_imported).map(|it| it.to);
+            let waiting = Some(importer.unwrap_or(measure)).filter(|&id| ledger.is_awaited(id))?;
+            (!ledger.track(waiting).is_halted && ledger.seats.holders(duty).iter().all(is_hopeless)).then_some(waiting)
         };
-        self.failures().find(|(_, failure)| is_new(failure)).map(|(_, failure)| failure.measure)
+        self.failures().find_map(|(_, failure)| halted(failure))
     }
 
     /// The members that have not been heard from lately.

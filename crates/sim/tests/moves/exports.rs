@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use axum::http::Method;
 use roundhouse_model::{CellId, NodeId};
 use roundhouse_plan::Cluster;
 use roundhouse_protocol::{ExportPart, FetchExport, Holding};
@@ -213,4 +214,19 @@ fn an_import_that_lacks_edges_is_refused_and_made_again() {
     story.publish();
     assert_eq!(story.layout().0, first.next().next());
     story.sim.await_health();
+}
+
+#[test]
+fn one_that_is_always_refused_keeps_no_other_graph_from_moving() {
+    let mut story = flawed_story(Flaw::AlwaysLosesImportedEdges);
+    assert_eq!(story.insist(Method::PUT, "graphs/other", r#"{"measure": "matching"}"#).0, 201);
+    story.add_workers(3);
+    story.await_that("it moves", |story| story.handover().is_some());
+    let lines = String::from_iter((0..3000).map(|id| format!("insert,{id},{id}\n")));
+    assert_eq!(story.insist(Method::POST, "graphs/other/updates", &lines).0, 200);
+    assert_eq!(story.insist(Method::POST, "batches", "").0, 200);
+    story.await_that("the other graph has spread", |story| {
+        let board = story.sim.machines.layouts.board().unwrap();
+        board.measures.values().filter(|part| part.graph.name == "other").all(|part| part.runners.len() > 3)
+    });
 }

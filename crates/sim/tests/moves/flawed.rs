@@ -19,6 +19,8 @@ pub enum Flaw {
     ExportsInAnotherOrder,
     /// The first edges that cells of a new layout are handed are dropped.
     LosesImportedEdges,
+    /// All of them are.
+    AlwaysLosesImportedEdges,
     /// Every message is padded to more than a frame holds.
     SendsLongMessages,
 }
@@ -120,8 +122,11 @@ impl Measure for Flawed<Arc<dyn Measure>> {
 impl Cell for Flawed<Box<dyn Cell>> {
     fn apply(&mut self, updates: &[Update]) {
         let Bug { flaw, is_first_layout, count } = &self.bug;
-        let strikes =
-            *flaw == Flaw::LosesImportedEdges && !is_first_layout && count.fetch_add(1, Ordering::Relaxed) < 40;
+        let strikes = match flaw {
+            Flaw::LosesImportedEdges => !is_first_layout && count.fetch_add(1, Ordering::Relaxed) < 40,
+            Flaw::AlwaysLosesImportedEdges => !is_first_layout,
+            _ => false,
+        };
         self.sound.apply(if strikes { &[] } else { updates });
     }
 

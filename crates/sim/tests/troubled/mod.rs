@@ -7,7 +7,7 @@ use roundhouse_node::{BetweennessKind, MatchingKind};
 use roundhouse_rounds::Kinds;
 use roundhouse_sim::Change;
 
-use self::planted::{ENDLESS, ENDLESS_SCRATCH, HOMESICK, POISON, PlantedKind, UNLUCKY};
+use self::planted::{ENDLESS, ENDLESS_SCRATCH, HOMESICK, POISON, PlantedKind, ROOTED, UNLUCKY};
 use super::*;
 
 /// Starts all nodes again, as a program with these kinds or else the usual ones.
@@ -201,15 +201,36 @@ fn a_graph_whose_import_panics_can_be_dropped() {
     sim.await_health();
 }
 
-/// Expected to fail: see the README's known issues.
+/// The move of one graph keeps failing for an edge from `src`. The other spreads and publishes, and a mended program ends it.
+fn others_go_on_beside_a_move_that_keeps_failing(src: u64) {
+    for first in 0..2 {
+        let (mut sim, failing, other) = (restless(false), FIRST_GRAPHS[first], FIRST_GRAPHS[1 - first]);
+        enlarge(&mut sim, failing, src);
+        add_workers(&mut sim);
+        assert_status_names(&mut sim, failing.0);
+        enlarge(&mut sim, other, 1);
+        sim.run_for(30 * SECOND);
+        assert!(cell_count(&sim, other.0) > 3, "{other:?} waits for the failing move");
+        // These are more batches than the failing graph could have in flight.
+        for count in 1..=10 {
+            insert(&mut sim, failing.0, 100 + count);
+            let batch = insert(&mut sim, other.0, 100 + count);
+            assert_eq!(edges_through(&mut sim, other, &batch), 2001 + count);
+        }
+        restart_with(&mut sim, None);
+        sim.run_for(20 * SECOND);
+        let batch = insert(&mut sim, failing.0, 1);
+        assert_eq!(edges_through(&mut sim, failing, &batch), 2012);
+        sim.await_health();
+    }
+}
+
 #[test]
-#[should_panic = "waits for the failing move"]
 fn other_graphs_spread_while_the_import_of_one_keeps_failing() {
-    let (mut sim, [failing, other]) = (restless(false), FIRST_GRAPHS);
-    enlarge(&mut sim, failing, HOMESICK);
-    add_workers(&mut sim);
-    assert_status_names(&mut sim, failing.0);
-    enlarge(&mut sim, other, 1);
-    sim.run_for(30 * SECOND);
-    assert!(cell_count(&sim, other.0) > 3, "it waits for the failing move");
+    others_go_on_beside_a_move_that_keeps_failing(HOMESICK);
+}
+
+#[test]
+fn and_while_its_export_does() {
+    others_go_on_beside_a_move_that_keeps_failing(ROOTED);
 }

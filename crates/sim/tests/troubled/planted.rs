@@ -14,6 +14,8 @@ pub const ENDLESS: u64 = 777;
 pub const POISON: u64 = 666;
 /// The same, but only in a grid of over three cells. So it is a move's import that panics.
 pub const HOMESICK: u64 = 555;
+/// One from this vertex makes its cell panic when it exports.
+pub const ROOTED: u64 = 444;
 /// One from this vertex makes a job that panics the first time only.
 pub const UNLUCKY: u64 = 13;
 
@@ -156,6 +158,9 @@ impl Cell for PlantedCell {
     }
 
     fn results(&self) -> Box<dyn Iterator<Item = Update> + '_> {
+        if self.sound.edges().any(|edge| edge.src == ROOTED) {
+            std::panic::resume_unwind(Box::new("a planted bug"));
+        }
         self.sound.results()
     }
 
