@@ -8,13 +8,15 @@ use crate::{Board, Holding};
 
 /// Asks a copy of a cell what it would bring to the cells of another layout, and after which job it has counted that.
 ///
-/// The answer is `None` if it is not soon outside a job.
+/// The answer is `None` if it is not outside a job in time.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct CountFor {
     /// The cell, and a job that it must have finished.
     pub after: Holding,
     /// The other layout.
     pub layout: Layout,
+    /// How long it waits for the job that is under way.
+    pub wait_ms: u32,
 }
 call!(57, CountFor => Option<(Forecast, Batch)>);
 

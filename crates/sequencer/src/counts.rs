@@ -22,7 +22,7 @@ const HASHES_FOR_A_RESTORE_MAX: u64 = 48;
 /// How many cells are asked at once.
 const CALLS_MAX: usize = 64;
 /// A cell of gigabytes takes minutes to count. The wait ends sooner if its node is lost.
-const COUNT_TIMEOUT: Duration = Duration::from_secs(3);
+const COUNT_TIMEOUT: Duration = Duration::from_secs(1);
 const COUNTED_BYTES_PER_MS: u64 = 5_000;
 const WATCH_PAUSE: Duration = Duration::from_millis(250);
 /// It spans two long jobs of most graphs.
@@ -121,8 +121,9 @@ async fn hand_out_open_batch(log_node: &LogNode, measure: MeasureId) -> FromLead
 
 /// The forecast of all cells, and the jobs after which they counted. `None` if one of them did not.
 async fn ask(log_node: &LogNode, question: &Question) -> Option<(Forecast, RangeInclusive<Batch>)> {
-    let (first, timeout) =
-        (question.call, COUNT_TIMEOUT + Duration::from_millis(question.cell_bytes / COUNTED_BYTES_PER_MS));
+    let first = question.call;
+    let timeout =
+        COUNT_TIMEOUT + Duration::from_millis(u64::from(first.wait_ms) + question.cell_bytes / COUNTED_BYTES_PER_MS);
     let ask = |(cell, nodes)| {
         first_answer(
             log_node,

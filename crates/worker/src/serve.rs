@@ -22,8 +22,6 @@ use crate::shared::Shared;
 
 /// A batch is published when the first cell finishes it, so a read may find another cell a moment short of it.
 const READ_WAIT: Duration = Duration::from_millis(500);
-/// How long a count waits for the job that is under way.
-const JOB_WAIT: Duration = Duration::from_secs(2);
 /// At the cap, a read that would wait is refused.
 const READS_WAITING_MAX: usize = 1024;
 /// The same for reads of edges, which all wait for a turn.
@@ -143,11 +141,11 @@ impl Server {
         tokio::time::timeout(READ_WAIT, reached).await.ok()?.ok()?.clone().map(|(_, weight)| weight)
     }
 
-    async fn count_for(self: Arc<Self>, CountFor { after, layout }: CountFor) -> Option<(Forecast, Batch)> {
+    async fn count_for(self: Arc<Self>, CountFor { after, layout, wait_ms }: CountFor) -> Option<(Forecast, Batch)> {
         let _waiting = self.bulk_waiting.try_acquire().ok()?;
         let (handle, _) = self.reach(after).await.ok()?;
         let successor = self.shared.kinds.build(&handle.graph.definition, &layout)?;
-        let _turn = tokio::time::timeout(JOB_WAIT, handle.turn.lock()).await.ok()?;
+        let _turn = tokio::time::timeout(Duration::from_millis(wait_ms.into()), handle.turn.lock()).await.ok()?;
         let state = handle.edges.state.lock().upgrade()?;
         let count = move || {
             // A copy that was stopped within a job has given up its turn too.

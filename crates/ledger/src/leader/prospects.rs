@@ -23,6 +23,9 @@ use crate::{Ledger, Regrid};
 /// A hash is good enough if the fullest cell needs no more than this, in hundredths of what an even spread would.
 const EVEN_PERCENT_MAX: u64 = 115;
 
+/// How long a count waits for the job that is under way: at least, and at most for a move that is needed.
+const JOB_WAIT_MS: RangeInclusive<u64> = 2_000..=60_000;
+
 /// A layout that a graph could move to, if it fits.
 #[derive(Clone)]
 pub struct Prospect {
@@ -99,8 +102,11 @@ impl Prospect {
     pub fn question(&self, ledger: &Ledger, attempt: u64) -> Option<Question> {
         let track = ledger.tracks.get(&self.from)?;
         let after = Holding { measure: self.from, cell: CellId(0), batch: track.results.newest() };
+        let layout = self.with_seed(Coin::new(self.layout.setup.seed).toss(attempt));
+        // Jobs may follow each other without a pause. No other graph moves meanwhile, so only a need is worth the wait.
+        let wait_ms = if self.reason == Reason::Large { JOB_WAIT_MS.start() } else { JOB_WAIT_MS.end() };
         Some(Question {
-            call: CountFor { after, layout: self.with_seed(Coin::new(self.layout.setup.seed).toss(attempt)) },
+            call: CountFor { after, layout, wait_ms: *wait_ms as u32 },
             runners: ledger.board().measures[&self.from].runners.clone(),
             cell_bytes: track.needs.need(Depth::Reserved).claim_bytes(0),
             published_edges: self.published_edges(ledger),

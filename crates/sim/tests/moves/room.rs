@@ -247,6 +247,35 @@ fn a_drain_is_not_refused_for_the_updates_that_come_while_the_cells_count() {
 }
 
 #[test]
+fn a_drain_begins_soon_although_every_job_takes_several_seconds() {
+    // With more deletes, updates have to be held back too.
+    for delete_count in [5, 100] {
+        let cluster =
+            Cluster { manual_batches: false, round_delay_ms: 1000, spread_from_bytes: Some(4096), ..small(4, 1) };
+        let mut story = Story::new(&cluster, 1, "matching");
+        story.fill(lone_edges().take(3000));
+        story.await_that("it has spread", |story| story.present_layout().setup.grid.cell_count() == 4);
+        story.await_that("it has moved", |story| story.handover().is_none());
+        story.fill(lone_edges().skip(3000).take(67_000));
+        let churn = Vec::from_iter((0..delete_count).map(|id| ((id, id), 0)).chain(lone_edges().take(10)));
+        let press = |story: &mut Story| {
+            assert!(story.write(&churn));
+            story.sim.run_for(SECOND / 10);
+        };
+        // This is early in a job.
+        (0..177).for_each(|_| press(&mut story));
+        story.sim.begin(Change::Drain(NodeId(3)));
+        // A job has five rounds and a relay. The count may have to wait for one, for those in flight, and for one more.
+        let deadline = story.sim.machines.world.now() + 6 * 6 * SECOND;
+        while story.present_layout().setup.grid.cell_count() == 4 {
+            assert!(story.sim.machines.world.now() < deadline, "no move has begun, beside {delete_count} deletes");
+            press(&mut story);
+        }
+        story.publish();
+    }
+}
+
+#[test]
 fn a_full_cluster_of_three_gains_room_from_a_fourth_node() {
     let count = Story::new(&small(4, 1), 1, "matching").fill(lone_edges());
     let mut story = Story::new(&small(3, 1), 1, "matching");
