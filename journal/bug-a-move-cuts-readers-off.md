@@ -12,8 +12,7 @@ its old cell had already sent. A stopped old cell's view is served until the new
 A matching's `edges` are read from the cells themselves. By way of the disks no node has those in memory, so that read waits for
 the import as a long poll does, holding no memory for edges. It used to give up after six seconds.
 
-Two cases are open, each with a test that is expected to fail. A read of `edges` gets 503 if the import takes over half a minute. And a download
-whose batch is past its minute is cut off: only the old cells' pins had that batch, and an export must not depend on who is reading.
+[Downloads whose batch has expired](bug-a-move-cuts-a-long-download-off.md) and [imports of over half a minute](bug-edges-unavailable-in-a-long-move.md) were mended later.
 
 **Cost.** A stream that spans a move fetches some entries twice. A stopped cell's view, which is charged a mebibyte while the cell runs,
 stays uncharged beside the new cells until the move ends.

@@ -2,18 +2,53 @@
 //!
 //! A view forgets by the log's orders alone, so that its checkpoints are the same everywhere. But what could be read
 //! of it at one moment stays readable for whoever holds on to that, at the price of its old files. That is a pin.
+//!
+//! Only the copy that made a pin has it. So pins outlast a copy that is stopped because its cell or its graph moves.
 
+use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roundhouse_model::Batch;
+use roundhouse_model::{Batch, MeasureId};
+use roundhouse_protocol::{Holding, Sender};
 use tokio::time::{Instant, sleep_until};
 
 /// At the cap, a stream of yet another batch has only the time that the contract promises.
 const PINS_MAX: usize = 2;
 /// A stream that has not been back for this long is taken to have ended.
 const LEASE: Duration = Duration::from_secs(60);
+
+/// How many stopped copies may leave pins on a node. Their views' memory is charged to no cell. At the cap, the oldest go.
+const LEFT_MAX: usize = 4;
+
+/// The pins of copies that have been stopped, oldest first.
+pub(crate) struct LeftPins<V>(Mutex<VecDeque<LeftBy<V>>>);
+
+type LeftBy<V> = ((MeasureId, Sender), Arc<Mutex<Pins<V>>>);
+
+impl<V: Clone> LeftPins<V> {
+    pub(crate) fn new() -> Self {
+        Self(Mutex::default())
+    }
+
+    /// Keeps the `pins` of a `copy` that will serve no more reads, until their leases end.
+    pub(crate) fn keep(&self, copy: (MeasureId, Sender), pins: &Arc<Mutex<Pins<V>>>) {
+        let mut left = self.0.lock();
+        left.push_back((copy, pins.clone()));
+        left.retain(|(_, pins)| !pins.lock().held.is_empty());
+        if left.len() > LEFT_MAX {
+            left.pop_front();
+        }
+    }
+
+    /// The view that a stopped copy has pinned for `view`.
+    pub(crate) fn renew(&self, view: Holding, now: Instant) -> Option<V> {
+        let left = self.0.lock();
+        let mut own = left.iter().filter(|(copy, _)| *copy == (view.measure, Sender::Cell(view.cell)));
+        own.find_map(|(_, pins)| pins.lock().renew(view.batch, now))
+    }
+}
 
 /// Some batches, each with a view `V` that remembers it.
 pub(crate) struct Pins<V> {

@@ -169,13 +169,16 @@ impl Server {
     }
 
     async fn scan(self: Arc<Self>, Scan { view, since, start, changes_max }: Scan) -> Result<ScanPage, ReadError> {
+        let is_whole = since == Batch(0);
+        if is_whole && let Some(pinned) = self.shared.left_pins.renew(view, Instant::now()) {
+            return pinned.scan(since, view.batch, start, changes_max.into()).map_err(|_| ReadError::Unable);
+        }
         let (handle, current) = self.reach(view).await?;
         let scan = |results: &Results| {
             results
                 .scan(since, view.batch, start, changes_max.into())
                 .map_err(|error| self.ask_for_restart(&handle, &error))
         };
-        let is_whole = since == Batch(0);
         if !current.remembers(view.batch) || !current.remembers(since) {
             let pinned = handle.pins.lock().renew(view.batch, Instant::now());
             return scan(&pinned.filter(|_| is_whole).ok_or(ReadError::Forgotten)?);

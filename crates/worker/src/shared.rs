@@ -10,6 +10,7 @@ use roundhouse_host::Host;
 use roundhouse_model::{Batch, CellId, MeasureId};
 use roundhouse_protocol::{Board, CellFailure, GetStatus, Holding, LogClient, MeasureBoard, Pulse, Sender};
 use roundhouse_rounds::Kinds;
+use roundhouse_store::Results;
 use tokio::sync::{Notify, watch};
 use tokio::time::sleep;
 
@@ -19,6 +20,7 @@ use crate::checkpoints::{CheckpointFiles, FetchTurns};
 use crate::detour::Detours;
 use crate::handle::CopyHandle;
 use crate::mail::EarlyBytes;
+use crate::pins::LeftPins;
 
 const STATUS_TIMEOUT: Duration = Duration::from_millis(400);
 const FENCE_PAUSE: Duration = Duration::from_millis(20);
@@ -36,6 +38,7 @@ pub(crate) struct Shared {
     pub(crate) handles: Mutex<BTreeMap<(MeasureId, Sender), Arc<CopyHandle>>>,
     /// The cells that were stopped to make room for their graph's next layout. Their views are read until that has its own.
     pub(crate) retired: Mutex<BTreeMap<(MeasureId, Sender), Arc<CopyHandle>>>,
+    pub(crate) left_pins: LeftPins<Results>,
     /// The board that the supervisor last acted on.
     pub(crate) board_version: AtomicU64,
     /// Whether it had loaded all its copies before the supervisor last changed them.
@@ -56,6 +59,7 @@ impl Shared {
             fetch_turns: FetchTurns::default(),
             handles: Mutex::default(),
             retired: Mutex::default(),
+            left_pins: LeftPins::new(),
             board_version: AtomicU64::new(0),
             was_ready: AtomicBool::new(false),
             restart_wanted: Arc::default(),

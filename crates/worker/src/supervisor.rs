@@ -53,7 +53,16 @@ async fn reconcile(shared: &Arc<Shared>, board: &Board, running: &mut BTreeMap<(
     let why_useless = |key: &_, handle: &CopyHandle| reason_to_stop(handle, wanted.get(key).copied());
     let useless: Vec<_> = running.extract_if(.., |key, copy| why_useless(key, &copy.handle).is_some()).collect();
     let is_retired = |measure| board.handover_from(measure).is_some_and(|handover| !board.runs_old_cells(handover));
-    shared.retired.lock().retain(|&(measure, _), _| is_retired(measure));
+    // A copy that asks for a restart may have found its files damaged, and a dropped graph has no readers.
+    let leave_pins = |key @ (measure, _), handle: &CopyHandle| {
+        let is_left =
+            |(&id, part): (&MeasureId, &MeasureBoard)| id == measure || part.graph.former_ids.contains(&measure);
+        if handle.restart_reason().is_none() && board.measures.iter().any(is_left) {
+            shared.left_pins.keep(key, &handle.pins);
+        }
+    };
+    let ended = Vec::from_iter(shared.retired.lock().extract_if(.., |&(measure, _), _| !is_retired(measure)));
+    ended.into_iter().for_each(|(key, handle)| leave_pins(key, &handle));
     // Stop first: the new copies may have been given the room of the old ones.
     for (key, Running { handle, task, .. }) in &useless {
         let why = why_useless(key, handle);
@@ -62,6 +71,8 @@ async fn reconcile(shared: &Arc<Shared>, board: &Board, running: &mut BTreeMap<(
             handle.outbox.seal();
             handle.outbox.trim(Batch(u64::MAX));
             shared.retired.lock().insert(*key, handle.clone());
+        } else {
+            leave_pins(*key, handle);
         }
         shared.handles.lock().remove(key);
         task.abort();

@@ -59,25 +59,30 @@ impl Cells {
 
     /// A few entries of a view, as a page for each of the lookup's `starts`.
     pub async fn look_up(&self, lookup: &Lookup, patience: Patience) -> Result<Vec<ScanPage>, Error> {
-        let (pages, _) = self.ask(lookup.view, lookup, HEDGE_AFTER, patience).await?;
+        let (pages, ..) = self.ask(lookup.view, None, lookup, HEDGE_AFTER, patience).await?;
         let is_whole = pages.len() == lookup.starts.len();
         is_whole.then_some(pages).ok_or_else(|| Error::unavailable("a cell answered only part of a lookup"))
     }
 
-    /// The answer to `call` from some copy of `view`'s cell, and how long that copy took.
+    /// The answer to `call` from some copy of `view`'s cell, how long that copy took, and its node.
+    ///
+    /// The node that served a stream's `last` page is asked even if it no longer runs the cell, as it has pinned the batch.
     pub(super) async fn ask<C, T>(
         &self,
         view: Holding,
+        last: Option<NodeId>,
         call: &C,
         hedge_after: Duration,
         Patience(patience): Patience,
-    ) -> Result<(T, Duration), Error>
+    ) -> Result<(T, Duration, NodeId), Error>
     where
         C: Call<Reply = Result<T, ReadError>>,
     {
         let attempts = async {
             loop {
-                if let Some(answer) = self.ask_copies(&self.copies(view), call, hedge_after).await {
+                let mut copies = self.copies(view);
+                copies.extend(last.filter(|node| !copies.contains(node)));
+                if let Some(answer) = self.ask_copies(&copies, call, hedge_after).await {
                     return answer;
                 }
                 sleep(RETRY_PAUSE).await;
@@ -103,7 +108,12 @@ impl Cells {
     }
 
     /// Asks each copy at most once, and the next as soon as the one before has failed or is late.
-    async fn ask_copies<C, T>(&self, copies: &[NodeId], call: &C, hedge_after: Duration) -> Option<(T, Duration)>
+    async fn ask_copies<C, T>(
+        &self,
+        copies: &[NodeId],
+        call: &C,
+        hedge_after: Duration,
+    ) -> Option<(T, Duration, NodeId)>
     where
         C: Call<Reply = Result<T, ReadError>>,
     {
@@ -119,7 +129,7 @@ impl Cells {
                 reply = calls.next() => if let (winner, began, Ok(Ok(answer))) = reply? {
                     let until = Instant::now() + SHUN_FOR;
                     self.shunned_until.lock().extend(copies[..winner].iter().map(|&loser| (loser, until)));
-                    return Some((answer, began.elapsed()));
+                    return Some((answer, began.elapsed(), copies[winner]));
                 },
                 () = sleep(hedge_after), if asked < copies.len() => {}
             }

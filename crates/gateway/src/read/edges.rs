@@ -113,13 +113,13 @@ impl EdgeReader {
         let ask = |cell| async move {
             let view = Holding { measure: graph.id, cell, batch };
             self.cells
-                .ask(view, &ReadEdges { view, side, vertex, limit, wants_terms }, HEDGE_AFTER, Patience::USUAL)
+                .ask(view, None, &ReadEdges { view, side, vertex, limit, wants_terms }, HEDGE_AFTER, Patience::USUAL)
                 .await
         };
         let mut answers = stream::iter(cells_of(graph, of)).map(ask).buffer_unordered(at_once);
         let (neighbours, terms, own_terms) = Default::default();
         let mut edges = Edges { result, degree: 0, neighbours, terms, own_terms, _memory };
-        while let Some((CellEdges { degree, neighbours, terms }, _)) = answers.try_next().await? {
+        while let Some((CellEdges { degree, neighbours, terms }, ..)) = answers.try_next().await? {
             edges.own_terms = terms.last().copied().filter(|_| degree > 0).unwrap_or(edges.own_terms);
             edges.degree += degree;
             edges.terms.extend(neighbours.iter().map(|neighbour| neighbour.id).zip(terms));

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roundhouse_model::Batch;
+use roundhouse_model::{Batch, NodeId};
 use roundhouse_protocol::{Lookup, PackedChanges, Scan, ScanPage};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::error::Elapsed;
@@ -53,7 +53,7 @@ impl Pager {
     /// One page, which the caller must be rid of before it waits for anything.
     pub async fn fetch(&self, scan: Scan, patience: Patience) -> Result<ScanPage, Error> {
         let turn = timeout(TURN_TIMEOUT, self.turn(scan)).await;
-        turn.map_err(crowded)?.fetch(patience).await
+        Ok(turn.map_err(crowded)?.fetch(None, patience).await?.0)
     }
 
     /// The same for a lookup that may have more than a few entries.
@@ -74,13 +74,14 @@ impl Pager {
 }
 
 impl Turn<'_> {
-    pub async fn fetch(&self, patience: Patience) -> Result<ScanPage, Error> {
+    /// The page and the node that gave it. That of the stream's `last` page from this cell may be the only one to have it.
+    pub async fn fetch(&self, last: Option<NodeId>, patience: Patience) -> Result<(ScanPage, NodeId), Error> {
         let Pager { cells, usual_time, .. } = self.pager;
         let hedge_after = HEDGE_AFTER_MIN + 2 * *usual_time.lock();
-        let (page, time) = cells.ask(self.scan.view, &self.scan, hedge_after, patience).await?;
+        let (page, time, node) = cells.ask(self.scan.view, last, &self.scan, hedge_after, patience).await?;
         let mut usual_time = usual_time.lock();
         *usual_time = (7 * *usual_time + time) / 8;
-        Ok(page)
+        Ok((page, node))
     }
 }
 

@@ -4,6 +4,7 @@
 //! trip, and one slow cell holds up no other. A page counts against that memory only until it is in the [`Backlog`].
 //!
 //! If the graph moves meanwhile, its new cells have the same entries. They are asked instead, and what has come already is left out.
+//! But a batch that has expired is only in the pins that the old cells have left on their nodes, so its stream stays with those.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -122,12 +123,14 @@ impl Fetcher {
     async fn run(&mut self) -> Result<(), Error> {
         let mut first = (self.span.since < self.span.batch).then_some(Key::first(self.span.table, 0));
         while let Some(start) = first {
-            while let Some(successor) = self.graph.readable_successor() {
+            while let Some(successor) = self.successor() {
                 self.graph = successor.clone();
             }
             let unread = self.fetch_from(start).await?;
             first = unread.values().copied().min();
-            self.formers.push((self.graph.measure.clone(), unread));
+            // That is settled now, even if the batch expires the next moment.
+            let next = self.graph.readable_successor().unwrap_or(&self.graph).clone();
+            self.formers.push((std::mem::replace(&mut self.graph, next).measure.clone(), unread));
         }
         Ok(())
     }
@@ -137,13 +140,13 @@ impl Fetcher {
         let mut unread = Unread::from_iter(self.graph.measure.setup().grid.cells().map(|cell| (cell, start)));
         // The cells that are not being asked.
         let mut idle = VecDeque::from_iter(unread.keys().copied());
-        let (pager, mut calls) = (&*self.graph.pager, FuturesUnordered::new());
+        let (pager, mut calls, mut servers) = (&*self.graph.pager, FuturesUnordered::new(), BTreeMap::new());
         let Span { since, batch, .. } = self.span;
         let changes_max =
             pager.changes_for_each(idle.len(), since).clamp(PAGE_CHANGES_MIN, ScanPage::CHANGES_MAX) as u16;
         // Replies come in bursts of all that was asked for, and the next calls must not wait for the client to take those.
         let ahead_bytes = pager.memory_bytes().max(HANDFUL_BYTES);
-        while !unread.is_empty() && self.graph.readable_successor().is_none() {
+        while !unread.is_empty() && self.successor().is_none() {
             let view = |cell| Holding { measure: self.graph.id, cell, batch };
             let next = idle.front().map(|&cell| Scan { view: view(cell), since, start: unread[&cell], changes_max });
             // A stream waits for one turn at a time, so that streams take turns with each other.
@@ -155,11 +158,12 @@ impl Fetcher {
             tokio::select! {
                 biased;
                 Some(turn) = turn => {
-                    idle.pop_front();
-                    calls.push(async move { turn.fetch(Patience::LONG).await.map(|page| (turn.scan.view.cell, page)) });
+                    let last = idle.pop_front().and_then(|cell| servers.get(&cell).copied());
+                    calls.push(async move { turn.fetch(last, Patience::LONG).await.map(|it| (turn.scan.view.cell, it)) });
                 }
                 Some(fetched) = calls.next() => {
-                    let (cell, ScanPage { changes, next }) = fetched?;
+                    let (cell, (ScanPage { changes, next }, node)) = fetched?;
+                    servers.insert(cell, node);
                     unread.remove(&cell);
                     unread.extend(next.map(|next| (cell, next)));
                     idle.extend(next.map(|_| cell));
@@ -171,8 +175,13 @@ impl Fetcher {
         Ok(unread)
     }
 
+    /// The layout to go on with, if readers have moved on to one that has the batch.
+    fn successor(&self) -> Option<&Arc<Graph>> {
+        self.graph.readable_successor().filter(|graph| !graph.results.has_expired(self.span.batch))
+    }
+
     async fn until_moved(&self) {
-        while self.graph.readable_successor().is_none() {
+        while self.successor().is_none() {
             sleep(MOVE_LOOK_PAUSE).await;
         }
     }

@@ -118,8 +118,12 @@ impl Results {
 
     /// What to tell a client when reading `batch` ended in `error`: 410 if it has expired meanwhile, 404 if the graph is dropped.
     pub fn explain(&self, batch: Batch, error: Error) -> Error {
-        let has_expired = self.catalog.borrow().standing(batch) == Standing::Expired;
-        self.ending().unwrap_or_else(|| if has_expired { expired(batch) } else { error })
+        self.ending().unwrap_or_else(|| if self.has_expired(batch) { expired(batch) } else { error })
+    }
+
+    /// Whether `batch` is past its time of being readable.
+    pub fn has_expired(&self, batch: Batch) -> bool {
+        self.catalog.borrow().standing(batch) == Standing::Expired
     }
 
     /// Waits for `event` until the `deadline`, or until newer waiting readers need the place.

@@ -100,8 +100,8 @@ fn and_for_one_that_takes_over_half_a_minute() {
 }
 
 /// Whether a steady download is whole, if its batch expires meanwhile and workers are then added.
-fn is_a_long_download_whole(added_count: usize) -> bool {
-    let mut story = paired(Cluster::of_size(3));
+fn is_a_long_download_whole(added_count: usize, room_bytes_max: Option<u64>) -> bool {
+    let mut story = paired(Cluster { room_bytes_max, ..Cluster::of_size(3) });
     let (routes, is_slow) = (story.sim.machines.routes(NodeId(0)), Arc::new(AtomicBool::new(true)));
     let (first, path) = (story.layout().0, format!("graphs/g/matching?batch={}", story.batch));
     let is_still_slow = is_slow.clone();
@@ -124,6 +124,8 @@ fn is_a_long_download_whole(added_count: usize) -> bool {
     assert!(download.poll().is_none(), "the download is over too soon");
     if added_count > 0 {
         story.add_workers(added_count);
+        story.await_that("it moves", |story| story.handover().is_some() || story.layout().0 > first);
+        assert!(room_bytes_max.is_none() || story.handover().unwrap().saved_as.is_some());
         story.await_move_from(first);
     }
     is_slow.store(false, Ordering::Relaxed);
@@ -132,12 +134,15 @@ fn is_a_long_download_whole(added_count: usize) -> bool {
 
 #[test]
 fn a_download_outlasts_its_batch() {
-    assert!(is_a_long_download_whole(0));
+    assert!(is_a_long_download_whole(0, None));
 }
 
-/// Expected to fail: see the README's known issues.
 #[test]
-#[should_panic = "a move cuts off a download whose batch has expired"]
 fn a_download_that_has_outlasted_its_batch_goes_on_across_a_move() {
-    assert!(is_a_long_download_whole(3), "a move cuts off a download whose batch has expired");
+    assert!(is_a_long_download_whole(3, None), "a move cuts off a download whose batch has expired");
+}
+
+#[test]
+fn and_across_one_by_way_of_the_disks() {
+    assert!(is_a_long_download_whole(3, Some(18 * MIB)), "a move cuts off a download whose batch has expired");
 }
