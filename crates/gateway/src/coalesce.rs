@@ -9,6 +9,7 @@ const BUSY_PAUSE: Duration = Duration::from_millis(5);
 
 /// Gives each asker the answer to a call that *began after it asked*. One that was already under way could miss a
 /// result that the asker has seen elsewhere.
+#[derive(Clone)]
 pub(crate) struct Coalesced<T>(mpsc::UnboundedSender<oneshot::Sender<T>>);
 
 impl<T: Clone + Send + 'static> Coalesced<T> {

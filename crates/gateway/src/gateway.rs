@@ -40,10 +40,11 @@ impl Gateway {
         let limits = Limits::of(&plan, host.id());
         let cells = Arc::new(Cells::new(host.clone(), board));
         let graphs = Graphs::follow(host.id(), log.clone(), kinds, &cells, limits);
+        let status = ask_leader(&log, GetStatus);
         Self {
-            status: ask_leader(&log, GetStatus),
             vitals: ask_leader(&log, GetVitals),
-            edges: EdgeReader::new(cells.clone(), limits.edges_bytes),
+            edges: EdgeReader::new(cells.clone(), status.clone(), limits.edges_bytes),
+            status,
             backlogs: Backlogs::new(host.disk().clone(), limits.backlog_bytes, limits.fetching_bytes),
             writer: Writer::new(host, log.clone(), graphs.clone(), limits.packing_bytes),
             graphs,

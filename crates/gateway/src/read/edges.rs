@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use roundhouse_model::{CellId, Op, Update};
-use roundhouse_protocol::{Board, CellEdges, Handover, Holding, Published, ReadEdges, Terms};
+use roundhouse_protocol::{Board, CellEdges, Handover, Holding, Published, ReadEdges, Status, Terms};
 use roundhouse_rounds::{EdgeSource, Neighbour, Side};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout};
 
 use super::{Cells, Patience, Wanted};
+use crate::coalesce::Coalesced;
 use crate::error::Error;
 use crate::graphs::Graph;
 
@@ -20,7 +21,7 @@ const EDGE_BYTES: usize = 32;
 /// The longest list that counts as short.
 const SHORT_MAX: u16 = 128;
 const TURN_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a read waits for edges that are on their way to new cells. No route waits longer for anything.
+/// How long a read waits for edges that are on their way to new cells, before it asks whether they are still expected.
 const IMPORT_WAIT: Duration = Duration::from_secs(30);
 /// A cell that is in a step answers after it, and then so would its twin.
 const HEDGE_AFTER: Duration = Duration::from_millis(50);
@@ -49,13 +50,14 @@ pub(crate) struct Edges<'a> {
 /// The memory for edges that have been asked for. It is apart from the pages', so that a hub holds up no subscriber.
 pub(crate) struct EdgeReader {
     cells: Arc<Cells>,
+    status: Coalesced<Option<Arc<Status>>>,
     /// For short lists, and apart from that for long ones, so that those hold up nobody else.
     memory: [(Semaphore, usize); 2],
 }
 
 impl EdgeReader {
-    pub fn new(cells: Arc<Cells>, memory_bytes: usize) -> Self {
-        Self { cells, memory: [memory_bytes / 2; 2].map(|bytes| (Semaphore::new(bytes), bytes)) }
+    pub fn new(cells: Arc<Cells>, status: Coalesced<Option<Arc<Status>>>, memory_bytes: usize) -> Self {
+        Self { cells, status, memory: [memory_bytes / 2; 2].map(|bytes| (Semaphore::new(bytes), bytes)) }
     }
 
     pub async fn read(&self, graph: &Graph, wanted: Wanted, of: EdgesOf) -> Result<Edges<'_>, Error> {
@@ -68,12 +70,8 @@ impl EdgeReader {
         let chosen = graph.results.choose(wanted).await?;
         // Most vertices have few edges, whatever the limit. So memory for many is taken only once they have shown.
         let (mut limit, mut has_failed) = (of.limit.min(SHORT_MAX), false);
-        let deadline = Instant::now() + IMPORT_WAIT;
         loop {
-            let is_importing = |board: &Board| emptying_move(graph.readable(), board).is_some_and(|it| !it.is_imported);
-            if self.cells.board().is_some_and(|board| is_importing(&board)) {
-                graph.results.long_poll(deadline, self.cells.until(|board| !is_importing(board))).await;
-            }
+            self.await_import(graph, wanted).await?;
             match self.gather(graph, &chosen, EdgesOf { limit, ..of }).await {
                 Ok(edges) if limit == of.limit || edges.degree <= limit.into() => return Ok(edges),
                 Ok(edges) => limit = (2 * edges.degree).min(of.limit.into()) as u16,
@@ -82,6 +80,31 @@ impl EdgeReader {
                 Err(error) => return Err(error),
             }
         }
+    }
+
+    /// Waits while no cell has the edges of `graph` in memory. However long its move takes, only a fault makes that an error.
+    ///
+    /// But a reader who gives `min_batch` has also said for how long it will wait, which is never over [`IMPORT_WAIT`].
+    async fn await_import(&self, graph: &Graph, wanted: Wanted) -> Result<(), Error> {
+        let is_importing = |board: &Board| emptying_move(graph.readable(), board).is_some_and(|it| !it.is_imported);
+        let is_waiting = || self.cells.board().is_some_and(|board| is_importing(&board));
+        let is_sound = |status: &Status| {
+            status.silent.is_empty() && status.measures.get(&graph.newest().id).is_some_and(|it| !it.is_halted)
+        };
+        while is_waiting() {
+            let deadline = Instant::now() + IMPORT_WAIT;
+            graph.results.long_poll(deadline, self.cells.until(|board| !is_importing(board))).await;
+            // It ends early if newer waiting readers need its place.
+            let may_go_on = async || {
+                wanted == Wanted::Newest
+                    && Instant::now() >= deadline
+                    && self.status.ask().await.is_some_and(|it| is_sound(&it))
+            };
+            if is_waiting() && !may_go_on().await && is_waiting() {
+                return Err(Error::unavailable("the graph is moving, and its new cells do not have its edges yet"));
+            }
+        }
+        Ok(())
     }
 
     /// Memory for the edges of a read, and how many of `cell_count` cells it can ask at once.

@@ -92,11 +92,10 @@ fn a_read_of_edges_waits_for_a_slow_move_by_way_of_the_disks() {
     assert!(longest > 7 * SECOND, "no read had to wait long: {longest:?}");
 }
 
-/// Expected to fail: see the README's known issues.
 #[test]
-#[should_panic = "edges are out of reach during a move"]
 fn and_for_one_that_takes_over_half_a_minute() {
-    read_edges_through_a_move(2500);
+    let longest = read_edges_through_a_move(2500);
+    assert!(longest > 30 * SECOND, "no read had to wait that long: {longest:?}");
 }
 
 /// Whether a steady download is whole, if its batch expires meanwhile and workers are then added.
