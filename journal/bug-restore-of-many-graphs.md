@@ -6,9 +6,8 @@ a second run sent again.
 **Cause.** Graphs were created beside whatever was there, and a second run sent everything.
 
 **Fix.** If there is no room for a graph, an empty first graph that the backup lacks is dropped. A second run sends no edges to a
-graph that gives its digest. A full cluster with several graphs may still not fit its equal, as they land on other nodes. Other
-orders made that worse: of four such backups, three fitted graph by graph, one with all graphs created first, and none with the
-largest first.
+graph that gives its digest. That a full cluster with several graphs did not fit its equal has
+[an entry of its own](bug-full-cluster-does-not-fit-its-equal.md).
 
 **Cost.** None.
 

@@ -248,3 +248,27 @@ def test_a_second_restore_sends_no_edge_of_a_graph_that_is_whole(
     cluster.run("backup", tmp_path / "whole")
     cluster.run("restore", tmp_path / "whole", "--again")
     assert cluster.saved_updates() == 101
+
+
+def test_the_graphs_of_a_full_cluster_are_put_where_they_were(start: Start, tmp_path: Path) -> None:
+    cluster = start(1, "--manual-batches", "--memory", "32MiB")
+    client, count = cluster.client(), 0
+    client.drop_graph("routes")
+    client.create_graph("berlin")
+    while cluster.status()["fullness"] < 0.6:
+        edges, count = range(count, count + 10_000), count + 10_000
+        client.insert("berlin", {"src": edges, "dst": edges})
+        client.matching(graph="berlin", min_batch=client.close_batch())
+    fullness = cluster.status()["fullness"]
+    cluster.run("backup", tmp_path / "full")
+    client.drop_graph("berlin")
+    eventually("its room to come back", lambda: cluster.status()["fullness"] < 0.3)
+
+    # A restore that is broken off shows that the room was taken before any edge was sent.
+    part = tmp_path / "full/berlin-00000000.csv.gz"
+    part.rename(tmp_path / "aside")
+    cluster.run("restore", tmp_path / "full", fails=True)
+    assert client.matching(graph="berlin").edges == 0 and cluster.status()["fullness"] > 0.9 * fullness
+    (tmp_path / "aside").rename(part)
+    cluster.run("restore", tmp_path / "full", "--again")
+    assert client.matching(graph="berlin").edges == count

@@ -42,6 +42,9 @@ pub struct Manifest {
     /// Whether a graph's parts may be loaded in any order. Those of early versions had deletions in them.
     #[serde(default)]
     pub(crate) is_unordered: bool,
+    /// Whether a part says how the graphs lay in their cluster.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) has_layouts: bool,
     /// Oldest first.
     pub graphs: Vec<Contents>,
 }
@@ -85,6 +88,8 @@ pub(crate) enum Series {
     Claims(Graph),
     /// Its sources, each as JSON: its name and its position.
     Sources(Graph),
+    /// How all graphs lay in their cluster, as JSON.
+    Layouts,
 }
 
 /// A folder, or a prefix in a bucket.
@@ -195,6 +200,7 @@ impl Archive {
             // No graph has a dot in its name.
             Series::Claims(graph) => format!("{graph}.claims-{number:08}{run}.csv.gz"),
             Series::Sources(graph) => format!("{graph}.sources-{number:08}{run}.json.gz"),
+            Series::Layouts => format!("cluster.layouts-{number:08}{run}.json.gz"),
         })
     }
 
@@ -220,7 +226,9 @@ impl Draft {
     /// Makes it the backup of its place, unless another has become that meanwhile.
     pub async fn seal(self, batch: Batch, graphs: Vec<Contents>) -> Result<Manifest> {
         let (archive, run) = (&self.archive, self.archive.run);
-        let manifest = Manifest { format: FORMATS[usize::from(run.is_some())], run, batch, is_unordered: true, graphs };
+        let has_layouts = self.part_counts.lock().expect("nothing panics").contains_key(&Series::Layouts);
+        let format = FORMATS[usize::from(run.is_some())];
+        let manifest = Manifest { format, run, batch, is_unordered: true, has_layouts, graphs };
         let bytes = serde_json::to_vec_pretty(&manifest)?;
         // The failure may be of a repeat of this very write, or of a store that knows no conditions.
         if archive.put_new(MANIFEST, bytes.clone()).await.is_err() {

@@ -19,6 +19,7 @@ mod check;
 mod checkpoints;
 mod claims;
 mod graph;
+mod layouts;
 mod net;
 mod restore;
 mod runs;

@@ -5,8 +5,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use roundhouse_client::{At, Body, Client, Definition, Error, Graph, GraphState, Producer};
 use roundhouse_model::{Update, mix};
 use roundhouse_protocol::RESTORE_PREFIX;
+use serde_json::json;
 
 use crate::claims::Reclaim;
+use crate::layouts::Layouts;
 use crate::{Archive, Contents, Manifest, sources};
 
 const PARTS_AHEAD: usize = 8;
@@ -34,17 +36,56 @@ impl Restore {
         }
         manifest.graphs.retain(|contents| self.only.is_empty() || self.only.contains(&contents.graph));
         self.make_way(&manifest, client).await?;
+        let is_laid_out =
+            manifest.has_layouts && self.only.is_empty() && self.lay_out(archive, &manifest, client).await?;
         let mut producer =
             client.resume_producer(&format!("{RESTORE_PREFIX}{}", client.producer().name()), 1)?.taking_over();
-        // One by one, so that each is placed knowing how large the earlier ones are.
+        // Otherwise one by one, so that each is placed knowing how large the earlier ones are.
         for contents in &manifest.graphs {
             self.create(contents, &manifest, client).await?;
             self.fill(archive, contents, manifest.is_unordered, client, &mut producer).await?;
+            if is_laid_out {
+                // This hands back what the graph has not used of the room that was kept for it.
+                self.send_nothing(contents, client, &mut producer).await?;
+            }
         }
         for contents in &manifest.graphs {
             sources::restore(archive, contents, client).await?;
         }
         Ok(manifest)
+    }
+
+    /// In an equal cluster, creates the missing graphs where they were, with their room kept for them. Says whether it is one.
+    async fn lay_out(&self, archive: &Archive, manifest: &Manifest, client: &Client) -> Result<bool> {
+        let Some(placings) = Layouts::placings_in(archive, client).await? else { return Ok(false) };
+        let mut is_any_missing = false;
+        for contents in &manifest.graphs {
+            is_any_missing |= client.definition(contents.graph).await?.is_none();
+        }
+        // A new cluster's first graphs may lie otherwise. If no graph has to be created, the token need not allow a drop.
+        for first in Graph::FIRST.into_iter().filter(|_| is_any_missing && !self.is_repeat) {
+            drop_if_empty(client, first).await?;
+        }
+        for (contents, placing) in manifest.graphs.iter().zip(placings).filter(|_| is_any_missing) {
+            let Definition { measure, weighted } = definition(contents)?;
+            let body = json!({ "measure": measure, "weighted": weighted, "placing": placing });
+            match client.create_graph_by(contents.graph, &body).await {
+                // It is then created in its turn, wherever there is room.
+                Ok(_) | Err(Error::Refused { status: 400 | 507, .. }) => {}
+                Err(error) => return Err(error).with_context(|| format!("cannot create {}", contents.graph)),
+            }
+        }
+        Ok(true)
+    }
+
+    /// Deletes an edge that the graph does not have, and says when that shows.
+    async fn send_nothing(&self, contents: &Contents, client: &Client, producer: &mut Producer) -> Result<At> {
+        let receipt =
+            producer.send(contents.graph, &[Update::delete(mix(contents.edges), mix(!contents.edges))]).await?;
+        if self.closes_batches {
+            client.close_batch().await?;
+        }
+        Ok(At::showing(receipt))
     }
 
     /// Creates a graph if it is missing. A new cluster's first graphs give way, if they are empty and the backup lacks them.
@@ -60,11 +101,7 @@ impl Restore {
             let (Err(Error::Refused { status: 507, .. }), Some(spare)) = (&created, spares.next()) else {
                 return created.map(drop).with_context(|| format!("cannot create {}", contents.graph));
             };
-            if let Some(state) = client.graph_state(spare).await?
-                && held_by(client, spare, &state).await?.is_none()
-            {
-                client.drop_unchanged(spare, &state).await?;
-            }
+            drop_if_empty(client, spare).await?;
         }
     }
 
@@ -87,10 +124,7 @@ impl Restore {
         let mut is_whole = self.is_repeat && contents.parts > 0 && shown(at).await? == expected;
         if is_whole {
             // A write that changes nothing ends those of the last run that are still on their way.
-            at = At::showing(producer.send(graph, &[Update::delete(mix(contents.edges), mix(!contents.edges))]).await?);
-            if self.closes_batches {
-                client.close_batch().await?;
-            }
+            at = self.send_nothing(contents, client, producer).await?;
             is_whole = shown(at).await? == expected;
         }
         let mut reclaim = Reclaim::read(archive, contents).await?;
@@ -140,6 +174,15 @@ impl Restore {
         }
         Ok(())
     }
+}
+
+async fn drop_if_empty(client: &Client, graph: Graph) -> Result<()> {
+    if let Some(state) = client.graph_state(graph).await?
+        && held_by(client, graph, &state).await?.is_none()
+    {
+        client.drop_unchanged(graph, &state).await?;
+    }
+    Ok(())
 }
 
 /// What a graph holds, unless it is empty. A result alone would not tell: saved updates may be in none yet.

@@ -23,6 +23,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::archive::{Draft, Parts, Series, TAKEN};
 use crate::check::check;
 use crate::graph::Makings;
+use crate::layouts::Layouts;
 use crate::runs::Runs;
 use crate::tail::Tail;
 use crate::{Archive, Contents, Manifest, Missed, sources};
@@ -83,7 +84,8 @@ impl Source {
         let board = self.log.ask(&GetBoard, self.patience).await?;
         board.nodes.iter().for_each(|node| self.host.net().assume(node.id, &node.address));
         let chosen = self.choose(&board, named)?;
-        ensure_steady(&chosen, &board, &self.log.ask(&GetStatus, self.patience).await?.measures, named)?;
+        let status = self.log.ask(&GetStatus, self.patience).await?;
+        ensure_steady(&chosen, &board, &status.measures, named)?;
         let copying = async {
             let reached = self.reach(&board, &chosen, named).await?;
             let copies = stream::iter(&chosen).map(|&(id, part)| self.copy_checkpoints(id, part));
@@ -100,7 +102,10 @@ impl Source {
                     self.store(&draft, described, Makings { measure, is_undirected, checkpoints, updates }).await?,
                 );
             }
-            anyhow::Ok(())
+            match Layouts::of(&chosen, &board, &status) {
+                Some(layouts) => layouts.store(&draft).await,
+                None => Ok(()),
+            }
         };
         match storing.await {
             Ok(()) => draft.seal(batch, graphs).await,

@@ -142,6 +142,9 @@ pub struct Member {
     pub id: NodeId,
     /// Any of `gateway`, `log` and `worker`.
     pub roles: Vec<String>,
+    /// The cap on its memory.
+    #[serde(default)]
+    pub memory_bytes_max: u64,
     /// What it has last said of itself, unless it is silent.
     #[serde(flatten)]
     pub vitals: Option<Vitals>,

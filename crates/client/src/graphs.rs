@@ -187,6 +187,12 @@ impl Client {
 
     /// Creates `graph`, unless it exists with that definition. Returns the batch at which it was empty.
     pub async fn create_graph(&self, graph: Graph, definition: &Definition) -> Result<Batch, Error> {
+        self.create_graph_by(graph, definition).await
+    }
+
+    /// The same by any body that the route takes. A restore says more than the definition.
+    #[doc(hidden)]
+    pub async fn create_graph_by(&self, graph: Graph, definition: &impl Serialize) -> Result<Batch, Error> {
         #[derive(Deserialize)]
         struct Creation {
             batch: Batch,

@@ -154,6 +154,7 @@ impl Ledger {
 
     fn accept(&mut self, request: &Request) -> Receipt {
         self.position += 1;
+        self.end_promises(request);
         self.precedence.take_if(|first| first.key == key(request));
         let receipt = Receipt { batch: self.open_batch, position: self.position };
         let (end, now_ms, track) = (self.end, self.now_ms, self.track_mut(request.measure));

@@ -9,8 +9,8 @@ use std::sync::Arc;
 use roundhouse_model::{Batch, Grid, MeasureId, NodeId};
 use roundhouse_plan::{Plan, Policy};
 use roundhouse_protocol::{
-    Checkpoint, CreateError, Created, DropError, DropGraph, GraphEntry, GraphState, LogIndex, MeasureBoard, Watch,
-    Watched,
+    Checkpoint, CreateError, Created, DropError, DropGraph, GraphEntry, GraphState, LogIndex, MeasureBoard, Placing,
+    Watch, Watched,
 };
 use roundhouse_rounds::{Definition, Layout, Outcome};
 use serde::{Deserialize, Serialize};
@@ -39,6 +39,21 @@ pub struct NewGraph {
     pub empty: Outcome,
     /// The ticket of the request, if it has one.
     pub ticket: Option<u64>,
+    /// How it is to lie, if a restore knows that.
+    pub placing: Option<Placing>,
+}
+
+impl NewGraph {
+    /// The room that is kept for each of its cells until it has been restored.
+    fn promised_bytes(&self) -> u64 {
+        let all_bytes = self.placing.as_ref().map_or(0, |placing| placing.memory_bytes);
+        (all_bytes / (self.policy.grid.cell_count() * self.policy.copies) as u64).min(self.layout.setup.cell_bytes_max)
+    }
+
+    /// The first claim of each of its cells.
+    pub(crate) fn claim_bytes(&self) -> u64 {
+        self.promised_bytes().max(self.empty.cell_bytes)
+    }
 }
 
 /// The nodes that the leader has chosen for a new graph: each with a task, and the number of a cell or a diagonal.
@@ -99,6 +114,17 @@ impl Ledger {
         (layout, policy)
     }
 
+    /// The same for one that is to lie as `placing` says, if this cluster has such a grid.
+    pub fn shape_like(&self, plan: &Plan, is_urgent: bool, placing: &Placing) -> Option<(Layout, Policy)> {
+        let plan = plan.for_members(self.staying_members());
+        let grid = plan.grids(is_urgent).into_iter().find(|&grid| grid == placing.grid)?;
+        let (mut layout, policy) = plan.shape(is_urgent, grid);
+        // A graph that was full when it spread has kept the working memory of a smaller grid.
+        let least_bytes = placing.working_room_bytes.max(plan.working_room_bytes(Grid::new(1, 1)));
+        (layout.setup.seed, layout.working_room_bytes) = (self.seed(), layout.working_room_bytes.min(least_bytes));
+        Some((layout, policy))
+    }
+
     /// Creates a graph in the entry that has just been counted, if its placement still fits.
     pub(crate) fn create(&mut self, new: &NewGraph, placement: &FirstPlacement) -> Result<Created, CreateError> {
         if let Some(answer) = self.forestall(new) {
@@ -106,7 +132,7 @@ impl Ledger {
         }
         let measure = self.board().next_measure;
         let duties = placement.iter().map(|&(node, task, number)| (node, Duty { measure, task, number }));
-        let claims = self.claims().with(measure, new.empty.cell_bytes);
+        let claims = self.claims().with(measure, new.claim_bytes());
         if !self.can_place(duties.clone(), &claims, self.seats.members.clone()) {
             return Err(CreateError::Room);
         }
@@ -120,6 +146,7 @@ impl Ledger {
         let graph = Arc::new(GraphEntry { id: measure.0.into(), ..GraphEntry::new(name, definition, layout, created) });
         let part = MeasureBoard::unplaced(graph, Checkpoint { batch: created, closed_at: LogIndex(index) });
         self.tracks.insert(measure, Track::new(policy, &empty, created, index));
+        self.track_mut(measure).needs.promised_bytes = new.promised_bytes();
         self.track_mut(measure).created_ms = Some(self.now_ms);
         self.track_mut(measure).oldest_ticket = self.tickets.raise();
         self.seats.add_graph(measure, part, duties);

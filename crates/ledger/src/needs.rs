@@ -31,6 +31,8 @@ pub(crate) struct Needs {
     /// A weighing errs a little on the safe side. Were that handed back with the result, an insert that got 507 in an
     /// open batch might be taken after the close. So full stays full until something is deleted.
     floor: Option<Need>,
+    /// The least claim of a cell whose graph is being restored: what it needed in the cluster that it came from.
+    pub promised_bytes: u64,
     /// The most that any cell needed in a published job since the stable checkpoint.
     peak_bytes: u64,
     /// The same since the newest published job that has a checkpoint.
@@ -58,6 +60,7 @@ impl Needs {
         Self {
             settled: empty.need(),
             floor: None,
+            promised_bytes: 0,
             peak_bytes: empty.cell_bytes,
             recent_peak_bytes: empty.cell_bytes,
             jobs_bytes: VecDeque::new(),
@@ -158,6 +161,11 @@ impl Needs {
         self.peak_bytes = self.recent_peak_bytes;
     }
 
+    /// Whether the cells have yet to grow into the room that is promised to them.
+    pub fn is_short_of_promise(&self) -> bool {
+        self.promised_bytes > self.settled.claim_bytes(0)
+    }
+
     /// Whether a checkpoint would free some room.
     pub fn has_larger_past(&self) -> bool {
         self.peak_bytes > self.settled_bytes()
@@ -176,7 +184,7 @@ impl Needs {
     pub fn claim_bytes(&self, reserved_bytes: u64, depth: Depth) -> u64 {
         let past_bytes = if depth == Depth::Past { self.peak_bytes } else { 0 };
         let needs = self.floor.into_iter().chain([self.settled]);
-        needs.map(|need| need.claim_bytes(reserved_bytes)).fold(past_bytes, u64::max)
+        needs.map(|need| need.claim_bytes(reserved_bytes)).fold(past_bytes.max(self.promised_bytes), u64::max)
     }
 
     /// The most that any cell has reserved in the open batch, with `more_bytes` added.

@@ -7,6 +7,9 @@
 //!
 //! Only the settled part of a claim can make a cluster *full*. The rest comes back without a client's help, so a request
 //! that it keeps out is told to wait: reservations end with their job or a weighing, and the past with a checkpoint.
+//!
+//! Whether many graphs fit depends on which of them share a node. So a restore may have each put where it was, with a
+//! *promise* of the room that it had there.
 
 use std::collections::BTreeMap;
 
@@ -96,6 +99,19 @@ impl Ledger {
             is_in_the_way |= more_bytes.saturating_mul(cells(member, request.measure)) > left_bytes / shares;
         }
         is_in_the_way
+    }
+
+    /// Whether room is being kept for graphs that are restored. Work then moves only if it must, as it would take up the slack.
+    pub(crate) fn has_promises(&self) -> bool {
+        self.tracks.values().any(|track| track.needs.promised_bytes > 0)
+    }
+
+    /// Ends the promises that an accepted `request` shows to be of no more use.
+    ///
+    /// A restore ends each graph with a delete. And no other writer comes before it is over, or has been given up.
+    pub(crate) fn end_promises(&mut self, request: &Request) {
+        let is_over = |measure| !is_restore(request) || (request.has_deletes && request.measure == measure);
+        self.tracks.iter_mut().filter(|(id, _)| is_over(**id)).for_each(|(_, track)| track.needs.promised_bytes = 0);
     }
 
     /// The claims as they are.

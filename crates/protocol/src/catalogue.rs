@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, MeasureId, NodeId};
+use roundhouse_model::{Batch, Grid, MeasureId, NodeId};
 use roundhouse_rounds::{Definition, Kinds, Layout, Measure};
 use serde::{Deserialize, Serialize};
 
-use crate::{FromLeader, LogIndex, Publishing};
+use crate::{FromLeader, LogIndex, MeasureBoard, Publishing};
 
 /// One graph of the catalogue.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,8 +49,33 @@ pub struct CreateGraph {
     pub definition: Definition,
     /// With a [ticket](crate::Ticket), it brings back no graph that has been dropped since that was handed out.
     pub ticket: Option<u64>,
+    /// How it is to lie, if a restore knows that.
+    pub placing: Option<Placing>,
 }
 call!(30, CreateGraph => FromLeader<Result<Created, CreateError>>);
+
+/// How a graph lay in the cluster that a backup was taken of. It shows that the graphs fit an equal one, and how.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Placing {
+    /// Its grid.
+    pub grid: Grid,
+    /// Its layout's [`Layout::working_room_bytes`].
+    pub working_room_bytes: u64,
+    /// What all copies of its cells needed together. As much is kept for it while it is restored.
+    pub memory_bytes: u64,
+    /// The nodes of each cell.
+    pub runners: Vec<Vec<NodeId>>,
+    /// The nodes of each relay.
+    pub relays: Vec<Vec<NodeId>>,
+}
+
+impl Placing {
+    /// That of a graph whose cells have `memory_bytes`. It tells nothing of the hash, which is secret.
+    pub fn of(part: &MeasureBoard, memory_bytes: u64) -> Self {
+        let (layout, runners, relays) = (part.graph.layout, part.runners.clone(), part.relays.clone());
+        Self { grid: layout.setup.grid, working_room_bytes: layout.working_room_bytes, memory_bytes, runners, relays }
+    }
+}
 
 /// A graph that exists as it was asked for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -55,7 +55,7 @@ pub use abridged::{Abridged, Roster};
 pub use admin::{Admin, AdminError, Progress};
 pub use board::{Board, Checkpoint, GetBoard, Holding, MeasureBoard, NodeEntry, Roles};
 pub use catalogue::{
-    CreateError, CreateGraph, Created, DropError, DropGraph, GetGraph, GraphEntry, GraphState, Watch, Watched,
+    CreateError, CreateGraph, Created, DropError, DropGraph, GetGraph, GraphEntry, GraphState, Placing, Watch, Watched,
 };
 pub use changes::PackedChanges;
 pub use edges::{CellEdges, ReadEdges, Terms};

@@ -40,12 +40,17 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
 async fn create(
     log_node: Arc<LogNode>,
     turn: Arc<Mutex<()>>,
-    CreateGraph { name, definition, ticket }: CreateGraph,
+    CreateGraph { name, definition, ticket, placing }: CreateGraph,
 ) -> FromLeader<Result<Created, CreateError>> {
     let Some(kind) = log_node.kinds.get(&definition.measure) else { return Ok(Err(CreateError::Measure)) };
-    let (layout, policy) = log_node.lead(|ledger, _| ledger.first_shape(&log_node.plan, kind.is_urgent()))?;
+    let shape = log_node.lead(|ledger, _| match &placing {
+        Some(placing) => ledger.shape_like(&log_node.plan, kind.is_urgent(), placing),
+        None => Some(ledger.first_shape(&log_node.plan, kind.is_urgent())),
+    })?;
+    let Some((layout, policy)) = shape else { return Ok(Err(CreateError::Room)) };
     let empty = kind.build(definition.is_weighted, &layout).empty();
-    let (new, deadline) = (NewGraph { name, definition, layout, policy, empty, ticket }, Instant::now() + ROOM_WAIT);
+    let new = NewGraph { name, definition, layout, policy, empty, ticket, placing };
+    let deadline = Instant::now() + ROOM_WAIT;
     log_node.confirm().await?;
     loop {
         match try_create(&log_node, &turn, &new).await? {

@@ -9,7 +9,7 @@ use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use roundhouse_keys::Grant;
 use roundhouse_protocol::{
-    CreateError, CreateGraph, DropError, DropGraph, GetGraph, GraphEntry, GraphState, Refusal, Ticket,
+    CreateError, CreateGraph, DropError, DropGraph, GetGraph, GraphEntry, GraphState, Placing, Refusal, Ticket,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -30,6 +30,9 @@ pub(super) struct Definition {
     measure: String,
     /// Whether edges have weights. A matching has none unless it is asked to, and betweenness always has.
     weighted: Option<bool>,
+    /// For `roundhouse restore`: the grid, the nodes and the memory that the graph had in an equal cluster.
+    #[schema(value_type = Option<Object>)]
+    placing: Option<Placing>,
 }
 
 /// The batch at which a graph was created, and was empty.
@@ -64,7 +67,7 @@ pub(super) async fn create_graph(
     let example = r#"a definition is like {"measure": "matching", "weighted": true}"#;
     let unread = |cause| Error::bad_request(example).or_unreadable(cause);
     let body = to_bytes(body, DEFINITION_BYTES_MAX).await.map_err(unread)?;
-    let Definition { measure, weighted } =
+    let Definition { measure, weighted, placing } =
         serde_json::from_slice(&body).map_err(|error| Error::bad_request(format!("{example}: {error}")))?;
     let definition = gateway.graphs.kinds.define(&measure, weighted).map_err(Error::bad_request)?;
     let shown = match ticket {
@@ -74,8 +77,8 @@ pub(super) async fn create_graph(
     };
     let mut loan = gateway.graphs.lender.lend();
     let created = loop {
-        let call =
-            CreateGraph { name: name.clone(), definition: definition.clone(), ticket: shown.or(Some(loan.ticket)) };
+        let (ticket, placing) = (shown.or(Some(loan.ticket)), placing.clone());
+        let call = CreateGraph { name: name.clone(), definition: definition.clone(), ticket, placing };
         match gateway.log.ask_once(&call, LOG_TIMEOUT).await? {
             Err(CreateError::Void(ticket)) if shown.is_none() => loan.exchange(ticket)?,
             created => break created,

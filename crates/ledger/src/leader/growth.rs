@@ -137,7 +137,8 @@ impl<'a> Layouts<'a> {
     /// It must have taken updates since its last move, so that one request that is too large cannot move it for ever.
     fn afresh(&self, id: MeasureId) -> Option<Prospect> {
         let ledger = self.survey.ledger;
-        let graph = ledger.is_graph(id).then(|| self.subject(id))??;
+        let graph =
+            (ledger.is_graph(id) && !ledger.track(id).needs.is_short_of_promise()).then(|| self.subject(id))??;
         let (track, part) = (ledger.track(id), &ledger.board().measures[&id]);
         let (shape, free_bytes) = (self.shape(&graph, graph.layout.setup.grid), self.free_bytes(id));
         let count = shape.1.grid.cell_count() * shape.1.copies;
@@ -197,9 +198,10 @@ impl<'a> Layouts<'a> {
         if is_crowded || setup.cell_bytes_max / 2 > widest.setup.cell_bytes_max {
             Some(Reason::Oversized)
         } else if refused == Some(graph.id) {
-            Some(Reason::Full)
+            // If it still has room of its own, smaller requests will fit.
+            (!track.needs.is_short_of_promise()).then_some(Reason::Full)
         } else {
-            (stored_bytes >= large_bytes).then_some(Reason::Large)
+            (stored_bytes >= large_bytes && !self.survey.ledger.has_promises()).then_some(Reason::Large)
         }
     }
 
@@ -278,7 +280,7 @@ impl Survey<'_> {
         let wanted_bytes = need_bytes.max(candidate.allowance_bytes / 5 * 4);
         let place = |members: &BTreeMap<NodeId, Member>, old_bytes, new_bytes| {
             let claims = ledger.claims().with(from, old_bytes).with(to, new_bytes);
-            self.place_among(members.clone(), claims, candidate.regrid.policy)
+            self.place_among(members.clone(), claims, candidate.regrid.policy, None)
         };
         let without_old = ledger.members_without(from);
         // Beside the old cells, a node must have room for both now, and for what is wanted once they have gone.

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use roundhouse_model::NodeId;
 use roundhouse_plan::Policy;
-use roundhouse_protocol::{Handover, NodeEntry};
+use roundhouse_protocol::{Handover, NodeEntry, Placing};
 
 use super::Survey;
 use crate::room::Claims;
@@ -71,6 +71,8 @@ struct Planner<'a> {
     /// The nodes of cells and relays that are on the move. Their ranks count copies that are about to go, so moves for
     /// the sake of balance leave them alone: two such moves could each undo the reason for the other, again and again.
     unsettled: BTreeSet<NodeId>,
+    /// Whether a restore is putting its graphs where they were, which balance must not undo.
+    is_restoring: bool,
 }
 
 impl Survey<'_> {
@@ -140,8 +142,8 @@ impl Survey<'_> {
 
     /// Where the work of `new` should go, if there is room for it.
     pub fn place(&self, new: &NewGraph) -> Option<FirstPlacement> {
-        let claims = self.ledger.claims().with(self.ledger.board().next_measure, new.empty.cell_bytes);
-        self.place_among(self.ledger.seats.members.clone(), claims, new.policy)
+        let claims = self.ledger.claims().with(self.ledger.board().next_measure, new.claim_bytes());
+        self.place_among(self.ledger.seats.members.clone(), claims, new.policy, new.placing.as_ref())
     }
 
     /// Whether workers are away that are still expected back, or all are. Finding no room then proves nothing.
@@ -151,12 +153,13 @@ impl Survey<'_> {
             || !nodes.any(|node| self.is_at_hand(node))
     }
 
-    /// Where the work of the next measure should go, if `members` have room for it by `claims`.
+    /// Where the work of the next measure should go, if `members` have room for it by `claims`. Those of `placing` come first.
     pub(super) fn place_among(
         &self,
         members: BTreeMap<NodeId, Member>,
         claims: Claims,
         policy: Policy,
+        placing: Option<&Placing>,
     ) -> Option<FirstPlacement> {
         let (measure, grid) = (self.ledger.board().next_measure, policy.grid);
         let mut planner = Planner { members, claims, ..Planner::new(self) };
@@ -182,13 +185,15 @@ impl Survey<'_> {
         };
         let mut holders = vec![Vec::new(); grid.cell_count()];
         for (number, runners) in (0..).zip(&mut holders) {
-            fill(Task::Run, number, runners, policy.copies, &[])?;
+            let wished = placing.and_then(|placing| placing.runners.get(usize::from(number)));
+            fill(Task::Run, number, runners, policy.copies, wished.map_or(&[], Vec::as_slice))?;
         }
         for diagonal in 0..grid.diagonal_count() {
             // Beside one of its cells, so that the pages of a graph of one cell cross no network.
             let cells = Vec::from_iter(grid.cells_on(diagonal));
             let beside = &holders[cells[usize::from(diagonal) % cells.len()].index()];
-            fill(Task::Relay, diagonal, &mut Vec::new(), policy.copies, beside)?;
+            let wished = placing.and_then(|placing| placing.relays.get(usize::from(diagonal)));
+            fill(Task::Relay, diagonal, &mut Vec::new(), policy.copies, wished.unwrap_or(beside))?;
         }
         for (number, keepers) in (0..).zip(&mut holders) {
             fill(Task::Keep, number, keepers, self.ledger.seats.replicas, &[])?;
@@ -225,7 +230,8 @@ impl<'a> Planner<'a> {
             duty.task != Task::Keep && seats.holders(duty).len() > ledger.track(duty.measure).policy.copies
         };
         let unsettled = seats.duties().filter(is_moving).flat_map(|duty| seats.holders(duty)).copied().collect();
-        Self { survey, members: seats.members.clone(), claims: ledger.claims(), moves: Vec::new(), unsettled }
+        let (claims, is_restoring) = (ledger.claims(), ledger.has_promises());
+        Self { survey, members: seats.members.clone(), claims, moves: Vec::new(), unsettled, is_restoring }
     }
 
     fn plan(mut self, duties: impl Iterator<Item = Duty>, tend: impl Fn(&mut Self, Duty)) -> Vec<Move> {
@@ -324,6 +330,7 @@ impl<'a> Planner<'a> {
             self.take(worst, duty);
         } else if holders.len() == copies
             && doing.len() == copies
+            && !self.is_restoring
             && let Some(node) = holders.iter().find_map(|&holder| self.better_place(holder, duty))
         {
             self.give(node, duty);

@@ -130,7 +130,7 @@ fn a_graph_that_is_moving_counts_once_against_the_most_graphs() {
     let definition = bench.plan.first_graph(MATCHING).definition;
     let is_created = |number: &u32| {
         let (name, definition) = (format!("g{number}"), definition.clone());
-        let new = NewGraph { name, definition, layout, policy, empty: outcome(0), ticket: None };
+        let new = NewGraph { name, definition, layout, policy, empty: outcome(0), ticket: None, placing: None };
         matches!(bench.commit(Command::Create(Box::new(new), Vec::new())), Answer::Created(Ok(_)))
     };
     assert_eq!((2..).take_while(is_created).last(), Some(255));
@@ -157,6 +157,7 @@ fn a_graphs_id_its_void_tickets_and_its_overtaken_claims_outlast_a_move_and_a_re
         policy,
         empty: outcome(0),
         ticket: None,
+        placing: None,
     };
     assert!(matches!(bench.commit(Command::Create(Box::new(new), Vec::new())), Answer::Created(Ok(_))));
 

@@ -14,7 +14,15 @@ fn manual_graphs(count: u32) -> Bench {
     for number in 2..count {
         let (layout, policy) = bench.plan.shape(true, Grid::new(1, 1));
         let definition = Definition { measure: "matching".into(), is_weighted: false };
-        let new = NewGraph { name: format!("g{number}"), definition, layout, policy, empty: outcome(0), ticket: None };
+        let new = NewGraph {
+            name: format!("g{number}"),
+            definition,
+            layout,
+            policy,
+            empty: outcome(0),
+            ticket: None,
+            placing: None,
+        };
         assert!(matches!(bench.commit(Command::Create(Box::new(new), Vec::new())), Answer::Created(Ok(_))));
     }
     bench

@@ -1,12 +1,15 @@
 //! A graph moves to a layout if it fits there, and only then.
 
+use std::collections::BTreeMap;
+
 use roundhouse_model::{Grid, NodeId, Update};
 use roundhouse_node::kinds;
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{Cluster, Plan};
-use roundhouse_protocol::{Admin, AdminError, LogClient, Progress};
+use roundhouse_protocol::{Admin, AdminError, GetBoard, GetStatus, LogClient, Placing, Progress};
 use roundhouse_rounds::Layout;
 use roundhouse_sim::Change;
+use serde_json::json;
 
 use super::{PATIENCE, Story};
 use crate::SECOND;
@@ -57,6 +60,23 @@ impl Story {
         let hubs = [0, 1, 2].map(|cell| (0..).find(|&hub| cell_of(hub, hub) == cell).unwrap());
         let is_matching = self.measure == "matching";
         (1000..).map(move |end| ((end, hubs[if is_matching { end as usize % 3 } else { cell_of(end, end) }]), 1))
+    }
+
+    /// What a backup would note of each graph.
+    fn placings(&mut self) -> BTreeMap<String, Placing> {
+        self.sim.run_for(5 * SECOND);
+        self.await_that("no graph moves", |story| story.handover().is_none());
+        let log_nodes = self.sim.machines.log_nodes();
+        let mut asking = self.sim.machines.world.spawn(NodeId(0), |host| async move {
+            let log = LogClient::start(host, log_nodes);
+            (log.ask(&GetBoard, PATIENCE).await.unwrap(), log.ask(&GetStatus, PATIENCE).await.unwrap())
+        });
+        let (board, status) = self.sim.machines.world.run_until(PATIENCE, |_| asking.poll()).flatten().unwrap();
+        status
+            .measures
+            .into_iter()
+            .map(|(id, it)| (it.name, Placing::of(&board.measures[&id], it.memory_bytes)))
+            .collect()
     }
 
     /// Does as `up --memory` does.
@@ -136,21 +156,20 @@ fn insert_all(story: &mut Story, graph: usize, mut ids: std::ops::Range<u64>, mu
     ids.is_empty()
 }
 
-/// Expected to fail: see the README's known issues.
 #[test]
-#[should_panic = "the graphs do not fit an equal cluster"]
 fn the_graphs_of_a_full_cluster_fit_an_equal_one() {
     let start = |seed| {
         let cluster = Cluster { manual_batches: false, room_bytes_max: Some(8 * MIB), ..small(3, 1) };
         Story::new(&cluster, seed, "matching")
     };
-    let create = |story: &mut Story, graph| {
-        story.insist(axum::http::Method::PUT, &format!("graphs/g{graph}"), r#"{"measure": "matching"}"#).0 == 201
+    let create = |story: &mut Story, graph, placing: Option<&Placing>| {
+        let body = json!({ "measure": "matching", "placing": placing }).to_string();
+        story.insist(axum::http::Method::PUT, &format!("graphs/g{graph}"), &body).0 == 201
     };
     // Some packings are found again by luck, so several are tried.
     for graph_count in 8..=16 {
         let (mut source, mut counts) = (start(1), vec![0; graph_count]);
-        assert!((0..graph_count).all(|graph| create(&mut source, graph)));
+        assert!((0..graph_count).all(|graph| create(&mut source, graph, None)));
         let mut growing = Vec::from_iter(0..graph_count);
         while !growing.is_empty() {
             growing.retain(|&graph| {
@@ -161,11 +180,27 @@ fn the_graphs_of_a_full_cluster_fit_an_equal_one() {
             });
         }
         let mut target = Story { producer: "restore.story", ..start(2) };
+        // Both clusters have the graph `g` already.
+        let placings = source.placings();
+        assert!((0..graph_count).all(|graph| create(&mut target, graph, Some(&placings[&format!("g{graph}")]))));
         for (graph, &count) in counts.iter().enumerate() {
-            let fits = create(&mut target, graph) && insert_all(&mut target, graph, 0..count, 4000);
+            let fits = insert_all(&mut target, graph, 0..count, 4000);
             assert!(fits, "the graphs do not fit an equal cluster: {counts:?}");
+            let path = format!("graphs/g{graph}/updates?producer={}&seq={}", target.producer, target.seq);
+            assert_eq!(target.insist(axum::http::Method::POST, &path, "delete,0,1").0, 200);
+            target.seq += 1;
         }
     }
+}
+
+#[test]
+fn the_room_that_was_kept_for_a_restore_comes_back_if_that_is_given_up() {
+    let mut story = Story::new(&small(3, 1), 1, "matching");
+    let placing = Placing { memory_bytes: 6 * MIB, ..story.placings()["g"].clone() };
+    let (before, body) = (story.fullness(), json!({ "measure": "matching", "placing": placing }).to_string());
+    assert_eq!(story.insist(axum::http::Method::PUT, "graphs/kept", &body).0, 201);
+    assert!(story.fullness() >= before + 0.49);
+    assert!(story.write(&[((1, 2), 1)]) && story.fullness() < before + 0.49);
 }
 
 #[test]
