@@ -10,6 +10,6 @@ or a minute after its command was last heard. The log and the claims, which are 
 themselves. A piece that fails is asked for again before its file is given up.
 
 **Cost.** One more call between nodes, `Lease`. While a backup copies, a node's disk holds one more checkpoint, for at most eight
-backups. The log must still be copied faster than it is written.
+backups. The log was [seen to later](bug-backup-is-outrun-by-the-log.md).
 
 **Test.** `test_a_backup_outlasts_the_checkpoint_that_it_began_with` in `python/tests/test_whole_backups.py`.

@@ -91,6 +91,17 @@ class SlowLink:
                 sink.sendall(data)
 
 
+@contextmanager
+def slow_backup(cluster: Cluster, folder: Path) -> Iterator[tuple[SlowLink, subprocess.Popen[bytes]]]:
+    """A backup of a cluster of one, over a slow link, into the subfolder `slow`."""
+    config = json.loads((cluster.folder / "config.json").read_text())
+    link = SlowLink(config["nodes"][0]["address"])
+    config["nodes"][0]["address"] = f"127.0.0.1:{link.listener.getsockname()[1]}"
+    (folder / "far.json").write_text(json.dumps(config))
+    with link.listener, running([str(PROGRAM), "backup", f"{folder}/slow", f"--config={folder}/far.json"]) as backup:
+        yield link, backup
+
+
 def checkpoints_of_compat(cluster: Cluster) -> list[int]:
     files = Path(cluster.nodes[0]["data_dir"]).glob("files/0-0-*.checkpoint")
     return sorted(int(file.name.split(".")[0].split("-")[2]) for file in files)
@@ -109,14 +120,7 @@ def test_a_backup_outlasts_the_checkpoint_that_it_began_with(start: Start, tmp_p
         return batch
 
     first = checkpoint_after(range(150_000))
-    config = json.loads((cluster.folder / "config.json").read_text())
-    link = SlowLink(config["nodes"][0]["address"])
-    config["nodes"][0]["address"] = f"127.0.0.1:{link.listener.getsockname()[1]}"
-    (tmp_path / "far.json").write_text(json.dumps(config))
-    with (
-        link.listener,
-        running([str(PROGRAM), "backup", f"{tmp_path}/slow", f"--config={tmp_path}/far.json"]) as backup,
-    ):
+    with slow_backup(cluster, tmp_path) as (link, backup):
         eventually("the copy to begin", lambda: link.bytes_back > 100_000)
         second, _ = checkpoint_after(range(150_000, 151_000)), checkpoint_after(range(151_000, 152_000))
         eventually("old checkpoints to go", lambda: second not in checkpoints_of_compat(cluster))
@@ -124,6 +128,24 @@ def test_a_backup_outlasts_the_checkpoint_that_it_began_with(start: Start, tmp_p
         assert complaint_of(backup) is None
     assert manifest_in(tmp_path / "slow")["batch"] == first, "it started again"
     eventually("the lease to end", lambda: first not in checkpoints_of_compat(cluster))
+
+
+def test_a_backup_ends_although_the_log_grows_faster_than_it_can_be_copied(start: Start, tmp_path: Path) -> None:
+    cluster = start(1, "--checkpoint-every", "256KiB")
+    client, ids = cluster.client(), [edge * 0x9E3779B97F4A7C15 % 2**64 for edge in range(12_000)]
+    client.insert("compat", [(1, 2)])
+    assert client.claim(1, 2, owner=7).granted
+
+    def write() -> bool:
+        """Takes a second of the link, and changes nothing."""
+        return bool(client.delete("compat", {"src": ids, "dst": ids}))
+
+    eventually("a checkpoint", lambda: write() and checkpoints_of_compat(cluster))
+    with slow_backup(cluster, tmp_path) as (_, backup):
+        eventually("the backup to end", lambda: write() and backup.poll() is not None)
+        assert complaint_of(backup) is None
+    compat = manifest_in(tmp_path / "slow")["graphs"][0]
+    assert (compat["edges"], compat["claims"]) == (1, 1)
 
 
 @contextmanager

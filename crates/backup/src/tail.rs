@@ -5,18 +5,21 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use roundhouse_model::{Batch, MeasureId, NodeId};
 use roundhouse_protocol::{Board, FeedError, FeedItem, Follow};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::runs::Runs;
 use crate::{Missed, Source};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// Many tails may share a slow link, so each call that gets no answer doubles the wait, up to this.
+const CALL_TIMEOUT_MAX: Duration = Duration::from_secs(48);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 pub(crate) struct Tail<'a> {
     source: &'a Source,
     log_nodes: Vec<NodeId>,
     call: Follow,
+    timeout: Duration,
     runs: Runs,
     /// The checkpoint's batch and then each job's, with how many runs there were at its end.
     jobs: Vec<(Batch, usize)>,
@@ -30,6 +33,7 @@ impl<'a> Tail<'a> {
             source,
             log_nodes: board.nodes.iter().filter(|node| node.roles.log).map(|node| node.id).collect(),
             call: Follow { measure, lanes, after: stable.closed_at, pipe: None },
+            timeout: CALL_TIMEOUT,
             runs: Runs::new(&**source.host.disk())?,
             jobs: vec![(stable.batch, 0)],
         })
@@ -42,7 +46,12 @@ impl<'a> Tail<'a> {
 
     /// Copies the next stretch of the log, or tries to.
     pub async fn advance(&mut self) -> Result<()> {
-        match self.source.host.call(self.log_nodes[0], &self.call, CALL_TIMEOUT).await {
+        let began = Instant::now();
+        let answer = self.source.host.call(self.log_nodes[0], &self.call, self.timeout).await;
+        if began.elapsed() >= self.timeout {
+            self.timeout = (2 * self.timeout).min(CALL_TIMEOUT_MAX);
+        }
+        match answer {
             Ok(Ok(feed)) => {
                 self.call.after = feed.through;
                 feed.items.into_iter().try_for_each(|item| self.keep(item))

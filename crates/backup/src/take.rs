@@ -1,21 +1,24 @@
 //! Taking a backup.
 //!
 //! All that it needs is first copied to this machine, and only then turned into updates and stored. The log and the
-//! claims come first, since that is a race with the next checkpoint. The checkpoints, which are the bulk, are leased.
+//! claims come first, since that is a race with the next checkpoint. Once that has been lost, the leader is asked to hold
+//! the checkpoint back. The checkpoints that it began with, which are the bulk, are leased.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use roundhouse_client::{Definition, Graph};
 use roundhouse_host::Host;
 use roundhouse_model::{Batch, MeasureId, Update};
 use roundhouse_protocol::{
-    Board, CloseForAll, GetBoard, GetStatus, GraphEntry, LogClient, MeasureBoard, MeasureStatus, Newest, Positions,
+    Board, CloseForAll, GetBoard, GetStatus, GraphEntry, HoldLog, LogClient, MeasureBoard, MeasureStatus, Newest,
+    Positions,
 };
 use roundhouse_rounds::{Figures, Kind, Kinds, Measure};
 use tokio::time::{Instant, sleep, timeout};
@@ -33,6 +36,7 @@ const ATTEMPTS_MIN: usize = 5;
 const ATTEMPT_PAUSE: Duration = Duration::from_millis(100);
 /// The graphs whose checkpoints are copied at the same time.
 const GRAPHS_AT_ONCE: usize = 8;
+const HOLD_PAUSE: Duration = Duration::from_secs(1);
 const WAIT_MS: u32 = 1_000;
 
 pub(crate) type Chosen<'a> = (MeasureId, &'a MeasureBoard);
@@ -61,7 +65,7 @@ impl Source {
         ensure!(archive.manifest().await?.is_none(), TAKEN);
         let (began, mut attempt_count) = (Instant::now(), 0);
         loop {
-            let outcome = self.attempt(batch, archive).await;
+            let outcome = self.attempt(batch, attempt_count > 0, archive).await;
             attempt_count += 1;
             let may_go_on = attempt_count < ATTEMPTS_MIN || began.elapsed() < self.patience;
             match outcome {
@@ -80,14 +84,20 @@ impl Source {
         Ok(self.kind(graph)?.build(graph.definition.is_weighted, &graph.layout))
     }
 
-    async fn attempt(&self, named: Option<Batch>, archive: &Archive) -> Result<Manifest> {
+    async fn attempt(&self, named: Option<Batch>, is_repeat: bool, archive: &Archive) -> Result<Manifest> {
         let board = self.log.ask(&GetBoard, self.patience).await?;
         board.nodes.iter().for_each(|node| self.host.net().assume(node.id, &node.address));
         let chosen = self.choose(&board, named)?;
         let status = self.log.ask(&GetStatus, self.patience).await?;
         ensure_steady(&chosen, &board, &status.measures, named)?;
         let copying = async {
-            let reached = self.reach(&board, &chosen, named).await?;
+            // A named batch may be far off, and the log must not be held for so long.
+            let holds_log = is_repeat && named.is_none_or(|batch| batch < status.open_batch);
+            let reached = tokio::select! {
+                biased;
+                never = self.hold_log(&chosen), if holds_log => match never {},
+                reached = self.reach(&board, &chosen, named, is_repeat) => reached?,
+            };
             let copies = stream::iter(&chosen).map(|&(id, part)| self.copy_checkpoints(id, part));
             anyhow::Ok((reached, copies.buffered(GRAPHS_AT_ONCE).try_collect::<Vec<_>>().await?))
         };
@@ -110,6 +120,15 @@ impl Source {
         match storing.await {
             Ok(()) => draft.seal(batch, graphs).await,
             Err(error) => Err(draft.abandon(error).await),
+        }
+    }
+
+    /// Keeps the log of the `chosen` graphs from being cut. No further checkpoint begins meanwhile, so their claims stay too.
+    async fn hold_log(&self, chosen: &[Chosen<'_>]) -> Infallible {
+        let call = HoldLog(chosen.iter().map(|&(id, _)| id).collect());
+        loop {
+            let _asked_again = self.log.ask(&call, HoldLog::TERM).await;
+            sleep(HOLD_PAUSE).await;
         }
     }
 
@@ -153,6 +172,7 @@ impl Source {
         board: &Board,
         chosen: &[Chosen<'_>],
         named: Option<Batch>,
+        is_repeat: bool,
     ) -> Result<(Batch, Vec<Runs>, Vec<Described>)> {
         // The first two graphs come to a common batch by themselves. With others, each has jobs only as it needs them.
         // And the positions of sources are kept only for a batch that is closed for all.
@@ -160,7 +180,9 @@ impl Source {
         let is_later =
             |graph: &GraphEntry| graph.created > Batch(0) || Graph::FIRST.iter().all(|it| it.name() != graph.name);
         let ids = Vec::from_iter(chosen.iter().map(|&(id, _)| id));
-        let needs_close = board.measures.values().any(|part| is_later(&part.graph)) || self.has_sources(&ids).await?;
+        // Coming to a common batch takes a link that keeps up with the writes, so a second try does without.
+        let needs_close =
+            is_repeat || board.measures.values().any(|part| is_later(&part.graph)) || self.has_sources(&ids).await?;
         let wanted = match named {
             Some(batch) => batch,
             None if needs_close => self.close_for_all(chosen).await?,
@@ -174,9 +196,12 @@ impl Source {
         ensure!(wanted >= oldest, "batch {wanted} is before the newest checkpoint, which is at batch {oldest}");
 
         let mut tails = chosen.iter().map(|&(id, _)| Tail::new(self, id, board)).collect::<Result<Vec<_>>>()?;
+        let is_settled = needs_close || named.is_some();
         let reaching = async {
-            let (batch, jobs) = tokio::select! {
-                followed = self.follow(&mut tails, wanted, named) => followed?,
+            // Copying the log may take longer than a result stays readable.
+            let early = try_join_all(chosen.iter().filter(|_| is_settled).map(|&it| self.describe(it, wanted)));
+            let ((batch, jobs), early) = tokio::select! {
+                followed = try_join(self.follow(&mut tails, wanted, named, is_settled), early) => followed?,
                 Err(error) = self.close_for_all_after(chosen, named.filter(|_| needs_close)) => return Err(error),
                 Err(error) = self.look_for_new_graphs(board), if self.only.is_empty() || !needs_close => return Err(error),
             };
@@ -185,15 +210,21 @@ impl Source {
                 ensure!(named.is_some() || !positions.contains(&None), Missed("the sources' positions".into()));
             }
             self.ensure_none_is_left_out(chosen, batch).await?;
-            let each = chosen.iter().zip(jobs).zip(positions).map(async |((&(id, part), job), positions)| {
-                self.describe(id, part, job)
-                    .await
-                    .map(|(contents, claims)| (contents, claims, positions.unwrap_or_default()))
-            });
+            let early = early.into_iter().map(Some).chain(std::iter::repeat_with(|| None));
+            let each =
+                chosen.iter().zip(jobs).zip(early).zip(positions).map(async |(((&it, job), early), positions)| {
+                    let (found, contents, claims) = match early.filter(|&(found, ..)| found == job) {
+                        Some(early) => early,
+                        None => self.describe(it, job).await?,
+                    };
+                    ensure!(found == job, Missed(format!("batch {job}, which is no longer readable")));
+                    Ok((contents, claims, positions.unwrap_or_default()))
+                });
             Ok((batch, try_join_all(each).await?))
         };
         let reached = timeout(self.patience, reaching).await;
-        let (batch, described) = reached.with_context(|| format!("batch {wanted} has not been published"))??;
+        let (batch, described) = reached
+            .with_context(|| format!("batch {wanted} has not been published, or its log not copied, in time"))??;
         let updates = tails.iter().map(|tail| tail.through(batch)).collect::<Result<Vec<_>>>();
         // A graph that had too many jobs in hand could not take the batch that was closed for all.
         let updates = updates
@@ -242,8 +273,14 @@ impl Source {
 
     /// Follows the log through the `named` batch, or the first from `wanted` on that no measure skips.
     ///
-    /// Returns that batch, and for each tail the job that includes it.
-    async fn follow(&self, tails: &mut [Tail<'_>], wanted: Batch, named: Option<Batch>) -> Result<(Batch, Vec<Batch>)> {
+    /// Returns that batch, and for each tail the job that includes it. If it `is_settled`, no later one is expected.
+    async fn follow(
+        &self,
+        tails: &mut [Tail<'_>],
+        wanted: Batch,
+        named: Option<Batch>,
+        is_settled: bool,
+    ) -> Result<(Batch, Vec<Batch>)> {
         // One that has got there goes on until all have. If it stood still, the log could be cut ahead of it.
         let short_count = &Cell::new(tails.len());
         let keep_up = async |tail: &mut Tail<'_>| {
@@ -251,7 +288,7 @@ impl Source {
                 tail.advance().await?;
             }
             short_count.set(short_count.get() - 1);
-            while short_count.get() > 0 {
+            while short_count.get() > 0 && !is_settled {
                 tail.advance().await?;
             }
             anyhow::Ok(tail.job_through(wanted))
@@ -267,10 +304,10 @@ impl Source {
         Ok((batch, jobs))
     }
 
-    /// What the cluster says of a graph once `job` is published, and its claims.
-    async fn describe(&self, measure: MeasureId, board: &MeasureBoard, job: Batch) -> Result<(Contents, Vec<Update>)> {
+    /// A graph's first readable result from `batch` on: its batch, what it says, and its claims.
+    async fn describe(&self, (measure, board): Chosen<'_>, batch: Batch) -> Result<(Batch, Contents, Vec<Update>)> {
         let graph = &board.graph;
-        let call = Newest { measure, after: job.0.checked_sub(1).map(Batch), wait_ms: WAIT_MS };
+        let call = Newest { measure, after: batch.0.checked_sub(1).map(Batch), wait_ms: WAIT_MS };
         let result = loop {
             if let Some(first) =
                 self.log.ask(&call, self.patience).await?.ok_or(Missed(graph.name.clone()))?.results.into_iter().next()
@@ -278,11 +315,10 @@ impl Source {
                 break first;
             }
         };
-        ensure!(result.batch == job, Missed(format!("batch {job}, which is no longer readable")));
         let figures = self.kind(graph)?.figures(&result.summary);
         let Figures { edges, graph_digest, .. } = figures.context("the cluster runs another version of Roundhouse")?;
         let claims = match self.kind(graph)?.claims(&result.summary) {
-            Some(table) => self.copy_claims((measure, board), job, table).await?,
+            Some(table) => self.copy_claims((measure, board), result.batch, table).await?,
             None => Vec::new(),
         };
         let contents = Contents {
@@ -298,7 +334,7 @@ impl Source {
             edges,
             graph_digest: format!("{graph_digest:016x}"),
         };
-        Ok((contents, claims))
+        Ok((result.batch, contents, claims))
     }
 }
 

@@ -79,6 +79,17 @@ pub struct Lease {
 }
 call!(172, Lease => ());
 
+/// Asks the leader to make no newer checkpoint of some measures stable for the next [`HoldLog::TERM`], as a backup is
+/// copying their log. It does so only while that keeps no writer waiting.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HoldLog(pub Vec<MeasureId>);
+call!(183, HoldLog => crate::FromLeader<()>);
+
+impl HoldLog {
+    /// How long it lasts unless it is renewed.
+    pub const TERM: Duration = Duration::from_secs(10);
+}
+
 impl Lease {
     /// How long it lasts unless it is renewed, and so how long a backup that was killed takes up room on the disks.
     pub const TERM: Duration = Duration::from_secs(60);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use roundhouse_ledger::leader::{Pace, Survey, Turn};
 use roundhouse_ledger::{Answer, Command, Ledger, Limits, Move, Task};
-use roundhouse_protocol::{BoardNews, Bulletin, FromLeader, GetBoard, Heartbeats, Holders};
+use roundhouse_protocol::{BoardNews, Bulletin, FromLeader, GetBoard, Heartbeats, HoldLog, Holders};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::growth;
@@ -37,6 +37,8 @@ pub(crate) fn start(log_node: &Arc<LogNode>) {
             server.lead(|ledger, _| ledger.board().clone())
         }
     });
+    let server = log_node.clone();
+    log_node.serve_rare(ask_again, move |call| std::future::ready(hold_log(&server, call)));
     tokio::spawn(close_batches(log_node.clone()));
     tokio::spawn(do_chores(log_node.clone()));
 }
@@ -45,6 +47,14 @@ fn hear(log_node: &LogNode, call: Heartbeats) -> FromLeader<Bulletin> {
     log_node.lead(|ledger, tenure| {
         let now_ms = tenure.now_ms();
         tenure.roll.hear_squad(ledger, call, now_ms)
+    })
+}
+
+fn hold_log(log_node: &LogNode, HoldLog(measures): HoldLog) -> FromLeader<()> {
+    log_node.lead(|ledger, tenure| {
+        let (until_ms, holds) = (tenure.now_ms() + HoldLog::TERM.as_millis() as u64, &mut tenure.roll.log_holds);
+        holds.extend(measures.into_iter().map(|measure| (measure, until_ms)));
+        holds.retain(|&measure, _| ledger.has(measure));
     })
 }
 

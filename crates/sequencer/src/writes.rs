@@ -146,6 +146,7 @@ fn judge(log_node: &LogNode, ledger: &Ledger, tenure: &mut Tenure, request: &Req
     if let Verdict::Refuse(obstacle) = verdict {
         if obstacle == Obstacle::Past {
             tenure.wanted_room_ms = Some(tenure.now_ms());
+            tenure.roll.log_holds.clear();
         }
         if !ledger.remedies(obstacle).is_empty() {
             log_node.unmet.send_replace(Some(obstacle));

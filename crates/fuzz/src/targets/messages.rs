@@ -46,7 +46,7 @@ pub(super) fn all() -> Target {
         calls![AskWitness, ListCheckpoints, Recheck],
         calls![WhoLeads, Admin, Lookup, Scan, Resend, FetchPiece, Forward<Resend>, Forward<FetchPiece>],
         calls![CreateGraph, DropGraph, GetGraph, Watch, ReadEdges, Probe, FetchExport, CountFor],
-        calls![roundhouse_protocol::GetBoard, roundhouse_protocol::Lease],
+        calls![roundhouse_protocol::GetBoard, roundhouse_protocol::Lease, roundhouse_protocol::HoldLog],
         vec![decodes::<Post>, decodes::<Posted>, decodes::<BoardNews>, decodes::<Page>, decodes::<Entry>],
         roundhouse_consensus::decoders(),
     ];

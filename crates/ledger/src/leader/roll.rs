@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use roundhouse_model::MeasureId;
 use roundhouse_model::NodeId;
 use roundhouse_protocol::{Beacon, BoardNews, Bulletin, DatedPulse, Heartbeats, Holding, Pulse};
 
@@ -41,6 +42,8 @@ pub struct Roll {
     heard: BTreeMap<NodeId, Heard>,
     rosters: Rosters,
     pub(super) stragglers: Stragglers,
+    /// The measures whose log a backup is copying, and until when that is believed.
+    pub log_holds: BTreeMap<MeasureId, u64>,
 }
 
 #[derive(Clone, Debug)]
@@ -120,6 +123,7 @@ impl Roll {
             heard,
             rosters,
             stragglers,
+            log_holds: BTreeMap::new(),
         }
     }
 

@@ -74,10 +74,19 @@ impl<'a> Survey<'a> {
         let stabilize = |measure| self.whole_checkpoint(measure).map(|batch| Command::Stabilize(measure, batch));
         (ledger.limits != limits)
             .then_some(Command::Limit(limits))
-            .or_else(|| ledger.measures().find_map(stabilize))
+            .or_else(|| ledger.measures().filter(|&measure| !self.is_log_held(measure)).find_map(stabilize))
             .or_else(|| self.rescue_by_way_of_disks())
             .or_else(|| self.newly_halted().map(Command::Halt))
             .or_else(|| is_tick_wanted().then_some(Command::Tick))
+    }
+
+    /// Whether a backup still needs the log since the stable checkpoint of `measure`, and the cluster can afford to keep it.
+    fn is_log_held(&self, measure: MeasureId) -> bool {
+        let ledger = self.ledger;
+        self.roll.log_holds.get(&measure).is_some_and(|&until_ms| self.now_ms < until_ms)
+            && ledger.is_graph(measure)
+            && ledger.log_bytes() < ledger.limits.log_bytes_max(ledger.state_bytes()) / 2
+            && !ledger.is_short_of_entries()
     }
 
     /// The cells that live nodes have given up and are still meant to run, each with its node.
