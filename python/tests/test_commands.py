@@ -1,5 +1,6 @@
 """`roundhouse load`, `status`, `matching`, `top` and `watch`, here because pandas and Polars write their files."""
 
+import fcntl
 import gzip
 import json
 import os
@@ -8,7 +9,9 @@ import signal
 import socket
 import subprocess
 import termios
+from contextlib import suppress
 from decimal import Decimal
+from functools import partial
 from pathlib import Path
 
 import pandas as pd
@@ -179,3 +182,28 @@ def test_watch_gives_a_snapshot_and_then_changes(start: Start) -> None:
         [1, True, [], [[1, 2]]],
         [2, False, [[1, 2]], [[3, 4]]],
     ]
+
+
+def has_opened(pid: int, path: Path) -> bool:
+    with suppress(OSError):
+        return any(file.readlink() == path.resolve() for file in Path(f"/proc/{pid}/fd").iterdir())
+    return False
+
+
+def test_of_two_ups_that_found_one_cluster_with_other_caps_one_fails(tmp_path: Path) -> None:
+    for attempt in range(5):
+        cluster = Cluster(tmp_path / str(attempt))
+        cluster.folder.mkdir()
+        try:
+            # They queue for the folder's lock, and so set off together.
+            lock = os.open(cluster.folder, os.O_RDONLY)
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            words = {mib: cluster.words("up", "--nodes", 1, "--memory", f"{mib}MiB") for mib in (64, 96, 128)}
+            ups = {mib: subprocess.Popen(it, stdout=subprocess.DEVNULL) for mib, it in words.items()}
+            for up in ups.values():
+                eventually("it to wait", partial(has_opened, up.pid, cluster.folder))
+            os.close(lock)
+            granted = [mib << 20 for mib, up in ups.items() if up.wait(PATIENCE_S) == 0]
+            assert granted == [json.loads((cluster.folder / "config.json").read_text())["memory_bytes"]]
+        finally:
+            cluster.run("down")
