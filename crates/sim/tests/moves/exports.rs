@@ -7,7 +7,7 @@ use axum::http::Method;
 use roundhouse_model::{CellId, NodeId};
 use roundhouse_plan::Cluster;
 use roundhouse_protocol::{ExportPart, FetchExport, Holding};
-use roundhouse_sim::Simulation;
+use roundhouse_sim::{Change, Simulation};
 
 use super::flawed::{Flaw, with_flaw};
 use super::{PATIENCE, Story, clique};
@@ -50,6 +50,10 @@ impl Story {
         let first = self.layout().0;
         self.add_workers(3);
         self.await_move_from(first);
+        self.touch();
+    }
+
+    fn touch(&mut self) {
         let touched = self.edges.iter().step_by(17).zip(0..).flat_map(|((&ends, &weight), number)| {
             [(ends, 0), (ends, if number % 8 == 0 { weight + 1 } else { weight })]
         });
@@ -173,6 +177,30 @@ fn so_they_do_by_way_of_the_disks() {
         story.publish();
         seen.assert_alike(measure, Fault::Wipe);
     }
+}
+
+/// In the test above, checkpoints have netted the past out by the second move. Here none comes between the two.
+#[test]
+fn and_when_that_follows_another_move_at_once() {
+    let mut story = Story::new(&Cluster { room_bytes_max: Some(4 << 20), ..cluster() }, 1, "betweenness");
+    let (first, mut edges) = (story.layout().0, clique());
+    while story.write(&Vec::from_iter(edges.by_ref().take(10_000))) {
+        story.publish();
+    }
+    story.add_workers(3);
+    story.press_until_it_moves();
+    story.await_move_from(first);
+    story.touch();
+    for node in [5, 4] {
+        if story.handover().is_none() {
+            story.change(Change::Drain(NodeId(node)));
+        }
+    }
+    story.await_that("it moves", |story| story.handover().is_some());
+    assert!(story.handover().unwrap().saved_as.is_some(), "there is room for both layouts");
+    let seen = story.strike_an_exporter(Fault::Wipe, Duration::ZERO);
+    story.publish();
+    seen.assert_alike("betweenness", Fault::Wipe);
 }
 
 fn flawed_story(flaw: Flaw) -> Story {
