@@ -6,32 +6,22 @@ use serde::{Deserialize, Serialize};
 use crate::copy::{Point, Saved};
 
 /// Small, as a piece is held several times over on its way, and heartbeats queue behind it.
-const PIECE_BYTES: usize = 512 << 10;
+pub(crate) const PIECE_BYTES: usize = 512 << 10;
 
 /// A part of a saved state.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Piece {
-    whole: Whole,
-    offset: usize,
-    bytes: Bytes,
+    pub whole: Whole,
+    pub offset: usize,
+    pub bytes: Bytes,
 }
 
 /// Tells one saved state from another.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-struct Whole {
-    point: Point,
-    len_bytes: usize,
-    checksum: u32,
-}
-
-/// The pieces of `saved` from `offset` on. There is at least one.
-pub(crate) fn split(Saved { point, state }: Saved, offset: usize) -> impl Iterator<Item = Piece> {
-    let whole = Whole { point, len_bytes: state.len(), checksum: crc32fast::hash(&state) };
-    let first = offset.min(state.len());
-    (first..state.len().max(first + 1)).step_by(PIECE_BYTES).map(move |offset| {
-        let bytes = state.slice(offset..state.len().min(offset + PIECE_BYTES));
-        Piece { whole: whole.clone(), offset, bytes }
-    })
+pub(crate) struct Whole {
+    pub point: Point,
+    pub len_bytes: usize,
+    pub checksum: u32,
 }
 
 /// The pieces that have come so far.

@@ -11,7 +11,7 @@ use crate::messages::{
     Append, AppendReply, AskBarrier, AskRecovered, AskReport, AskVote, Fetch, Fetched, Install, Installed, Ping,
 };
 use crate::node::Node;
-use crate::pieces::{self, Added, Assembly};
+use crate::pieces::{Added, Assembly};
 use crate::recovery;
 use crate::timing::PROPOSAL_TIMEOUT;
 use crate::types::{EntryId, ORIGIN, Types};
@@ -97,7 +97,7 @@ async fn barrier(node: Arc<Node>, AskBarrier(history): AskBarrier) -> Option<Ent
 async fn fetch(node: Arc<Node>, Fetch { id, offset }: Fetch) -> Option<Fetched> {
     let copy = node.life().copy?;
     if id.index <= copy.cut_index() {
-        return pieces::split(copy.read_cut().await.ok()?, offset).next().map(Fetched::Cut);
+        return copy.read_piece(&copy.open_cut().await.ok()?, offset).await.ok().map(Fetched::Cut);
     }
     copy.find(id).await.map(Fetched::Entry)
 }

@@ -1,12 +1,24 @@
 //! The saved states: the one at the cut, and those at later cut points. They are large, so they stay on the disk.
+//!
+//! They are checked, copied and sent a piece at a time. Several of those may be under way at once, and a small node has no
+//! memory for a whole state each.
 
 use std::io;
 use std::sync::Arc;
 
 use roundhouse_host::Disk;
 
-use super::{LocalCopy, Point, Saved, files};
+use super::files::{self, Body};
+use super::{LocalCopy, Point, Saved};
+use crate::pieces::{PIECE_BYTES, Piece, Whole};
 use crate::types::{ORIGIN, damaged};
+
+/// The state at what was the cut. It stays readable when the cut moves on.
+pub(crate) struct OpenCut {
+    pub whole: Whole,
+    /// The state before any entry has no file.
+    body: Option<Body>,
+}
 
 impl LocalCopy {
     /// Where the log is cut.
@@ -26,13 +38,41 @@ impl LocalCopy {
         if cut.id == ORIGIN {
             return Ok(self.origin.clone());
         }
-        self.read_saved(files::CUT.to_owned(), move |point| *point == cut).await
+        let (point, state) = self.read_saved(files::CUT.to_owned(), files::read, move |point| *point == cut).await?;
+        Ok(Saved { point, state })
+    }
+
+    /// Checks the state at the cut, and leaves it on the disk.
+    pub async fn open_cut(self: &Arc<Self>) -> io::Result<OpenCut> {
+        let _alone = self.saving_cut.lock().await;
+        let cut = self.cut();
+        if cut.id == ORIGIN {
+            let Saved { point, state } = self.origin.clone();
+            let whole = Whole { point, len_bytes: state.len(), checksum: crc32fast::hash(&state) };
+            return Ok(OpenCut { whole, body: None });
+        }
+        let (point, body) = self.read_saved(files::CUT.to_owned(), files::open, move |point| *point == cut).await?;
+        Ok(OpenCut { whole: Whole { point, len_bytes: body.len_bytes(), checksum: body.checksum }, body: Some(body) })
+    }
+
+    /// The piece of `cut` that begins at `offset`. Whoever puts them together checks them.
+    pub async fn read_piece(self: &Arc<Self>, cut: &OpenCut, offset: usize) -> io::Result<Piece> {
+        let (whole, offset) = (cut.whole.clone(), offset.min(cut.whole.len_bytes));
+        let part = offset..whole.len_bytes.min(offset + PIECE_BYTES);
+        let bytes = match cut.body.clone() {
+            Some(body) => self.on_disk(move |_, _| body.read(part)).await?,
+            None => self.origin.state.slice(part),
+        };
+        Ok(Piece { whole, offset, bytes })
     }
 
     /// Fails unless the next start would find the cut where it is.
     pub(super) async fn check_cut(self: &Arc<Self>) -> io::Result<()> {
         let is_there = |disk: &dyn Disk, _: &_| Ok(files::read::<Point>(disk, files::CUT).is_ok());
-        if self.read_cut().await?.point.id == ORIGIN && self.try_on_disk(is_there).await? && self.cut().id == ORIGIN {
+        if self.open_cut().await?.whole.point.id == ORIGIN
+            && self.try_on_disk(is_there).await?
+            && self.cut().id == ORIGIN
+        {
             return Err(damaged("the log's cut"));
         }
         Ok(())
@@ -40,12 +80,20 @@ impl LocalCopy {
 
     /// Moves the cut to `saved`, unless it is further already.
     pub async fn save_cut(self: &Arc<Self>, saved: Saved) -> io::Result<()> {
+        self.move_cut(saved.point, move |disk, point| files::replace(disk, files::CUT, point, &saved.state)).await
+    }
+
+    async fn move_cut(
+        self: &Arc<Self>,
+        point: Point,
+        write: impl FnOnce(&dyn Disk, &Point) -> io::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
         let _alone = self.saving_cut.lock().await;
-        let point = saved.point.clone();
         if point.id.index > self.cut_index() {
+            let head = point.clone();
             self.on_disk(move |disk, _| {
-                files::replace(disk, files::CUT, &saved.point, &saved.state)?;
-                files::remove_before(disk, files::CUT_POINT, saved.point.id.index + 1)
+                write(disk, &head)?;
+                files::remove_before(disk, files::CUT_POINT, head.id.index + 1)
             })
             .await?;
             self.synced.send_modify(|synced| *synced = point.id.max(*synced));
@@ -67,21 +115,26 @@ impl LocalCopy {
 
     /// Moves the cut to a cut point that was kept.
     pub async fn cut_at(self: &Arc<Self>, index: u64) -> io::Result<()> {
-        let saved = {
+        let (point, body) = {
             let _alone = self.saving_cut.lock().await;
             if index <= self.cut_index() {
                 return Ok(());
             }
-            self.read_saved(cut_point_name(index), |point| point.id.index == index).await?
+            self.read_saved(cut_point_name(index), files::open, |point| point.id.index == index).await?
         };
-        self.save_cut(saved).await
+        self.move_cut(point, move |disk, point| files::replace_by_copy(disk, files::CUT, point, &body)).await
     }
 
     /// An older copy of the file has a good checksum too, so its point must be the one that is expected.
-    async fn read_saved(self: &Arc<Self>, name: String, is_expected: impl Fn(&Point) -> bool) -> io::Result<Saved> {
+    async fn read_saved<T: Send + 'static>(
+        self: &Arc<Self>,
+        name: String,
+        read: fn(&dyn Disk, &str) -> io::Result<(Point, T)>,
+        is_expected: impl Fn(&Point) -> bool,
+    ) -> io::Result<(Point, T)> {
         let other = damaged(format_args!("the file {name}"));
-        let (point, state) = self.on_disk(move |disk, _| files::read(disk, &name)).await?;
-        if is_expected(&point) { Ok(Saved { point, state }) } else { Err(self.spoil(other)) }
+        let (point, state) = self.on_disk(move |disk, _| read(disk, &name)).await?;
+        if is_expected(&point) { Ok((point, state)) } else { Err(self.spoil(other)) }
     }
 }
 

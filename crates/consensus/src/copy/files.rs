@@ -1,6 +1,7 @@
 //! The small files beside the entries. Each is written whole, and ends in a checksum.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,6 +9,7 @@ use roundhouse_host::{Disk, File};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::pieces::PIECE_BYTES;
 use crate::store::read_at;
 use crate::types::{damaged, encode};
 
@@ -27,29 +29,101 @@ pub(super) fn split<T: DeserializeOwned>(bytes: &Bytes) -> Option<(T, Bytes)> {
 
 /// Writes a file without syncing it.
 pub(super) fn draft(disk: &dyn Disk, name: &str, head: &impl Serialize, body: &[u8]) -> io::Result<Arc<dyn File>> {
+    draft_parts(disk, name, head, std::iter::once(Ok(body)))
+}
+
+fn draft_parts(
+    disk: &dyn Disk,
+    name: &str,
+    head: &impl Serialize,
+    mut body: impl Iterator<Item = io::Result<impl AsRef<[u8]>>>,
+) -> io::Result<Arc<dyn File>> {
     let (file, mut crc) = (disk.create(name)?, crc32fast::Hasher::new());
-    for part in [&encode(head)[..], body] {
+    let mut append = |part: &[u8]| {
         crc.update(part);
-        file.append(part)?;
-    }
+        file.append(part)
+    };
+    append(&encode(head))?;
+    body.try_for_each(|part| append(part?.as_ref()))?;
     file.append(&crc.finalize().to_le_bytes())?;
     Ok(file)
 }
 
 /// Replaces a file, so that a crash leaves the old one or the new one.
 pub(super) fn replace(disk: &dyn Disk, name: &str, head: &impl Serialize, body: &[u8]) -> io::Result<()> {
+    replace_by(disk, name, |new_name| draft(disk, new_name, head, body))
+}
+
+/// The same with the body of another file.
+pub(super) fn replace_by_copy(disk: &dyn Disk, name: &str, head: &impl Serialize, body: &Body) -> io::Result<()> {
+    replace_by(disk, name, |new_name| {
+        let mut crc = crc32fast::Hasher::new();
+        let pieces = read_pieces(&*body.file, body.range.clone()).map(|read| read.inspect(|piece| crc.update(piece)));
+        let file = draft_parts(disk, new_name, head, pieces)?;
+        // What was read wrongly this time would otherwise get a good checksum.
+        if crc.finalize() == body.checksum { Ok(file) } else { Err(damaged(format_args!("the source of {name}"))) }
+    })
+}
+
+fn replace_by(disk: &dyn Disk, name: &str, write: impl FnOnce(&str) -> io::Result<Arc<dyn File>>) -> io::Result<()> {
     let new_name = format!("{name}.new");
-    draft(disk, &new_name, head, body)?.sync()?;
+    write(&new_name)?.sync()?;
     disk.rename(&new_name, name)?;
     disk.sync_names()
+}
+
+/// The bytes after a file's head, which have been checked and left on the disk.
+#[derive(Clone)]
+pub(super) struct Body {
+    file: Arc<dyn File>,
+    range: Range<u64>,
+    pub checksum: u32,
+}
+
+impl Body {
+    pub fn len_bytes(&self) -> usize {
+        (self.range.end - self.range.start) as usize
+    }
+
+    /// Reads a `part` of it, which is not checked again.
+    pub fn read(&self, part: Range<usize>) -> io::Result<Bytes> {
+        read_range(&*self.file, self.range.start + part.start as u64..self.range.start + part.end as u64)
+    }
+}
+
+/// Checks a file that may be large, a piece at a time.
+pub(super) fn open<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Result<(T, Body)> {
+    let (file, damage) = (disk.open(name)?, || damaged(format_args!("the file {name}")));
+    let len_bytes = file.len_bytes()?;
+    let end = len_bytes.checked_sub(size_of::<u32>() as u64).ok_or_else(damage)?;
+    let first = read_range(&*file, 0..end.min(PIECE_BYTES as u64))?;
+    let (head, rest) = split(&first).ok_or_else(damage)?;
+    let (mut crc, mut body_crc) = (crc32fast::Hasher::new(), crc32fast::Hasher::new());
+    crc.update(&first);
+    body_crc.update(&rest);
+    for piece in read_pieces(&*file, first.len() as u64..end) {
+        let piece = piece?;
+        [&mut crc, &mut body_crc].into_iter().for_each(|crc| crc.update(&piece));
+    }
+    if read_range(&*file, end..len_bytes)? != crc.finalize().to_le_bytes()[..] {
+        return Err(damage());
+    }
+    Ok((head, Body { file, range: (first.len() - rest.len()) as u64..end, checksum: body_crc.finalize() }))
+}
+
+fn read_pieces(file: &dyn File, Range { start, end }: Range<u64>) -> impl Iterator<Item = io::Result<Bytes>> {
+    (start..end).step_by(PIECE_BYTES).map(move |at| read_range(file, at..end.min(at + PIECE_BYTES as u64)))
+}
+
+fn read_range(file: &dyn File, range: Range<u64>) -> io::Result<Bytes> {
+    let mut bytes = vec![0; (range.end - range.start) as usize];
+    read_at(file, range.start, &mut bytes).map(|()| bytes.into())
 }
 
 /// Reads a file back.
 pub(super) fn read<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Result<(T, Bytes)> {
     let file = disk.open(name)?;
-    let mut bytes = vec![0; file.len_bytes()? as usize];
-    read_at(&*file, 0, &mut bytes)?;
-    let mut bytes = Bytes::from(bytes);
+    let mut bytes = read_range(&*file, 0..file.len_bytes()?)?;
     let crc = bytes.split_off(bytes.len().saturating_sub(size_of::<u32>()));
     let is_intact = crc == crc32fast::hash(&bytes).to_le_bytes()[..];
     split(&bytes).filter(|_| is_intact).ok_or_else(|| damaged(format_args!("the file {name}")))
@@ -93,6 +167,9 @@ mod tests {
         let disk = SimDisk::new(0).mount();
         let file = draft(&*disk, CUT, &(7_u64, "head"), b"body").unwrap();
         assert_eq!(read(&*disk, CUT).unwrap(), ((7_u64, "head".to_owned()), Bytes::from("body")));
+        let (head, body) = open::<(u64, String)>(&*disk, CUT).unwrap();
+        replace_by_copy(&*disk, "copy", &head, &body).unwrap();
+        assert_eq!(read(&*disk, "copy").unwrap(), (head, Bytes::from("body")));
         let mut sound = vec![0; file.len_bytes().unwrap() as usize];
         file.read_at(0, &mut sound).unwrap();
         for bit in 0..sound.len() * 8 {
@@ -101,6 +178,7 @@ mod tests {
             for damaged in [&flipped[..], &sound[..bit / 8]] {
                 disk.create(CUT).unwrap().append(damaged).unwrap();
                 assert!(read::<(u64, String)>(&*disk, CUT).is_err(), "bit {bit}");
+                assert!(open::<(u64, String)>(&*disk, CUT).is_err(), "bit {bit}");
             }
         }
     }

@@ -16,7 +16,7 @@ use super::{LocalCopy, entry_bytes, read_record};
 const PAUSE: Duration = Duration::from_secs(5);
 /// How much of the entries is read back at each look, round and round.
 const ENTRY_BYTES_PER_LOOK: usize = 2 << 20;
-/// The state at the cut can only be read whole, so that is done less often.
+/// The state at the cut can only be checked as a whole, so that is done less often.
 const LOOKS_PER_CUT: u64 = 6;
 
 impl LocalCopy {

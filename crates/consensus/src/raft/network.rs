@@ -197,13 +197,14 @@ impl RaftNetworkV2<Types> for Link {
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         self.get_in_touch().await?;
-        let saved = self.peers.copy.read_cut().await.map_err(|error| Unreachable::new(&error))?;
-        if snapshot.meta.last_log_id != Some(saved.point.id) {
+        let cut = self.peers.copy.open_cut().await.map_err(|error| Unreachable::new(&error))?;
+        if snapshot.meta.last_log_id != Some(cut.whole.point.id) {
             return Err(Unreachable::new(&std::io::Error::other("the cut has moved")).into());
         }
         // After the last piece the follower writes them all, and syncs twice, before it answers.
-        let timeout = transfer_timeout(saved.state.len()) + CALL_TIMEOUT;
-        for piece in pieces::split(saved, 0) {
+        let timeout = transfer_timeout(cut.whole.len_bytes) + CALL_TIMEOUT;
+        for offset in (0..cut.whole.len_bytes.max(1)).step_by(pieces::PIECE_BYTES) {
+            let piece = self.peers.copy.read_piece(&cut, offset).await.map_err(|error| Unreachable::new(&error))?;
             let reply = self.peers.node.host.call(self.to, &Install { vote, piece }, timeout).await;
             if let Installed::Wholly(response) = reply.ok().flatten().ok_or_else(|| self.silent())? {
                 return Ok(response);

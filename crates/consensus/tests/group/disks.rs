@@ -1,5 +1,8 @@
 //! Old, empty, damaged, full and failing disks.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use roundhouse_consensus::{Failure, Unreadable};
 use roundhouse_host::FRAME_BYTES_MAX;
 use roundhouse_model::{Generation, NodeId};
@@ -142,6 +145,27 @@ fn an_emptied_follower_catches_up_with_a_state_larger_than_a_frame() {
     let leader = group.wait_for_health();
     group.reboot_on(group.others(leader)[0], &DiskCopy::default());
     group.assert_nothing_lost();
+}
+
+/// Several of these may be under way at once, and a small node has no memory for a whole state each.
+#[test]
+fn a_running_node_moves_checks_and_sends_its_cut_without_reading_it_whole() {
+    let mut group = swollen(12);
+    let (leader, largest_bytes) = (group.wait_for_health(), Arc::new(AtomicU64::new(0)));
+    let seen_bytes = largest_bytes.clone();
+    group.world.disk(leader).fail_reads(move |name, range| {
+        seen_bytes.fetch_max(if name.starts_with("log-cut") { range.end - range.start } else { 0 }, Ordering::Relaxed);
+        false
+    });
+    for _ in 0..3 {
+        group.checkpoint();
+        group.write(2, 100);
+    }
+    group.reboot_on(group.others(leader)[0], &DiskCopy::default());
+    group.run_for(40 * SECOND);
+    group.assert_nothing_lost();
+    let largest_bytes = largest_bytes.load(Ordering::Relaxed);
+    assert!((1..1 << 20).contains(&largest_bytes), "{largest_bytes}");
 }
 
 #[test]
