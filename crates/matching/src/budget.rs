@@ -20,7 +20,7 @@ const WORKING_BYTES_MAX: u64 = 20 << 20;
 const CLAIM_BYTES: u64 = 96;
 /// What one that may be granted takes of the working memory, with the two pairs that it may undo.
 const VIABLE_CLAIM_BYTES: u64 = 384;
-/// A fleet's entry in a tree whose nodes may be half empty.
+/// A fleet's usage, its slot and its entry in an index, and their pages.
 const FLEET_BYTES: u64 = 64;
 
 /// What a cell stores.

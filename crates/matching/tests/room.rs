@@ -407,3 +407,13 @@ fn so_is_the_room_of_a_few_deletes_in_a_cell_that_takes_no_more_inserts() {
         assert!(rooms.iter().all(|&bytes| bytes <= before_bytes), "{rooms:?} of {before_bytes}");
     }
 }
+
+/// Small blocks leave holes in the heap when some of them are freed. Those stay resident, and no count of bytes shows them.
+#[test]
+fn fleets_are_kept_in_few_large_blocks() {
+    let setup = Setup { seed: 1, grid: Grid::new(1, 1), cell_bytes_max: 64 << 20, epsilon_thousandths: 100 };
+    let mut cell = Matching::new(setup).new_cell(CellId(0));
+    let capacities = Vec::from_iter((0..100_000).map(|id| Update::capacity(id, 3)));
+    let counted = measure(|| cell.apply(&capacities));
+    assert!(counted.bytes_current / counted.count_current > 2 << 10, "{counted:?}");
+}

@@ -6,6 +6,7 @@
 mod adjacency;
 mod apply;
 mod duals;
+mod fleets;
 mod ids;
 mod index;
 mod marks;
@@ -208,7 +209,7 @@ impl<W: Weight> Store<W> {
         let sum = |count: fn(&Adjacency<W>) -> u64| self.sides.iter().map(|side| count(&side.adjacency)).sum::<u64>();
         Contents {
             records: self.sides.each_ref().map(|side| side.ids.slots().into()),
-            fleets: self.sides[Side::Right].fleets().len() as u64,
+            fleets: self.sides[Side::Right].fleets().count().into(),
             lists: sum(Adjacency::list_count),
             listed_links: 2 * self.sums.edges.count - sum(Adjacency::lone_count),
         }
@@ -300,8 +301,8 @@ impl<W: Weight> Store<W> {
     /// The capacities of the fleets whose home this is.
     fn capacities(&self) -> impl Iterator<Item = Update> {
         let carriers = &self.sides[Side::Right];
-        let at_home = carriers.fleets().iter().filter(|&(&slot, _)| carriers.record(slot).is(Flag::Home));
-        at_home.map(|(&slot, usage)| Update::capacity(carriers.ids.id(slot), usage.capacity))
+        let at_home = carriers.fleets().iter().filter(|&(slot, _)| carriers.record(slot).is(Flag::Home));
+        at_home.map(|(slot, usage)| Update::capacity(carriers.ids.id(slot), usage.capacity))
     }
 
     /// Writes the store between two jobs.

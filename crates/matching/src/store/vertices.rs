@@ -1,12 +1,12 @@
 //! The vertices of one side that a cell has a record of: the ends of its edges, those whose home it is, and fleets.
 
-use std::collections::BTreeMap;
 use std::io;
 
 use roundhouse_model::Coin;
 use roundhouse_rounds::{Loader, Saver, ensure};
 use smallvec::SmallVec;
 
+use super::fleets::Fleets;
 use super::marks::{Gaps, Marks};
 use super::paged::Paged;
 use super::queues::Queues;
@@ -22,7 +22,7 @@ pub struct Vertices<W> {
     pub queues: Queues,
     coin: Coin,
     records: Paged<Record<W>>,
-    fleets: BTreeMap<Slot, Usage>,
+    fleets: Fleets,
     vacant: Marks,
     /// What these records add to the bound.
     bound_parts: u128,
@@ -93,7 +93,7 @@ impl<W: Weight> Vertices<W> {
     pub fn usage(&self, slot: Slot) -> Usage {
         let record = self.records[slot];
         if record.is(Flag::Fleet) {
-            return self.fleets[&slot];
+            return self.fleets.usage(slot);
         }
         let [pairs, claims] = [Flag::Full, Flag::Booked].map(|flag| u32::from(record.is(flag)));
         Usage { capacity: 1, pairs, claims, weight: u64::from(pairs.saturating_sub(claims) * record.weight.get()) }
@@ -107,7 +107,7 @@ impl<W: Weight> Vertices<W> {
         record.set(Flag::Full, usage.spare() <= 0);
         record.set(Flag::Booked, usage.room() == 0);
         if record.is(Flag::Fleet) {
-            self.fleets.insert(slot, usage);
+            self.fleets.set(slot, usage);
         } else {
             record.weight = W::new(usage.weight as u32);
         }
@@ -119,7 +119,7 @@ impl<W: Weight> Vertices<W> {
         let usage = self.usage(slot);
         self.count(slot, -1);
         self.records[slot].set(Flag::Fleet, true);
-        self.fleets.insert(slot, usage);
+        self.fleets.set(slot, usage);
         self.count(slot, 1);
     }
 
@@ -127,17 +127,18 @@ impl<W: Weight> Vertices<W> {
     pub fn dissolve_fleets(&mut self) {
         let mut from = 0;
         while self.fleets_of_one > 0
-            && let Some((&slot, &usage)) = self.fleets.range(from..).find(|(_, it)| it.is_ordinary())
+            && let Some(place) = (from..self.fleets.count()).find(|&place| self.fleets.at(place).1.is_ordinary())
         {
+            let (slot, usage) = self.fleets.at(place);
             self.edit(slot, |record| record.set(Flag::Fleet, false));
-            self.fleets.remove(&slot);
+            self.fleets.remove_at(place);
             self.set_usage(slot, usage);
             self.queues.idle.set(slot);
-            from = slot;
+            from = place;
         }
     }
 
-    pub fn fleets(&self) -> &BTreeMap<Slot, Usage> {
+    pub fn fleets(&self) -> &Fleets {
         &self.fleets
     }
 
@@ -146,7 +147,7 @@ impl<W: Weight> Vertices<W> {
         let record = self.records[slot];
         let mut room = u32::from(!record.is(Flag::Booked));
         if record.is(Flag::Fleet) {
-            let usage = self.fleets[&slot];
+            let usage = self.fleets.usage(slot);
             let excess = if record.is(Flag::Home) { (-usage.spare()).max(0) } else { 0 };
             (room, self.excess) = (usage.room(), self.excess.wrapping_add_signed(times * excess));
             self.fleets_of_one = self.fleets_of_one.wrapping_add_signed(times * i64::from(usage.capacity == 1));
@@ -214,8 +215,8 @@ impl<W: Weight> Vertices<W> {
         self.ids.occupy(to, id);
         self.vacant.clear(to);
         self.records[to] = std::mem::take(&mut self.records[from]);
-        if let Some(usage) = self.fleets.remove(&from) {
-            self.fleets.insert(to, usage);
+        if self.records[to].is(Flag::Fleet) {
+            self.fleets.follow(from, to);
         }
         for queue in self.queues.all_mut().filter(|queue| queue.has(from)) {
             queue.clear(from);
@@ -244,9 +245,7 @@ impl<W: Weight> Vertices<W> {
         self.records.retain(|slot, _| !own.has(slot));
         self.adjacency.renumber(|slot| own.has(slot), |slot| own.lower(slot), |slot| other.lower(slot));
         self.queues.all_mut().for_each(|queue| queue.renumber(|slot| own.lower(slot)));
-        for (slot, usage) in std::mem::take(&mut self.fleets) {
-            self.fleets.insert(own.lower(slot), usage);
-        }
+        self.fleets.renumber(|slot| own.lower(slot));
         self.fit_marks();
     }
 
@@ -270,8 +269,8 @@ impl<W: Weight> Vertices<W> {
         self.records.save(saver)?;
         self.adjacency.save(saver)?;
         self.queues.all().chain([&self.vacant]).try_for_each(|marks| marks.save(saver))?;
-        saver.small(&(self.bound_parts, self.fleets_of_one, self.fleets.len()))?;
-        self.fleets.iter().try_for_each(|(&slot, &usage)| saver.record(slot).and_then(|()| saver.record(usage)))
+        saver.small(&(self.bound_parts, self.fleets_of_one, self.fleets.count()))?;
+        self.fleets.iter().try_for_each(|(slot, usage)| saver.record(slot).and_then(|()| saver.record(usage)))
     }
 
     /// Reads what [`Vertices::save`] wrote into these, which must be new.
@@ -282,10 +281,10 @@ impl<W: Weight> Vertices<W> {
         self.fit_marks();
         self.queues.all_mut().chain([&mut self.vacant]).try_for_each(|marks| marks.load(loader))?;
         self.ids.restore_index(|slot| self.vacant.has(slot));
-        let fleet_count: usize;
+        let fleet_count: u32;
         (self.bound_parts, self.fleets_of_one, fleet_count) = loader.small()?;
         for _ in 0..fleet_count {
-            self.fleets.insert(loader.record()?, loader.record()?);
+            self.fleets.set(loader.record()?, loader.record()?);
         }
         Ok(())
     }
