@@ -12,4 +12,4 @@ visits only their own edges.
 **Cost.** Under a steady stream of vertices that come and go, the edges of each new one are stored a second time. Jobs with a few deletes and no
 inserts no longer visit every edge.
 
-**Test.** `so_is_that_of_deletes_among_as_many_inserts` in the matching's `room.rs`.
+**Test.** `so_is_that_of_deletes_among_as_many_inserts` in the matching's `room.rs`. `vertices_that_move_into_gaps_keep_…` checks the moves against the model.

@@ -193,3 +193,26 @@ fn ids_that_were_chosen_with_the_seed_cost_no_more_than_any_others() {
     // The defect made it over a thousand times as slow, so this holds on any machine, however busy.
     assert!(least_time(&chosen) < 50 * least_time(&|i| i));
 }
+
+/// In a graph that is large beside its changes, the newest vertices move into the gaps that older ones have left.
+#[test]
+fn vertices_that_move_into_gaps_keep_their_edges_pairs_capacities_and_claims() {
+    for (shape, is_weighted) in [((1, 1), false), ((1, 1), true), ((1, 2), true)] {
+        let mut grid = Checked::with_weights(setup(1, shape, ROOMY), is_weighted);
+        grid.run(&inserts((0..250).flat_map(|left| (0..250).map(move |right| (left, right)))));
+        let ids = |round: u64| 1000 * round..1000 * round + 100;
+        for round in 1..5 {
+            let (hub, own) = (ids(round).start, ids(round));
+            let to_hubs = (0..250).chain(own.clone()).flat_map(|id| [(id, hub), (hub, id)]);
+            let mut updates = inserts(to_hubs.chain(own.clone().map(|id| (id, id))));
+            updates.extend(own.clone().step_by(5).map(|id| Update::capacity(id, 3)));
+            grid.run(&updates);
+            grid.run(&Vec::from_iter(own.step_by(3).map(|id| Update::claim(id, id, !id))));
+            let leave = |id| {
+                [Update::on_vertex(Op::DeleteLeft, id), Update::on_vertex(Op::DeleteRight, id), Update::capacity(id, 1)]
+            };
+            grid.run(&Vec::from_iter(ids(round - 1).filter(|_| round > 1).flat_map(leave)));
+        }
+        grid.rest();
+    }
+}
