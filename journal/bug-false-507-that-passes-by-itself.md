@@ -12,4 +12,5 @@ cluster full, until that cell went home. And what a weighing had found stayed cl
 **Test.** `a_node_that_stands_in_for_a_cell_of_another_graph_than_its_own_does_not_make_the_cluster_full` and
 `nor_is_it_taken_after_a_later_weighing_with_a_smaller_margin` in the ledger.
 A storm of deletes gives all its room back in its own job (`so_is_that_of_several_hundred_thousand_on_a_small_cluster` in the matching), so the
-contract no longer excuses it. A batch with over half as many inserts as deletes may still hold up to a sixteenth of a cell's records until the next.
+contract no longer excuses it. [So does a batch with inserts too](bug-room-back-a-batch-late.md).
+`nothing_that_was_refused_as_full_is_taken_while_nothing_is_deleted` holds the ledger to the checker's rule in 2,000 orders of inserts, weighings and closes.

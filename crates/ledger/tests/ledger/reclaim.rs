@@ -1,7 +1,7 @@
 //! An open manual batch gets 507 only if the graphs do not fit. All other room comes back without a close.
 
 use roundhouse_ledger::{Command, Mark, Obstacle, Verdict};
-use roundhouse_model::MeasureId;
+use roundhouse_model::{Coin, MeasureId};
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 use roundhouse_protocol::{LogIndex, Request};
 use roundhouse_rounds::Need;
@@ -129,4 +129,37 @@ fn a_cluster_that_closes_its_own_batches_needs_neither() {
     let mut bench = Bench::new(Cluster { room_bytes_max: Some(1000), ..Cluster::of_size(1) });
     bench.save(insert(MATCHING, 900)).unwrap();
     assert!(bench.ledger.remedies(Obstacle::Reservations).is_empty());
+}
+
+/// The checker's rule for 507, in any order of inserts, weighings and closes. A weighing errs by any margin, and a result by none.
+#[test]
+fn nothing_that_was_refused_as_full_is_taken_while_nothing_is_deleted() {
+    for seed in 0..2_000 {
+        let (mut bench, mut true_bytes, mut least_refused_bytes) = (bench(), [0; 2], [u64::MAX; 2]);
+        for coin in (0..120).map(|step| Coin::new(seed).with(step)) {
+            let (measure, bytes) = ([MATCHING, BETWEENNESS][coin.below(0, 2) as usize], 1 + coin.below(1, 250));
+            let at = measure.index();
+            match coin.below(2, 8) {
+                0 => {
+                    let batch = bench.run(true, true_bytes);
+                    bench.ledger.measures().for_each(|it| drop(bench.commit(Command::Stabilize(it, batch))));
+                }
+                1 => drop(bench.commit(Command::Weigh(measure))),
+                2 => {
+                    bench.commit(Command::Weigh(measure));
+                    if bench.ledger.weighing(measure).is_some() {
+                        bench.commit(weighed(&bench, measure, true_bytes[at] + bytes));
+                    }
+                }
+                _ => match bench.status(insert(measure, bytes)) {
+                    200 => {
+                        assert!(bytes < least_refused_bytes[at], "seed {seed}");
+                        true_bytes[at] += coin.below(3, bytes + 1);
+                    }
+                    507 => least_refused_bytes[at] = least_refused_bytes[at].min(bytes),
+                    _ => {}
+                },
+            }
+        }
+    }
 }
