@@ -26,7 +26,7 @@ pub enum Method {
 }
 
 /// A request as it goes on the wire.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Wire {
     /// Without one it is a POST if it has a body, else a GET.
     pub method: Option<Method>,
@@ -36,6 +36,8 @@ pub struct Wire {
     /// The `Authorization` header or its absence, in place of the token that the request needs.
     pub authorization: Option<Option<String>>,
     pub last_event_id: Option<u64>,
+    /// The `Roundhouse-Ticket` header.
+    pub ticket: Option<String>,
     /// Whether pairs are asked for as Arrow. They are recorded as CSV all the same.
     pub wants_arrow: bool,
 }
@@ -168,6 +170,9 @@ impl Link {
         }
         if let Some(id) = wire.last_event_id {
             request = request.header("last-event-id", id);
+        }
+        if let Some(ticket) = &wire.ticket {
+            request = request.header("roundhouse-ticket", ticket);
         }
         if wire.wants_arrow {
             request = request.header("accept", ARROW);

@@ -22,7 +22,7 @@ use std::time::Duration;
 use fastrand::Rng;
 
 pub use crowd::besiege;
-pub use named::{Caller, Lockstep, saved_calls};
+pub use named::{Caller, Lockstep, Straggler, saved_calls};
 pub use producer::{Producer, Sent};
 pub use session::{Gateway, Session};
 pub use settle::{

@@ -21,7 +21,7 @@ pub fn check(history: &History, verdict: &mut Verdict) {
     for events in history.events.chunk_by(|_, next| !matches!(next, Event::Layout(_))) {
         let Some(Event::Layout(layout)) = events.first() else { continue };
         for node in 0..layout.nodes {
-            for span in spans(events, |state| state.lacks_quorum(node, layout)) {
+            for span in spans(events, |state| state.lacks_quorum(node, layout) || state.lacks_syncs(layout)) {
                 check_writes(history, node, &span, verdict);
             }
             for span in spans(events, |state| state.lacks_quorum(node, layout) || state.lacks_replica(layout)) {
@@ -57,7 +57,10 @@ fn check_writes(history: &History, node: NodeId, span: &Range<u64>, verdict: &mu
         if is_alone && is_within(first, node, span) {
             verdict.count("writes without quorum");
             if first.success().is_some() {
-                verdict.breach(Rule::P5Honest, format!("{first}: acknowledged with no majority within reach"));
+                verdict.breach(
+                    Rule::P5Honest,
+                    format!("{first}: acknowledged with no majority within reach that could sync it"),
+                );
             }
         }
     }
@@ -100,6 +103,8 @@ struct State<'a> {
     wiped: BTreeSet<NodeId>,
     /// Two groups between which no round trip is possible.
     split: Option<[&'a [NodeId]; 2]>,
+    /// Nodes whose every sync fails.
+    unsynced: &'a [NodeId],
 }
 
 impl<'a> State<'a> {
@@ -114,6 +119,8 @@ impl<'a> State<'a> {
             Step::Cut(one, other, Direction::Both | Direction::OneWay) => self.split = Some([one, other]),
             Step::Change(_) => *self = State::default(),
             Step::Heal => self.split = None,
+            Step::FailSyncs(nodes) => self.unsynced = nodes,
+            Step::FreeSyncs => self.unsynced = &[],
             _ => {}
         }
     }
@@ -124,6 +131,10 @@ impl<'a> State<'a> {
         let is_near = |peer: &NodeId| groups.is_none_or(|[one, _]| one.contains(peer) == one.contains(&node));
         let within_reach = layout.log.iter().filter(|peer| is_near(peer) && !self.silent.contains(peer));
         within_reach.count() <= layout.log.len() / 2
+    }
+
+    fn lacks_syncs(&self, layout: &Layout) -> bool {
+        layout.log.iter().filter(|node| !self.unsynced.contains(node)).count() <= layout.log.len() / 2
     }
 
     fn lacks_replica(&self, layout: &Layout) -> bool {

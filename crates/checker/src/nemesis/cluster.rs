@@ -12,8 +12,9 @@ use serde::Deserialize;
 use super::command::{COMMAND_PATIENCE, logged, run_for, run_to_end};
 use super::operator::Operator;
 use super::process::Process;
+use super::small::SmallDisks;
 use super::surroundings::shell;
-use super::tracer::HungSyncs;
+use super::tracer::{Syncs, Tracer};
 use crate::clients::{Gateway, Session};
 use crate::record::{Change, Event, Exited, Goal, Layout, NodeId, Peak, Surroundings};
 
@@ -52,7 +53,8 @@ pub struct Cluster {
     running: Vec<Option<Process>>,
     restarted: Vec<Child>,
     revivals: usize,
-    hung_syncs: Option<HungSyncs>,
+    tracers: Vec<Tracer>,
+    small_disks: Option<SmallDisks>,
 }
 
 impl Cluster {
@@ -75,7 +77,8 @@ impl Cluster {
             running,
             restarted,
             revivals: 0,
-            hung_syncs: None,
+            tracers: Vec::new(),
+            small_disks: None,
         };
         cluster.up()?;
         ensure!(cluster.nodes.iter().map(|node| node.id).eq(0..nodes), "cluster.json lists other nodes");
@@ -227,7 +230,8 @@ impl Cluster {
 
     pub(super) fn start(&mut self, node: NodeId) -> Result<()> {
         let (program, arguments) = self.nodes[node].command.split_first().context("a node has no command")?;
-        self.running[node] = Some(self.spawn(node, Command::new(program).args(arguments))?);
+        let mut command = self.small_disks.as_ref().map_or_else(|| Command::new(program), |disks| disks.enter(program));
+        self.running[node] = Some(self.spawn(node, command.args(arguments))?);
         Ok(())
     }
 
@@ -238,10 +242,21 @@ impl Cluster {
         Ok(())
     }
 
-    /// Holds the syncs of this node, and of no other.
-    pub(super) fn hang_syncs(&mut self, node: Option<NodeId>) -> Result<()> {
-        self.hung_syncs = node.and_then(|node| self.running[node]).map(Process::hang_syncs).transpose()?;
+    /// Meddles with the syncs of these nodes, and of no other.
+    pub(super) fn trace(&mut self, nodes: &[NodeId], syncs: Syncs) -> Result<()> {
+        self.tracers = self.processes(nodes).map(|process| process.trace(syncs)).collect::<Result<_>>()?;
         Ok(())
+    }
+
+    /// Only nodes that are started by their plain `command` see these.
+    pub(super) fn shrink_disks(&mut self) -> Result<()> {
+        self.small_disks =
+            Some(SmallDisks::new(&self.folder, self.nodes.iter().map(|node| node.data_dir.clone()).collect())?);
+        Ok(())
+    }
+
+    pub(super) fn small_disks(&self) -> Result<&SmallDisks> {
+        self.small_disks.as_ref().context("the disks have not been shrunk")
     }
 
     fn spawn(&mut self, node: NodeId, command: &mut Command) -> Result<Process> {
@@ -276,7 +291,7 @@ impl Cluster {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        self.hung_syncs = None;
+        self.tracers.clear();
         self.running.iter().flatten().for_each(|process| process.resume());
         if let Some(janitor) = &mut self.janitor {
             janitor.wait().ok();

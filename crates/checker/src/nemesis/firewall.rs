@@ -23,6 +23,11 @@ static IS_PERMITTED: LazyLock<bool> = LazyLock::new(|| {
     outcome.is_ok()
 });
 
+/// Whether this machine allows cuts.
+pub fn can_cut() -> bool {
+    *IS_PERMITTED
+}
+
 /// A table of rules that belongs to a running `nft`. The kernel removes it when that process ends, and that process
 /// ends with its input, so not even a killed checker leaves a rule behind.
 pub struct Cut(Child);

@@ -10,6 +10,7 @@ mod operator;
 pub mod plan;
 mod process;
 pub mod rest;
+mod small;
 mod surroundings;
 mod tracer;
 
@@ -19,18 +20,37 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 
 pub use cluster::Cluster;
+pub use firewall::can_cut;
 pub use operator::backed_up;
 
 use crate::clients::{Session, Witness, ask_around, await_healthy, await_lone_update, await_progress};
 use crate::record::{Damage, Event, Fault, Goal, NodeId, Step};
 use firewall::Cut;
+use tracer::Syncs;
 
 /// How long `healthy` may stay true once a node's data is removed from under it.
 const NOTICE: Duration = Duration::from_secs(60);
 
 /// Carries out steps and records them. A step that cannot be done, or a cluster that does not heal, ends the story.
 pub fn perform(steps: &[Step], cluster: &mut Cluster, session: &Session) -> Result<()> {
+    carry_out(steps, &mut None, cluster, session)
+}
+
+/// Does `meanwhile` while the faults of `before` are in force. Those of `after` are carried out even if it fails.
+pub fn perform_around(
+    before: &[Step],
+    meanwhile: impl FnOnce() -> Result<()>,
+    after: &[Step],
+    cluster: &mut Cluster,
+    session: &Session,
+) -> Result<()> {
     let mut cut = None;
+    carry_out(before, &mut cut, cluster, session)?;
+    meanwhile().and(carry_out(after, &mut cut, cluster, session))
+}
+
+/// A `cut` lasts until it is healed or dropped.
+fn carry_out(steps: &[Step], cut: &mut Option<Cut>, cluster: &mut Cluster, session: &Session) -> Result<()> {
     for step in steps {
         cluster.revive(session)?;
         let began_us = session.now_us();
@@ -48,10 +68,17 @@ pub fn perform(steps: &[Step], cluster: &mut Cluster, session: &Session) -> Resu
             Step::CopyDisk(node) => disk::copy(cluster.data_dir(*node), &cluster.disk_copy(*node))?,
             Step::Damage(node, damage) => disk::damage(cluster.data_dir(*node), &cluster.disk_copy(*node), *damage)?,
             Step::Strip(node) => strip(*node, cluster, session)?,
-            Step::HangSyncs(node) => cluster.hang_syncs(Some(*node))?,
-            Step::FreeSyncs => cluster.hang_syncs(None)?,
+            Step::HangSyncs(node) => cluster.trace(&[*node], Syncs::Hang)?,
+            Step::FailSyncs(nodes) => cluster.trace(nodes, Syncs::Fail)?,
+            Step::FreeSyncs => cluster.trace(&[], Syncs::Hang)?,
+            Step::ShrinkDisks => cluster.shrink_disks()?,
+            Step::FillDisks(nodes, spare) => {
+                nodes.iter().try_for_each(|&node| cluster.small_disks()?.fill(node, *spare))?
+            }
+            Step::CutPower(nodes) => nodes.iter().try_for_each(|&node| cluster.small_disks()?.cut_power(node))?,
+            Step::FreeDisks(nodes) => nodes.iter().try_for_each(|&node| cluster.small_disks()?.free(node))?,
             Step::Cut(one, other, direction) => {
-                cut = Cut::make(&cluster.hosts(one), &cluster.hosts(other), *direction)?;
+                *cut = Cut::make(&cluster.hosts(one), &cluster.hosts(other), *direction)?;
                 if cut.is_none() {
                     continue;
                 }

@@ -1,13 +1,14 @@
 //! A node's process, seen through `/proc`.
 
 use std::fs;
+use std::path::PathBuf;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 
-use super::tracer::HungSyncs;
+use super::tracer::{Syncs, Tracer};
 
 /// A process stuck in `fsync` on a busy disk takes this long to notice a signal.
 const SIGNAL_PATIENCE: Duration = Duration::from_secs(60);
@@ -79,14 +80,22 @@ impl Process {
     pub fn pause(self) -> Result<()> {
         self.signal(Signal::STOP);
         self.await_state(|| {
-            let mut threads = fs::read_dir(format!("/proc/{}/task", self.pid)).into_iter().flatten().flatten();
-            threads.all(|it| stat(format!("{}/stat", it.path().display())).is_none_or(|it| "TZ".contains(it.state)))
+            self.threads().all(|it| stat(format!("{}/stat", it.display())).is_none_or(|it| "TZ".contains(it.state)))
         })
     }
 
-    pub fn hang_syncs(self) -> Result<HungSyncs> {
+    /// Returns once every thread is traced.
+    pub fn trace(self, syncs: Syncs) -> Result<Tracer> {
         ensure!(self.is_running(), "process {} has ended", self.pid);
-        HungSyncs::of(self.pid)
+        let tracer = Tracer::of(self.pid, syncs)?;
+        let is_traced = |status: String| !status.contains("TracerPid:\t0\n");
+        self.await_state(|| self.threads().all(|it| fs::read_to_string(it.join("status")).map_or(true, is_traced)))?;
+        Ok(tracer)
+    }
+
+    /// The folder of each thread.
+    fn threads(self) -> impl Iterator<Item = PathBuf> {
+        fs::read_dir(format!("/proc/{}/task", self.pid)).into_iter().flatten().flatten().map(|it| it.path())
     }
 
     pub fn resume(self) {

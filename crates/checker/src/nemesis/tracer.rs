@@ -1,4 +1,4 @@
-//! A disk whose syncs never end, made by having `strace` hold them.
+//! A disk whose syncs never end or fail, made by having `strace` step in.
 
 use std::process::{Child, Command, Stdio};
 use std::thread;
@@ -6,14 +6,25 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 
-/// Holds every sync of a process until it is dropped.
-pub struct HungSyncs(Child);
+/// What becomes of a sync.
+#[derive(Clone, Copy)]
+pub enum Syncs {
+    Hang,
+    Fail,
+}
 
-impl HungSyncs {
-    pub fn of(pid: i32) -> Result<Self> {
+/// Meddles with every sync of a process until it is dropped.
+pub struct Tracer(Child);
+
+impl Tracer {
+    pub fn of(pid: i32, syncs: Syncs) -> Result<Self> {
+        let fault = match syncs {
+            Syncs::Hang => "delay_enter=3600s",
+            Syncs::Fail => "error=EIO",
+        };
         let mut strace = Command::new("strace");
-        strace.args(["-fqq", "-o/dev/null", "-etrace=fdatasync,fsync", "-einject=fdatasync,fsync:delay_enter=3600s"]);
-        let mut hung = HungSyncs(
+        strace.args(["-fqq", "-o/dev/null", "-etrace=fdatasync,fsync", &format!("-einject=fdatasync,fsync:{fault}")]);
+        let mut tracer = Tracer(
             strace
                 .arg(format!("-p{pid}"))
                 .stdin(Stdio::null())
@@ -22,12 +33,12 @@ impl HungSyncs {
                 .context("running strace")?,
         );
         thread::sleep(Duration::from_millis(500));
-        ensure!(hung.0.try_wait()?.is_none(), "strace may not trace process {pid}");
-        Ok(hung)
+        ensure!(tracer.0.try_wait()?.is_none(), "strace may not trace process {pid}");
+        Ok(tracer)
     }
 }
 
-impl Drop for HungSyncs {
+impl Drop for Tracer {
     fn drop(&mut self) {
         // These fail only if it has ended, which frees the syncs too.
         self.0.kill().ok();

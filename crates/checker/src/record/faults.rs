@@ -51,8 +51,18 @@ pub enum Step {
     Strip(NodeId),
     /// Holds every sync of a running node.
     HangSyncs(NodeId),
-    /// Lets them go on.
+    /// Has every sync of running nodes fail.
+    FailSyncs(Vec<NodeId>),
+    /// Lets all syncs work again.
     FreeSyncs,
+    /// Moves the data of all nodes, which have been killed, onto small disks.
+    ShrinkDisks,
+    /// Fills those of some nodes, but for this many bytes.
+    FillDisks(Vec<NodeId>, u64),
+    /// Gives that room back.
+    FreeDisks(Vec<NodeId>),
+    /// Has the small disks of killed nodes lose all that was not synced.
+    CutPower(Vec<NodeId>),
     /// Cuts the first group of nodes off from the second.
     Cut(Vec<NodeId>, Vec<NodeId>, Direction),
     /// Ends the cut.

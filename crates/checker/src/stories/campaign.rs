@@ -110,6 +110,16 @@ const CAMPAIGN: &[&str] = &[
     "foreign-disk --nodes 3",
     "forced-twice --nodes 3 -- --checkpoint-every 4KiB",
     "backup-of-newcomer --nodes 3",
+    "stragglers --nodes 3 --seconds 60",
+    "stragglers --nodes 5 --seconds 60 --loads 90 -- --round-delay 30ms",
+    "full-disks --nodes 3 --seconds 90 --loads 600 -- --checkpoint-every 64KiB",
+    "full-disks --nodes 5 --seconds 90 --loads 3000 --spread-from 20000 --keys -- --checkpoint-every 256KiB",
+    "full-disks --nodes 1 --seconds 50 --loads 90 -- --checkpoint-every 64KiB",
+    "failed-syncs --nodes 3 --seconds 90 --loads 90 -- --checkpoint-every 64KiB",
+    "failed-syncs --nodes 1 --seconds 40 -- --checkpoint-every 64KiB",
+    "power-cuts --nodes 3 --seconds 80 --loads 600 -- --checkpoint-every 64KiB",
+    "power-cuts --nodes 9 --seconds 70 --loads 3000 --spread-from 20000 -- --checkpoint-every 256KiB",
+    "power-cuts --nodes 1 --seconds 40 --loads 90 -- --checkpoint-every 64KiB",
 ];
 
 /// The runs of the whole campaign. Each has its own seed, made from this one, and clients that subscribe and speak Arrow.

@@ -3,7 +3,9 @@
 use anyhow::Result;
 use clap::ValueEnum;
 
-use super::{Stage, backups, booked, bulk, disks, faults, forced, great, markets, moves, queue, repeat, room, throng};
+use super::{
+    Stage, backups, booked, bulk, disks, faults, forced, great, markets, moves, queue, repeat, room, stragglers, throng,
+};
 use crate::record::{Event, Graph};
 
 /// What is done to the cluster.
@@ -97,6 +99,14 @@ pub enum Story {
     ForcedTwice,
     /// A graph is created while a backup waits for its batch.
     BackupOfNewcomer,
+    /// Drops, creations, imports, claims and releases lie at a paused or cut-off gateway while they are undone elsewhere.
+    Stragglers,
+    /// The disks of one node, of most and of all are full for a while.
+    FullDisks,
+    /// Again and again, some nodes or all lose what they had not synced.
+    PowerCuts,
+    /// The syncs of one node, of most and of all fail for a while.
+    FailedSyncs,
 }
 
 pub(super) type Script = fn(&mut Stage) -> Result<()>;
@@ -146,9 +156,13 @@ impl Story {
             Story::Outbid => UnderLoad(markets::outbid),
             Story::Imports => UnderLoad(markets::imports),
             Story::Namesakes => UnderLoad(markets::namesakes),
+            Story::Stragglers => UnderLoad(stragglers::stragglers),
             Story::LostInGrowth => UnderLoad(moves::lost_in_growth),
             Story::FailedReads => Alone(disks::failed_reads),
             Story::HungSyncs => UnderLoad(disks::hung_syncs),
+            Story::FullDisks => UnderLoad(disks::full_disks),
+            Story::PowerCuts => UnderLoad(disks::power_cuts),
+            Story::FailedSyncs => UnderLoad(disks::failed_syncs),
             Story::TwoMoves => Alone(moves::two_moves),
             Story::HubsMeet => Alone(moves::hubs_meet),
             Story::LargeNodes => Alone(moves::large_nodes),

@@ -18,6 +18,7 @@ mod queue;
 mod remote;
 mod repeat;
 mod room;
+mod stragglers;
 mod throng;
 
 use std::fmt;

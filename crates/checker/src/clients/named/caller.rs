@@ -97,13 +97,23 @@ impl<'a> Caller<'a> {
 
     /// Gives the batch in which the lines were saved, unless they were refused.
     pub fn write(&mut self, graph: &Named, lines: Vec<Line>) -> Option<u64> {
+        let call = self.next_write(lines);
+        self.deliver(graph, call)?.json().ok().map(|Receipt { batch, .. }| batch)
+    }
+
+    /// A write with this client's next `seq`.
+    pub fn next_write(&mut self, lines: Vec<Line>) -> Call {
         let (sender, is_json) = ((self.name.clone(), self.seq + 1), lines.len() < 5000 && self.rng.bool());
-        let answer = self.deliver(graph, Call::Write { sender, is_json, lines: lines.into() })?;
-        answer.json().ok().map(|Receipt { batch, .. }| batch)
+        Call::Write { sender, is_json, lines: lines.into() }
+    }
+
+    /// A claim with it.
+    pub fn next_claim(&self, claim: Claim) -> Call {
+        Call::Claim((self.name.clone(), self.seq + 1), claim)
     }
 
     pub fn claim(&mut self, graph: &Named, claim: Claim) -> Option<Outcome> {
-        self.deliver(graph, Call::Claim((self.name.clone(), self.seq + 1), claim))?.json().ok()
+        self.deliver(graph, self.next_claim(claim))?.json().ok()
     }
 
     /// Sends the latest request again, which has to change nothing.
@@ -178,7 +188,8 @@ impl<'a> Caller<'a> {
         overtime.is_none_or(|overtime| overtime.min(began.elapsed()) < self.session.patience)
     }
 
-    fn deliver(&mut self, graph: &Named, call: Call) -> Option<Answer> {
+    /// Repeats the next write or claim until its outcome is known, and gives the answer if it is a 200.
+    pub fn deliver(&mut self, graph: &Named, call: Call) -> Option<Answer> {
         let (began, mut is_in_doubt) = (Instant::now(), false);
         while !self.is_stuck {
             let attempts = self.attempt(graph, &call);

@@ -5,6 +5,7 @@
 
 mod caller;
 mod lockstep;
+mod straggler;
 mod tenant;
 mod wire;
 mod workload;
@@ -23,6 +24,7 @@ use crate::record::{At, Call, Named, Request, View};
 use crate::reference::{Claim, Kind, Line, Side, Update};
 pub use caller::Caller;
 pub use lockstep::{Lockstep, saved_calls};
+pub use straggler::Straggler;
 use workload::{Market, OWNERS};
 
 /// How many there are in all.

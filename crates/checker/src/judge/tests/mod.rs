@@ -204,6 +204,12 @@ fn p5_catches_a_minority_that_acknowledges_or_relabels() {
     assert_breaks(&[P5Honest], &cut(&[0], &[1, 2]));
     assert_breaks(&[], &cut(&[0, 1], &[2]));
     assert_breaks(&[], &cut(&[0], &[2]));
+    let unsynced = |nodes: &[usize]| {
+        let [_, acknowledged, _, shown] = cut(&[], &[]);
+        [fault(10, Step::FailSyncs(nodes.to_vec())), acknowledged, fault(12, Step::FreeSyncs), shown]
+    };
+    assert_breaks(&[P5Honest], &unsynced(&[1, 2]));
+    assert_breaks(&[], &unsynced(&[0]));
     let newest = shows(10, Route::Summary, At::Plain, summary(4, &SECOND_EDGES, &SECOND_EDGES));
     assert_breaks(&[P5Honest], &[newest, shows(20, Route::Summary, ANY, summary(3, &FIRST_EDGES, &FIRST_PAIRS))]);
 }
