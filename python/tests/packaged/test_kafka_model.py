@@ -15,6 +15,7 @@ from model_broker import ModelBroker, Partition
 from services import Connect, digest, while_running
 from services import connect as connect
 from test_kafka import change, on
+from test_postgres_full import gate as gate
 
 from roundhouse import Client
 
@@ -71,6 +72,21 @@ def test_a_topic_that_lost_records_which_were_read_is_the_same_topic(
     assert connector.is_running
 
 
+def saved(cluster: Cluster) -> tuple[int, Any]:
+    """The version and the position of the source `offers`."""
+    url = f"http://{cluster.nodes[0]['http']}/v1/graphs/compat/sources/offers"
+    source = urllib3.request("GET", url, timeout=PATIENCE_S).json()
+    return source["version"], json.loads(source["position"])
+
+
+def age_position(cluster: Cluster, hours: int) -> bool:
+    version, position = saved(cluster)
+    position["caught_up_s"] = int(time.time()) - 3600 * hours
+    query = urlencode({"source": "offers", "source_version": version, "source_position": json.dumps(position)})
+    url = f"http://{cluster.nodes[0]['http']}/v1/graphs/compat/updates?{query}"
+    return urllib3.request("POST", url, headers={"Content-Type": "text/csv"}, timeout=PATIENCE_S).status == 200
+
+
 @pytest.mark.parametrize(("policy", "hours_away"), [("compact", 25), ("compact", 23), ("delete", 25)])
 def test_it_stops_at_a_gap_if_deletes_may_have_expired(
     cluster: Cluster, broker: ModelBroker, connect: Connect, policy: str, hours_away: int
@@ -82,28 +98,37 @@ def test_it_stops_at_a_gap_if_deletes_may_have_expired(
     connector = connect(cluster, *words)
     eventually("the record", lambda: cluster.saved_updates() == 1)
     connector.kill()
-    graph = f"http://{cluster.nodes[0]['http']}/v1/graphs/compat"
-
-    def saved() -> tuple[int, Any]:
-        source = urllib3.request("GET", f"{graph}/sources/offers", timeout=PATIENCE_S).json()
-        return source["version"], json.loads(source["position"])
-
-    def age_position() -> bool:
-        version, position = saved()
-        position["caught_up_s"] = int(time.time()) - 3600 * hours_away
-        query = urlencode({"source": "offers", "source_version": version, "source_position": json.dumps(position)})
-        headers = {"Content-Type": "text/csv"}
-        return urllib3.request("POST", f"{graph}/updates?{query}", headers=headers, timeout=PATIENCE_S).status == 200
-
-    eventually("an older position", age_position)
+    eventually("an older position", lambda: age_position(cluster, hours_away))
     broker.topics["offers"][0].end += 1  # The delete that has expired.
     broker.write("offers", inserts(1, 1))
     connector = connect(cluster, *words)
     if (policy, hours_away) == ("compact", 25):
         assert "may have lost deletes" in connector.failure()
     else:
-        eventually("a newer position", lambda: saved()[1]["caught_up_s"] > time.time() - 3600)
+        eventually("a newer position", lambda: saved(cluster)[1]["caught_up_s"] > time.time() - 3600)
         assert cluster.saved_updates() == 2
+
+
+@pytest.mark.parametrize("has_expired", [True, False])
+def test_a_gap_that_only_a_marker_follows_counts_too(
+    cluster: Cluster, broker: ModelBroker, connect: Connect, has_expired: bool
+) -> None:
+    broker.topic_settings["cleanup.policy"] = "compact"
+    broker.create("offers")
+    broker.write("offers", inserts(0, 1))
+    words = ("from-kafka", *on(broker, "offers"), "--format", "csv")
+    connector = connect(cluster, *words)
+    eventually("the record", lambda: cluster.saved_updates() == 1)
+    connector.kill()
+    eventually("an older position", lambda: age_position(cluster, 25))
+    [partition] = broker.topics["offers"]
+    partition.open_from = partition.end
+    partition.end += has_expired  # The transaction's one record, a delete.
+    broker.write_markers()
+    connector = connect(cluster, *words)
+    eventually("its end", lambda: not connector.is_running or saved(cluster)[1]["caught_up_s"] > time.time() - 3600)
+    assert connector.is_running != has_expired
+    assert not has_expired or "may have lost deletes" in connector.failure()
 
 
 def test_it_passes_the_marker_of_a_quiet_partition_while_another_is_busy(

@@ -15,6 +15,12 @@ from roundhouse import Client
 
 INDEX = "CREATE UNIQUE INDEX {0}_ends ON {0} (src, dst)"
 TABLE = "CREATE TABLE {0} (src int, dst int){1}; " + INDEX + "; ALTER TABLE {0} REPLICA IDENTITY FULL"
+WEIGHTED = "CREATE TABLE edges (src int, dst int, weight int, PRIMARY KEY (src, dst))"
+
+
+def await_weights(client: Client, postgres: Postgres) -> None:
+    wanted = digest(postgres.sql("SELECT * FROM edges WHERE weight > 0"))
+    eventually("the weights", lambda: client.matching(graph="berlin").graph_digest == wanted)
 
 
 @pytest.mark.parametrize("is_running", [True, False])
@@ -95,25 +101,19 @@ def test_weights_that_were_rewritten_are_copied_again(
     cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, tmp_path: Path
 ) -> None:
     client.create_graph("berlin", "matching", weighted=True)
-    postgres.sql("""CREATE TABLE edges (src int, dst int, weight int, PRIMARY KEY (src, dst));
-        INSERT INTO edges VALUES (1, 1, 5), (2, 2, 6), (3, 3, 7)""")
+    postgres.sql(f"{WEIGHTED}; INSERT INTO edges VALUES (1, 1, 5), (2, 2, 6), (3, 3, 7)")
     words = feeding(postgres, "--graph", "berlin", "--rejects", tmp_path / "rejects")
     connector = connect(cluster, *words)
-
-    def await_weights() -> None:
-        wanted = digest(postgres.sql("SELECT * FROM edges WHERE weight > 0"))
-        eventually("the weights", lambda: client.matching(graph="berlin").graph_digest == wanted)
-
-    await_weights()
+    await_weights(client, postgres)
     assert client.claim(1, 1, 7, graph="berlin")
     postgres.sql("ALTER TABLE edges ALTER weight TYPE bigint USING nullif(weight, 6) * 100")
-    await_weights()
+    await_weights(client, postgres)
 
     # The stream has this row only with its old weight.
     stop(connector, postgres)
     postgres.sql("INSERT INTO edges VALUES (4, 4, 8); ALTER TABLE edges ALTER weight TYPE bigint USING weight + 1")
     connect(cluster, *words)
-    await_weights()
+    await_weights(client, postgres)
     await_slot(postgres)
-    await_weights()
+    await_weights(client, postgres)
     assert client.matching(graph="berlin").claimed == 1

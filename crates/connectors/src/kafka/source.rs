@@ -14,6 +14,7 @@ use futures::future::try_join_all;
 use rdkafka::consumer::Consumer as _;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::message::BorrowedMessage;
+use rdkafka::topic_partition_list::TopicPartitionListElem;
 use rdkafka::{Message, Offset};
 use roundhouse_client::Body;
 use serde::{Deserialize, Serialize};
@@ -111,6 +112,8 @@ struct Watched {
     candidate: Option<Witness>,
     /// A time, and where the partitions ended then. It is replaced once they have been read that far.
     ends: Option<(u64, Vec<i64>)>,
+    /// Where they ended at the last look.
+    latest_ends: Vec<i64>,
 }
 
 fn lock(watched: &Mutex<Watched>) -> MutexGuard<'_, Watched> {
@@ -260,7 +263,7 @@ impl Reader {
             if outcome.is_err() || is_wanted || (polled.is_none() && sent.elapsed() >= IDLE_TICK) {
                 // One partition may end in a marker while the others never rest.
                 if outcome.is_ok() && (polled.is_none() || passed.elapsed() >= IDLE_TICK) {
-                    pass_markers(&consumer, &mut chunk.offsets);
+                    self.pass_markers(&consumer, &mut chunk)?;
                     passed = Instant::now();
                 }
                 self.send(&mut chunk, chunks)?;
@@ -296,7 +299,11 @@ impl Reader {
             latest: None,
             caught_up_s: saved.iter().map(|saved| saved.caught_up_s).min().unwrap_or(0),
             retention: Retention::default(),
-            watched: Arc::new(Mutex::new(Watched { trusted: witnesses.pop_last(), ..Watched::default() })),
+            watched: Arc::new(Mutex::new(Watched {
+                trusted: witnesses.pop_last(),
+                latest_ends: highs(watermarks),
+                ..Watched::default()
+            })),
         })
     }
 
@@ -309,13 +316,42 @@ impl Reader {
                 saved.offsets.len() <= ends.len() && ends.iter().zip(&saved.offsets).all(|(end, offset)| end >= offset)
             })
         };
-        let mut ends: Vec<i64> = watermarks.iter().map(|&(_, high)| high).collect();
+        let mut ends = highs(watermarks);
         if !reaches(&ends) {
             let consumer =
                 self.brokers.read_to_end(COMMITTED, ends.iter().copied().map(Offset::Offset).collect(), |_| Ok(()))?;
-            pass_markers(&consumer, &mut ends);
+            for (partition, next) in positions(&consumer) {
+                ends[partition] = next.max(ends[partition]);
+            }
         }
         Ok(!reaches(&ends))
+    }
+
+    /// Fails for good if a gap in the offsets may be a delete that has expired.
+    fn check_gap(&self, chunk: &mut Chunk) -> Result<()> {
+        if chunk.retention.has_passed(chunk.caught_up_s, &self.brokers)? {
+            let topic = &self.brokers.topic;
+            lost!(
+                "{topic} was left unread for longer than its delete.retention.ms, and may have lost deletes. {START_AFRESH}"
+            );
+        }
+        Ok(())
+    }
+
+    /// Moves the offsets past what the library has left out: the markers of transactions, and aborted records.
+    fn pass_markers(&self, consumer: &Consumer, chunk: &mut Chunk) -> Result<()> {
+        for (partition, next) in positions(consumer) {
+            let offset = chunk.offsets[partition];
+            // More than the one marker may be a gap that compaction has left. A record that follows must learn of that.
+            if next > offset + 1 {
+                if next < lock(&chunk.watched).latest_ends[partition] {
+                    continue;
+                }
+                self.check_gap(chunk)?;
+            }
+            chunk.offsets[partition] = next.max(offset);
+        }
+        Ok(())
     }
 
     /// Adds a record to `chunk`, which is sent first if the record does not fit.
@@ -332,11 +368,8 @@ impl Reader {
             return Ok(());
         }
         let follows_gap = offset > chunk.offsets[partition];
-        if follows_gap && chunk.retention.has_passed(chunk.caught_up_s, &self.brokers)? {
-            let topic = record.topic();
-            lost!(
-                "{topic} was left unread for longer than its delete.retention.ms, and may have lost deletes. {START_AFRESH}"
-            );
+        if follows_gap {
+            self.check_gap(chunk)?;
         }
         let place = || format!("the record at offset {offset} of partition {partition} of {}", record.topic());
         // Only a record with a key takes the place of another.
@@ -414,14 +447,19 @@ fn outlast(error: &KafkaError, topic: &str) -> Result<()> {
     }
 }
 
-/// Moves `offsets` past what the library has left out: the markers of transactions, and aborted records.
-fn pass_markers(consumer: &Consumer, offsets: &mut [i64]) {
-    for element in consumer.position().iter().flat_map(|list| list.elements()) {
-        if let (Offset::Offset(next), Some(offset)) = (element.offset(), offsets.get_mut(element.partition() as usize))
-        {
-            *offset = next.max(*offset);
-        }
-    }
+/// The partitions of which `consumer` has met a record or a marker, each with the offset after that.
+fn positions(consumer: &Consumer) -> Vec<(usize, i64)> {
+    let list = consumer.position();
+    let elements = list.iter().flat_map(|list| list.elements());
+    let position = |element: TopicPartitionListElem| match element.offset() {
+        Offset::Offset(next) => Some((element.partition() as usize, next)),
+        _ => None,
+    };
+    elements.filter_map(position).collect()
+}
+
+fn highs(watermarks: &[(i64, i64)]) -> Vec<i64> {
+    watermarks.iter().map(|&(_, high)| high).collect()
 }
 
 /// For each partition, the offsets of its oldest record and of the next to come.
@@ -456,7 +494,9 @@ fn watch_topic(
             let asked_s = now_s();
             if let (Ok(ends), Some(carried)) = (watermarks(&consumer, &probe.topic, count), carried()) {
                 metrics.lag.set(lag(&ends, carried));
-                lock(&watched).ends.get_or_insert((asked_s, ends.iter().map(|&(_, high)| high).collect()));
+                let mut watched = lock(&watched);
+                watched.ends.get_or_insert((asked_s, highs(&ends)));
+                watched.latest_ends = highs(&ends);
             }
             let Watched { trusted, candidate, .. } = *lock(&watched);
             match trusted.map(|trusted| probe.contradicts(trusted)) {
