@@ -15,6 +15,7 @@ from model_broker import ModelBroker, Partition
 from services import Connect, digest, while_running
 from services import connect as connect
 from test_kafka import change, on
+from test_postgres_full import Gate
 from test_postgres_full import gate as gate
 
 from roundhouse import Client
@@ -212,6 +213,27 @@ def test_a_gap_before_a_key_that_lacks_an_end_stops_it_only_in_a_compacted_topic
         assert "stopped for good" in connect(cluster, *words).failure()
     else:
         eventually("the records", lambda: cluster.saved_updates() == 2)
+
+
+def test_a_restart_brings_back_no_edge_whose_delete_has_overtaken(
+    cluster: Cluster, gate: Gate, broker: ModelBroker, connect: Connect
+) -> None:
+    """That delete has ended the edge's claim, so the load could be booked a second time."""
+    broker.create("offers")
+    broker.write("offers", inserts(1, 2))
+    words = ("from-kafka", *on(broker, "offers"), "--format", "csv")
+    connector = connect(gate, *words)
+    eventually("the records", lambda: cluster.saved_updates() == 2)
+    gate.is_full = True
+    broker.write("offers", [(None, "insert,3,3"), (None, "insert,1,1"), (None, "delete,1,1"), (None, "insert,4,4")])
+    eventually("the delete", lambda: "delete,1,1" in gate.lines())
+    connector.kill()
+    gate.is_full, count = False, len(gate.lines())
+    connect(gate, *words)
+    wanted = digest((number, number) for number in (2, 3, 4))
+    eventually("the rest", lambda: cluster.client().matching().graph_digest == wanted)
+    assert not any(line.startswith("insert,1,1") for line in gate.lines()[count:])
+    eventually("a position without that note", lambda: "is_overtaken" not in saved(cluster)[1])
 
 
 def pairs(broker: ModelBroker, isolation: str = "read_committed") -> dict[int, int]:

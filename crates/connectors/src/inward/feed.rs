@@ -22,16 +22,14 @@ const POSITION_BYTES_MAX: usize = 4096;
 /// How long a full cluster may take to find room by itself, before later deletes overtake the request that it refuses.
 const FULL_PATIENCE: Duration = Duration::from_secs(10);
 
-/// A position in a source. Unless it has room to note how far deletes have overtaken, a new session may insert an edge that
-/// one of those had undone, until it comes to that delete again.
+/// A position in a source. It notes that deletes have overtaken, or a new session would insert an edge that one of those had
+/// undone, until it came to that delete again.
 pub trait Place: Clone + PartialEq + Serialize + DeserializeOwned {
     /// Notes that deletes from as far as `end` are saved already.
-    fn note_overtakers(&mut self, _end: &Self) {}
+    fn note_overtakers(&mut self, end: &Self);
 
     /// Whether some of those are still to be read again.
-    fn is_overtaken(&self) -> bool {
-        false
-    }
+    fn is_overtaken(&self) -> bool;
 }
 
 /// A source's position, as the cluster keeps it.
@@ -265,7 +263,13 @@ mod tests {
 
     use super::*;
 
-    impl Place for Value {}
+    impl Place for Value {
+        fn note_overtakers(&mut self, _: &Self) {}
+
+        fn is_overtaken(&self) -> bool {
+            false
+        }
+    }
 
     /// A gateway whose two sources are both taken by a rival just before the first write to `routes` arrives.
     fn gateway_with_a_rival() -> Router {

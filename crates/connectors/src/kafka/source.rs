@@ -73,10 +73,21 @@ struct Position {
     witness: Option<Witness>,
     /// Every record that was written by this time has been read, unless it was there when the reading began.
     caught_up_s: u64,
+    /// Whether deletes from further on are saved already.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_overtaken: bool,
 }
 
-/// It has no room for a second set of offsets.
-impl Place for Position {}
+/// It has no room for a second set of offsets. So a new session takes those deletes to reach as far as the topic does.
+impl Place for Position {
+    fn note_overtakers(&mut self, end: &Self) {
+        self.is_overtaken |= end.offsets.iter().enumerate().any(|(partition, &end)| self.offset(partition) < end);
+    }
+
+    fn is_overtaken(&self) -> bool {
+        self.is_overtaken
+    }
+}
 
 impl Position {
     fn offset(&self, partition: usize) -> i64 {
@@ -93,6 +104,8 @@ struct Chunk {
     /// The last record of this session.
     latest: Option<Witness>,
     caught_up_s: u64,
+    /// For each partition, an offset that no delete which overtook in an earlier session lies beyond.
+    overtakers_ends: Vec<i64>,
     retention: Retention,
     /// What is known of the topic, as [`watch_topic`] keeps it current.
     watched: Arc<Mutex<Watched>>,
@@ -224,7 +237,8 @@ impl Reader {
         let count = first_contact(&consumer, topic)?.with_context(|| format!("there is no topic {topic}"))?;
         let (offsets, ends): (Vec<i64>, Vec<i64>) = watermarks(&consumer, topic, count)?.into_iter().unzip();
         let has_records = offsets != ends;
-        Ok((Position { topic: topic.clone(), offsets, newest_ms: 0, witness: None, caught_up_s: now_s() }, has_records))
+        let (topic, caught_up_s) = (topic.clone(), now_s());
+        Ok((Position { topic, offsets, newest_ms: 0, witness: None, caught_up_s, is_overtaken: false }, has_records))
     }
 
     /// Reads until something fails, the topic gains partitions, or nobody takes the chunks. `saved` is for each graph.
@@ -298,6 +312,7 @@ impl Reader {
             newest_ms: saved.iter().map(|saved| saved.newest_ms).max().unwrap_or(0),
             latest: None,
             caught_up_s: saved.iter().map(|saved| saved.caught_up_s).min().unwrap_or(0),
+            overtakers_ends: if saved.iter().any(Place::is_overtaken) { highs(watermarks) } else { Vec::new() },
             retention: Retention::default(),
             watched: Arc::new(Mutex::new(Watched {
                 trusted: witnesses.pop_last(),
@@ -424,7 +439,8 @@ impl Reader {
         };
         let (topic, offsets) = (self.brokers.topic.clone(), chunk.offsets.clone());
         let caught_up_s = chunk.caught_up_s - chunk.caught_up_s % SAVED_STEP_S;
-        let position = Position { topic, offsets, newest_ms: chunk.newest_ms, witness, caught_up_s };
+        let is_overtaken = offsets.iter().zip(&chunk.overtakers_ends).any(|(offset, end)| offset < end);
+        let position = Position { topic, offsets, newest_ms: chunk.newest_ms, witness, caught_up_s, is_overtaken };
         chunks.blocking_send((updates, position)).ok().context("nothing is saved any more")
     }
 }
