@@ -372,3 +372,13 @@ def test_it_notices_a_restore_after_which_the_slot_was_made_by_hand(
     connector = connect(cluster, *feeding(postgres))
     eventually("the last row", lambda: client.partner("left", 1_000).right or not connector.is_running)
     assert not connector.is_running or client.partner("left", 10).right is None
+
+
+def test_a_generated_weight_is_not_passed_over(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    client.create_graph("berlin", "matching", weighted=True)
+    postgres.sql(f"{EDGES}; ALTER TABLE edges ADD weight bigint GENERATED ALWAYS AS (src + 9) STORED; {rows(1, 1)}")
+    connector = connect(cluster, *feeding(postgres, "--graph", "berlin"))
+    eventually("the row", lambda: client.matching(graph="berlin").edges or not connector.is_running)
+    assert not connector.is_running and "generated" in connector.failure()

@@ -10,15 +10,15 @@ use super::quoted;
 use crate::graphs::{Graph, signed_or_not, unsigned};
 use crate::sessions::{Fatal, fatal};
 
-/// The name, number and kind of each column of the table `$1`. Types are of one kind if they write a number alike.
+/// The name, number and kind of each column of the table `$1`, and whether it is generated. Types are of one kind if they write a number alike.
 const COLUMNS: &str = "
     SELECT attname::text, attnum, CASE
         WHEN typoutput::text IN ('int2out', 'int4out', 'int8out') THEN 'integer'
         WHEN typoutput::text IN ('textout', 'varcharout') THEN 'text'
         WHEN typoutput::text = 'bpcharout' THEN 'padded'
-        ELSE concat(atttypid, '/', atttypmod) END
+        ELSE concat(atttypid, '/', atttypmod) END, attgenerated <> ''
     FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
-    WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped AND attgenerated = '' ORDER BY attnum";
+    WHERE attrelid = $1 AND attnum > 0 AND NOT attisdropped ORDER BY attnum";
 
 /// As `keys`, the unique indexes of the table `$1` that are on no columns but `$2`, and are checked at once. While there is one,
 /// no two rows are the same edge. One is touched if a transaction has set out to alter or drop it.
@@ -106,8 +106,8 @@ impl TableFlags {
         let (Some(oid), Some(name)): (Option<u32>, Option<String>) = (found.get(0), found.get(1)) else {
             fatal!("the table \"{}\" does not exist", self.table);
         };
-        let all: Vec<(String, Form)> =
-            sql.query(COLUMNS, &[&oid]).await?.iter().map(|row| (row.get(0), Form(row.get(1), row.get(2)))).collect();
+        let rows = sql.query(COLUMNS, &[&oid]).await?;
+        let all: Vec<(String, Form)> = rows.iter().map(|row| (row.get(0), Form(row.get(1), row.get(2)))).collect();
         let form = |column: &str| {
             let names = || all.iter().map(|(name, _)| name.as_str()).collect::<Vec<_>>().join(", ");
             let found = all.iter().find(|(name, _)| name == column).map(|(_, form)| form.clone());
@@ -121,6 +121,12 @@ impl TableFlags {
         let weight = self.weight.clone().or(usual_weight);
         let columns: Vec<String> = [self.src.clone(), self.dst.clone()].into_iter().chain(weight).collect();
         let forms = columns.iter().map(|column| form(column)).collect::<Result<Vec<_>, _>>()?;
+        let mut generated = rows.iter().filter(|row| row.get(3)).map(|row| row.get::<_, String>(0));
+        if let Some(column) = generated.find(|column| columns.contains(column)) {
+            fatal!(
+                "{column} of {name} is a generated column, which Postgres does not replicate. Have a trigger set it"
+            );
+        }
         Ok(Table { oid, name, columns, forms, graph: graph.clone() })
     }
 }
