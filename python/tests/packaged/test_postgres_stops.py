@@ -382,3 +382,27 @@ def test_a_generated_weight_is_not_passed_over(
     connector = connect(cluster, *feeding(postgres, "--graph", "berlin"))
     eventually("the row", lambda: client.matching(graph="berlin").edges or not connector.is_running)
     assert not connector.is_running and "generated" in connector.failure()
+
+
+@pytest.mark.parametrize("identity", ["DEFAULT", "FULL"])
+def test_an_update_keeps_the_values_that_postgres_leaves_out(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, tmp_path: Path, identity: str
+) -> None:
+    """It leaves out those that are unchanged and kept outside the row, as even short ones may be if the row is wide."""
+    client.create_graph("berlin", "matching", weighted=True)
+    postgres.sql(f"""CREATE TABLE edges (src char(40), dst int, weight char(40), note text, PRIMARY KEY (src, dst));
+        ALTER TABLE edges ALTER note SET STORAGE PLAIN, ALTER src SET STORAGE EXTERNAL,
+            ALTER weight SET STORAGE EXTERNAL, REPLICA IDENTITY {identity};
+        INSERT INTO edges VALUES (1, 1, 5, repeat('x', 3000))""")
+    connector = connect(cluster, *feeding(postgres, "--graph", "berlin", "--rejects", tmp_path / "rejects"))
+    await_slot(postgres)
+    postgres.sql("UPDATE edges SET note = repeat('y', 3000); INSERT INTO edges VALUES (2, 2, 2)")
+    eventually("the last row", lambda: client.partner("left", 2, graph="berlin").right)
+    assert client.matching(graph="berlin").graph_digest == digest([(1, 1, 5), (2, 2, 2)])
+
+    postgres.sql("UPDATE edges SET dst = 7 WHERE src = '1'")
+    if identity == "FULL":
+        wanted = digest([(1, 7, 5), (2, 2, 2)])
+        eventually("the new edge", lambda: client.matching(graph="berlin").graph_digest == wanted)
+    else:
+        assert "does not say" in connector.failure()

@@ -281,7 +281,8 @@ impl<'a> Changes<'a> {
             return ensure_same_past(commit == self.position.history.last);
         }
         let gone = old.map(|(Old::Logged(tuple) | Old::SameKey(tuple))| tuple);
-        let [gone, come] = [gone, new].map(|tuple| tuple.map(|tuple| row(&self.places, tuple)));
+        let gone = gone.map(|tuple| row(&self.places, tuple));
+        let come = new.map(|tuple| new_row(&self.places, tuple, gone));
         let [minus, plus] = [gone, come].map(|row| row.as_ref().map_or(0, term));
         open.terms = open.terms.wrapping_add(plus).wrapping_sub(minus);
         if self.position.part.is_some_and(|(lsn, saved_count)| lsn == commit_lsn && count <= saved_count) {
@@ -298,6 +299,17 @@ impl<'a> Changes<'a> {
             audited.note(commit_lsn, gone, come);
             return Ok(());
         }
+        if let (Some(new), Some([src, dst, None])) = (new, come)
+            && is_left_out(&self.places, new, 2)
+        {
+            if gone.is_some_and(|gone| gone[..2] == [src, dst]) {
+                return Ok(());
+            }
+            fatal!(
+                "{} does not say the new edge's weight, as only REPLICA IDENTITY FULL would. {START_AFRESH}",
+                place()
+            );
+        }
         let delete = old.map_or(Ok(None), |old| self.delete(old, place, rejects))?;
         let mut insert = None;
         if let Some(new) = come {
@@ -306,20 +318,36 @@ impl<'a> Changes<'a> {
                 Err(why) => rejects.reject(&place(), &why, self.table.describe(&new))?,
             }
         }
+        self.push(delete, insert);
+        Ok(())
+    }
+
+    /// Adds one change's updates to the open transaction, and makes a request of that if it is full.
+    fn push(&mut self, delete: Option<Update>, insert: Option<Update>) {
         // An edge that stays is not deleted on the way, since that would end its claim.
         let stays = |delete: &Update| insert.is_some_and(|insert| (insert.src, insert.dst) == (delete.src, delete.dst));
-        let open = self.open.as_mut().expect("it was open above");
+        let open = self.open.as_mut().expect("a change is in a transaction");
+        let (commit, count) = (open.commit, open.change_count);
         open.updates.extend(delete.filter(|delete| !stays(delete)).into_iter().chain(insert));
         if open.updates.len() + 2 > Body::UPDATES_MAX {
             let part = take(&mut open.updates);
             if self.has_committed() {
                 self.flush();
             }
-            (self.position.part, self.position.history.last) = (Some((commit_lsn, count)), commit);
+            (self.position.part, self.position.history.last) = (Some((commit.lsn, count)), commit);
             self.ready.push_back((Groups::of(part), self.position.clone()));
         }
-        Ok(())
     }
+}
+
+/// Whether an update has left a value out, as it does if that is unchanged and stored outside its row.
+fn is_left_out(places: &[usize], tuple: &TupleData, index: usize) -> bool {
+    places.get(index).and_then(|&place| tuple.columns.get(place)).is_some_and(|column| column.is_unchanged())
+}
+
+fn new_row<'t>(places: &[usize], tuple: &'t TupleData, old: Option<Row<'t>>) -> Row<'t> {
+    let new = row(places, tuple);
+    std::array::from_fn(|index| if is_left_out(places, tuple, index) { old?[index] } else { new[index] })
 }
 
 fn row<'t>(places: &[usize], tuple: &'t TupleData) -> Row<'t> {
