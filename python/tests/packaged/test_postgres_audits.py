@@ -3,6 +3,7 @@
 import itertools
 from pathlib import Path
 
+import psycopg
 import pytest
 from conftest import Cluster, eventually
 from services import Connect, Connector, Postgres, digest, while_running
@@ -117,3 +118,45 @@ def test_weights_that_were_rewritten_are_copied_again(
     await_slot(postgres)
     await_weights(client, postgres)
     assert client.matching(graph="berlin").claimed == 1
+
+
+@pytest.mark.parametrize("change", ["DELETE FROM edges WHERE src = 1", "UPDATE edges SET weight = 9"])
+def test_a_table_that_was_unlogged_for_a_while(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, change: str
+) -> None:
+    """Postgres allows that unless a publication names the table."""
+    client.create_graph("berlin", "matching", weighted=True)
+    postgres.sql(f"{WEIGHTED}; INSERT INTO edges VALUES (1, 1, 5), (2, 2, 6)")
+    with psycopg.connect(host=str(postgres.folder), port=postgres.port, user="postgres", dbname="freight") as admin:
+        admin.execute("CREATE PUBLICATION roundhouse_berlin FOR ALL TABLES")
+    connector = connect(cluster, *feeding(postgres, "--graph", "berlin"))
+    await_slot(postgres)
+    stop(connector, postgres)
+    for statement in ["ALTER TABLE edges SET UNLOGGED", change, "ALTER TABLE edges SET LOGGED"]:
+        postgres.sql(statement)
+    connector = connect(cluster, *feeding(postgres, "--graph", "berlin"))
+    if "DELETE" in change:
+        assert "not replicated" in connector.failure()
+    else:
+        await_weights(client, postgres)
+
+
+def test_a_partition_that_is_exchanged_for_one_with_other_weights(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    client.create_graph("berlin", "matching", weighted=True)
+    postgres.sql(f"""{WEIGHTED} PARTITION BY RANGE (src);
+        CREATE TABLE old PARTITION OF edges FOR VALUES FROM (0) TO (9);
+        INSERT INTO edges VALUES (1, 1, 5)""")
+    connect(cluster, *feeding(postgres, "--graph", "berlin"))
+    await_weights(client, postgres)
+
+    # One that only comes is no reason to copy anything.
+    postgres.sql("CREATE TABLE more PARTITION OF edges FOR VALUES FROM (9) TO (99); INSERT INTO edges VALUES (9, 9, 9)")
+    await_weights(client, postgres)
+    await_slot(postgres)
+    assert cluster.status()["saved_updates"]["berlin"] == 2
+
+    postgres.sql("""CREATE TABLE new (LIKE edges); INSERT INTO new VALUES (1, 1, 50); DROP TABLE old;
+        ALTER TABLE edges ATTACH PARTITION new FOR VALUES FROM (0) TO (9)""")
+    await_weights(client, postgres)

@@ -20,7 +20,7 @@ use super::changes::{Changes, Position, START_AFRESH, Snapshot};
 use super::quoted;
 use super::server::{await_transactions, leave_mark};
 use super::source::Reader;
-use super::stamp::{Doubts, Stamp};
+use super::stamp::Doubts;
 use super::table::{Row, Table};
 use super::tally::{Census, Tally};
 use crate::inward::{IDLE_TICK, RejectFlags};
@@ -90,31 +90,30 @@ struct Findings {
 impl Reader {
     /// Fails for good if the table has parted from its stream. Otherwise `position` gets the present stamp.
     pub(super) async fn audit(&self, sql: &Client, position: &mut Position) -> Result<()> {
-        let (name, stamp) = (&self.table.name, Stamp::of(sql, &self.table).await?);
-        let mut doubts = stamp.doubts_since(&position.stamp);
+        if position.sum.is_none() {
+            self.take_first_sum(sql, position).await?;
+        }
+        let (stamp, mut doubts) = position.stamp.renewed(sql, &self.table).await?;
         // If the slot is not past the last commit, the stream itself shows whether the server has lost that.
         doubts.is_restarted &= self.check_slot(sql, position).await? > position.history.last.lsn;
-        if doubts != Doubts::default() || position.sum.is_none() {
+        if doubts != Doubts::default() {
+            let name = &self.table.name;
             tracing::info!("comparing {name} with its changes");
-            let is_wrong = |found: &Findings| found.sum.zip(position.sum).is_some_and(|(found, saved)| found != saved);
+            let is_wrong = |found: &Findings| found.sum.is_some() && found.sum != position.sum;
             let mut found = self.read_ahead(position, doubts, false).await?;
             // A commit is streamed a moment before others see it. Waiting that out may take long, and is seldom needed.
             if is_wrong(&found) || found.doubled.is_some() {
                 found = self.read_ahead(position, doubts, true).await?;
             }
-            // The first checksum would hide a rewrite that came before it.
-            let is_blind =
-                position.sum.is_none() && Stamp::of(sql, &self.table).await?.doubts_since(&position.stamp).has_new_ends;
-            if is_wrong(&found) || is_blind {
+            if is_wrong(&found) {
                 lost!(
                     "{name} has changed in a way that was not replicated: a column was rewritten, a partition came or went, \
-                     or the server has gone back. {START_AFRESH}"
+                     it was unlogged, or the server has gone back. {START_AFRESH}"
                 );
             }
             if let Some([src, dst]) = found.doubled {
                 lost!("two rows of {name} were the same edge, ({src:.40}, {dst:.40}), and one went. {START_AFRESH}");
             }
-            position.sum = position.sum.or(found.sum);
             if doubts.has_new_weights {
                 tracing::info!("the weights of {name} may have been rewritten, so it will be copied again");
                 position.snapshot = Snapshot::DueAt(found.lsn);
@@ -122,6 +121,18 @@ impl Reader {
         }
         position.stamp = stamp;
         Ok(())
+    }
+
+    /// It would hide what had happened to the table before it. But no row is saved yet, so the position can begin later instead.
+    async fn take_first_sum(&self, sql: &Client, position: &mut Position) -> Result<()> {
+        loop {
+            let sum = self.read_ahead(position, Doubts { has_new_ends: true, ..Doubts::default() }, false).await?.sum;
+            if position.stamp.renewed(sql, &self.table).await?.0 == position.stamp {
+                position.sum = sum;
+                return Ok(());
+            }
+            *position = self.beginning(sql, position.origin.clone()).await?;
+        }
     }
 
     async fn read_ahead(&self, position: &Position, doubts: Doubts, is_patient: bool) -> Result<Findings> {
@@ -132,7 +143,7 @@ impl Reader {
             await_transactions(&sql).await?;
         }
         let mut census = None;
-        while census.is_none() && (doubts.is_restarted || doubts.has_new_ends || position.sum.is_none()) {
+        while census.is_none() && (doubts.is_restarted || doubts.has_new_ends) {
             census = Census::take(&self.server.connect().await?, table, &self.slot).await?;
             if census.is_none() {
                 sleep(IDLE_TICK / 10).await;

@@ -11,6 +11,7 @@ use pg_walstream::protocol::{ColumnInfo, LogicalReplicationMessage as Message, L
 use pgwire_replication::{Lsn, ReplicationEvent};
 use roundhouse_client::{Body, Op, Update};
 use serde::{Deserialize, Serialize};
+use tokio_postgres::Client;
 
 use super::audit::Gone;
 use super::history::{Commit, History, ensure_same_past};
@@ -139,12 +140,13 @@ impl<'a> Changes<'a> {
     }
 
     /// Takes the table's present stamp over and says so, unless that calls for an audit.
-    pub fn adopt(&mut self, stamp: Stamp) -> bool {
-        let is_harmless = stamp.doubts_since(&self.position.stamp) == Doubts::default();
+    pub async fn renew_stamp(&mut self, sql: &Client) -> Result<bool> {
+        let (stamp, doubts) = self.position.stamp.renewed(sql, self.table).await?;
+        let is_harmless = doubts == Doubts::default();
         if is_harmless {
             self.position.stamp = stamp;
         }
-        is_harmless
+        Ok(is_harmless)
     }
 
     pub fn has_committed(&self) -> bool {

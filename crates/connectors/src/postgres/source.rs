@@ -147,11 +147,17 @@ impl Reader {
         while self.slot_lsn(sql).await? == Some(0) {
             sleep(IDLE_TICK / 10).await;
         }
-        let (stamp, lsn) = (Stamp::of(sql, &self.table).await?, wal_end(sql).await?);
+        Ok(Some(self.beginning(sql, origin).await?))
+    }
+
+    /// A position from which to take a snapshot now.
+    pub async fn beginning(&self, sql: &Client, origin: Origin) -> Result<Position> {
+        let (stamp, _) = Stamp::default().renewed(sql, &self.table).await?;
+        let lsn = wal_end(sql).await?;
         // A commit is in the WAL a moment before others see it. One that is just before `lsn` must be seen by the scan.
         tracing::info!("waiting for the transactions that are under way");
         await_transactions(sql).await?;
-        Ok(Some(Position {
+        Ok(Position {
             origin,
             snapshot: Snapshot::After(None),
             lsn,
@@ -160,7 +166,7 @@ impl Reader {
             sum: None,
             stamp,
             history: History::new(timeline(sql).await?, lsn),
-        }))
+        })
     }
 
     /// A check that the table is still the one of `position`, and still sound. It is repeated while the reader is at work.
@@ -327,7 +333,7 @@ impl Reader {
             }
             // Nothing that follows a change of the table's definition is saved before that has been looked at.
             if !changes.ready.is_empty() && (take(&mut changes.is_described) || looked.elapsed() >= IDLE_TICK) {
-                if !changes.adopt(Stamp::of(sql, &self.table).await?) {
+                if !changes.renew_stamp(sql).await? {
                     return Ok(());
                 }
                 looked = Instant::now();
