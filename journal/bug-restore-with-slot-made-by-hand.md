@@ -5,8 +5,10 @@
 **Cause.** Its proof was that the last commit is sent again, and a slot that is past that commit sends nothing. The slot of an idle table looks the same.
 
 **Fix.** The position's stamp has the time at which the server started. If that differs and the slot is past the last commit, the connector
-[audits](bug-rewritten-column.md) the table before it applies anything.
+[audits](bug-rewritten-column.md) the table before it applies anything. Weights are in no checksum, so the position also names the last eight rows that were written and
+not deleted, and the server must have no older version of any. If all have been deleted, or the user may read only single columns, the table is copied again.
 
-**Cost.** After a restart of Postgres, the changes may wait until the table has been read once.
+**Cost.** After a restart of Postgres, the changes may wait until the table has been read once. The position of a weighted table is up to 450 bytes longer.
 
-**Test.** `test_it_notices_a_restore_after_which_the_slot_was_made_by_hand` in `python/tests/packaged/test_postgres_stops.py`.
+**Test.** `test_it_notices_a_restore_after_which_the_slot_was_made_by_hand` in `python/tests/packaged/test_postgres_stops.py`, and
+`test_a_restore_that_loses_only_a_weight_behind_a_slot_made_by_hand` in `test_postgres_audits.py` beside it.

@@ -10,7 +10,7 @@ from services import Connect, Connector, Postgres, digest, while_running
 from services import connect as connect
 from test_postgres import await_table, feeding
 from test_postgres import postgres as postgres
-from test_postgres_stops import await_slot, rows, stop
+from test_postgres_stops import NEW_SLOT, await_slot, filler, rows, stop
 
 from roundhouse import Client
 
@@ -159,4 +159,51 @@ def test_a_partition_that_is_exchanged_for_one_with_other_weights(
 
     postgres.sql("""CREATE TABLE new (LIKE edges); INSERT INTO new VALUES (1, 1, 50); DROP TABLE old;
         ALTER TABLE edges ATTACH PARTITION new FOR VALUES FROM (0) TO (9)""")
+    await_weights(client, postgres)
+
+
+@pytest.mark.parametrize("is_lost", [True, False])
+def test_a_restore_that_loses_only_a_weight_behind_a_slot_made_by_hand(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, is_lost: bool
+) -> None:
+    client.create_graph("berlin", "matching", weighted=True)
+    postgres.sql(f"{WEIGHTED}; INSERT INTO edges VALUES (1, 1, 5)")
+    connector = connect(cluster, *feeding(postgres, "--graph", "berlin"))
+    await_slot(postgres)
+    changes = "UPDATE edges SET weight = 6; INSERT INTO edges VALUES (2, 2, 2); DELETE FROM edges WHERE src = 2"
+    postgres.sql(changes * (not is_lost))
+    await_slot(postgres)
+    postgres.save_copy()
+    postgres.sql(changes * is_lost)
+    postgres.sql(filler(1_000_000))
+    await_slot(postgres)
+    connector.kill()
+
+    postgres.go_back()
+    new_slot = NEW_SLOT.replace("compat", "berlin")
+    for statement in [filler(100_000), new_slot, filler(3_000_000), "INSERT INTO edges VALUES (9, 9, 9)"]:
+        postgres.sql(statement)
+    connector = connect(cluster, *feeding(postgres, "--graph", "berlin"))
+    eventually("the last row", lambda: client.matching(graph="berlin").edges == 2 or not connector.is_running)
+    assert connector.is_running != is_lost
+
+
+def test_an_audit_needs_only_the_columns_that_are_fed(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    client.create_graph("berlin", "matching", weighted=True)
+    postgres.sql(f"{WEIGHTED}; REVOKE SELECT ON edges FROM feed; GRANT SELECT (src, dst, weight) ON edges TO feed")
+    connector = connect(cluster, *feeding(postgres, "--graph", "berlin"))
+    for statement in [filler(1), "INSERT INTO edges VALUES (1, 1, 5), (2, 2, 6)", filler(1)]:
+        postgres.sql(statement)
+        await_slot(postgres)
+    stop(connector, postgres)
+    postgres.sql("SELECT pg_copy_logical_replication_slot('roundhouse_berlin', 'saved')")
+    postgres.restart()
+    # A restart may set a slot back, and the stream alone would then prove the server's past.
+    postgres.sql("SELECT pg_drop_replication_slot('roundhouse_berlin')")
+    postgres.sql("SELECT pg_copy_logical_replication_slot('saved', 'roundhouse_berlin')")
+    postgres.sql("DELETE FROM edges WHERE src = 1")
+    postgres.sql("REINDEX TABLE CONCURRENTLY edges")
+    connect(cluster, *feeding(postgres, "--graph", "berlin"))
     await_weights(client, postgres)

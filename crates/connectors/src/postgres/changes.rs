@@ -181,6 +181,7 @@ impl<'a> Changes<'a> {
                     if self.committed.len() + open.updates.len() > Body::UPDATES_MAX {
                         self.flush();
                     }
+                    self.note_rows(&open.updates, open.xid);
                     self.committed.push(open.updates);
                     self.position.history.commit(open.commit);
                     self.tally.commit(&mut self.position.sum, open.xid, open.terms);
@@ -194,6 +195,12 @@ impl<'a> Changes<'a> {
         Ok(())
     }
 
+    fn note_rows(&mut self, updates: &[Update], xid: u32) {
+        if self.table.has_weights() {
+            self.position.history.note_rows(updates, xid);
+        }
+    }
+
     fn reach(&mut self, lsn: u64) -> Result<()> {
         ensure_same_past(self.awaited.is_none_or(|awaited| lsn <= awaited.lsn))?;
         self.reached_lsn = self.reached_lsn.max(lsn);
@@ -202,6 +209,8 @@ impl<'a> Changes<'a> {
         ensure_same_past(!self.position.history.misses_any(lsn))?;
         if matches!(self.position.snapshot, Snapshot::DueAt(due) if due <= lsn) {
             self.position.snapshot = Snapshot::After(None);
+            // The copy's rows may be other and older ones.
+            self.position.history.written.clear();
         }
         self.tally.reach(self.position.sum, lsn, &self.table.name)
     }
@@ -298,7 +307,7 @@ impl<'a> Changes<'a> {
             self.ensure_ends(old, place)?;
         }
         if let Some(audited) = &mut self.gone {
-            audited.note(commit_lsn, gone, come);
+            audited.note(self.table, commit_lsn, gone, come);
             return Ok(());
         }
         if let (Some(new), Some([src, dst, None])) = (new, come)
@@ -329,7 +338,7 @@ impl<'a> Changes<'a> {
         // An edge that stays is not deleted on the way, since that would end its claim.
         let stays = |delete: &Update| insert.is_some_and(|insert| (insert.src, insert.dst) == (delete.src, delete.dst));
         let open = self.open.as_mut().expect("a change is in a transaction");
-        let (commit, count) = (open.commit, open.change_count);
+        let (commit, count, xid) = (open.commit, open.change_count, open.xid);
         open.updates.extend(delete.filter(|delete| !stays(delete)).into_iter().chain(insert));
         if open.updates.len() + 2 > Body::UPDATES_MAX {
             let part = take(&mut open.updates);
@@ -337,6 +346,7 @@ impl<'a> Changes<'a> {
                 self.flush();
             }
             (self.position.part, self.position.history.last) = (Some((commit.lsn, count)), commit);
+            self.note_rows(&part, xid);
             self.ready.push_back((Groups::of(part), self.position.clone()));
         }
     }

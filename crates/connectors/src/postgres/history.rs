@@ -13,6 +13,7 @@
 
 use anyhow::Result;
 use pgwire_replication::Lsn;
+use roundhouse_client::{Op, Update};
 use serde::{Deserialize, Serialize};
 
 use super::changes::START_AFRESH;
@@ -20,6 +21,8 @@ use crate::sessions::Lost;
 
 /// A snapshot that is broken off more often forgets its oldest marks, so that the position stays short.
 const MARKS_MAX: usize = 30;
+/// How many rows [`History::written`] has. One would do, if none were ever deleted.
+const WRITTEN_MAX: usize = 8;
 
 /// What a position remembers of the server's past.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +33,10 @@ pub struct History {
     /// A later one, up to which deletes have overtaken.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ahead: Option<Commit>,
+    /// In a table with weights: the ends of the rows that were written last and not deleted since, each with its transaction.
+    /// A server that has lost nothing but changes of weights has an older version of these.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub written: Vec<([u64; 2], u32)>,
     /// The marks of scans that the stream has not reached yet.
     marks: Vec<Mark>,
 }
@@ -59,7 +66,7 @@ pub enum Sign {
 
 impl History {
     pub fn new(timeline: u32, lsn: u64) -> Self {
-        Self { timeline, last: Commit { lsn, micros: None }, ahead: None, marks: Vec::new() }
+        Self { timeline, last: Commit { lsn, micros: None }, ahead: None, written: Vec::new(), marks: Vec::new() }
     }
 
     /// How much WAL a server needs to have all of this.
@@ -79,6 +86,14 @@ impl History {
     pub fn commit(&mut self, commit: Commit) {
         self.last = commit;
         self.ahead.take_if(|ahead| *ahead == commit);
+    }
+
+    pub fn note_rows(&mut self, updates: &[Update], xid: u32) {
+        for &Update { op, src, dst, .. } in updates {
+            self.written.retain(|(ends, _)| *ends != [src, dst]);
+            self.written.extend((op == Op::Insert).then_some(([src, dst], xid)));
+            self.written.drain(..self.written.len().saturating_sub(WRITTEN_MAX));
+        }
     }
 
     pub fn expect_mark(&mut self, mark: Mark) {

@@ -79,7 +79,7 @@ impl Stamp {
         let doubts = Doubts {
             is_restarted: now.started != self.started,
             has_new_ends: has_lost_part || now.ends != self.ends,
-            has_new_weights: numbers.len() > 2 && (has_lost_part || (is_rewritten && now.weight != self.weight)),
+            has_new_weights: table.has_weights() && (has_lost_part || (is_rewritten && now.weight != self.weight)),
             has_new_key: !now.keys.iter().any(|key| self.keys.contains(key)),
         };
         Ok((now, doubts))

@@ -83,6 +83,13 @@ pub type Row<'a> = [Option<&'a [u8]>; 3];
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Signs([Option<bool>; 2]);
 
+impl Signs {
+    /// An id as the column of that `end` has it.
+    pub fn write(self, end: usize, id: u64) -> String {
+        if self.0[end] == Some(true) { id.cast_signed().to_string() } else { id.to_string() }
+    }
+}
+
 /// A column's number in its table, which no later column gets again, and how its values are written.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Form(i16, String);
@@ -132,6 +139,10 @@ impl TableFlags {
 }
 
 impl Table {
+    pub fn has_weights(&self) -> bool {
+        self.columns.len() > 2
+    }
+
     /// The catalogue's numbers for its columns.
     pub fn numbers(&self) -> Vec<i16> {
         self.forms.iter().map(|form| form.0).collect()
@@ -194,7 +205,7 @@ impl Table {
     pub fn update(&self, op: Op, row: &Row, signs: &mut Signs) -> Result<Update, String> {
         let mut new_signs = *signs;
         let (src, dst) = (self.id(row, 0, &mut new_signs)?, Some(self.id(row, 1, &mut new_signs)?));
-        let has_weight = op == Op::Insert && self.columns.len() > 2;
+        let has_weight = op == Op::Insert && self.has_weights();
         let weight = has_weight.then(|| unsigned(&self.columns[2], self.text(row, 2)?)).transpose()?;
         let update = self.graph.update(op, src, Fields { dst, weight, ..Fields::default() })?;
         if op == Op::Insert {
@@ -204,7 +215,7 @@ impl Table {
     }
 
     /// A value without the padding of `char(n)`, which the changes have and the scan does not.
-    fn text<'a>(&self, row: &Row<'a>, index: usize) -> Result<&'a [u8], String> {
+    pub fn text<'a>(&self, row: &Row<'a>, index: usize) -> Result<&'a [u8], String> {
         let mut text = row[index].ok_or_else(|| format!("{} is null", self.columns[index]))?;
         while let Some(rest) = text.strip_suffix(b" ").filter(|_| self.forms[index].1 == "padded") {
             text = rest;
@@ -219,7 +230,7 @@ impl Table {
         let is_odd = matches!(text, [b'+', ..] | [b'0', _, ..] | [b'-', b'0', ..])
             || (id.cast_signed() < 0 && *signs.0[end].get_or_insert(is_negative) != is_negative);
         if is_odd {
-            let usual = if signs.0[end] == Some(true) { id.cast_signed().to_string() } else { id.to_string() };
+            let usual = signs.write(end, id);
             return Err(format!("{column} is `{:.40}`, and must be written {usual}", String::from_utf8_lossy(text)));
         }
         Ok(id)
