@@ -5,7 +5,7 @@
 **Cause.** Only the discarded record named that edge, and nothing looked at the gap that it left.
 
 **Fix.** In a compacted topic, a gap in the offsets before a key that lacks an end stops the connector for good. The topic's settings are asked for again
-after ten seconds, since compaction may be switched on at any time.
+after ten seconds, since compaction may be switched on at any time. If they cannot be read, it stops until they can.
 
 **Cost.** In such a topic a transaction's marker stops it too, as does a gap from before its first reading: a consumer cannot tell them from the others.
 

@@ -9,6 +9,6 @@ kept the deleted edges.
 retention, the connector stops for good.
 
 **Cost.** An idle connector saves its position once a minute. A gap that is only a transaction's marker stops it too, after so long an
-absence. Without the right to describe the topic's configuration it can only warn.
+absence: the client library hides markers, and a search by timestamp misses one that has the time of the record before it. Without the right to describe the topic's configuration it can only warn.
 
 **Test.** `test_it_stops_at_a_gap_if_deletes_may_have_expired` in `python/tests/packaged/test_kafka_model.py`.

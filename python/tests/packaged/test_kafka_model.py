@@ -194,13 +194,13 @@ def test_so_does_an_update_that_was_compacted_away_if_the_key_lacks_an_end(
     assert not connector.is_running or client.matching().graph_digest == digest([(1, 42)])
 
 
-@pytest.mark.parametrize("policy", ["compact", "delete"])
+@pytest.mark.parametrize("policy", ["compact", "delete", "unknown"])
 def test_a_gap_before_a_key_that_lacks_an_end_stops_it_only_in_a_compacted_topic(
     cluster: Cluster, broker: ModelBroker, connect: Connect, policy: str
 ) -> None:
     """In another, it is a transaction's marker."""
     key = json.dumps({"load": 1})
-    broker.topic_settings["cleanup.policy"] = policy
+    broker.topic_settings = {} if policy == "unknown" else broker.topic_settings | {"cleanup.policy": policy}
     broker.create("offers")
     broker.write("offers", [(key, json.dumps(change("c", None, (1, 40))))])
     broker.topics["offers"][0].end += 1
@@ -211,8 +211,12 @@ def test_a_gap_before_a_key_that_lacks_an_end_stops_it_only_in_a_compacted_topic
         assert "must not be compacted" in connector.failure()
         broker.topic_settings["cleanup.policy"] = "delete"
         assert "stopped for good" in connect(cluster, *words).failure()
-    else:
-        eventually("the records", lambda: cluster.saved_updates() == 2)
+        return
+    if policy == "unknown":
+        assert "the right to describe" in connector.failure()
+        broker.topic_settings["cleanup.policy"] = "delete"
+        connect(cluster, *words)
+    eventually("the records", lambda: cluster.saved_updates() == 2)
 
 
 def test_a_restart_brings_back_no_edge_whose_delete_has_overtaken(

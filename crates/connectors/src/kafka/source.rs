@@ -388,13 +388,13 @@ impl Reader {
         }
         let place = || format!("the record at offset {offset} of partition {partition} of {}", record.topic());
         // Only a record with a key takes the place of another.
-        let may_hide_rows = follows_gap && record.key().is_some() && !self.decoder.may_be_compacted(record.key());
-        if may_hide_rows && chunk.retention.is_compacted(&self.brokers)? {
-            lost!(
-                "compaction may have discarded changes before {}, and its key lacks an end, so their old edges would stay. \
-                 Such a topic must not be compacted. {START_AFRESH}",
-                place()
-            );
+        if follows_gap && record.key().is_some() && !self.decoder.may_be_compacted(record.key()) {
+            let why = || format!("compaction may have discarded old rows before {}, whose key lacks an end", place());
+            match chunk.retention.is_compacted(&self.brokers)? {
+                Some(false) => {}
+                Some(true) => lost!("{}. Such a topic must not be compacted. {START_AFRESH}", why()),
+                None => fatal!("{}. To tell, this user needs the right to describe the topic's configuration", why()),
+            }
         }
         if let Err(flaw) = self.decoder.decode(record.key(), record.payload(), routed) {
             let why = match flaw {

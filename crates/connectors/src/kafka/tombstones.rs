@@ -24,32 +24,33 @@ pub fn now_s() -> u64 {
 
 /// How long a topic keeps its deletes, once that has been asked. One that is not compacted keeps them for ever.
 #[derive(Default)]
-pub struct Retention(Option<(Duration, Instant)>);
+pub struct Retention(Option<(Option<Duration>, Instant)>);
 
 impl Retention {
     /// Whether a delete that was written after `since_s` may be gone.
     pub fn has_passed(&mut self, since_s: u64, brokers: &BrokerFlags) -> Result<bool> {
         let age = Duration::from_secs(now_s().saturating_sub(since_s));
-        Ok(age > RETENTION_MIN && age > self.get(brokers)?)
+        Ok(age > RETENTION_MIN && self.get(brokers)?.is_some_and(|retention| age > retention))
     }
 
-    pub fn is_compacted(&mut self, brokers: &BrokerFlags) -> Result<bool> {
-        Ok(self.get(brokers)? < Duration::MAX)
+    /// Whether the topic is compacted, if its settings can be read.
+    pub fn is_compacted(&mut self, brokers: &BrokerFlags) -> Result<Option<bool>> {
+        Ok(self.get(brokers)?.map(|retention| retention < Duration::MAX))
     }
 
     /// A topic's settings may be changed at any time, so an answer is good for only a moment.
-    fn get(&mut self, brokers: &BrokerFlags) -> Result<Duration> {
+    fn get(&mut self, brokers: &BrokerFlags) -> Result<Option<Duration>> {
         if let Some((retention, _)) = self.0.filter(|(_, asked)| asked.elapsed() < ANSWER_LIFE) {
             return Ok(retention);
         }
         let found = ask(brokers)?;
         if found.is_none() && self.0.is_none() {
             tracing::warn!(
-                "cannot read the settings of {}, so what compaction takes would go unnoticed",
+                "cannot read the settings of {}, so deletes that have expired would go unnoticed",
                 brokers.topic
             );
         }
-        Ok(self.0.insert((found.unwrap_or(Duration::MAX), Instant::now())).0)
+        Ok(self.0.insert((found, Instant::now())).0)
     }
 }
 
