@@ -122,7 +122,11 @@ fn another_grid_takes_over_every_pair_and_claim_in_any_order() {
         old.run(&Vec::from_iter((0..20).map(|right| Update::capacity(right, 1))));
         let mut contents = old.grid.contents();
         contents.sort_by_key(|it| coin.with(it.op as u64).with(it.src).toss(it.dst));
-        let mut new = Checked::with_weights(setup(seed + 1, shape, [TINY, ROOMY][seed as usize / 12]), is_weighted);
+        let successor = setup(seed + 1, shape, [TINY, ROOMY][seed as usize / 12]);
+        let [mut new, mut quiet] = [successor; 2].map(|setup| Checked::with_weights(setup, is_weighted));
+        // The first job that is published must prove the bound, even if it has no updates.
+        quiet.run(&contents);
+        quiet.run(&[]);
         new.run(&contents);
         assert_eq!((&new.pairs, &new.claims), (&old.pairs, &old.claims), "seed {seed}");
         (0..5).for_each(|batch| drop(new.run(&new.chaos(coin.with(100 + batch), 300, 1000, true))));
