@@ -42,7 +42,9 @@ impl Keys {
         self.with_file(LIMITED_FILE, |path| {
             let token = parse_graphs(graphs).and_then(|_| token())?.trim().to_owned();
             let mut file = OpenOptions::new().append(true).create(true).mode(SECRET).open(path)?;
-            file.write_all(format!("{token} {} {graphs}\n", right.name()).as_bytes())?;
+            // Tokens are revoked by hand, and an editor may leave the last line without its end.
+            let start = if fs::read(path)?.last().is_some_and(|&last| last != b'\n') { "\n" } else { "" };
+            file.write_all(format!("{start}{token} {} {graphs}\n", right.name()).as_bytes())?;
             Ok(file.sync_all().map(|()| token)?)
         })
     }
@@ -82,8 +84,11 @@ fn token() -> Result<String, Cause> {
     Ok(format!("{:032x}\n", u128::from_le_bytes(bytes)))
 }
 
+/// A file gets its name only once it is whole, since the next run keeps whatever is there.
 fn write(path: &Path, contents: &str, mode: u32) -> Result<(), Cause> {
-    let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(mode).open(path)?;
+    let draft = path.with_extension("draft");
+    let mut file = OpenOptions::new().write(true).create(true).truncate(true).mode(mode).open(&draft)?;
     file.write_all(contents.as_bytes())?;
-    Ok(file.sync_all()?)
+    file.sync_all()?;
+    Ok(fs::rename(draft, path)?)
 }

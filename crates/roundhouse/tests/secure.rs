@@ -123,6 +123,22 @@ fn keys_says_when_the_issuer_is_missing_or_replaced() {
 }
 
 #[test]
+fn keys_leaves_no_file_that_would_keep_a_node_from_starting() {
+    let site = Site::open_to_all(json!({"keys": "keys"}));
+    let (folder, mut cramped) = (site.dir.path().join("keys"), Command::new("prlimit"));
+    cramped.args(["--fsize=0", "--core=0", env!("CARGO_BIN_EXE_roundhouse"), "keys", "--config", "config.json"]);
+    assert!(!cramped.current_dir(site.dir.path()).output().unwrap().status.success());
+    assert!(site.run("keys").status.success());
+    let keys = roundhouse_keys::Keys::at(&folder);
+    assert!(keys.node_tls().is_ok());
+
+    fs::write(folder.join("limited.tokens"), "0123456789abcdef read berlin").unwrap();
+    let added = site.run("keys --token write --graphs compat").stdout;
+    let tokens = keys.tokens().unwrap();
+    assert!([b"0123456789abcdef", added.trim_ascii()].iter().all(|token| tokens.grant_of(token).is_some()));
+}
+
+#[test]
 fn an_insecure_gateway_answers_only_to_the_names_that_it_was_given() {
     let [.., high, low] = std::process::id().to_be_bytes();
     let host = format!("127.77.{high}.{low}");
