@@ -139,6 +139,18 @@ fn keys_leaves_no_file_that_would_keep_a_node_from_starting() {
 }
 
 #[test]
+fn a_new_gateway_that_the_certificate_cannot_name_is_pointed_out() {
+    let [.., high, low] = std::process::id().to_be_bytes();
+    let [old, new] = [78, 79].map(|number| format!("127.{number}.{high}.{low}"));
+    let site = Site::new(old.clone(), &json!({"hosts": [old], "nodes_per_host": 3, "keys": "keys"}));
+    site.run("keys");
+    // No node runs, so the command lists the new one and gives up.
+    let words = |host| complaint(site.run(&format!("replace --id 0 --address {host}:7310 --patience 1ms")));
+    assert!(!words(&old).contains("gateway.pem"));
+    assert!(words(&new).contains(&format!("until gateway.pem names {new}")));
+}
+
+#[test]
 fn an_insecure_gateway_answers_only_to_the_names_that_it_was_given() {
     let [.., high, low] = std::process::id().to_be_bytes();
     let host = format!("127.77.{high}.{low}");

@@ -10,6 +10,7 @@ use roundhouse_protocol::{Admin, AdminError, GetStatus, NodeEntry, Progress, Rol
 
 use super::Place;
 use crate::connect::{self, Target};
+use crate::security::host_names;
 use crate::{config, local};
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(10);
@@ -42,6 +43,7 @@ impl Membership {
 
     /// Lists a new node, or finds the one that an interrupted change listed, and sees that it is started.
     pub fn enlist(&mut self, Place { address, machine, zone }: Place, pending: Pending) -> Result<NodeEntry> {
+        let known_hosts = host_names(self.plan.cluster());
         let node = self.edit(|cluster| {
             let roles = match pending {
                 Pending::Add => Plan::new(cluster)?.roles_to_add(),
@@ -74,6 +76,15 @@ impl Membership {
             }
         })?;
         remark!("the new node is node {}, at {}", node.id, node.address);
+        // The issuer's key is not kept, so no certificate that the clients trust can be made here.
+        if self.plan.cluster().keys.is_some() && self.plan.roles(node.id).gateway && !known_hosts.contains(node.host())
+        {
+            remark!(
+                "warning: clients cannot use it until gateway.pem names {}. Delete that file, run `roundhouse keys`, \
+                 give clients the new ca.pem, and restart the gateways",
+                node.host()
+            );
+        }
         match &self.dir {
             Some(dir) => local::members::start(dir, &self.plan, &node)?,
             None => remark!("copy {} to its machine, and run `roundhouse node` there", self.path.display()),
