@@ -11,6 +11,8 @@ pub(crate) const CONFIDENCE: f64 = 0.9;
 /// chosen by its own luck, so the two ways share the misses that [`CONFIDENCE`] allows. Of 100 results, each has 3 for this
 /// cause. For the scatter that they can see, a contraction has 2.5 and the other 1.5.
 pub(crate) const UNSEEN_SAMPLES: f64 = 3.5;
+/// Those 3 times in 100.
+pub(crate) const UNSEEN_CHANCE: f64 = 0.03;
 /// Up to this many vertices every one is a source, whatever it costs.
 pub(crate) const EXACT_VERTICES_MAX: u64 = 4_096;
 

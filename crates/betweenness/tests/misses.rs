@@ -5,7 +5,7 @@ mod support;
 use roundhouse_betweenness::{Effort, Method};
 use roundhouse_workload::routes::Route;
 
-use self::support::{Rig, inserts, measure, tail, true_scores};
+use self::support::{Rig, complete, inserts, measure, tail, true_scores};
 
 const SEEDS: u64 = 100;
 const PLAIN: Effort = Effort { samples: 0, visits_per_cell: 750_000, ..Effort::USUAL };
@@ -26,6 +26,23 @@ fn stars_behind_a_gate(remote: u64) -> Vec<Route> {
 /// Short tours on one hub. Numbered tile by tile, their stops take turns.
 fn tours(count: u64, stops: u64) -> Vec<Route> {
     (0..count).flat_map(|tour| tail(1 + tour * stops, stops)).collect()
+}
+
+/// Customers with many routes each, and a ring of depots that are all hubs. A stratum is an even share of the routes, and a
+/// hub brings it none, so each that has depots has thirteen times the usual vertices. One depot in three is behind a gate.
+fn few_crowded_strata() -> Vec<Route> {
+    let (gate, depot) = (6, |at: u64| (1 << 20) + at % 240);
+    let mut routes = Vec::from_iter(complete(6, 1).into_iter().map(|(a, b, _)| (a, b, 1_000)).chain([(0, gate, 1)]));
+    for customer in 100..4_100 {
+        routes.push((customer, if customer < 112 { gate } else { 0 }, 1));
+        // Those with fewer routes let a region begin to contract.
+        routes.extend((1..(3 + customer % 30).min(6)).map(|hub| (customer, hub, 1_000)));
+    }
+    for at in 0..240 {
+        routes.push((depot(at), if at % 3 == 0 { gate } else { 0 }, 1));
+        routes.extend((1..=8).map(|step| (depot(at), depot(at + step), 1_000)));
+    }
+    routes
 }
 
 fn assert_missed_at_most_once_in_ten(effort: Effort, method: Method) {
@@ -55,6 +72,17 @@ fn by_pairs() {
 fn by_contraction() {
     let effort = Effort { visits_per_cell: 750_000, ..Effort::of_samples(200) };
     assert_missed_at_most_once_in_ten(effort, Method::Contraction);
+}
+
+#[test]
+fn by_a_contraction_whose_strata_are_uneven() {
+    let routes = few_crowded_strata();
+    let (truth, updates) = (true_scores(&routes), inserts(routes));
+    let run = |seed| Rig::new(measure(1, 1, seed).with_effort(Effort::of_samples(800))).run(&updates);
+    let results: Vec<_> = (0..SEEDS / 2).map(run).collect();
+    assert!(results.iter().all(|it| it.summary.method() == Method::Contraction));
+    let misses = results.iter().filter(|it| it.error(&truth) > it.summary.error_bound).count();
+    assert!(misses <= results.len() / 10, "{misses} misses in {}", results.len());
 }
 
 /// A contraction is kept only if its noise comes out low. With this limit, that is so under some seeds and not others.

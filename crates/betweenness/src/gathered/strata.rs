@@ -9,7 +9,7 @@
 
 use roundhouse_model::Coin;
 
-use crate::estimate::UNSEEN_SAMPLES;
+use crate::estimate::{UNSEEN_CHANCE, UNSEEN_SAMPLES};
 use crate::flow::Flow;
 use crate::layout::{Layout, Purpose};
 
@@ -30,6 +30,8 @@ pub(super) struct Strata {
     samples: Vec<Sample>,
     /// The error of both ends together, for an error of 1 from the sources.
     both_ends: f64,
+    /// The most vertices that all draws may have missed: see [`unseen_max`].
+    unseen: u64,
     source_coin: Coin,
     noise_coin: Coin,
 }
@@ -40,6 +42,7 @@ pub(super) struct Spread {
     both_ends: f64,
     /// The share of all vertices that a source stands for, as a vertex finds it on average.
     coarseness: f64,
+    unseen: u64,
 }
 
 /// The number of ordered pairs, which scores are divided by.
@@ -62,13 +65,16 @@ impl Strata {
         let affordable =
             (affordable_alone * layout.cells.max(CELLS_COUNTED_MIN) as u64).max(layout.effort.sources_min).min(all);
         if all > affordable_alone && affordable >= all / 2 {
+            // A sample counts whether it becomes a source or a target.
+            let unseen = unseen_max(samples.iter().map(|sample| u64::from(sample.mass)));
             halve(&mut samples, masses, source_coin.with(all));
             let both_ends = std::f64::consts::SQRT_2;
-            return Self { count: samples.len(), samples, both_ends, source_coin, noise_coin };
+            return Self { count: samples.len(), samples, both_ends, unseen, source_coin, noise_coin };
         }
         // A source is also a target, and errs twice in the same way.
         let both_ends = 1.0 + (affordable as f64 / all as f64).sqrt();
-        Self { count: affordable as usize, samples, both_ends, source_coin, noise_coin }
+        let strata = Self { count: affordable as usize, samples, both_ends, unseen: 0, source_coin, noise_coin };
+        Self { unseen: unseen_max((0..strata.count).map(|at| strata.mass(at))), ..strata }
     }
 
     fn run(&self, at: usize) -> &[Sample] {
@@ -100,8 +106,27 @@ impl Strata {
     pub fn spread(&self, vertices: u64) -> Spread {
         let share = |at: usize| self.mass(at) as f64 / vertices as f64;
         let coarseness = (0..self.count).map(|at| share(at) * share(at)).sum();
-        Spread { sources: self.count as u64, both_ends: self.both_ends, coarseness }
+        Spread { sources: self.count as u64, both_ends: self.both_ends, coarseness, unseen: self.unseen }
     }
+}
+
+/// The size from which any set of vertices gets a sample, but for [`UNSEEN_CHANCE`], if one is drawn from each of `masses`.
+///
+/// Strata are even in their edges, so some have many times the vertices of others. A set hides best in those: it takes
+/// the top off the largest, level by level.
+fn unseen_max(masses: impl Iterator<Item = u64> + Clone) -> u64 {
+    let (mut level, mut chance, mut unseen) = (masses.clone().max().unwrap_or(0), 1.0, 0);
+    while level > 1 {
+        let lower = level - level.div_ceil(128);
+        for left in masses.clone().filter(|&mass| mass > lower).map(|mass| mass.min(level)) {
+            (chance, unseen) = (chance * lower as f64 / left as f64, unseen + left - lower);
+            if chance < UNSEEN_CHANCE {
+                return unseen;
+            }
+        }
+        level = lower;
+    }
+    unseen
 }
 
 /// Of each two samples, keeps one as a source and leaves the other a target, both with twice their mass.
@@ -121,6 +146,22 @@ impl Spread {
     pub fn error_bound(&self, vertices: u64, noise: f64) -> f64 {
         // No noise shows the pairs within a stratum, or a small part of the graph that no sample fell in. That part
         // may be scattered over many strata, as the order is only a hint, and its paths count in both directions.
-        (self.both_ends * noise / pair_count(vertices) + 2.0 * UNSEEN_SAMPLES * self.coarseness).min(1.0)
+        let unseen_share = (UNSEEN_SAMPLES * self.coarseness).max(self.unseen as f64 / vertices as f64);
+        (self.both_ends * noise / pair_count(vertices) + 2.0 * unseen_share).min(1.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::unseen_max;
+
+    #[test]
+    fn a_set_hides_in_the_largest_strata() {
+        let unseen = |large: &[u64]| unseen_max([100; 1_000].iter().chain(large).copied());
+        assert_eq!(unseen(&[]), 349);
+        // All but 3% of one stratum, or all but 17% of each of two.
+        assert!((9_700..9_710).contains(&unseen(&[10_000])));
+        assert!((16_536..16_570).contains(&unseen(&[10_000; 2])));
+        assert_eq!(unseen_max([1; 1_000].into_iter()), 0);
     }
 }
