@@ -4,10 +4,12 @@ use crate::census::Censuses;
 
 /// More cells have no more room for the core, so they make a job faster and not its sample larger.
 const CELLS_COUNTED_MAX: u64 = 20;
-/// The same for a graph that is searched as it is, as its cells may be sharing cores with the matching. It counts one
-/// cell for so many edges, but at least the second number, and each cell twice at most.
-const EDGES_PER_COUNTED_CELL: u64 = 50_000;
-const WHOLE_CELLS_COUNTED_MIN: u64 = 6;
+/// The same for a graph that is searched as it is, as its cells may be sharing cores with each other and with the matching.
+/// After a fault, two or three jobs in a row must end before all is published, so the work follows the graph and not the
+/// cells. A larger graph needs more samples and pays more for each: it counts one cell for so many edges, and four for twice
+/// as many. It counts at least the second number, and each cell twice at most.
+const EDGES_OF_ONE_COUNTED_CELL: u64 = 690_000;
+const WHOLE_CELLS_COUNTED_MIN: u64 = 4;
 /// A graph has hubs if some vertex has more edges.
 const USUAL_DEGREE_MAX: usize = 32;
 
@@ -57,7 +59,8 @@ impl Effort {
 
     /// How many visits each of `cells` may spend on a graph of `edges` that is searched as it is.
     pub(crate) fn visits_on_whole_graph(self, edges: u64, cells: u64) -> u64 {
-        let counted = (edges / EDGES_PER_COUNTED_CELL).max(WHOLE_CELLS_COUNTED_MIN.min(cells));
+        let counted = edges.saturating_pow(2) / EDGES_OF_ONE_COUNTED_CELL.pow(2);
+        let counted = counted.max(WHOLE_CELLS_COUNTED_MIN.min(cells));
         self.visits_per_cell * counted.min(2 * cells) / cells
     }
 
@@ -77,5 +80,17 @@ impl Effort {
         let wanted =
             affordable.max(1 + u64::from(affordable > 0 && graph.max(|cell| cell.degree_max) > USUAL_DEGREE_MAX));
         wanted.min(self.samples_max.min(graph.vertices() / 64) / samples).max(1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::Effort;
+
+    #[test]
+    fn the_work_of_a_job_follows_the_graph_and_not_the_cells() {
+        let millions = |edges, cells| (Effort::USUAL.visits_on_whole_graph(edges, cells) * cells).div_ceil(1_000_000);
+        assert_eq!([3, 4, 12, 64].map(|cells| millions(800_000, cells)), [300, 400, 400, 400]);
+        assert_eq!([3, 20, 64].map(|cells| millions(4_400_000, cells)), [600, 4_000, 4_000]);
     }
 }

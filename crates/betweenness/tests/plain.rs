@@ -162,6 +162,19 @@ fn a_result_is_rough_if_its_bound_is_over_half_of_the_best_score() {
     assert!(roughness[0] && !roughness[3] && !roughness[4], "{roughness:?}");
 }
 
+/// Its cells may share three cores, and after a fault it takes two jobs in a row to publish all that was saved.
+///
+/// It is a small world of 240,000 edges, and the effort is cut to a twentieth. That would pay for 52 sources, if its far
+/// hops did not wait for main memory.
+#[test]
+fn a_job_on_a_middling_small_world_does_no_more_work_for_having_many_cells() {
+    let effort = Effort { visits_per_cell: Effort::USUAL.visits_per_cell / 20, sources_min: 1, ..SOURCES };
+    let updates = inserts(routes::small_world(80_000, 3, 3, 1));
+    let sources = |rows, columns| Rig::new(measure(rows, columns, 1).with_effort(effort)).run(&updates).summary.samples;
+    let (few, many) = (sources(2, 2), sources(2, 4));
+    assert!(many <= few && (32..48).contains(&few), "{few} and {many} sources");
+}
+
 /// Expected to fail: see the README's known issues.
 ///
 /// It is a grid of a million vertices on twelve cells, with the vertices and the effort both cut to a sixteenth.

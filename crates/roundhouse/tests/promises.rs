@@ -58,10 +58,9 @@ fn racing_dispatchers_keep_their_claims_while_graphs_move_and_zones_are_lost() {
     check("zones --nodes 6 --seconds 3 --seed 8 --depots 0 --loads 600 --spread-from 10000 -- --zones 3");
 }
 
-/// Expected to fail on three cores, as under `taskset -c 0-2`: see the README's known issues.
+/// Run it on three cores, as under `taskset -c 0-2`.
 #[test]
-#[ignore = "it takes minutes, and holds by luck on a machine with more cores"]
-#[should_panic = "P8"]
+#[ignore = "it takes minutes, and shows little on a machine with more cores"]
 fn a_large_betweenness_catches_up_in_time_after_chaos() {
     check("chaos --nodes 16 --seconds 40 --worlds 800000 --seed 1643 -- --checkpoint-every 1MiB");
 }

@@ -8,6 +8,7 @@
 //! degrees tells the two apart, so some pairs are simply tried.
 
 mod exact;
+mod frontier;
 mod lists;
 mod meet;
 mod moments;
@@ -169,7 +170,8 @@ impl<'a> Plain<'a> {
         memory: &Memory,
     ) -> Result<(Paged<Moments>, Drawn)> {
         let (Layout { me, cells, effort, .. }, vertices) = (self.layout, self.vertices as u64);
-        let source_visits = graph.source_visits();
+        // A far hop waits for main memory, which takes as long as a whole visit does on a map.
+        let source_visits = graph.source_visits() + graph.far_hops;
         let mut search = Search::new(graph, memory)?;
         let affordable = |visits: u64| (self.visits() / visits).max(1) * cells as u64;
         let is_exact = vertices <= EXACT_VERTICES_MAX || affordable(source_visits) >= vertices;

@@ -18,6 +18,8 @@ use crate::paged::{Access, Memory, Paged, Result};
 /// A vertex of a higher degree would be replaced by far more hops than it has.
 pub(super) const FRINGE_DEGREE_MAX: usize = 4;
 const TILE_VERTICES: usize = 128;
+/// The labels of about so many vertices fit a processor's own cache.
+const NEAR_VERTICES: u32 = 1 << 15;
 
 /// What is known of a vertex: its class, whether it waits to start a tile, or at last `NUMBERED` plus its new number.
 const UNDECIDED: u32 = 0;
@@ -34,13 +36,15 @@ pub(super) struct Reduced {
     pub fringe: Lists,
     /// How many of those are no leaves, and so can lie on a path.
     pub inner_fringe: usize,
+    /// How many hops lead far away in the numbering. A map has few, and in a small world most do.
+    pub far_hops: u64,
 }
 
 impl Reduced {
     /// The graph with no fringe, and with its own numbers.
     pub fn unchanged(graph: Lists, memory: &Memory) -> Result<Self> {
         let fringe = Sorter::new(0, memory, 0)?.into_lists(0, Access::Sequential, memory)?;
-        Ok(Self { kept: graph, fringe, inner_fringe: 0 })
+        Ok(Self { kept: graph, fringe, inner_fringe: 0, far_hops: 0 })
     }
 
     /// Also returns the old number for each new one. Making tiles takes a look at each list, in no order.
@@ -62,15 +66,18 @@ impl Reduced {
         graph.refit(10)?;
         let mut kept = Sorter::new(graph.hops.len() - 2 * hops + bypasses, memory, 50)?;
         let (mut fringe, kept_count) = (Sorter::new(hops, memory, 80)?, kept_count as u32);
-        let mut own = Vec::with_capacity(FRINGE_DEGREE_MAX);
+        let (mut own, mut far_hops) = (Vec::with_capacity(FRINGE_DEGREE_MAX), 0);
+        let is_far = |one: u32, other: u32| u64::from(one.abs_diff(other) >= NEAR_VERTICES);
         for vertex in 0..graph.count() as u32 {
             let from = marks.get(vertex as usize)? - NUMBERED;
             own.clear();
             graph.for_each(vertex, |Hop { weight, to }| {
                 let hop = Hop { weight, to: marks.get(to as usize)? - NUMBERED };
                 if from < kept_count {
+                    far_hops += if hop.to < kept_count { is_far(from, hop.to) } else { 0 };
                     return if hop.to < kept_count { kept.push(from, hop, 0) } else { Ok(()) };
                 }
+                far_hops += own.iter().map(|other: &Hop| 2 * is_far(hop.to, other.to)).sum::<u64>();
                 own.iter().try_for_each(|other: &Hop| kept.join([hop.to, other.to], weight + other.weight, from))?;
                 own.push(hop);
                 fringe.push(from - kept_count, hop, 0)
@@ -79,10 +86,10 @@ impl Reduced {
         drop((graph, marks));
         let kept = kept.into_lists(kept_count as usize, Access::Random, memory)?;
         let fringe = fringe.into_lists(count, Access::Sequential, memory)?;
-        Ok((Self { kept, fringe, inner_fringe: count - leaves }, old_numbers))
+        Ok((Self { kept, fringe, inner_fringe: count - leaves, far_hops }, old_numbers))
     }
 
-    /// About what a search from one source to all targets costs, apart from the disk.
+    /// About what a search from one source to all targets costs, apart from the disk and from its far hops.
     pub fn source_visits(&self) -> u64 {
         (3 * self.kept.count() + (self.kept.hops.len() + 2 * self.fringe.hops.len()) / 3) as u64
     }
