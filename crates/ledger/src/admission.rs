@@ -95,14 +95,26 @@ impl Ledger {
     }
 
     /// What a client is told of `obstacle`. One that should pass may not while a graph has halted, so that is named.
+    /// So is a graph whose long job keeps the log from being cut.
     pub fn refusal(&self, obstacle: Obstacle) -> Refusal {
         match (obstacle.into(), self.tracks.iter().find(|(_, track)| track.is_halted)) {
             (Refusal::Behind(why), Some((&measure, _))) => Refusal::Behind(format!(
                 "{why}, and the job of graph {} keeps failing: see the status",
                 self.name(measure)
             )),
+            (Refusal::Behind(why), None) if obstacle == Obstacle::Log => Refusal::Behind(match self.slow_graph() {
+                Some(measure) => format!("{why}, and graph {} has jobs that take long", self.name(measure)),
+                None => why,
+            }),
             (refusal, _) => refusal,
         }
+    }
+
+    /// The graph that needs the oldest entry of the log, if its jobs are long.
+    fn slow_graph(&self) -> Option<MeasureId> {
+        let (_, measure) =
+            self.tracks.iter().filter_map(|(&id, track)| Some((track.trail.first_needed()?, id))).min()?;
+        self.track(measure).has_long_job(self.now_ms).then_some(measure)
     }
 
     /// Whether `request` must go through the log whatever its verdict, to keep its producer remembered.

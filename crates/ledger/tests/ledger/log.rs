@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use proptest::prelude::*;
 use roundhouse_ledger::leader::{Pace, Turn};
-use roundhouse_ledger::{Answer, Command, DIAGONAL_UPDATES_MAX, Mark};
+use roundhouse_ledger::{Answer, Closing, Command, DIAGONAL_UPDATES_MAX, Mark};
 use roundhouse_model::{Batch, CellId, MeasureId};
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
-use roundhouse_protocol::{FeedError, LogIndex, Request};
+use roundhouse_protocol::{FeedError, LogIndex, Refusal, Request};
 
 use crate::bench::{Bench, delete, from, report};
 
@@ -240,6 +240,36 @@ fn a_long_job_of_betweenness_leaves_the_matching_four_times_the_log() {
     assert_eq!(taken(&mut bench), 64);
     bench.pass_ms(31_000);
     assert!((190..=192).contains(&taken(&mut bench)));
+}
+
+/// Writes 16 MiB a second to the matching for five minutes, while one job of betweenness runs. Returns the first refusal.
+fn refusal_beside_a_long_job() -> Option<Refusal> {
+    let mut bench = Bench::new(Cluster::of_size(3));
+    bench.save(delete(BETWEENNESS)).unwrap();
+    let mut batch = bench.try_close(false).unwrap();
+    let heavy = Request { reserve_bytes: vec![(CellId(0), 0); 1 << 20], ..delete(MATCHING) };
+    (0..300).find_map(|_| {
+        bench.commit(Command::Publish(report(MATCHING, batch, 0)));
+        bench.commit(Command::Stabilize(MATCHING, batch));
+        bench.pass_ms(1_000);
+        let refusal = bench.save(heavy.clone()).err();
+        let Answer::Closed(Ok(closed)) = bench.commit(Command::Close(Closing::default())) else { panic!() };
+        batch = closed;
+        refusal
+    })
+}
+
+/// Expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "one graph's job has stopped another's writes"]
+fn the_matching_is_written_however_long_a_job_of_betweenness_takes() {
+    assert_eq!(refusal_beside_a_long_job(), None, "one graph's job has stopped another's writes");
+}
+
+#[test]
+fn a_refusal_names_the_graph_whose_long_job_has_let_the_log_fill() {
+    let why = "the log is waiting for a checkpoint, and graph routes has jobs that take long";
+    assert_eq!(refusal_beside_a_long_job(), Some(Refusal::Behind(why.into())));
 }
 
 #[test]

@@ -1,0 +1,23 @@
+# While a job of betweenness runs for many minutes, other graphs' writes get 429 (open)
+
+**How it showed.** By reading, and then in the ledger alone: beside one job that does not end, the matching is refused after 4 GiB of writes.
+
+**Cause.** All graphs share one log, which is cut only at its head. An update holds it until the job that applies it has been saved, so it has to
+last for two jobs. At 500,000 updates a second with large ids, 4 GiB last about seven minutes. A sampled job is limited to some tens of CPU-seconds a cell.
+So it takes an exact job on millions of edges among 4,096 vertices, cells that are starved of CPU, or a low `log_bytes_max`. Nothing is lost,
+and writes go on when the job is saved.
+
+**Fix.** None yet. The refusal now names the graph, so that an operator can drop it or raise `log_bytes_max`. These were weighed on paper:
+
+| option | why not |
+|---|---|
+| No cap while the job still runs | A node does not know how much disk is free. A full disk takes no checkpoint either, so the wait would become a deadlock. |
+| Refuse only the slow graph | It is the others' writes that fill the log. One saved update is enough to hold it. |
+| Save the cells before their search | It frees the job's own updates, but not one that arrives a moment later. |
+| Cut the search short | The result would depend on timing, against P6, and up to 4,096 vertices it has to be exact. |
+| Copy the slow graph's updates to the log's end, or keep a log for each graph | Either would mend it. Both change how every relay is fed and every log node is restored, which is more risk to saved data than this wait is worth. |
+
+**Cost.** None.
+
+**Test.** `the_matching_is_written_however_long_a_job_of_betweenness_takes` (`ledger/tests/ledger/log.rs`) is expected to fail.
+`a_refusal_names_the_graph_whose_long_job_has_let_the_log_fill` is beside it.
