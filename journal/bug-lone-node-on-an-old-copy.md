@@ -4,10 +4,14 @@
 
 **Cause.** A lone node has nobody to ask how far it had come.
 
-**Fix.** In part. The node counts its starts in its folder and in a file beside it. If the folder is behind, it writes the next generation
-into its configuration, as `force-recovery` would. A folder that is merely moved is never behind. A copy made since the last start, or a
-snapshot of both, cannot be told from a restart; the manual says to force a recovery then.
+**Fix.** The node notes in a file beside its folder how far its log is committed, within milliseconds. If at a start the log is behind that, it
+writes the next generation into its configuration, as `force-recovery` would. A folder that is merely moved is never behind. (Counting starts, the
+first fix, missed a copy made since the last one.)
 
-**Cost.** One small file beside the folder, and three syncs at each start of a lone node.
+A snapshot that takes the note back too leaves the very bytes that a loss of power would have left, so
+[no fix exists](bug-old-majority-goes-back.md). A note outside the directory that the node was given would only move the question to another disk.
 
-**Test.** `a_lone_node_uses_no_batch_again_on_an_old_copy_and_goes_on_as_usual_on_a_fresh_one` in `roundhouse`.
+**Cost.** One small file beside the folder, written without a sync. A lone node reads its log twice at a start.
+
+**Test.** `a_lone_node_uses_no_batch_again_on_an_old_copy_and_goes_on_as_usual_on_a_fresh_one` and `nor_on_a_copy_that_was_made_since_its_last_start` in
+`roundhouse`. `a_lone_node_uses_no_batch_again_on_a_snapshot_of_its_whole_disk` is expected to fail.

@@ -60,9 +60,11 @@ mod status;
 mod store;
 mod timing;
 mod types;
+mod witness;
 
 pub use log::{COMMAND_BYTES_MAX, Listing, Log, Settings};
 pub use messages::decoders;
 pub use recovery::rule;
 pub use state_machine::StateMachine;
 pub use status::{Failure, Status, Unreadable};
+pub use witness::{Sighting, keep_sightings};

@@ -55,8 +55,7 @@ pub(crate) async fn run(node: Arc<Node>) {
         let Err(ending) = live(&node, rest, saved, &mut unread_since).await;
         let life = std::mem::take(&mut *node.life.lock());
         if let Some(copy) = &life.copy {
-            let applied = EntryId::new(*node.applied_term.lock(), *node.applied.borrow());
-            saved = saved.max(applied.min(*copy.synced().borrow()));
+            saved = saved.max(node.applied_id().min(*copy.synced().borrow()));
         }
         if matches!(ending, Ending::GivenUp) {
             saved = ORIGIN;

@@ -18,7 +18,7 @@ use crate::proofs::Proofs;
 use crate::replace::Replacer;
 use crate::timing::{CALL_TIMEOUT, PROPOSAL_TIMEOUT, ROLL_CALL};
 use crate::types::{Command, Payload, Raft, Term, Types, encode};
-use crate::{Failure, StateMachine, Status, Unreadable};
+use crate::{Failure, Sighting, StateMachine, Status, Unreadable};
 
 /// The largest encoded command. Proposing a larger one is a bug.
 pub const COMMAND_BYTES_MAX: usize = 3 << 20;
@@ -55,6 +55,8 @@ pub struct Listing {
     pub left: Vec<NodeId>,
     /// The present nodes that had not been seen to run, and so had not been offered a place in the group.
     pub unstarted: Vec<NodeId>,
+    /// The nodes that are told how far the log has come: see [`keep_sightings`](crate::keep_sightings).
+    pub witnesses: Vec<NodeId>,
 }
 
 /// One node's handle on the log. Clones share everything.
@@ -150,6 +152,13 @@ impl<M: StateMachine> Log<M> {
     /// Follows the index of the last entry applied.
     pub fn applied(&self) -> watch::Receiver<u64> {
         self.0.node.applied.subscribe()
+    }
+
+    /// What to tell the witnesses, if this node leads.
+    pub fn sighting(&self) -> Option<Sighting> {
+        let node = &self.0.node;
+        let history = node.life().copy.filter(|_| node.status.borrow().is_leading)?.history().number()?;
+        Some(Sighting { history, entry: node.applied_id() })
     }
 
     /// The command of an applied entry, or `None` if the log wrote that entry for itself.

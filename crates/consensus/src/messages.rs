@@ -9,6 +9,7 @@ use crate::copy::Record;
 use crate::pieces::Piece;
 use crate::recovery::rule::{History, Report};
 use crate::types::{EntryId, Types, Vote};
+use crate::witness::Sighting;
 
 macro_rules! calls {
     ($($kind:literal: $call:ty => $reply:ty,)*) => {$(
@@ -37,6 +38,7 @@ calls! {
     5: AskBarrier => Option<EntryId>,
     6: Fetch => Option<Fetched>,
     7: AskRecovered => bool,
+    8: AskSightings => Option<Vec<Sighting>>,
 }
 
 /// Entries from the leader, or none as a heartbeat.
@@ -106,6 +108,10 @@ pub(crate) struct Ping;
 /// Asks any node whether it has recovered since it last started.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AskRecovered;
+
+/// Asks any node how far it has seen the log committed.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AskSightings;
 
 /// Asks any node, suspect or not, what it holds.
 #[derive(Serialize, Deserialize)]

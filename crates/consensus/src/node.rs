@@ -116,6 +116,10 @@ impl Node {
         self.contact_made.notify_waiters();
     }
 
+    pub fn applied_id(&self) -> EntryId {
+        EntryId::new(*self.applied_term.lock(), *self.applied.borrow())
+    }
+
     pub fn set_applied(&self, id: EntryId) {
         self.applied.send_replace(id.index);
         if std::mem::replace(&mut *self.applied_term.lock(), id.leader_id) != id.leader_id {

@@ -32,6 +32,7 @@ use roundhouse_worker::Worker;
 use tokio::sync::watch;
 
 pub use kinds::{BetweennessKind, MatchingKind, kinds};
+pub use roundhouse_sequencer::Sighting;
 
 /// All that a node is made from.
 pub struct Node {
@@ -51,6 +52,8 @@ pub struct Started {
     pub is_at_rest: watch::Receiver<bool>,
     /// The newest board that it has heard of.
     pub board: watch::Receiver<Option<Arc<Board>>>,
+    /// How far it has been told that the log has come, if it is a witness.
+    pub sighting: watch::Receiver<Option<Sighting>>,
 }
 
 impl Node {
@@ -70,6 +73,7 @@ impl Node {
 
         roundhouse_sequencer::serve_probes(&host);
         roundhouse_sequencer::serve_as_witness(&host, cluster.generation.number, board.clone());
+        let sighting = roundhouse_sequencer::keep_sightings(&host);
         roundhouse_worker::serve_as_go_between(&host);
         let entry = plan.entry(host.id()).expect("a node is in its configuration");
         let affordable_board = memory::agree(log.clone(), entry, board.clone());
@@ -107,6 +111,6 @@ impl Node {
             sequencer.as_ref().is_none_or(Sequencer::is_caught_up) && worker.as_ref().is_none_or(Worker::is_ready)
         });
         let gateway = roundhouse_gateway::Parts { host, plan, log, board: board.clone(), caught_up, kinds };
-        Started { routes: roles.gateway.then(|| roundhouse_gateway::router(gateway)), is_at_rest, board }
+        Started { routes: roles.gateway.then(|| roundhouse_gateway::router(gateway)), is_at_rest, board, sighting }
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! If all of the log's disks are emptied, they look like a new cluster's. A new history would then give the old one's batch
 //! numbers to other graphs. So every node notes on its disk that it has served, and the first leader asks some of them.
+//! The same witnesses are told how far the log has come, in case its disks are put back from old copies.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -13,6 +14,7 @@ use futures::stream::{self, StreamExt};
 use roundhouse_host::{Disk, Host};
 use roundhouse_ledger::{Command, Entry, Ledger};
 use roundhouse_model::NodeId;
+use roundhouse_plan::Plan;
 use roundhouse_protocol::{AskWitness, Board, ListCheckpoints, Status, Testimony};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -30,6 +32,9 @@ const PATIENCE: Duration = Duration::from_secs(5);
 const WORKER_PATIENCE: Duration = Duration::from_secs(60);
 const WORKERS_AT_ONCE: usize = 16;
 const RETRY_PAUSE: Duration = Duration::from_secs(5);
+/// The least time between two sightings. A lone node's cost no message, and no other node would know what they miss.
+const TELL_PAUSE: Duration = Duration::from_millis(100);
+const LONE_TELL_PAUSE: Duration = Duration::from_millis(5);
 
 /// How a leader's asking stands.
 #[derive(Default)]
@@ -69,6 +74,32 @@ fn note(disk: &dyn Disk, generation: u16) -> io::Result<()> {
         disk.create(&name)?;
     }
     disk.sync_names()
+}
+
+/// The witnesses among `nodes`, each of which comes with whether it holds the log.
+fn witnesses(nodes: impl Iterator<Item = (NodeId, bool)>) -> Vec<NodeId> {
+    let (log_nodes, others): (Vec<_>, Vec<_>) = nodes.partition(|&(_, holds_log)| holds_log);
+    log_nodes.into_iter().chain(others.into_iter().take(WITNESSES_MAX)).map(|(node, _)| node).collect()
+}
+
+/// The witnesses by the configuration.
+pub(crate) fn listed_witnesses(plan: &Plan) -> Vec<NodeId> {
+    witnesses(plan.cluster().present().map(|node| (node.id, plan.roles(node.id).log)))
+}
+
+/// Tells the witnesses how far the log has come, while this node leads. The board has those that have joined since it started.
+pub(crate) async fn tell_witnesses(log_node: Arc<LogNode>) {
+    let (mut news, mut told) = (log_node.news(), None);
+    loop {
+        let Some(sighting) = log_node.log.sighting().filter(|&it| told.replace(it) != Some(it)) else {
+            news.changed().await;
+            continue;
+        };
+        let nodes = log_node.read(|ledger| witnesses(ledger.board().nodes.iter().map(|it| (it.id, it.roles.log))));
+        let pause = if nodes.len() > 1 { TELL_PAUSE } else { LONE_TELL_PAUSE };
+        log_node.host.tell(nodes, &sighting);
+        sleep(pause).await;
+    }
 }
 
 impl LogNode {
@@ -121,8 +152,7 @@ impl LogNode {
     }
 
     async fn may_found(&self) -> bool {
-        let others = self.plan.cluster().present().map(|node| node.id).filter(|&node| !self.plan.roles(node).log);
-        let witnesses = Vec::from_iter(self.plan.log_contacts().into_iter().chain(others.take(WITNESSES_MAX)));
+        let witnesses = listed_witnesses(&self.plan);
         let answers = join_all(witnesses.iter().map(|&node| self.host.call(node, &AskWitness, ASK_TIMEOUT))).await;
         let (mut silent, mut objector) = (Vec::new(), None);
         for (NodeId(node), answer) in witnesses.iter().zip(answers) {

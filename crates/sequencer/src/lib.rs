@@ -44,6 +44,7 @@ use roundhouse_rounds::Kinds;
 pub use founding::serve_as_witness;
 use log_node::{LogNode, Replicated};
 pub use reach::serve_probes;
+pub use roundhouse_consensus::{Sighting, keep_sightings};
 
 /// All that a log node is made from.
 pub struct Parts {
@@ -87,6 +88,7 @@ impl Sequencer {
         admin::serve(&log_node);
         leader::start(&log_node);
         tokio::spawn(reach::give_way_when_cut_off(log_node.clone()));
+        tokio::spawn(founding::tell_witnesses(log_node.clone()));
         growth::start(&log_node);
         reclaim::start(&log_node);
         Self(log_node)
@@ -100,6 +102,7 @@ impl Sequencer {
 
 fn listing(plan: &Plan) -> Listing {
     let left = plan.cluster().nodes.iter().filter(|node| node.left).map(|node| node.id).collect();
-    let unstarted = plan.cluster().present().filter(|node| node.unstarted).map(|node| node.id).collect();
-    Listing { cluster: plan.fingerprint() as u32, present: plan.log_contacts(), left, unstarted }
+    let unstarted = Vec::from_iter(plan.cluster().present().filter(|node| node.unstarted).map(|node| node.id));
+    let witnesses = founding::listed_witnesses(plan).into_iter().filter(|node| !unstarted.contains(node)).collect();
+    Listing { cluster: plan.fingerprint() as u32, present: plan.log_contacts(), left, unstarted, witnesses }
 }

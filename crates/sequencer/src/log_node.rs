@@ -302,15 +302,17 @@ pub(crate) struct News {
 impl News {
     /// Waits for a change since the last call. Says whether one came before `deadline`.
     pub async fn wait(&mut self, deadline: Instant) -> bool {
-        let change = async {
-            tokio::select! {
-                biased;
-                Ok(()) = self.applied.changed() => {}
-                Ok(()) = self.status.changed() => {}
-                else => std::future::pending().await,
-            }
-        };
-        Instant::now() < deadline && timeout_at(deadline, change).await.is_ok()
+        Instant::now() < deadline && timeout_at(deadline, self.changed()).await.is_ok()
+    }
+
+    /// The same, however long it takes.
+    pub async fn changed(&mut self) {
+        tokio::select! {
+            biased;
+            Ok(()) = self.applied.changed() => {}
+            Ok(()) = self.status.changed() => {}
+            else => std::future::pending().await,
+        }
     }
 }
 

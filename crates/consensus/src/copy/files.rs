@@ -50,7 +50,7 @@ fn draft_parts(
 }
 
 /// Replaces a file, so that a crash leaves the old one or the new one.
-pub(super) fn replace(disk: &dyn Disk, name: &str, head: &impl Serialize, body: &[u8]) -> io::Result<()> {
+pub(crate) fn replace(disk: &dyn Disk, name: &str, head: &impl Serialize, body: &[u8]) -> io::Result<()> {
     replace_by(disk, name, |new_name| draft(disk, new_name, head, body))
 }
 
@@ -121,7 +121,7 @@ fn read_range(file: &dyn File, range: Range<u64>) -> io::Result<Bytes> {
 }
 
 /// Reads a file back.
-pub(super) fn read<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Result<(T, Bytes)> {
+pub(crate) fn read<T: DeserializeOwned>(disk: &dyn Disk, name: &str) -> io::Result<(T, Bytes)> {
     let file = disk.open(name)?;
     let mut bytes = read_range(&*file, 0..file.len_bytes()?)?;
     let crc = bytes.split_off(bytes.len().saturating_sub(size_of::<u32>()));

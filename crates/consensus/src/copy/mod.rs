@@ -4,7 +4,7 @@
 //! The node then opens a new copy from what the disk really holds, just as after a crash.
 
 mod cut;
-mod files;
+pub(crate) mod files;
 mod inspect;
 mod outline;
 mod recent;
@@ -325,6 +325,15 @@ impl LocalCopy {
             })
             .await
     }
+}
+
+/// Where the log on `disk` ends, if it is of `history` and has no damage.
+pub(crate) fn sound_end(disk: Arc<dyn Disk>, cluster: u32, history: u64) -> Option<EntryId> {
+    let (_, memory) = load(disk, 0, Point { id: ORIGIN, members: Default::default() }, cluster).ok()?;
+    // With no entry after its cut, only the state could say whose it is.
+    let is_own =
+        memory.history == History::Named(history) || (memory.history == History::Unnamed && memory.cut.id != ORIGIN);
+    (is_own && memory.damage.is_none()).then(|| memory.outline.last())
 }
 
 fn load(disk: Arc<dyn Disk>, seed: u64, origin: Point, cluster: u32) -> io::Result<(Store, Memory)> {

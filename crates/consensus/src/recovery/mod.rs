@@ -16,13 +16,14 @@ use futures::stream::FuturesUnordered;
 use roundhouse_model::NodeId;
 use tokio::time::{Instant, sleep};
 
-use self::rule::{Floor, Report, Sweep, generation_of};
+use self::rule::{EntryId, Floor, History, Report, Sweep, generation_of};
 use crate::copy::LocalCopy;
 use crate::life::Ending;
 use crate::messages::{AskBarrier, AskReport};
 use crate::node::Node;
 use crate::store::Unread;
 use crate::timing::{CALL_TIMEOUT, PROPOSAL_TIMEOUT};
+use crate::witness;
 
 /// The pause between two rounds of questions.
 const PAUSE: Duration = Duration::from_millis(100);
@@ -124,28 +125,36 @@ impl<'a> Recovery<'a> {
     }
 
     async fn sweep_twice(&self) -> Result<Floor, Ending> {
-        let first = self.sweep().await?;
-        Ok(Floor::of_sweeps(first, self.sweep().await?))
+        let (first, history) = self.sweep(None).await?;
+        // What the witnesses know was committed before the second sweep begins, so that must find it.
+        let witnessed = match history.number() {
+            Some(history) => witness::furthest(self.node, history).await,
+            None => None,
+        };
+        Ok(Floor::of_sweeps(first, self.sweep(witnessed).await?.0))
     }
 
-    /// Asks until all members answer in one round.
-    async fn sweep(&self) -> Result<Sweep, Ending> {
-        let [began_at, mut warned_at] = [Instant::now(); 2];
+    /// Asks until all members answer in one round, and one of them has the entry that some node has `witnessed`.
+    async fn sweep(&self, witnessed: Option<(EntryId, NodeId)>) -> Result<(Sweep, History), Ending> {
+        let ([began_at, mut warned_at], mut last_objection) = ([Instant::now(); 2], None);
+        let objection = |sweep: Sweep| witnessed.filter(|&(entry, _)| !sweep.covers(entry));
         loop {
-            let reports = self.gather().await;
+            let reports = self.gather(|sweep| objection(sweep).is_none()).await;
             self.excuse_unstarted(&reports, began_at.elapsed());
             self.set_aside_if_foreign(&reports).await?;
             let vetted = history::vetted(&reports);
             if let Ok(vetted) = &vetted {
                 self.mend(vetted).await?;
             }
-            let missing = match vetted.and_then(|vetted| Sweep::in_generation(&vetted, &self.node.generation())) {
-                Ok(sweep) => return Ok(sweep),
-                Err(missing) => missing,
+            let swept = vetted.and_then(|vetted| Sweep::in_generation(&vetted, &self.node.generation()));
+            let (missing, objection) = match swept {
+                Ok(sweep) if objection(sweep).is_some() => (Vec::new(), witnessed),
+                Ok(sweep) => return Ok((sweep, history::of_group(&reports).unwrap_or_default())),
+                Err(missing) => (missing, None),
             };
-            if warned_at.elapsed() >= WARNING_PERIOD {
-                explain(&reports, &missing);
-                warned_at = Instant::now();
+            if warned_at.elapsed() >= WARNING_PERIOD || objection > last_objection {
+                explain(&reports, &missing, objection);
+                (warned_at, last_objection) = (Instant::now(), last_objection.max(objection));
             }
             self.node.acquaintances.lock().extend(missing);
             sleep(PAUSE).await;
@@ -153,11 +162,11 @@ impl<'a> Recovery<'a> {
     }
 
     /// One round of questions. It ends once all have answered or timed out, or sooner if the rest have left the group.
-    async fn gather(&self) -> BTreeMap<NodeId, Report> {
+    async fn gather(&self, is_enough: impl Fn(Sweep) -> bool) -> BTreeMap<NodeId, Report> {
         let ask = |peer| async move { (peer, self.node.host.call(peer, &AskReport, CALL_TIMEOUT).await) };
         let mut replies: FuturesUnordered<_> = self.peers().into_iter().map(ask).collect();
         let mut reports = BTreeMap::from([(self.node.host.id(), report(self.node, self.copy))]);
-        while history::vetted(&reports).and_then(|vetted| Sweep::of(&vetted)).is_err()
+        while !history::vetted(&reports).and_then(|vetted| Sweep::of(&vetted)).is_ok_and(&is_enough)
             && let Some((peer, reply)) = replies.next().await
         {
             reports.extend(reply.ok().flatten().map(|report| (peer, report)));
@@ -212,8 +221,13 @@ impl<'a> Recovery<'a> {
 }
 
 /// Tells the operator why a sweep does not end.
-fn explain(reports: &BTreeMap<NodeId, Report>, missing: &[NodeId]) {
-    if history::of_group(reports).is_err() {
+fn explain(reports: &BTreeMap<NodeId, Report>, missing: &[NodeId], objection: Option<(EntryId, NodeId)>) {
+    if let Some((entry, witness)) = objection {
+        tracing::error!(
+            "most of the log's disks are old copies, as node {witness} has seen it reach entry {entry}: put the newer ones \
+             back, or force a recovery"
+        );
+    } else if history::of_group(reports).is_err() {
         let histories = Vec::from_iter(reports.iter().map(|(node, report)| (node.0, report.history)));
         tracing::error!(
             ?histories,

@@ -20,7 +20,8 @@
 //! entry is on one whose disk is sound. This is how a full restart, and the very first start, come up. One sweep is not
 //! enough: between two of its answers a leader may commit an entry with the node's old acknowledgement, and forget it.
 //!
-//! Both rest on a majority of the disks being sound. Where it shows that they are not, the sweeps never end.
+//! Both rest on a majority of the disks being sound. Where it shows that they are not, the sweeps never end. That they
+//! are old copies shows only to a witness: see [`keep_sightings`](crate::keep_sightings).
 //!
 //! An operator can end the wait for nodes that are lost: see [`Sweep::in_generation`].
 
@@ -128,6 +129,11 @@ impl Floor {
 pub struct Sweep(Floor);
 
 impl Sweep {
+    /// Whether it has found a log that holds the committed entry `id`, or held it before some damage.
+    pub(crate) fn covers(self, id: EntryId) -> bool {
+        self.0.entry >= id
+    }
+
     /// Sums up `reports`, the asker's own included, or names the members that have yet to answer: none, if too
     /// many have lost their disks.
     pub fn of(reports: &BTreeMap<NodeId, Report>) -> Result<Self, Vec<NodeId>> {

@@ -6,9 +6,9 @@ mod children;
 pub mod handover;
 mod heap;
 mod http_port;
+mod old_copy;
 pub mod output;
 mod priority;
-mod starts;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -109,14 +109,17 @@ impl Run {
         let folder = folder.shared_by(neighbours.count() as u32);
         tracing::info!(address = port.address(), ?roles, "starting {identity}");
 
-        let plan = starts::count(plan, &self.config, &path, &folder)?;
+        let (plan, folder) = old_copy::recover_if_alone(plan, &self.config, &path, folder)?;
         let identity = config::identity_on_the_network(&plan, id);
         let host = roundhouse_machine::start(identity, folder, port, plan.budget(id).network_bytes as usize, thrift);
         let (kinds, disk) = (kinds(plan.cluster()), host.disk().clone());
         let plan = Arc::new(plan);
         tokio::spawn(priority::lower_if_local_worker(plan.clone(), id));
         let memory_bytes = plan.cluster().memory_bytes_of(id);
-        let Started { routes, is_at_rest, .. } = Node { host: host.clone(), plan, kinds }.start();
+        let Started { routes, is_at_rest, sighting, .. } = Node { host: host.clone(), plan, kinds }.start();
+        if roles.log {
+            old_copy::keep_note(&host, &path, sighting);
+        }
         // A task, so that it also goes on during a long step. Readers keep the other roles busy even at rest.
         tokio::spawn(heap::look_after(host, memory_bytes, roles.is_only_worker().then_some(is_at_rest)));
         if let Some((routes, http)) = routes.zip(http) {

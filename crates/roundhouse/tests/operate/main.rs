@@ -364,6 +364,72 @@ async fn a_lone_node_uses_no_batch_again_on_an_old_copy_and_goes_on_as_usual_on_
     assert_eq!(write(5).await, (2, 2));
 }
 
+#[tokio::test]
+async fn nor_on_a_copy_that_was_made_since_its_last_start() {
+    let dir = Dir::new();
+    let (folder, copy) = (dir.0.path().join("node-0"), dir.0.path().join("copy"));
+    let up = || Client::new(dir.up("--nodes 1")[0]["http"].as_str()).unwrap();
+    let write = async |client: &Client, id| {
+        let receipt = client.producer().send(Graph::Compat, &[Update::insert(id, id)]).await.unwrap();
+        (receipt.batch.generation(), client.matching(At::showing(receipt)).await.unwrap().edges)
+    };
+    let client = up();
+    assert_eq!(write(&client, 1).await, (0, 1));
+    // A file may be renamed under it.
+    while !Command::new("cp").arg("-r").arg(&folder).arg(&copy).status().unwrap().success() {
+        fs::remove_dir_all(&copy).unwrap();
+    }
+    // The note follows the log by a moment, and may be behind the copy at first.
+    let note = || fs::read(folder.with_extension("witnessed")).unwrap_or_default();
+    let (mut last_note, mut change_count) = (note(), 0);
+    for id in 2..1000 {
+        write(&client, id).await;
+        change_count += u32::from(std::mem::replace(&mut last_note, note()) != last_note);
+        if change_count == 4 {
+            break;
+        }
+    }
+    dir.run("down");
+    fs::remove_dir_all(&folder).and_then(|()| fs::rename(&copy, &folder)).unwrap();
+    assert_eq!(write(&up(), 1000).await, (1, 2));
+}
+
+#[tokio::test]
+async fn three_nodes_whose_folders_are_all_put_back_wait_for_a_forced_recovery() {
+    let dir = Dir::new();
+    let folders = ["node-0", "node-1", "node-2"].map(|name| dir.0.path().join(name));
+    let write = async |id| {
+        let client = Client::new(dir.up("--nodes 3")[0]["http"].as_str()).unwrap();
+        let receipt = client.producer().send(Graph::Compat, &[Update::insert(id, id)]).await.unwrap();
+        let edges = client.matching(At::showing(receipt)).await.unwrap().edges;
+        dir.run("down");
+        (receipt.batch.generation(), edges)
+    };
+    let nodes = dir.up("--nodes 3");
+    write(1).await;
+    for folder in &folders {
+        assert!(Command::new("cp").arg("-r").arg(folder).arg(folder.with_extension("old")).status().unwrap().success());
+    }
+    write(2).await;
+    for folder in &folders {
+        fs::remove_dir_all(folder).and_then(|()| fs::rename(folder.with_extension("old"), folder)).unwrap();
+    }
+    let mut started = Vec::from_iter(nodes.iter().map(|node| command(node).spawn().unwrap()));
+    let has_objected = || {
+        let mut outputs = fs::read_dir(dir.0.path().join("output")).unwrap();
+        outputs.any(|file| fs::read_to_string(file.unwrap().path()).is_ok_and(|text| text.contains("are old copies")))
+    };
+    let client = Client::new(nodes[0]["http"].as_str()).unwrap();
+    while !has_objected() {
+        assert!(!client.status().await.is_ok_and(|status| status.healthy), "the cluster has gone back");
+        tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+    }
+    dir.run("down");
+    started.iter_mut().for_each(|child| drop(child.wait()));
+    assert!(dir.run("force-recovery --accept-data-loss").status.success());
+    assert_eq!(write(3).await, (1, 2));
+}
+
 /// Expected to fail: see the README's known issues.
 #[tokio::test]
 #[should_panic = "the snapshot has gone unnoticed"]

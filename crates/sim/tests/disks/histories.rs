@@ -151,17 +151,68 @@ fn replaced_nodes_that_boot_again_found_no_second_log_with_a_wiped_one() {
     sim.finish().unwrap();
 }
 
-/// Expected to fail: see the README's known issues.
+/// Log nodes 0 and 1 come back from old copies, and node 2 has been down since those were made. Returns the last batch
+/// that was published, and the disks that the two had then.
+fn put_back_most(sim: &mut Simulation, is_all_stopped: bool) -> (u64, [(NodeId, DiskCopy); 2]) {
+    let copy = |sim: &mut Simulation| [0, 1].map(|node| (NodeId(node), sim.machines.world.disk(NodeId(node)).copy()));
+    publish(sim, 0..2);
+    sim.machines.world.cut_power(NodeId(2));
+    let old_disks = copy(sim);
+    let last = publish(sim, 2..6);
+    let stopped = if is_all_stopped { sim.machines.nodes() } else { vec![NodeId(0), NodeId(1)] };
+    stopped.into_iter().for_each(|node| sim.machines.world.cut_power(node));
+    let newest_disks = copy(sim);
+    old_disks.iter().for_each(|(node, disk)| sim.machines.world.disk(*node).restore(disk));
+    (last, newest_disks)
+}
+
+#[test]
+fn with_most_of_its_disks_put_back_from_old_copies_the_log_waits_for_a_forced_recovery() {
+    for (node_count, is_all_stopped) in [(4, true), (4, false), (9, true)] {
+        let mut sim = Simulation::start(&Cluster::of_size(node_count), 1);
+        let (last, _) = put_back_most(&mut sim, is_all_stopped);
+        sim.machines.start_all();
+        assert_waits(&mut sim);
+
+        sim.machines.force_recovery(&[]);
+        sim.change_producer();
+        assert!(publish(&mut sim, 6..7) > last);
+        sim.await_health();
+    }
+}
+
+/// The log has written nothing while it waited, so that the old copies do not outrank it.
+#[test]
+fn one_of_the_newer_disks_then_brings_everything_back() {
+    let mut sim = Simulation::start(&Cluster::of_size(9), 1);
+    let (_, [(node, newest_disk), _]) = put_back_most(&mut sim, true);
+    (0..3).for_each(|node| sim.machines.start(NodeId(node)));
+    sim.run_for(8 * SECOND);
+    sim.machines.start_all();
+    sim.run_for(30 * SECOND);
+    sim.machines.world.cut_power(node);
+    sim.machines.world.disk(node).restore(&newest_disk);
+    sim.machines.start(node);
+    publish(&mut sim, 6..7);
+    sim.finish().unwrap();
+}
+
+#[test]
+fn the_log_starts_again_although_no_other_node_does() {
+    let mut sim = Simulation::start(&Cluster::of_size(9), 1);
+    publish(&mut sim, 0..2);
+    stop_all(&mut sim);
+    (0..3).for_each(|node| sim.machines.start(NodeId(node)));
+    sim.save(vec![Update::insert(1, 2)]);
+    sim.finish().unwrap();
+}
+
+/// Expected to fail: see the README's known issues. Node 2 has stopped as the copies were made, so all disks are of that moment.
 #[test]
 #[should_panic = "the cluster has gone back"]
-fn with_most_of_its_disks_put_back_from_old_copies_the_log_waits_for_a_forced_recovery() {
-    let (mut sim, put_back) = (Simulation::start(&Cluster::of_size(3), 1), [0, 1].map(NodeId));
-    publish(&mut sim, 0..2);
-    sim.machines.world.cut_power(NodeId(2));
-    let copies = put_back.map(|node| (node, sim.machines.world.disk(node).copy()));
-    let last = publish(&mut sim, 2..6);
-    stop_all(&mut sim);
-    copies.iter().for_each(|(node, copy)| sim.machines.world.disk(*node).restore(copy));
+fn with_every_disk_as_old_as_the_copies_the_log_waits_for_a_forced_recovery() {
+    let mut sim = Simulation::start(&Cluster::of_size(3), 1);
+    let (last, _) = put_back_most(&mut sim, true);
     sim.machines.start_all();
     sim.run_for(10 * SECOND);
     let answer = sim.ask(NodeId(0), Ask::Read(What::Summary, When::Newest));

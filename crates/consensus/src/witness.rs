@@ -1,0 +1,115 @@
+//! Noticing that most of the log's disks have been put back from old copies.
+//!
+//! Such logs look like sound ones, and would give the numbers of all that came after them to other things. So the leader
+//! tells a few nodes, the *witnesses*, how far the log has been committed. A node that recovers by sweeps asks them, and waits
+//! while no log has come that far. It has written nothing by then, so the newer disks can still be put back.
+//!
+//! A witness knows only of committed entries, and a minority of lost disks takes none of those away. So whatever befalls
+//! the witnesses, they never stop a log that has lost nothing.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use roundhouse_host::{Crew, Disk, Host, Notice, is_damage};
+use roundhouse_model::NodeId;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::copy::{files, sound_end};
+use crate::messages::AskSightings;
+use crate::node::Node;
+use crate::recovery::rule::generation_of;
+use crate::timing::CALL_TIMEOUT;
+use crate::types::{EntryId, encode};
+
+/// The file with a witness's latest sighting. It is no part of the log, and stays if that is given up.
+const NOTE: &str = "witnessed";
+/// The least time between two writes of it.
+const NOTE_PAUSE: Duration = Duration::from_secs(1);
+/// How long all witnesses are waited for, and how long a majority of them. The log must be able to start without any.
+const PATIENCE_FOR_ALL: Duration = Duration::from_secs(1);
+const PATIENCE_FOR_MOST: Duration = Duration::from_secs(10);
+const ASK_PAUSE: Duration = Duration::from_millis(100);
+
+/// Proof that a log has been committed through some entry. Its leader tells it to the witnesses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sighting {
+    pub(crate) history: u64,
+    pub(crate) entry: EntryId,
+}
+
+impl Notice for Sighting {
+    const KIND: u8 = 9;
+}
+
+impl Sighting {
+    /// The generation in which it was made. A forced recovery gives up all that was seen in earlier ones.
+    pub fn generation(&self) -> u16 {
+        generation_of(self.entry) as u16
+    }
+
+    /// To be kept with it. One flipped bit could otherwise stop the log.
+    pub fn checksum(&self) -> u32 {
+        crc32fast::hash(&encode(self))
+    }
+
+    /// Whether `disk` has a sound log of `cluster` and the same history, which ends before the entry. It reads all that log.
+    pub fn is_ahead_of(&self, disk: Arc<dyn Disk>, cluster: u32) -> bool {
+        sound_end(disk, cluster, self.history).is_some_and(|end| end < self.entry)
+    }
+}
+
+/// Has this node, whatever its roles, keep the latest sighting that it is told of, and give it to whoever asks.
+pub fn keep_sightings(host: &Host) -> watch::Receiver<Option<Sighting>> {
+    let (told, latest) = watch::channel(None::<Sighting>);
+    host.listen(move |_, new: Sighting| {
+        let is_news = |old: Sighting| old.history != new.history || old.entry < new.entry;
+        told.send_if_modified(|old| old.is_none_or(is_news) && old.replace(new) != Some(new));
+    });
+    let (asked, known) = (host.clone(), latest.clone());
+    host.serve(move |_, AskSightings| {
+        let (host, disk, known) = (asked.clone(), asked.disk().clone(), *known.borrow());
+        async move {
+            match host.blocking(move || files::read(&*disk, NOTE)).await {
+                Ok((noted, _)) => Some(known.into_iter().chain([noted]).collect()),
+                Err(error) => (known.is_some() || is_damage(&error)).then(|| Vec::from_iter(known)),
+            }
+        }
+    });
+    let (host, mut news) = (host.clone(), latest.clone());
+    tokio::spawn(async move {
+        while news.changed().await.is_ok() {
+            let (disk, Some(sighting)) = (host.disk().clone(), *news.borrow_and_update()) else { continue };
+            // If it fails the older note stays, which is still true.
+            let _ = host.blocking_on(Crew::Syncs, move || files::replace(&*disk, NOTE, &sighting, &[])).await;
+            sleep(NOTE_PAUSE).await;
+        }
+    });
+    latest
+}
+
+/// The latest entry of `history` that any witness has seen committed since the last forced recovery, and that witness.
+pub(crate) async fn furthest(node: &Node, history: u64) -> Option<(EntryId, NodeId)> {
+    let (witnesses, began_at, mut heard) = (&node.settings.listing.witnesses, Instant::now(), BTreeMap::new());
+    let ask = |&witness| async move {
+        loop {
+            match node.host.call(witness, &AskSightings, CALL_TIMEOUT).await {
+                Ok(Some(sightings)) => return (witness, sightings),
+                _ => sleep(ASK_PAUSE).await,
+            }
+        }
+    };
+    let mut answers = FuturesUnordered::from_iter(witnesses.iter().map(ask));
+    let patience = |heard_count| if 2 * heard_count > witnesses.len() { PATIENCE_FOR_ALL } else { PATIENCE_FOR_MOST };
+    while let Ok(Some((witness, sightings))) = timeout_at(began_at + patience(heard.len()), answers.next()).await {
+        heard.insert(witness, sightings);
+    }
+    let all = heard.iter().flat_map(|(&witness, sightings)| sightings.iter().map(move |it| (it, witness)));
+    all.filter(|(it, _)| it.history == history && it.generation() >= node.settings.generation.number)
+        .map(|(it, witness)| (it.entry, witness))
+        .max()
+}

@@ -1,0 +1,72 @@
+//! Noticing that a log node's folder has been put back from an old copy, although no other node knows better.
+//!
+//! Beside its folder, the node notes how far it has seen the log committed, and after a start it is a witness to that. A folder
+//! that is moved, with the note or without, is never behind it, and no crash leaves the log so.
+
+use std::fs::OpenOptions;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use roundhouse_host::Host;
+use roundhouse_machine::Folder;
+use roundhouse_model::Generation;
+use roundhouse_node::Sighting;
+use roundhouse_plan::{Cluster, Plan};
+use tokio::sync::watch;
+
+use crate::{config, local};
+
+const EXTENSION: &str = "witnessed";
+/// Every note is padded to this, so that it takes the last one's place in one write.
+const NOTE_BYTES: usize = 256;
+
+/// Forces a recovery if the cluster has no node but this, and `folder`, which is at `path`, is behind its note.
+pub fn recover_if_alone(plan: Plan, config_path: &Path, path: &Path, folder: Folder) -> Result<(Plan, Folder)> {
+    let (cluster, disk) = (plan.cluster(), Arc::new(folder));
+    let noted = read_note(path).filter(|noted| {
+        cluster.present().count() == 1
+            && noted.generation() >= cluster.generation.number
+            && noted.is_ahead_of(disk.clone(), plan.fingerprint() as u32)
+    });
+    let folder = Arc::into_inner(disk).expect("the log is closed again");
+    let Some(noted) = noted else { return Ok((plan, folder)) };
+    let number = noted.generation().checked_add(1).context("the cluster has had its last generation")?;
+    tracing::warn!(number, "this folder is an old copy, so a recovery is forced");
+    let generation = Generation { number, lost: Vec::new() };
+    let saved = Cluster { generation: generation.clone(), ..config::read(config_path)? };
+    local::write_json(config_path, &saved).with_context(|| {
+        format!("{} is an old copy: run `roundhouse force-recovery`, as this node cannot", path.display())
+    })?;
+    Ok((Plan::new(&Cluster { generation, ..cluster.clone() })?, folder))
+}
+
+/// Tells a node that has just started what the note beside its folder at `path` says, and keeps that up to date.
+pub fn keep_note(host: &Host, path: &Path, mut sighting: watch::Receiver<Option<Sighting>>) {
+    read_note(path).inspect(|noted| host.tell([host.id()], noted));
+    let (host, path, mut has_warned) = (host.clone(), Arc::new(path.with_extension(EXTENSION)), false);
+    tokio::spawn(async move {
+        while sighting.changed().await.is_ok() {
+            let (latest, target) = (*sighting.borrow_and_update(), path.clone());
+            if let Err(error) = host.blocking(move || write_note(&target, latest)).await
+                && !std::mem::replace(&mut has_warned, true)
+            {
+                tracing::warn!(%error, "{} cannot be written, so an old copy may go unnoticed", path.display());
+            }
+        }
+    });
+}
+
+fn read_note(folder_path: &Path) -> Option<Sighting> {
+    let text = std::fs::read_to_string(folder_path.with_extension(EXTENSION)).ok()?;
+    let (sighting, checksum): (Sighting, u32) = serde_json::from_str(&text).ok()?;
+    (checksum == sighting.checksum()).then_some(sighting)
+}
+
+/// It is not synced, as that would slow the log's own syncs. After a loss of power it is older, and still true.
+fn write_note(path: &Path, sighting: Option<Sighting>) -> io::Result<()> {
+    let text = format!("{:NOTE_BYTES$}", serde_json::to_string(&sighting.map(|it| (it, it.checksum())))?);
+    OpenOptions::new().write(true).create(true).truncate(false).open(path)?.write_all_at(text.as_bytes(), 0)
+}
