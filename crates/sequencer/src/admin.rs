@@ -205,9 +205,10 @@ async fn redo_replacements(log_node: Arc<LogNode>) {
             let log_nodes = || ledger.board().nodes.iter().filter(|node| node.roles.log).map(|node| node.id);
             let old = log_nodes().find(|&node| cluster.node(node).is_some_and(|node| node.left))?;
             let voters = log_node.status.borrow().voters.clone();
-            // If the old node no longer votes, any voter will do as the new one: only the last step is left.
-            let new =
-                log_node.plan.log_contacts().into_iter().find(|node| voters.contains(node) != voters.contains(&old))?;
+            // If the old node no longer votes, any voter will do as the new one, but one that the board lacks comes first.
+            let fitting =
+                log_node.plan.log_contacts().into_iter().filter(|it| voters.contains(it) != voters.contains(&old));
+            let new = fitting.min_by_key(|&new| log_nodes().any(|listed| listed == new))?;
             Some((old, log_node.plan.entry(new)?))
         });
         if let Ok(Some((old, new))) = due {

@@ -7,6 +7,7 @@ use roundhouse_model::{NodeId, Update};
 use roundhouse_plan::{Cluster, MATCHING};
 use roundhouse_protocol::{FeedItem, Follow, LogIndex};
 use roundhouse_sim::{Answer, Ask, Change, Content, Simulation, Summary, What, When};
+use roundhouse_sim_machine::DiskCopy;
 
 /// Edges that share no vertex, so that a right matching is all of them.
 fn edges(ids: std::ops::Range<u64>) -> Vec<Update> {
@@ -274,10 +275,8 @@ fn a_graph_that_the_lost_history_has_moved_or_dropped_publishes_what_it_saves() 
     publish(&mut sim, edges(100..105));
 }
 
-/// Expected to fail: see the README's known issues.
-#[test]
-#[should_panic = "the updates are never saved"]
-fn a_log_from_before_two_replacements_goes_on_with_the_new_nodes() {
+/// A cluster that has stopped after nodes 3 and 4 replaced 1 and 2. Those two are emptied, and node 0 has its disk from before.
+fn put_back_from_before_two_replacements() -> (Simulation, DiskCopy) {
     let (mut sim, _) = start(Cluster::of_size(3));
     let (kept, new) = (NodeId(0), [3, 4].map(NodeId));
     let old_disk = sim.machines.world.disk(kept).copy();
@@ -286,7 +285,42 @@ fn a_log_from_before_two_replacements_goes_on_with_the_new_nodes() {
     sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.cut_power(node));
     new.into_iter().for_each(|node| sim.machines.world.disk(node).wipe());
     sim.machines.world.disk(kept).restore(&old_disk);
-    sim.machines.force_recovery(&new);
+    (sim, old_disk)
+}
+
+#[test]
+fn a_log_from_before_two_replacements_goes_on_with_the_new_nodes() {
+    let (mut sim, old_disk) = put_back_from_before_two_replacements();
+    sim.machines.force_recovery(&[3, 4].map(NodeId));
     sim.machines.start_all();
     carry_on(&mut sim, &[]);
+
+    // From then on that disk is one old disk like any other, although the configuration still names the others as lost.
+    sim.await_health();
+    let saved = publish(&mut sim, edges(200..205));
+    sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.cut_power(node));
+    sim.machines.world.disk(NodeId(0)).restore(&old_disk);
+    for node in [0, 3, 4].map(NodeId) {
+        sim.machines.start(node);
+        sim.run_for(Duration::from_secs(5));
+    }
+    sim.await_health();
+    assert_eq!(publish(&mut sim, edges(300..305)).edges, saved.edges + 5);
+}
+
+#[test]
+fn so_it_does_if_the_power_fails_or_another_recovery_is_forced_meanwhile() {
+    for pause_ms in (0..900).step_by(100) {
+        let (mut sim, _) = put_back_from_before_two_replacements();
+        sim.machines.force_recovery(&[3, 4].map(NodeId));
+        sim.machines.start(NodeId(3));
+        sim.run_for(Duration::from_millis(pause_ms));
+        sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.cut_power(node));
+        if pause_ms % 200 == 0 {
+            sim.machines.force_recovery(&[NodeId(4)]);
+        }
+        sim.machines.start_all();
+        carry_on(&mut sim, &[]);
+        sim.await_health();
+    }
 }

@@ -1,13 +1,18 @@
-//! What a node does with its log when a forced recovery has given it up for lost.
+//! What a node does with its log when a forced recovery has given it up for lost, or its voters have left.
 
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
-use super::rule::{Floor, first_term, generation_of};
+use roundhouse_model::NodeId;
+use tokio::sync::oneshot;
+
+use super::rule::{Floor, Report, first_term, generation_of};
 use crate::copy::LocalCopy;
 use crate::life::Ending;
 use crate::node::Node;
-use crate::types::ORIGIN;
+use crate::types::{Entry, EntryId, Members, ORIGIN, Payload, Term};
 
 /// Opens the node's copy of the log, or an empty one in its place if it holds the lost history.
 ///
@@ -37,4 +42,33 @@ pub(crate) async fn give_up_if_outlived(copy: &Arc<LocalCopy>, floor: Floor) -> 
     tracing::warn!("this node's log is from before a forced recovery, so it starts with none");
     copy.destroy().await?;
     Err(Ending::GivenUp)
+}
+
+/// Makes the configuration's log nodes the voters, if this node has the log to go on from, and too many of its own have left.
+///
+/// No majority could ever commit that change, so the entry is simply appended. Its term comes after all that the lost history
+/// used, and before the generation's first: the operator's word still holds until a leader has begun that.
+pub(crate) async fn replace_voters_that_left(
+    node: &Node,
+    copy: &Arc<LocalCopy>,
+    reports: &BTreeMap<NodeId, Report>,
+) -> io::Result<()> {
+    let (own_id, generation, listing) = (node.host.id(), &node.settings.generation, &node.settings.listing);
+    let rank = |&(id, report): &(&NodeId, &Report)| (report.holds.entry, !generation.lost.contains(id), Reverse(*id));
+    let Some((_, own)) = reports.iter().max_by_key(rank).filter(|&(&id, _)| id == own_id) else { return Ok(()) };
+    let is_gone = |set: &BTreeSet<NodeId>| 2 * set.iter().filter(|it| listing.left.contains(it)).count() >= set.len();
+    let silent = Vec::from_iter(listing.present.iter().filter(|it| !reports.contains_key(it)));
+    let is_heard = 2 * silent.len() < listing.present.len() && silent.iter().all(|it| generation.lost.contains(it));
+    let is_unbegun = !generation.is_first() && own.holds.entry.leader_id < first_term(generation);
+    if !(is_unbegun && is_heard && own.voters.iter().chain([&own.members]).any(is_gone)) {
+        return Ok(());
+    }
+    tracing::warn!(voters = ?listing.present, "most of this log's nodes have left, so the configured ones take their places");
+    let term = Term { term: first_term(generation).term - 1, node_id: own_id.0 }.max(own.holds.entry.leader_id);
+    copy.settle(term).await?;
+    let voters = Members::new_with_defaults(vec![listing.present.iter().map(|voter| voter.0).collect()], []);
+    let entry = Entry { log_id: EntryId::new(term, own.holds.entry.index + 1), payload: Payload::Membership(voters) };
+    let (done, synced) = oneshot::channel();
+    copy.append([entry], Box::new(|| done.send(()).unwrap_or(())));
+    synced.await.map_err(io::Error::other)
 }

@@ -145,6 +145,10 @@ impl<'a> Recovery<'a> {
             let vetted = history::vetted(&reports);
             if let Ok(vetted) = &vetted {
                 self.mend(vetted).await?;
+                // Once it has a floor, openraft alone may append.
+                if self.node.life().raft.is_none() {
+                    forced::replace_voters_that_left(self.node, self.copy, vetted).await?;
+                }
             }
             let swept = vetted.and_then(|vetted| Sweep::in_generation(&vetted, &self.node.generation()));
             let (missing, objection) = match swept {
