@@ -6,7 +6,7 @@ were on three workers each.
 **Cause.** The surviving log named checkpoints that the workers had since dropped for newer ones.
 
 **Fix.** Before it begins the generation, the leader asks the workers what they have. A graph whose stable checkpoint is gone adopts its
-newest whole one, in place of the jobs and updates before it. That does not help a graph that was moved or dropped in the lost history.
+newest whole one, in place of the jobs and updates before it. A graph that was moved or dropped in the lost history [needed more](bug-recovered-graph-never-publishes.md).
 
 **Cost.** Format and protocol: one entry and one call more. A forced recovery asks every worker, and waits up to a minute for silent ones if
 a checkpoint is missing.

@@ -45,6 +45,8 @@ pub enum Obstacle {
     Results,
     #[error("too many producers were seen in the last hour: use an existing name")]
     Producers,
+    #[error("a forced recovery has found no checkpoint of the graph, so it could publish no update: see the status")]
+    Stranded,
     #[error("the graph has been dropped")]
     NoGraph,
     #[error("there is no room")]
@@ -97,7 +99,7 @@ impl Ledger {
     /// What a client is told of `obstacle`. One that should pass may not while a graph has halted, so that is named.
     /// So is a graph whose long job keeps the log from being cut.
     pub fn refusal(&self, obstacle: Obstacle) -> Refusal {
-        match (obstacle.into(), self.tracks.iter().find(|(_, track)| track.is_halted)) {
+        match (obstacle.into(), self.tracks.iter().find(|(_, it)| it.is_halted && obstacle != Obstacle::Stranded)) {
             (Refusal::Behind(why), Some((&measure, _))) => Refusal::Behind(format!(
                 "{why}, and the job of graph {} keeps failing: see the status",
                 self.name(measure)
@@ -206,6 +208,9 @@ impl Ledger {
         };
         if let Some(void) = self.ticket_obstacle(request) {
             return Some(void);
+        }
+        if track.is_stranded {
+            return Some(Obstacle::Stranded);
         }
         let ahead = self.precedence(now_ms).filter(|first| first.key != key(request));
         let kept_updates = ahead.filter(|first| first.measure == request.measure).map_or(0, |it| it.diagonal_updates);

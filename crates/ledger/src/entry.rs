@@ -2,7 +2,7 @@
 
 use roundhouse_model::{Batch, MeasureId};
 use roundhouse_protocol::{
-    AdminError, CreateError, Created, DropError, DropGraph, Finished, LogIndex, Receipt, Refusal, Request,
+    AdminError, CreateError, Created, DropError, DropGraph, Finished, LogIndex, MeasureBoard, Receipt, Refusal, Request,
 };
 use roundhouse_rounds::Need;
 use serde::{Deserialize, Serialize};
@@ -50,6 +50,10 @@ pub enum Command {
     Begin(u16),
     /// Before that, has a graph go on from a checkpoint of the lost history, because its stable one is gone.
     Adopt(MeasureId, Batch),
+    /// The same for a checkpoint of the second layout, to which the lost history has moved the graph from the first.
+    AdoptMoved(MeasureId, MeasureId, Box<MeasureBoard>, Batch),
+    /// Or has it take no updates until it has published again, because no checkpoint of it has been found.
+    Strand(MeasureId),
     /// Has others leave room for a request that keeps being refused, unless one has waited longer.
     Precede(Precedence),
     /// Has a measure's cells weigh the open batch so far.
@@ -117,6 +121,7 @@ impl Command {
             | Self::Stabilize(measure, _)
             | Self::Reimport(measure)
             | Self::Halt(measure)
+            | Self::Strand(measure)
             | Self::Weigh(measure)
             | Self::Weighed(measure, ..)
             | Self::Checkpoint(measure) => Some(measure),

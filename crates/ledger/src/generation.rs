@@ -1,10 +1,9 @@
 //! Carrying on after a forced recovery, without using a batch's number twice.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, CellId, MeasureId};
-use roundhouse_protocol::{Checkpoint, GraphEntry, Holding, Receipt};
+use roundhouse_model::{Batch, MeasureId};
+use roundhouse_protocol::{GraphEntry, Receipt};
 
 use crate::{Closing, Ledger};
 
@@ -14,47 +13,6 @@ impl Ledger {
     /// The number of the generation that this ledger has reached.
     pub fn generation(&self) -> u16 {
         self.open_batch.generation()
-    }
-
-    /// The graphs whose stable checkpoint is not whole among the `found`, each with the newest later one that is, if any.
-    ///
-    /// The workers drop a checkpoint once the next is stable, which a log that has survived may never have heard.
-    pub fn stranded(&self, found: &BTreeSet<Holding>) -> Vec<(MeasureId, Option<Batch>)> {
-        let stranded = self.measures().filter(|&measure| self.may_adopt(measure)).filter_map(|measure| {
-            let cells = || (0..).map(CellId).take(self.track(measure).policy.grid.cell_count());
-            let is_whole = |&batch: &Batch| cells().all(|cell| found.contains(&Holding { measure, cell, batch }));
-            let is_later = |batch: &Batch| {
-                *batch > self.stable(measure) && !self.lost_batches.iter().any(|lost| lost.contains(batch))
-            };
-            let batches = found.iter().filter(|it| (it.measure, it.cell) == (measure, CellId(0))).map(|it| it.batch);
-            (!is_whole(&self.stable(measure))).then(|| (measure, batches.filter(is_later).filter(is_whole).max()))
-        });
-        stranded.collect()
-    }
-
-    /// Makes the checkpoint at `batch` the stable one, in place of the jobs and updates that are in it.
-    pub(crate) fn adopt(&mut self, measure: MeasureId, batch: Batch) {
-        if !self.has(measure) || !self.may_adopt(measure) || batch <= self.stable(measure) {
-            return;
-        }
-        let (open_batch, index, now_ms) = (self.open_batch, self.end.index, self.now_ms);
-        let track = self.track_mut(measure);
-        let is_known = batch <= track.results.newest() || track.in_flight.iter().any(|it| it.job.batch == batch);
-        // Otherwise it was made after all that this log has, or has rightly.
-        let through = if is_known { batch } else { open_batch };
-        if !is_known {
-            track.close(through, false, index, now_ms);
-        }
-        track.skip_jobs_through(through);
-        let closed_at = track.trail.drop_through(through);
-        let part = self.seats.edit(measure);
-        (part.stable, part.pending) = (Checkpoint { batch, closed_at }, part.pending.filter(|&it| it > through));
-    }
-
-    fn may_adopt(&self, measure: MeasureId) -> bool {
-        let board = self.board();
-        board.measures[&measure].has_checkpoint()
-            && board.handover_from(measure).or(board.handover_to(measure)).is_none()
     }
 
     /// Gives new numbers to the open batch, and to every closed one that the lost history may have closed otherwise.
@@ -81,7 +39,7 @@ impl Ledger {
         // A position is also the version of a source, which a client may have kept from the lost history.
         self.position = Batch(0).in_generation(generation).0;
         for measure in self.measures() {
-            let is_adopted = self.may_adopt(measure) && self.stable(measure) > self.newest(measure);
+            let is_adopted = self.has_adopted(measure);
             let (track, position) = (self.tracks.get_mut(&measure).expect("it is a measure"), &mut self.position);
             track.renumber(renumber);
             // The lost history may have given the position of an uncommitted request to another of the same source.

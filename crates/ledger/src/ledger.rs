@@ -178,6 +178,8 @@ impl Ledger {
             Command::Place(moves) => moves.iter().for_each(|&step| self.make_move(step)),
             Command::Limit(limits) => self.limits = *limits,
             Command::Adopt(measure, batch) => self.adopt(*measure, *batch),
+            Command::AdoptMoved(from, to, noted, batch) => self.adopt_moved(*from, *to, noted, *batch),
+            Command::Strand(measure) => self.track_mut(*measure).is_stranded = true,
             Command::Begin(generation) => self.begin(*generation),
             Command::Precede(claimant) if self.may_precede(*claimant, self.now_ms) => self.precedence = Some(*claimant),
             Command::Save(_) | Command::Tick | Command::Precede(_) | Command::Found(_) => {}

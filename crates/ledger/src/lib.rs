@@ -22,6 +22,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod admission;
+mod adoption;
 mod batches;
 mod catalogue;
 mod cuts;
@@ -48,6 +49,7 @@ mod track;
 mod trail;
 
 pub use admission::{Obstacle, Verdict};
+pub use adoption::Remains;
 pub use catalogue::{FirstPlacement, NewGraph};
 pub use entry::{Answer, Closing, Command, Entry, Timestamp};
 pub use fences::Fences;

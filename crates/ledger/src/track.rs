@@ -38,6 +38,8 @@ pub(crate) struct Track {
     pub is_unfinished: bool,
     /// Whether its oldest job, or the move that leads to it, has been seen to fail whenever it is tried.
     pub is_halted: bool,
+    /// Whether a forced recovery has found no checkpoint of it, and its cells have not reported since.
+    pub is_stranded: bool,
     /// Whether the last request, claims aside, had no inserts.
     was_deleting: bool,
     /// When the newest job was closed, and the newest that had updates.
@@ -111,6 +113,7 @@ impl Track {
             in_flight: VecDeque::new(),
             is_unfinished: false,
             is_halted: false,
+            is_stranded: false,
             was_deleting: false,
             closed_ms: None,
             closed_updates_ms: None,
@@ -261,7 +264,7 @@ impl Track {
 
     fn take_reported(&mut self, report: &Finished) -> Option<InFlight> {
         self.in_flight.front().filter(|oldest| oldest.job.batch == report.batch)?;
-        self.is_halted = false;
+        (self.is_halted, self.is_stranded) = (false, false);
         self.in_flight.pop_front()
     }
 

@@ -70,7 +70,9 @@ pub use pieces::{ExportPart, FetchExport, FetchPiece, HoldLog, Lease, PartStart,
 pub use read::{Lookup, Newest, Published, Publishing, ReadError, Scan, ScanPage};
 pub use roundhouse_host::Vitals;
 pub use sources::{GetSource, ListSources, Positions, PositionsAt, SOURCE_POSITION_BYTES_MAX, SourceState, SourceStep};
-pub use status::{AskWitness, GetStatus, GetVitals, ListCheckpoints, MeasureStatus, Status, Testimony};
+pub use status::{
+    AskWitness, GetStatus, GetVitals, Inventory, ListCheckpoints, MeasureStatus, NotedLayout, Status, Testimony,
+};
 pub use write::{CloseBatch, CloseForAll, Producer, RESTORE_PREFIX, Receipt, Refusal, Request, Submit, Ticket};
 pub use zones::zones_in_turn;
 

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use roundhouse_model::{Batch, MeasureId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{FromLeader, Holding, Vitals};
+use crate::{FromLeader, Holding, MeasureBoard, Vitals};
 
 /// Asks the leader how the cluster is doing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,7 +48,27 @@ call!(77, AskWitness => Testimony);
 /// Asks a worker which checkpoints of this history are on its disk, checked or not. `None` if it cannot tell.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListCheckpoints(pub u64);
-call!(78, ListCheckpoints => Option<Vec<Holding>>);
+call!(78, ListCheckpoints => Option<Inventory>);
+
+/// The answer to [`ListCheckpoints`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Inventory {
+    /// The files.
+    pub checkpoints: Vec<Holding>,
+    /// What it has noted about some of them.
+    pub layouts: Vec<NotedLayout>,
+}
+
+/// What it takes to use the checkpoints of a graph that has moved, should the log lose that move.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NotedLayout {
+    /// The layout's number.
+    pub measure: MeasureId,
+    /// Its part of the board, at some time.
+    pub part: MeasureBoard,
+    /// The batch under which its export is kept. Those files are named like checkpoints, and are none.
+    pub export: Option<Batch>,
+}
 
 /// The answer to [`AskWitness`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
 use roundhouse_host::{Disk, Host};
-use roundhouse_ledger::{Command, Entry, Ledger};
+use roundhouse_ledger::{Command, Entry, Ledger, Membership, Remains};
 use roundhouse_model::NodeId;
 use roundhouse_plan::Plan;
 use roundhouse_protocol::{AskWitness, Board, ListCheckpoints, Status, Testimony};
@@ -137,18 +137,31 @@ impl LogNode {
         let call = &call;
         let ask = |node| async move { (node, self.host.call(node, call, ASK_TIMEOUT).await.ok().flatten()) };
         let mut answers = stream::iter(workers).map(ask).buffer_unordered(WORKERS_AT_ONCE);
-        let (mut found, mut silent) = (BTreeSet::new(), BTreeSet::new());
+        let (mut remains, mut silent, mut joins) = (Remains::default(), BTreeSet::new(), Vec::new());
         while let Some((node, answer)) = answers.next().await {
             silent.extend((answer.is_none() && !cluster.generation.lost.contains(&node)).then_some(node.0));
-            found.extend(answer.into_iter().flatten());
+            joins.extend(answer.as_ref().and_then(|_| self.lost_join(node)));
+            remains.add(answer.unwrap_or_default());
         }
-        let (stranded, mut inquiry) = (self.read(|ledger| ledger.stranded(&found)), self.inquiry.lock());
+        if !joins.is_empty() {
+            return joins;
+        }
+        let (adoptions, mut inquiry) = (self.read(|ledger| ledger.adoptions(&remains)), self.inquiry.lock());
         let is_late = inquiry.began_at.get_or_insert_with(Instant::now).elapsed() >= WORKER_PATIENCE;
-        let must_wait = stranded.iter().any(|(_, later)| later.is_none()) && !silent.is_empty() && !is_late;
+        let must_wait = adoptions.iter().any(|it| matches!(it, Command::Strand(_))) && !silent.is_empty() && !is_late;
         inquiry.obstacle =
             must_wait.then(|| format!("the forced recovery is waiting for checkpoints on nodes {silent:?}"));
-        let adoptions = stranded.into_iter().filter_map(|(measure, later)| Some(Command::Adopt(measure, later?)));
-        adoptions.chain([Command::Begin(cluster.generation.number)]).filter(|_| !must_wait).collect()
+        adoptions.into_iter().chain([Command::Begin(cluster.generation.number)]).filter(|_| !must_wait).collect()
+    }
+
+    /// The entry that adds `node` again, if it has joined in the lost history. It may have a checkpoint's only copies.
+    fn lost_join(&self, node: NodeId) -> Option<Command> {
+        let entry = self.plan.cluster().node(node).filter(|it| it.pending.is_none()).and(self.plan.entry(node))?;
+        let budget = self.plan.budget_for(&entry);
+        let join = Membership::Join(entry, budget);
+        let is_due =
+            |ledger: &Ledger| ledger.board().nodes.iter().all(|it| it.id != node) && ledger.check(&join).is_ok();
+        self.read(is_due).then_some(Command::Enrol(join))
     }
 
     async fn may_found(&self) -> bool {

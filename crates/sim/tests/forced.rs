@@ -256,25 +256,6 @@ fn a_log_from_before_a_replacement_goes_on_with_the_new_node() {
     sim.await_health();
 }
 
-/// Expected to fail: see the README's known issues.
-#[test]
-#[should_panic = "the batch is never published"]
-fn a_graph_that_the_lost_history_has_moved_or_dropped_publishes_what_it_saves() {
-    let (mut sim, [a, b, c]) = start(Cluster { checkpoint_every_bytes: Some(200), ..Cluster::of_size(3) });
-    publish(&mut sim, edges(1000..1100));
-    sim.run_for(Duration::from_secs(5));
-    let mut old_log = sim.machines.world.disk(c).copy();
-    old_log.0.retain(|name, _| name.starts_with("log-"));
-    let _dropping = sim.machines.send_plain(a, Method::DELETE, "/v1/graphs/compat", String::new());
-    sim.run_for(Duration::from_secs(20));
-    sim.machines.world.cut_power(c);
-    sim.machines.world.disk(c).restore(&old_log);
-    sim.machines.force_recovery(&[a, b]);
-    sim.machines.start_all();
-    sim.change_producer();
-    publish(&mut sim, edges(100..105));
-}
-
 /// A cluster that has stopped after nodes 3 and 4 replaced 1 and 2. Those two are emptied, and node 0 has its disk from before.
 fn put_back_from_before_two_replacements() -> (Simulation, DiskCopy) {
     let (mut sim, _) = start(Cluster::of_size(3));
@@ -322,5 +303,129 @@ fn so_it_does_if_the_power_fails_or_another_recovery_is_forced_meanwhile() {
         sim.machines.start_all();
         carry_on(&mut sim, &[]);
         sim.await_health();
+    }
+}
+
+fn log_of(sim: &mut Simulation, node: NodeId) -> DiskCopy {
+    let mut log = sim.machines.world.disk(node).copy();
+    log.0.retain(|name, _| name.starts_with("log-"));
+    log
+}
+
+/// Forces a recovery from `log` on `node`. All other files stay as they are.
+fn recover_from(sim: &mut Simulation, node: NodeId, log: DiskCopy) {
+    sim.machines.world.cut_power(node);
+    let mut files = sim.machines.world.disk(node).copy();
+    files.0.retain(|name, _| !name.starts_with("log-"));
+    files.0.extend(log.0);
+    sim.machines.world.disk(node).restore(&files);
+    let lost = Vec::from_iter(sim.machines.log_nodes().into_iter().filter(|&other| other != node));
+    sim.machines.force_recovery(&lost);
+    sim.machines.start_all();
+    sim.change_producer();
+}
+
+fn send(sim: &mut Simulation, method: Method, url: &str, body: &str) -> (u16, String) {
+    let mut task = sim.machines.send_plain(NodeId(0), method, url, body.into()).unwrap();
+    loop {
+        sim.step();
+        if let Some(reply) = task.poll() {
+            return reply.flatten().map(|(status, _, body)| (status, body)).unwrap();
+        }
+    }
+}
+
+/// Its data is gone, and an empty graph in its place would be a wrong answer.
+#[test]
+fn a_graph_that_the_lost_history_has_dropped_saves_nothing_and_says_why() {
+    for manual_batches in [false, true] {
+        let cluster = Cluster { checkpoint_every_bytes: Some(200), manual_batches, ..Cluster::of_size(3) };
+        let (mut sim, [.., kept]) = start(cluster);
+        publish(&mut sim, edges(1000..1100));
+        sim.run_for(Duration::from_secs(5));
+        let old_log = log_of(&mut sim, kept);
+        send(&mut sim, Method::DELETE, "/v1/graphs/compat", "");
+        sim.run_for(Duration::from_secs(20));
+        recover_from(&mut sim, kept, old_log);
+        let (write, end) = (sim.draft(edges(100..105)), sim.machines.world.now() + Duration::from_secs(20));
+        while sim.machines.world.now() < end {
+            assert!(!matches!(sim.ask(kept, write), Answer::Saved(_)), "it is acknowledged, and never published");
+        }
+        let (refusal, status) = (sim.ask(kept, write), send(&mut sim, Method::GET, "/v1/status", "").1);
+        assert!(matches!(&refusal, Answer::Error(429, why) if why.contains("no checkpoint")), "{refusal:?}");
+        assert!(status.contains("no checkpoint of graph compat"), "{status}");
+
+        // Other graphs do not wait for it, and it can be made again.
+        sim.change_producer();
+        let route = sim.draft_routes(vec![Update::insert(1, 2)]);
+        let batch = sim.resend(route).batch;
+        sim.run_for(Duration::from_secs(10));
+        assert!(matches!(sim.ask(kept, Ask::Top(When::AtLeast(batch))), Answer::Top(_)));
+        send(&mut sim, Method::DELETE, "/v1/graphs/compat", "");
+        assert_eq!(send(&mut sim, Method::PUT, "/v1/graphs/compat", r#"{"measure": "matching"}"#).0, 201);
+        sim.change_producer();
+        assert_eq!(publish(&mut sim, edges(100..105)).edges, 5);
+        sim.await_health();
+    }
+}
+
+#[test]
+fn a_graph_whose_keepers_are_late_for_the_recovery_goes_on_once_they_are_back() {
+    let (mut sim, _) = start(Cluster { checkpoint_every_bytes: Some(200), ..Cluster::of_size(9) });
+    publish(&mut sim, edges(1000..1100));
+    sim.run_for(Duration::from_secs(5));
+    sim.machines.force_recovery(&[]);
+    (3..9).for_each(|node| sim.machines.world.cut_power(NodeId(node)));
+    sim.run_for(Duration::from_secs(80));
+    sim.change_producer();
+    let write = sim.draft(edges(100..105));
+    assert!(matches!(sim.ask(NodeId(0), write), Answer::Error(429, _)));
+    sim.machines.start_all();
+    let receipt = sim.resend(write);
+    assert_eq!(sim.summary_through(receipt.batch).edges, 115);
+    sim.await_health();
+}
+
+/// The surviving log ends before the workers were added, or in the middle of the move.
+#[test]
+fn a_graph_that_the_lost_history_has_moved_goes_on_from_its_new_cells() {
+    for (manual_batches, is_in_the_move) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (checkpoint_every_bytes, spread_from_bytes) = (Some(200), Some(1));
+        let cluster = Cluster { checkpoint_every_bytes, spread_from_bytes, manual_batches, ..Cluster::of_size(3) };
+        let (mut sim, [.., kept]) = start(cluster);
+        let first = publish(&mut sim, edges(1000..1100));
+        // The other graph stays where it is, and loses its checkpoint too.
+        let save_route = |sim: &mut Simulation, depot| {
+            let route = sim.draft_routes((0..50).map(|_| Update::delete(depot, depot + 1)).collect());
+            sim.resend(route).batch
+        };
+        save_route(&mut sim, 0);
+        sim.run_for(Duration::from_secs(15));
+        let (mut old_log, move_count) = (log_of(&mut sim, kept), sim.machines.layouts.handovers.len());
+        (0..9).for_each(|_| sim.make(Change::AddWorker));
+        while sim.machines.layouts.handovers.len() == move_count {
+            sim.step();
+        }
+        if is_in_the_move {
+            sim.run_for(Duration::from_millis(20));
+            old_log = log_of(&mut sim, kept);
+        }
+        for first in (2000..2200).step_by(50) {
+            sim.run_for(Duration::from_secs(3));
+            save_route(&mut sim, first);
+            publish(&mut sim, edges(first..first + 50));
+        }
+        sim.run_for(Duration::from_secs(10));
+        recover_from(&mut sim, kept, old_log);
+        let route_batch = save_route(&mut sim, 0);
+        let newest = publish(&mut sim, edges(100..105));
+        assert!(newest.edges > 200 && newest.edges % 50 == 15 && newest.size == newest.edges, "{newest:?}");
+        sim.await_health();
+        let pairs = sim.ask(kept, Ask::Read(What::Pairs, When::Newest));
+        assert!(matches!(pairs, Answer::Result(_, Content::Pairs(pairs)) if pairs.len() as u64 == newest.size));
+        sim.run_for(Duration::from_secs(5));
+        assert!(matches!(sim.ask(kept, Ask::Top(When::AtLeast(route_batch))), Answer::Top(_)));
+        let old_pairs = sim.ask(kept, Ask::Read(What::Pairs, When::Exactly(first.batch)));
+        assert!(!matches!(old_pairs, Answer::Result(_, Content::Pairs(pairs)) if pairs.len() as u64 != first.size));
     }
 }

@@ -40,8 +40,21 @@ impl Survey<'_> {
                 self.ledger.name(*measure)
             )
         });
-        let mut all =
-            self.strangers().into_iter().chain(self.short_log()).chain(failures).chain(stalls).chain(shortfalls);
+        let stranded = self.ledger.graphs().filter(|&id| self.ledger.track(id).is_stranded).map(|id| {
+            format!(
+                "the forced recovery has found no checkpoint of graph {}, which may have been dropped in the lost history. It \
+                 takes no updates: start the workers that have one, or drop it and restore a backup",
+                self.ledger.name(id)
+            )
+        });
+        let mut all = self
+            .strangers()
+            .into_iter()
+            .chain(self.short_log())
+            .chain(stranded)
+            .chain(failures)
+            .chain(stalls)
+            .chain(shortfalls);
         let mut problems: Vec<String> = all.by_ref().take(PROBLEMS_MAX).collect();
         problems.extend(Some(all.count()).filter(|&more| more > 0).map(|more| format!("and {more} more")));
         problems

@@ -101,7 +101,7 @@ impl<'a> Survey<'a> {
         })
     }
 
-    /// A measure that waits for a cell which all its live nodes have given up, unless the ledger knows already.
+    /// A measure that waits for a cell which all its live nodes have given up, or is stranded, unless the ledger knows already.
     fn newly_halted(&self) -> Option<MeasureId> {
         let ledger = self.ledger;
         let halted = |&CellFailure { measure, cell, .. }: &CellFailure| {
@@ -113,7 +113,9 @@ impl<'a> Survey<'a> {
             let waiting = Some(importer.unwrap_or(measure)).filter(|&id| ledger.is_awaited(id))?;
             (!ledger.track(waiting).is_halted && ledger.seats.holders(duty).iter().all(is_hopeless)).then_some(waiting)
         };
-        self.failures().find_map(|(_, failure)| halted(failure))
+        let is_stranded =
+            |&id: &MeasureId| ledger.track(id).is_stranded && !ledger.track(id).is_halted && ledger.is_awaited(id);
+        self.failures().find_map(|(_, failure)| halted(failure)).or_else(|| ledger.graphs().find(is_stranded))
     }
 
     /// The members that have not been heard from lately.

@@ -3,8 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use roundhouse_host::Crew;
 use roundhouse_model::{Batch, CellId, MeasureId, NodeId};
-use roundhouse_protocol::{Board, Holding};
+use roundhouse_protocol::{Board, Holding, NotedLayout};
+use roundhouse_store::layouts;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::RETRY_PAUSE;
@@ -19,9 +21,11 @@ const FAR_BEHIND_BATCHES: u64 = 8;
 /// Fetches what this node should hold and does not, and drops what a newer stable checkpoint or a drop has made needless.
 pub(crate) async fn keep(shared: &Arc<Shared>) {
     let (mut boards, files) = (shared.board.clone(), &shared.checkpoint_files);
+    let mut noted = Vec::new();
     loop {
         sleep(RETRY_PAUSE).await;
         let Some(board) = boards.borrow_and_update().clone() else { continue };
+        note_layouts(shared, &board, &mut noted).await;
         let needless = files.held().into_iter().chain(files.unproved()).filter(|&which| is_needless(&board, which));
         let (leased, free): (Vec<_>, Vec<_>) = needless.partition(|&which| files.leases.cover(which, Instant::now()));
         for which in free {
@@ -43,6 +47,27 @@ pub(crate) async fn keep(shared: &Arc<Shared>) {
                 shared.stirring().await;
             }
         }
+    }
+}
+
+/// Notes on the disk the layouts that moves have made or ended, unless they are those `noted` already.
+///
+/// A log that has lost a move knows nothing of the new layout, and the old one's checkpoints are gone. Only the keepers of a
+/// layout's first cell note it: no checkpoint is whole without one of them.
+async fn note_layouts(shared: &Shared, board: &Board, noted: &mut Vec<(MeasureId, Option<Batch>)>) {
+    let kept = board.measures.iter().filter(|(_, part)| part.keepers[0].contains(&shared.host.id()));
+    let due = Vec::from_iter(kept.filter_map(|(&measure, part)| {
+        let export = board.handover_from(measure).and_then(|handover| handover.saved_as);
+        (export.is_some() || !part.graph.former_ids.is_empty()).then_some((measure, export))
+    }));
+    if due == *noted {
+        return;
+    }
+    let note = |&(measure, export)| NotedLayout { measure, part: board.measures[&measure].clone(), export };
+    let (notes, disk, history) = (Vec::from_iter(due.iter().map(note)), shared.host.disk().clone(), board.history);
+    // If it fails, it is tried again at the next look.
+    if shared.host.blocking_on(Crew::Syncs, move || layouts::write(&*disk, history, &notes)).await.is_ok() {
+        *noted = due;
     }
 }
 

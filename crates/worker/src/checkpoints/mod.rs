@@ -13,7 +13,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roundhouse_host::{File, Host};
-use roundhouse_protocol::{Holding, ListCheckpoints};
+use roundhouse_protocol::{Holding, Inventory, ListCheckpoints};
+use roundhouse_store::layouts;
 use tokio::time::sleep;
 
 use crate::shared::Shared;
@@ -34,7 +35,13 @@ pub(crate) fn serve_lists(host: &Host) {
     let asked = host.clone();
     host.serve(move |_, ListCheckpoints(history)| {
         let (host, disk) = (asked.clone(), asked.disk().clone());
-        async move { host.blocking(move || files::list(&*disk, history).ok()).await }
+        let list = move || {
+            Some(Inventory {
+                checkpoints: files::list(&*disk, history).ok()?,
+                layouts: layouts::read(&*disk, history).ok()?,
+            })
+        };
+        async move { host.blocking(list).await }
     });
 }
 

@@ -1,0 +1,31 @@
+//! The file in which a node notes the layouts that its checkpoints belong to. Only a forced recovery reads it.
+
+use std::io;
+
+use roundhouse_host::{Disk, is_damage};
+use roundhouse_protocol::NotedLayout;
+
+const NAME: &str = "layouts";
+const DRAFT_NAME: &str = "layouts.new";
+
+/// Replaces the file, so that a crash leaves the old one or the new one.
+pub fn write(disk: &dyn Disk, history: u64, layouts: &[NotedLayout]) -> io::Result<()> {
+    let (bytes, file) = (postcard::to_stdvec(&(history, layouts)).map_err(io::Error::other)?, disk.create(DRAFT_NAME)?);
+    file.append(&bytes)?;
+    file.append(&crc32fast::hash(&bytes).to_le_bytes())?;
+    file.sync()?;
+    disk.rename(DRAFT_NAME, NAME)?;
+    disk.sync_names()
+}
+
+/// What the file holds: nothing if it is missing, damaged or of another history.
+pub fn read(disk: &dyn Disk, history: u64) -> io::Result<Vec<NotedLayout>> {
+    let read = disk.open(NAME).and_then(|file| {
+        let mut bytes = vec![0; file.len_bytes()? as usize];
+        file.read_at(0, &mut bytes).map(|()| bytes)
+    });
+    let bytes = read.or_else(|error| if is_damage(&error) { Ok(Vec::new()) } else { Err(error) })?;
+    let sound = bytes.split_last_chunk().filter(|&(body, &sum)| crc32fast::hash(body) == u32::from_le_bytes(sum));
+    let noted = sound.and_then(|(body, _)| postcard::from_bytes::<(u64, Vec<NotedLayout>)>(body).ok());
+    Ok(noted.filter(|&(owner, _)| owner == history).map(|(_, layouts)| layouts).unwrap_or_default())
+}
