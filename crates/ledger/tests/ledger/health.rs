@@ -2,9 +2,10 @@
 
 use roundhouse_ledger::leader::{Roll, Survey, Waits};
 use roundhouse_ledger::{Command, Membership};
-use roundhouse_model::NodeId;
+use roundhouse_model::{CellId, NodeId};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING, Plan};
+use roundhouse_protocol::Holding;
 
 use crate::bench::{Bench, delete, report};
 use crate::crew::Crew;
@@ -67,6 +68,29 @@ fn three_nodes_are_not_healthy_until_the_log_and_the_checkpoints_are_on_all_of_t
     assert!(crew.problems().concat().contains("checkpoint"));
     crew.run_ms(10_000);
     assert!(crew.problems().is_empty() && crew.holders().values().all(|nodes| nodes.len() == 3));
+}
+
+/// Its last heartbeat still counts towards a pending checkpoint, which is as if it had been lost a moment later.
+#[test]
+fn a_keeper_that_is_lost_at_any_moment_of_a_checkpoint_costs_one_copy_and_health() {
+    for (node_count, delay_ms) in [3, 4, 9].into_iter().flat_map(|count| (0..16).map(move |step| (count, 100 * step))) {
+        let mut crew = Crew::new(Cluster::of_size(node_count), 0);
+        crew.bench.save(delete(MATCHING)).unwrap();
+        crew.bench.run(false, [0, 0]);
+        crew.run_ms(delay_ms);
+        crew.kill(crew.bench.ledger.board().measures[&MATCHING].keepers[0][0]);
+        for waited_ms in (100..15_000).step_by(100) {
+            crew.run_ms(100);
+            let batch = crew.bench.ledger.board().measures[&MATCHING].stable.batch;
+            let count = crew.holders().get(&Holding { measure: MATCHING, cell: CellId(0), batch }).map_or(0, Vec::len);
+            let is_healthy = waited_ms >= 2_000 && crew.problems().is_empty();
+            assert!(
+                count >= if is_healthy { 3 } else { 2 },
+                "{count} copies on {node_count} nodes after {delay_ms} ms"
+            );
+        }
+        assert_eq!(crew.bench.ledger.board().measures[&MATCHING].stable.batch.0, 2);
+    }
 }
 
 #[test]

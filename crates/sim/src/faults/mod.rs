@@ -63,14 +63,26 @@ pub(crate) struct Nemesis {
     fragile_since: Option<Duration>,
     /// How many handovers it has seen begin.
     handover_count: usize,
+    has_been_healthy: bool,
     /// Whether a cramped cluster has lost a worker, and not been healthy since.
     pub(crate) is_replacing: bool,
 }
 
 impl Nemesis {
     pub(crate) fn new(rng: Rng, mischief: Mischief) -> Self {
-        let (next_at, planned, active, backups, fragile_since, handover_count) = Default::default();
-        Self { rng, mischief, next_at, planned, active, backups, fragile_since, handover_count, is_replacing: false }
+        let (next_at, planned, active, backups, fragile_since, handover_count, has_been_healthy) = Default::default();
+        Self {
+            rng,
+            mischief,
+            next_at,
+            planned,
+            active,
+            backups,
+            fragile_since,
+            handover_count,
+            has_been_healthy,
+            is_replacing: false,
+        }
     }
 
     /// Ends and begins the faults whose time has come, and perhaps plans more.
@@ -78,6 +90,7 @@ impl Nemesis {
         let now = sim.machines.world.now();
         self.end_by(now, &mut sim.machines);
         if let Some((asked_at, health)) = &sim.clients.shared.health {
+            self.has_been_healthy |= health.healthy;
             self.fragile_since.take_if(|since| health.healthy && *since < *asked_at);
         }
         self.is_replacing &= self.fragile_since.is_some();
@@ -102,8 +115,8 @@ impl Nemesis {
             }
         }
         for blow in self.planned.extract_if(.., |blow| blow.begins_at <= now).collect::<Vec<_>>() {
-            // Before a cluster has saved anything, a foreign disk looks just like the last that is left of it.
-            let is_early = blow.fault == Fault::ForeignDisk && sim.clients.shared.shown_batch == 0;
+            // Until the founding has reached all logs, a foreign disk looks just like the only one that it has reached.
+            let is_early = blow.fault == Fault::ForeignDisk && !self.has_been_healthy;
             let is_unfair = blow.fault == Fault::LoseForGood && is_giving_up_room(sim);
             if self.is_allowed(blow, &sim.machines) && !is_early && !is_unfair {
                 self.victims(blow, sim).into_iter().for_each(|node| self.strike(Blow { node, ..blow }, sim));

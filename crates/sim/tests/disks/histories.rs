@@ -81,6 +81,25 @@ fn one_foreign_disk_or_some_of_its_files_cost_the_others_nothing() {
 }
 
 #[test]
+fn so_does_one_that_comes_as_soon_as_a_new_cluster_is_healthy() {
+    for node in [0, 1, 2].map(NodeId) {
+        let foreign = foreign_disk(&cutting(3), node);
+        for (seed, is_restarted) in [(3, false), (4, true), (5, false), (6, true)] {
+            let mut sim = Simulation::start(&cutting(3), seed);
+            sim.await_health();
+            if is_restarted {
+                stop_all(&mut sim);
+            }
+            sim.machines.world.cut_power(node);
+            sim.machines.world.disk(node).restore(&foreign);
+            sim.machines.start_all();
+            publish(&mut sim, 0..1);
+            sim.finish().unwrap();
+        }
+    }
+}
+
+#[test]
 fn a_foreign_log_is_set_aside_and_not_removed() {
     let (node, mut sim) = (NodeId(1), Simulation::start(&cutting(3), 1));
     let foreign = foreign_disk(&cutting(3), node);
