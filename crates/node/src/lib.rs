@@ -27,12 +27,11 @@ use roundhouse_host::Host;
 use roundhouse_plan::Plan;
 use roundhouse_protocol::{Board, LogClient, Pulse};
 use roundhouse_rounds::Kinds;
-use roundhouse_sequencer::Sequencer;
 use roundhouse_worker::Worker;
 use tokio::sync::watch;
 
 pub use kinds::{BetweennessKind, MatchingKind, kinds};
-pub use roundhouse_sequencer::Sighting;
+pub use roundhouse_sequencer::{Sequencer, Sighting};
 
 /// All that a node is made from.
 pub struct Node {
@@ -54,6 +53,8 @@ pub struct Started {
     pub board: watch::Receiver<Option<Arc<Board>>>,
     /// How far it has been told that the log has come, if it is a witness.
     pub sighting: watch::Receiver<Option<Sighting>>,
+    /// Its part of the log, if it has one.
+    pub sequencer: Option<Sequencer>,
 }
 
 impl Node {
@@ -107,10 +108,17 @@ impl Node {
             }),
         });
 
+        let log_node = sequencer.clone();
         let caught_up = Arc::new(move || {
-            sequencer.as_ref().is_none_or(Sequencer::is_caught_up) && worker.as_ref().is_none_or(Worker::is_ready)
+            log_node.as_ref().is_none_or(Sequencer::is_caught_up) && worker.as_ref().is_none_or(Worker::is_ready)
         });
         let gateway = roundhouse_gateway::Parts { host, plan, log, board: board.clone(), caught_up, kinds };
-        Started { routes: roles.gateway.then(|| roundhouse_gateway::router(gateway)), is_at_rest, board, sighting }
+        Started {
+            routes: roles.gateway.then(|| roundhouse_gateway::router(gateway)),
+            is_at_rest,
+            board,
+            sighting,
+            sequencer,
+        }
     }
 }

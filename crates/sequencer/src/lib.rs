@@ -98,6 +98,11 @@ impl Sequencer {
     pub fn is_caught_up(&self) -> bool {
         self.0.status.borrow().is_caught_up
     }
+
+    /// Whether it is the log's only voter, and so needs no other node to commit.
+    pub fn votes_alone(&self) -> bool {
+        self.0.log.voters().is_ok_and(|voters| voters == [self.0.host.id()])
+    }
 }
 
 fn listing(plan: &Plan) -> Listing {

@@ -7,7 +7,7 @@ use axum::Router;
 use axum::http::Method;
 use roundhouse_betweenness::Effort;
 use roundhouse_model::{Generation, NodeId};
-use roundhouse_node::{BetweennessKind, MatchingKind, Node, kinds};
+use roundhouse_node::{BetweennessKind, MatchingKind, Node, Sequencer, kinds};
 use roundhouse_plan::{Cluster, Plan};
 use roundhouse_rounds::{Figures, Kind, Kinds, Layout, Measure, Setup};
 use roundhouse_sim_machine::{Task, Weather, World};
@@ -33,6 +33,7 @@ pub struct Machines {
     /// What the nodes' betweenness may spend.
     effort: Effort,
     routes: BTreeMap<NodeId, Router>,
+    sequencers: BTreeMap<NodeId, Sequencer>,
 }
 
 impl Machines {
@@ -48,6 +49,7 @@ impl Machines {
             slowness_ms: 1,
             effort,
             routes: BTreeMap::new(),
+            sequencers: BTreeMap::new(),
         };
         machines.start_all();
         machines
@@ -75,6 +77,11 @@ impl Machines {
         self.nodes().into_iter().filter(is_beside).collect()
     }
 
+    /// Whether nothing that `node` sends can reach another, and it is no majority of the log by itself.
+    pub(crate) fn is_cut_off(&self, node: NodeId) -> bool {
+        self.world.is_muted(node) && !self.sequencers.get(&node).is_some_and(Sequencer::votes_alone)
+    }
+
     /// Ends `node` for good.
     pub fn destroy(&mut self, node: NodeId) {
         self.world.cut_power(node);
@@ -94,6 +101,7 @@ impl Machines {
         }
         let started = self.world.start(node, |host| Node { host, plan, kinds }.start());
         self.routes.extend(started.routes.map(|routes| (node, routes)));
+        self.sequencers.extend(started.sequencer.map(|sequencer| (node, sequencer)));
         self.layouts.follow(node, started.board);
         self.world.set_slowness(node, self.slowness_ms);
     }

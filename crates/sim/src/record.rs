@@ -58,7 +58,7 @@ pub struct Exchange {
     pub ended: Moment,
     /// The answer.
     pub answer: Answer,
-    /// From beginning to end, nothing that the gateway sent could reach another node.
+    /// From beginning to end, nothing that the gateway sent could reach another node, and it was not the log's only voter.
     pub was_cut_off: bool,
 }
 

@@ -12,7 +12,7 @@ use roundhouse_model::{Grid, NodeId, Update};
 use roundhouse_node::kinds;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING, Plan};
 use roundhouse_protocol::{Board, LogClient};
-use roundhouse_sim::{Change, Simulation};
+use roundhouse_sim::{Answer, Change, Simulation};
 use roundhouse_worker::{Parts, Worker};
 use serde_json::Value;
 use tokio::sync::watch;
@@ -93,6 +93,28 @@ fn the_first_nodes_disk_may_be_lost_as_soon_as_the_third_has_been_added() {
     let saved = sim.save(lone_edges(100..200));
     assert_eq!(sim.summary_through(saved.batch).edges, 200);
     sim.finish().unwrap();
+}
+
+#[test]
+fn the_first_node_saves_alone_until_the_second_votes_and_never_after() {
+    for (delay, is_voting) in [(Duration::ZERO, false), (5 * SECOND, true)] {
+        let mut sim = Simulation::start(&Cluster::of_size(1), 1);
+        sim.save(lone_edges(0..10));
+        sim.begin(Change::AddWorker);
+        sim.run_for(delay);
+        sim.machines.world.partition(&[NodeId(0)], &[NodeId(1)]);
+        let write = sim.draft(lone_edges(10..20));
+        assert_eq!(matches!(sim.ask(NodeId(0), write), Answer::Saved(_)), !is_voting);
+        assert_eq!(sim.record().exchanges.iter().rfind(|it| it.ask == write).unwrap().was_cut_off, is_voting);
+        sim.machines.mend();
+        sim.resend(write);
+        while sim.is_operating() {
+            sim.step();
+        }
+        sim.machines.world.cut_power(NodeId(0));
+        sim.machines.world.disk(NodeId(0)).wipe();
+        sim.finish().unwrap();
+    }
 }
 
 #[test]

@@ -82,7 +82,7 @@ impl Clients {
     }
 
     pub(crate) fn send(&mut self, gateway: NodeId, ask: Ask, patience: Duration, machines: &Machines) -> Flight {
-        let (sent, was_cut_off) = (self.moment(machines), machines.world.is_muted(gateway));
+        let (sent, was_cut_off) = (self.moment(machines), machines.is_cut_off(gateway));
         let record = &mut self.shared.record;
         record.exchanges.push(Exchange { gateway, ask, sent, ended: sent, answer: Answer::Silence, was_cut_off });
         let task = machines.send(gateway, ask, record);
