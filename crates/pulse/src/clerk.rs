@@ -55,6 +55,11 @@ impl Clerk {
         (call, draft)
     }
 
+    /// Whether a call with `pulse_count` pulses would be longer than usual, for want of a base.
+    pub(crate) fn would_say_all(&self, pulse_count: usize) -> bool {
+        self.base.is_none() && pulse_count > TURNS_PER_CALL
+    }
+
     /// Takes the leader's answer. The next call is in full if it has not understood, or if old members fill the roster.
     pub(crate) fn settle(&mut self, draft: Draft, is_understood: bool) {
         if !is_understood || draft.roster.is_full() {

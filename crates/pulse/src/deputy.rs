@@ -189,6 +189,11 @@ impl Deputy {
     /// sign of life.
     async fn deliver(&self, pulses: BTreeMap<NodeId, DatedPulse>) -> FromLeader<Bulletin> {
         let deadline = Instant::now() + FORWARD_TIMEOUT;
+        // Until there is a leader, every call is sent again and again. All nodes' pulses in full would swamp the candidate.
+        if self.contact() == Contact::Lost && self.clerk.lock().would_say_all(pulses.len()) {
+            let (empty, _) = self.clerk.lock().word(BTreeMap::new(), u64::MAX);
+            self.log.ask_once(&empty, FORWARD_TIMEOUT).await?;
+        }
         loop {
             let (call, draft) = self.clerk.lock().word(pulses.clone(), self.board_version());
             let mut bulletin = self.log.ask_once(&call, deadline - Instant::now()).await?;
