@@ -1,0 +1,289 @@
+//! Every kind of entry, in any order, late and repeated. A panic in the ledger would come again at every start.
+
+use std::collections::BTreeMap;
+
+use roundhouse_ledger::leader::{Pace, Survey, Turn, Waiters};
+use roundhouse_ledger::{
+    Answer, Closing, Command, Entry, Ledger, Limits, Mark, Membership, NewGraph, Obstacle, Regrid, Standing, Timestamp,
+};
+use roundhouse_model::{Batch, Coin, Grid, MeasureId, NodeId};
+use roundhouse_plan::budget::MIB;
+use roundhouse_plan::{Cluster, MATCHING};
+use roundhouse_protocol::{DropGraph, Finished, NodeEntry, Receipt, Request, SourceStep, Ticket, Watch};
+use roundhouse_rounds::Need;
+
+use crate::bench::{delete, from, insert, outcome, report};
+use crate::crew::Crew;
+
+const INSERT_BYTES_MAX: u64 = 3 * MIB;
+const NAMES: [&str; 4] = ["compat", "routes", "a", "b"];
+
+struct Story {
+    crew: Crew,
+    coin: Coin,
+    toss_count: u64,
+    /// It gets the same entries, and is saved and loaded in between.
+    reloaded: Ledger,
+    /// Every command that was ever thought of. Any may reach the log at any later time.
+    past: Vec<Command>,
+    /// For each graph's name and id, the batch of each applied request and what it adds. One that adds nothing deletes all.
+    applied: BTreeMap<(String, u64), Vec<(Batch, u64)>>,
+    last_receipt: Option<Receipt>,
+}
+
+impl Story {
+    fn new(seed: u64) -> Self {
+        let (manual_batches, twins) = (seed.is_multiple_of(2), Some(seed.is_multiple_of(3)));
+        let crew = Crew::new(Cluster { manual_batches, twins, ..Cluster::of_size(3 + (seed % 5) as u32) }, 0);
+        let (reloaded, (past, applied)) = (crew.bench.ledger.clone(), Default::default());
+        Self { crew, coin: Coin::new(seed), toss_count: 0, reloaded, past, applied, last_receipt: None }
+    }
+
+    fn ledger(&self) -> &Ledger {
+        &self.crew.bench.ledger
+    }
+
+    fn survey(&self) -> Survey<'_> {
+        Survey::new(self.ledger(), &self.crew.roll, self.crew.bench.now_ms)
+    }
+
+    fn below(&mut self, bound: usize) -> usize {
+        self.toss_count += 1;
+        self.coin.below(self.toss_count, bound as u64) as usize
+    }
+
+    fn pick<T>(&mut self, choices: impl IntoIterator<Item = T>) -> Option<T> {
+        let mut choices = Vec::from_iter(choices);
+        (!choices.is_empty()).then(|| choices.swap_remove(self.below(choices.len())))
+    }
+
+    fn commit(&mut self, command: Command) -> Answer {
+        let stamp = Timestamp { at_ms: self.crew.bench.now_ms, ..self.ledger().stamp() };
+        let fullness = self.ledger().fullness();
+        let twins_answer = self.reloaded.apply(stamp.committed + 1, &Entry { stamp, command: command.clone() });
+        let answer = self.crew.bench.commit(command.clone());
+        assert_eq!(answer, twins_answer);
+        if matches!(command, Command::Begin(_)) {
+            self.renumber();
+        }
+        if let (Command::Save(requests), Answer::Saved(fates)) = (&command, &answer) {
+            requests.iter().zip(fates).for_each(|(request, fate)| self.note(request, fate.as_ref().ok()));
+        }
+        // These two count something twice for a while that no node holds twice: its overheads, or the refused cells.
+        let counts_twice = matches!(command, Command::Regrid(_) | Command::Reimport(_));
+        assert!(counts_twice || self.ledger().fullness() <= fullness.max(1.0), "{command:?} gives out too much room");
+        answer
+    }
+
+    fn note(&mut self, request: &Request, receipt: Option<&Receipt>) {
+        let Some(&receipt) = receipt.filter(|it| self.last_receipt.is_none_or(|last| it.position > last.position))
+        else {
+            return;
+        };
+        assert!(self.last_receipt.replace(receipt).is_none_or(|last| last.batch <= receipt.batch));
+        if !request.only_moves_source() && self.ledger().has(request.measure) {
+            let bytes = request.reserve_bytes.first().map_or(0, |&(_, bytes)| bytes);
+            self.applied.entry(self.id(request.measure)).or_default().push((receipt.batch, bytes));
+        }
+    }
+
+    /// Follows a forced recovery, which gives new numbers to the batches that no result proves.
+    fn renumber(&mut self) {
+        let news = self.ledger().news(&Watch { gateway: NodeId(0), after: None, version: 0, wait_ms: 0 });
+        let (lost, generation) = (news.lost_batches.last().unwrap(), self.ledger().generation());
+        let unproved = self.applied.values_mut().flatten().filter(|(batch, _)| lost.contains(batch));
+        unproved.for_each(|(batch, _)| *batch = batch.in_generation(generation));
+        self.last_receipt = Some(Receipt { batch: Batch(0), position: self.last_receipt.map_or(0, |it| it.position) });
+    }
+
+    fn id(&self, measure: MeasureId) -> (String, u64) {
+        (self.ledger().name(measure).into(), self.ledger().board().measures[&measure].graph.id)
+    }
+
+    /// What a cell takes after the job of `batch`, and the most that all later updates can add.
+    fn bytes(&self, measure: MeasureId, batch: Batch) -> [u64; 2] {
+        let mut sums = [0; 2];
+        for &(at, bytes) in self.applied.get(&self.id(measure)).into_iter().flatten() {
+            let sum = &mut sums[usize::from(at > batch)];
+            *sum = if bytes == 0 && at <= batch { 0 } else { *sum + bytes };
+        }
+        sums
+    }
+
+    fn need(&self, measure: MeasureId) -> Need {
+        Need { cell_bytes: self.bytes(measure, self.ledger().newest(measure)).iter().sum(), ..Need::default() }
+    }
+
+    fn request(&mut self, measure: MeasureId) -> Request {
+        let request = match self.below(8) {
+            0 => delete(measure),
+            1 => Request { job_share: Request::WHOLE_JOB / 3, ..insert(measure, 1) },
+            _ => insert(measure, 1 + self.below(INSERT_BYTES_MAX as usize) as u64),
+        };
+        let version = self.ledger().source(measure, "s").map_or(0, |state| state.version());
+        let source = Some(SourceStep { name: "s".into(), version, position: Some("p".into()), fingerprint: 0 });
+        match self.below(12) {
+            0 => from(&format!("p{}", self.below(40)), 1 + self.below(2) as u64, 0, request),
+            1 => Request { source, ..request },
+            2 => Request { source, update_count: 0, has_deletes: false, ..delete(measure) },
+            3 => Request { ticket: self.pick([Ticket::Renewal, Ticket::Held(3), Ticket::Lent(1)]), ..request },
+            _ => request,
+        }
+    }
+
+    /// The report that the cells of `measure` owe, if the ledger would take it now.
+    fn next_report(&self, measure: MeasureId) -> Option<Finished> {
+        let ledger = self.ledger();
+        let mut after = ledger.board().measures[&measure].stable.closed_at;
+        while after.0 < ledger.stamp().committed {
+            let stretch = ledger.stretch(measure, after).unwrap();
+            for (index, mark) in stretch.marks {
+                assert!(index.0 > ledger.cut() || !matches!(mark, Mark::Saved { .. }), "a replay needs what is cut");
+                let Mark::Closed(job) = mark else { continue };
+                let report = report(measure, job.batch, self.bytes(measure, job.batch)[0]);
+                if ledger.standing(&report) == Standing::Next {
+                    return Some(report);
+                }
+            }
+            after = stretch.through;
+        }
+        None
+    }
+
+    fn new_graph(&mut self, name: &str) -> NewGraph {
+        let (is_urgent, grid) = (self.below(3) > 0, Grid::new(1, 1 + self.below(3) as u16));
+        let plan = self.crew.bench.plan.for_members(self.ledger().staying_members());
+        let ((layout, policy), definition) = (plan.shape(is_urgent, grid), plan.first_graph(MATCHING).definition);
+        NewGraph { name: name.into(), definition, layout, policy, empty: outcome(0), ticket: None, placing: None }
+    }
+
+    fn regrid(&mut self, from: MeasureId) -> Option<Command> {
+        let (new, need) = (self.new_graph(""), self.need(from));
+        let (layout, policy, placement) = (new.layout, new.policy, self.survey().place(&new)?);
+        let saved_updates = self.ledger().graph_state(self.ledger().name(from))?.saved_updates;
+        let regrid = Regrid { from, layout, policy, placement, need, saved_updates, update_bytes: INSERT_BYTES_MAX };
+        self.ledger().is_graph(from).then(|| Command::Regrid(Box::new(regrid)))
+    }
+
+    fn change_of_members(&mut self) -> Option<Command> {
+        let node = self.pick(self.ledger().board().nodes.clone())?;
+        let joining = NodeEntry { id: NodeId(self.below(12) as u32), ..node.clone() };
+        let resized = NodeEntry { memory_bytes: (40 + self.below(60) as u64) * MIB, ..node.clone() };
+        let budget = |entry| self.crew.bench.plan.budget_for(entry);
+        self.pick([
+            Command::Enrol(Membership::Join(joining.clone(), budget(&joining))),
+            Command::Enrol(Membership::Drain(node.id)),
+            Command::Enrol(Membership::LeaveLog(node.id)),
+            Command::Resize(vec![(node.id, resized.memory_bytes, budget(&resized))]),
+        ])
+    }
+
+    /// Something that a leader might propose now.
+    fn think(&mut self) -> Option<Command> {
+        let name = self.pick(NAMES)?;
+        let Some(measure) = self.pick(self.ledger().measures()).filter(|_| self.below(30) > 0) else {
+            let new = self.new_graph(name);
+            return self.survey().place(&new).map(|placement| Command::Create(Box::new(new), placement));
+        };
+        let joining = Vec::from_iter(self.ledger().measures().filter(|_| self.below(3) > 0));
+        let count = 1 + self.below(4);
+        match self.below(100) {
+            0..22 => Some(Command::Save((0..count).map(|_| self.request(measure)).collect())),
+            22..32 => Some(Command::Close(Closing { joining, frees_room: count == 1, is_for_backup: count == 2 })),
+            32..56 => self.next_report(measure).map(Command::Publish),
+            56..64 => Some(Command::Stabilize(measure, self.ledger().board().measures[&measure].pending?)),
+            64..70 => self.regrid(measure),
+            70..73 => self.ledger().remedies([Obstacle::Past, Obstacle::Reservations][count % 2]).pop(),
+            73..76 => Some(Command::Weighed(measure, self.ledger().weighing(measure)?, self.need(measure))),
+            76 => Some(Command::Reimport(measure)),
+            77 => Some(Command::SaveExport(measure, Vec::new())),
+            78 => Some(Command::Halt(measure)),
+            79 if count == 1 => Some(Command::Drop(DropGraph { name: name.into(), ..DropGraph::default() })),
+            79 if count == 2 => Some(Command::Begin(self.ledger().generation() + 1)),
+            79 => Some(Command::NoteFull),
+            80 | 81 => self.change_of_members(),
+            82 | 83 => self.precede(measure),
+            84..90 => self.survey().chore(Limits::default()),
+            90..93 => Some(Command::Place(self.survey().rescues())),
+            _ => Some(Command::Place(self.survey().upkeep())),
+        }
+    }
+
+    fn precede(&mut self, measure: MeasureId) -> Option<Command> {
+        let (request, now_ms, mut waiters) = (self.request(measure), self.crew.bench.now_ms, Waiters::default());
+        let mut refuse = |at_ms| waiters.refused(self.ledger(), &request, Obstacle::Past, at_ms);
+        refuse(now_ms - 2_000).or(refuse(now_ms)).map(Command::Precede)
+    }
+
+    fn pass_ms(&mut self, ms: u64) {
+        self.crew.bench.now_ms += ms;
+        for NodeEntry { id, .. } in self.ledger().board().nodes.clone() {
+            if !self.crew.down.contains(&id) {
+                let pulse = self.crew.pulse(id);
+                self.crew.roll.hear(&self.crew.bench.ledger, pulse, self.crew.bench.now_ms);
+            }
+        }
+    }
+
+    fn step(&mut self) {
+        let (ms, node) = (self.pick([0, 10, 100, 100, 1_000]).unwrap(), NodeId(self.below(200) as u32));
+        if !self.crew.down.remove(&node) && self.crew.down.len() < 2 && node.0 < 8 {
+            self.crew.kill(node);
+        }
+        self.pass_ms(ms);
+        let command = self.think();
+        self.past.extend(command.clone());
+        let late = self.past.len().checked_sub(1 + self.pick([0, 1, 2, 5, 10, 30, 100]).unwrap());
+        let late = late.map(|at| self.past[at].clone());
+        if let Some(command) = if self.below(5) == 0 { late } else { command } {
+            self.commit(command);
+        }
+        if self.below(10) == 0 {
+            let saved = postcard::to_stdvec(&self.reloaded).unwrap();
+            assert!(saved == postcard::to_stdvec(self.ledger()).unwrap(), "a reload has changed the ledger");
+            self.reloaded = postcard::from_bytes(&saved).unwrap();
+            let survey = self.survey();
+            let _only_not_to_panic = (survey.problems(), survey.warnings(&Default::default()), survey.measures());
+            self.ledger().news(&Watch { gateway: node, after: None, version: 0, wait_ms: 0 });
+        }
+    }
+
+    /// With no more faults or requests, every move must end and every update be published.
+    fn settle(&mut self, seed: u64) {
+        self.crew.down.clear();
+        for _ in 0..100 {
+            self.pass_ms(500);
+            for measure in self.ledger().measures() {
+                self.next_report(measure).map(|report| self.commit(Command::Publish(report)));
+            }
+            self.survey().chore(Limits::default()).map(|chore| self.commit(chore));
+            self.commit(Command::Place(self.survey().upkeep()));
+            if let Turn::Close(closing) = Pace::default().turn(self.ledger(), self.crew.bench.now_ms) {
+                self.commit(Command::Close(closing));
+            }
+            let is_waiting = |name: &&str| self.ledger().graph_state(name).is_some_and(|it| it.unpublished_updates > 0);
+            if !NAMES.iter().any(is_waiting) && self.ledger().board().handovers.is_empty() {
+                return;
+            }
+            if self.crew.bench.plan.cluster().manual_batches {
+                self.commit(Command::Close(Closing::default()));
+            }
+        }
+        panic!("seed {seed} never settles: {:?}", self.ledger().board());
+    }
+}
+
+#[test]
+fn no_order_of_entries_breaks_the_ledger_and_no_reload_changes_it() {
+    let mut handover_count = 0;
+    for seed in 0..120 {
+        let mut story = Story::new(seed);
+        for _ in 0..1_000 {
+            let under_way = story.ledger().board().handovers.len();
+            story.step();
+            handover_count += under_way.saturating_sub(story.ledger().board().handovers.len());
+        }
+        story.settle(seed);
+    }
+    assert!(handover_count > 200, "only {handover_count} moves have ended");
+}
