@@ -153,7 +153,8 @@ fn first_cluster(machines: &Machines) -> Cluster {
 }
 
 fn foreign_disk(machines: &Machines, node: NodeId, rng: &mut Rng) -> DiskCopy {
-    let mut other = Simulation::start(&first_cluster(machines), rng.u64(..));
+    // On a slow network, manual batches would be closed faster than they are published, and no turn might end in time.
+    let mut other = Simulation::start(&Cluster { round_delay_ms: 0, ..first_cluster(machines) }, rng.u64(..));
     for turn in 0..rng.u64(1..6) {
         let receipt = other.save((0..100).map(|id| Update::insert(id, id + turn)).collect());
         other.summary_through(receipt.batch);
