@@ -89,6 +89,7 @@ impl Sequencer {
         leader::start(&log_node);
         tokio::spawn(reach::give_way_when_cut_off(log_node.clone()));
         tokio::spawn(founding::tell_witnesses(log_node.clone()));
+        tokio::spawn(reach::call_the_silent(log_node.clone()));
         growth::start(&log_node);
         reclaim::start(&log_node);
         Self(log_node)

@@ -4,14 +4,17 @@
 //! nothing, and one that is cut off from the gateways takes no writes. Silence alone is no reason to resign, as those
 //! nodes may be down, and an election after an election would then only stop the writes too. So the leader probes a few
 //! of them, and if most fail it has its followers probe the same ones.
+//!
+//! The leader also calls the members that may not know where it is.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use roundhouse_host::Host;
+use roundhouse_ledger::leader::Survey;
 use roundhouse_model::NodeId;
-use roundhouse_protocol::{Board, Probe, Roles};
+use roundhouse_protocol::{Board, BoardNews, Probe, Roles};
 use tokio::time::sleep;
 
 use crate::log_node::LogNode;
@@ -44,6 +47,26 @@ pub(crate) async fn give_way_when_cut_off(log_node: Arc<LogNode>) {
         if is_outdone(&log_node).await && is_outdone(&log_node).await {
             tracing::warn!("another log node reaches more of the cluster, so this one gives up the lead");
             log_node.log.give_way();
+        }
+    }
+}
+
+/// Sends the board to the silent members, a few at a time, once the log has nodes that it was not founded with.
+///
+/// A node hears of new log nodes by the board, and gets the board from their leader. One that was paused or cut off while
+/// they joined could otherwise never find it.
+pub(crate) async fn call_the_silent(log_node: Arc<LogNode>) {
+    let founders = log_node.plan.log_nodes();
+    for turn in 0.. {
+        sleep(PAUSE).await;
+        let found = log_node.lead(|ledger, tenure| {
+            let has_new = ledger.board().nodes.iter().any(|node| node.roles.log && !founders.contains(&node.id));
+            has_new.then(|| (Survey::new(ledger, &tenure.roll, tenure.now_ms()).silent(), ledger.board().clone()))
+        });
+        if let Ok(Some((silent, board))) = found
+            && let Some(few) = silent.chunks(SAMPLE_SIZE).nth(turn % silent.len().div_ceil(SAMPLE_SIZE).max(1))
+        {
+            log_node.host.tell(few.iter().copied(), &BoardNews::Whole(board));
         }
     }
 }

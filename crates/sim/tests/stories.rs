@@ -226,6 +226,19 @@ fn every_log_node_is_lost_and_replaced_in_turn() {
 }
 
 #[test]
+fn a_worker_that_was_away_while_log_nodes_were_replaced_finds_the_new_ones() {
+    let (mut sim, away) = (start(Cluster::of_size(4)), NodeId(3));
+    sim.save(exchange(100));
+    sim.machines.world.partition(&[away], &Vec::from_iter((0..7).map(NodeId).filter(|&node| node != away)));
+    (0..3).for_each(|old| sim.make(Change::ReplaceLogNode(NodeId(old))));
+    sim.machines.world.heal();
+    sim.run_for(20 * SECOND);
+    let board = sim.machines.layouts.board().unwrap();
+    assert!(board.measures.values().any(|part| part.runners.concat().contains(&away)), "it gets no work again");
+    sim.finish().unwrap();
+}
+
+#[test]
 fn a_full_disk_or_a_failed_sync_gives_an_error_and_no_receipt() {
     for trouble in [Trouble::Full, Trouble::SyncsFail] {
         let mut sim = start(Cluster::of_size(1));
