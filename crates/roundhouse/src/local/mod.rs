@@ -49,11 +49,33 @@ pub fn lock(folder: &Path) -> io::Result<File> {
     Ok(file)
 }
 
-/// Replaces a file so that neither a reader nor a loss of power finds half of it.
+/// Replaces a file so that neither a reader nor a loss of power finds half of it, and the old one never comes back.
 pub fn write_json(path: &Path, value: &impl serde::Serialize) -> io::Result<()> {
     let draft = path.with_extension("draft");
     let mut file = File::create(&draft)?;
     file.write_all((serde_json::to_string_pretty(value)? + "\n").as_bytes())?;
     file.sync_data()?;
-    fs::rename(draft, path)
+    fs::rename(draft, path)?;
+    File::open(path.with_file_name("."))?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::mem::MaybeUninit;
+
+    use rustix::fs::inotify::{self, CreateFlags, ReadFlags, WatchFlags};
+
+    use super::*;
+
+    /// A sync leaves no trace, but the folder has to be opened for it.
+    #[test]
+    fn the_folder_is_synced_once_the_file_has_its_name() {
+        let (folder, watcher) = (tempfile::tempdir().unwrap(), inotify::init(CreateFlags::NONBLOCK).unwrap());
+        inotify::add_watch(&watcher, folder.path(), WatchFlags::OPEN | WatchFlags::MOVED_TO).unwrap();
+        write_json(&config_path(folder.path()), &7).unwrap();
+        let mut buffer = [MaybeUninit::uninit(); 1024];
+        let mut reader = inotify::Reader::new(watcher, &mut buffer);
+        let events = Vec::from_iter(std::iter::from_fn(|| reader.next().ok().map(|event| event.events())));
+        assert!(events.ends_with(&[ReadFlags::MOVED_TO, ReadFlags::OPEN | ReadFlags::ISDIR]), "{events:?}");
+    }
 }
