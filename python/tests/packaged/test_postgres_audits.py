@@ -148,7 +148,7 @@ def test_a_partition_that_is_exchanged_for_one_with_other_weights(
     postgres.sql(f"""{WEIGHTED} PARTITION BY RANGE (src);
         CREATE TABLE old PARTITION OF edges FOR VALUES FROM (0) TO (9);
         INSERT INTO edges VALUES (1, 1, 5)""")
-    connect(cluster, *feeding(postgres, "--graph", "berlin"))
+    connector = connect(cluster, *feeding(postgres, "--graph", "berlin"))
     await_weights(client, postgres)
 
     # One that only comes is no reason to copy anything.
@@ -160,6 +160,17 @@ def test_a_partition_that_is_exchanged_for_one_with_other_weights(
     postgres.sql("""CREATE TABLE new (LIKE edges); INSERT INTO new VALUES (1, 1, 50); DROP TABLE old;
         ALTER TABLE edges ATTACH PARTITION new FOR VALUES FROM (0) TO (9)""")
     await_weights(client, postgres)
+    await_slot(postgres)
+
+    # Only the stream tells of this one.
+    stop(connector, postgres)
+    postgres.sql("CREATE TABLE brief PARTITION OF edges DEFAULT; INSERT INTO edges VALUES (99, 99, 1)")
+    postgres.sql("""CREATE TABLE last (LIKE edges); INSERT INTO last VALUES (99, 99, 2); DROP TABLE brief;
+        ALTER TABLE edges ATTACH PARTITION last DEFAULT""")
+    connector = connect(cluster, *feeding(postgres, "--graph", "berlin"))
+    await_weights(client, postgres)
+    await_slot(postgres)
+    assert connector.output.count("is read") == 1
 
 
 @pytest.mark.parametrize("is_lost", [True, False])

@@ -16,6 +16,7 @@ use tokio_postgres::Client;
 use super::audit::Gone;
 use super::history::{Commit, History, ensure_same_past};
 use super::origin::Origin;
+use super::server::leave_mark;
 use super::stamp::{Doubts, Stamp};
 use super::table::{Row, Signs, Table};
 use super::tally::{Tally, term};
@@ -88,9 +89,9 @@ pub struct Changes<'a> {
     awaited: Option<Commit>,
     /// How far the stream has got, which at first is less than the position.
     reached_lsn: u64,
-    /// Whether a table has been described since this was last cleared. Postgres does that before the first change that follows
-    /// one to the table's definition.
-    pub is_described: bool,
+    /// The table, and those of its partitions, that have been described since the stamp was renewed. Postgres does that
+    /// before the first change that follows one to the table's definition.
+    described: BTreeSet<u32>,
     /// In an audit, the changes go here and into no request.
     pub gone: Option<Gone>,
 }
@@ -130,7 +131,7 @@ impl<'a> Changes<'a> {
             open: None,
             awaited,
             reached_lsn: slot_lsn,
-            is_described: false,
+            described: BTreeSet::new(),
             gone: None,
         }
     }
@@ -139,12 +140,23 @@ impl<'a> Changes<'a> {
         self.reached_lsn
     }
 
+    pub fn is_described(&self) -> bool {
+        !self.described.is_empty()
+    }
+
     /// Takes the table's present stamp over and says so, unless that calls for an audit.
     pub async fn renew_stamp(&mut self, sql: &Client) -> Result<bool> {
         let (stamp, doubts) = self.position.stamp.renewed(sql, self.table).await?;
         let is_harmless = doubts == Doubts::default();
         if is_harmless {
             self.position.stamp = stamp;
+        }
+        // A partition that came and went between two stamps is in neither. Another may have its edges, with other weights.
+        let described = Vec::from_iter(take(&mut self.described));
+        if self.table.has_weights() && !self.table.has_parts(sql, &described).await? {
+            let due = Snapshot::DueAt(leave_mark(sql).await?.by_lsn);
+            self.ready.iter_mut().for_each(|(_, position)| position.snapshot = due.clone());
+            self.position.snapshot = due;
         }
         Ok(is_harmless)
     }
@@ -240,7 +252,9 @@ impl<'a> Changes<'a> {
 
     /// Notes how the table, or one of its partitions, is logged from here on.
     fn describe(&mut self, oid: u32, columns: &[ColumnInfo], replica_identity: u8) {
-        self.is_described = true;
+        // A partition that is gone may be described again, by the last commit that was saved.
+        let is_new = self.open.as_ref().is_none_or(|open| open.commit.lsn >= self.position.lsn);
+        self.described.insert(if is_new { oid } else { self.table.oid });
         let place = |wanted: &String| columns.iter().position(|column| *column.name == **wanted);
         let is_logged = |end| place(end).is_some_and(|place| replica_identity == b'f' || columns[place].is_key());
         match self.table.columns[..2].iter().all(is_logged) {

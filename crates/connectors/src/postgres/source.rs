@@ -9,7 +9,6 @@
 //! case, of a server that has gone back.
 
 use std::cmp::Ordering;
-use std::mem::take;
 use std::pin::pin;
 
 use anyhow::{Context as _, Result, bail, ensure};
@@ -332,7 +331,7 @@ impl Reader {
                 changes.flush();
             }
             // Nothing that follows a change of the table's definition is saved before that has been looked at.
-            if !changes.ready.is_empty() && (take(&mut changes.is_described) || looked.elapsed() >= IDLE_TICK) {
+            if !changes.ready.is_empty() && (changes.is_described() || looked.elapsed() >= IDLE_TICK) {
                 if !changes.renew_stamp(sql).await? {
                     return Ok(());
                 }

@@ -166,6 +166,12 @@ impl Table {
         })
     }
 
+    /// Whether each of `oids` is still this table, or a partition of it.
+    pub async fn has_parts(&self, sql: &Client, oids: &[u32]) -> Result<bool> {
+        let query = format!("{TREE} SELECT array_agg(oid) @> $2 FROM tree");
+        Ok(oids.is_empty() || sql.query_one(&query, &[&self.oid, &oids]).await?.get(0))
+    }
+
     /// Fails unless old rows are logged with their ends. The stream will show whether any harm has been done by then.
     pub async fn check_identity(&self, sql: &Client) -> Result<()> {
         let needed = sql.query_one(&format!("{TREE} {TO_LOG_OLD_ENDS}"), &[&self.oid, &&self.columns[..2]]).await?;
