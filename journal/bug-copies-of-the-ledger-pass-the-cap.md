@@ -5,8 +5,9 @@
 **Cause.** A node held the whole saved state in memory to write a cut point, to move the cut there, to check the cut, and for each follower that
 it sent the cut to. These overlap, so there were several copies beside the ledger itself.
 
-**Fix.** The cut is checked, moved and sent in pieces of half a MiB. Only writing a cut point, and taking in a state, still need a whole copy, and never at once.
+**Fix.** The state is written, checked, moved and sent in pieces. Only a node that starts, or takes in another's state, still holds a whole copy.
 
 **Cost.** A cut that is moved or sent is read twice, the second time from the page cache.
 
-**Test.** `a_running_node_moves_checks_and_sends_its_cut_without_reading_it_whole` in the consensus's `group` tests.
+**Test.** `a_running_node_moves_checks_and_sends_its_cut_without_reading_it_whole` in the consensus's `group` tests, and
+`a_large_state_is_saved_in_small_writes_…` beside the code.

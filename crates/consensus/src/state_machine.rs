@@ -1,11 +1,17 @@
 //! What the log replicates.
 
+use std::io::{self, Write};
+
 use bytes::Bytes;
 use parking_lot::RwLock;
+use postcard::ser_flavors::Flavor;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::types::{Answer, encode};
+
+/// How much of a state is encoded before it is written.
+const BUFFER_BYTES: usize = 64 << 10;
 
 /// A value that every log node computes from the same commands in the same order.
 ///
@@ -41,6 +47,8 @@ pub(crate) trait AnyStateMachine: Send + Sync {
     fn apply(&self, index: u64, command: &[u8]) -> postcard::Result<Applied>;
     fn history(&self) -> Option<u64>;
     fn save(&self) -> Bytes;
+    /// The same bytes, but never all in memory.
+    fn save_to(&self, out: &mut dyn Write) -> io::Result<()>;
     fn load(&self, saved: &[u8]) -> postcard::Result<()>;
 }
 
@@ -67,7 +75,98 @@ impl<M: StateMachine> AnyStateMachine for RwLock<M> {
         encode(&*self.read())
     }
 
+    fn save_to(&self, out: &mut dyn Write) -> io::Result<()> {
+        let spill = Spill { out, buffer: Vec::new(), outcome: Ok(()) };
+        postcard::serialize_with_flavor(&*self.read(), spill).expect("it is plain data")
+    }
+
     fn load(&self, saved: &[u8]) -> postcard::Result<()> {
         postcard::from_bytes(saved).map(|state| *self.write() = state)
+    }
+}
+
+/// Writes what is encoded through a buffer. Postcard's own writer would not say why a disk has failed.
+struct Spill<'a> {
+    out: &'a mut dyn Write,
+    buffer: Vec<u8>,
+    /// Nothing is written after an error.
+    outcome: io::Result<()>,
+}
+
+impl Spill<'_> {
+    fn write_buffer(&mut self) {
+        if self.outcome.is_ok() {
+            self.outcome = self.out.write_all(&self.buffer);
+        }
+        self.buffer.clear();
+    }
+}
+
+impl Flavor for Spill<'_> {
+    type Output = io::Result<()>;
+
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.try_extend(&[byte])
+    }
+
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        for part in bytes.chunks(BUFFER_BYTES) {
+            if self.buffer.len() >= BUFFER_BYTES {
+                self.write_buffer();
+            }
+            self.buffer.extend_from_slice(part);
+        }
+        Ok(())
+    }
+
+    fn finalize(mut self) -> postcard::Result<Self::Output> {
+        self.write_buffer();
+        Ok(self.outcome)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[derive(Serialize, serde::Deserialize)]
+    struct Large(Vec<u64>, Bytes);
+
+    impl StateMachine for Large {
+        type Command = ();
+        type Answer = ();
+
+        fn apply(&mut self, _: u64, (): &()) {}
+
+        fn cut_point(&self) -> u64 {
+            0
+        }
+
+        fn cut(&self) -> u64 {
+            0
+        }
+    }
+
+    struct Writes(Vec<Vec<u8>>);
+
+    impl Write for Writes {
+        fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+            self.0.push(bytes.to_vec());
+            Ok(bytes.len())
+        }
+
+        fn flush(&mut self) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn a_large_state_is_saved_in_small_writes_and_a_failed_one_is_an_error() {
+        let state = RwLock::new(Large((0..200_000).collect(), vec![7; 1 << 20].into()));
+        let mut writes = Writes(Vec::new());
+        state.save_to(&mut writes).unwrap();
+        assert!(writes.0.concat() == state.save() && writes.0.iter().all(|write| write.len() <= 2 * BUFFER_BYTES));
+        let mut full: &mut [u8] = &mut vec![0; 100_000];
+        assert_eq!(state.save_to(&mut full).unwrap_err().kind(), io::ErrorKind::WriteZero);
     }
 }

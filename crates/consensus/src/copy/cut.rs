@@ -1,6 +1,6 @@
 //! The saved states: the one at the cut, and those at later cut points. They are large, so they stay on the disk.
 //!
-//! They are checked, copied and sent a piece at a time. Several of those may be under way at once, and a small node has no
+//! They are written, checked, copied and sent a piece at a time. Several of those may be under way at once, and a small node has no
 //! memory for a whole state each.
 
 use std::io;
@@ -11,6 +11,7 @@ use roundhouse_host::Disk;
 use super::files::{self, Body};
 use super::{LocalCopy, Point, Saved};
 use crate::pieces::{PIECE_BYTES, Piece, Whole};
+use crate::state_machine::AnyStateMachine;
 use crate::types::{ORIGIN, damaged};
 
 /// The state at what was the cut. It stays readable when the cut moves on.
@@ -103,9 +104,11 @@ impl LocalCopy {
     }
 
     /// Keeps the state at a cut point. It needs no sync, because a restart computes it again.
-    pub async fn keep_cut_point(self: &Arc<Self>, saved: Saved) -> io::Result<()> {
-        let name = cut_point_name(saved.point.id.index);
-        self.on_disk(move |disk, _| files::draft(disk, &name, &saved.point, &saved.state).map(drop)).await
+    ///
+    /// Nothing may be applied to `state` meanwhile. Nor can a next life load another: it waits for this copy's work on the disk.
+    pub async fn keep_cut_point(self: &Arc<Self>, point: Point, state: Arc<dyn AnyStateMachine>) -> io::Result<()> {
+        let name = cut_point_name(point.id.index);
+        self.on_disk(move |disk, _| files::draft_by(disk, &name, &point, |out| state.save_to(out)).map(drop)).await
     }
 
     /// Drops a state that was kept.

@@ -1,6 +1,6 @@
 //! The small files beside the entries. Each is written whole, and ends in a checksum.
 
-use std::io;
+use std::io::{self, Write};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -29,24 +29,43 @@ pub(super) fn split<T: DeserializeOwned>(bytes: &Bytes) -> Option<(T, Bytes)> {
 
 /// Writes a file without syncing it.
 pub(super) fn draft(disk: &dyn Disk, name: &str, head: &impl Serialize, body: &[u8]) -> io::Result<Arc<dyn File>> {
-    draft_parts(disk, name, head, std::iter::once(Ok(body)))
+    draft_by(disk, name, head, |out| out.write_all(body))
 }
 
-fn draft_parts(
+/// The same with a body that `write_body` makes as it goes.
+pub(super) fn draft_by(
     disk: &dyn Disk,
     name: &str,
     head: &impl Serialize,
-    mut body: impl Iterator<Item = io::Result<impl AsRef<[u8]>>>,
+    write_body: impl FnOnce(&mut dyn Write) -> io::Result<()>,
 ) -> io::Result<Arc<dyn File>> {
-    let (file, mut crc) = (disk.create(name)?, crc32fast::Hasher::new());
-    let mut append = |part: &[u8]| {
-        crc.update(part);
-        file.append(part)
-    };
-    append(&encode(head))?;
-    body.try_for_each(|part| append(part?.as_ref()))?;
-    file.append(&crc.finalize().to_le_bytes())?;
-    Ok(file)
+    let mut out = Summing { file: disk.create(name)?, crc: crc32fast::Hasher::new() };
+    out.write_all(&encode(head))?;
+    write_body(&mut out)?;
+    out.file.append(&out.crc.finalize().to_le_bytes())?;
+    Ok(out.file)
+}
+
+/// Appends to a file, and keeps the checksum of that.
+struct Summing {
+    file: Arc<dyn File>,
+    crc: crc32fast::Hasher,
+}
+
+impl Write for Summing {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.crc.update(bytes);
+        self.file.append(bytes).map(|()| bytes.len())
+    }
+
+    /// Some of a failed append may be there, so it is never tried again.
+    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.write(bytes).map(drop)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Replaces a file, so that a crash leaves the old one or the new one.
@@ -58,8 +77,10 @@ pub(crate) fn replace(disk: &dyn Disk, name: &str, head: &impl Serialize, body: 
 pub(super) fn replace_by_copy(disk: &dyn Disk, name: &str, head: &impl Serialize, body: &Body) -> io::Result<()> {
     replace_by(disk, name, |new_name| {
         let mut crc = crc32fast::Hasher::new();
-        let pieces = read_pieces(&*body.file, body.range.clone()).map(|read| read.inspect(|piece| crc.update(piece)));
-        let file = draft_parts(disk, new_name, head, pieces)?;
+        let file = draft_by(disk, new_name, head, |out| {
+            read_pieces(&*body.file, body.range.clone())
+                .try_for_each(|read| out.write_all(&read.inspect(|it| crc.update(it))?))
+        })?;
         // What was read wrongly this time would otherwise get a good checksum.
         if crc.finalize() == body.checksum { Ok(file) } else { Err(damaged(format_args!("the source of {name}"))) }
     })

@@ -75,7 +75,7 @@ impl Applier {
     }
 
     async fn keep_cut_point(&mut self) -> io::Result<()> {
-        self.copy.keep_cut_point(Saved { point: self.applied.clone(), state: self.node.state.save() }).await?;
+        self.copy.keep_cut_point(self.applied.clone(), self.node.state.clone()).await?;
         self.cut_points.push_back(self.applied.id.index);
         // The next cut is likely to be among the oldest or the newest.
         if self.cut_points.len() > CUT_POINTS_MAX
