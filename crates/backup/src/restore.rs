@@ -70,8 +70,9 @@ impl Restore {
             let Definition { measure, weighted } = definition(contents)?;
             let body = json!({ "measure": measure, "weighted": weighted, "placing": placing });
             match client.create_graph_by(contents.graph, &body).await {
-                // It is then created in its turn, wherever there is room.
-                Ok(_) | Err(Error::Refused { status: 400 | 507, .. }) => {}
+                Ok(_) => {}
+                // The rest are created in their turn, wherever there is room.
+                Err(Error::Refused { status: 400 | 507, .. }) => break,
                 Err(error) => return Err(error).with_context(|| format!("cannot create {}", contents.graph)),
             }
         }

@@ -19,6 +19,8 @@ use crate::sources::read_confirmed;
 const WATCH_WAIT_MAX: Duration = Duration::from_secs(30);
 /// How long a new graph waits for room, which a job or a drop may be about to give back.
 const ROOM_WAIT: Duration = Duration::from_secs(2);
+/// The same for one that must have certain nodes. A restore has just dropped the graphs that were on those.
+const PLACED_ROOM_WAIT: Duration = Duration::from_secs(6);
 const ROOM_PAUSE: Duration = Duration::from_millis(100);
 /// A gateway that has not called for this long is cut off, and a change of the catalogue does not wait for it.
 const GATEWAY_SILENCE: Duration = Duration::from_secs(1);
@@ -50,7 +52,7 @@ async fn create(
     let Some((layout, policy)) = shape else { return Ok(Err(CreateError::Room)) };
     let empty = kind.build(definition.is_weighted, &layout).empty();
     let new = NewGraph { name, definition, layout, policy, empty, ticket, placing };
-    let deadline = Instant::now() + ROOM_WAIT;
+    let deadline = Instant::now() + if new.placing.is_some() { PLACED_ROOM_WAIT } else { ROOM_WAIT };
     log_node.confirm().await?;
     loop {
         match try_create(&log_node, &turn, &new).await? {

@@ -153,7 +153,9 @@ impl Survey<'_> {
             || !nodes.any(|node| self.is_at_hand(node))
     }
 
-    /// Where the work of the next measure should go, if `members` have room for it by `claims`. Those of `placing` come first.
+    /// Where the work of the next measure should go, if `members` have room for it by `claims`.
+    ///
+    /// With a `placing`, only its nodes will do, unless they are down.
     pub(super) fn place_among(
         &self,
         members: BTreeMap<NodeId, Member>,
@@ -176,7 +178,10 @@ impl Survey<'_> {
                         && self.is_at_hand(node)
                         && planner.has_room(&planner.members[&node], duty, need)
                 };
-                let node = preferred.iter().copied().find(fits).or_else(|| planner.best(duty, holders, need))?;
+                // Any other node would be taken from a later graph. The room may be that of a graph that was just dropped.
+                let is_due = |&node: &NodeId| placing.is_some() && !holders.contains(&node) && self.is_at_hand(node);
+                let other = || planner.best(duty, holders, need).filter(|_| !preferred.iter().any(is_due));
+                let node = preferred.iter().copied().find(fits).or_else(other)?;
                 planner.members.entry(node).and_modify(|member| member.give(duty));
                 placement.push((node, task, number));
                 holders.push(node);

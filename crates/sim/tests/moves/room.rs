@@ -204,6 +204,20 @@ fn the_room_that_was_kept_for_a_restore_comes_back_if_that_is_given_up() {
 }
 
 #[test]
+fn a_restored_graph_waits_for_its_own_node_while_that_lets_go_of_a_dropped_one() {
+    let mut story = Story::new(&small(3, 1), 1, "matching");
+    let (runners, relays) = (vec![vec![NodeId(1)]], vec![vec![NodeId(1)]]);
+    let placing = Placing { grid: Grid::new(1, 1), memory_bytes: 2 * MIB, runners, relays, ..story.placings()["g"] };
+    let body = json!({ "measure": "matching", "placing": placing }).to_string();
+    for _ in 0..3 {
+        assert_eq!(story.insist(axum::http::Method::PUT, "graphs/kept", &body).0, 201);
+        story.await_that("it is on the board", |story| story.layout().1.graph.name == "kept");
+        assert_eq!(story.layout().1.runners, placing.runners);
+        assert_eq!(story.insist(axum::http::Method::DELETE, "graphs/kept", "").0, 200);
+    }
+}
+
+#[test]
 fn a_graph_that_fits_no_other_layout_stays_and_is_said_to_be_full() {
     // A hub of degrees is all in one cell.
     let mut story = Story::new(&Cluster { manual_batches: false, ..small(3, 1) }, 1, "degree");
