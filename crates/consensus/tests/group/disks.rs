@@ -162,7 +162,8 @@ fn a_running_node_moves_checks_and_sends_its_cut_without_reading_it_whole() {
         group.write(2, 100);
     }
     group.reboot_on(group.others(leader)[0], &DiskCopy::default());
-    group.run_for(40 * SECOND);
+    // Long enough for a check of the cut. The group's own wait would compare the large states at every step.
+    group.world.run_for(40 * SECOND);
     group.assert_nothing_lost();
     let largest_bytes = largest_bytes.load(Ordering::Relaxed);
     assert!((1..1 << 20).contains(&largest_bytes), "{largest_bytes}");
