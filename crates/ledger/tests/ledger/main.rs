@@ -1,5 +1,6 @@
 //! The ledger and its leader's decisions, on a fake clock and with pretended workers.
 
+mod adoption;
 mod any_order;
 mod bench;
 mod claims;

@@ -233,6 +233,22 @@ fn with_every_disk_as_old_as_the_copies_the_log_waits_for_a_forced_recovery() {
     let mut sim = Simulation::start(&Cluster::of_size(3), 1);
     let (last, _) = put_back_most(&mut sim, true);
     sim.machines.start_all();
+    assert_not_behind(&mut sim, last);
+}
+
+/// Expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "the cluster has gone back"]
+fn so_it_does_if_all_that_know_better_start_late() {
+    let mut sim = Simulation::start(&Cluster::of_size(4), 1);
+    let (last, _) = put_back_most(&mut sim, true);
+    (0..3).for_each(|node| sim.machines.start(NodeId(node)));
+    sim.run_for(15 * SECOND);
+    sim.machines.start_all();
+    assert_not_behind(&mut sim, last);
+}
+
+fn assert_not_behind(sim: &mut Simulation, last: u64) {
     sim.run_for(10 * SECOND);
     let answer = sim.ask(NodeId(0), Ask::Read(What::Summary, When::Newest));
     assert!(!matches!(answer, Answer::Result(batch, _) if batch < last), "the cluster has gone back: {answer:?}");

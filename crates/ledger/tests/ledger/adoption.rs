@@ -1,0 +1,48 @@
+//! Which of the lost history's files a graph goes on from, after a forced recovery.
+
+use std::sync::Arc;
+
+use roundhouse_ledger::{Command, Remains};
+use roundhouse_model::{Batch, CellId, MeasureId, NodeId};
+use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
+use roundhouse_protocol::{Holding, Inventory, MeasureBoard, NotedLayout};
+
+use crate::crew::Crew;
+
+const LOST_BATCH: Batch = Batch(5);
+
+/// What a recovery does for both graphs, if the workers have only the files of `noted`.
+fn adoptions(crew: &Crew, noted: NotedLayout) -> Vec<Command> {
+    let cells = (0..).map(CellId).take(noted.part.keepers.len());
+    let checkpoints = cells.map(|cell| Holding { measure: noted.measure, cell, batch: LOST_BATCH }).collect();
+    let mut remains = Remains::default();
+    remains.add(Inventory { checkpoints, layouts: vec![noted] });
+    crew.bench.ledger.adoptions(&remains)
+}
+
+fn part(crew: &Crew) -> MeasureBoard {
+    crew.bench.ledger.board().measures[&MATCHING].clone()
+}
+
+#[test]
+fn an_export_is_not_taken_for_a_checkpoint() {
+    let crew = Crew::new(Cluster::of_size(3), 0);
+    let with = |export| adoptions(&crew, NotedLayout { measure: MATCHING, part: part(&crew), export });
+    assert!(matches!(with(None)[..], [Command::Strand(BETWEENNESS), Command::Adopt(MATCHING, LOST_BATCH)]));
+    assert!(matches!(with(Some(LOST_BATCH))[..], [Command::Strand(MATCHING), Command::Strand(BETWEENNESS)]));
+}
+
+#[test]
+fn a_new_layout_goes_to_its_own_graph_and_finds_nodes_although_its_own_have_left() {
+    let mut crew = Crew::new(Cluster::of_size(3), 0);
+    let (mut part, measure) = (part(&crew), MeasureId(7));
+    Arc::make_mut(&mut part.graph).former_ids = vec![MATCHING];
+    let places = part.runners.iter_mut().chain(&mut part.keepers).chain(&mut part.relays);
+    places.for_each(|nodes| *nodes = vec![NodeId(9)]);
+    let commands = adoptions(&crew, NotedLayout { measure, part, export: None });
+    assert!(matches!(commands[..], [Command::Strand(BETWEENNESS), Command::AdoptMoved(MATCHING, ..)]));
+    commands.into_iter().chain([Command::Begin(1)]).for_each(|command| drop(crew.bench.commit(command)));
+    crew.run_ms(10_000);
+    let part = &crew.bench.ledger.board().measures[&measure];
+    assert!(part.stable.batch == LOST_BATCH && part.keepers.iter().all(|nodes| nodes.len() == 3), "{part:?}");
+}
