@@ -406,3 +406,13 @@ def test_an_update_keeps_the_values_that_postgres_leaves_out(
         eventually("the new edge", lambda: client.matching(graph="berlin").graph_digest == wanted)
     else:
         assert "does not say" in connector.failure()
+
+
+def test_it_refuses_a_slot_that_sends_prepared_transactions(
+    cluster: Cluster, postgres: Postgres, connect: Connect
+) -> None:
+    postgres.sql(f"{EDGES}; {rows(1, 1)}; CREATE PUBLICATION roundhouse_compat FOR TABLE edges")
+    postgres.sql("SELECT pg_create_logical_replication_slot('roundhouse_compat', 'pgoutput', twophase => true)")
+    connector = connect(cluster, *feeding(postgres))
+    eventually("the row", lambda: cluster.saved_updates() or not connector.is_running)
+    assert not connector.is_running and "two_phase" in connector.failure()

@@ -28,7 +28,7 @@ use super::table::{Row, Signs, Table, TableFlags};
 use super::tally::Tally;
 use crate::graphs::Graph;
 use crate::inward::{Feed, Groups, IDLE_TICK, RejectFlags, Rejects};
-use crate::sessions::{Retries, lost};
+use crate::sessions::{Retries, fatal, lost};
 use crate::{Context, Metrics};
 
 /// The flags of `roundhouse connect from-postgres`.
@@ -208,9 +208,14 @@ impl Reader {
 
     /// How far the slot has been advanced, if it is of use; 0 while it is being created.
     async fn slot_lsn(&self, sql: &Client) -> Result<Option<u64>> {
-        let query = "SELECT coalesce(confirmed_flush_lsn - '0/0', 0)::int8 FROM pg_replication_slots WHERE slot_name = $1 \
+        let query = "SELECT coalesce(confirmed_flush_lsn - '0/0', 0)::int8, to_jsonb(s) @> '{\"two_phase\": true}' \
+            FROM pg_replication_slots s WHERE slot_name = $1 \
             AND plugin = 'pgoutput' AND database = current_database() AND wal_status IS DISTINCT FROM 'lost'";
-        Ok(sql.query_opt(query, &[&self.slot]).await?.map(|row| row.get::<_, i64>(0) as u64))
+        let Some(row) = sql.query_opt(query, &[&self.slot]).await? else { return Ok(None) };
+        if row.get(1) {
+            fatal!("the slot {} sends prepared transactions before they commit. Use one without two_phase", self.slot);
+        }
+        Ok(Some(row.get::<_, i64>(0) as u64))
     }
 
     /// The changes from the position's last commit on, and where the slot is.
