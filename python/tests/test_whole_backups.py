@@ -16,7 +16,7 @@ from typing import Any
 import pytest
 from conftest import PATIENCE_S, PROGRAM, Cluster, Start, eventually, is_still
 
-from roundhouse import Client
+from roundhouse import Client, Refused
 
 
 @contextmanager
@@ -294,3 +294,23 @@ def test_the_graphs_of_a_full_cluster_are_put_where_they_were(start: Start, tmp_
     (tmp_path / "aside").rename(part)
     cluster.run("restore", tmp_path / "full", "--again")
     assert client.matching(graph="berlin").edges == count
+
+
+def test_a_cluster_that_was_filled_in_small_manual_batches_fits_its_equal(start: Start, tmp_path: Path) -> None:
+    cluster = start(4, "--manual-batches", "--memory", "32MiB", "--seed", "1")
+    client, count = cluster.client(), 0
+    client.drop_graph("routes")
+    client.create_graph("berlin")
+    for first in range(0, 4_200, 700):
+        client.insert("compat", [(load, load % 3) for load in range(first, first + 700)])
+        client.matching(min_batch=client.close_batch())
+    with pytest.raises(Refused, match="full"):
+        while True:
+            client.insert("berlin", [(load, load) for load in range(count, count + 1_500)])
+            count = client.matching(graph="berlin", min_batch=client.close_batch()).edges
+    cluster.run("backup", tmp_path / "full")
+    client.drop_graph("berlin")
+    client.drop_graph("compat")
+    eventually("their room to come back", lambda: cluster.status()["fullness"] == 0)
+    cluster.run("restore", tmp_path / "full")
+    assert [client.matching(graph=graph).edges for graph in ("compat", "berlin")] == [4_200, count]

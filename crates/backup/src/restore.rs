@@ -137,7 +137,13 @@ impl Restore {
             if is_whole {
                 continue;
             }
-            at = send_in_pieces(producer, graph, body.as_ref()).await?;
+            let settle = async || {
+                if self.closes_batches {
+                    shown(At::AtLeast(client.close_batch().await?)).await?;
+                }
+                Ok(self.closes_batches)
+            };
+            at = send_in_pieces(producer, graph, body.as_ref(), settle).await?;
             if self.closes_batches && (count % PARTS_PER_BATCH == 0 || count == contents.parts) {
                 client.close_batch().await?;
             }
@@ -209,13 +215,26 @@ fn loading_order(count: u64, is_unordered: bool) -> impl Iterator<Item = u64> {
 }
 
 /// Sends lines in order, and says when they show. A request must fit at its worst, so a nearly full cluster gets small ones.
-async fn send_in_pieces(producer: &mut Producer, graph: Graph, csv: &[u8]) -> Result<At> {
+///
+/// What is in an open manual batch counts with a margin. `settle` has that handed back, and says whether it could.
+async fn send_in_pieces(
+    producer: &mut Producer,
+    graph: Graph,
+    csv: &[u8],
+    settle: impl AsyncFn() -> Result<bool>,
+) -> Result<At> {
     let lines = Vec::from_iter(csv.split_inclusive(|&byte| byte == b'\n'));
     let (mut unsent, mut count_max, mut at) = (&lines[..], lines.len(), At::Latest);
+    let mut unsent_when_settled = None;
     while !unsent.is_empty() {
         let (piece, rest) = unsent.split_at(count_max.min(unsent.len()));
         match producer.send_body(graph, Body::of_csv(piece.concat().into())).await {
             Err(Error::Refused { status: 507, .. }) if piece.len() > 1 => count_max = piece.len() / 2,
+            Err(Error::Refused { status: 507, .. })
+                if unsent_when_settled != Some(unsent.len()) && settle().await? =>
+            {
+                (unsent_when_settled, count_max) = (Some(unsent.len()), lines.len());
+            }
             sent => (unsent, at) = (rest, At::showing(sent?)),
         }
     }

@@ -98,7 +98,8 @@ impl Needs {
 
     pub fn reserve(&mut self, request: &Request) {
         add_sparse(&mut self.open_bytes, &request.reserve_bytes);
-        if request.has_deletes {
+        // A restore is after all the room that there is, and closes the batch to get it.
+        if request.has_deletes || crate::room::is_restore(request) {
             (self.has_open_deletes, self.floor) = (true, None);
         }
     }
