@@ -314,3 +314,17 @@ def test_a_cluster_that_was_filled_in_small_manual_batches_fits_its_equal(start:
     eventually("their room to come back", lambda: cluster.status()["fullness"] == 0)
     cluster.run("restore", tmp_path / "full")
     assert [client.matching(graph=graph).edges for graph in ("compat", "berlin")] == [4_200, count]
+
+
+def test_restoring_one_graph_of_a_full_cluster_leaves_the_others_alone(start: Start, tmp_path: Path) -> None:
+    cluster, count = start(1, "--memory", "40MiB"), 0
+    client = cluster.client()
+    client.create_graph("berlin")
+    while cluster.status()["fullness"] < 0.6:
+        receipt = client.insert("berlin", [(load, load) for load in range(count, count + 2_000)])
+        count = client.matching(graph="berlin", after=receipt).edges
+    cluster.run("backup", tmp_path / "backup", "--graph", "berlin")
+    client.drop_graph("berlin")
+    eventually("its room", lambda: cluster.status()["fullness"] < 0.5)
+    cluster.run("restore", tmp_path / "backup")
+    assert set(client.graphs()) == {"berlin", "compat", "routes"}

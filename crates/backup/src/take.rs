@@ -112,7 +112,8 @@ impl Source {
                     self.store(&draft, described, Makings { measure, is_undirected, checkpoints, updates }).await?,
                 );
             }
-            match Layouts::of(&chosen, &board, &status) {
+            // A restore that follows them clears out the empty graphs of a new cluster, so they must cover all graphs.
+            match Layouts::of(&chosen, &board, &status).filter(|_| self.only.is_empty()) {
                 Some(layouts) => layouts.store(&draft).await,
                 None => Ok(()),
             }
