@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use roundhouse_model::{NodeId, Op, Update};
+use roundhouse_model::{NodeId, Op, Update, mix};
 use roundhouse_plan::{Cluster, MATCHING};
 use roundhouse_sim::{Answer, Ask, Change, Content, Simulation, What, When};
 use roundhouse_sim_machine::Trouble;
@@ -110,6 +110,30 @@ fn a_worker_is_killed_or_paused_in_every_batch() {
         }
         sim.finish().unwrap();
     }
+}
+
+/// With twins, three nodes have one cell. It must fetch its pages faster than new ones are written.
+#[test]
+fn a_lone_cell_catches_up_under_a_steady_load_on_a_slow_network() {
+    let mut sim = start(Cluster { round_delay_ms: 150, twins: Some(true), ..Cluster::of_size(3) });
+    let edges = Vec::from_iter((0..4000).map(|id| Update::insert(mix(id % 500), mix(!(id % 500)))));
+    let write_for = |sim: &mut Simulation, seconds| {
+        let write = |_| {
+            sim.run_for(SECOND / 10);
+            sim.save(edges.clone()).batch
+        };
+        Vec::from_iter((0..10 * seconds).map(write))
+    };
+    write_for(&mut sim, 4);
+    for node in sim.machines.nodes() {
+        sim.machines.world.kill(node);
+        sim.machines.start(node);
+    }
+    let last = write_for(&mut sim, 8).pop().unwrap();
+    let saved_at = sim.machines.world.now();
+    sim.summary_through(last);
+    assert!(sim.machines.world.now() < saved_at + SECOND, "it waits for {:?}", sim.machines.world.now() - saved_at);
+    sim.finish().unwrap();
 }
 
 /// Both twins are then far behind a checkpoint that no one has. They once kept each other from ever making it.

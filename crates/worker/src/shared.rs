@@ -49,6 +49,8 @@ pub(crate) struct Shared {
     pub(crate) panicked: Mutex<BTreeMap<(MeasureId, Sender), Batch>>,
     pub(crate) detours: Detours,
     pub(crate) early_bytes: EarlyBytes,
+    /// Held by the one lone cell whose replay may fetch many pages in a call.
+    pub(crate) large_fetch: tokio::sync::Mutex<()>,
     pub(crate) ailments: Ailments,
 }
 
@@ -66,6 +68,7 @@ impl Shared {
             panicked: Mutex::default(),
             detours: Detours::default(),
             early_bytes: EarlyBytes::default(),
+            large_fetch: Default::default(),
             ailments: Ailments::default(),
             host,
             log,

@@ -49,14 +49,17 @@ impl Stocks {
             (shared.clone(), handle.clone(), Arc::new(Outbox::new(shared.host.disk().clone())));
         let stock = letters.clone();
         let filling = tokio::spawn(async move {
-            let bytes_max = match ask.from {
-                // A node may have a hundred graphs of one cell.
-                Sender::Relay(_) if handle.receivers.len() == 1 => ask.bytes_max.min(LONE_FETCH_BYTES) as usize,
-                Sender::Relay(_) => FETCH_BYTES / 3,
-                Sender::Cell(_) => FETCH_BYTES * 2 / 3 / handle.receivers.len(),
-            };
-            let (shared, handle) = (&shared, &handle);
-            let fetch = |ask| async move {
+            let (shared, handle, lone_bytes_max) = (&shared, &handle, ask.bytes_max.min(LONE_FETCH_BYTES) as usize);
+            let fetch = |ask: Ask, is_behind: bool| async move {
+                // A node may have a hundred graphs of one cell, so only one at a time fetches much. With little, a busy
+                // one would never gain on its writers.
+                let is_lone = handle.receivers.len() == 1;
+                let turn = (is_lone && is_behind).then(|| shared.large_fetch.try_lock().ok()).flatten();
+                let bytes_max = match ask.from {
+                    Sender::Relay(_) if is_lone && turn.is_none() => lone_bytes_max,
+                    Sender::Relay(_) => FETCH_BYTES / 3,
+                    Sender::Cell(_) => FETCH_BYTES * 2 / 3 / handle.receivers.len(),
+                };
                 let resent = ask_copy(shared, handle, to, Ask { bytes_max: bytes_max as u32, ..ask }).await;
                 shared.hold().await;
                 resent.unwrap_or_default()
@@ -81,18 +84,21 @@ impl Drop for Stock {
 }
 
 /// Fetches letters into `stock` until the replay has used all of them, and is close behind their sender.
-async fn fill<F>(stock: &Outbox, inbox: &Inbox, ask: Ask, fetch: impl Fn(Ask) -> F) -> io::Result<()>
+///
+/// `fetch` is told whether the last answer had to leave letters out.
+async fn fill<F>(stock: &Outbox, inbox: &Inbox, ask: Ask, fetch: impl Fn(Ask, bool) -> F) -> io::Result<()>
 where
     F: Future<Output = Resent>,
 {
-    let mut next = ask;
+    let (mut next, mut is_behind) = (ask, false);
     loop {
         // Posted letters may have taken the copy further meanwhile, and the sender may have dropped the older ones.
         next.start = next.start.max(inbox.wanted());
-        let resent = fetch(next).await;
+        let resent = fetch(next, is_behind).await;
         let last = resent.letters.last().map(|letter| letter.stamp);
+        is_behind = last.is_some() && last < resent.newest;
         let is_used_up = stock.newest() < Some(inbox.wanted());
-        if is_used_up && !inbox.is_far_behind(ask.from) && (last.is_none() || last >= resent.newest) {
+        if is_used_up && !inbox.is_far_behind(ask.from) && !is_behind {
             inbox.put(ask.from, resent.newest, resent.letters, Instant::now());
             return Ok(());
         }
@@ -132,7 +138,7 @@ mod tests {
     async fn a_replay_that_overtakes_its_own_fetching_gets_the_letters_that_it_wants_now() {
         let (stock, inbox) = (Outbox::new(SimDisk::new(0).mount()), Inbox::new(stamp(5), Default::default()));
         inbox.put(PEERS[0], Some(stamp(9)), [], Instant::now());
-        let sender = |ask: Ask| async move {
+        let sender = |ask: Ask, _| async move {
             let letter = |after| Letter { stamp: stamp(after), checksum: 0, body: Bytes::new() };
             let kept = (5..=9).filter(|&after| (stamp(5)..=stamp(after)).contains(&ask.start));
             Resent::new(kept.map(letter).collect(), Some(stamp(9)))
