@@ -59,9 +59,16 @@ impl Effort {
 
     /// How many visits each of `cells` may spend on a graph of `edges` that is searched as it is.
     pub(crate) fn visits_on_whole_graph(self, edges: u64, cells: u64) -> u64 {
-        let counted = edges.saturating_pow(2) / EDGES_OF_ONE_COUNTED_CELL.pow(2);
-        let counted = counted.max(WHOLE_CELLS_COUNTED_MIN.min(cells));
+        let counted = cells_counted_for(edges).max(WHOLE_CELLS_COUNTED_MIN.min(cells));
         self.visits_per_cell * counted.min(2 * cells) / cells
+    }
+
+    /// The same for pairs, where `far_percent` of the hops wait for main memory and so make a step take twice as long.
+    ///
+    /// That is charged only to the work that any graph gets. What a large one gets besides was measured with such steps.
+    pub(crate) fn visits_on_pairs(self, edges: u64, cells: u64, far_percent: u64) -> u64 {
+        let by_size = self.visits_per_cell * cells_counted_for(edges).min(2 * cells) / cells;
+        by_size.max(self.visits_on_whole_graph(edges, cells) * 100 / (100 + far_percent))
     }
 
     /// How many samples to try first. A graph of middling size has the room and the time for twice as many.
@@ -83,6 +90,10 @@ impl Effort {
     }
 }
 
+fn cells_counted_for(edges: u64) -> u64 {
+    edges.saturating_pow(2) / EDGES_OF_ONE_COUNTED_CELL.pow(2)
+}
+
 #[cfg(test)]
 mod tests {
     use super::Effort;
@@ -92,5 +103,12 @@ mod tests {
         let millions = |edges, cells| (Effort::USUAL.visits_on_whole_graph(edges, cells) * cells).div_ceil(1_000_000);
         assert_eq!([3, 4, 12, 64].map(|cells| millions(800_000, cells)), [300, 400, 400, 400]);
         assert_eq!([3, 20, 64].map(|cells| millions(4_400_000, cells)), [600, 4_000, 4_000]);
+    }
+
+    #[test]
+    fn pairs_pay_for_far_hops_unless_the_graph_is_large() {
+        let millions = |edges, cells, far| Effort::USUAL.visits_on_pairs(edges, cells, far) / 1_000_000;
+        assert_eq!([0, 60, 100].map(|far| millions(700_000, 3, far)), [100, 62, 50]);
+        assert_eq!([0, 100].map(|far| millions(4_400_000, 20, far)), [200; 2]);
     }
 }

@@ -147,7 +147,8 @@ impl<'a> Plain<'a> {
         let mut moments = Paged::<Moments>::new(self.vertices, Access::Random, memory, 100)?;
         let (mut count, mut abandoned, count_max) = (0, 0, effort.pairs_max.div_ceil(cells as u64));
         let spent = |meeting: &Meeting| meeting.steps * VISITS_PER_STEP + memory.transfers() * VISITS_PER_TRANSFER;
-        let spent_max = spent(&meeting) + self.visits();
+        let far_percent = 100 * graph.far_hops / graph.kept.hops.len().max(1) as u64;
+        let spent_max = spent(&meeting) + effort.visits_on_pairs(self.edges as u64, cells as u64, far_percent);
         while count < TRIAL_PAIRS || (count < count_max && spent(&meeting) < spent_max) {
             memory.ensure_wanted()?;
             if meeting.run(&mut graph, self.pair(me, count))? {
