@@ -5,7 +5,7 @@
 **Cause.** That seed's hash put two hubs into one cell. A full graph moved only to a grid with more memory, and there was none.
 
 **Fix.** Before a restore gets 507, its graph may move to its own grid again: onto roomier nodes if there are any, or else to one of up to 48 other
-hashes under which its fullest cell needs a tenth less. It must have taken updates since its last move, so this ends.
+hashes under which its fullest cell needs a tenth less ([now a hundredth](bug-small-hubs-do-not-restore.md)). It must have taken updates since its last move, so this ends.
 
 **Cost.** A restore that does not fit is told so later, by those counts. Other writers notice nothing.
 

@@ -29,7 +29,8 @@ const GROWTH_MAX: usize = 4;
 /// No more of one graph's layouts are tried.
 const PROSPECTS_MAX: usize = 6;
 /// Another hash for the same grid is worth a move if the fullest cell then needs at most this share of what it does.
-const REHASHED_PERCENT_MAX: u64 = 90;
+/// Only a restore asks for that, and it has no more than 3% to spare.
+const REHASHED_PERCENT_MAX: u64 = 99;
 /// Every worker must have been up for this long. Workers are added in groups, and each may change the best grid.
 const STEADY_MS: u64 = 1_500;
 /// A worker that has been silent for this long is no longer waited for.

@@ -142,6 +142,28 @@ fn a_restore_gets_another_hash_if_its_hubs_meet_in_an_equal_cluster() {
     }
 }
 
+#[test]
+fn and_if_they_are_so_small_that_another_hash_gains_little() {
+    let mut source = Story::new(&small(3, 1), 1, "matching");
+    let edges = Vec::from_iter(source.edges_of_three_hubs().take(6000));
+    source.fill(edges.iter().copied());
+    let placing = source.placings()["g"].clone();
+    // Another graph leaves it 2% more than it had.
+    let other = Placing { memory_bytes: 3 * 4 * MIB - placing.memory_bytes / 100 * 102, ..placing };
+    for seed in 2..=4 {
+        let mut target = Story { producer: "restore.story", ..Story::new(&small(3, seed), seed, "matching") };
+        let body = json!({ "measure": "matching", "placing": other }).to_string();
+        assert_eq!(target.insist(axum::http::Method::PUT, "graphs/other", &body).0, 201);
+        let (mut unsent, mut count_max) = (&edges[..], 1000);
+        while !unsent.is_empty() {
+            assert!(count_max > 0, "{} edges do not fit with the seed {seed}", unsent.len());
+            let (piece, rest) = unsent.split_at(count_max.min(unsent.len()));
+            (unsent, count_max) = if target.write(piece) { (rest, count_max) } else { (unsent, count_max / 2) };
+            target.publish();
+        }
+    }
+}
+
 /// Inserts the lone edges `ids` into `graph`, in ever smaller requests as a restore does. Says whether all fitted.
 fn insert_all(story: &mut Story, graph: usize, mut ids: std::ops::Range<u64>, mut count_max: usize) -> bool {
     while !ids.is_empty() && count_max > 0 {
