@@ -6,7 +6,7 @@
 Nothing was done about a graph for which none was found.
 
 **Fix.** The keepers of a moved graph's first cell note its layout on their disks. The recovery adds again the workers that joined in the lost history,
-and gives the graph that layout and its newest whole checkpoint. The note also tells an export from a checkpoint, which the recovery took it for.
+and gives the graph that layout and its newest whole checkpoint. It [tells an export from a checkpoint](bug-export-adopted-as-checkpoint.md), which it used not to.
 A graph with no checkpoint refuses updates and says why, no batch waits for it, and the status names it. It goes on by itself if a keeper comes back.
 A dropped graph's data is gone, and an empty graph in its place would be a wrong answer.
 

@@ -24,10 +24,10 @@ pub struct Remains {
 
 impl Remains {
     /// Takes in one worker's.
-    pub fn add(&mut self, Inventory { checkpoints, layouts }: Inventory) {
+    pub fn add(&mut self, Inventory { checkpoints, exports, layouts }: Inventory) {
         self.files.extend(checkpoints);
+        self.exports.extend(exports.iter().map(|it| (it.measure, it.batch)));
         for noted in layouts {
-            self.exports.extend(noted.export.map(|batch| (noted.measure, batch)));
             // An old layout that has been stopped has no runners left to go by.
             if !noted.part.runners.is_empty() {
                 self.layouts.insert(noted.measure, noted.part);

@@ -55,6 +55,8 @@ call!(78, ListCheckpoints => Option<Inventory>);
 pub struct Inventory {
     /// The files.
     pub checkpoints: Vec<Holding>,
+    /// Those among them that are exports, which are named like checkpoints and are none.
+    pub exports: Vec<Holding>,
     /// What it has noted about some of them.
     pub layouts: Vec<NotedLayout>,
 }
@@ -66,8 +68,6 @@ pub struct NotedLayout {
     pub measure: MeasureId,
     /// Its part of the board, at some time.
     pub part: MeasureBoard,
-    /// The batch under which its export is kept. Those files are named like checkpoints, and are none.
-    pub export: Option<Batch>,
 }
 
 /// The answer to [`AskWitness`].

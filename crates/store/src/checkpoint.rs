@@ -18,7 +18,7 @@ use crate::{History, Results, damaged};
 const FORMAT: &str = "roundhouse checkpoint 3";
 const SUFFIX: &str = ".checkpoint";
 const BUFFER_BYTES: usize = 96 << 10;
-const CHECKSUM_BYTES: u64 = 4;
+pub(crate) const CHECKSUM_BYTES: u64 = 4;
 const OFFSET_BYTES: u64 = 8;
 
 /// The name of a checkpoint's file.

@@ -17,7 +17,7 @@ use roundhouse_protocol::{ExportPart, Holding, PartStart};
 use roundhouse_rounds::{Cell, Measure};
 use serde::{Deserialize, Serialize};
 
-use crate::checkpoint::{Summing, checksum, label};
+use crate::checkpoint::{CHECKSUM_BYTES, Summing, checksum, label};
 use crate::history::PackedVersions;
 use crate::{History, damaged};
 
@@ -79,6 +79,14 @@ pub fn write(
     splitter.end_stripe()?;
     splitter.write_head(&[])?;
     splitter.out.into_inner()?.seal()
+}
+
+/// Whether `file` ends in an empty head. A checkpoint has an offset there, which would have to be over 2^55.
+pub fn is_export(file: &dyn File) -> io::Result<bool> {
+    let end = framed_head(&[])?;
+    let mut found = vec![0; end.len()];
+    file.read_at(file.len_bytes()?.saturating_sub(end.len() as u64 + CHECKSUM_BYTES), &mut found)?;
+    Ok(found == end)
 }
 
 /// The part for the cell `to` that begins at `start`, or without one the list of its parts.
@@ -163,11 +171,15 @@ impl Splitter {
     }
 
     fn write_head(&mut self, extents: &[Extent]) -> io::Result<()> {
-        let head = postcard::to_stdvec(extents).map_err(io::Error::other)?;
-        let Extent(len, checksum) = Extent::of(&head);
-        self.out.write_all([len, checksum].map(u32::to_le_bytes).as_flattened())?;
-        self.out.write_all(&head)
+        self.out.write_all(&framed_head(extents)?)
     }
+}
+
+/// A stripe's head, after its length and its checksum.
+fn framed_head(extents: &[Extent]) -> io::Result<Vec<u8>> {
+    let head = postcard::to_stdvec(extents).map_err(io::Error::other)?;
+    let Extent(len, checksum) = Extent::of(&head);
+    Ok([[len, checksum].map(u32::to_le_bytes).as_flattened(), &head].concat())
 }
 
 impl Extent {

@@ -12,11 +12,12 @@ use crate::crew::Crew;
 const LOST_BATCH: Batch = Batch(5);
 
 /// What a recovery does for both graphs, if the workers have only the files of `noted`.
-fn adoptions(crew: &Crew, noted: NotedLayout) -> Vec<Command> {
+fn adoptions(crew: &Crew, noted: NotedLayout, are_exports: bool) -> Vec<Command> {
     let cells = (0..).map(CellId).take(noted.part.keepers.len());
-    let checkpoints = cells.map(|cell| Holding { measure: noted.measure, cell, batch: LOST_BATCH }).collect();
+    let checkpoints = Vec::from_iter(cells.map(|cell| Holding { measure: noted.measure, cell, batch: LOST_BATCH }));
+    let exports = if are_exports { checkpoints.clone() } else { Vec::new() };
     let mut remains = Remains::default();
-    remains.add(Inventory { checkpoints, layouts: vec![noted] });
+    remains.add(Inventory { checkpoints, exports, layouts: vec![noted] });
     crew.bench.ledger.adoptions(&remains)
 }
 
@@ -27,9 +28,9 @@ fn part(crew: &Crew) -> MeasureBoard {
 #[test]
 fn an_export_is_not_taken_for_a_checkpoint() {
     let crew = Crew::new(Cluster::of_size(3), 0);
-    let with = |export| adoptions(&crew, NotedLayout { measure: MATCHING, part: part(&crew), export });
-    assert!(matches!(with(None)[..], [Command::Strand(BETWEENNESS), Command::Adopt(MATCHING, LOST_BATCH)]));
-    assert!(matches!(with(Some(LOST_BATCH))[..], [Command::Strand(MATCHING), Command::Strand(BETWEENNESS)]));
+    let with = |are_exports| adoptions(&crew, NotedLayout { measure: MATCHING, part: part(&crew) }, are_exports);
+    assert!(matches!(with(false)[..], [Command::Strand(BETWEENNESS), Command::Adopt(MATCHING, LOST_BATCH)]));
+    assert!(matches!(with(true)[..], [Command::Strand(MATCHING), Command::Strand(BETWEENNESS)]));
 }
 
 #[test]
@@ -39,7 +40,7 @@ fn a_new_layout_goes_to_its_own_graph_and_finds_nodes_although_its_own_have_left
     Arc::make_mut(&mut part.graph).former_ids = vec![MATCHING];
     let places = part.runners.iter_mut().chain(&mut part.keepers).chain(&mut part.relays);
     places.for_each(|nodes| *nodes = vec![NodeId(9)]);
-    let commands = adoptions(&crew, NotedLayout { measure, part, export: None });
+    let commands = adoptions(&crew, NotedLayout { measure, part }, false);
     assert!(matches!(commands[..], [Command::Strand(BETWEENNESS), Command::AdoptMoved(MATCHING, ..)]));
     commands.into_iter().chain([Command::Begin(1)]).for_each(|command| drop(crew.bench.commit(command)));
     crew.run_ms(10_000);

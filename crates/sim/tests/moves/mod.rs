@@ -3,6 +3,7 @@
 mod exports;
 mod flawed;
 mod readers;
+mod recovery;
 mod room;
 
 use std::collections::BTreeMap;

@@ -13,7 +13,7 @@ use std::sync::{Arc, OnceLock};
 use parking_lot::Mutex;
 use roundhouse_host::{Disk, File};
 use roundhouse_protocol::{Holding, Piece};
-use roundhouse_store::checkpoint;
+use roundhouse_store::{checkpoint, export};
 
 use super::leases::Leases;
 
@@ -213,6 +213,12 @@ impl Drop for Claim {
 /// The checkpoints of `history` that have files on `disk`, whatever those hold.
 pub(crate) fn list(disk: &dyn Disk, history: u64) -> io::Result<Vec<Holding>> {
     Ok(disk.list()?.iter().filter_map(|name| parse_name(name, &ending(history))).collect())
+}
+
+/// Whether the file of `which` can be read, and is an export.
+pub(crate) fn is_export(disk: &dyn Disk, history: u64, which: Holding) -> bool {
+    let name = checkpoint::name(which).replace(SUFFIX, &ending(history));
+    disk.open(&name).and_then(|file| export::is_export(&*file)).unwrap_or(false)
 }
 
 fn ending(history: u64) -> String {

@@ -50,20 +50,17 @@ pub(crate) async fn keep(shared: &Arc<Shared>) {
     }
 }
 
-/// Notes on the disk the layouts that moves have made or ended, unless they are those `noted` already.
+/// Notes on the disk the layouts that moves have made, unless they are those `noted` already.
 ///
 /// A log that has lost a move knows nothing of the new layout, and the old one's checkpoints are gone. Only the keepers of a
 /// layout's first cell note it: no checkpoint is whole without one of them.
-async fn note_layouts(shared: &Shared, board: &Board, noted: &mut Vec<(MeasureId, Option<Batch>)>) {
+async fn note_layouts(shared: &Shared, board: &Board, noted: &mut Vec<MeasureId>) {
     let kept = board.measures.iter().filter(|(_, part)| part.keepers[0].contains(&shared.host.id()));
-    let due = Vec::from_iter(kept.filter_map(|(&measure, part)| {
-        let export = board.handover_from(measure).and_then(|handover| handover.saved_as);
-        (export.is_some() || !part.graph.former_ids.is_empty()).then_some((measure, export))
-    }));
+    let due = Vec::from_iter(kept.filter(|(_, part)| !part.graph.former_ids.is_empty()).map(|(&measure, _)| measure));
     if due == *noted {
         return;
     }
-    let note = |&(measure, export)| NotedLayout { measure, part: board.measures[&measure].clone(), export };
+    let note = |&measure| NotedLayout { measure, part: board.measures[&measure].clone() };
     let (notes, disk, history) = (Vec::from_iter(due.iter().map(note)), shared.host.disk().clone(), board.history);
     // If it fails, it is tried again at the next look.
     if shared.host.blocking_on(Crew::Syncs, move || layouts::write(&*disk, history, &notes)).await.is_ok() {

@@ -36,10 +36,9 @@ pub(crate) fn serve_lists(host: &Host) {
     host.serve(move |_, ListCheckpoints(history)| {
         let (host, disk) = (asked.clone(), asked.disk().clone());
         let list = move || {
-            Some(Inventory {
-                checkpoints: files::list(&*disk, history).ok()?,
-                layouts: layouts::read(&*disk, history).ok()?,
-            })
+            let checkpoints = files::list(&*disk, history).ok()?;
+            let exports = checkpoints.iter().copied().filter(|&it| files::is_export(&*disk, history, it)).collect();
+            Some(Inventory { checkpoints, exports, layouts: layouts::read(&*disk, history).ok()? })
         };
         async move { host.blocking(list).await }
     });

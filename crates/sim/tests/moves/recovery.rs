@@ -1,0 +1,72 @@
+//! A recovery is forced from a log that knows nothing of a move by way of the disks, which is under way.
+
+use roundhouse_model::{NodeId, mix};
+use roundhouse_plan::Cluster;
+use roundhouse_plan::budget::MIB;
+use roundhouse_protocol::Handover;
+
+use super::Story;
+use crate::SECOND;
+
+const KEPT: NodeId = NodeId(0);
+
+/// Loses the log once the move `has_come` far enough. The one that survives names a checkpoint that has been replaced.
+fn recover_when(has_come: impl Fn(&mut Story, Handover) -> bool) {
+    let cluster = Cluster {
+        seed: Some(1),
+        manual_batches: true,
+        round_delay_ms: 1000,
+        room_bytes_max: Some(18 * MIB),
+        spread_from_bytes: Some(4096),
+        checkpoint_every_bytes: Some(200),
+        ..Cluster::of_size(3)
+    };
+    let mut story = Story::new(&cluster, 1, "matching");
+    let edges = Vec::from_iter((0..300_000).map(|id| ((mix(id), mix(!id)), 1)));
+    for batch in edges.chunks(100_000) {
+        batch.chunks(4000).for_each(|request| assert!(story.write(request)));
+        story.publish();
+    }
+    story.sim.run_for(20 * SECOND);
+    let (mut old_log, named) = (story.sim.machines.world.disk(KEPT).copy(), story.layout().1.stable.batch);
+    old_log.0.retain(|name, _| name.starts_with("log-"));
+    while story.layout().1.stable.batch == named {
+        assert!(story.write(&edges[..4000]));
+        story.publish();
+        story.sim.run_for(5 * SECOND);
+    }
+
+    story.add_workers(3);
+    story.await_that("it moves", |story| story.handover().is_some());
+    while let handover = story.handover().expect("the move is not over")
+        && !has_come(&mut story, handover)
+    {
+        story.sim.step();
+    }
+    story.sim.machines.nodes().into_iter().for_each(|node| story.sim.machines.world.kill(node));
+    // Frames on their way would reach the next generation here, which a real connection rules out.
+    story.sim.run_for(SECOND);
+    let machines = &mut story.sim.machines;
+    let mut files = machines.world.disk(KEPT).copy();
+    files.0.retain(|name, _| !name.starts_with("log-"));
+    files.0.extend(old_log.0);
+    machines.world.disk(KEPT).restore(&files);
+    machines.force_recovery(&[1, 2].map(NodeId));
+    machines.start_all();
+
+    (story.producer, story.seq) = ("after", 1);
+    assert!(story.write(&[(edges[0].0, 0)]));
+    story.publish();
+}
+
+#[test]
+fn an_export_that_has_only_just_been_saved_is_not_taken_for_a_checkpoint() {
+    recover_when(|story, Handover { from, saved_as, .. }| {
+        let machines = &mut story.sim.machines;
+        let cell_count = machines.layouts.board().unwrap().measures[&from].keepers.len();
+        let disks = machines.nodes().into_iter().map(|node| machines.world.disk(node).copy());
+        let names = Vec::from_iter(disks.flat_map(|disk| disk.0.into_keys()).filter(|it| it.ends_with(".checkpoint")));
+        let mut starts = (0..cell_count).map(|cell| format!("{from}-{cell}-{}.", saved_as.unwrap()));
+        starts.all(|start| names.iter().any(|name| name.starts_with(&start)))
+    });
+}
