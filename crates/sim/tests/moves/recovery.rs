@@ -70,3 +70,14 @@ fn an_export_that_has_only_just_been_saved_is_not_taken_for_a_checkpoint() {
         starts.all(|start| names.iter().any(|name| name.starts_with(&start)))
     });
 }
+
+#[test]
+fn a_graph_whose_old_cells_have_stopped_goes_on_from_their_last_checkpoint() {
+    recover_when(|story, handover| {
+        let has_stopped = !story.sim.machines.layouts.board().unwrap().runs_old_cells(handover);
+        if has_stopped {
+            story.sim.run_for(5 * SECOND);
+        }
+        has_stopped
+    });
+}

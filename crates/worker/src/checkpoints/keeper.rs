@@ -91,6 +91,10 @@ fn will_make(shared: &Shared, copy: &CopyHandle, which: Holding) -> bool {
 
 /// This is safe on any board, however old: stable only moves forward, and a dropped graph's number is never used again.
 fn is_needless(board: &Board, which: Holding) -> bool {
+    // A forced recovery cannot go on from an export. So a layout that is being left keeps what it has until the move is over.
+    if board.handover_from(which.measure).is_some() {
+        return false;
+    }
     stable(board, which.measure).map_or(which.measure < board.next_measure, |stable| which.batch < stable)
 }
 
