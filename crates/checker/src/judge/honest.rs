@@ -34,10 +34,11 @@ pub fn check(history: &History, verdict: &mut Verdict) {
     }
 }
 
-/// In a cluster of three, what is saved while a node is dead or paused lacks a replica until that node is back.
+/// In a cluster of three, what is saved while a node is dead, is paused or cannot sync lacks a replica until that node is back.
 fn spans_with_two_replicas(history: &History, events: &[Event], layout: &Layout) -> Vec<Range<u64>> {
     let nodes = (0..layout.nodes).filter(|_| layout.nodes == 3);
-    let absences = nodes.flat_map(|node| spans(events, |state| state.silent.contains(&node)));
+    let absences =
+        nodes.flat_map(|node| spans(events, |state| state.silent.contains(&node) || state.unsynced.contains(&node)));
     let from_first_write = |absence: Range<u64>| {
         let writes = history.submissions.iter().filter(|it| absence.contains(&it.first_sent_us()));
         Some(writes.filter_map(|it| it.acknowledged_us()).min()?..absence.end)
@@ -103,7 +104,7 @@ struct State<'a> {
     wiped: BTreeSet<NodeId>,
     /// Two groups between which no round trip is possible.
     split: Option<[&'a [NodeId]; 2]>,
-    /// Nodes whose every sync fails.
+    /// Nodes whose every sync fails or hangs.
     unsynced: &'a [NodeId],
 }
 
@@ -120,6 +121,7 @@ impl<'a> State<'a> {
             Step::Change(_) => *self = State::default(),
             Step::Heal => self.split = None,
             Step::FailSyncs(nodes) => self.unsynced = nodes,
+            Step::HangSyncs(node) => self.unsynced = std::slice::from_ref(node),
             Step::FreeSyncs => self.unsynced = &[],
             _ => {}
         }

@@ -299,12 +299,14 @@ fn a_stale_healthy_is_caught() {
     assert_breaks(&[], &[fault(10, Step::Pause(vec![1, 2])), healthy(11)]);
     assert_breaks(&[Status], &[fault(10, Step::Pause(vec![1, 2])), healthy(13)]);
     assert_breaks(&[Status], &[&wiped[..], &[healthy(13)]].concat());
-    let saved_by_two = |status_second| {
+    let saved_by_two = |step, status_second| {
         let saved = at(12, write(None, &[Delete(8, 8)]), receipt(3, 30));
-        [fault(10, Step::Pause(vec![1])), saved, healthy(status_second), third(&SECOND_EDGES, &SECOND_EDGES)]
+        [fault(10, step), saved, healthy(status_second), third(&SECOND_EDGES, &SECOND_EDGES)]
     };
-    assert_breaks(&[], &saved_by_two(13));
-    assert_breaks(&[Status], &saved_by_two(15));
+    for step in [Step::Pause(vec![1]), Step::HangSyncs(1), Step::FailSyncs(vec![1])] {
+        assert_breaks(&[], &saved_by_two(step.clone(), 13));
+        assert_breaks(&[Status], &saved_by_two(step, 15));
+    }
 }
 
 #[test]
