@@ -7,7 +7,16 @@ use roundhouse_protocol::{GraphEntry, Receipt};
 
 use crate::{Closing, Ledger};
 
-const LAYOUTS_PER_GENERATION: u32 = 10_000_000;
+/// The numbers of layouts would not last for all generations at this rate, so the later ones get fewer.
+const LAYOUTS_PER_EARLY_GENERATION: u32 = 10_000_000;
+const EARLY_GENERATIONS: u16 = 100;
+const LAYOUTS_PER_LATE_GENERATION: u32 = 50_000;
+
+fn first_layout(generation: u16) -> MeasureId {
+    let early = generation.min(EARLY_GENERATIONS);
+    let late = generation - early;
+    MeasureId(u32::from(early) * LAYOUTS_PER_EARLY_GENERATION + u32::from(late) * LAYOUTS_PER_LATE_GENERATION)
+}
 
 impl Ledger {
     /// The number of the generation that this ledger has reached.
@@ -59,7 +68,7 @@ impl Ledger {
         let unsaved = self.seats.edit_handovers().iter_mut().filter(|handover| board.runs_old_cells(**handover));
         unsaved.flat_map(|handover| &mut handover.saved_as).for_each(renumber);
         // A layout's first checkpoint is of an old batch, so it is by its number that it must differ from a lost one's.
-        self.seats.skip_to(MeasureId(u32::from(generation).saturating_mul(LAYOUTS_PER_GENERATION)));
+        self.seats.skip_to(first_layout(generation));
         // Plain reads wait for a result of this generation. The leader sees to that, unless batches are manual. Then only a
         // client may say where its updates' batch ends, but an empty one is nobody's.
         if self.is_manual && self.tracks.values().all(|track| !track.has_updates) {

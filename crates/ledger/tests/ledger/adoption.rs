@@ -47,3 +47,14 @@ fn a_new_layout_goes_to_its_own_graph_and_finds_nodes_although_its_own_have_left
     let part = &crew.bench.ledger.board().measures[&measure];
     assert!(part.stable.batch == LOST_BATCH && part.keepers.iter().all(|nodes| nodes.len() == 3), "{part:?}");
 }
+
+#[test]
+fn every_generation_has_numbers_of_its_own_for_its_layouts() {
+    let (mut crew, mut last) = (Crew::new(Cluster::of_size(3), 0), 0);
+    for generation in [1, 100, 101, 429, 430, 431, u16::MAX - 1, u16::MAX] {
+        crew.bench.commit(Command::Begin(generation));
+        let MeasureId(first) = crew.bench.ledger.board().next_measure;
+        assert!(first - last >= 50_000 && u32::MAX - first >= 50_000, "generation {generation} begins at {first}");
+        last = first;
+    }
+}
