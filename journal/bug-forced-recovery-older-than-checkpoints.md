@@ -8,7 +8,7 @@ were on three workers each.
 **Fix.** Before it begins the generation, the leader asks the workers what they have. A graph whose stable checkpoint is gone adopts its
 newest whole one, in place of the jobs and updates before it. A graph that was moved or dropped in the lost history [needed more](bug-recovered-graph-never-publishes.md).
 
-**Cost.** Format and protocol: one entry and one call more. A forced recovery asks every worker, and waits up to a minute for silent ones if
+**Cost.** Format and protocol: one entry and one call more. A forced recovery asks every worker, and [waits for silent ones](bug-late-workers-lose-a-graph.md) if
 a checkpoint is missing.
 
 **Test.** `a_log_that_is_older_than_the_checkpoints_goes_on_from_those` in `sim`.

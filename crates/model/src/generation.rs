@@ -16,7 +16,7 @@ const BATCHES_PER_GENERATION: u64 = 1_000_000_000_000;
 pub struct Generation {
     /// How many recoveries have been forced.
     pub number: u16,
-    /// The log nodes that it begins without. If they return, they throw their logs of earlier generations away.
+    /// The nodes that it begins without. If they return, they throw their logs of earlier generations away.
     pub lost: Vec<NodeId>,
 }
 

@@ -28,8 +28,7 @@ const WITNESSES_MAX: usize = 8;
 const ASK_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long all of them are waited for. After that a majority will do.
 const PATIENCE: Duration = Duration::from_secs(5);
-/// How long a generation waits for workers that may have a checkpoint which is missing, and how many are asked at once.
-const WORKER_PATIENCE: Duration = Duration::from_secs(60);
+/// How many workers are asked for their checkpoints at once.
 const WORKERS_AT_ONCE: usize = 16;
 const RETRY_PAUSE: Duration = Duration::from_secs(5);
 /// The least time between two sightings. A lone node's cost no message, and no other node would know what they miss.
@@ -146,11 +145,15 @@ impl LogNode {
         if !joins.is_empty() {
             return joins;
         }
-        let (adoptions, mut inquiry) = (self.read(|ledger| ledger.adoptions(&remains)), self.inquiry.lock());
-        let is_late = inquiry.began_at.get_or_insert_with(Instant::now).elapsed() >= WORKER_PATIENCE;
-        let must_wait = adoptions.iter().any(|it| matches!(it, Command::Strand(_))) && !silent.is_empty() && !is_late;
-        inquiry.obstacle =
-            must_wait.then(|| format!("the forced recovery is waiting for checkpoints on nodes {silent:?}"));
+        let adoptions = self.read(|ledger| ledger.adoptions(&remains));
+        // To go on without them may cost a whole graph for good, so only the operator may decide that.
+        let must_wait = adoptions.iter().any(|it| matches!(it, Command::Strand(_))) && !silent.is_empty();
+        self.inquiry.lock().obstacle = must_wait.then(|| {
+            format!(
+                "the forced recovery is waiting for checkpoints on nodes {silent:?}: start them, or force it again and name \
+                 them as lost too"
+            )
+        });
         adoptions.into_iter().chain([Command::Begin(cluster.generation.number)]).filter(|_| !must_wait).collect()
     }
 

@@ -374,7 +374,7 @@ fn a_graph_whose_keepers_are_late_for_the_recovery_goes_on_once_they_are_back() 
     let (mut sim, _) = start(Cluster { checkpoint_every_bytes: Some(200), ..Cluster::of_size(9) });
     publish(&mut sim, edges(1000..1100));
     sim.run_for(Duration::from_secs(5));
-    sim.machines.force_recovery(&[]);
+    sim.machines.force_recovery(&Vec::from_iter((3..9).map(NodeId)));
     (3..9).for_each(|node| sim.machines.world.cut_power(NodeId(node)));
     sim.run_for(Duration::from_secs(80));
     sim.change_producer();
@@ -383,6 +383,28 @@ fn a_graph_whose_keepers_are_late_for_the_recovery_goes_on_once_they_are_back() 
     sim.machines.start_all();
     let receipt = sim.resend(write);
     assert_eq!(sim.summary_through(receipt.batch).edges, 115);
+    sim.await_health();
+}
+
+/// They have the graph's only checkpoints, which can be adopted only before the generation begins.
+#[test]
+fn a_recovery_from_an_old_log_waits_for_the_workers_however_late_they_are() {
+    let (mut sim, [.., kept]) = start(Cluster { checkpoint_every_bytes: Some(200), ..Cluster::of_size(9) });
+    publish(&mut sim, edges(1000..1100));
+    sim.run_for(Duration::from_secs(5));
+    let old_log = log_of(&mut sim, kept);
+    for first in (2000..2200).step_by(50) {
+        publish(&mut sim, edges(first..first + 50));
+        sim.run_for(Duration::from_secs(5));
+    }
+    recover_from(&mut sim, kept, old_log);
+    (3..9).for_each(|node| sim.machines.world.cut_power(NodeId(node)));
+    sim.run_for(Duration::from_secs(300));
+    let status = send(&mut sim, Method::GET, "/v1/status", "").1;
+    sim.machines.start_all();
+    let newest = publish(&mut sim, edges(100..105));
+    assert!(newest.edges > 200 && newest.edges % 50 == 15, "{newest:?}");
+    assert!(status.contains("waiting for checkpoints on nodes {3, 4, 5, 6, 7, 8}"), "{status}");
     sim.await_health();
 }
 

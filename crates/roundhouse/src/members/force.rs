@@ -10,7 +10,8 @@ use super::{Membership, Target};
 pub struct ForceRecovery {
     #[command(flatten)]
     target: Target,
-    /// The log nodes whose logs are given up, as in 0,2. Name any that has not returned since an earlier recovery too.
+    /// The log nodes whose logs are given up, as in 0,2. Name any that has not returned since an earlier recovery too,
+    /// and workers that are gone, or their checkpoints may be waited for.
     #[arg(long, value_delimiter = ',')]
     lost: Vec<u32>,
     /// Confirms that updates which were acknowledged may be lost.
@@ -23,7 +24,7 @@ impl ForceRecovery {
     pub fn run(self) -> Result<()> {
         let (mut members, lost) = (Membership::open(self.target)?, Vec::from_iter(self.lost.into_iter().map(NodeId)));
         for &node in &lost {
-            ensure!(members.plan.roles(node).log, "node {node} has never held the log");
+            ensure!(members.plan.cluster().node(node).is_some(), "there is no node {node}");
         }
         let cluster = members.plan.cluster();
         let has_survivor = cluster.present().any(|node| members.plan.roles(node.id).log && !lost.contains(&node.id));
