@@ -106,6 +106,11 @@ impl Ledger {
         (!self.is_founded).then(|| Command::Found(Box::new(self.clone())))
     }
 
+    /// How many copies the log and the checkpoints are to have. A cluster that began with one node gains them as it grows.
+    pub fn replicas(&self) -> usize {
+        self.seats.replicas
+    }
+
     /// Whether it is the cluster's.
     pub fn is_founded(&self) -> bool {
         self.is_founded

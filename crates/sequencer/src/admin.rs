@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roundhouse_ledger::leader::Survey;
-use roundhouse_ledger::{Answer, Command, Membership};
+use roundhouse_ledger::{Answer, Command, Ledger, Membership};
 use roundhouse_model::NodeId;
 use roundhouse_plan::REPLICAS;
 use roundhouse_protocol::{
@@ -22,6 +22,7 @@ type Changed<T> = FromLeader<Result<T, AdminError>>;
 pub(crate) fn serve(log_node: &Arc<LogNode>) {
     if !log_node.plan.cluster().generation.is_first() {
         tokio::spawn(redo_replacements(log_node.clone()));
+        tokio::spawn(redo_additions(log_node.clone()));
     }
     let log_status = log_node.status.clone();
     log_node.host.serve(move |_, WhoLeads| {
@@ -157,6 +158,15 @@ async fn replace(log_node: &LogNode, old: NodeId, new: NodeEntry) -> Changed<Pro
     let holds_log =
         |id| log_node.read(|ledger| ledger.board().nodes.iter().any(|node| node.id == id && node.roles.log));
     let new_id = new.id;
+    // The log that a forced recovery has kept may be from before `old` had a vote to hand on.
+    if old != new_id
+        && log_node.plan.cluster().generation.lost.contains(&old)
+        && log_node.read(Ledger::replicas) < REPLICAS
+        && !log_node.log.voters().map_err(not_served)?.contains(&old)
+        && let Err(error) = add_voter(log_node, new.clone()).await?
+    {
+        return Ok(Err(error));
+    }
     if !holds_log(old) {
         return if holds_log(new_id) { progress(log_node, old) } else { Ok(Err(AdminError::NotLogNode(old))) };
     }
@@ -213,6 +223,27 @@ async fn redo_replacements(log_node: Arc<LogNode>) {
         });
         if let Ok(Some((old, new))) = due {
             let _tried_again_anyway = change(log_node.clone(), Admin::ReplaceLogNode { old, new }).await;
+        }
+    }
+}
+
+/// Gives their votes back to the nodes that were added to a cluster of one, if a forced recovery has lost that. The
+/// configuration has them as log nodes already, so a later `add` would make only workers.
+async fn redo_additions(log_node: Arc<LogNode>) {
+    let plan = &log_node.plan;
+    let settled = plan.cluster().present().filter(|it| plan.roles(it.id).log && it.pending.is_none() && !it.unstarted);
+    let settled = Vec::from_iter(settled.filter_map(|node| plan.entry(node.id)));
+    // With any other log node on the board, a replacement comes first, or this node's configuration is out of date.
+    let is_due = |ledger: &Ledger| {
+        let mut log_nodes = ledger.board().nodes.iter().filter(|node| node.roles.log);
+        ledger.replicas() < settled.len().min(REPLICAS) && log_nodes.all(|it| settled.iter().any(|own| own.id == it.id))
+    };
+    for node in settled.iter().cycle() {
+        tokio::time::sleep(REDO_PAUSE).await;
+        let is_due = || log_node.lead(|ledger, _| is_due(ledger)).is_ok_and(|is_due| is_due);
+        // One that is gone would hold up the others.
+        if is_due() && log_node.host.call(node.id, &WhoLeads, REDO_PAUSE).await.is_ok() && is_due() {
+            let _tried_again_anyway = change(log_node.clone(), Admin::Add(node.clone())).await;
         }
     }
 }

@@ -451,3 +451,43 @@ fn a_graph_that_the_lost_history_has_moved_goes_on_from_its_new_cells() {
         assert!(!matches!(old_pairs, Answer::Result(_, Content::Pairs(pairs)) if pairs.len() as u64 != first.size));
     }
 }
+
+/// A cluster that has grown from one node to three, and whose only log is the first node's, with `voter_count` voters.
+fn recover_from_before_it_grew(voter_count: usize) -> Simulation {
+    let mut sim = Simulation::start(&Cluster::of_size(1), 1);
+    publish(&mut sim, edges(0..10));
+    (1..voter_count).for_each(|_| sim.make(Change::AddWorker));
+    let (old_disk, added) = (sim.machines.world.disk(NodeId(0)).copy(), [1, 2].map(NodeId));
+    (voter_count..3).for_each(|_| sim.make(Change::AddWorker));
+    sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.cut_power(node));
+    added.into_iter().for_each(|node| sim.machines.world.disk(node).wipe());
+    sim.machines.world.disk(NodeId(0)).restore(&old_disk);
+    sim.machines.force_recovery(&added);
+    sim
+}
+
+fn assert_outlives_the_first_node(mut sim: Simulation) {
+    carry_on(&mut sim, &[]);
+    sim.await_health();
+    sim.machines.destroy(NodeId(0));
+    assert_eq!(publish(&mut sim, edges(200..205)).edges, 20);
+}
+
+#[test]
+fn a_log_from_before_the_cluster_grew_gets_its_three_replicas_again() {
+    for voter_count in [1, 2] {
+        let mut sim = recover_from_before_it_grew(voter_count);
+        sim.machines.start_all();
+        assert_outlives_the_first_node(sim);
+    }
+}
+
+#[test]
+fn so_it_does_by_the_replacement_of_an_added_node_that_is_gone() {
+    let mut sim = recover_from_before_it_grew(1);
+    sim.machines.destroy(NodeId(2));
+    sim.machines.start_all();
+    sim.run_for(Duration::from_secs(20));
+    sim.make(Change::ReplaceLogNode(NodeId(2)));
+    assert_outlives_the_first_node(sim);
+}
