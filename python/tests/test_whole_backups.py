@@ -328,3 +328,27 @@ def test_restoring_one_graph_of_a_full_cluster_leaves_the_others_alone(start: St
     eventually("its room", lambda: cluster.status()["fullness"] < 0.5)
     cluster.run("restore", tmp_path / "backup")
     assert set(client.graphs()) == {"berlin", "compat", "routes"}
+
+
+def mix(x: int) -> int:
+    x = (x + 0x9E3779B97F4A7C15) % 2**64
+    x = (x ^ x >> 30) * 0xBF58476D1CE4E5B9 % 2**64
+    x = (x ^ x >> 27) * 0x94D049BB133111EB % 2**64
+    return x ^ x >> 31
+
+
+def test_the_delete_that_ends_the_restore_of_a_graph_takes_none_of_its_edges(start: Start, tmp_path: Path) -> None:
+    cluster, count = start(1, "--memory", "32MiB"), 0
+    client = cluster.client()
+    client.drop_graph("routes")
+    while cluster.status()["fullness"] < 0.55:
+        edges = [(mix(n), mix(~n % 2**64)) for n in range(count + 1, count + 2_001)]
+        whole = client.matching(after=client.insert("compat", edges))
+        count = whole.edges
+    cluster.run("backup", tmp_path / "full")
+    assert manifest_in(tmp_path / "full")["has_layouts"]
+    client.drop_graph("compat")
+    eventually("its room to come back", lambda: cluster.status()["fullness"] == 0)
+    cluster.run("restore", tmp_path / "full")
+    restored = client.matching(after=client.delete("compat", [(0, 0)]))
+    assert (restored.edges, restored.graph_digest) == (count, whole.graph_digest)

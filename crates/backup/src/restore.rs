@@ -43,11 +43,17 @@ impl Restore {
         // Otherwise one by one, so that each is placed knowing how large the earlier ones are.
         for contents in &manifest.graphs {
             self.create(contents, &manifest, client).await?;
-            self.fill(archive, contents, manifest.is_unordered, client, &mut producer).await?;
+            let mut at = self.fill(archive, contents, manifest.is_unordered, client, &mut producer).await?;
             if is_laid_out {
                 // This hands back what the graph has not used of the room that was kept for it.
-                self.send_nothing(contents, client, &mut producer).await?;
+                at = self.send_nothing(contents, client, &mut producer).await?;
             }
+            let (found, expected) = (shown(contents, client, at).await?, expected(contents));
+            ensure!(
+                found == expected,
+                "the edges and the digest of {} are {found:?}, not {expected:?}",
+                contents.graph
+            );
         }
         for contents in &manifest.graphs {
             sources::restore(archive, contents, client).await?;
@@ -80,9 +86,11 @@ impl Restore {
     }
 
     /// Deletes an edge that the graph does not have, and says when that shows.
+    ///
+    /// The edge follows from the graph's digest, so no graph has it by chance. The caller checks the digest afterwards.
     async fn send_nothing(&self, contents: &Contents, client: &Client, producer: &mut Producer) -> Result<At> {
-        let receipt =
-            producer.send(contents.graph, &[Update::delete(mix(contents.edges), mix(!contents.edges))]).await?;
+        let id = contents.graph_digest.bytes().fold(0, |id, digit| mix(id ^ u64::from(digit)));
+        let receipt = producer.send(contents.graph, &[Update::delete(id, mix(id))]).await?;
         if self.closes_batches {
             client.close_batch().await?;
         }
@@ -106,7 +114,7 @@ impl Restore {
         }
     }
 
-    /// Gives a graph its edges, capacities and claims.
+    /// Gives a graph its edges, capacities and claims, and says when they show.
     async fn fill(
         &self,
         archive: &Archive,
@@ -114,13 +122,9 @@ impl Restore {
         is_unordered: bool,
         client: &Client,
         producer: &mut Producer,
-    ) -> Result<()> {
-        let (graph, measure, mut at) = (contents.graph, definition(contents)?.measure, At::Latest);
-        let expected = (contents.edges, contents.graph_digest.clone());
-        let shown = async |at| {
-            let result = client.on(graph).headline(&measure, at).await?;
-            anyhow::Ok((result.edges, format!("{:016x}", result.graph_digest)))
-        };
+    ) -> Result<At> {
+        let (graph, expected, mut at) = (contents.graph, expected(contents), At::Latest);
+        let shown = async |at| shown(contents, client, at).await;
         // A full cluster refuses even the inserts that it has already.
         let mut is_whole = self.is_repeat && contents.parts > 0 && shown(at).await? == expected;
         if is_whole {
@@ -151,9 +155,7 @@ impl Restore {
         if contents.claims > 0 {
             at = reclaim.run(client, producer, self.closes_batches).await?;
         }
-        let found = shown(at).await?;
-        ensure!(found == expected, "the edges and the digest of {graph} are {found:?}, not {expected:?}");
-        Ok(())
+        Ok(at)
     }
 
     /// Fails, having changed nothing, unless the backup's graphs are empty or missing.
@@ -181,6 +183,17 @@ impl Restore {
         }
         Ok(())
     }
+}
+
+/// The number of edges and the digest that a graph had.
+fn expected(contents: &Contents) -> (u64, String) {
+    (contents.edges, contents.graph_digest.clone())
+}
+
+/// Those that it has now.
+async fn shown(contents: &Contents, client: &Client, at: At) -> Result<(u64, String)> {
+    let result = client.on(contents.graph).headline(&definition(contents)?.measure, at).await?;
+    Ok((result.edges, format!("{:016x}", result.graph_digest)))
 }
 
 async fn drop_if_empty(client: &Client, graph: Graph) -> Result<()> {
