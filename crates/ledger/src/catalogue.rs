@@ -132,10 +132,10 @@ impl Ledger {
         }
         let measure = self.board().next_measure;
         let duties = placement.iter().map(|&(node, task, number)| (node, Duty { measure, task, number }));
-        let claims = self.claims().with(measure, new.claim_bytes());
-        if !self.can_place(duties.clone(), &claims, self.seats.members.clone()) {
+        if !self.can_place(duties.clone(), &self.claims_with(new), self.seats.members.clone()) {
             return Err(CreateError::Room);
         }
+        self.end_promises_to(|_| new.placing.is_none());
         // A batch of its own is later than any result of an earlier graph of the same name. But only a client may end a
         // manual one.
         if !self.is_manual {

@@ -169,7 +169,7 @@ impl Needs {
 
     /// Whether a checkpoint would free some room.
     pub fn has_larger_past(&self) -> bool {
-        self.peak_bytes > self.settled_bytes()
+        self.peak_bytes > self.own_claim_bytes(0, Depth::Settled)
     }
 
     /// What is reserved in each cell, with `more_bytes` as well.
@@ -183,9 +183,14 @@ impl Needs {
 
     /// The claim of a cell in which `reserved_bytes` are reserved.
     pub fn claim_bytes(&self, reserved_bytes: u64, depth: Depth) -> u64 {
+        self.own_claim_bytes(reserved_bytes, depth).max(self.promised_bytes)
+    }
+
+    /// The same once no room is promised to it.
+    pub fn own_claim_bytes(&self, reserved_bytes: u64, depth: Depth) -> u64 {
         let past_bytes = if depth == Depth::Past { self.peak_bytes } else { 0 };
         let needs = self.floor.into_iter().chain([self.settled]);
-        needs.map(|need| need.claim_bytes(reserved_bytes)).fold(past_bytes.max(self.promised_bytes), u64::max)
+        needs.map(|need| need.claim_bytes(reserved_bytes)).fold(past_bytes, u64::max)
     }
 
     /// The most that any cell has reserved in the open batch, with `more_bytes` added.

@@ -9,16 +9,16 @@
 //! that it keeps out is told to wait: reservations end with their job or a weighing, and the past with a checkpoint.
 //!
 //! Whether many graphs fit depends on which of them share a node. So a restore may have each put where it was, with a
-//! *promise* of the room that it had there.
+//! *promise* of the room that it had there. Promises keep out only the restore's own requests: any other ends them.
 
 use std::collections::BTreeMap;
 
 use roundhouse_model::MeasureId;
 use roundhouse_protocol::{Handover, RESTORE_PREFIX, Request};
 
-use crate::needs::Depth;
+use crate::needs::{Depth, Needs};
 use crate::seats::Member;
-use crate::{Command, Ledger, Obstacle, Precedence, Task};
+use crate::{Command, Ledger, NewGraph, Obstacle, Precedence, Task};
 
 /// For this long after a node took in a lost node's cell, its being full is put down to the fault.
 const CROWDING_EXCUSE_MS: u64 = 60_000;
@@ -43,7 +43,8 @@ impl Ledger {
             return None;
         }
         let depths = [Depth::Settled, Depth::Reserved, Depth::Past];
-        let claims = depths.map(|depth| [Some(request), None].map(|request| self.claims_bytes(depth, request)));
+        let claims_at = |depth| [Some(request), None].map(|it| self.claims_bytes(depth, it, is_restore(request)));
+        let claims = depths.map(claims_at);
         // A node may have been given more memory than the graph's layout was made for.
         let cell_bytes_max = self.board().measures[&request.measure].graph.layout.setup.cell_bytes_max;
         let outgrows_layout = |depth: Depth| {
@@ -110,13 +111,21 @@ impl Ledger {
     ///
     /// A restore ends each graph with a delete. And no other writer comes before it is over, or has been given up.
     pub(crate) fn end_promises(&mut self, request: &Request) {
-        let is_over = |measure| !is_restore(request) || (request.has_deletes && request.measure == measure);
+        self.end_promises_to(|measure| !is_restore(request) || (request.has_deletes && request.measure == measure));
+    }
+
+    pub(crate) fn end_promises_to(&mut self, is_over: impl Fn(MeasureId) -> bool) {
         self.tracks.iter_mut().filter(|(id, _)| is_over(**id)).for_each(|(_, track)| track.needs.promised_bytes = 0);
     }
 
     /// The claims as they are.
     pub(crate) fn claims(&self) -> Claims {
-        self.claims_bytes(Depth::Past, None)
+        self.claims_bytes(Depth::Past, None, true)
+    }
+
+    /// The claims once `new` has been created. One without a placing ends the promises.
+    pub(crate) fn claims_with(&self, new: &NewGraph) -> Claims {
+        self.claims_bytes(Depth::Past, None, new.placing.is_some()).with(self.board().next_measure, new.claim_bytes())
     }
 
     /// The share of its room that the fullest node has given out.
@@ -135,17 +144,18 @@ impl Ledger {
     }
 
     pub(crate) fn fullness_at(&self, depth: Depth) -> f64 {
-        let claims = self.claims_bytes(depth, None);
+        let claims = self.claims_bytes(depth, None, true);
         let share = |member| claims.on(member) as f64 / member.room_bytes().max(1) as f64;
         self.seats.members.values().map(share).fold(0.0, f64::max)
     }
 
     /// For each measure, the claim of one of its cells once `request` is in.
-    fn claims_bytes(&self, depth: Depth, request: Option<&Request>) -> Claims {
+    fn claims_bytes(&self, depth: Depth, request: Option<&Request>, keeps_promises: bool) -> Claims {
         let more_bytes = |measure| request.filter(|request| request.measure == measure).map(|it| &it.reserve_bytes[..]);
+        let claim_bytes = if keeps_promises { Needs::claim_bytes } else { Needs::own_claim_bytes };
         let claim = |measure| {
             let needs = &self.track(measure).needs;
-            needs.claim_bytes(needs.reserved_bytes(more_bytes(measure).unwrap_or_default(), depth), depth)
+            claim_bytes(needs, needs.reserved_bytes(more_bytes(measure).unwrap_or_default(), depth), depth)
         };
         self.claims_by(claim)
     }

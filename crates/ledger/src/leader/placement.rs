@@ -142,7 +142,7 @@ impl Survey<'_> {
 
     /// Where the work of `new` should go, if there is room for it.
     pub fn place(&self, new: &NewGraph) -> Option<FirstPlacement> {
-        let claims = self.ledger.claims().with(self.ledger.board().next_measure, new.claim_bytes());
+        let claims = self.ledger.claims_with(new);
         self.place_among(self.ledger.seats.members.clone(), claims, new.policy, new.placing.as_ref())
     }
 

@@ -226,6 +226,28 @@ fn the_room_that_was_kept_for_a_restore_comes_back_if_that_is_given_up() {
 }
 
 #[test]
+fn and_keeps_out_no_insert_and_no_new_graph_meanwhile() {
+    for is_insert in [true, false] {
+        let mut story = Story::new(&small(3, 1), 1, "matching");
+        let (placing, mut count) = (story.placings().remove("g").unwrap(), 0);
+        // This promises all the room that there is.
+        for memory_bytes in [6 * MIB, 3 * MIB / 2, 0] {
+            let body = json!({ "measure": "matching", "placing": Placing { memory_bytes, ..placing.clone() } });
+            while story.insist(axum::http::Method::PUT, &format!("graphs/kept{count}"), &body.to_string()).0 == 201 {
+                count += 1;
+            }
+        }
+        let is_taken = match is_insert {
+            true => story.write(&Vec::from_iter(lone_edges().take(10_000))),
+            false => story.insist(axum::http::Method::PUT, "graphs/new", r#"{"measure": "matching"}"#).0 == 201,
+        };
+        assert!(is_taken, "an empty cluster is full");
+        assert!(story.fullness() <= 1.0);
+        story.publish();
+    }
+}
+
+#[test]
 fn a_restored_graph_waits_for_its_own_node_while_that_lets_go_of_a_dropped_one() {
     let mut story = Story::new(&small(3, 1), 1, "matching");
     let (runners, relays) = (vec![vec![NodeId(1)]], vec![vec![NodeId(1)]]);
