@@ -330,6 +330,24 @@ def test_restoring_one_graph_of_a_full_cluster_leaves_the_others_alone(start: St
     assert set(client.graphs()) == {"berlin", "compat", "routes"}
 
 
+def test_a_graph_that_an_earlier_restore_has_left_empty_is_laid_out_anew(start: Start, tmp_path: Path) -> None:
+    cluster, count = start(1, "--memory", "32MiB"), 0
+    client = cluster.client()
+    client.drop_graph("routes")
+    client.create_graph("berlin")
+    while cluster.status()["fullness"] < 0.6:
+        receipt = client.insert("berlin", [(load, load) for load in range(count, count + 2_000)])
+        count = client.matching(graph="berlin", after=receipt).edges
+    cluster.run("backup", tmp_path / "full")
+    client.drop_graph("berlin")
+    client.drop_graph("compat")
+    eventually("their room to come back", lambda: cluster.status()["fullness"] == 0)
+    client.create_graph("berlin")
+    (tmp_path / "full/berlin-00000000.csv.gz").unlink()
+    cluster.run("restore", tmp_path / "full", "--again", fails=True)
+    assert cluster.status()["fullness"] > 0.4, "no room is kept for it"
+
+
 def mix(x: int) -> int:
     x = (x + 0x9E3779B97F4A7C15) % 2**64
     x = (x ^ x >> 30) * 0xBF58476D1CE4E5B9 % 2**64
@@ -341,7 +359,7 @@ def test_the_delete_that_ends_the_restore_of_a_graph_takes_none_of_its_edges(sta
     cluster, count = start(1, "--memory", "32MiB"), 0
     client = cluster.client()
     client.drop_graph("routes")
-    while cluster.status()["fullness"] < 0.55:
+    while cluster.status()["fullness"] < 0.6:
         edges = [(mix(n), mix(~n % 2**64)) for n in range(count + 1, count + 2_001)]
         whole = client.matching(after=client.insert("compat", edges))
         count = whole.edges

@@ -68,9 +68,11 @@ impl Restore {
         for contents in &manifest.graphs {
             is_any_missing |= client.definition(contents.graph).await?.is_none();
         }
-        // A new cluster's first graphs may lie otherwise. If no graph has to be created, the token need not allow a drop.
-        for first in Graph::FIRST.into_iter().filter(|_| is_any_missing && !self.is_repeat) {
-            drop_if_empty(client, first).await?;
+        // A new cluster's first graphs may lie otherwise, and so may those of a run that found a node down.
+        // If no graph has to be created, the token need not allow a drop.
+        let firsts = Graph::FIRST.into_iter().filter(|_| !self.is_repeat);
+        for graph in firsts.chain(manifest.graphs.iter().map(|it| it.graph)).filter(|_| is_any_missing) {
+            drop_if_empty(client, graph).await?;
         }
         for (contents, placing) in manifest.graphs.iter().zip(placings).filter(|_| is_any_missing) {
             let Definition { measure, weighted } = definition(contents)?;

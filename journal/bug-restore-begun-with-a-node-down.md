@@ -1,0 +1,12 @@
+# A restore that had found a node down did not fit once the node was back
+
+**How it showed.** The backup of a full cluster was restored into its equal just after a worker had been killed. That failed while it created the graphs.
+With the worker back, `--again` failed too, in both of two clusters.
+
+**Cause.** The first graphs had been given other nodes' room in place of the lost one's, and the second run left them there.
+
+**Fix.** If any graph is missing, those that are still empty are dropped and laid out anew.
+
+**Cost.** None.
+
+**Test.** `test_a_graph_that_an_earlier_restore_has_left_empty_is_laid_out_anew` in `python/tests/test_whole_backups.py`.
