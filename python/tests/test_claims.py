@@ -1,5 +1,6 @@
 """Weights, capacities and claims against a real cluster, from Python and from the commands."""
 
+import multiprocessing
 import signal
 import subprocess
 import sys
@@ -118,6 +119,22 @@ def test_a_booking_is_released_though_the_write_that_broke_it_off_is_refused(cli
         finally:
             client._gateways.patience_s = 60
     assert client.claim(12, 40, 8)
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_a_forked_worker_releases_what_its_killed_forerunner_has_claimed(start: Start) -> None:
+    """Its parent's first write is no bound on the batch of that claim."""
+    cluster = start(1, "--manual-batches")
+    client = cluster.client()
+    client.insert("compat", [(12, 40)])
+    client.close_batch()
+    cluster.run("load", "-", "--src", 1, "--dst", 2, "--owner", 3, stdin=b"12,40,7\n")
+    worker = multiprocessing.get_context("fork").Process(target=client.release, args=(12, 40, 7))
+    worker.start()
+    eventually("the release to be saved", lambda: cluster.saved_updates() > 2)
+    eventually("the release to end", lambda: client.close_batch() and not worker.is_alive())
+    assert worker.exitcode == 0
+    assert client.partner("left", 12, min_batch=client.close_batch()).owner is None
 
 
 @pytest.mark.parametrize("by_command", [False, True])

@@ -205,8 +205,8 @@ class Client:
     def release(self, left: Vertex, right: Vertex, owner: int, *, graph: Graph = "compat") -> Receipt:
         """Ends a claim, if `owner` holds it. That includes one whose outcome this client never learned.
 
-        It also includes one that a killed run has left. For that, a release in the same batch as this client's first
-        write to the graph returns only once that batch is published.
+        It also includes one of a run that was killed before this process first wrote to the graph. For that, a release
+        in the same batch as that first write returns only once the batch is published.
         """
         claim = self._claim(graph, left, right, owner)
         self._producer.settle(claim)

@@ -70,6 +70,10 @@ class Gateways:
         """Closes the idle connections."""
         self._pool.clear()
 
+    def begin_run(self) -> None:
+        """Has the next write to each graph count as the first."""
+        self._taken_over = {None}
+
     def move_on(self) -> None:
         """Has the next attempt go to another gateway."""
         self._turn += 1

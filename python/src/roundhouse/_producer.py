@@ -109,9 +109,12 @@ class Producer:
     def _begin(self) -> None:
         if self.place.unsaved is not None or self.place.unanswered is not None:
             raise RoundhouseError("the outcome of the last write is unknown; call resume() first")
-        # After a fork, the name and its numbers stay the parent's.
-        if self._is_anonymous and (time.time() - self.place.used_at > _IDLE_MAX_S or self._process != os.getpid()):
-            self.place, self._process = _fresh(), os.getpid()
+        # A fork is a new run, perhaps in place of a killed one. The name and its numbers stay the parent's.
+        if is_forked := self._process != os.getpid():
+            self._process, self.first_batches = os.getpid(), {}
+            self._gateways.begin_run()
+        if self._is_anonymous and (is_forked or time.time() - self.place.used_at > _IDLE_MAX_S):
+            self.place = _fresh()
         self.place = replace(self.place, sent_at=time.time())
 
     def _target(self, graph: str, route: str) -> str:
