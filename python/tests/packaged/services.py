@@ -1,5 +1,6 @@
 """A real PostgreSQL, a real broker of Kafka's protocol (Tansu), and connectors, each as a process on the loopback."""
 
+import json
 import os
 import random
 import shutil
@@ -16,9 +17,11 @@ from contextlib import suppress
 from importlib.resources import files
 from pathlib import Path
 from typing import Any
+from urllib.parse import urlencode
 
 import psycopg
 import pytest
+import urllib3
 from confluent_kafka import OFFSET_BEGINNING, Consumer, KafkaError, Message, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient
 from confluent_kafka.cimpl import NewTopic
@@ -113,6 +116,11 @@ class Postgres:
         self.crash()
         subprocess.run(["cp", "--archive", "data", "copy"], cwd=self.folder, check=True)
         self.start()
+
+    def back_up(self) -> None:
+        """Makes that copy while it runs. It then lacks the slots."""
+        server = f"host={self.folder} port={self.port} user=postgres"
+        self._run("pg_basebackup", "-d", server, "-D", "copy", "--checkpoint=fast", "--no-sync")
 
     def go_back(self, *, is_promoted: bool = False) -> None:
         """Starts from that copy: as it is, or as a replica that is promoted to a new timeline."""
@@ -243,6 +251,21 @@ def connect() -> Iterator[Connect]:
     for connector in started:
         connector.kill()
         print(connector.process.args, connector.output, sep="\n")
+
+
+def saved_position(cluster: Cluster, graph: str, source: str) -> tuple[int, Any]:
+    """The version and the position of a source."""
+    url = f"http://{cluster.nodes[0]['http']}/v1/graphs/{graph}/sources/{source}"
+    found = urllib3.request("GET", url, timeout=PATIENCE_S).json()
+    return found["version"], json.loads(found["position"])
+
+
+def edit_position(cluster: Cluster, graph: str, source: str, **fields: object) -> bool:
+    """It fails if a connector's request comes between."""
+    version, position = saved_position(cluster, graph, source)
+    query = urlencode({"source": source, "source_version": version, "source_position": json.dumps(position | fields)})
+    url = f"http://{cluster.nodes[0]['http']}/v1/graphs/{graph}/updates?{query}"
+    return urllib3.request("POST", url, headers={"Content-Type": "text/csv"}, timeout=PATIENCE_S).status == 200
 
 
 def while_running(work: Callable[[], object], step: Callable[[], object]) -> None:

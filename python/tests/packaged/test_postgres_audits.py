@@ -1,12 +1,14 @@
 """Where the catalogue cannot tell upkeep from a change that was not replicated, from-postgres lets the rows decide."""
 
 import itertools
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 
 import psycopg
 import pytest
 from conftest import Cluster, eventually
-from services import Connect, Connector, Postgres, digest, while_running
+from services import Connect, Connector, Postgres, digest, edit_position, while_running
 from services import connect as connect
 from test_postgres import await_table, feeding
 from test_postgres import postgres as postgres
@@ -152,7 +154,8 @@ def test_a_partition_that_is_exchanged_for_one_with_other_weights(
     await_weights(client, postgres)
 
     # One that only comes is no reason to copy anything.
-    postgres.sql("CREATE TABLE more PARTITION OF edges FOR VALUES FROM (9) TO (99); INSERT INTO edges VALUES (9, 9, 9)")
+    postgres.sql("CREATE TABLE more PARTITION OF edges FOR VALUES FROM (9) TO (99)")
+    postgres.sql("INSERT INTO edges VALUES (9, 9, 9)")
     await_weights(client, postgres)
     await_slot(postgres)
     assert cluster.status()["saved_updates"]["berlin"] == 2
@@ -216,5 +219,127 @@ def test_an_audit_needs_only_the_columns_that_are_fed(
     postgres.sql("SELECT pg_copy_logical_replication_slot('saved', 'roundhouse_berlin')")
     postgres.sql("DELETE FROM edges WHERE src = 1")
     postgres.sql("REINDEX TABLE CONCURRENTLY edges")
+    connect(cluster, *feeding(postgres, "--graph", "berlin"))
+    await_weights(client, postgres)
+
+
+def test_a_copy_waits_for_a_commit_that_is_streamed_before_others_see_it(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    """So it is while it waits for a synchronous replica. The copy would bring back what it has deleted."""
+    client.create_graph("berlin", "matching", weighted=True)
+    postgres.sql(f"{WEIGHTED}; INSERT INTO edges VALUES (1, 1, 5), (2, 2, 6)")
+    postgres.administer("ALTER ROLE ALL SET synchronous_commit = local")
+    postgres.administer("ALTER SYSTEM SET synchronous_standby_names = absent")
+    postgres.restart()
+    connector = connect(cluster, *feeding(postgres, "--graph", "berlin"))
+    await_weights(client, postgres)
+    stop(connector, postgres)
+    postgres.sql("ALTER TABLE edges ALTER weight TYPE int USING weight + 1")
+    with ThreadPoolExecutor() as pool:
+        pool.submit(postgres.sql, "SET synchronous_commit = on; DELETE FROM edges WHERE src = 1")
+        waiting = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
+        try:
+            eventually("the commit", lambda: postgres.sql(f"SELECT 1 {waiting}"))
+            connector = connect(cluster, *feeding(postgres, "--graph", "berlin"))
+            eventually("the copy", lambda: "is read" in connector.output or "waiting for" in connector.output)
+        finally:
+            postgres.sql(f"SELECT pg_cancel_backend(pid) {waiting}")
+    postgres.sql("INSERT INTO edges VALUES (9, 9, 9)")
+    await_weights(client, postgres)
+
+
+PARTITIONED = """CREATE TABLE {0} (src int, dst int, weight int, PRIMARY KEY (src, dst)) PARTITION BY RANGE (src);
+    CREATE TABLE {0}_old PARTITION OF {0} FOR VALUES FROM (0) TO (50)"""
+ATTACH = "ALTER TABLE {0} ATTACH PARTITION {0}_new FOR VALUES FROM (50) TO (99)"
+DETACH = "ALTER TABLE {0} DETACH PARTITION {0}_new"
+FILLED = "CREATE TABLE {0}_new (LIKE {0}); INSERT INTO {0}_new VALUES (50, 50, 5)"
+
+
+def test_what_is_done_and_undone_while_it_is_away(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    """Each leaves the checksum as it would have been."""
+    shift = "ALTER TABLE {0} ALTER dst TYPE int USING "
+    new = "CREATE TABLE {0}_new PARTITION OF {0} FOR VALUES FROM (50) TO (99); INSERT INTO {0} VALUES (50, 50, 5)"
+    reprice = "UPDATE {0}_new SET weight = 50"
+    stops = {
+        "gained": [shift + "dst + 5", "UPDATE {0} SET weight = weight", shift + "dst - 5"],
+        "visited": [FILLED, ATTACH, reprice, DETACH],
+    }
+    copies = {
+        "permuted": [shift + "3 - dst"],
+        "unlogged": [new, "ALTER TABLE {0}_new SET UNLOGGED", reprice, "ALTER TABLE {0}_new SET LOGGED"],
+        "detached": [new, DETACH, reprice, ATTACH],
+    }
+
+    def launch(name: str) -> Connector:
+        return connect(cluster, "from-postgres", "--postgres", postgres.url, "--table", name, "--graph", name)
+
+    def is_equal(name: str) -> bool:
+        return client.matching(graph=name).graph_digest == digest(postgres.sql(f"TABLE {name}"))
+
+    for name in stops | copies:
+        client.create_graph(name, "matching", weighted=True)
+        table = WEIGHTED.replace("edges", name) if name in ("gained", "permuted") else PARTITIONED.format(name)
+        postgres.sql(f"{table}; INSERT INTO {name} VALUES (1, 1, 5), (1, 2, 6)")
+    connectors = {name: launch(name) for name in stops | copies}
+    for name, statements in (stops | copies).items():
+        eventually(f"the rows of {name}", partial(is_equal, name))
+        connectors[name].kill()
+        for statement in [*statements, "INSERT INTO {0} VALUES (9, 9, 9)"]:
+            postgres.sql(statement.format(name))
+        connectors[name] = launch(name)
+    for name in stops:
+        assert "not replicated" in connectors[name].failure(), name
+        assert cluster.status()["saved_updates"][name] == 2, name
+    for name in copies:
+        eventually(f"the weights of {name}", partial(is_equal, name))
+
+
+def test_a_snapshot_takes_no_rows_of_a_partition_that_is_only_visiting(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    """It comes after the last look at the catalogue, and would be gone by the next."""
+    client.create_graph("berlin", "matching", weighted=True)
+    postgres.sql(f"{PARTITIONED}; {FILLED}; INSERT INTO edges VALUES (1, 1, 5)".format("edges"))
+    connector = connect(cluster, *feeding(postgres, "--graph", "berlin"))
+    await_weights(client, postgres)
+    stop(connector, postgres)
+    # As if it had been killed just before its snapshot.
+    eventually("that position", lambda: edit_position(cluster, "berlin", "roundhouse_berlin", snapshot={"after": None}))
+    with postgres.connect() as admin, admin.transaction():
+        admin.execute("LOCK edges")
+        connector = connect(cluster, *feeding(postgres, "--graph", "berlin"))
+        scan = "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'relation' AND query LIKE 'SELECT t.%'"
+        eventually("the scan", lambda: postgres.sql(scan))
+        admin.execute(ATTACH.format("edges"))
+    assert "partition" in connector.failure()
+    assert cluster.status()["saved_updates"]["berlin"] == 1
+
+
+@pytest.mark.parametrize("is_lost", [True, False])
+def test_weights_that_a_restored_server_has_and_its_new_slot_lacks(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, is_lost: bool
+) -> None:
+    """The lost change is of a transaction that began before the row was made. Or none is lost, and one is skipped."""
+    client.create_graph("berlin", "matching", weighted=True)
+    postgres.sql(f"{WEIGHTED}; INSERT INTO edges VALUES (1, 1, 5)")
+    connector = connect(cluster, *feeding(postgres, "--graph", "berlin"))
+    await_slot(postgres)
+    with postgres.connect() as early, early.transaction():
+        early.execute("SELECT txid_current()")
+        postgres.sql("INSERT INTO edges VALUES (2, 2, 2)")
+        postgres.back_up()
+        early.execute("UPDATE edges SET weight = 3 WHERE src = 2" * is_lost)
+    postgres.sql(filler(1_000_000))
+    await_slot(postgres)
+    connector.kill()
+
+    postgres.go_back()
+    postgres.sql("UPDATE edges SET weight = 6 WHERE src = 1" * (not is_lost))
+    new_slot = "SELECT pg_create_logical_replication_slot('roundhouse_berlin', 'pgoutput')"
+    for statement in [filler(100_000), new_slot, filler(3_000_000)]:
+        postgres.sql(statement)
     connect(cluster, *feeding(postgres, "--graph", "berlin"))
     await_weights(client, postgres)

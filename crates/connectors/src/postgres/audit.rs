@@ -1,16 +1,19 @@
 //! Letting the rows decide whether a table still agrees with its stream, once its [stamp](super::stamp) leaves a doubt.
 //!
 //! An audit reads the stream ahead to the present, and saves none of it. So a crash loses no evidence, and no change is applied
-//! to a graph that is wrong. It can ask three things:
+//! to a graph that is wrong. It can ask these things:
 //!
 //! - Does a [census](super::tally), less the transactions that it saw, give the position's checksum? If not, rows were rewritten,
 //!   or the server is a copy that lacks some. The first audit, which comes before the snapshot, gives that checksum.
 //! - Does an edge whose last change is a delete have a row? If so it had two, and the graph would lose it.
+//! - Does one whose last change is an insert lack a row? If so, that change was made while the table had other rows.
 //! - Is a row that was written lately older than that change? If so, the server is a copy that has lost it.
+//! - Is a row newer than the saved changes, and not in the stream? If so, its weight may have changed before the slot was made.
 //!
 //! Weights are in no checksum, as an old row is seldom logged with its weight. If they may have been rewritten, the table is
 //! copied again. That keeps every claim.
 
+use std::cmp::Ordering;
 use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result};
@@ -18,6 +21,7 @@ use tokio::time::sleep;
 use tokio_postgres::Client;
 
 use super::changes::{Changes, Position, START_AFRESH, Snapshot};
+use super::history::History;
 use super::quoted;
 use super::server::{await_transactions, leave_mark};
 use super::source::Reader;
@@ -27,7 +31,7 @@ use super::tally::{Census, Tally};
 use crate::inward::{IDLE_TICK, RejectFlags};
 use crate::sessions::lost;
 
-/// How many deleted edges are looked for in one query.
+/// How many edges are looked for in one query.
 const LOOKUP_MAX: usize = 50_000;
 
 /// For the columns `$2` of the table `$1`, types that its index can compare with, and that hold all that they have ever held.
@@ -39,28 +43,64 @@ const TYPES: &str = "
 
 type Ends = [String; 2];
 
-/// The edges whose last change so far is a delete, or is not the one that their row shows.
+/// The edges whose rows may not be as their last change so far has left them. A later change clears an edge.
 #[derive(Default)]
-pub struct Gone {
-    /// Only deletes that committed before this place count.
-    end_lsn: u64,
-    unchecked: HashSet<Ends>,
-    /// Those that have a row all the same. Each must be inserted again further on.
-    found: HashSet<Ends>,
-    /// What [`older_rows`] found. Each must be written again further on, too.
+pub struct Suspects {
+    /// The deletes and the inserts that committed before these places are looked up.
+    delete_end_lsn: u64,
+    insert_end_lsn: u64,
+    /// Each with whether it should have a row.
+    unchecked: HashMap<Ends, bool>,
+    /// Those for which the opposite was found.
+    wrong: HashSet<Ends>,
+    /// Those whose row is from before a change that was saved.
     older: HashSet<Ends>,
+    /// Those whose row may be from no change that was saved.
+    unexplained: HashSet<Ends>,
 }
 
-impl Gone {
+impl Suspects {
     pub fn note(&mut self, table: &Table, commit_lsn: u64, old: Option<Row>, new: Option<Row>) {
         let text = |row: &Row, end| String::from_utf8(table.text(row, end).ok()?.into()).ok();
-        let ends = |row: Row| Some([text(&row, 0)?, text(&row, 1)?]);
-        self.unchecked.extend(old.filter(|_| commit_lsn < self.end_lsn).and_then(ends));
-        if let Some(ends) = new.and_then(ends) {
+        for (row, has_row, end_lsn) in [(old, false, self.delete_end_lsn), (new, true, self.insert_end_lsn)] {
+            let Some(ends) = row.and_then(|row| Some([text(&row, 0)?, text(&row, 1)?])) else { continue };
             self.unchecked.remove(&ends);
-            self.found.remove(&ends);
-            self.older.remove(&ends);
+            self.wrong.remove(&ends);
+            self.unexplained.remove(&ends);
+            if has_row {
+                self.older.remove(&ends);
+            }
+            self.unchecked.extend((commit_lsn < end_lsn).then_some((ends, has_row)));
         }
+    }
+
+    async fn check(&mut self, sql: &Client, table: &Table) -> Result<()> {
+        let found = look_up(sql, table, self.unchecked.keys().cloned(), "0").await?;
+        let wrong = self.unchecked.drain().filter(|(ends, has_row)| found.contains_key(ends) != *has_row);
+        self.wrong.extend(wrong.map(|(ends, _)| ends));
+        Ok(())
+    }
+
+    /// Compares the versions of the rows with those that were saved. It says whether too many are new to follow them up.
+    async fn check_versions(&mut self, sql: &Client, table: &Table, position: &Position) -> Result<bool> {
+        let History { written, newest_xid: Some(newest_xid), .. } = &position.history else { return Ok(false) };
+        let texts = |ids: [u64; 2]| [0, 1].map(|end| position.signs.write(end, ids[end]));
+        let written: HashMap<Ends, u32> = written.iter().map(|&(ids, xid)| (texts(ids), xid)).collect();
+        for (ends, xid) in look_up(sql, table, written.keys().cloned(), "t.xmin").await? {
+            match xid.wrapping_sub(written[&ends]).cast_signed().cmp(&0) {
+                Ordering::Less => self.older.insert(ends),
+                Ordering::Equal => continue,
+                Ordering::Greater => self.unexplained.insert(ends),
+            };
+        }
+        let (name, [src, dst]) = (&table.name, [0, 1].map(|end| quoted(&table.columns[end])));
+        let query = format!(
+            "SELECT concat({src}::text), concat({dst}::text) FROM {name} \
+             WHERE age(xmin) BETWEEN 0 AND age('{newest_xid}'::xid)::int8 - 1 LIMIT {LOOKUP_MAX}"
+        );
+        let newer = sql.query(&query, &[]).await?;
+        self.unexplained.extend(newer.iter().map(|row| [row.get(0), row.get(1)]));
+        Ok(newer.len() == LOOKUP_MAX)
     }
 }
 
@@ -70,7 +110,7 @@ async fn look_up(
     table: &Table,
     edges: impl Iterator<Item = Ends>,
     value: &str,
-) -> Result<Vec<(Ends, u32)>> {
+) -> Result<HashMap<Ends, u32>> {
     let types = sql.query(TYPES, &[&table.oid, &&table.numbers()[..2]]).await?;
     let tests = types.iter().zip(&table.columns).zip(["src", "dst"]);
     let tests: Vec<String> = tests
@@ -85,25 +125,16 @@ async fn look_up(
     Ok(sql.query(&query, &[&srcs, &dsts]).await?.iter().map(|row| ([row.get(0), row.get(1)], row.get(2))).collect())
 }
 
-/// Those of the rows that were written last of which the server has a version from a transaction that began earlier.
-async fn older_rows(sql: &Client, table: &Table, position: &Position) -> Result<HashSet<Ends>> {
-    let texts = |ids: [u64; 2]| [0, 1].map(|end| position.signs.write(end, ids[end]));
-    let written: HashMap<Ends, u32> = position.history.written.iter().map(|&(ids, xid)| (texts(ids), xid)).collect();
-    if written.is_empty() {
-        return Ok(HashSet::new());
-    }
-    let found = look_up(sql, table, written.keys().cloned(), "t.xmin").await?.into_iter();
-    Ok(found.filter(|(ends, xid)| xid.wrapping_sub(written[ends]).cast_signed() < 0).map(|(ends, _)| ends).collect())
-}
-
 /// What one reading found.
 struct Findings {
     /// What the position's checksum should be, if there was a census.
     sum: Option<u32>,
-    /// An edge that had two rows.
-    doubled: Option<Ends>,
+    /// An edge that has a row though it was deleted, or the other way round.
+    wrong: Option<Ends>,
     /// Whether a row is older than a change that was saved.
     has_older_row: bool,
+    /// Whether one may have a weight that is neither saved nor in the stream.
+    has_unexplained_row: bool,
     /// All that the stamp shows had committed by this place.
     lsn: u64,
 }
@@ -115,6 +146,8 @@ impl Reader {
             self.take_first_sum(sql, position).await?;
         }
         let (stamp, mut doubts) = position.stamp.renewed(sql, &self.table).await?;
+        doubts.has_new_rows |= self.has_lost_part;
+        doubts.has_new_weights |= doubts.has_new_rows && self.table.has_weights();
         // If the slot is not past the last commit, the stream itself shows whether the server has lost that.
         doubts.is_restarted &= self.check_slot(sql, position).await? > position.history.last.lsn;
         if doubts.is_restarted && self.table.has_weights() && position.history.last.micros.is_some() {
@@ -125,10 +158,13 @@ impl Reader {
         if doubts != Doubts::default() {
             let name = &self.table.name;
             tracing::info!("comparing {name} with its changes");
-            let is_wrong = |found: &Findings| found.has_older_row || (found.sum.is_some() && found.sum != position.sum);
+            let is_wrong = |found: &Findings| {
+                let is_other_sum = found.sum.is_some() && found.sum != position.sum;
+                is_other_sum || found.has_older_row || (doubts.has_new_rows && found.wrong.is_some())
+            };
             let mut found = self.read_ahead(position, doubts, false).await?;
             // A commit is streamed a moment before others see it. Waiting that out may take long, and is seldom needed.
-            if is_wrong(&found) || found.doubled.is_some() {
+            if is_wrong(&found) || found.wrong.is_some() {
                 found = self.read_ahead(position, doubts, true).await?;
             }
             if is_wrong(&found) {
@@ -137,10 +173,13 @@ impl Reader {
                      it was unlogged, or the server has gone back. {START_AFRESH}"
                 );
             }
-            if let Some([src, dst]) = found.doubled {
+            if let Some([src, dst]) = found.wrong {
                 lost!("two rows of {name} were the same edge, ({src:.40}, {dst:.40}), and one went. {START_AFRESH}");
             }
-            if doubts.has_new_weights {
+            if doubts.has_new_rows {
+                position.audited_lsn = found.lsn;
+            }
+            if doubts.has_new_weights || found.has_unexplained_row {
                 tracing::info!("the weights of {name} may have been rewritten, so it will be copied again");
                 position.snapshot = Snapshot::DueAt(found.lsn);
             }
@@ -168,37 +207,43 @@ impl Reader {
         if is_patient {
             await_transactions(&sql).await?;
         }
-        let (mut older, mut census) = (HashSet::new(), None);
+        let end_if = |is_doubted| if is_doubted { lsn } else { 0 };
+        let mut suspects = Suspects {
+            delete_end_lsn: end_if(doubts.has_new_key || doubts.has_new_rows),
+            insert_end_lsn: end_if(doubts.has_new_rows),
+            ..Suspects::default()
+        };
         // A copy that is yet to come puts any weight right.
-        if doubts.is_restarted && !doubts.has_new_weights && !matches!(position.snapshot, Snapshot::DueAt(_)) {
-            older = older_rows(&sql, table, position).await?;
-        }
-        while census.is_none() && (doubts.is_restarted || doubts.has_new_ends) {
-            census = Census::take(&self.server.connect().await?, table, &self.slot).await?;
+        let is_copy_due = doubts.has_new_weights || matches!(position.snapshot, Snapshot::DueAt(_));
+        let has_many_new =
+            doubts.is_restarted && !is_copy_due && suspects.check_versions(&sql, table, position).await?;
+        let mut census = None;
+        while census.is_none() && (doubts.is_restarted || doubts.has_new_ends || doubts.has_new_rows) {
+            census = Census::take(&sql, table, &self.slot).await?;
             if census.is_none() {
                 sleep(IDLE_TICK / 10).await;
             }
         }
+        sql.batch_execute("SET lock_timeout = 0").await?;
         let (mut stream, slot_lsn) = self.replicate(&sql, position).await?;
         let (tally, mut rejects) = (Tally::noting_commits(), RejectFlags::default().open(&self.metrics)?);
         let mut changes = Changes::new(table, &tally, position.clone(), slot_lsn);
-        changes.gone = Some(Gone { end_lsn: if doubts.has_new_key { lsn } else { 0 }, older, ..Gone::default() });
+        changes.suspects = Some(suspects);
         let mut end = census.as_ref().map_or(lsn, |census| census.lsn);
         loop {
             changes.take(stream.recv().await?.context("the stream ended")?, &mut rejects)?;
-            let (reached, gone) = (changes.reached_lsn(), changes.gone.as_mut().expect("it was set above"));
-            if gone.unchecked.len() >= LOOKUP_MAX || (reached >= lsn && !gone.unchecked.is_empty()) {
-                let found = look_up(&sql, table, gone.unchecked.drain(), "0").await?;
-                gone.found.extend(found.into_iter().map(|(ends, _)| ends));
-                // The rows that it found had committed by then.
+            let (reached, suspects) = (changes.reached_lsn(), changes.suspects.as_mut().expect("it was set above"));
+            if suspects.unchecked.len() >= LOOKUP_MAX || (reached >= lsn && !suspects.unchecked.is_empty()) {
+                suspects.check(&sql, table).await?;
+                // What it found had committed by then.
                 end = leave_mark(&sql).await?.by_lsn;
             }
             if reached >= end {
-                let sum = census.map(|census| tally.sum_before(&census));
                 return Ok(Findings {
-                    sum,
-                    doubled: gone.found.drain().next(),
-                    has_older_row: !gone.older.is_empty(),
+                    sum: census.map(|census| tally.sum_before(&census)),
+                    wrong: suspects.wrong.drain().next(),
+                    has_older_row: !suspects.older.is_empty(),
+                    has_unexplained_row: has_many_new || !suspects.unexplained.is_empty(),
                     lsn,
                 });
             }

@@ -13,10 +13,9 @@ use roundhouse_client::{Body, Op, Update};
 use serde::{Deserialize, Serialize};
 use tokio_postgres::Client;
 
-use super::audit::Gone;
+use super::audit::Suspects;
 use super::history::{Commit, History, ensure_same_past};
 use super::origin::Origin;
-use super::server::leave_mark;
 use super::stamp::{Doubts, Stamp};
 use super::table::{Row, Signs, Table};
 use super::tally::{Tally, term};
@@ -42,6 +41,9 @@ pub struct Position {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sum: Option<u32>,
     pub stamp: Stamp,
+    /// An audit has looked up the edge of each change before this place, so it is no matter which partition that was of.
+    #[serde(default)]
+    pub audited_lsn: u64,
     pub history: History,
 }
 
@@ -93,7 +95,7 @@ pub struct Changes<'a> {
     /// before the first change that follows one to the table's definition.
     described: BTreeSet<u32>,
     /// In an audit, the changes go here and into no request.
-    pub gone: Option<Gone>,
+    pub suspects: Option<Suspects>,
 }
 
 struct Transaction {
@@ -132,7 +134,7 @@ impl<'a> Changes<'a> {
             awaited,
             reached_lsn: slot_lsn,
             described: BTreeSet::new(),
-            gone: None,
+            suspects: None,
         }
     }
 
@@ -151,14 +153,12 @@ impl<'a> Changes<'a> {
         if is_harmless {
             self.position.stamp = stamp;
         }
-        // A partition that came and went between two stamps is in neither. Another may have its edges, with other weights.
-        let described = Vec::from_iter(take(&mut self.described));
-        if self.table.has_weights() && !self.table.has_parts(sql, &described).await? {
-            let due = Snapshot::DueAt(leave_mark(sql).await?.by_lsn);
-            self.ready.iter_mut().for_each(|(_, position)| position.snapshot = due.clone());
-            self.position.snapshot = due;
-        }
         Ok(is_harmless)
+    }
+
+    /// Whether a change since the last call was of a partition that has gone. If it came after a stamp too, it is in none.
+    pub async fn has_lost_part(&mut self, sql: &Client) -> Result<bool> {
+        Ok(!self.table.has_parts(sql, &Vec::from_iter(take(&mut self.described))).await?)
     }
 
     pub fn has_committed(&self) -> bool {
@@ -253,7 +253,8 @@ impl<'a> Changes<'a> {
     /// Notes how the table, or one of its partitions, is logged from here on.
     fn describe(&mut self, oid: u32, columns: &[ColumnInfo], replica_identity: u8) {
         // A partition that is gone may be described again, by the last commit that was saved.
-        let is_new = self.open.as_ref().is_none_or(|open| open.commit.lsn >= self.position.lsn);
+        let known_lsn = self.position.lsn.max(self.position.audited_lsn);
+        let is_new = self.open.as_ref().is_none_or(|open| open.commit.lsn >= known_lsn);
         self.described.insert(if is_new { oid } else { self.table.oid });
         let place = |wanted: &String| columns.iter().position(|column| *column.name == **wanted);
         let is_logged = |end| place(end).is_some_and(|place| replica_identity == b'f' || columns[place].is_key());
@@ -320,8 +321,8 @@ impl<'a> Changes<'a> {
         if let Some(old) = old {
             self.ensure_ends(old, place)?;
         }
-        if let Some(audited) = &mut self.gone {
-            audited.note(self.table, commit_lsn, gone, come);
+        if let Some(suspects) = &mut self.suspects {
+            suspects.note(self.table, commit_lsn, gone, come);
             return Ok(());
         }
         if let (Some(new), Some([src, dst, None])) = (new, come)

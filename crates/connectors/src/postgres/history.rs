@@ -37,6 +37,9 @@ pub struct History {
     /// A server that has lost nothing but changes of weights has an older version of these.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub written: Vec<([u64; 2], u32)>,
+    /// Of all that have written such a row, the transaction that began last.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub newest_xid: Option<u32>,
     /// The marks of scans that the stream has not reached yet.
     marks: Vec<Mark>,
 }
@@ -66,7 +69,7 @@ pub enum Sign {
 
 impl History {
     pub fn new(timeline: u32, lsn: u64) -> Self {
-        Self { timeline, last: Commit { lsn, micros: None }, ahead: None, written: Vec::new(), marks: Vec::new() }
+        Self { timeline, last: Commit { lsn, micros: None }, ..Self::default() }
     }
 
     /// How much WAL a server needs to have all of this.
@@ -89,6 +92,9 @@ impl History {
     }
 
     pub fn note_rows(&mut self, updates: &[Update], xid: u32) {
+        // Ids wrap around.
+        let is_newer = |newest: &u32| newest.wrapping_sub(xid) < 1 << 30;
+        self.newest_xid = self.newest_xid.filter(is_newer).or(Some(xid));
         for &Update { op, src, dst, .. } in updates {
             self.written.retain(|(ends, _)| *ends != [src, dst]);
             self.written.extend((op == Op::Insert).then_some(([src, dst], xid)));

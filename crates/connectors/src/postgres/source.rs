@@ -63,6 +63,8 @@ pub(super) struct Reader {
     publication: String,
     rejects: Rejects,
     pub metrics: Metrics,
+    /// Whether the stream has had a change of a partition that is gone, and no audit has followed.
+    pub has_lost_part: bool,
 }
 
 impl FromPostgres {
@@ -75,7 +77,8 @@ impl FromPostgres {
         let sql = self.server.connect().await?;
         let table = self.table.find(&sql, &graph).await?;
         let publication = self.publication.unwrap_or_else(|| slot.clone());
-        let mut reader = Reader { server: self.server, flags: self.table, table, slot, publication, rejects, metrics };
+        let (server, flags) = (self.server, self.table);
+        let mut reader = Reader { server, flags, table, slot, publication, rejects, metrics, has_lost_part: false };
 
         // The edges are counted first, so that none is from a second connector that has begun meanwhile.
         let may_have_edges = graph.may_have_edges(&context.client).await?;
@@ -164,6 +167,7 @@ impl Reader {
             signs: Signs::default(),
             sum: None,
             stamp,
+            audited_lsn: 0,
             history: History::new(timeline(sql).await?, lsn),
         })
     }
@@ -257,9 +261,12 @@ impl Reader {
         };
         let reading = async {
             self.audit(&sql, &mut position).await?;
+            self.has_lost_part = false;
             requests.send((Groups::default(), position.clone())).await?;
             audited.notify_one();
-            self.scan(&sql, &mut position, &requests).await?;
+            if !self.scan(&sql, &mut position, &requests).await? {
+                return Ok(());
+            }
             let (stream, slot_lsn) = self.replicate(&sql, &position).await?;
             self.stream(&sql, stream, Changes::new(&table, &tally, position, slot_lsn), &requests, saved).await
         };
@@ -270,17 +277,26 @@ impl Reader {
         }
     }
 
+    /// Copies the rows if that is due. It says no if the table must be audited first.
     async fn scan(
         &mut self,
         control: &Client,
         position: &mut Position,
         requests: &mpsc::Sender<Request>,
-    ) -> Result<()> {
-        let Snapshot::After(after) = &position.snapshot else { return Ok(()) };
+    ) -> Result<bool> {
+        let Snapshot::After(after) = &position.snapshot else { return Ok(true) };
+        // A commit is streamed before others see it. A copy that did not see one which is saved would undo it.
+        if after.is_none() && position.history.last.micros.is_some() {
+            self.table.await_writers(control).await?;
+        }
         let sql = self.server.connect().await?;
         // Hidden rows would be missing from the snapshot, and not from the changes. This makes that an error.
         sql.batch_execute("SET row_security = off; SET statement_timeout = 0").await?;
         let mut rows = pin!(sql.query_raw(&self.table.scan(after.as_ref()), [0; 0]).await?);
+        // No later audit would notice what was done to the table just before the scan, and undone after it.
+        if !position.stamp.is_current(control, &self.table).await? {
+            return Ok(false);
+        }
         // The scan also sees commits that did not wait for the disk, and a crash would undo those without a trace in the WAL.
         position.history.expect_mark(leave_mark(control).await?);
         let mut updates = Vec::new();
@@ -307,7 +323,7 @@ impl Reader {
         self.rejects.sync()?;
         requests.send((Groups::of(updates), position.clone())).await?;
         tracing::info!("the snapshot of {} is read", self.table.name);
-        Ok(())
+        Ok(true)
     }
 
     async fn stream(
@@ -337,7 +353,9 @@ impl Reader {
             }
             // Nothing that follows a change of the table's definition is saved before that has been looked at.
             if !changes.ready.is_empty() && (changes.is_described() || looked.elapsed() >= IDLE_TICK) {
-                if !changes.renew_stamp(sql).await? {
+                let is_harmless = changes.renew_stamp(sql).await?;
+                self.has_lost_part = changes.has_lost_part(sql).await?;
+                if self.has_lost_part || !is_harmless {
                     return Ok(());
                 }
                 looked = Instant::now();

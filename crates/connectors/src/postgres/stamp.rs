@@ -5,7 +5,7 @@
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
-use tokio_postgres::Client;
+use tokio_postgres::{Client, Row};
 
 use super::table::{KEYS, TREE, Table};
 use crate::inward::IDLE_TICK;
@@ -13,15 +13,17 @@ use crate::inward::IDLE_TICK;
 /// As `parts`, the table `$1` and its partitions. The version of one changes if it is attached anew, or was unlogged for a while.
 ///
 /// Only its file shows the latter, and that changes for other reasons too. But one that a publication names cannot be unlogged.
+/// A part is *native* if it was made as one, and has its first file. All its rows have then come by the stream.
 const PARTS: &str = "
-    parts (oid, relfilenode, version) AS (SELECT oid, relfilenode, concat_ws(' ', oid, i.xmin,
-            coalesce((SELECT min(oid) FROM pg_publication_rel WHERE prrelid = c.oid), relfilenode))
+    parts (oid, relfilenode, version, is_native) AS (SELECT oid, relfilenode, concat_ws(' ', oid, i.xmin,
+            coalesce((SELECT min(oid) FROM pg_publication_rel WHERE prrelid = c.oid), relfilenode)),
+            relfilenode IN (0, oid) AND i.xmin = (SELECT xmin FROM pg_attribute WHERE attrelid = c.oid AND attnum = -1)
         FROM pg_class c JOIN tree USING (oid) LEFT JOIN pg_inherits i ON inhrelid = oid)";
 
 /// The stamp of the table `$1`, whose ends are the columns `$2`, and whose weight is in `$3`. Then the sum of the versions of
 /// the parts up to the number `$4`.
 ///
-/// Last, whether an index is being dropped. That transaction may be in the stream already, a moment before others see it.
+/// Last, the parts after that number, unless all of them are native.
 const STAMP: &str = "
     SELECT extract(epoch FROM pg_postmaster_start_time())::text,
         (SELECT concat(sum(hashtextextended(concat(oid, ' ', relfilenode), 0))) FROM parts),
@@ -30,8 +32,13 @@ const STAMP: &str = "
         (SELECT concat(sum(hashtextextended(version, 0))) FROM parts), (SELECT coalesce(max(oid), 0) FROM parts),
         ARRAY(SELECT oid FROM keys ORDER BY oid LIMIT 8),
         (SELECT concat(sum(hashtextextended(version, 0))) FROM parts WHERE oid <= $4),
-        EXISTS (SELECT FROM keys JOIN pg_locks ON relation = oid WHERE is_touched AND mode = 'AccessExclusiveLock')
+        (SELECT array_agg(oid) FROM parts WHERE oid > $4 HAVING NOT bool_and(is_native))
     FROM pg_attribute WHERE attrelid = $1";
+
+/// Whether an index is being dropped. That transaction may be in the stream already, a moment before others see it.
+///
+/// It is asked before the stamp. One statement could see the catalogue from before that commit, and the locks from after it.
+const IS_DROPPING: &str = "SELECT EXISTS (SELECT FROM keys JOIN pg_locks ON relation = oid WHERE is_touched AND mode = 'AccessExclusiveLock')";
 
 /// What the catalogue said when the table was last known to agree with its stream.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,8 +62,11 @@ pub struct Stamp {
 pub struct Doubts {
     /// The server may be an older copy.
     pub is_restarted: bool,
-    /// The rows may have other values: by `ALTER COLUMN … USING`, or since a part was exchanged or was unlogged.
+    /// An end's column has been altered.
     pub has_new_ends: bool,
+    /// The rows may have had other values: by `ALTER COLUMN … USING` of an end, or since a part came, went or was unlogged.
+    pub has_new_rows: bool,
+    /// The same for the weights alone.
     pub has_new_weights: bool,
     /// No one unique index was there all the time, so an edge may have had two rows.
     pub has_new_key: bool,
@@ -65,23 +75,36 @@ pub struct Doubts {
 impl Stamp {
     /// The table's present stamp, and what may have happened since this one.
     pub async fn renewed(&self, sql: &Client, table: &Table) -> Result<(Self, Doubts)> {
-        let (query, numbers) = (format!("{TREE}, {KEYS}, {PARTS} {STAMP}"), table.numbers());
-        let row = loop {
-            let row = sql.query_one(&query, &[&table.oid, &&numbers[..2], &&numbers[2..], &self.last_part]).await?;
-            if !row.get::<_, bool>(8) {
-                break row;
-            }
+        let is_dropping = format!("WITH {KEYS} {IS_DROPPING}");
+        while sql.query_one(&is_dropping, &[&table.oid, &&table.numbers()[..2]]).await?.get(0) {
             sleep(IDLE_TICK / 10).await;
-        };
-        let [started, files, ends, weight, parts] = std::array::from_fn(|index| row.get(index));
-        let now = Self { started, files, ends, weight, parts, last_part: row.get(5), keys: row.get(6) };
+        }
+        let (now, row) = self.look(sql, table).await?;
         let (is_rewritten, has_lost_part) = (now.files != self.files, row.get::<_, &str>(7) != self.parts);
+        let mut has_new_rows = has_lost_part || (is_rewritten && now.ends != self.ends);
+        if let (false, Some(newcomers)) = (has_new_rows, row.get::<_, Option<Vec<u32>>>(8)) {
+            let has_rows = "SELECT EXISTS (SELECT FROM unnest($1::oid[]) part WHERE pg_relation_size(part) > 0)";
+            has_new_rows = sql.query_one(has_rows, &[&newcomers]).await?.get(0);
+        }
         let doubts = Doubts {
             is_restarted: now.started != self.started,
-            has_new_ends: has_lost_part || now.ends != self.ends,
-            has_new_weights: table.has_weights() && (has_lost_part || (is_rewritten && now.weight != self.weight)),
+            has_new_ends: now.ends != self.ends,
+            has_new_rows,
+            has_new_weights: is_rewritten && now.weight != self.weight,
             has_new_key: !now.keys.iter().any(|key| self.keys.contains(key)),
         };
         Ok((now, doubts))
+    }
+
+    /// Whether this is the table's present stamp. It waits for no lock, so it may be asked while a scan holds some.
+    pub async fn is_current(&self, sql: &Client, table: &Table) -> Result<bool> {
+        Ok(self.look(sql, table).await?.0 == *self)
+    }
+
+    async fn look(&self, sql: &Client, table: &Table) -> Result<(Self, Row)> {
+        let (query, numbers) = (format!("{TREE}, {KEYS}, {PARTS} {STAMP}"), table.numbers());
+        let row = sql.query_one(&query, &[&table.oid, &&numbers[..2], &&numbers[2..], &self.last_part]).await?;
+        let [started, files, ends, weight, parts] = std::array::from_fn(|index| row.get(index));
+        Ok((Self { started, files, ends, weight, parts, last_part: row.get(5), keys: row.get(6) }, row))
     }
 }

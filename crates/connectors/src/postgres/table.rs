@@ -4,10 +4,12 @@ use anyhow::{Context, Result, bail, ensure};
 use roundhouse_client::{Op, Update};
 use roundhouse_gateway::Fields;
 use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
 use tokio_postgres::Client;
 
 use super::quoted;
 use crate::graphs::{Graph, signed_or_not, unsigned};
+use crate::inward::IDLE_TICK;
 use crate::sessions::{Fatal, fatal};
 
 /// The name, number and kind of each column of the table `$1`, and whether it is generated. Types are of one kind if they write a number alike.
@@ -56,6 +58,11 @@ const PUBLISHES_ALL: &str = "
         JOIN pg_namespace n ON nspname = schemaname JOIN pg_class c ON relnamespace = n.oid AND relname = tablename
         WHERE t.pubname = $1 AND c.oid = $2 AND to_jsonb(t) ->> 'rowfilter' IS NULL)
     FROM pg_publication WHERE pubname = $1";
+
+/// The transactions that have written to the table `$1`, and have not ended for all to see.
+const WRITERS: &str = "
+    SELECT ARRAY(SELECT virtualtransaction FROM pg_locks JOIN tree ON relation = oid
+        WHERE mode = 'RowExclusiveLock' AND database = (SELECT oid FROM pg_database WHERE datname = current_database()))";
 
 /// Which table, and which of its columns.
 #[derive(Clone, clap::Args)]
@@ -170,6 +177,20 @@ impl Table {
     pub async fn has_parts(&self, sql: &Client, oids: &[u32]) -> Result<bool> {
         let query = format!("{TREE} SELECT array_agg(oid) @> $2 FROM tree");
         Ok(oids.is_empty() || sql.query_one(&query, &[&self.oid, &oids]).await?.get(0))
+    }
+
+    /// Waits until the transactions that are writing to it now have ended. Those of other tables may take hours.
+    pub async fn await_writers(&self, sql: &Client) -> Result<()> {
+        let query = format!("{TREE} {WRITERS}");
+        let writers = async || anyhow::Ok(sql.query_one(&query, &[&self.oid]).await?.get::<_, Vec<String>>(0));
+        let first = writers().await?;
+        if !first.is_empty() {
+            tracing::info!("waiting for the transactions that are writing to {}", self.name);
+        }
+        while writers().await?.iter().any(|writer| first.contains(writer)) {
+            sleep(IDLE_TICK / 20).await;
+        }
+        Ok(())
     }
 
     /// Fails unless old rows are logged with their ends. The stream will show whether any harm has been done by then.

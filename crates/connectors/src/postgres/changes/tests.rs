@@ -73,6 +73,7 @@ fn first() -> Position {
         signs: Signs::default(),
         sum: None,
         stamp: Stamp::default(),
+        audited_lsn: 0,
         history: History::default(),
     }
 }
