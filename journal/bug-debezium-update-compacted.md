@@ -9,5 +9,8 @@ after ten seconds, since compaction may be switched on at any time. If they cann
 
 **Cost.** In such a topic a transaction's marker stops it too, as does a gap from before its first reading: a consumer cannot tell them from the others.
 
+**Still open.** If compaction has been switched off again by the time that the connector meets the gap, it takes that for a transaction's marker. The topic's settings have no history.
+[Walking the gap](bug-marker-taken-for-a-delete.md) was tried, and shows a marker only if the broker sends no more than it is asked for. Tansu sends more, so there every transaction would stop a sound connector for good.
+
 **Test.** `test_so_does_an_update_that_was_compacted_away_if_the_key_lacks_an_end` and `test_a_gap_before_a_key_that_lacks_an_end_stops_it_only_in_a_compacted_topic`
-in `python/tests/packaged/test_kafka_model.py`.
+in `python/tests/packaged/test_kafka_model.py`. The first is expected to fail for a topic that is no longer compacted.

@@ -7,6 +7,6 @@ It counted as caught up, and kept the edge.
 
 **Fix.** A step of more than one offset is a gap there too. It is taken only at a partition's end, so that a record which follows still learns of it.
 
-**Cost.** After so long an absence, an aborted transaction at the end of a compacted topic stops the connector too.
+**Cost.** None.
 
 **Test.** `test_a_gap_that_only_a_marker_follows_counts_too` in `python/tests/packaged/test_kafka_model.py`.

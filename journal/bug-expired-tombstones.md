@@ -8,7 +8,7 @@ kept the deleted edges.
 **Fix.** The position has the time at which the connector had last caught up. At a gap, if that is longer ago than a compacted topic's
 retention, the connector stops for good.
 
-**Cost.** An idle connector saves its position once a minute. A gap that is only a transaction's marker stops it too, after so long an
-absence: the client library hides markers, and a search by timestamp misses one that has the time of the record before it. Without the right to describe the topic's configuration it can only warn.
+**Cost.** An idle connector saves its position once a minute. After so long an absence it
+[reads each gap again](bug-marker-taken-for-a-delete.md). Without the right to describe the topic's configuration it can only warn.
 
 **Test.** `test_it_stops_at_a_gap_if_deletes_may_have_expired` in `python/tests/packaged/test_kafka_model.py`.

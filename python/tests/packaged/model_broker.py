@@ -184,10 +184,12 @@ class ModelBroker(Kafka):
 
     def _fetch(self, request: _Request) -> bytes:
         def read(partition: Partition) -> bytes:
-            (start, _), end = request.get("qi"), partition.visible_end(is_committed)
+            (start, bytes_max), end = request.get("qi"), partition.visible_end(is_committed)
             if start > partition.end:
                 return _pack("hqqii", _OUT_OF_RANGE, -1, -1, 0, 0)
-            data = b"".join(batch for offsets, batch in partition.batches if start < offsets.stop <= end)
+            batches = [batch for offsets, batch in partition.batches if start < offsets.stop <= end]
+            # The first is sent whole whatever its size (KIP-74), and the last may be cut off.
+            data = b"".join(batches)[: max([bytes_max, *map(len, batches[:1])])]
             aborted = [each for each in partition.aborted if is_committed and each.stop > start]
             listed = _array(_pack("qq", _PRODUCER_ID, each.start) for each in aborted)
             return _pack("hqq", 0, partition.end, partition.visible_end(True)) + listed + _pack("i", len(data)) + data

@@ -5,14 +5,13 @@ import signal
 import time
 from collections.abc import Iterator
 from typing import Any
-from urllib.parse import urlencode
 
 import pytest
 import urllib3
 from confluent_kafka import Message, Producer
 from conftest import PATIENCE_S, Cluster, eventually, is_still
 from model_broker import ModelBroker, Partition
-from services import Connect, digest, while_running
+from services import Connect, digest, edit_position, saved_position, while_running
 from services import connect as connect
 from test_kafka import change, on
 from test_postgres_full import Gate
@@ -73,19 +72,12 @@ def test_a_topic_that_lost_records_which_were_read_is_the_same_topic(
     assert connector.is_running
 
 
-def saved(cluster: Cluster) -> tuple[int, Any]:
-    """The version and the position of the source `offers`."""
-    url = f"http://{cluster.nodes[0]['http']}/v1/graphs/compat/sources/offers"
-    source = urllib3.request("GET", url, timeout=PATIENCE_S).json()
-    return source["version"], json.loads(source["position"])
+def saved(cluster: Cluster) -> Any:
+    return saved_position(cluster, "compat", "offers")[1]
 
 
 def age_position(cluster: Cluster, hours: int) -> bool:
-    version, position = saved(cluster)
-    position["caught_up_s"] = int(time.time()) - 3600 * hours
-    query = urlencode({"source": "offers", "source_version": version, "source_position": json.dumps(position)})
-    url = f"http://{cluster.nodes[0]['http']}/v1/graphs/compat/updates?{query}"
-    return urllib3.request("POST", url, headers={"Content-Type": "text/csv"}, timeout=PATIENCE_S).status == 200
+    return edit_position(cluster, "compat", "offers", caught_up_s=int(time.time()) - 3600 * hours)
 
 
 @pytest.mark.parametrize(("policy", "hours_away"), [("compact", 25), ("compact", 23), ("delete", 25)])
@@ -106,7 +98,7 @@ def test_it_stops_at_a_gap_if_deletes_may_have_expired(
     if (policy, hours_away) == ("compact", 25):
         assert "may have lost deletes" in connector.failure()
     else:
-        eventually("a newer position", lambda: saved(cluster)[1]["caught_up_s"] > time.time() - 3600)
+        eventually("a newer position", lambda: saved(cluster)["caught_up_s"] > time.time() - 3600)
         assert cluster.saved_updates() == 2
 
 
@@ -127,9 +119,36 @@ def test_a_gap_that_only_a_marker_follows_counts_too(
     partition.end += has_expired  # The transaction's one record, a delete.
     broker.write_markers()
     connector = connect(cluster, *words)
-    eventually("its end", lambda: not connector.is_running or saved(cluster)[1]["caught_up_s"] > time.time() - 3600)
+    eventually("its end", lambda: not connector.is_running or saved(cluster)["caught_up_s"] > time.time() - 3600)
     assert connector.is_running != has_expired
     assert not has_expired or "may have lost deletes" in connector.failure()
+
+
+@pytest.mark.parametrize("has_expired", [True, False])
+def test_the_gaps_of_transactions_are_no_expired_deletes(
+    cluster: Cluster, broker: ModelBroker, connect: Connect, has_expired: bool
+) -> None:
+    broker.topic_settings["cleanup.policy"] = "compact"
+    broker.create("offers")
+    broker.write("offers", inserts(0, 1))
+    words = ("from-kafka", *on(broker, "offers"), "--format", "csv")
+    connector = connect(cluster, *words)
+    eventually("the record", lambda: cluster.saved_updates() == 1)
+    connector.kill()
+    eventually("an older position", lambda: age_position(cluster, 25))
+    producer = Producer(broker.settings | {"transactional.id": "feed"})
+    producer.init_transactions(PATIENCE_S)
+    for number, is_commit in enumerate([True, True, False, True, False]):
+        producer.begin_transaction()
+        for key, value in inserts(10 * number + 1, 2):
+            producer.produce("offers", value, key)
+        producer.flush(PATIENCE_S)
+        (producer.commit_transaction if is_commit else producer.abort_transaction)(PATIENCE_S)
+        broker.topics["offers"][0].end += has_expired and number == 1  # A delete, just behind a marker.
+    connector = connect(cluster, *words)
+    eventually("its end", lambda: not connector.is_running or saved(cluster)["caught_up_s"] > time.time() - 3600)
+    assert cluster.saved_updates() == (5 if has_expired else 7)
+    assert "may have lost deletes" in connector.failure() if has_expired else connector.is_running
 
 
 def test_it_passes_the_marker_of_a_quiet_partition_while_another_is_busy(
@@ -177,11 +196,15 @@ def test_a_delete_of_debezium_that_was_compacted_away_still_counts(
     assert cluster.saved_updates() == 5
 
 
+KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="See the README's known issues.")
+
+
+@pytest.mark.parametrize("policy_now", ["compact", pytest.param("delete", marks=KNOWN_ISSUE)])
 def test_so_does_an_update_that_was_compacted_away_if_the_key_lacks_an_end(
-    cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect
+    cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect, policy_now: str
 ) -> None:
     key = json.dumps({"load": 1})
-    broker.topic_settings["cleanup.policy"] = "compact"
+    broker.topic_settings["cleanup.policy"] = policy_now
     broker.create("offers")
     broker.write("offers", [(key, json.dumps(change("c", None, (1, 40))))])
     # Here was the update from carrier 40 to 41.
@@ -237,7 +260,7 @@ def test_a_restart_brings_back_no_edge_whose_delete_has_overtaken(
     wanted = digest((number, number) for number in (2, 3, 4))
     eventually("the rest", lambda: cluster.client().matching().graph_digest == wanted)
     assert not any(line.startswith("insert,1,1") for line in gate.lines()[count:])
-    eventually("a position without that note", lambda: "is_overtaken" not in saved(cluster)[1])
+    eventually("a position without that note", lambda: "is_overtaken" not in saved(cluster))
 
 
 def pairs(broker: ModelBroker, isolation: str = "read_committed") -> dict[int, int]:

@@ -14,6 +14,7 @@ use rdkafka::consumer::{BaseConsumer, Consumer as _, ConsumerContext};
 use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode};
 use rdkafka::message::BorrowedMessage;
 use rdkafka::producer::{DeliveryResult, ProducerContext};
+use rdkafka::topic_partition_list::TopicPartitionListElem;
 use rdkafka::{Offset, TopicPartitionList};
 
 /// How long a question to the brokers may take.
@@ -162,6 +163,17 @@ pub fn first_contact(consumer: &Consumer, topic: &str) -> Result<Option<usize>> 
         }
         anyhow!(words)
     })
+}
+
+/// The partitions of which `consumer` has met a record or a marker, each with the offset after that.
+pub fn positions(consumer: &Consumer) -> Vec<(usize, i64)> {
+    let list = consumer.position();
+    let elements = list.iter().flat_map(|list| list.elements());
+    let position = |element: TopicPartitionListElem| match element.offset() {
+        Offset::Offset(next) => Some((element.partition() as usize, next)),
+        _ => None,
+    };
+    elements.filter_map(position).collect()
 }
 
 /// The first partitions of `topic`, each at an offset.

@@ -1,6 +1,7 @@
 //! The connectors from and to Kafka.
 
 mod brokers;
+mod gaps;
 mod partitioner;
 mod sink;
 mod source;

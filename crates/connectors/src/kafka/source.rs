@@ -6,6 +6,7 @@
 //! begins at the least of them, and each graph passes over the records that it has had.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -14,7 +15,6 @@ use futures::future::try_join_all;
 use rdkafka::consumer::Consumer as _;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::message::BorrowedMessage;
-use rdkafka::topic_partition_list::TopicPartitionListElem;
 use rdkafka::{Message, Offset};
 use roundhouse_client::Body;
 use serde::{Deserialize, Serialize};
@@ -24,8 +24,9 @@ use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::timeout;
 
 use super::brokers::{
-    BrokerFlags, COMMITTED, Consumer, TIMEOUT, first_contact, insist, partition_count, partitions_at,
+    BrokerFlags, COMMITTED, Consumer, TIMEOUT, first_contact, insist, partition_count, partitions_at, positions,
 };
+use super::gaps::{Filling, Gaps};
 use super::tombstones::{Retention, SAVED_STEP_S, now_s};
 use super::witness::{Probe, Witness};
 use crate::graphs::Graph;
@@ -107,6 +108,7 @@ struct Chunk {
     /// For each partition, an offset that no delete which overtook in an earlier session lies beyond.
     overtakers_ends: Vec<i64>,
     retention: Retention,
+    gaps: Gaps,
     /// What is known of the topic, as [`watch_topic`] keeps it current.
     watched: Arc<Mutex<Watched>>,
 }
@@ -314,6 +316,7 @@ impl Reader {
             caught_up_s: saved.iter().map(|saved| saved.caught_up_s).min().unwrap_or(0),
             overtakers_ends: if saved.iter().any(Place::is_overtaken) { highs(watermarks) } else { Vec::new() },
             retention: Retention::default(),
+            gaps: Gaps::default(),
             watched: Arc::new(Mutex::new(Watched {
                 trusted: witnesses.pop_last(),
                 latest_ends: highs(watermarks),
@@ -343,8 +346,17 @@ impl Reader {
     }
 
     /// Fails for good if a gap in the offsets may be a delete that has expired.
-    fn check_gap(&self, chunk: &mut Chunk) -> Result<()> {
-        if chunk.retention.has_passed(chunk.caught_up_s, &self.brokers)? {
+    fn check_gap(&self, chunk: &mut Chunk, partition: usize, gap: Range<i64>) -> Result<()> {
+        if !chunk.retention.has_passed(chunk.caught_up_s, &self.brokers)? {
+            return Ok(());
+        }
+        let may_be_delete = match chunk.gaps.filling(&self.brokers, partition, gap.clone())? {
+            Filling::Markers => false,
+            // Unless they are aborted, they are of a new leader, which has compacted less.
+            Filling::Records => Probe::new(&self.brokers)?.has_record(partition, gap)?,
+            Filling::Hole => true,
+        };
+        if may_be_delete {
             let topic = &self.brokers.topic;
             lost!(
                 "{topic} was left unread for longer than its delete.retention.ms, and may have lost deletes. {START_AFRESH}"
@@ -362,7 +374,7 @@ impl Reader {
                 if next < lock(&chunk.watched).latest_ends[partition] {
                     continue;
                 }
-                self.check_gap(chunk)?;
+                self.check_gap(chunk, partition, offset..next)?;
             }
             chunk.offsets[partition] = next.max(offset);
         }
@@ -384,7 +396,7 @@ impl Reader {
         }
         let follows_gap = offset > chunk.offsets[partition];
         if follows_gap {
-            self.check_gap(chunk)?;
+            self.check_gap(chunk, partition, chunk.offsets[partition]..offset)?;
         }
         let place = || format!("the record at offset {offset} of partition {partition} of {}", record.topic());
         // Only a record with a key takes the place of another.
@@ -461,17 +473,6 @@ fn outlast(error: &KafkaError, topic: &str) -> Result<()> {
         Some(AutoOffsetReset | OffsetOutOfRange) => lost!("{}", lacks_next(topic)),
         _ => Err(error.clone().into()),
     }
-}
-
-/// The partitions of which `consumer` has met a record or a marker, each with the offset after that.
-fn positions(consumer: &Consumer) -> Vec<(usize, i64)> {
-    let list = consumer.position();
-    let elements = list.iter().flat_map(|list| list.elements());
-    let position = |element: TopicPartitionListElem| match element.offset() {
-        Offset::Offset(next) => Some((element.partition() as usize, next)),
-        _ => None,
-    };
-    elements.filter_map(position).collect()
 }
 
 fn highs(watermarks: &[(i64, i64)]) -> Vec<i64> {

@@ -3,6 +3,7 @@
 //! Not every broker has ids for topics, and the client library does not show them. So a position describes one record that
 //! was read, and the connector fetches that again: before it goes on from the position, and every second while it reads.
 
+use std::ops::Range;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
@@ -56,6 +57,12 @@ impl Probe {
         // It may have been compacted away, or aged out. Neither puts a record before it that is newer than all that were read.
         let oldest = self.first_from(witness.partition, Offset::Beginning)?;
         Ok(oldest.is_some_and(|oldest| oldest.offset <= witness.offset && oldest.newest_ms > witness.newest_ms))
+    }
+
+    /// Whether the partition has a committed record among these offsets.
+    pub fn has_record(&self, partition: usize, offsets: Range<i64>) -> Result<bool> {
+        let first = self.first_from(partition as i32, Offset::Offset(offsets.start))?;
+        Ok(first.is_some_and(|first| first.offset < offsets.end))
     }
 
     fn first_from(&self, partition: i32, start: Offset) -> Result<Option<Witness>> {
