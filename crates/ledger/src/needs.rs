@@ -71,11 +71,12 @@ impl Needs {
         }
     }
 
-    /// Those of a new layout. Its `need` covers the import, and any updates of the open batch.
-    pub fn inherited(cell_count: usize, need: Need, has_import: bool, has_open_updates: bool) -> Self {
+    /// Those of the next layout. Its `need` covers the import, and any updates of the open batch.
+    pub fn inherited(&self, cell_count: usize, need: Need, has_import: bool, has_open_updates: bool) -> Self {
         let first = Outcome { cell_bytes: need.claim_bytes(0), ..Outcome::default() };
         let jobs_bytes = has_import.then_some(0).into_iter().collect();
-        Self { settled: need, jobs_bytes, covers_inherited: has_open_updates, ..Self::new(cell_count, &first) }
+        let (has_open_deletes, covers_inherited) = (self.has_open_deletes, has_open_updates);
+        Self { settled: need, jobs_bytes, has_open_deletes, covers_inherited, ..Self::new(cell_count, &first) }
     }
 
     /// Takes the outcome of the import in place of the estimate, unless that covers more.

@@ -304,7 +304,7 @@ impl Track {
             open_updates: vec![open_updates; diagonal_count.into()],
             in_flight: in_flight.into_iter().collect(),
             wear: Wear { since: self.newest_job(), first_update, ..Wear::default() },
-            needs: Needs::inherited(policy.grid.cell_count(), need, has_import, self.has_updates),
+            needs: self.needs.inherited(policy.grid.cell_count(), need, has_import, self.has_updates),
             trail,
             sources: std::mem::take(&mut self.sources),
             ..self.clone()

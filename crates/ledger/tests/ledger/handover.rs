@@ -8,6 +8,7 @@ use roundhouse_protocol::{Handover, LogIndex, NodeEntry, Refusal, Request, Ticke
 use roundhouse_rounds::Need;
 
 use crate::bench::{Bench, delete, insert, outcome, report};
+use crate::reclaim::weighed;
 
 const NEW: MeasureId = MeasureId(2);
 
@@ -90,6 +91,21 @@ fn an_open_manual_batch_goes_to_the_new_layout_and_stays_open() {
     let stretch = bench.ledger.stretch(NEW, bench.ledger.board().measures[&NEW].stable.closed_at).unwrap();
     assert!(matches!(stretch.marks[..], [(_, Mark::Closed(job)), (at, _)] if (job.batch, at) == (Batch(1), saved_at)));
     assert_eq!((stretch.formers, bench.ledger.open_batch()), (vec![(MATCHING, saved_at.0 + 1)], Batch(2)));
+}
+
+#[test]
+fn deletes_that_a_new_layout_has_inherited_give_their_room_back() {
+    let mut bench = bench(MIB, true);
+    bench.save(delete(MATCHING)).unwrap();
+    assert_eq!(regrid(&mut bench, 20 * MIB), Answer::Noted);
+    bench.commit(Command::Publish(report(NEW, Batch(1), MIB)));
+    bench.commit(Command::Stabilize(NEW, Batch(1)));
+    bench.save(insert(NEW, MIB)).unwrap();
+    bench.commit(Command::Weigh(NEW));
+    bench.commit(weighed(&bench, NEW, 20 * MIB));
+    let Answer::Closed(Ok(batch)) = bench.commit(Command::Close(Closing::default())) else { panic!("it is open") };
+    bench.commit(Command::Publish(report(NEW, batch, MIB)));
+    assert_ne!(bench.status(insert(NEW, 15 * MIB)), 507);
 }
 
 #[test]

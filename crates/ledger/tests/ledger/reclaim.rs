@@ -20,12 +20,12 @@ fn wait(bench: &mut Bench, request: Request, obstacle: Obstacle) {
     assert!(bench.ledger.remedies(obstacle).is_empty());
 }
 
-fn weighed(bench: &Bench, measure: MeasureId, cell_bytes: u64) -> Command {
+pub fn weighed(bench: &Bench, measure: MeasureId, cell_bytes: u64) -> Command {
     Command::Weighed(measure, bench.ledger.weighing(measure).unwrap(), Need { cell_bytes, ..Need::default() })
 }
 
 /// A batch that reserved 900 in the matching, of which it has turned out to need `cell_bytes`.
-fn weighed_bench(cell_bytes: u64) -> Bench {
+pub fn weighed_bench(cell_bytes: u64) -> Bench {
     let mut bench = bench();
     bench.save(insert(MATCHING, 900)).unwrap();
     wait(&mut bench, insert(BETWEENNESS, 200), Obstacle::Reservations);
