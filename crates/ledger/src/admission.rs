@@ -167,7 +167,7 @@ impl Ledger {
     }
 
     fn accept(&mut self, request: &Request) -> Receipt {
-        self.position += 1;
+        (self.position, self.is_job_owed) = (self.position + 1, false);
         self.end_promises(request);
         self.precedence.take_if(|first| first.key == key(request));
         let receipt = Receipt { batch: self.open_batch, position: self.position };

@@ -98,7 +98,17 @@ impl Ledger {
                 self.cuts.lay(self.end);
             }
         }
+        self.is_job_owed = self.is_manual && self.graphs().any(|measure| self.track(measure).has_updates);
         batch
+    }
+
+    /// Gives a graph that runs again a job for the manual batches that closed while it had halted.
+    ///
+    /// Only a client may say where its updates' batch ends, but an empty one is nobody's.
+    pub(crate) fn close_if_owed(&mut self) {
+        if self.is_job_owed && self.bound().into_iter().any(|measure| self.track(measure).has_updates) {
+            let _or_a_later_result_will = self.close(&Closing::default());
+        }
     }
 
     /// Whether the next job of `measure`, which should take `expected_ms`, is to end in a checkpoint.

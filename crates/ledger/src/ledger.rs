@@ -33,6 +33,8 @@ pub struct Ledger {
     pub(crate) cuts: Cuts,
     pub(crate) fences: Fences,
     pub(crate) open_batch: Batch,
+    /// Whether the last manual batch closed without a job for some graph's updates, and no request has come since.
+    pub(crate) is_job_owed: bool,
     /// The numbers that each forced recovery has given up.
     pub(crate) lost_batches: Vec<Range<Batch>>,
     /// The position of the last request that was applied.
@@ -80,6 +82,7 @@ impl Ledger {
             position: 0,
             producers: Producers::default(),
             tickets: Tickets::default(),
+            is_job_owed: false,
             precedence: None,
             refused_percent: None,
             tracks: (0..).map(MeasureId).zip(empty).map(track).collect(),
@@ -166,7 +169,10 @@ impl Ledger {
             Command::Drop(call) => answer = Answer::Dropped(self.drop_graph(call)),
             Command::Close(closing) => answer = Answer::Closed(self.close(closing).map_err(Into::into)),
             Command::Enrol(change) => answer = Answer::Enrolled(self.seats.enrol(change)),
-            Command::Publish(report) => self.publish(report),
+            Command::Publish(report) => {
+                self.publish(report);
+                self.close_if_owed();
+            }
             Command::Regrid(regrid) => answer = if self.regrid(regrid) { Answer::Noted } else { Answer::Declined },
             Command::Reimport(measure) => self.reimport(*measure),
             Command::SaveExport(from, moves) => self.save_export(*from, moves),

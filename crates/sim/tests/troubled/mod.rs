@@ -102,6 +102,19 @@ fn a_job_that_panics_stops_only_its_graph_and_a_mended_program_goes_on_from_it()
 }
 
 #[test]
+fn a_mended_graph_publishes_the_manual_batches_that_closed_without_it() {
+    for failing in FIRST_GRAPHS {
+        let mut sim = planted(&Cluster { manual_batches: true, ..Cluster::of_size(3) });
+        sim.hold_batch_open();
+        insert(&mut sim, failing.0, POISON);
+        assert_status_names(&mut sim, failing.0);
+        let batch = insert(&mut sim, failing.0, 2);
+        restart_with(&mut sim, None);
+        assert_eq!(edges_through(&mut sim, failing, &batch), 2);
+    }
+}
+
+#[test]
 fn a_graph_whose_job_panics_is_named_when_the_log_is_full_and_can_be_dropped() {
     let limits = Cluster { log_bytes_max: Some(1 << 20), checkpoint_every_bytes: Some(1 << 18), ..Cluster::of_size(3) };
     let mut sim = planted(&limits);
