@@ -5,10 +5,9 @@
 **Cause.** Once the export was stable, the workers removed the old layout's last checkpoint. Until the new cells had imported the graph and saved their
 first, there was only the export, from which a recovery cannot go on.
 
-**Fix.** A layout that is being left keeps all its files until the move is over.
+**Fix.** A layout that is being left keeps all its files until the move is over. It also keeps its note of who ran its cells: keepers that
+restarted wrote one without that, which was of no use to a log that had never known the layout.
 
 **Cost.** During such a move the disks hold that graph's old checkpoint as well as its export and its new checkpoint.
 
-**Test.** `a_graph_whose_old_cells_have_stopped_goes_on_from_their_last_checkpoint` in `sim`.
-
-**Left.** If the old layout is itself unknown to the surviving log, and its keepers have all rewritten their notes since its cells stopped, it is still not used.
+**Test.** `a_graph_whose_old_cells_have_stopped_goes_on_from_their_last_checkpoint` and `so_does_one_whose_old_layout_the_log_has_never_known_…` in `sim`.

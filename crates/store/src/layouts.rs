@@ -9,7 +9,13 @@ const NAME: &str = "layouts";
 const DRAFT_NAME: &str = "layouts.new";
 
 /// Replaces the file, so that a crash leaves the old one or the new one.
+///
+/// A layout whose cells have been stopped keeps the note that it has, as only that says who ran them.
 pub fn write(disk: &dyn Disk, history: u64, layouts: &[NotedLayout]) -> io::Result<()> {
+    let earlier = if layouts.iter().any(|it| it.part.runners.is_empty()) { read(disk, history)? } else { Vec::new() };
+    let layouts = Vec::from_iter(layouts.iter().map(|new| {
+        earlier.iter().find(|old| old.measure == new.measure && new.part.runners.is_empty()).unwrap_or(new)
+    }));
     let (bytes, file) = (postcard::to_stdvec(&(history, layouts)).map_err(io::Error::other)?, disk.create(DRAFT_NAME)?);
     file.append(&bytes)?;
     file.append(&crc32fast::hash(&bytes).to_le_bytes())?;

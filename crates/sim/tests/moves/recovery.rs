@@ -12,6 +12,11 @@ const KEPT: NodeId = NodeId(0);
 
 /// Loses the log once the move `has_come` far enough. The one that survives names a checkpoint that has been replaced.
 fn recover_when(has_come: impl Fn(&mut Story, Handover) -> bool) {
+    recover(false, has_come);
+}
+
+/// The same, perhaps from a log that is older than the layout which is being left.
+fn recover(is_layout_lost: bool, has_come: impl Fn(&mut Story, Handover) -> bool) {
     let cluster = Cluster {
         seed: Some(1),
         manual_batches: true,
@@ -19,16 +24,30 @@ fn recover_when(has_come: impl Fn(&mut Story, Handover) -> bool) {
         room_bytes_max: Some(18 * MIB),
         spread_from_bytes: Some(4096),
         checkpoint_every_bytes: Some(200),
-        ..Cluster::of_size(3)
+        ..Cluster::of_size(if is_layout_lost { 1 } else { 3 })
     };
     let mut story = Story::new(&cluster, 1, "matching");
     let edges = Vec::from_iter((0..300_000).map(|id| ((mix(id), mix(!id)), 1)));
+    let early = is_layout_lost.then(|| {
+        for _ in 0..3 {
+            assert!(story.write(&edges[..20]));
+            story.publish();
+            story.sim.run_for(5 * SECOND);
+        }
+        let early = (story.sim.machines.world.disk(KEPT).copy(), story.layout());
+        story.add_workers(2);
+        early
+    });
     for batch in edges.chunks(100_000) {
         batch.chunks(4000).for_each(|request| assert!(story.write(request)));
         story.publish();
     }
     story.sim.run_for(20 * SECOND);
     let (mut old_log, named) = (story.sim.machines.world.disk(KEPT).copy(), story.layout().1.stable.batch);
+    if let Some((disk, (layout, part))) = early {
+        assert!(part.has_checkpoint() && layout != story.layout().0, "{layout} {part:?}");
+        old_log = disk;
+    }
     old_log.0.retain(|name, _| name.starts_with("log-"));
     while story.layout().1.stable.batch == named {
         assert!(story.write(&edges[..4000]));
@@ -77,6 +96,19 @@ fn a_graph_whose_old_cells_have_stopped_goes_on_from_their_last_checkpoint() {
         let has_stopped = !story.sim.machines.layouts.board().unwrap().runs_old_cells(handover);
         if has_stopped {
             story.sim.run_for(5 * SECOND);
+        }
+        has_stopped
+    });
+}
+
+#[test]
+fn so_does_one_whose_old_layout_the_log_has_never_known_and_whose_keepers_have_restarted() {
+    recover(true, |story, handover| {
+        let has_stopped = !story.sim.machines.layouts.board().unwrap().runs_old_cells(handover);
+        if has_stopped {
+            story.sim.machines.nodes().into_iter().for_each(|node| story.sim.machines.world.kill(node));
+            story.sim.machines.start_all();
+            story.sim.run_for(4 * SECOND);
         }
         has_stopped
     });
