@@ -26,6 +26,7 @@ pub enum Bug {
 thread_local! {
     static PLANTED: Cell<Option<Bug>> = const { Cell::new(None) };
     static ARE_LINES_SCRAMBLED: Cell<bool> = const { Cell::new(false) };
+    static ARE_ALL_GAPS_FILLED: Cell<bool> = const { Cell::new(false) };
 }
 
 /// Sets the bug of the cells that this thread runs.
@@ -48,4 +49,15 @@ pub fn scramble_lines(is_on: bool) {
 pub(crate) fn line_coins(step_coin: Coin, here: [Position; 2]) -> Option<[Coin; 2]> {
     let coin = |side: Side| step_coin.with(side as u64).with(here[side.other()].into());
     ARE_LINES_SCRAMBLED.get().then(|| Side::BOTH.map(coin))
+}
+
+/// Has the cells that this thread runs move vertices into every gap, whatever that costs.
+///
+/// That is no bug either. Real cells do it only in a graph that is large beside its changes, which few tests have time for.
+pub fn fill_all_gaps(is_on: bool) {
+    ARE_ALL_GAPS_FILLED.set(is_on);
+}
+
+pub(crate) fn are_all_gaps_filled() -> bool {
+    ARE_ALL_GAPS_FILLED.get()
 }

@@ -4,13 +4,14 @@
 #[allow(dead_code, reason = "the other tests use the rest")]
 mod common;
 
+use std::hash::Hasher;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use common::{Checked, ROOMY, TINY, inserts, lighter_bidders, setup};
 use rayon::prelude::*;
 use roundhouse_matching::Matching;
-use roundhouse_matching::planted::{Bug, plant, scramble_lines};
-use roundhouse_model::{Batch, Coin, Round, Update};
+use roundhouse_matching::planted::{Bug, fill_all_gaps, plant, scramble_lines};
+use roundhouse_model::{Batch, Coin, Op, Round, Update};
 use roundhouse_rounds::{Change, Measure, Moment, Setup, Step, View};
 
 /// Runs batches of every kind on a grid, in a room and of a size that `seed` chooses.
@@ -49,12 +50,79 @@ fn outbidding(grid: &Checked, coin: Coin) -> Vec<Update> {
     light.iter().zip(heavy).map(|((_, (left, _)), (_, (_, right)))| Update::weighted(*left, *right, bid)).collect()
 }
 
-/// To look further: `MATCHING_FIRST_SEED=100000 MATCHING_SEEDS=20000`.
-#[test]
-fn every_result_is_right_and_every_job_ends_whatever_each_line_decides() {
+/// The first `count`. To look further: `MATCHING_FIRST_SEED=100000 MATCHING_SEEDS=20000`.
+fn seeds(count: u64) -> impl ParallelIterator<Item = u64> {
     let number = |name, default| std::env::var(name).map_or(default, |it| it.parse::<u64>().unwrap());
     let first = number("MATCHING_FIRST_SEED", 0);
-    (first..first + number("MATCHING_SEEDS", 1000)).into_par_iter().for_each(fuzz);
+    (first..first + number("MATCHING_SEEDS", count)).into_par_iter()
+}
+
+#[test]
+fn every_result_is_right_and_every_job_ends_whatever_each_line_decides() {
+    seeds(1000).for_each(fuzz);
+}
+
+/// New vertices with hubs and fleets among them. Each load has a spare carrier, so deleting the pairs floods several passes.
+fn newcomers(coin: Coin, first: u64, count: u64) -> Vec<Update> {
+    let ids = first..first + count;
+    let to_hubs = ids.clone().take(coin.below(0, 600) as usize).flat_map(|id| [(id, first), (first, id), (id, 0)]);
+    let edges = inserts(ids.clone().flat_map(|id| [(id, id), (id, id + count)]).chain(to_hubs));
+    let fleets = ids.step_by(1 + coin.below(1, 40) as usize).map(|id| Update::capacity(id, coin.below(id, 4) as u32));
+    edges.into_iter().chain(fleets).collect()
+}
+
+/// Deletes some of the vertices that have pairs, or of the pairs, and sets their capacities back.
+fn leavers(grid: &Checked, coin: Coin) -> Vec<Update> {
+    let are_vertices = coin.below(0, 2) == 0;
+    let leave = |&(left, right): &(u64, u64)| {
+        let vertices = [Update::on_vertex(Op::DeleteLeft, left), Update::on_vertex(Op::DeleteRight, right)];
+        let deletes = vertices.into_iter().filter(move |_| are_vertices).chain([Update::delete(left, right)]);
+        deletes.chain([Update::capacity(right, 1)])
+    };
+    grid.pairs.iter().step_by([1, 1, 2, 20][coin.below(1, 4) as usize]).flat_map(leave).collect()
+}
+
+/// Runs two copies of a grid whose vertices come and go, reloads cells of one, and now and then moves both to another grid.
+fn fuzz_two_copies(seed: u64) {
+    let coin = Coin::new(seed);
+    let copies = |coin: Coin| {
+        let shape = [0, 1].map(|item| [1, 1, 2, 3][coin.below(item, 4) as usize]).into();
+        let setup = setup(seed, shape, [TINY, TINY, 300 << 10, ROOMY][coin.below(2, 4) as usize]);
+        [setup; 2].map(|setup| Checked::with_weights(setup, seed % 2 == 1))
+    };
+    let ([mut calm, mut crashing], mut first) = (copies(coin), 0);
+    scramble_lines(coin.below(3, 2) == 0);
+    for batch in (0..12).map(|batch| coin.with(4).with(batch)) {
+        fill_all_gaps(batch.below(100, 4) > 0);
+        let mut updates = calm.chaos(batch, first + 40, 400, true);
+        match batch.below(101, 8) {
+            0 => {
+                updates = calm.grid.contents();
+                [calm, crashing] = copies(batch);
+            }
+            1..4 => {
+                let count = [30, 300, 1500][batch.below(102, 3) as usize];
+                updates.extend(newcomers(batch.with(103), first, count));
+                first += 2 * count;
+            }
+            4..7 => updates.extend(leavers(&calm, batch.with(104))),
+            _ => {}
+        }
+        assert_eq!(calm.run(&updates), crashing.run(&updates), "seed {seed}");
+        assert_eq!(calm.mail.finish(), crashing.mail.finish(), "seed {seed}");
+        assert!(calm.grid.contents() == crashing.grid.contents(), "seed {seed}");
+        let lost = calm.measure.setup().grid.cells().filter(|cell| batch.with(105).below(cell.0.into(), 2) == 0);
+        lost.for_each(|cell| drop(crashing.grid.reload(cell)));
+    }
+    let mut cells = calm.measure.setup().grid.cells();
+    assert!(cells.all(|cell| calm.grid.reload(cell) == crashing.grid.reload(cell)), "seed {seed}");
+    // The thread goes on to other tests' seeds.
+    fill_all_gaps(false);
+}
+
+#[test]
+fn p6_a_reloaded_copy_sends_saves_and_exports_the_same_bytes_while_vertices_move_into_gaps() {
+    seeds(60).for_each(fuzz_two_copies);
 }
 
 /// In the least room, so that it would show if any cap could cut a single edge from its pairs.

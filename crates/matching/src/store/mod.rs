@@ -219,6 +219,10 @@ impl<W: Weight> Store<W> {
     ///
     /// Inserts would fill them. But the cell may be in a full cluster, which takes none until the gaps' room is back.
     pub fn compact_if_sparse(&mut self) {
+        #[cfg(feature = "planted-bugs")]
+        if crate::planted::are_all_gaps_filled() {
+            return Side::BOTH.into_iter().for_each(|side| self.fill_gaps(side));
+        }
         let slots: u64 = self.contents().records.iter().sum();
         if self.sides.iter().map(Vertices::vacancies).sum::<u64>() <= slots / 1024 + 32 {
             return;

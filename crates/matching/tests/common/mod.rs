@@ -1,6 +1,7 @@
 //! A grid whose every result is compared with the plain sequential model.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{DefaultHasher, Hash};
 use std::sync::Arc;
 
 use roundhouse_matching::{Matching, Summary, Table};
@@ -38,6 +39,8 @@ pub struct Checked {
     pub summary: Summary,
     pub graph: Graph,
     pub unfinished: bool,
+    /// A hash of every message so far.
+    pub mail: DefaultHasher,
     setup: Setup,
     is_weighted: bool,
     batch: Batch,
@@ -49,16 +52,19 @@ impl Checked {
     }
 
     pub fn with_weights(setup: Setup, is_weighted: bool) -> Self {
-        let (pairs, claims, optimum, summary, batch, unfinished) = Default::default();
+        let (pairs, claims, optimum, summary, batch, unfinished, mail) = Default::default();
         let (measure, graph) = (Matching::new(setup).weighted(is_weighted), Graph::new(is_weighted));
         let grid = Lockstep::new(Arc::new(measure.clone()));
-        Self { grid, measure, pairs, claims, optimum, summary, graph, unfinished, setup, is_weighted, batch }
+        Self { grid, measure, pairs, claims, optimum, summary, graph, unfinished, mail, setup, is_weighted, batch }
     }
 
     /// Runs one job, and checks all that is promised of its result.
     pub fn run(&mut self, updates: &[Update]) -> JobReport {
         self.batch = self.batch.next();
-        let ends = |_, at: Moment, _: &[_]| assert!(at.round.0 < 1000, "{:?}: a job does not end", self.setup);
+        let ends = |_, at: Moment, inbox: &[_]| {
+            assert!(at.round.0 < 1000, "{:?}: a job does not end", self.setup);
+            inbox.hash(&mut self.mail);
+        };
         let (report, before) = (self.grid.run_watched(self.batch, updates, ends), (self.summary, self.claims.clone()));
         updates.iter().for_each(|&update| self.apply(update));
         self.check_claims(updates);
