@@ -94,9 +94,23 @@ fn cells_counted_for(edges: u64) -> u64 {
     edges.saturating_pow(2) / EDGES_OF_ONE_COUNTED_CELL.pow(2)
 }
 
+/// From so many cells on, more of them spend no more visits on a graph of `edges` that is searched as it is.
+pub(crate) fn useful_cells_max(edges: u64) -> u64 {
+    cells_counted_for(edges).div_ceil(2).max(WHOLE_CELLS_COUNTED_MIN)
+}
+
 #[cfg(test)]
 mod tests {
-    use super::Effort;
+    use super::{Effort, useful_cells_max};
+
+    #[test]
+    fn cells_are_called_useful_for_just_as_long_as_they_add_work() {
+        for edges in [5_000, 800_000, 2_000_000, 4_400_000, 6_000_000] {
+            let millions = |cells| (Effort::USUAL.visits_on_whole_graph(edges, cells) * cells).div_ceil(1_000_000);
+            let most = useful_cells_max(edges);
+            assert!(millions(most - 1) < millions(most) && millions(most) == millions(300), "{edges} edges");
+        }
+    }
 
     #[test]
     fn the_work_of_a_job_follows_the_graph_and_not_the_cells() {

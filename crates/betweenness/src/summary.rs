@@ -68,6 +68,11 @@ impl Summary {
         self.is_rough != 0
     }
 
+    /// The number of cells beyond which more would not add to the work that was spent on samples, if there is one.
+    pub fn useful_cells_max(&self) -> Option<u64> {
+        (self.method() != Method::Contraction).then(|| crate::effort::useful_cells_max(self.edges))
+    }
+
     /// The form that an [`Outcome`](roundhouse_rounds::Outcome) carries.
     pub fn encode(&self) -> Bytes {
         Bytes::copy_from_slice(bytemuck::bytes_of(self))

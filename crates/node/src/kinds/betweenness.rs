@@ -36,10 +36,12 @@ impl Kind for BetweennessKind {
     }
 
     fn warning(&self, summary: &[u8]) -> Option<String> {
-        let Summary { samples, error_bound, .. } = Summary::decode(summary).filter(Summary::is_rough)?;
+        let summary @ Summary { samples, error_bound, .. } = Summary::decode(summary).filter(Summary::is_rough)?;
+        let until = summary.useful_cells_max().map(|count| format!(" until it has {count} cells")).unwrap_or_default();
         Some(format!(
             "its betweenness is rough: {samples} samples leave an error bound of {error_bound:.5}, which is over half of \
-             the best score. More nodes or more memory would allow more samples, unless no vertex is central at all"
+             the best score. More memory may allow more samples, and more nodes do{until}. Neither helps if no vertex is \
+             central at all"
         ))
     }
 
