@@ -108,24 +108,33 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [audit-ties-bidders](bug-audit-ties-bidders.md) | A job took thousands of rounds when loads bid for each other's fleets |
 | [endless-audit](bug-endless-audit.md) | A job never ended, and the disk filled |
 | [fleet-rests-poor](bug-fleet-rests-poor.md) | An outbid fleet came to rest at 0.6 of the best |
+| [great-storm-on-few-nodes](bug-great-storm-on-few-nodes.md) | Deleting 200,000 pairs on three nodes took over thirty rounds. **Fixed in part** |
 | [invalid-matching-published](bug-invalid-matching-published.md) | Nothing stopped an invalid matching from being published. **Fixed but for the last step** |
 | [load-in-two-pairs](bug-load-in-two-pairs.md) | A load was in two pairs, and the cluster then never started again |
 | [lone-edges-wait](bug-lone-edges-wait.md) | Loads waited beside their free carriers for a job longer |
-| [storm-rounds](bug-storm-rounds.md) | Deleting a thousand pairs took two thousand rounds. **Fixed in part** |
+| [storm-rounds](bug-storm-rounds.md) | Deleting a thousand pairs took two thousand rounds |
 
 | connectors and the chart | |
 |---|---|
 | [aborted-result-stays](bug-aborted-result-stays.md) | After a kill of to-kafka, consumers without read_committed had a carrier twice for good |
 | [advanced-slot-unnoticed](bug-advanced-slot-unnoticed.md) | On Postgres from before August 2025, from-postgres ran on past a slot that somebody had advanced |
+| [changes-that-keep-the-checksum](bug-changes-that-keep-the-checksum.md) | From-postgres had wrong edges or weights after changes that leave the checksum as it was |
 | [chart-loses-rejects](bug-chart-loses-rejects.md) | Under the chart, a connector's file of rejects went with its pod |
 | [chart-zones-change](bug-chart-zones-change.md) | A change of the chart's zones gave every pod a new volume |
+| [copy-undoes-an-unseen-commit](bug-copy-undoes-an-unseen-commit.md) | From-postgres brought a deleted edge back when it copied a table again |
 | [debezium-delete-compacted](bug-debezium-delete-compacted.md) | From-kafka missed a delete of Debezium's that compaction had replaced by its tombstone |
+| [debezium-update-compacted](bug-debezium-update-compacted.md) | From-kafka kept an old edge when compaction had discarded Debezium's change to it. **Fixed in part** |
 | [debezium-update-keeps-old-edge](bug-debezium-update-keeps-old-edge.md) | An update of Debezium's without its old row left the old edge in the graph |
+| [exchanged-or-unlogged-rows](bug-exchanged-or-unlogged-rows.md) | From-postgres missed what a table did while it was unlogged, and the weights of a partition that was exchanged |
+| [expired-tombstone-before-marker](bug-expired-tombstone-before-marker.md) | From-kafka missed an expired delete if only a transaction's marker came after it |
 | [expired-tombstones](bug-expired-tombstones.md) | From-kafka missed the deletes that a compacted topic had forgotten |
 | [full-cluster-blocks-deletes](bug-full-cluster-blocks-deletes.md) | Once the cluster was full, a connector was stuck even after its table was emptied |
+| [generated-weight-ignored](bug-generated-weight-ignored.md) | From-postgres gave every edge the weight 1 if the column `weight` was generated |
 | [ids-written-in-two-ways](bug-ids-written-in-two-ways.md) | With ids in char(n), deletes were dropped, and the texts 7 and 007 were one edge |
 | [keys-move-to-new-partitions](bug-keys-move-to-new-partitions.md) | After partitions were added to its topic, to-kafka left old pairs in it |
 | [lost-slot-remedy](bug-lost-slot-remedy.md) | The remedy that from-postgres named for a lost slot never worked |
+| [marker-taken-for-a-delete](bug-marker-taken-for-a-delete.md) | From-kafka stopped for good at a transaction's marker, after a long absence |
+| [overtaken-insert-comes-back](bug-overtaken-insert-comes-back.md) | After a restart on a full cluster, from-kafka brought back an edge that it had deleted |
 | [partitions-come-and-go](bug-partitions-come-and-go.md) | A partition that was dropped left its edges in the graph, and one that was attached brought none |
 | [partitions-lose-deletes](bug-partitions-lose-deletes.md) | A partitioned table lost every delete, after the statement that from-postgres had named |
 | [postgres-13](bug-postgres-13.md) | from-postgres did not work with PostgreSQL 13, which the documents promise |
@@ -134,10 +143,15 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [quiet-sink-misses-restore](bug-quiet-sink-misses-restore.md) | While the graph was quiet, to-postgres missed that Postgres had gone back |
 | [read-back-before-markers](bug-read-back-before-markers.md) | After a slow write, to-kafka left a withdrawn pair in the committed topic |
 | [replay-ends-restored-claims](bug-replay-ends-restored-claims.md) | After a restore, from-kafka ended the restored claims, and a load was booked twice |
+| [restore-with-slot-made-by-hand](bug-restore-with-slot-made-by-hand.md) | From-postgres kept rows that a restored server had lost, if the slot was then made by hand |
+| [rewritten-column](bug-rewritten-column.md) | From-postgres kept the old edges and weights after `ALTER COLUMN … USING` |
 | [standby-stops-vacuum](bug-standby-stops-vacuum.md) | A to-postgres that stood by stopped VACUUM in the whole database, and ended when Postgres restarted |
 | [table-replaced-unnoticed](bug-table-replaced-unnoticed.md) | A table that was swapped, made again or taken out of its publication went unnoticed |
 | [tests-share-a-port](bug-tests-share-a-port.md) | A connector's test failed now and then with "Address already in use" |
 | [topic-made-again](bug-topic-made-again.md) | After its topic was made again, from-kafka stopped, was started again, and skipped records |
+| [two-phase-slot](bug-two-phase-slot.md) | From-postgres stood still at a prepared transaction, if its slot had been made for two phases |
+| [unchanged-value-taken-for-null](bug-unchanged-value-taken-for-null.md) | From-postgres deleted an edge when another column of a wide row was updated |
+| [unique-index-remade](bug-unique-index-remade.md) | From-postgres lost an edge that had two rows while its unique index was away |
 | [unpublished-edges-pass-for-empty](bug-unpublished-edges-pass-for-empty.md) | From-postgres took a graph for empty whose edges were not published yet |
 | [weight-column-changed](bug-weight-column-changed.md) | A weight column that was dropped or added left wrong weights |
 
@@ -145,30 +159,51 @@ the row says otherwise. What is still open is in [the README's known issues](../
 |---|---|
 | [a-drain-under-load-is-refused](bug-a-drain-under-load-is-refused.md) | A drain under a moderate load was refused, although the graph fitted |
 | [backup-hangs-when-idle](bug-backup-hangs-when-idle.md) | A backup hung for five minutes and failed, on a healthy and idle cluster |
+| [backup-is-outrun-by-the-log](bug-backup-is-outrun-by-the-log.md) | A cluster that was written to faster than a backup's link could carry gave no backup |
 | [backup-lacks-a-new-graph](bug-backup-lacks-a-new-graph.md) | A backup of all graphs lacked one that existed at its batch |
 | [booking-not-released](bug-booking-not-released.md) | A `booking` block that failed could leave its pair held |
 | [closed-pipe](bug-closed-pipe.md) | `demo | head` left five nodes running, and a refused claim could exit with 0 |
 | [copied-folder](bug-copied-folder.md) | `load --dir A` saved its rows in a copy of that folder |
+| [down-after-a-move](bug-down-after-a-move.md) | `down` ended with 0, and the nodes went on running |
+| [full-cluster-does-not-fit-its-equal](bug-full-cluster-does-not-fit-its-equal.md) | The backup of a nearly full cluster with several graphs did not fit an equal one |
+| [given-up-restore-keeps-the-room](bug-given-up-restore-keeps-the-room.md) | After a restore that was given up, an empty cluster said that it was full |
 | [hubs-do-not-restore](bug-hubs-do-not-restore.md) | A backup with large hubs did not restore into an equal cluster |
 | [load-changes-updates](bug-load-changes-updates.md) | `load` dropped the weights of lines of updates, and made claims of releases |
+| [load-swapped-columns](bug-load-swapped-columns.md) | `load` saved carriers as loads from a file headed `right,left` |
 | [local-stops-another-cluster](bug-local-stops-another-cluster.md) | `roundhouse.local(folder=)` stopped a running cluster that was not its own |
+| [manual-restore-is-refused](bug-manual-restore-is-refused.md) | Under manual batches, a full cluster's backup did not fit its equal |
 | [python-drops-weights](bug-python-drops-weights.md) | Python saved weights of 1 in a graph that had just been made again with weights |
+| [python-fork](bug-python-fork.md) | A forked Python process was told that its write was saved, and it was not |
+| [python-generators](bug-python-generators.md) | Python's `insert` returned a receipt and saved nothing |
 | [python-name-reaches-another-graph](bug-python-name-reaches-another-graph.md) | In Python, the name `acme-x/../compat` read and dropped `compat` |
+| [python-named-rows](bug-python-named-rows.md) | Python saved a price as a load, and a table's index as its loads |
 | [python-one-name-two-ids](bug-python-one-name-two-ids.md) | Two Python processes gave one name two ids, and booked one load twice |
 | [python-saves-other-edges](bug-python-saves-other-edges.md) | Python saved other edges than it was given |
+| [racing-up-memory](bug-racing-up-memory.md) | Two `up --memory` at once both failed, and left the cluster stopped |
+| [restore-begun-with-a-node-down](bug-restore-begun-with-a-node-down.md) | A restore that had found a node down did not fit once the node was back |
+| [restore-deletes-an-edge](bug-restore-deletes-an-edge.md) | A restore into an equal cluster lost an edge, and said that all was well |
 | [restore-drops-saved-updates](bug-restore-drops-saved-updates.md) | `restore` took a cluster with unpublished updates for empty, and dropped them |
+| [restore-drops-the-first-graphs](bug-restore-drops-the-first-graphs.md) | Restoring one graph dropped `compat` and `routes` |
 | [restore-of-many-graphs](bug-restore-of-many-graphs.md) | A backup of 256 graphs did not restore, and `--again` failed on a graph that was whole |
 | [slow-backup-never-ends](bug-slow-backup-never-ends.md) | A cluster that was written to gave no backup if the copy took over half a minute |
+| [small-hubs-do-not-restore](bug-small-hubs-do-not-restore.md) | A full cluster's backup did not fit its equal if small hubs met under the new hash |
 | [stable-names-refused](bug-stable-names-refused.md) | Python refused some names that every process spells alike, and gave others a new id |
 | [two-backups-in-one-folder](bug-two-backups-in-one-folder.md) | Two backups into one folder both succeeded, and it did not restore |
 
 | betweenness, and graphs that fail | |
 |---|---|
+| [a-failing-move-holds-up-others](bug-a-failing-move-holds-up-others.md) | A graph whose move kept failing kept all others from moving, and from being backed up |
 | [a-panic-stops-every-graph](bug-a-panic-stops-every-graph.md) | A job that panicked took every graph down with it, for good |
+| [betweenness-slow-to-catch-up](bug-betweenness-slow-to-catch-up.md) | After a restart, a betweenness of 800,000 routes took over 90 s to catch up where nodes share cores |
 | [dropped-search-holds-its-node](bug-dropped-search-holds-its-node.md) | After a graph was dropped during a long search, its node started nothing else for minutes |
 | [error-bound-missed](bug-error-bound-missed.md) | A listed score was outside `error_bound` in three or four results of ten |
-| [halted-graph-and-moves](bug-halted-graph-and-moves.md) | A graph whose job kept failing kept all others from spreading. **Fixed in part** |
+| [error-bound-uneven-strata](bug-error-bound-uneven-strata.md) | A contraction's score was outside `error_bound` in three results of ten, where some strata held many more vertices than others |
+| [grid-bound-says-nothing](bug-grid-bound-says-nothing.md) | On a large grid of equal weights, `error_bound` is far above the best score. **Open** |
+| [halted-graph-and-moves](bug-halted-graph-and-moves.md) | A graph whose job kept failing kept all others from spreading |
 | [log-node-that-never-started-stops-restart](bug-log-node-that-never-started-stops-restart.md) | After a `replace` whose new node could not start, the next restart never came up |
+| [long-job-fills-the-log](bug-long-job-fills-the-log.md) | While a job of betweenness runs for many minutes, other graphs' writes get 429. **Open** |
+| [mended-graph-waits-for-a-close](bug-mended-graph-waits-for-a-close.md) | Under manual batches, a graph that had halted never published the batches that closed meanwhile |
+| [nearly-full-routes-429](bug-nearly-full-routes-429.md) | Near the end of a load of routes on three nodes, a large insert got 429 for over 90 s |
 | [ordering-loses-a-hub](bug-ordering-loses-a-hub.md) | A legal route graph ended every node that was given one of its cells |
 | [restarting-node-stops-betweenness](bug-restarting-node-stops-betweenness.md) | One worker that kept restarting stopped betweenness for as long as it did so |
 | [score-above-one](bug-score-above-one.md) | The hub of a star scored 1.0000017 |
@@ -177,10 +212,15 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | the gateway and keys | |
 |---|---|
 | [arrow-offsets](bug-arrow-offsets.md) | A malformed Arrow stream was applied, and held other writes up for ten seconds |
+| [bytes-behind-the-last-request](bug-bytes-behind-the-last-request.md) | A request with a line break too many got a reset in place of its answer |
 | [dns-rebinding](bug-dns-rebinding.md) | A web page could read and drop the graphs of a cluster without tokens |
 | [empty-writes-take-reads-turns](bug-empty-writes-take-reads-turns.md) | A flood of requests that only move a source took a gateway past its budget for requests, and held up its reads |
+| [healthz-fails-on-takeover](bug-healthz-fails-on-takeover.md) | `/healthz` failed on nodes that had long caught up |
+| [keys-leaves-a-bad-file](bug-keys-leaves-a-bad-file.md) | `keys` succeeded, and no gateway would start with its files |
 | [leader-calls-memory](bug-leader-calls-memory.md) | 1,500 reads of a graph's sources took an empty leader over its cap |
+| [new-gateway-without-a-certificate](bug-new-gateway-without-a-certificate.md) | With keys, `replace` succeeded, and no client could use the new gateway |
 | [open-files](bug-open-files.md) | Idle clients took the log's file descriptors, and writes stopped |
+| [placeholder-host](bug-placeholder-host.md) | A program that wrote `Host: x` got 403 for every request |
 | [readable-data](bug-readable-data.md) | Every user of the machine could read the data, and with it the secret seed |
 | [reader-stops-writes](bug-reader-stops-writes.md) | A token for reading one graph could stop all writes |
 | [silent-issuer](bug-silent-issuer.md) | `roundhouse keys` replaced `ca.pem` without a word |
@@ -192,58 +232,84 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | the log, disks and recovery | |
 |---|---|
 | [a-move-after-a-forced-recovery-never-ends](bug-a-move-after-a-forced-recovery-never-ends.md) | A move that began just after a forced recovery could never end |
+| [absent-node-never-finds-new-leader](bug-absent-node-never-finds-new-leader.md) | A worker that was paused during a `replace` stayed silent for good |
 | [checkpoints-given-up-after-a-failed-read](bug-checkpoints-given-up-after-a-failed-read.md) | Sound checkpoints were given up for good after reads had failed |
+| [configuration-goes-back](bug-configuration-goes-back.md) | After a loss of power, the configuration was as before `force-recovery` |
 | [damaged-checkpoint-counts-on](bug-damaged-checkpoint-counts-on.md) | A node that had sent a damaged checkpoint went on counting as its replica |
 | [emptied-majority-goes-back](bug-emptied-majority-goes-back.md) | With most of the log's disks emptied, the cluster went back, said healthy, and gave old batch numbers other results |
 | [emptied-segment-unnoticed](bug-emptied-segment-unnoticed.md) | An emptied segment of the log went unnoticed for over a minute |
+| [export-adopted-as-checkpoint](bug-export-adopted-as-checkpoint.md) | A forced recovery took a fresh export for a checkpoint, and the graph never published again |
 | [failed-reads-cut-the-log](bug-failed-reads-cut-the-log.md) | Two failed reads at a start cut the log short for good |
 | [folder-of-another-format](bug-folder-of-another-format.md) | A folder of another format could be taken over if one read of its `identity` failed |
 | [forced-recovery-feeds-old-numbers](bug-forced-recovery-feeds-old-numbers.md) | An ordinary forced recovery often ended in a cluster that published nothing |
-| [forced-recovery-older-than-checkpoints](bug-forced-recovery-older-than-checkpoints.md) | After a forced recovery from an old log, writes were acknowledged and never published. **Fixed in part** |
+| [forced-recovery-older-than-checkpoints](bug-forced-recovery-older-than-checkpoints.md) | After a forced recovery from an old log, writes were acknowledged and never published |
 | [forced-recovery-reads-go-back](bug-forced-recovery-reads-go-back.md) | After a forced recovery plain reads went backward |
-| [forced-recovery-waits-for-a-node-that-left](bug-forced-recovery-waits-for-a-node-that-left.md) | A forced recovery waited for a node that had been replaced, and `--lost` refused to name it. **Fixed in part** |
+| [forced-recovery-waits-for-a-node-that-left](bug-forced-recovery-waits-for-a-node-that-left.md) | A forced recovery waited for a node that had been replaced, and `--lost` refused to name it |
 | [foreign-disk-replaces-the-data](bug-foreign-disk-replaces-the-data.md) | One disk from another cluster, or from before a fresh start, replaced everybody's data |
+| [grown-cluster-recovers-to-one-replica](bug-grown-cluster-recovers-to-one-replica.md) | After a forced recovery from before it grew, a cluster kept one replica for good |
 | [healthy-after-a-pause](bug-healthy-after-a-pause.md) | After a pause of the log's nodes, the cluster said healthy on the word of heartbeats from before it |
 | [healthy-just-after-a-disk-was-emptied](bug-healthy-just-after-a-disk-was-emptied.md) | Emptying one log disk after another, each as soon as the status said `healthy`, stopped the cluster for good |
+| [heartbeats-swamp-a-new-leader](bug-heartbeats-swamp-a-new-leader.md) | After an outage of the log, its next leader could be sent every node's heartbeat in full several times |
 | [hung-sync-stops-publishing](bug-hung-sync-stops-publishing.md) | One node whose syncs hung stopped all publishing |
+| [late-workers-lose-a-graph](bug-late-workers-lose-a-graph.md) | A forced recovery lost a whole graph if the workers were started over a minute after the log |
+| [layout-numbers-run-out](bug-layout-numbers-run-out.md) | After 430 forced recoveries, creating a graph crashed the log's nodes |
+| [log-from-before-two-replacements](bug-log-from-before-two-replacements.md) | A log from before most of its nodes were replaced could not be recovered |
 | [log-stays-down-after-failed-reads](bug-log-stays-down-after-failed-reads.md) | After reads had failed for a while, the log stayed down and asked for a forced recovery |
 | [lone-node-on-an-old-copy](bug-lone-node-on-an-old-copy.md) | A cluster of one that was put back from an old copy gave one batch two results. **Fixed in part** |
 | [lost-batch-answers-410](bug-lost-batch-answers-410.md) | A batch that a forced recovery had lost answered 410 after a minute, as if it had been published |
 | [old-cut-over-a-running-node](bug-old-cut-over-a-running-node.md) | An old copy written over one running node after another lost everything, while the cluster stayed healthy |
+| [old-majority-goes-back](bug-old-majority-goes-back.md) | With most of the log's disks put back from old copies, the cluster went back and used batch numbers again. **Fixed in part** |
+| [recovered-graph-never-publishes](bug-recovered-graph-never-publishes.md) | After a forced recovery, a graph that had been moved or dropped took writes and never published |
+| [recovery-in-a-move-by-disk](bug-recovery-in-a-move-by-disk.md) | A forced recovery in the middle of a move by way of the disks lost the whole graph |
 | [retired-nodes-found-a-second-log](bug-retired-nodes-found-a-second-log.md) | Two replaced log nodes that booted again founded a second log with a wiped one |
 | [second-recovery-old-disk](bug-second-recovery-old-disk.md) | After a second forced recovery, one old disk aborted both sound nodes |
 
 | moves, growth and room | |
 |---|---|
+| [a-drain-waits-for-long-jobs](bug-a-drain-waits-for-long-jobs.md) | While a graph's jobs took several seconds each, a drain took minutes to begin |
 | [a-move-changes-pairs](bug-a-move-changes-pairs.md) | A move to another grid changed pairs of a weighted matching |
-| [a-move-cuts-readers-off](bug-a-move-cuts-readers-off.md) | A move with no fault cut downloads off, and gave 503 for batches that were still to be readable. **Fixed in part** |
+| [a-move-cuts-a-long-download-off](bug-a-move-cuts-a-long-download-off.md) | A move cut off a download whose batch was past its minute |
+| [a-move-cuts-readers-off](bug-a-move-cuts-readers-off.md) | A move with no fault cut downloads off, and gave 503 for batches that were still to be readable |
 | [a-move-loses-edges](bug-a-move-loses-edges.md) | Saved edges vanished for good when a node paused while a graph moved |
-| [deletes-free-nothing](bug-deletes-free-nothing.md) | Deleting 50,000 edges of a full cluster freed nothing. **Fixed in part** |
+| [add-after-an-interrupted-add](bug-add-after-an-interrupted-add.md) | The workers of an interrupted `add` ran, were in `cluster.json`, and never joined |
+| [deletes-free-nothing](bug-deletes-free-nothing.md) | Deleting 50,000 edges of a full cluster freed nothing |
 | [disk-lost-just-after-growing-from-one-node](bug-disk-lost-just-after-growing-from-one-node.md) | Just after `add` had made three nodes of one, the loss of the first disk still took everything |
 | [drain-takes-a-rescues-room](bug-drain-takes-a-rescues-room.md) | A worker was lost during a drain, and neither the drain nor the results ever went on |
 | [drop-with-a-node-down](bug-drop-with-a-node-down.md) | With one node down, a drop's room never came back, and an empty cluster answered 429 |
 | [drops-starve-room](bug-drops-starve-room.md) | A client that kept creating and dropping an empty graph gave another graph a false 507 |
+| [edges-unavailable-in-a-long-move](bug-edges-unavailable-in-a-long-move.md) | A read of `edges` got 503 from a cluster with no fault, while its graph went by way of the disks |
 | [edited-addresses](bug-edited-addresses.md) | A cluster whose addresses had been edited stopped publishing once nodes restarted |
 | [equal-clusters-differ-after-a-move](bug-equal-clusters-differ-after-a-move.md) | Two equal clusters gave different results once a graph had moved |
 | [false-507-that-passes-by-itself](bug-false-507-that-passes-by-itself.md) | A nearly full cluster answered 507, and later took the same insert though nothing was deleted |
+| [first-node-waits-for-one-that-never-started](bug-first-node-waits-for-one-that-never-started.md) | After an `add` whose new node never started, a cluster of one did not come up again |
+| [full-without-a-warning](bug-full-without-a-warning.md) | The status said that the cluster was full, and had no warning |
 | [graph-moved-onto-a-lost-node](bug-graph-moved-onto-a-lost-node.md) | With one worker or one zone lost, a growing graph stopped publishing for good |
 | [graphs-that-fit-are-refused](bug-graphs-that-fit-are-refused.md) | `up --memory` and `drain` refused graphs that fit, and a fourth node gave a full cluster no room |
 | [hubs-meet-in-a-move](bug-hubs-meet-in-a-move.md) | Nodes passed their memory cap when a graph with hubs moved to another grid |
+| [inherited-deletes-free-nothing](bug-inherited-deletes-free-nothing.md) | Deletes in a manual batch gave no room back if their graph moved before its close |
 | [interrupted-replace-stops-up](bug-interrupted-replace-stops-up.md) | After an interrupted `replace`, `up` waited five minutes and then killed a healthy cluster |
 | [last-graph-refused-during-a-move](bug-last-graph-refused-during-a-move.md) | The 256th graph got 507 while another was moving |
+| [lone-cell-never-catches-up](bug-lone-cell-never-catches-up.md) | On a slow network, a graph of one cell never caught up after a restart |
 | [lost-twin-unreported](bug-lost-twin-unreported.md) | A cell that had lost a replica for good showed in neither `healthy` nor `warnings` |
 | [more-memory-kills-the-cluster](bug-more-memory-kills-the-cluster.md) | Giving a full cluster more memory made its nodes panic at every start |
 | [one-copy-after-growing-from-one-node](bug-one-copy-after-growing-from-one-node.md) | A cluster that had grown from one node said `healthy`, and lost everything with one disk |
 | [refused-memory-moves-graphs](bug-refused-memory-moves-graphs.md) | An `up --memory` that failed left graphs on other layouts |
 | [replace-after-replace-refused](bug-replace-after-replace-refused.md) | `replace` of a node that had just come by `replace` was refused: "does not hold the log" |
+| [replay-without-a-reason](bug-replay-without-a-reason.md) | With no fault, all copies of a graph replayed for half a minute, and no message said why |
+| [room-back-a-batch-late](bug-room-back-a-batch-late.md) | The room of deletes came back a batch late if the batch also had inserts |
+| [rough-warning-advises-nodes](bug-rough-warning-advises-nodes.md) | The warning of a rough betweenness advised more nodes, where they would not have helped |
 | [twins-full-early](bug-twins-full-early.md) | Three nodes with twins were full at 428,000 edges, and not 500,000 |
+| [twins-full-early-after-growing](bug-twins-full-early-after-growing.md) | Three nodes with twins did not hold 500,000 edges if the cluster had begun with another size |
 | [wait-starts-again](bug-wait-starts-again.md) | `waiting_ms` started again under a new leader |
+| [warning-advises-useless-memory](bug-warning-advises-useless-memory.md) | The status advised more memory where that gave a sparse graph no more room |
 | [worker-lost-during-a-move](bug-worker-lost-during-a-move.md) | One of nine workers was lost as a move began, and a graph that had fitted on three stopped for good |
 
 | memory | |
 |---|---|
 | [507-advises-useless-memory](bug-507-advises-useless-memory.md) | The 507 advised more memory to a graph that could not use it |
 | [all-checkpoints-fetched-at-once](bug-all-checkpoints-fetched-at-once.md) | A node with an empty disk fetched all its checkpoints at once, in memory that no budget had |
+| [capacities-leave-holes](bug-capacities-leave-holes.md) | A node of 256 MiB passed its cap after many capacities had been set back to 1 |
+| [copies-of-the-ledger-pass-the-cap](bug-copies-of-the-ledger-pass-the-cap.md) | With many producers, three nodes of 24 MiB peaked at 27 |
 | [follower-never-catches-up](bug-follower-never-catches-up.md) | A log node with an empty disk never caught up: "the log's state is too large to send" |
 | [larger-nodes-pass-their-cap](bug-larger-nodes-pass-their-cap.md) | A plain load took a node of 448 MiB to 478, and deletes and a refill took one of 256 to 295 |
 | [ledger-passes-cap](bug-ledger-passes-cap.md) | Under manual batches the log's nodes passed their cap, although every graph was empty. **Fixed in part** |
@@ -264,12 +330,14 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [late-write](bug-late-write.md) | After a long pause of a gateway, a claim that had been released was booked again |
 | [long-position](bug-long-position.md) | A source's position of 4,096 bytes got 431 |
 | [refused-but-applied](bug-refused-but-applied.md) | A write that was reported as refused was applied, and the client then got 409 for every write |
+| [release-behind-a-killed-claim](bug-release-behind-a-killed-claim.md) | `release` said that a pair was free, and it stayed booked for good |
 | [repeat-not-remembered](bug-repeat-not-remembered.md) | A producer could be forgotten minutes after its last request |
 | [repeat-refused](bug-repeat-refused.md) | The repeat of an applied write got 400 once the name had another definition |
 | [request-after-hang-up](bug-request-after-hang-up.md) | A plain write, DELETE or PUT acted although its client had hung up long before |
 | [rescued-cell-asks-the-dead-relay](bug-rescued-cell-asks-the-dead-relay.md) | With the leader's zone cut off, an update often waited over two seconds |
 | [resume-other-graph](bug-resume-other-graph.md) | A subscriber kept the pairs of a graph that had been dropped and made again |
 | [resumed-too-late](bug-resumed-too-late.md) | A write that was resumed after more than an hour could be applied twice, or be called refused |
+| [rust-read-before-a-claim](bug-rust-read-before-a-claim.md) | In Rust, a read could be older than the outcome of a claim that the client had just been given |
 | [source-denied](bug-source-denied.md) | A gateway that had been paused denied a source that was acknowledged |
 | [source-fills-manual-batch](bug-source-fills-manual-batch.md) | A source that only moved its position could leave a manual batch no room for its updates |
 | [source-manual-batch](bug-source-manual-batch.md) | A manual batch was full at 32,768 updates when a source moved between them |
