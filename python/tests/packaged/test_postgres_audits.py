@@ -249,6 +249,18 @@ def test_a_copy_waits_for_a_commit_that_is_streamed_before_others_see_it(
     await_weights(client, postgres)
 
 
+def test_an_audit_waits_for_no_transaction_on_another_table(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    postgres.sql(f"{TABLE.format('edges', '')}; {rows(1, 1)}; CREATE TABLE other (x int)")
+    connector = connect(cluster, *feeding(postgres))
+    await_table(client, postgres)
+    with postgres.connect() as other, other.transaction():
+        other.execute("INSERT INTO other VALUES (1)")
+        postgres.sql("ALTER TABLE edges ALTER src TYPE int USING src + 1")
+        assert "rewritten" in connector.failure()
+
+
 PARTITIONED = """CREATE TABLE {0} (src int, dst int, weight int, PRIMARY KEY (src, dst)) PARTITION BY RANGE (src);
     CREATE TABLE {0}_old PARTITION OF {0} FOR VALUES FROM (0) TO (50)"""
 ATTACH = "ALTER TABLE {0} ATTACH PARTITION {0}_new FOR VALUES FROM (50) TO (99)"

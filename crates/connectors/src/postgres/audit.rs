@@ -23,7 +23,7 @@ use tokio_postgres::Client;
 use super::changes::{Changes, Position, START_AFRESH, Snapshot};
 use super::history::History;
 use super::quoted;
-use super::server::{await_transactions, leave_mark};
+use super::server::leave_mark;
 use super::source::Reader;
 use super::stamp::Doubts;
 use super::table::{Row, Table};
@@ -205,7 +205,7 @@ impl Reader {
         sql.batch_execute("SET row_security = off; SET statement_timeout = 0").await?;
         let lsn = leave_mark(&sql).await?.by_lsn;
         if is_patient {
-            await_transactions(&sql).await?;
+            table.await_writers(&sql).await?;
         }
         let end_if = |is_doubted| if is_doubted { lsn } else { 0 };
         let mut suspects = Suspects {
