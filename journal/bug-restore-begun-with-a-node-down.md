@@ -5,8 +5,11 @@ With the worker back, `--again` failed too, in both of two clusters.
 
 **Cause.** The first graphs had been given other nodes' room in place of the lost one's, and the second run left them there.
 
-**Fix.** If any graph is missing, those that are still empty are dropped and laid out anew.
+**Fix.** If any graph is missing, those that are still empty are dropped and laid out anew. What is still open: once the worker has been down for
+15 s, the restore fills the graphs one by one on the others. That is right if they fit there, which cannot be known beforehand. If they do not, `--again`
+leaves them where they are, as it must drop nothing that holds edges, and they may not fit although the worker is back.
 
 **Cost.** None.
 
 **Test.** `test_a_graph_that_an_earlier_restore_has_left_empty_is_laid_out_anew` in `python/tests/test_whole_backups.py`.
+`so_they_do_if_they_cannot_be_put_where_they_were` in `crates/sim/tests/moves/room.rs` is expected to fail.

@@ -366,6 +366,21 @@ mod tests {
 
     use super::*;
 
+    fn status_of_routes(is_halted: bool) -> MeasureStatus {
+        let (memory_bytes, published, saved_updates, waiting_ms, freshness_ms) = Default::default();
+        let name = "routes".into();
+        MeasureStatus { name, memory_bytes, published, saved_updates, waiting_ms, freshness_ms, is_halted }
+    }
+
+    /// Expected to fail: see the README's known issues.
+    #[test]
+    #[should_panic = "so it has no result to back up"]
+    fn a_graph_whose_job_keeps_failing_can_be_backed_up() {
+        let board = Plan::new(&Cluster::of_size(3)).unwrap().first_board(2);
+        let chosen = Vec::from_iter(board.measures.iter().map(|(&id, part)| (id, part)));
+        ensure_steady(&chosen, &board, &[(MeasureId(1), status_of_routes(true))].into(), None).unwrap();
+    }
+
     #[test]
     fn a_move_that_keeps_failing_is_named_and_holds_up_no_backup_of_other_graphs() {
         let mut board = Plan::new(&Cluster::of_size(3)).unwrap().first_board(2);
@@ -373,12 +388,8 @@ mod tests {
         board.measures.insert(to, board.measures[&from].clone());
         board.handovers.push(Handover { from, to, saved_as: None, is_imported: false });
         let outcome = |ids: &[MeasureId], is_halted| {
-            let (memory_bytes, published, saved_updates, waiting_ms, freshness_ms) = Default::default();
-            let name = "routes".into();
-            let status =
-                MeasureStatus { name, memory_bytes, published, saved_updates, waiting_ms, freshness_ms, is_halted };
             let chosen = Vec::from_iter(ids.iter().map(|id| (*id, &board.measures[id])));
-            ensure_steady(&chosen, &board, &[(to, status)].into(), None)
+            ensure_steady(&chosen, &board, &[(to, status_of_routes(is_halted))].into(), None)
         };
         assert!(outcome(&[other], true).is_ok() && outcome(&[other], false).is_ok());
         assert!(outcome(&[other, from, to], false).unwrap_err().is::<Missed>());

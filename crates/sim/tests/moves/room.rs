@@ -180,6 +180,18 @@ fn insert_all(story: &mut Story, graph: usize, mut ids: std::ops::Range<u64>, mu
 
 #[test]
 fn the_graphs_of_a_full_cluster_fit_an_equal_one() {
+    restore_full_clusters(true);
+}
+
+/// Expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "the graphs do not fit an equal cluster"]
+fn so_they_do_if_they_cannot_be_put_where_they_were() {
+    restore_full_clusters(false);
+}
+
+/// Does as `restore` does: if `is_laid_out` it creates all graphs first, and otherwise each in its turn.
+fn restore_full_clusters(is_laid_out: bool) {
     let start = |seed| {
         let cluster = Cluster { manual_batches: false, room_bytes_max: Some(8 * MIB), ..small(3, 1) };
         Story::new(&cluster, seed, "matching")
@@ -204,9 +216,11 @@ fn the_graphs_of_a_full_cluster_fit_an_equal_one() {
         let mut target = Story { producer: "restore.story", ..start(2) };
         // Both clusters have the graph `g` already.
         let placings = source.placings();
-        assert!((0..graph_count).all(|graph| create(&mut target, graph, Some(&placings[&format!("g{graph}")]))));
+        let mut first = (0..graph_count).filter(|_| is_laid_out);
+        assert!(first.all(|graph| create(&mut target, graph, Some(&placings[&format!("g{graph}")]))));
         for (graph, &count) in counts.iter().enumerate() {
-            let fits = insert_all(&mut target, graph, 0..count, 4000);
+            let is_there = is_laid_out || create(&mut target, graph, None);
+            let fits = is_there && insert_all(&mut target, graph, 0..count, 4000);
             assert!(fits, "the graphs do not fit an equal cluster: {counts:?}");
             let path = format!("graphs/g{graph}/updates?producer={}&seq={}", target.producer, target.seq);
             assert_eq!(target.insist(axum::http::Method::POST, &path, "delete,0,1").0, 200);
