@@ -118,6 +118,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 |---|---|
 | [aborted-result-stays](bug-aborted-result-stays.md) | After a kill of to-kafka, consumers without read_committed had a carrier twice for good |
 | [advanced-slot-unnoticed](bug-advanced-slot-unnoticed.md) | On Postgres from before August 2025, from-postgres ran on past a slot that somebody had advanced |
+| [audit-waits-for-strangers](bug-audit-waits-for-strangers.md) | From-postgres stood still, and said nothing, while a transaction on another table was open |
 | [changes-that-keep-the-checksum](bug-changes-that-keep-the-checksum.md) | From-postgres had wrong edges or weights after changes that leave the checksum as it was |
 | [chart-loses-rejects](bug-chart-loses-rejects.md) | Under the chart, a connector's file of rejects went with its pod |
 | [chart-zones-change](bug-chart-zones-change.md) | A change of the chart's zones gave every pod a new volume |
@@ -200,6 +201,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [error-bound-uneven-strata](bug-error-bound-uneven-strata.md) | A contraction's score was outside `error_bound` in three results of ten, where some strata held many more vertices than others |
 | [grid-bound-says-nothing](bug-grid-bound-says-nothing.md) | On a large grid of equal weights, `error_bound` is far above the best score. **Open** |
 | [halted-graph-and-moves](bug-halted-graph-and-moves.md) | A graph whose job kept failing kept all others from spreading |
+| [halted-graph-has-no-backup](bug-halted-graph-has-no-backup.md) | No backup can be taken that includes a graph whose job keeps failing |
 | [log-node-that-never-started-stops-restart](bug-log-node-that-never-started-stops-restart.md) | After a `replace` whose new node could not start, the next restart never came up |
 | [long-job-fills-the-log](bug-long-job-fills-the-log.md) | While a job of betweenness runs for many minutes, other graphs' writes get 429. **Open** |
 | [mended-graph-waits-for-a-close](bug-mended-graph-waits-for-a-close.md) | Under manual batches, a graph that had halted never published the batches that closed meanwhile |
