@@ -121,7 +121,9 @@ impl Machines {
 
     /// Does as an operator would who gives up the logs of `lost`: stops all nodes, and starts the others again.
     pub fn force_recovery(&mut self, lost: &[NodeId]) {
-        let generation = Generation { number: self.plan.cluster().generation.number + 1, lost: lost.to_vec() };
+        let left = self.plan.cluster().nodes.iter().filter(|node| node.left).map(|node| node.id);
+        let number = self.plan.cluster().generation.number + 1;
+        let generation = Generation { number, lost: lost.iter().copied().chain(left).collect() };
         let cluster = Cluster { generation, ..self.plan.cluster().clone() };
         self.plan = Arc::new(Plan::new(&cluster).expect("the configuration is sound"));
         self.nodes().into_iter().for_each(|node| self.world.kill(node));

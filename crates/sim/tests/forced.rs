@@ -256,6 +256,48 @@ fn a_log_from_before_a_replacement_goes_on_with_the_new_node() {
     sim.await_health();
 }
 
+/// Has node 3 replace node 2, stops all, and puts nodes 0 and 1 back to before that. Node 3 is emptied.
+fn put_back_from_before_a_replacement(sim: &mut Simulation) {
+    let old_disks = [0, 1].map(|id| (NodeId(id), sim.machines.world.disk(NodeId(id)).copy()));
+    sim.make(Change::ReplaceLogNode(NodeId(2)));
+    sim.machines.mark_left();
+    sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.cut_power(node));
+    old_disks.iter().for_each(|(node, disk)| sim.machines.world.disk(*node).restore(disk));
+    sim.machines.world.disk(NodeId(3)).wipe();
+}
+
+#[test]
+fn so_it_does_after_a_restart_before_the_replacement_is_made_again() {
+    for restarted in [&[0, 1, 3][..], &[0]] {
+        let (mut sim, _) = start(Cluster::of_size(3));
+        put_back_from_before_a_replacement(&mut sim);
+        // The new node is late, so the generation begins with the old voters.
+        sim.machines.force_recovery(&[NodeId(3)]);
+        sim.change_producer();
+        sim.save(edges(100..103));
+        restarted.iter().for_each(|&id| sim.machines.world.cut_power(NodeId(id)));
+        sim.machines.start_all();
+        assert_eq!(publish(&mut sim, edges(103..105)).edges, 15);
+        sim.await_health();
+        sim.machines.destroy(NodeId(0));
+        carry_on(&mut sim, &[]);
+    }
+}
+
+/// All disks are old or empty, so no witness can tell.
+#[test]
+fn a_recovery_does_not_excuse_the_loss_of_a_later_replacement() {
+    let (mut sim, _) = start(Cluster::of_size(3));
+    sim.machines.force_recovery(&[]);
+    carry_on(&mut sim, &[]);
+    sim.await_health();
+    put_back_from_before_a_replacement(&mut sim);
+    sim.machines.start_all();
+    sim.run_for(Duration::from_secs(30));
+    let write = sim.draft(edges(200..205));
+    assert!(!matches!(sim.ask(NodeId(0), write), Answer::Saved(_)));
+}
+
 /// A cluster that has stopped after nodes 3 and 4 replaced 1 and 2. Those two are emptied, and node 0 has its disk from before.
 fn put_back_from_before_two_replacements() -> (Simulation, DiskCopy) {
     let (mut sim, _) = start(Cluster::of_size(3));

@@ -20,8 +20,10 @@ use crate::types::{Entry, EntryId, Members, ORIGIN, Payload, Term};
 pub(crate) async fn open(node: &Node) -> io::Result<Arc<LocalCopy>> {
     let open = || LocalCopy::open(&node.host, &node.origin, &node.settings);
     let (copy, generation) = (open().await?, &node.settings.generation);
-    let last = copy.reached();
-    if !generation.lost.contains(&node.host.id()) || last == ORIGIN || last.leader_id >= first_term(generation) {
+    let (last, own_id) = (copy.reached(), node.host.id());
+    // One that has left is listed as lost unasked, and nobody heeds its log.
+    let is_given_up = generation.lost.contains(&own_id) && !node.settings.listing.left.contains(&own_id);
+    if !is_given_up || last == ORIGIN || last.leader_id >= first_term(generation) {
         return Ok(copy);
     }
     tracing::warn!(generation.number, "a forced recovery has given this node's log up, so it starts with none");
@@ -42,6 +44,21 @@ pub(crate) async fn give_up_if_outlived(copy: &Arc<LocalCopy>, floor: Floor) -> 
     tracing::warn!("this node's log is from before a forced recovery, so it starts with none");
     copy.destroy().await?;
     Err(Ending::GivenUp)
+}
+
+/// `reports`, and an empty disk's for each node that had left when the recovery was forced, once its generation has begun.
+///
+/// The log names such a node until its replacement is made again, but it has had no part in this generation. One that has left
+/// since is still waited for: a log that names it is an old copy.
+pub(crate) fn with_those_that_left(node: &Node, mut reports: BTreeMap<NodeId, Report>) -> BTreeMap<NodeId, Report> {
+    let (generation, listing) = (&node.settings.generation, &node.settings.listing);
+    let is_begun = reports.values().any(|report| report.holds.entry.leader_id >= first_term(generation));
+    // Whoever has taken its place may have a longer log.
+    if is_begun && listing.present.iter().all(|it| reports.contains_key(it)) {
+        let gone = listing.left.iter().filter(|it| generation.lost.contains(it));
+        reports.extend(gone.map(|&it| (it, Report::default())));
+    }
+    reports
 }
 
 /// Makes the configuration's log nodes the voters, if this node has the log to go on from, and too many of its own have left.

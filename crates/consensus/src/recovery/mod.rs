@@ -150,6 +150,7 @@ impl<'a> Recovery<'a> {
                     forced::replace_voters_that_left(self.node, self.copy, vetted).await?;
                 }
             }
+            let vetted = vetted.map(|vetted| forced::with_those_that_left(self.node, vetted));
             let swept = vetted.and_then(|vetted| Sweep::in_generation(&vetted, &self.node.generation()));
             let (missing, objection) = match swept {
                 Ok(sweep) if objection(sweep).is_some() => (Vec::new(), witnessed),

@@ -31,7 +31,9 @@ impl ForceRecovery {
         ensure!(has_survivor, "at least one log must be kept");
         let number = members.edit(|cluster| {
             let number = cluster.generation.number.checked_add(1).context("the cluster has had its last generation")?;
-            cluster.generation = Generation { number, lost };
+            // The log that is kept may be from before they left.
+            let left = cluster.nodes.iter().filter(|node| node.left).map(|node| node.id);
+            cluster.generation = Generation { number, lost: lost.into_iter().chain(left).collect() };
             Ok(number)
         })?;
         say!("generation {number} is in {}: stop every node, copy it to all, and start them", members.path.display());
