@@ -160,6 +160,15 @@ def test_a_partition_that_is_exchanged_for_one_with_other_weights(
     await_slot(postgres)
     assert cluster.status()["saved_updates"]["berlin"] == 2
 
+    # Nor is one that has rows when it is first seen. A running connector might get those before it can see that.
+    stop(connector, postgres)
+    postgres.sql("""CREATE TABLE high PARTITION OF edges FOR VALUES FROM (100) TO (999);
+        INSERT INTO edges VALUES (100, 100, 8)""")
+    connector = connect(cluster, *feeding(postgres, "--graph", "berlin"))
+    await_weights(client, postgres)
+    await_slot(postgres)
+    assert cluster.status()["saved_updates"]["berlin"] == 3
+
     postgres.sql("""CREATE TABLE new (LIKE edges); INSERT INTO new VALUES (1, 1, 50); DROP TABLE old;
         ALTER TABLE edges ATTACH PARTITION new FOR VALUES FROM (0) TO (9)""")
     await_weights(client, postgres)
