@@ -6,8 +6,9 @@
 before they joined. Nothing told a node that may have joined from one that cannot have.
 
 **Fix.** `add` lists such a node as `unstarted`. It waits for the node to answer, takes the mark out of the file, and only then tells the log.
-So a marked node has no vote, and the first node does without it. Its own copy of the file may be out of date, so it still asks for five
-seconds, never excuses a node that has answered, and excuses none if its own disk is empty.
+So a marked node has no vote, and the first node does without it. Its file may be out of date, so it still asks for five
+seconds, never excuses a node that has answered, and excuses none if its own disk is empty. That was [not enough](bug-first-node-with-an-old-file.md)
+for a file that is copied around, so only `add --dir` sets the mark.
 
 **Cost.** One more field in the configuration. Such a restart takes five seconds longer.
 

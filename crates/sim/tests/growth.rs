@@ -314,7 +314,23 @@ fn nor_does_one_that_was_to_join_a_lone_node() {
     restart_without_the_new_node(1, Change::AddWorker);
 }
 
-/// The first node's file may be the one that was copied out for the second to start from.
+/// `add --config` marks no node as unstarted. Expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "the updates are never saved"]
+fn nor_does_it_if_the_file_is_one_that_is_copied_around() {
+    let mut sim = Simulation::start(&Cluster::of_size(1), 1);
+    sim.save(lone_edges(0..10));
+    sim.begin(Change::AddWorker);
+    sim.machines.destroy(NodeId(1));
+    let mut unmarked = sim.machines.plan.cluster().clone();
+    unmarked.nodes[1].unstarted = false;
+    sim.machines.plan = Arc::new(Plan::new(&unmarked).unwrap());
+    sim.machines.world.cut_power(NodeId(0));
+    sim.machines.start(NodeId(0));
+    sim.save(lone_edges(10..20));
+}
+
+/// Its file may have been put back too, or marked by hand.
 #[test]
 fn a_first_node_that_has_lost_its_disk_waits_for_the_others_even_if_its_file_calls_them_unstarted() {
     let mut sim = Simulation::start(&Cluster::of_size(1), 1);
@@ -332,6 +348,47 @@ fn a_first_node_that_has_lost_its_disk_waits_for_the_others_even_if_its_file_cal
     sim.machines.start_all();
     let saved = sim.save(lone_edges(20..30));
     assert_eq!(sim.summary_through(saved.batch).edges, 30);
+}
+
+/// Grows a cluster of one to three, cuts the first node off, and restarts it on its disk from when it was alone. Its file lists
+/// `listed_count` nodes.
+fn put_the_first_node_back_behind_a_partition(listed_count: usize) {
+    let (mut sim, first) = (Simulation::start(&Cluster::of_size(1), 1), NodeId(0));
+    sim.save(lone_edges(0..10));
+    sim.run_for(2 * SECOND);
+    let (old_disk, mut files) = (sim.machines.world.disk(first).copy(), Vec::new());
+    for _ in 0..2 {
+        files.push(sim.machines.plan.clone());
+        sim.make(Change::AddWorker);
+    }
+    let saved = sim.save(lone_edges(10..20));
+    sim.summary_through(saved.batch);
+
+    sim.machines.world.cut_power(first);
+    sim.machines.world.disk(first).restore(&old_disk);
+    sim.machines.world.partition(&[first], &[1, 2].map(NodeId));
+    let newest = std::mem::replace(&mut sim.machines.plan, files[listed_count - 1].clone());
+    sim.machines.start(first);
+    sim.machines.plan = newest;
+    sim.run_for(30 * SECOND);
+    let (status, _) = ask(&mut sim, Method::POST, "graphs/compat/updates", "insert,99,99");
+    assert_ne!(status, 200, "a second log takes writes");
+    sim.machines.world.heal();
+    sim.await_health();
+    let saved = sim.save(lone_edges(20..30));
+    assert!(sim.summary_through(saved.batch).edges >= 30);
+}
+
+#[test]
+fn a_first_node_that_is_cut_off_on_its_old_disk_starts_no_second_log() {
+    put_the_first_node_back_behind_a_partition(2);
+}
+
+/// Expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "a second log takes writes"]
+fn nor_does_it_with_its_file_from_before_the_cluster_grew() {
+    put_the_first_node_back_behind_a_partition(1);
 }
 
 #[test]

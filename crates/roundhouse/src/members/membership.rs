@@ -44,6 +44,8 @@ impl Membership {
     /// Lists a new node, or finds the one that an interrupted change listed, and sees that it is started.
     pub fn enlist(&mut self, Place { address, machine, zone }: Place, pending: Pending) -> Result<NodeEntry> {
         let known_hosts = host_names(self.plan.cluster());
+        // Any other file is copied around. A copy would still call the node unstarted once it votes, and so allow a second log.
+        let is_the_only_file = self.dir.is_some();
         let node = self.edit(|cluster| {
             let roles = match pending {
                 Pending::Add => Plan::new(cluster)?.roles_to_add(),
@@ -64,7 +66,7 @@ impl Membership {
                         roles: Some(roles),
                         joined: true,
                         pending: Some(pending),
-                        unstarted: roles.log && pending == Pending::Add,
+                        unstarted: is_the_only_file && roles.log && pending == Pending::Add,
                         ..NodeConfig::new(id, address)
                     };
                     let neighbour = cluster.present().find(|other| other.machine() == node.machine());

@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
 use roundhouse_client::{At, Client, Graph, Update};
 use serde_json::Value;
@@ -121,6 +121,19 @@ async fn an_interrupted_add_to_a_lone_node_is_finished_by_up() {
     succeeds(&dir, "down");
     interrupt(&dir, "add");
     assert_eq!(insert(&up(&dir)[1..], 2).await, 2);
+}
+
+/// With such a copy and an old disk, the first node would start a second log while the others are silent.
+#[test]
+fn a_file_that_is_to_be_copied_calls_no_node_unstarted() {
+    let dir = Dir::new();
+    let host = dir.up("--nodes 1")[0]["host"].as_str().unwrap().to_owned();
+    succeeds(&dir, "down");
+    let path = dir.0.path().join("config.json");
+    let mut add = Command::new(env!("CARGO_BIN_EXE_roundhouse"));
+    add.args(["add", "--address", &format!("{host}:7301"), "--patience", "1s", "--config"]).arg(&path);
+    let (output, file) = (add.output().unwrap(), fs::read_to_string(&path).unwrap());
+    assert!(file.contains("pending") && !file.contains("unstarted"), "{file} after {output:?}");
 }
 
 #[tokio::test]
