@@ -3,7 +3,7 @@
 use roundhouse_ledger::{Answer, Closing, Command, Mark, NewGraph, Regrid, Standing, Task};
 use roundhouse_model::{Batch, Grid, MeasureId, NodeId};
 use roundhouse_plan::budget::MIB;
-use roundhouse_plan::{Cluster, MATCHING};
+use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 use roundhouse_protocol::{Handover, LogIndex, NodeEntry, Refusal, Request, Ticket};
 use roundhouse_rounds::Need;
 
@@ -106,6 +106,23 @@ fn deletes_that_a_new_layout_has_inherited_give_their_room_back() {
     let Answer::Closed(Ok(batch)) = bench.commit(Command::Close(Closing::default())) else { panic!("it is open") };
     bench.commit(Command::Publish(report(NEW, batch, MIB)));
     assert_ne!(bench.status(insert(NEW, 15 * MIB)), 507);
+}
+
+#[test]
+fn a_graph_that_had_halted_at_the_end_of_its_move_gets_a_job_for_the_manual_batches_that_closed_without_it() {
+    for is_written_to in [false, true] {
+        let mut bench = bench(MIB, true);
+        assert_eq!(regrid(&mut bench, MIB), Answer::Noted);
+        bench.commit(Command::Publish(report(NEW, Batch(1), MIB)));
+        bench.commit(Command::Halt(NEW));
+        bench.save(delete(NEW)).unwrap();
+        let batch = bench.try_close(false).unwrap();
+        bench.commit(Command::Publish(report(BETWEENNESS, batch, 0)));
+        assert_eq!((bench.ledger.newest_job(NEW), bench.ledger.open_batch()), (Batch(1), batch.next()));
+        is_written_to.then(|| bench.save(delete(BETWEENNESS)).unwrap());
+        bench.commit(Command::Stabilize(NEW, Batch(1)));
+        assert_eq!(bench.ledger.newest_job(NEW), if is_written_to { Batch(1) } else { batch.next() });
+    }
 }
 
 #[test]
