@@ -9,6 +9,6 @@ depend on who is reading. The same went for a single cell that was moved to anot
 and does not change over to a new layout once its batch has expired.
 
 **Cost.** Up to four stopped copies on a node keep their pinned views, which no cell is charged for. A node that is stopped, as after a drain,
-takes its pins with it, and such a stream is still cut off.
+takes its pins with it, and such a stream is still cut off. [A pin that cannot be read](bug-unreadable-pin-hides-a-copy.md) was mended later.
 
 **Test.** `a_download_that_has_outlasted_its_batch_goes_on_across_a_move` and the next, in `crates/sim/tests/moves/readers.rs`.

@@ -42,11 +42,13 @@ impl<V: Clone> LeftPins<V> {
         }
     }
 
-    /// The view that a stopped copy has pinned for `view`.
-    pub(crate) fn renew(&self, view: Holding, now: Instant) -> Option<V> {
+    /// What `read` gets from a view that a stopped copy has pinned for `view`.
+    ///
+    /// Only a read that succeeds renews the lease, as nothing will ever mend a stopped copy's files.
+    pub(crate) fn read<T>(&self, view: Holding, now: Instant, read: impl Fn(&V) -> Option<T>) -> Option<T> {
         let left = self.0.lock();
         let mut own = left.iter().filter(|(copy, _)| *copy == (view.measure, Sender::Cell(view.cell)));
-        own.find_map(|(_, pins)| pins.lock().renew(view.batch, now))
+        own.find_map(|(_, pins)| pins.lock().renew_by(view.batch, now, &read))
     }
 }
 
@@ -78,10 +80,13 @@ impl<V: Clone> Pins<V> {
 
     /// The view that was pinned for `batch`, which the current one has forgotten.
     pub(crate) fn renew(&mut self, batch: Batch, now: Instant) -> Option<V> {
+        self.renew_by(batch, now, |view| Some(view.clone()))
+    }
+
+    fn renew_by<T>(&mut self, batch: Batch, now: Instant, read: impl Fn(&V) -> Option<T>) -> Option<T> {
         self.held.retain(|pin| now < pin.used_at + LEASE);
         let pin = self.held.iter_mut().find(|pin| pin.batch == batch)?;
-        pin.used_at = now;
-        Some(pin.view.clone())
+        read(&pin.view).inspect(|_| pin.used_at = now)
     }
 }
 
@@ -106,7 +111,24 @@ pub(crate) fn expire_in_time<V: Send + 'static>(pins: &Arc<Mutex<Pins<V>>>) {
 
 #[cfg(test)]
 mod tests {
+    use roundhouse_model::CellId;
+
     use super::*;
+
+    #[test]
+    fn a_left_pin_that_cannot_be_read_hides_no_other_and_expires() {
+        let view = Holding { measure: MeasureId(0), cell: CellId(0), batch: Batch(1) };
+        let (left, start) = (LeftPins::new(), Instant::now());
+        for name in ["damaged", "sound"] {
+            let pins = Arc::new(Mutex::new(Pins::new()));
+            pins.lock().note(view.batch, &name, true, start);
+            left.keep((view.measure, Sender::Cell(view.cell)), &pins);
+        }
+        assert_eq!(left.read(view, start + LEASE / 2, |&name| (name == "sound").then_some(name)), Some("sound"));
+        assert_eq!(left.read(view, start + LEASE, |&name| Some(name)), Some("sound"));
+        assert_eq!(left.read(view, start + LEASE * 3 / 2, |_| None::<()>), None);
+        assert_eq!(left.read(view, start + LEASE * 2, |&name| Some(name)), None);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_pin_goes_even_if_nobody_reads_again() {

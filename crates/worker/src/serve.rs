@@ -170,8 +170,10 @@ impl Server {
 
     async fn scan(self: Arc<Self>, Scan { view, since, start, changes_max }: Scan) -> Result<ScanPage, ReadError> {
         let is_whole = since == Batch(0);
-        if is_whole && let Some(pinned) = self.shared.left_pins.renew(view, Instant::now()) {
-            return pinned.scan(since, view.batch, start, changes_max.into()).map_err(|_| ReadError::Unable);
+        // If a left pin cannot be read, a copy that runs here now may have the batch too.
+        let scan_left = |pinned: &Results| pinned.scan(since, view.batch, start, changes_max.into()).ok();
+        if is_whole && let Some(page) = self.shared.left_pins.read(view, Instant::now(), scan_left) {
+            return Ok(page);
         }
         let (handle, current) = self.reach(view).await?;
         let scan = |results: &Results| {
