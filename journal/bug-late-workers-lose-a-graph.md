@@ -11,4 +11,4 @@ their disks intact. The graph refused all updates for good, although the status 
 **Cost.** If such a worker is gone and was not named, no graph goes on until the recovery has been forced again.
 
 **Test.** `a_recovery_from_an_old_log_waits_for_the_workers_however_late_they_are` in `sim`. `a_graph_whose_keepers_are_late_…` now names its
-workers as lost, and asks for all that it did.
+workers as lost, and asks for all that it did. Its old story, and forcing again, are in `a_recovery_that_waits_for_keepers_…`.

@@ -428,6 +428,34 @@ fn a_graph_whose_keepers_are_late_for_the_recovery_goes_on_once_they_are_back() 
     sim.await_health();
 }
 
+/// The log is the newest, and nobody has named them as lost. They return, or the operator does as the status says.
+#[test]
+fn a_recovery_that_waits_for_keepers_goes_on_when_they_return_or_are_given_up() {
+    for is_forced_again in [false, true] {
+        let (mut sim, _) = start(Cluster { checkpoint_every_bytes: Some(200), ..Cluster::of_size(9) });
+        let keepers = Vec::from_iter((3..9).map(NodeId));
+        publish(&mut sim, edges(1000..1100));
+        sim.run_for(Duration::from_secs(5));
+        sim.machines.force_recovery(&[]);
+        keepers.iter().for_each(|&node| sim.machines.world.cut_power(node));
+        sim.run_for(Duration::from_secs(80));
+        sim.change_producer();
+        let write = sim.draft(edges(100..105));
+        let answer = sim.ask(NodeId(0), write);
+        assert!(matches!(answer, Answer::Error(503, _)), "{answer:?}");
+        if is_forced_again {
+            sim.machines.force_recovery(&keepers);
+            keepers.iter().for_each(|&node| sim.machines.world.cut_power(node));
+            sim.run_for(Duration::from_secs(20));
+            assert_eq!(send(&mut sim, Method::PUT, "/v1/graphs/other", r#"{"measure": "matching"}"#).0, 201);
+        }
+        sim.machines.start_all();
+        let receipt = sim.resend(write);
+        assert_eq!(sim.summary_through(receipt.batch).edges, 115);
+        sim.await_health();
+    }
+}
+
 /// They have the graph's only checkpoints, which can be adopted only before the generation begins.
 #[test]
 fn a_recovery_from_an_old_log_waits_for_the_workers_however_late_they_are() {
