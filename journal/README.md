@@ -160,13 +160,13 @@ the row says otherwise. What is still open is in [the README's known issues](../
 |---|---|
 | [a-drain-under-load-is-refused](bug-a-drain-under-load-is-refused.md) | A drain under a moderate load was refused, although the graph fitted |
 | [backup-hangs-when-idle](bug-backup-hangs-when-idle.md) | A backup hung for five minutes and failed, on a healthy and idle cluster |
-| [backup-is-outrun-by-the-log](bug-backup-is-outrun-by-the-log.md) | A cluster that was written to faster than a backup's link could carry gave no backup |
+| [backup-is-outrun-by-the-log](bug-backup-is-outrun-by-the-log.md) | A cluster that was written to faster than a backup's link could carry gave no backup. **Fixed in part** |
 | [backup-lacks-a-new-graph](bug-backup-lacks-a-new-graph.md) | A backup of all graphs lacked one that existed at its batch |
 | [booking-not-released](bug-booking-not-released.md) | A `booking` block that failed could leave its pair held |
 | [closed-pipe](bug-closed-pipe.md) | `demo | head` left five nodes running, and a refused claim could exit with 0 |
 | [copied-folder](bug-copied-folder.md) | `load --dir A` saved its rows in a copy of that folder |
 | [down-after-a-move](bug-down-after-a-move.md) | `down` ended with 0, and the nodes went on running |
-| [full-cluster-does-not-fit-its-equal](bug-full-cluster-does-not-fit-its-equal.md) | The backup of a nearly full cluster with several graphs did not fit an equal one |
+| [full-cluster-does-not-fit-its-equal](bug-full-cluster-does-not-fit-its-equal.md) | The backup of a nearly full cluster with several graphs did not fit an equal one. **Fixed in part** |
 | [given-up-restore-keeps-the-room](bug-given-up-restore-keeps-the-room.md) | After a restore that was given up, an empty cluster said that it was full |
 | [hubs-do-not-restore](bug-hubs-do-not-restore.md) | A backup with large hubs did not restore into an equal cluster |
 | [load-changes-updates](bug-load-changes-updates.md) | `load` dropped the weights of lines of updates, and made claims of releases |
@@ -201,7 +201,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [error-bound-uneven-strata](bug-error-bound-uneven-strata.md) | A contraction's score was outside `error_bound` in three results of ten, where some strata held many more vertices than others |
 | [grid-bound-says-nothing](bug-grid-bound-says-nothing.md) | On a large grid of equal weights, `error_bound` is far above the best score. **Open** |
 | [halted-graph-and-moves](bug-halted-graph-and-moves.md) | A graph whose job kept failing kept all others from spreading |
-| [halted-graph-has-no-backup](bug-halted-graph-has-no-backup.md) | No backup can be taken that includes a graph whose job keeps failing |
+| [halted-graph-has-no-backup](bug-halted-graph-has-no-backup.md) | No backup can be taken that includes a graph whose job keeps failing. **Open** |
 | [log-node-that-never-started-stops-restart](bug-log-node-that-never-started-stops-restart.md) | After a `replace` whose new node could not start, the next restart never came up |
 | [long-job-fills-the-log](bug-long-job-fills-the-log.md) | While a job of betweenness runs for many minutes, other graphs' writes get 429. **Open** |
 | [mended-graph-waits-for-a-close](bug-mended-graph-waits-for-a-close.md) | Under manual batches, a graph that had halted never published the batches that closed meanwhile |
@@ -220,7 +220,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [healthz-fails-on-takeover](bug-healthz-fails-on-takeover.md) | `/healthz` failed on nodes that had long caught up |
 | [keys-leaves-a-bad-file](bug-keys-leaves-a-bad-file.md) | `keys` succeeded, and no gateway would start with its files |
 | [leader-calls-memory](bug-leader-calls-memory.md) | 1,500 reads of a graph's sources took an empty leader over its cap |
-| [new-gateway-without-a-certificate](bug-new-gateway-without-a-certificate.md) | With keys, `replace` succeeded, and no client could use the new gateway |
+| [new-gateway-without-a-certificate](bug-new-gateway-without-a-certificate.md) | With keys, `replace` succeeded, and no client could use the new gateway. **Only a warning** |
 | [open-files](bug-open-files.md) | Idle clients took the log's file descriptors, and writes stopped |
 | [placeholder-host](bug-placeholder-host.md) | A program that wrote `Host: x` got 403 for every request |
 | [readable-data](bug-readable-data.md) | Every user of the machine could read the data, and with it the secret seed |
@@ -283,7 +283,8 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [edited-addresses](bug-edited-addresses.md) | A cluster whose addresses had been edited stopped publishing once nodes restarted |
 | [equal-clusters-differ-after-a-move](bug-equal-clusters-differ-after-a-move.md) | Two equal clusters gave different results once a graph had moved |
 | [false-507-that-passes-by-itself](bug-false-507-that-passes-by-itself.md) | A nearly full cluster answered 507, and later took the same insert though nothing was deleted |
-| [first-node-waits-for-one-that-never-started](bug-first-node-waits-for-one-that-never-started.md) | After an `add` whose new node never started, a cluster of one did not come up again |
+| [first-node-waits-for-one-that-never-started](bug-first-node-waits-for-one-that-never-started.md) | After an `add` whose new node never started, a cluster of one did not come up again. **Fixed in part** |
+| [first-node-with-an-old-file](bug-first-node-with-an-old-file.md) | The first node of a grown cluster started a second log, with an old file and an old disk. **Fixed in part** |
 | [full-without-a-warning](bug-full-without-a-warning.md) | The status said that the cluster was full, and had no warning |
 | [graph-moved-onto-a-lost-node](bug-graph-moved-onto-a-lost-node.md) | With one worker or one zone lost, a growing graph stopped publishing for good |
 | [graphs-that-fit-are-refused](bug-graphs-that-fit-are-refused.md) | `up --memory` and `drain` refused graphs that fit, and a fourth node gave a full cluster no room |
@@ -298,10 +299,12 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [refused-memory-moves-graphs](bug-refused-memory-moves-graphs.md) | An `up --memory` that failed left graphs on other layouts |
 | [replace-after-replace-refused](bug-replace-after-replace-refused.md) | `replace` of a node that had just come by `replace` was refused: "does not hold the log" |
 | [replay-without-a-reason](bug-replay-without-a-reason.md) | With no fault, all copies of a graph replayed for half a minute, and no message said why |
+| [restart-before-a-replacement-is-redone](bug-restart-before-a-replacement-is-redone.md) | Soon after a forced recovery, a restart waited for a node that had left |
 | [room-back-a-batch-late](bug-room-back-a-batch-late.md) | The room of deletes came back a batch late if the batch also had inserts |
 | [rough-warning-advises-nodes](bug-rough-warning-advises-nodes.md) | The warning of a rough betweenness advised more nodes, where they would not have helped |
 | [twins-full-early](bug-twins-full-early.md) | Three nodes with twins were full at 428,000 edges, and not 500,000 |
 | [twins-full-early-after-growing](bug-twins-full-early-after-growing.md) | Three nodes with twins did not hold 500,000 edges if the cluster had begun with another size |
+| [unreadable-pin-hides-a-copy](bug-unreadable-pin-hides-a-copy.md) | A damaged file of a stopped cell could keep its node from serving that batch's pairs |
 | [wait-starts-again](bug-wait-starts-again.md) | `waiting_ms` started again under a new leader |
 | [warning-advises-useless-memory](bug-warning-advises-useless-memory.md) | The status advised more memory where that gave a sparse graph no more room |
 | [worker-lost-during-a-move](bug-worker-lost-during-a-move.md) | One of nine workers was lost as a move began, and a graph that had fitted on three stopped for good |
