@@ -116,9 +116,57 @@ with no result in their last 10 s.
 
 ## What the campaigns found
 
+### Seed 71
+
+Someone who had written none of the engine ran `campaign --seed 71` run by run while the known bugs were being mended, so on three commits:
+`6ca32ba`, `cf6e796` and `d99f892`. All but two runs used a release build. Three to six ran at a time, on a machine with up to eight times
+more work than cores. **80 of the 84 older runs passed.** None showed a lost update, a wrong result, or a claim that was granted, kept or refused wrongly.
+
+| run that failed | what was broken | since |
+|---|---|---|
+| `full --nodes 3 --seed 7167 -- --twins on` | it was full at about 421,000 edges | [mended](bug-twins-full-early.md): seed 1667 failed alike, and passes on `462ebc6` |
+| `chaos --nodes 16 --seconds 40 --worlds 800000 --seed 7143 -- --checkpoint-every 1MiB` | P8's 90 s, waiting for betweenness before any fault | not run on a quiet machine |
+| `repeat --nodes 16 --seconds 16 --worlds 800000 --seed 7138 -- --checkpoint-every 1MiB` | the same, in its fourth batch | not run on a quiet machine |
+| `full-of-routes --nodes 3 --seed 7133` | P8's 90 s: inserts got 429 while jobs of betweenness took about a minute each | [mended](bug-nearly-full-routes-429.md), and passed once under a like load |
+
+The 13 newest stories, from `new-hub` on, each make the requests or faults behind one known bug. Each fails on `c43bc34`, and has passed on `cf6e796` or later,
+except that `hubs-meet` was run only on `6ca32ba`, where it passed. `hubs-meet`, `two-moves` and `failed-reads` rest on luck, so they may miss their bugs.
+
+A last pass of 7 runs on `1ec8a00` and 16 on `462ebc6` broke no rule. It had three of the four runs that failed in the campaign before. The fourth, with
+seed 1643, was run besides, and still failed: the cluster was not healthy within P8's 90 s. It has [since been mended](bug-betweenness-slow-to-catch-up.md). The whole campaign has not been run on any one commit.
+
+The figures are of 122 runs: those 84, the last pass, and some more of the new stories and of the earlier failures.
+
+| saved writes | reads | claims | steps of the nemesis | changes of grid |
+|--:|--:|--:|--:|--:|
+| 1,583,930 | 959,603 | 73,847 | 5,126 | 161 |
+
+A second recorder and judge, which are not part of the project, made 37 runs on the same commits, with sources, `explain`, imports, writes that race with
+drops, and backups of named graphs. Its one finding was a single `/healthz` that was not 200, four seconds after the last fault, on a cluster that said `healthy`.
+
 ### Seed 16
 
-After the mends below, 80 of 84 runs passed: [the figures and the four failures](../docs/promises.md#the-campaign-before). The runs were those of the
+The runs of `campaign --seed 16`, partitions included, by someone who had not read the engine: **80 of 84 passed.** None showed a lost
+update, a wrong result, or a claim that was granted, kept or refused wrongly. The first 22 ran on `55e1f54`, and the rest on `7897e9d`,
+which has one more change to the matching. They used the dev profile, up to nine at a time on 8 cores of a busy machine.
+
+| saved writes | reads | claims | reads of edges | steps of the nemesis | changes of grid | exact optima | highest `VmHWM` at 64 MiB |
+|--:|--:|--:|--:|--:|--:|--:|--:|
+| 1,457,395 | 618,388 | 40,870 | 25,650 | 3,929 | 58 | 31,229 | 55.7 MiB |
+
+**These four failed.** The one with [twins](bug-twins-full-early.md) and the two with [small caps](bug-smallest-nodes-pass-cap.md) have since been mended, and pass.
+
+| run | what was broken |
+|---|---|
+| `full --nodes 3 --seed 1667 -- --twins on` | It was full at 421,641 edges, and not 500,000. The matching's records have grown |
+| `chaos --nodes 16 --seconds 40 --worlds 800000 --seed 1643 -- --checkpoint-every 1MiB` | P8's 90 s, waiting for betweenness. Its disks, started again, published everything; the last job took 117 s of CPU |
+| `full --nodes 1 --seed 1665 -- --memory 24MiB` | P7, with the dev profile's larger program: 26.6 MiB. A release build of `a8b9cbf` passed, at 21.5 MiB |
+| `cornered --nodes 3 --seconds 10 --seed 1666 -- --memory 32MiB` | The same: 33.4 MiB, and 29.6 MiB with that release build |
+
+No claim in these runs got `contended`, or `not_held` as its first outcome, so those two rules rest almost wholly on doctored records.
+The checker has not met a loss of power on separate machines since `e3eef4a`, before weights, claims, named graphs, growth and zones.
+
+The runs were those of the
 campaign, started one by one so that the four with `--worlds` had two lanes of their own and a higher priority. None was repeated on the same program.
 
 The run that missed P8's limit had missed it under seed 9612 too. To tell slow from stuck, its disks were started again on the same 8 busy cores.
