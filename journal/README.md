@@ -338,6 +338,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [release-behind-a-killed-claim](bug-release-behind-a-killed-claim.md) | `release` said that a pair was free, and it stayed booked for good |
 | [repeat-not-remembered](bug-repeat-not-remembered.md) | A producer could be forgotten minutes after its last request |
 | [repeat-refused](bug-repeat-refused.md) | The repeat of an applied write got 400 once the name had another definition |
+| [repeated-claim-without-a-receipt](bug-repeated-claim-without-a-receipt.md) | The repeat of a claim on a dropped graph was answered without `Roundhouse-Receipt` |
 | [request-after-hang-up](bug-request-after-hang-up.md) | A plain write, DELETE or PUT acted although its client had hung up long before |
 | [rescued-cell-asks-the-dead-relay](bug-rescued-cell-asks-the-dead-relay.md) | With the leader's zone cut off, an update often waited over two seconds |
 | [resume-other-graph](bug-resume-other-graph.md) | A subscriber kept the pairs of a graph that had been dropped and made again |

@@ -131,10 +131,10 @@ pub(super) async fn claim(
     let graph = match graph {
         Ok(OfMatching(graph)) => graph,
         Err(absence) => {
-            let batch = recall(&gateway, &name, sender, &[claim], absence).await?.batch;
-            return Ok(labelled(
-                batch,
-                Json(Outcome { batch: batch.0, granted: false, reason: Some(Reason::NotHeld) }),
+            let receipt = recall(&gateway, &name, sender, &[claim], absence).await?;
+            return Ok(respond(
+                receipt,
+                Outcome { batch: receipt.batch.0, granted: false, reason: Some(Reason::NotHeld) },
             ));
         }
     };
@@ -157,11 +157,15 @@ pub(super) async fn claim(
         let dropped = || Error::unavailable("the claim is saved, but its graph has been dropped: repeat it");
         let outcome = outcome.map_err(|error| if error.status() == StatusCode::NOT_FOUND { dropped() } else { error });
         drop(place);
-        let place_in_log = [("roundhouse-receipt", format!("{},{}", receipt.batch, receipt.position))];
-        outcome.map(|outcome| labelled(Batch(outcome.batch), (place_in_log, Json(outcome)))).into_response()
+        outcome.map(|outcome| respond(receipt, outcome)).into_response()
     };
     // A claim without a place keeps its turn, which is what caps those.
     Ok(if may_answer_later.is_some() && !is_published { Later(Box::pin(answer)).into_response() } else { answer.await })
+}
+
+fn respond(receipt: roundhouse_protocol::Receipt, outcome: Outcome) -> Response {
+    let place_in_log = [("roundhouse-receipt", format!("{},{}", receipt.batch, receipt.position))];
+    labelled(Batch(outcome.batch), (place_in_log, Json(outcome)))
 }
 
 fn parse_claim(body: &[u8]) -> Result<Update, Error> {

@@ -182,6 +182,7 @@ fn a_producer_learns_that_its_claim_used_up_seq_though_the_graph_is_dropped() {
     });
     assert!([200, 503].contains(&answer.status), "a refusal says that seq is unused: {answer:?}");
     assert_eq!((verdict(&attempt(1)), attempt(2).status), ("not_held".into(), 404));
+    assert!(attempt(1).has_receipt);
     create(gateway, "compat", BETWEENNESS);
     assert_eq!((verdict(&attempt(1)), attempt(2).status), ("not_held".into(), 404));
     gateway.csv("?producer=p&seq=2", "insert,1,2").text();

@@ -31,6 +31,7 @@ pub struct Answer {
     pub status: u16,
     pub label: Option<u64>,
     pub retry_after: Option<u64>,
+    pub has_receipt: bool,
     pub body: String,
     /// Whether the request was sent before, and may have been carried out then.
     pub is_repeat: bool,
@@ -134,8 +135,10 @@ impl Answer {
     fn read(mut response: ureq::http::Response<ureq::Body>) -> Result<Self, ureq::Error> {
         let number = |name| response.headers().get(name).map(|value| value.to_str().unwrap().parse().unwrap());
         let (label, retry_after) = (number("Roundhouse-Batch"), number("Retry-After"));
+        let has_receipt = response.headers().contains_key("Roundhouse-Receipt");
         let body = response.body_mut().with_config().limit(1 << 30).read_to_string()?;
-        let answer = Self { status: response.status().as_u16(), label, retry_after, body, is_repeat: false };
+        let answer =
+            Self { status: response.status().as_u16(), label, retry_after, has_receipt, body, is_repeat: false };
         if ![200, 201].contains(&answer.status) {
             let error = &serde_json::from_str::<Value>(&answer.body).unwrap()["error"];
             assert!(error["code"].is_string() && error["message"].is_string(), "{answer:?}");
