@@ -7,6 +7,10 @@
 //! An audit looks at every edge to find those gains, and invites the ends of one gaining edge of each load, as far as its quota
 //! goes. The pass that follows samples nothing but those loads' pairs and gaining edges, and those carriers' lightest pairs.
 //!
+//! Each cell adds the greatest gain that it sees, so a load counts once in every column where it has one. On a wide grid that
+//! bound could stay out of reach long after the matching is good enough. So from a job's second audit on, the homes of the invited
+//! loads hear those gains, and take all but each load's greatest off again ([`overcounted`]).
+//!
 //! # Why every job ends
 //!
 //! With no gain the bound is at most twice the weight, and the job is over. Otherwise the weight must rise. An edge gains only
@@ -26,8 +30,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::gauge::{Shortlist, pack};
 use crate::layout::Side;
-use crate::mail::Outbox;
-use crate::messages::{Invitation, NEIGHBOURS};
+use crate::mail::{Inbox, Outbox};
+use crate::messages::{GAINS, Gain, Invitation, NEIGHBOURS};
+use crate::relay::collect;
 use crate::store::{Flag, Slot, Store};
 use crate::tally::Tally;
 use crate::weight::Weight;
@@ -39,11 +44,13 @@ pub struct Audits {
     pub is_narrow: bool,
     /// One more than the number of a cell that had a gaining edge at the last audit.
     pub gainer: u64,
+    /// The last audit's bound, as the cells added it up. There is none before the first.
+    pub bound: Option<u64>,
 }
 
 impl Audits {
     /// How many edges `cell` may invite, if it usually may `most`. Nothing has changed since the gainer was named, so it still has one.
-    pub fn invitations(self, cell: CellId, most: usize) -> usize {
+    fn invitations(self, cell: CellId, most: usize) -> usize {
         if self.is_narrow { usize::from(self.gainer == u64::from(cell.0) + 1) } else { most }
     }
 }
@@ -119,7 +126,15 @@ pub fn lot(coin: Coin, slots: [Slot; 2], gain: u64) -> u64 {
 }
 
 /// Invites the ends of up to `most` edges with a gain, and puts what it has found in the cell's `own` figures.
-pub fn audit<W: Weight>(store: &Store<W>, coin: Coin, most: usize, own: &mut Tally, outbox: &mut Outbox) {
+pub fn audit<W: Weight>(
+    store: &Store<W>,
+    coin: Coin,
+    audits: Audits,
+    most: usize,
+    own: &mut Tally,
+    outbox: &mut Outbox,
+) {
+    let most = audits.invitations(store.cell(), most);
     let (loads, mut gains, mut best) = (&store.sides[Side::Left], 0, Shortlist::new(most));
     for load in loads.occupied() {
         let (mut greatest, mut drawn) = (0, (u64::MAX, [load; 2]));
@@ -131,15 +146,28 @@ pub fn audit<W: Weight>(store: &Store<W>, coin: Coin, most: usize, own: &mut Tal
         });
         if greatest > 0 {
             gains += greatest;
-            best.offer(drawn);
+            best.offer((drawn, greatest as u32));
         }
     }
-    for (_, slots) in best.into_sorted() {
+    for ((_, slots), amount) in best.into_sorted() {
         let ids = store.ids(slots);
         let group = store.sides[Side::Right].own_group(ids[Side::Right]);
         Side::BOTH.into_iter().for_each(|side| outbox.broadcast(side, NEIGHBOURS, Invitation { id: ids[side], group }));
+        if audits.bound.is_some() {
+            let load = ids[Side::Left];
+            outbox.send(Side::Left, store.layout.home_position(Side::Left, load), GAINS, Gain { load, amount });
+        }
         own.active += 1;
     }
     own.audited_bound = gains + 2 * store.sums.pairs.weight - store.sums.claims.weight;
     own.gainer = if gains > 0 { u64::from(store.cell().0) + 1 } else { 0 };
+}
+
+/// What the audit of the step before has added to its bound for this home's loads, beyond the greatest gain of each.
+///
+/// Each gain that was sent was added too, and the one that stays covers the edges of all those cells.
+pub fn overcounted(inbox: &Inbox) -> u64 {
+    let mut gains = collect(|| inbox.read(Side::Left, GAINS));
+    gains.sort_unstable_by_key(|gain| (gain.load, gain.amount));
+    gains.windows(2).filter(|two| two[0].load == two[1].load).map(|two| u64::from(two[0].amount)).sum()
 }

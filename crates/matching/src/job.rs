@@ -41,7 +41,6 @@ pub struct Job {
     is_flooded: bool,
     pub is_audit: bool,
     pub audits: Audits,
-    has_audited: bool,
     /// Whether the audit under way is for a better matching, and not for the bound.
     is_audit_scheduled: bool,
     /// The most that any one cell is known to have inserted, and the claims that there are known to be.
@@ -97,7 +96,7 @@ impl Job {
             Stage::Audit => Stage::Sample,
             Stage::Sample if self.is_audit => {
                 (self.bound, self.audits.gainer) = (self.bound.min(totals.audited_bound), totals.gainer);
-                self.has_audited = true;
+                self.audits.bound = Some(totals.audited_bound);
                 if self.is_proved(state, totals) && !(self.is_audit_scheduled && totals.gainer > 0) {
                     return false;
                 }
@@ -105,6 +104,9 @@ impl Job {
             }
             Stage::Sample => Stage::Relay,
             Stage::Relay => {
+                if let Some(audited_bound) = self.audits.bound.filter(|_| self.is_audit) {
+                    self.bound = self.bound.min(audited_bound - totals.audited_bound);
+                }
                 self.before = totals.sums.pairs;
                 Stage::Solve
             }
@@ -152,7 +154,7 @@ impl Job {
 
     /// With equal weights an audit finds only edges with room at both ends, as any pass does.
     fn is_audit_due<W: Weight>(&self, state: &State<W>, totals: &Tally) -> bool {
-        W::IS_STORED && !self.has_audited && state.carried.schedule.is_due(self.standing(totals))
+        W::IS_STORED && self.audits.bound.is_none() && state.carried.schedule.is_due(self.standing(totals))
     }
 
     fn standing(&self, totals: &Tally) -> Standing {
@@ -183,7 +185,8 @@ impl Job {
         let peak_bytes = totals.peak_stored_bytes + self.working_bytes(state);
         let items = sums.edges.count + sums.capacities.count;
         let is_searching = state.carried.pace.advance(totals, self.gained, self.bound, state.store.layout.grid, quotas);
-        let is_audit_owed = W::IS_STORED && state.carried.schedule.advance(self.standing(totals), self.has_audited);
+        let is_audit_owed =
+            W::IS_STORED && state.carried.schedule.advance(self.standing(totals), self.audits.bound.is_some());
         state.carried.items = items;
         let summary = Summary {
             size: sums.pairs.count,

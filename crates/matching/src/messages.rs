@@ -59,6 +59,8 @@ pub const fn pairs<W>(has_begun: bool) -> Topic<Pair<W>> {
 pub const fn claimed_pairs(has_begun: bool) -> Topic<ClaimedPair> {
     Topic::new(19 + has_begun as u8)
 }
+/// To a load's home, in an audit: its greatest gain in this cell.
+pub const GAINS: Topic<Gain> = Topic::new(21);
 
 packed! {
     /// One cell's part in a vertex's next price.
@@ -81,6 +83,10 @@ packed! {
 
 packed! {
     Invitation { id: u64, group: u8 }
+}
+
+packed! {
+    Gain { load: u64, amount: u32 }
 }
 
 packed! {

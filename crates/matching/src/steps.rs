@@ -150,14 +150,14 @@ impl<W: Weight> Turn<'_, W> {
 
     fn audit(&mut self) {
         let (coin, store) = (self.gauge().coin, &mut self.state.store);
-        let most = self.progress.job.audits.invitations(store.cell(), self.quotas.invitations);
         search::clear(store);
-        audit::audit(store, coin, most, &mut self.own, &mut self.outbox);
+        audit::audit(store, coin, self.progress.job.audits, self.quotas.invitations, &mut self.own, &mut self.outbox);
         // The job may end two steps on. By then every copy of a carrier must have heard if its dual value has fallen.
         self.quote(Side::Right);
     }
 
     fn sample_for_audit(&mut self) {
+        self.own.audited_bound = audit::overcounted(&self.inbox);
         #[cfg(feature = "planted-bugs")]
         if crate::planted::is_planted(crate::planted::Bug::WideAuditsCut) && !self.progress.job.audits.is_narrow {
             return;

@@ -17,7 +17,7 @@ pub struct Tally {
     /// The dual values, each times its vertex's room, and the weight of the claimed pairs. Together they are the bound.
     pub bound_parts: u128,
     pub sums: Sums,
-    /// The same bound by the pairs' own weights, in the step that audits.
+    /// The same bound by the pairs' own weights, in the step that audits. In the next, what that counted too often.
     pub audited_bound: u64,
     /// Announcements that did not fit.
     pub backlog: u64,

@@ -193,6 +193,23 @@ fn deleting_thousands_of_pairs_in_a_market_or_beside_a_full_fleet_takes_under_th
     }
 }
 
+/// Loads that lose their contracts displace cheaper loads, which displace still cheaper ones, and so on. Each has its gain in
+/// nearly every column, and the prices still show the contracts.
+#[test]
+fn deleting_pairs_above_a_ladder_of_cheaper_loads_takes_under_thirty_rounds_on_a_wide_grid() {
+    let (mut grid, count, other) = (Checked::with_weights(setup(1, (17, 17), 31 << 20), true), 40, 1 << 30);
+    let pay = |carrier: u64| (0..carrier / count).fold(4_000_000, |pay, _| pay / 5 * 4);
+    let contracts = (0..count).map(|load| Update::weighted(load, other + load, u32::MAX));
+    let pairs = (0..16 * count).map(|right| Update::weighted(right + count, right, pay(right + count) / 20 * 21));
+    grid.run(&Vec::from_iter(contracts.chain(pairs).chain(inserts((2 * other..2 * other + 30_000).map(|i| (i, i))))));
+    let options =
+        |load: u64| (0..30).map(move |j| Update::weighted(load, load / count * count + (load + j) % count, pay(load)));
+    grid.run(&Vec::from_iter((0..16 * count).flat_map(options)));
+    (0..5).for_each(|_| drop(grid.run(&[])));
+    let exchanges = grid.run(&Vec::from_iter((0..count).map(|load| Update::delete(load, other + load)))).exchanges;
+    assert!(exchanges < 29, "{exchanges}");
+}
+
 /// The room is that of three nodes of 64 MiB, whose one row of solvers has to take every load.
 #[test]
 fn deleting_200_000_pairs_on_three_nodes_takes_under_thirty_rounds() {
