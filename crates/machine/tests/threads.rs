@@ -1,5 +1,6 @@
 //! A machine's spare threads.
 
+use std::process::Command;
 use std::sync::mpsc::{Receiver, channel};
 use std::thread;
 use std::time::Duration;
@@ -7,6 +8,7 @@ use std::time::Duration;
 use roundhouse_host::Crew;
 use roundhouse_machine::{EventLoop, Folder, Identity, Port, start};
 use roundhouse_model::NodeId;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 #[test]
 fn the_log_works_while_computations_hold_every_other_thread() {
@@ -68,4 +70,41 @@ fn long_steps_in_the_background_hold_up_no_other() {
             assert_eq!(step.await.unwrap(), Ok(()));
         }
     });
+}
+
+/// The limit is on a whole process, so the test runs itself again in one of its own.
+#[test]
+fn work_waits_while_the_system_has_no_thread_to_give() {
+    if std::env::var_os("IS_ALONE").is_none() {
+        let mut alone = Command::new(std::env::current_exe().unwrap());
+        alone.args(["--exact", "work_waits_while_the_system_has_no_thread_to_give"]).env("IS_ALONE", "");
+        let output = alone.output().unwrap();
+        let words = String::from_utf8_lossy(&output.stdout);
+        return assert!(output.status.success() && words.contains("1 passed"), "{words}");
+    }
+    EventLoop::prompt().unwrap().run(async {
+        let (identity, root) = (Identity { cluster: 1, node: NodeId(0) }, tempfile::tempdir().unwrap());
+        let (folder, port) = (Folder::open(root.path(), identity).unwrap(), Port::bind("127.0.0.1:0").await.unwrap());
+        let (host, limit) = (start(identity, folder, port, 1 << 20, None), getrlimit(Resource::Nproc));
+        root.close().unwrap();
+        give_up_root();
+        setrlimit(Resource::Nproc, Rlimit { current: Some(0), ..limit }).unwrap();
+        let crews = [Crew::Usual, Crew::Log, Crew::Syncs, Crew::Step, Crew::Background].map(|crew| {
+            let host = host.clone();
+            (crew, tokio::spawn(async move { host.blocking_on(crew, move || crew).await }))
+        });
+        tokio::time::sleep(Duration::from_millis(600)).await;
+        setrlimit(Resource::Nproc, limit).unwrap();
+        for (crew, work) in crews {
+            assert_eq!(tokio::time::timeout(Duration::from_secs(60), work).await.unwrap().unwrap(), crew);
+        }
+    });
+}
+
+/// No limit on threads holds for root. Any other user is refused this, and needs no change.
+#[expect(unsafe_code, reason = "the standard library lacks this call")]
+fn give_up_root() {
+    const NOBODY: libc::uid_t = 65_534;
+    // SAFETY: it takes only a number.
+    unsafe { libc::setuid(NOBODY) };
 }

@@ -7,10 +7,11 @@ use std::io;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
-use roundhouse_host::{Crew, Threads, Work};
-use tokio::runtime::{Builder, Runtime};
+use parking_lot::Mutex;
+use roundhouse_host::{Crew, Threads, Work, contain_panic};
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::{Semaphore, oneshot};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 pub(crate) use doze::{Doze, Watched};
 use in_place::InPlace;
@@ -29,6 +30,8 @@ const BACKGROUND_TURN: Duration = Duration::from_millis(100);
 const BACKGROUND_THREADS_MAX: usize = 4_096;
 /// A third of the share of any other thread. With a tenth, betweenness starved on machines whose cores were all busy.
 const BACKGROUND_NICENESS: i32 = 5;
+/// How long work waits before it asks again for a thread that the system has refused.
+const NO_THREAD_PAUSE: Duration = Duration::from_millis(250);
 
 static LOG_THREADS: LazyLock<Runtime> = LazyLock::new(|| spare_threads(LOG_THREADS_MAX, || ()));
 static SYNC_THREADS: LazyLock<Runtime> = LazyLock::new(|| spare_threads(SYNC_THREADS_MAX, || ()));
@@ -101,19 +104,44 @@ fn hand_over(crew: Crew, work: Work, doze: Option<Doze>) {
         doze.inspect(Doze::ring);
     };
     match crew {
-        Crew::Usual | Crew::Step => tokio::task::spawn_blocking(|| then_ring(work)),
-        Crew::Log => LOG_THREADS.spawn_blocking(|| then_ring(work)),
-        Crew::Syncs => SYNC_THREADS.spawn_blocking(work),
-        Crew::Background => tokio::spawn(async {
+        Crew::Usual | Crew::Step => start_on(&Handle::current(), || then_ring(work)),
+        Crew::Log => start_on(LOG_THREADS.handle(), || then_ring(work)),
+        Crew::Syncs => start_on(SYNC_THREADS.handle(), work),
+        Crew::Background => drop(tokio::spawn(async {
             let (_turn, (ended, end)) = (BACKGROUND_TURNS.acquire().await, oneshot::channel::<()>());
             let work = Box::new(|| {
                 work();
                 drop(ended);
             });
-            BACKGROUND_THREADS.spawn_blocking(|| then_ring(work));
+            start_on(BACKGROUND_THREADS.handle(), || then_ring(work));
             let _ended_or_long = timeout(BACKGROUND_TURN, end).await;
-        }),
+        })),
+    }
+}
+
+/// Has one of `threads` do `work`: now, or as soon as the system has a thread to give.
+///
+/// The runtime panics if it has none and gets none. That would end all nodes of a machine whose process table is full for a moment.
+fn start_on(threads: &Handle, work: impl FnOnce() + Send + 'static) {
+    // A failed attempt loses what it was given, so the work itself stays here until a thread takes it.
+    let waiting = Arc::new(Mutex::new(Some(work)));
+    let attempt = move |threads: &Handle| {
+        let waiting = waiting.clone();
+        let take_and_do = move || {
+            let work = waiting.lock().take();
+            work.map(|work| work())
+        };
+        contain_panic(|| threads.spawn_blocking(take_and_do)).is_ok()
     };
+    if attempt(threads) {
+        return;
+    }
+    let threads = threads.clone();
+    tokio::spawn(async move {
+        while !attempt(&threads) {
+            sleep(NO_THREAD_PAUSE).await;
+        }
+    });
 }
 
 fn builder() -> Builder {
