@@ -122,10 +122,12 @@ impl Run {
         }
         // A task, so that it also goes on during a long step. Readers keep the other roles busy even at rest.
         tokio::spawn(heap::look_after(host, memory_bytes, roles.is_only_worker().then_some(is_at_rest)));
-        if let Some((routes, http)) = routes.zip(http) {
-            tokio::spawn(http.serve(routes, disk));
-        }
+        let server = routes.zip(http).map(|(routes, http)| tokio::spawn(http.serve(routes, disk)));
         system::release_code();
+        // Without its server a gateway would still look sound to the others, and nothing would start it again.
+        if let Some(server) = server {
+            server.await?.context("cannot serve clients")?;
+        }
         std::future::pending().await
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::ops::Range;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use roundhouse_client::{ClusterFile, NodeEntry, Update};
 use roundhouse_model::mix;
@@ -255,4 +255,21 @@ fn a_round_delay_holds_every_round_that_a_result_counts() {
         "{rounds} in {:?}",
         began.elapsed()
     );
+}
+
+/// Such a node would be taken for sound by all others, and nothing would start it again.
+#[test]
+fn a_gateway_that_cannot_begin_to_serve_ends_and_says_why() {
+    // The first two calls are those that open its ports, and the third is the server's own.
+    let tracer = ["strace", "-o", "/dev/null", "-e", "trace=listen", "-e", "inject=listen:error=ENOMEM:when=3"];
+    if !Command::new(tracer[0]).args(&tracer[1..]).arg("true").status().is_ok_and(|status| status.success()) {
+        return eprintln!("not tested: strace is missing, or may not trace");
+    }
+    let mut cluster = Cluster::new(1, "");
+    cluster.down();
+    let mut node = Command::new(tracer[0]);
+    let mut node = node.args(&tracer[1..]).args(&cluster.nodes[0].command).stderr(Stdio::piped()).spawn().unwrap();
+    eventually("the node to end", || node.try_wait().unwrap());
+    let output = node.wait_with_output().unwrap();
+    assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("cannot serve clients"));
 }
