@@ -152,3 +152,19 @@ def test_a_release_ends_a_killed_programs_claim_that_is_in_its_own_batch(start: 
         eventually("the release to end", lambda: client.close_batch() and release.done())
         release.result()
     assert client.partner("left", 12, min_batch=client.close_batch()).owner is None
+
+
+def test_so_does_that_of_a_client_that_was_writing_long_before(start: Start) -> None:
+    cluster = start(1, "--manual-batches")
+    client = cluster.client()
+    client.insert("compat", [(12, 40)])
+    client.close_batch()
+    # A batch without claims is not waited for. Nobody would close it.
+    client.release(12, 40, 7)
+    cluster.run("load", "-", "--src", 1, "--dst", 2, "--owner", 3, stdin=b"12,40,7\n")
+    with ThreadPoolExecutor() as pool:
+        release = pool.submit(client.release, 12, 40, 7)
+        eventually("the release to be saved", lambda: cluster.saved_updates() > 3)
+        eventually("the release to end", lambda: client.close_batch() and release.done())
+        release.result()
+    assert client.partner("left", 12, min_batch=client.close_batch()).owner is None

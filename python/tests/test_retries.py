@@ -23,13 +23,14 @@ RECEIPT = answer(200, b'{"batch": 7, "position": 1}')
 @contextmanager
 def scripted(*answers: bytes, tickets: list[str] | None = None) -> Iterator[tuple[Client, list[tuple[str, bytes]]]]:
     """A client of a gateway that gives these answers, and the requests that it has got. It notes their `tickets`."""
-    script, requests = list(answers), []
+    script = list(answers)
+    requests: list[tuple[str, bytes]] = []
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
             # A release may look whether it has ended the claim.
-            if "/matching/left/" in self.path:
-                self.wfile.write(answer(200, b'{"right": null, "owner": null}'))
+            if self.path.endswith("/state") and requests and b"release" in requests[-1][1]:
+                self.wfile.write(answer(200, b'{"claims_through": 0}'))
                 return
             requests.append((self.path, self.rfile.read(int(self.headers.get("Content-Length", 0)))))
             if tickets is not None:
@@ -165,7 +166,7 @@ def test_a_write_in_doubt_on_a_full_cluster_ends_once_its_attempts_are_void() ->
     with scripted(void(5), HANG_UP, answer(507), void(6), answer(507), RECEIPT, tickets=tickets) as (client, _):
         with pytest.raises(Refused):
             client.insert("compat", [(1, 2)])
-        client.release(3, 4, 7)
+        client.delete("compat", [(3, 4)])
     assert tickets == ["renew", "5", "5", "renew", "6", "6"]
 
 
@@ -207,5 +208,14 @@ def test_the_first_write_to_each_graph_voids_what_a_killed_program_has_on_its_wa
     with scripted(void(5), GRANTED, RECEIPT, void(6), RECEIPT, RECEIPT, tickets=tickets) as (client, _):
         client.claim(1, 2, 7)
         for graph in ["compat", "berlin", "berlin"]:
-            client.release(1, 2, 7, graph=graph)
+            client.delete_vertices("left", [1], graph=graph)
     assert tickets == ["renew", "5", "5", "renew", "6", "6"]
+
+
+def test_so_does_every_release() -> None:
+    tickets: list[str] = []
+    with scripted(void(5), RECEIPT, void(6), RECEIPT, void(7), RECEIPT, tickets=tickets) as (client, _):
+        client.insert("compat", [(1, 2)])
+        client.release(1, 2, 7)
+        client.release(1, 2, 7)
+    assert tickets == ["renew", "5", "renew", "6", "renew", "7"]

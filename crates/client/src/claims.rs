@@ -25,7 +25,10 @@ impl Claim {
     /// The most that [`Producer::import_claims`] takes at once.
     pub const IMPORTED_MAX: usize = 256;
 
-    /// The update that ends it.
+    /// The update that ends it, once it has been judged.
+    ///
+    /// A claim in the same batch is judged after it. So if the claim's outcome is unknown, as when its program was killed, send
+    /// this [`taking_over`](Producer::taking_over), and again for as long as the result that shows the receipt has the claim.
     pub fn release(self) -> Update {
         Update::release(self.left, self.right, self.owner)
     }

@@ -85,6 +85,7 @@ impl Ledger {
             saved_updates: track.saved_updates,
             unpublished_updates: track.unpublished_updates(),
             sources: self.source_names(measure).len() as u32,
+            claims_through: if track.has_claims() { self.open_batch } else { track.newest_job() },
         })
     }
 

@@ -149,6 +149,8 @@ pub struct GraphState {
     pub unpublished_updates: u64,
     /// How many sources it has.
     pub sources: u32,
+    /// No claim has been saved in a later batch.
+    pub claims_through: Batch,
 }
 
 /// Asks the leader what is new in the catalogue and in the results of all graphs. So an idle graph costs no calls.

@@ -205,19 +205,19 @@ class Client:
     def release(self, left: Vertex, right: Vertex, owner: int, *, graph: Graph = "compat") -> Receipt:
         """Ends a claim, if `owner` holds it. That includes one whose outcome this client never learned.
 
-        It also includes one of a run that was killed before this process first wrote to the graph. For that, a release
-        in the same batch as that first write returns only once the batch is published.
+        It also includes one of another process that was killed, whether that claim is on its way or already saved.
+        If the release's batch may have claims, this returns only once that batch is published.
         """
         claim = self._claim(graph, left, right, owner)
         self._producer.settle(claim)
-        update = release_update(claim.left, claim.right, claim.owner)
-        receipt = self._producer.send(graph, update)
-        # A claim that is saved in the release's own batch is judged after it.
-        if receipt.batch <= self._producer.first_batches[graph]:
-            shown = json.loads(self._read(graph, f"matching/left/{claim.left}", {"after": receipt})[1])
-            if (shown["right"], shown["owner"]) == (claim.right, claim.owner):
-                return self._producer.send(graph, update)
-        return receipt
+        while True:
+            receipt = self._producer.send(graph, release_update(claim.left, claim.right, claim.owner), takes_over=True)
+            try:
+                if not self._outlasts(claim, receipt):
+                    return receipt
+            except Unavailable as error:
+                error.add_note("The release is saved, but a claim in its batch would outlast it. Release again.")
+                raise
 
     @contextmanager
     def booking(self, left: Vertex, right: Vertex, owner: int, *, graph: Graph = "compat") -> Iterator[ClaimOutcome]:
@@ -378,6 +378,13 @@ class Client:
     def _state(self, graph: Graph) -> Any:
         """It is never kept: someone else may drop the graph at any time, and make another of its name."""
         return self._gateways.call(f"{graph_path(graph)}/state", BaseHTTPResponse.json)
+
+    def _outlasts(self, claim: Claim, release: Receipt) -> bool:
+        """Whether a pair is held after its release. A claim that is saved in the same batch is judged after it."""
+        if release.batch > self._state(claim.graph).get("claims_through", release.batch):
+            return False
+        shown = json.loads(self._read(claim.graph, f"matching/left/{claim.left}", {"after": release})[1])
+        return (shown["right"], shown["owner"]) == (claim.right, claim.owner)
 
     def _send_edges(self, op: str, graph: Graph, edges: Edges, *columns: str | None) -> Receipt:
         """If the graph's definition decides how the edges are read, they go to no other graph of its name."""

@@ -74,6 +74,10 @@ class Gateways:
         """Has the next write to each graph count as the first."""
         self._taken_over = {None}
 
+    def take_over(self, graph: str) -> None:
+        """The same for one graph."""
+        self._taken_over.discard(graph)
+
     def move_on(self) -> None:
         """Has the next attempt go to another gateway."""
         self._turn += 1

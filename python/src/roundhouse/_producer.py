@@ -65,17 +65,20 @@ class Producer:
         self._is_anonymous = name is None
         self._process = os.getpid()
         self._lock = threading.Lock()
-        self.first_batches: dict[str, int] = {}
-        """For each graph, the batch of its first request. Nothing that a killed run has sent is in a later one."""
         self.place = _fresh() if name is None else _Place(name, next_seq, time.time())
 
-    def send(self, graph: str, updates: pa.Table, graph_id: int | None = None) -> Receipt:
-        """Saves the updates in order, and returns the last request's receipt. `graph_id` rules out a namesake."""
+    def send(self, graph: str, updates: pa.Table, graph_id: int | None = None, takes_over: bool = False) -> Receipt:
+        """Saves the updates in order, and returns the last request's receipt. `graph_id` rules out a namesake.
+
+        If it `takes_over`, no request that a killed process has on its way to the graph is applied after these.
+        """
         graph_path(graph)  # A bad name must not leave a write to be resumed.
         with self._lock:
             self._begin()
             if len(updates) == 0:
                 return Receipt(0, 0)
+            if takes_over:
+                self._gateways.take_over(graph)
             self.place = replace(self.place, graph=graph, graph_id=graph_id, unsaved=updates, saved_rows=0)
             return self._finish(in_doubt=False)
 
@@ -111,7 +114,7 @@ class Producer:
             raise RoundhouseError("the outcome of the last write is unknown; call resume() first")
         # A fork is a new run, perhaps in place of a killed one. The name and its numbers stay the parent's.
         if is_forked := self._process != os.getpid():
-            self._process, self.first_batches = os.getpid(), {}
+            self._process = os.getpid()
             self._gateways.begin_run()
         if self._is_anonymous and (is_forked or time.time() - self.place.used_at > _IDLE_MAX_S):
             self.place = _fresh()
@@ -139,7 +142,6 @@ class Producer:
         except BaseException as error:
             error.add_note("The pair may be held. Claim it again to find out, or release it.")
             raise
-        self.first_batches.setdefault(claim.graph, outcome.batch)
         self.place = _Place(place.name, place.next_seq + 1, started_at)
         return outcome
 
@@ -180,7 +182,6 @@ class Producer:
             numbered=(place.next_seq, place.sent_at),
             writes_to=place.graph,
         )
-        self.first_batches.setdefault(place.graph, receipt.batch)
         unsaved, saved_rows = rest if len(rest) else None, place.saved_rows + len(rows)
         self.place = replace(
             place,

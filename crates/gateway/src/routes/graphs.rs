@@ -218,6 +218,8 @@ pub(super) struct Held {
     unpublished_updates: u64,
     /// How many sources it has.
     sources: u32,
+    /// No claim has been saved in a later batch. So none is judged after a release that is in one.
+    claims_through: u64,
 }
 
 /// One graph's state in the log.
@@ -234,7 +236,7 @@ pub(super) async fn graph_state(State(gateway): Shared, Segment(name): Segment) 
         return Err(Error::no_graph(&name));
     }
     let state = gateway.log.ask(&GetGraph(name.clone()), LOG_TIMEOUT).await?.ok_or_else(|| Error::no_graph(&name))?;
-    let GraphState { id, definition, saved_updates, unpublished_updates, sources } = state;
-    let (measure, weighted) = (definition.measure, definition.is_weighted);
-    Ok(Json(Held { id, measure, weighted, saved_updates, unpublished_updates, sources }))
+    let GraphState { id, definition, saved_updates, unpublished_updates, sources, claims_through } = state;
+    let (measure, weighted, claims_through) = (definition.measure, definition.is_weighted, claims_through.0);
+    Ok(Json(Held { id, measure, weighted, saved_updates, unpublished_updates, sources, claims_through }))
 }
