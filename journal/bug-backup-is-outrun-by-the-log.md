@@ -12,6 +12,6 @@ newer checkpoint of theirs stable. That keeps the log, and the claims too, since
 for while the log is copied. A call that gets no answer in time is given twice as long.
 
 **Cost.** A call, `HoldLog`. While it holds, and for ten seconds more, the log grows and a replay takes longer. Writers come first: the hold is
-ignored once the log is half full, or an insert needs the room that a checkpoint frees, and such a cluster can still outrun a backup.
+ignored once the log is half full, or an insert needs the room that a checkpoint frees, and [the next try does without the log](bug-backup-is-outrun-by-a-full-log.md).
 
 **Test.** `test_a_backup_ends_although_the_log_grows_faster_than_it_can_be_copied` in `python/tests/test_whole_backups.py`.

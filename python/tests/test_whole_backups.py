@@ -148,6 +148,24 @@ def test_a_backup_ends_although_the_log_grows_faster_than_it_can_be_copied(start
     assert (compat["edges"], compat["claims"]) == (1, 1)
 
 
+@pytest.mark.parametrize("flags", [[], ["--manual-batches"]])
+def test_and_although_the_log_has_no_room_to_wait_for_it(start: Start, tmp_path: Path, flags: list[str]) -> None:
+    cluster = start(1, "--log-max", "2MiB", "--round-delay", "100ms", *flags)
+    client, ids = cluster.client(), [edge * 0x9E3779B97F4A7C15 % 2**64 for edge in range(4_000)]
+    client.insert("compat", [(1, 2)])
+
+    def write() -> bool:
+        """Takes a third of a second of the link, and changes nothing. The log is never empty, and seldom full."""
+        client.delete("compat", {"src": ids, "dst": ids})
+        return not flags or bool(client.close_batch())
+
+    eventually("a checkpoint", lambda: write() and checkpoints_of_compat(cluster))
+    with slow_backup(cluster, tmp_path) as (_, backup):
+        eventually("the backup to end", lambda: write() and backup.poll() is not None)
+        assert complaint_of(backup) is None
+    assert manifest_in(tmp_path / "slow")["graphs"][0]["edges"] == 1
+
+
 @contextmanager
 def stalled_backup(cluster: Cluster, folder: Path) -> Iterator[subprocess.Popen[bytes]]:
     """A backup that is paused after its first part of `compat`, and before its last."""

@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use roundhouse_host::File;
-use roundhouse_model::{CellId, MeasureId, NodeId};
-use roundhouse_protocol::{FetchPiece, Holding, Lease, MeasureBoard, Piece};
+use roundhouse_model::{Batch, CellId, MeasureId, NodeId};
+use roundhouse_protocol::{Board, FetchPiece, GetBoard, Holding, Lease, MeasureBoard, Piece};
 use roundhouse_store::checkpoint;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::take::Chosen;
 use crate::{Missed, Source};
@@ -29,6 +29,39 @@ const LEASE_PAUSE: Duration = Duration::from_secs(2);
 pub(crate) type Copied = (Holding, Arc<dyn File>);
 
 impl Source {
+    /// Has a batch closed at which the `chosen` graphs make checkpoints. Returns that batch, the board as it will be once
+    /// those are stable, and the graphs that this is still to come for. One that could not begin a checkpoint needs its log.
+    pub(crate) async fn order_checkpoints(&self, chosen: &[Chosen<'_>]) -> Result<(Batch, Arc<Board>, Vec<MeasureId>)> {
+        let batch = self.close_for_all(chosen, true).await?;
+        let (mut board, mut unsaved) = (self.log.ask(&GetBoard, self.patience).await?, Vec::new());
+        for (&id, part) in &mut Arc::make_mut(&mut board).measures {
+            if !self.is_wanted(&part.graph, Some(batch)) {
+                continue;
+            }
+            let is_known = chosen.iter().any(|&(known, _)| known == id);
+            ensure!(is_known && part.stable.batch <= batch, Missed(format!("{} at batch {batch}", part.graph.name)));
+            if part.pending == Some(batch) {
+                part.stable.batch = batch;
+                unsaved.push(id);
+            }
+        }
+        Ok((batch, board, unsaved))
+    }
+
+    /// Returns once the checkpoints of `graphs` at `batch` have become stable.
+    pub(crate) async fn await_checkpoints(&self, graphs: &[MeasureId], batch: Batch) -> Result<()> {
+        let waiting = async {
+            for id in graphs {
+                let is_pending = |board: &Board| board.measures.get(id).is_some_and(|it| it.pending == Some(batch));
+                while is_pending(&*self.log.ask(&GetBoard, self.patience).await?) {
+                    sleep(PIECE_PAUSE).await;
+                }
+            }
+            Ok(())
+        };
+        timeout(self.patience, waiting).await.with_context(|| format!("batch {batch} has got no checkpoint in time"))?
+    }
+
     /// Does `work` while the stable checkpoints of the `chosen` graphs stay on their keepers.
     pub(crate) async fn leasing<T>(&self, chosen: &[Chosen<'_>], work: impl Future<Output = T>) -> T {
         let saved = || chosen.iter().filter(|(_, part)| part.has_checkpoint());

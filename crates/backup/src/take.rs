@@ -2,7 +2,8 @@
 //!
 //! All that it needs is first copied to this machine, and only then turned into updates and stored. The log and the
 //! claims come first, since that is a race with the next checkpoint. Once that has been lost, the leader is asked to hold
-//! the checkpoint back. The checkpoints that it began with, which are the bulk, are leased.
+//! the checkpoint back. If writes outrun that too, the batch is given checkpoints of its own, and no log is needed.
+//! The checkpoints, which are the bulk, are leased.
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -65,7 +66,7 @@ impl Source {
         ensure!(archive.manifest().await?.is_none(), TAKEN);
         let (began, mut attempt_count) = (Instant::now(), 0);
         loop {
-            let outcome = self.attempt(batch, attempt_count > 0, archive).await;
+            let outcome = self.attempt(batch, attempt_count, archive).await;
             attempt_count += 1;
             let may_go_on = attempt_count < ATTEMPTS_MIN || began.elapsed() < self.patience;
             match outcome {
@@ -84,20 +85,29 @@ impl Source {
         Ok(self.kind(graph)?.build(graph.definition.is_weighted, &graph.layout))
     }
 
-    async fn attempt(&self, named: Option<Batch>, is_repeat: bool, archive: &Archive) -> Result<Manifest> {
-        let board = self.log.ask(&GetBoard, self.patience).await?;
-        board.nodes.iter().for_each(|node| self.host.net().assume(node.id, &node.address));
-        let chosen = self.choose(&board, named)?;
+    async fn attempt(&self, named: Option<Batch>, earlier_count: usize, archive: &Archive) -> Result<Manifest> {
+        let mut board = self.log.ask(&GetBoard, self.patience).await?;
         let status = self.log.ask(&GetStatus, self.patience).await?;
-        ensure_steady(&chosen, &board, &status.measures, named)?;
+        ensure_steady(&self.choose(&board, named)?, &board, &status.measures, named)?;
+        // Tries that hold the log alternate with these, as only a hold keeps very many claims readable.
+        let (is_repeat, mut closed, mut unsaved) = (earlier_count > 0, None, Vec::new());
+        if named.is_none() && is_repeat && earlier_count.is_multiple_of(2) {
+            let batch;
+            (batch, board, unsaved) = self.order_checkpoints(&self.choose(&board, None)?).await?;
+            closed = Some(batch);
+        }
+        board.nodes.iter().for_each(|node| self.host.net().assume(node.id, &node.address));
+        let chosen = self.choose(&board, named.or(closed))?;
         let copying = async {
             // A named batch may be far off, and the log must not be held for so long.
             let holds_log = is_repeat && named.is_none_or(|batch| batch < status.open_batch);
+            let held = chosen.iter().map(|&(id, _)| id).filter(|id| !unsaved.contains(id));
             let reached = tokio::select! {
                 biased;
-                never = self.hold_log(&chosen), if holds_log => match never {},
-                reached = self.reach(&board, &chosen, named, is_repeat) => reached?,
+                never = self.hold_log(held.collect()), if holds_log => match never {},
+                reached = self.reach(&board, &chosen, named, closed, is_repeat) => reached?,
             };
+            self.await_checkpoints(&unsaved, reached.0).await?;
             let copies = stream::iter(&chosen).map(|&(id, part)| self.copy_checkpoints(id, part));
             anyhow::Ok((reached, copies.buffered(GRAPHS_AT_ONCE).try_collect::<Vec<_>>().await?))
         };
@@ -124,9 +134,9 @@ impl Source {
         }
     }
 
-    /// Keeps the log of the `chosen` graphs from being cut. No further checkpoint begins meanwhile, so their claims stay too.
-    async fn hold_log(&self, chosen: &[Chosen<'_>]) -> Infallible {
-        let call = HoldLog(chosen.iter().map(|&(id, _)| id).collect());
+    /// Keeps the log of some `graphs` from being cut. No further checkpoint begins meanwhile, so their claims stay too.
+    async fn hold_log(&self, graphs: Vec<MeasureId>) -> Infallible {
+        let call = HoldLog(graphs);
         loop {
             let _asked_again = self.log.ask(&call, HoldLog::TERM).await;
             sleep(HOLD_PAUSE).await;
@@ -162,17 +172,19 @@ impl Source {
         Ok(chosen)
     }
 
-    fn is_wanted(&self, graph: &GraphEntry, batch: Option<Batch>) -> bool {
+    pub(crate) fn is_wanted(&self, graph: &GraphEntry, batch: Option<Batch>) -> bool {
         let is_named = self.only.is_empty() || self.only.iter().any(|only| only.name() == graph.name);
         is_named && batch.is_none_or(|batch| graph.created <= batch)
     }
 
-    /// Finds the backup's batch. Returns that, and for each graph its updates since its checkpoint and its description.
+    /// Finds the backup's batch, unless that is `named` or has been `closed` for it. Returns that, and for each graph its
+    /// updates since its checkpoint and its description.
     async fn reach(
         &self,
         board: &Board,
         chosen: &[Chosen<'_>],
         named: Option<Batch>,
+        closed: Option<Batch>,
         is_repeat: bool,
     ) -> Result<(Batch, Vec<Runs>, Vec<Described>)> {
         // The first two graphs come to a common batch by themselves. With others, each has jobs only as it needs them.
@@ -184,9 +196,9 @@ impl Source {
         // Coming to a common batch takes a link that keeps up with the writes, so a second try does without.
         let needs_close =
             is_repeat || board.measures.values().any(|part| is_later(&part.graph)) || self.has_sources(&ids).await?;
-        let wanted = match named {
+        let wanted = match named.or(closed) {
             Some(batch) => batch,
-            None if needs_close => self.close_for_all(chosen).await?,
+            None if needs_close => self.close_for_all(chosen, false).await?,
             None => {
                 let status = self.log.ask(&GetStatus, self.patience).await?;
                 status.measures.values().map(|measure| measure.published).max().unwrap_or_default()
@@ -253,8 +265,8 @@ impl Source {
         Ok(())
     }
 
-    async fn close_for_all(&self, chosen: &[Chosen<'_>]) -> Result<Batch> {
-        let call = CloseForAll(chosen.iter().map(|&(id, _)| id).collect());
+    pub(crate) async fn close_for_all(&self, chosen: &[Chosen<'_>], with_checkpoints: bool) -> Result<Batch> {
+        let call = CloseForAll { graphs: chosen.iter().map(|&(id, _)| id).collect(), with_checkpoints };
         Ok(self.log.ask(&call, self.patience).await?.map_err(|_| Missed("a batch for all graphs".into()))?)
     }
 
@@ -265,7 +277,7 @@ impl Source {
             sleep(ATTEMPT_PAUSE).await;
         }
         loop {
-            match self.close_for_all(chosen).await {
+            match self.close_for_all(chosen, false).await {
                 Err(error) if error.is::<Missed>() => sleep(ATTEMPT_PAUSE).await,
                 closed => return closed.map(drop),
             }

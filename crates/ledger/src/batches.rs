@@ -90,8 +90,9 @@ impl Ledger {
                 continue;
             }
             let expected_ms = if track.has_updates { track.typical(|timing| timing.ran_ms) } else { 0 };
-            let checkpoint =
-                self.is_checkpoint_due(measure, expected_ms) || (closing.frees_room && self.can_free_room(measure));
+            let checkpoint = self.is_checkpoint_due(measure, expected_ms)
+                || (closing.frees_room && self.can_free_room(measure))
+                || (closing.saving.contains(&measure) && self.pending(measure).is_none());
             self.track_mut(measure).close(batch, checkpoint, index, now_ms);
             if checkpoint {
                 self.seats.edit(measure).pending = Some(batch);

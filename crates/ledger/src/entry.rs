@@ -91,6 +91,8 @@ pub struct Closing {
     pub frees_room: bool,
     /// Whether a backup will ask where the sources stood. It may do so of any manual batch.
     pub is_for_backup: bool,
+    /// The measures whose job ends in a checkpoint whether or not one is due, unless one is pending.
+    pub saving: Vec<MeasureId>,
 }
 
 /// What a command came to.

@@ -163,5 +163,11 @@ call!(21, CloseBatch => FromLeader<Result<Batch, Refusal>>);
 /// It closes the open batch, unless batches are manual: every graph has a job for each of those. It is refused if
 /// one of the graphs cannot take another job yet.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CloseForAll(pub Vec<MeasureId>);
+pub struct CloseForAll {
+    /// The graphs.
+    pub graphs: Vec<MeasureId>,
+    /// Whether their jobs are to end in checkpoints, so that the backup needs no log. One that has a checkpoint under way
+    /// makes none. With manual batches this waits a while for a client's close.
+    pub with_checkpoints: bool,
+}
 call!(33, CloseForAll => FromLeader<Result<Batch, Refusal>>);

@@ -34,11 +34,22 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
         }
     });
     let server = log_node.clone();
-    log_node.serve(ask_again, move |CloseForAll(joining)| close_for_all(server.clone(), joining));
+    log_node.serve(ask_again, move |call| close_for_all(server.clone(), call));
 }
 
-async fn close_for_all(log_node: Arc<LogNode>, joining: Vec<MeasureId>) -> Closed {
+async fn close_for_all(
+    log_node: Arc<LogNode>,
+    CloseForAll { graphs: joining, with_checkpoints }: CloseForAll,
+) -> Closed {
+    let saving = if with_checkpoints { joining.clone() } else { Vec::new() };
+    await_checkpoints(&log_node, &saving).await?;
     if log_node.plan.cluster().manual_batches {
+        if with_checkpoints {
+            // If no client closes a batch, no checkpoint cuts the log either.
+            log_node.lead(|_, tenure| tenure.saving = saving)?;
+            let open_batch = log_node.lead(|ledger, _| ledger.open_batch())?;
+            log_node.lead_until(Instant::now() + HOLD, |ledger, _| ledger.open_batch() > open_batch).await?;
+        }
         log_node.confirm().await?;
         return log_node.lead(|ledger, _| Ok(Batch(ledger.open_batch().0 - 1)));
     }
@@ -48,13 +59,21 @@ async fn close_for_all(log_node: Arc<LogNode>, joining: Vec<MeasureId>) -> Close
     if let Some(obstacle) = log_node.lead(|ledger, _| obstacle(ledger))? {
         return Ok(Err(obstacle.into()));
     }
-    let closed =
-        propose(&log_node, Closing { joining: joining.clone(), is_for_backup: true, ..Closing::default() }).await?;
+    let closing = Closing { joining: joining.clone(), is_for_backup: true, saving, ..Closing::default() };
+    let closed = propose(&log_node, closing).await?;
     // A close passes over a graph that another has just given its last free place. It might never have a later job.
     log_node.lead(|ledger, _| {
         let has_all = |batch| present(ledger).into_iter().all(|measure| ledger.newest_job(measure) >= batch);
         closed.and_then(|batch| if has_all(batch) { Ok(batch) } else { Err(Obstacle::Jobs.into()) })
     })
+}
+
+/// Waits a while for a moment at which each of `graphs` could begin a checkpoint.
+async fn await_checkpoints(log_node: &LogNode, graphs: &[MeasureId]) -> FromLeader<bool> {
+    // The backup's last try may still be holding them back.
+    log_node.lead(|_, tenure| tenure.roll.log_holds.retain(|measure, _| !graphs.contains(measure)))?;
+    let is_free = |ledger: &Ledger, id| ledger.board().measures.get(id).is_none_or(|part| part.pending.is_none());
+    log_node.lead_until(Instant::now() + HOLD, |ledger, _| graphs.iter().all(|id| is_free(ledger, id))).await
 }
 
 /// Has the leader's own loop close the open batch.
@@ -77,7 +96,8 @@ async fn close(log_node: &LogNode, queue: &Mutex<()>, deadline: Instant) -> Clos
     if let Some(obstacle) = log_node.lead(|ledger, _| ledger.closing_obstacle())? {
         return Ok(Err(obstacle.into()));
     }
-    propose(log_node, Closing::default()).await
+    let saving = log_node.lead(|_, tenure| std::mem::take(&mut tenure.saving))?;
+    propose(log_node, Closing { saving, ..Closing::default() }).await
 }
 
 async fn propose(log_node: &LogNode, closing: Closing) -> Closed {

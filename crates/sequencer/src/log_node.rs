@@ -92,6 +92,8 @@ pub(crate) struct Tenure {
     pub wanted_room_ms: Option<u64>,
     /// The last batch that a client has asked the leader to close.
     pub asked_batch: Option<Batch>,
+    /// The graphs that a backup wants checkpoints of at the next manual close.
+    pub saving: Vec<MeasureId>,
     /// What it knows of graphs that should move.
     pub growth: Growth,
     /// A report that contradicted a published result, in words.
@@ -112,6 +114,7 @@ impl Tenure {
             watchers: BTreeMap::new(),
             wanted_room_ms: None,
             asked_batch: None,
+            saving: Vec::new(),
             growth: Growth::default(),
             contradiction: None,
         }

@@ -91,9 +91,9 @@ impl Pace {
             Some(_) => {
                 let ready = wants.into_iter().filter(|(measure, at_ms)| !bound.contains(measure) && *at_ms <= now_ms);
                 Turn::Close(Closing {
-                    is_for_backup: false,
                     joining: ready.map(|(measure, _)| measure).collect(),
                     frees_room: self.wants_room,
+                    ..Closing::default()
                 })
             }
         }

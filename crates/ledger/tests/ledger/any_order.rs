@@ -189,7 +189,12 @@ impl Story {
         let count = 1 + self.below(4);
         match self.below(100) {
             0..22 => Some(Command::Save((0..count).map(|_| self.request(measure)).collect())),
-            22..32 => Some(Command::Close(Closing { joining, frees_room: count == 1, is_for_backup: count == 2 })),
+            22..32 => Some(Command::Close(Closing {
+                joining,
+                frees_room: count == 1,
+                is_for_backup: count == 2,
+                saving: Vec::new(),
+            })),
             32..56 => self.next_report(measure).map(Command::Publish),
             56..64 => Some(Command::Stabilize(measure, self.ledger().board().measures[&measure].pending?)),
             64..70 => self.regrid(measure),
