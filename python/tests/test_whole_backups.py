@@ -68,6 +68,16 @@ def test_a_graph_that_is_created_while_a_backup_waits_is_in_it(start: Start, tmp
     )
 
 
+def test_a_backup_has_what_was_acknowledged_before_it_began(start: Start, tmp_path: Path) -> None:
+    # No result shows either write for some seconds.
+    cluster = start(1, "--round-delay", "700ms")
+    client = cluster.client()
+    client.insert("compat", [(1, 2)])
+    client.insert("routes", [(1, 2), (2, 3)])
+    cluster.run("backup", tmp_path / "all")
+    assert [contents["edges"] for contents in manifest_in(tmp_path / "all")["graphs"]] == [1, 2]
+
+
 class SlowLink:
     """A way to a node, on which a piece of a checkpoint takes half a second until `is_fast` is set."""
 

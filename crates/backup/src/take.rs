@@ -18,8 +18,8 @@ use roundhouse_client::{Definition, Graph};
 use roundhouse_host::Host;
 use roundhouse_model::{Batch, MeasureId, Update};
 use roundhouse_protocol::{
-    Board, CloseForAll, GetBoard, GetStatus, GraphEntry, HoldLog, LogClient, MeasureBoard, MeasureStatus, Newest,
-    Positions,
+    Board, CloseForAll, GetBoard, GetGraph, GetStatus, GraphEntry, HoldLog, LogClient, MeasureBoard, MeasureStatus,
+    Newest, Positions,
 };
 use roundhouse_rounds::{Figures, Kind, Kinds, Measure};
 use tokio::time::{Instant, sleep, timeout};
@@ -61,7 +61,7 @@ pub struct Source {
 }
 
 impl Source {
-    /// Copies the graphs as of `batch`, or else as of one at least as new as any that is published now.
+    /// Copies the graphs as of `batch`, or else as of one that has all updates that are saved now, an open manual batch aside.
     pub async fn back_up(&self, batch: Option<Batch>, archive: &Archive) -> Result<Manifest> {
         ensure!(archive.manifest().await?.is_none(), TAKEN);
         let (began, mut attempt_count) = (Instant::now(), 0);
@@ -194,8 +194,10 @@ impl Source {
             |graph: &GraphEntry| graph.created > Batch(0) || Graph::FIRST.iter().all(|it| it.name() != graph.name);
         let ids = Vec::from_iter(chosen.iter().map(|&(id, _)| id));
         // Coming to a common batch takes a link that keeps up with the writes, so a second try does without.
-        let needs_close =
-            is_repeat || board.measures.values().any(|part| is_later(&part.graph)) || self.has_sources(&ids).await?;
+        let needs_close = is_repeat
+            || board.measures.values().any(|part| is_later(&part.graph))
+            || self.has_sources(&ids).await?
+            || (named.is_none() && self.has_unpublished_updates(chosen).await?);
         let wanted = match named.or(closed) {
             Some(batch) => batch,
             None if needs_close => self.close_for_all(chosen, false).await?,
@@ -243,6 +245,13 @@ impl Source {
         let updates = updates
             .map_err(|error| if named.is_some() { error } else { error.context(Missed("a common batch".into())) })?;
         Ok((batch, updates, described))
+    }
+
+    /// Whether a backup of the newest published batch would lack updates that have been acknowledged.
+    async fn has_unpublished_updates(&self, chosen: &[Chosen<'_>]) -> Result<bool> {
+        let each =
+            chosen.iter().map(async |(_, part)| self.log.ask(&GetGraph(part.graph.name.clone()), self.patience).await);
+        Ok(try_join_all(each).await?.iter().flatten().any(|state| state.unpublished_updates > 0))
     }
 
     /// Fails once there is a graph that `board` lacks. Starting again at once finds a named batch still within reach.

@@ -22,7 +22,7 @@ pub struct Backup {
     to: String,
     #[command(flatten)]
     target: Target,
-    /// The batch, which may be still to come. Without it, one at least as new as any that is published now.
+    /// The batch, which may be still to come. Without it, one that has all saved updates, an open manual batch aside.
     #[arg(long)]
     batch: Option<u64>,
     /// Copies only this graph. It may be given several times.
