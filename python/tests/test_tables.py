@@ -166,3 +166,11 @@ def test_the_names_of_a_rows_fields_are_heeded(client: Client) -> None:
     for rows in taken:
         assert list(client.pairs(graph="bids", after=client.insert("bids", rows))) == [(17, 44)]
         assert client.matching(graph="bids", after=client.delete("bids", FRAME)).edges == 0
+
+
+def test_names_in_capitals_are_heeded_too(client: Client) -> None:
+    for names in (["DST", "SRC"], ["Right", "Left"], ["CARRIER", "CAPACITY"]):
+        with pytest.raises(ValueError, match="order"):
+            client.insert("compat", pd.DataFrame([(44, 17)], columns=names))
+    client.insert("compat", [(1, 44), (2, 44)])
+    assert client.matching(after=client.set_capacities("compat", pd.DataFrame({"CAPACITY": [2], "ID": [44]}))).size == 2

@@ -101,7 +101,7 @@ def capacity_updates(names: Names, capacities: Capacities) -> pa.Table:
     columns = _columns(capacities)
     if len(columns) != 2:
         raise ValueError(f"capacities have two columns, the vertex and its capacity, not {list(columns)}")
-    vertex, capacity = sorted(columns, key=lambda name: name == "capacity")
+    vertex, capacity = sorted(columns, key=lambda name: name.lower() == "capacity")
     columns = _without_names(columns, names, {vertex: "right"})
     return _with_op("capacity", pa.table({"src": _ids(columns, vertex), "capacity": _ids(columns, capacity)}))
 
@@ -201,6 +201,7 @@ def _field_names(row: Any) -> tuple[str, ...]:
 
 def _belie_their_order(src: str, dst: str, weight: str = "weight", *_: str) -> bool:
     """Whether the names of the columns that come in these places say that they hold something else."""
+    src, dst, weight = src.lower(), dst.lower(), weight.lower()
     is_end_misplaced = src in {"dst", "right", *_NO_END} or dst in {"src", "left", *_NO_END}
     return is_end_misplaced or weight in {"left", "right", *_NO_END} - {"weight"}
 

@@ -111,8 +111,10 @@ impl Choice {
 /// Whether the names of two columns say that they are not `src` and `dst`, in that order.
 fn belies_its_order(heading: &Heading) -> bool {
     let Heading::Names(names) = heading else { return false };
+    // Many databases write them in capitals.
+    let names = Vec::from_iter(names.iter().map(|name| name.to_lowercase()));
     // The last is what pandas calls an index without a name.
-    let is_no_end = |name: &String| ["op", "weight", "owner", "__index_level_0__"].contains(&name.as_str());
+    let is_no_end = |name: &String| ["op", "weight", "capacity", "owner", "__index_level_0__"].contains(&name.as_str());
     names.iter().any(is_no_end) || matches!(&*names[0], "dst" | "right") || matches!(&*names[1], "src" | "left")
 }
 

@@ -98,6 +98,15 @@ fn two_columns_whose_names_say_otherwise_are_not_taken_for_the_ends() {
 }
 
 #[test]
+fn nor_are_they_if_those_are_in_capitals() {
+    for header in ["DST,SRC", "Right,Left", "CARRIER,CAPACITY"] {
+        let words = read("", format!("{header}\n1,2\n").as_bytes());
+        assert!(words.starts_with("! choose columns with --src and --dst"), "{header}: {words}");
+    }
+    check(&[("", "SRC,DST\n1,2\n", "insert,1,2")]);
+}
+
+#[test]
 fn a_file_of_another_kind_gives_no_row() {
     for start in [&b"\xfd7zXZ\0\0"[..], b"PK\x03\x04", b"\xff\xfea\0"] {
         assert!(read("", &[start, b",b\n1,2\n"].concat()).starts_with("! it is not CSV"));

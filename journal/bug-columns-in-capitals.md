@@ -1,0 +1,11 @@
+# Columns that were named in capitals were saved in the wrong places
+
+**How it showed.** `load` and Python's `insert` took `DST,SRC` for left and right, and `CARRIER,CAPACITY` for edges. `set_capacities` took `CAPACITY,ID` for a vertex and its capacity.
+
+**Cause.** The check that two columns' names do not belie their order knew only small letters. Many databases export capitals.
+
+**Fix.** It ignores case. Such edges are refused until their columns are chosen, and the capacities are taken as they are named.
+
+**Cost.** None.
+
+**Test.** `nor_are_they_if_those_are_in_capitals` in `crates/cli/src/load/tests.rs`, and `test_names_in_capitals_are_heeded_too` in `python/tests/test_tables.py`.
