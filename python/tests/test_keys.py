@@ -3,12 +3,13 @@
 import json
 import os
 import socket
+import ssl
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from conftest import PROGRAM, eventually
+from conftest import PATIENCE_S, PROGRAM, eventually
 
 from roundhouse import Client, Refused, Unavailable
 
@@ -59,3 +60,21 @@ def test_the_commands_take_a_token_file(gateway: str) -> None:
     assert load("write").stdout.startswith(b"Saved row 1 ")
     refused = load("read")
     assert (refused.returncode, refused.stdout) == (1, b"No row is saved.\n") and b"403" in refused.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=ssl.SSLCertVerificationError, reason="see the README's known issues")
+def test_clients_accept_a_gateway_that_was_added_on_a_new_host(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(tmp_path)
+    old_host, config = HOST.replace("127.14.", "127.15."), "--config=config.json"
+    Path("config.json").write_text(json.dumps({"keys": "keys", "hosts": [old_host], "nodes_per_host": 3}))
+    subprocess.run([PROGRAM, "keys", config], check=True)
+    trust = ssl.create_default_context(cafile="keys/ca.pem")
+    # No node runs, so the command lists the new one and gives up.
+    subprocess.run([PROGRAM, "replace", config, "--id=0", f"--address={HOST}:7300", "--patience=1ms"])
+    with subprocess.Popen([PROGRAM, "node", config, "--dir=.", "--id=3"]) as node:
+        try:
+            eventually("its port", is_listening)
+            with socket.create_connection((HOST, 7400), PATIENCE_S) as plain:
+                trust.wrap_socket(plain, server_hostname=HOST).close()
+        finally:
+            node.kill()
