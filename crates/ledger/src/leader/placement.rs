@@ -133,8 +133,8 @@ impl Survey<'_> {
         let mut duties: Vec<Duty> = self.ledger.seats.duties().collect();
         duties.sort_by_cached_key(|&duty| !self.ledger.seats.is_away_from_home(duty));
         planner.plan(duties.into_iter(), |planner, duty| match duty.task {
-            // An old layout has no further job to run, and is about to go.
-            Task::Run | Task::Relay if !self.ledger.is_graph(duty.measure) => {}
+            // An old layout has no further job to run, and is about to go, unless its move keeps failing.
+            Task::Run | Task::Relay if !self.ledger.is_graph(duty.measure) && !self.holds_up_a_drain(duty) => {}
             Task::Run | Task::Relay => planner.tend_copies(duty),
             Task::Keep => planner.tend_keepers(duty),
         })
@@ -223,8 +223,24 @@ impl Survey<'_> {
     /// The holders of `duty` on whose strength another may be dropped.
     fn dependable(&self, duty: Duty) -> Vec<NodeId> {
         self.holders_where(duty, |node| {
-            self.is_reliable(node, duty.task) && self.is_doing(node, duty) && !self.keeps_restarting(node, duty)
+            let is_doing = self.is_doing(node, duty) || self.has_come_as_far_as_any(node, duty);
+            self.is_reliable(node, duty.task) && is_doing && !self.keeps_restarting(node, duty)
         })
+    }
+
+    /// Whether `duty` belongs to a graph that has halted, and is on a node that is being drained.
+    fn holds_up_a_drain(&self, duty: Duty) -> bool {
+        let (ledger, seats) = (self.ledger, &self.ledger.seats);
+        let newest = ledger.board().handover_from(duty.measure).map_or(duty.measure, |handover| handover.to);
+        ledger.track(newest).is_halted && seats.holders(duty).iter().any(|node| seats.members[node].is_draining)
+    }
+
+    /// Whether `node` has all that a drained copy of a cell has, in a graph whose cells may never catch up.
+    ///
+    /// Nothing can be lost by that: a copy is made again from the checkpoints and the log, which have keepers of their own.
+    fn has_come_as_far_as_any(&self, node: NodeId, duty: Duty) -> bool {
+        let is_ahead = |&other: &NodeId| self.is_live(other) && self.reached(other, duty) > self.reached(node, duty);
+        duty.task == Task::Run && self.holds_up_a_drain(duty) && !self.ledger.seats.holders(duty).iter().any(is_ahead)
     }
 }
 

@@ -2,6 +2,8 @@
 
 mod planted;
 
+use std::collections::BTreeSet;
+
 use roundhouse_betweenness::Effort;
 use roundhouse_node::{BetweennessKind, MatchingKind};
 use roundhouse_rounds::Kinds;
@@ -246,4 +248,50 @@ fn other_graphs_spread_while_the_import_of_one_keeps_failing() {
 #[test]
 fn and_while_its_export_does() {
     others_go_on_beside_a_move_that_keeps_failing(ROOTED);
+}
+
+/// Drains every node that runs a cell of any layout of `name`, but for the one whose gateway is asked.
+fn drain_the_nodes_of(sim: &mut Simulation, name: &str) {
+    let board = sim.machines.layouts.board().unwrap();
+    let parts = board.measures.values().filter(|part| part.graph.name == name);
+    let nodes = BTreeSet::from_iter(parts.flat_map(|part| part.runners.iter().flatten().copied()));
+    for node in nodes.into_iter().filter(|&node| node != NodeId(0)) {
+        let is_log = sim.machines.plan.roles(node).log;
+        sim.make(if is_log { Change::ReplaceLogNode(node) } else { Change::Drain(node) });
+        assert!(!sim.machines.nodes().contains(&node), "the drain of {node} was called off");
+    }
+}
+
+/// The same once a graph has halted for an edge from `src`. It is still read, and a mended program goes on with it.
+fn drain_beside(src: u64) {
+    for failing in FIRST_GRAPHS {
+        let mut sim = restless(false);
+        enlarge(&mut sim, failing, if src == POISON { 1 } else { src });
+        add_workers(&mut sim);
+        insert(&mut sim, failing.0, if src == POISON { src } else { 2 });
+        assert_status_names(&mut sim, failing.0);
+        drain_the_nodes_of(&mut sim, failing.0);
+        assert_status_names(&mut sim, failing.0);
+        assert_eq!(edges_through(&mut sim, failing, &json!(1)), 2001);
+        restart_with(&mut sim, None);
+        sim.run_for(20 * SECOND);
+        let batch = insert(&mut sim, failing.0, 3);
+        assert_eq!(edges_through(&mut sim, failing, &batch), 2003);
+        sim.await_health();
+    }
+}
+
+#[test]
+fn the_nodes_of_a_graph_whose_job_keeps_failing_can_be_drained() {
+    drain_beside(POISON);
+}
+
+#[test]
+fn so_can_those_of_one_whose_import_does() {
+    drain_beside(HOMESICK);
+}
+
+#[test]
+fn or_whose_export_does() {
+    drain_beside(ROOTED);
 }
