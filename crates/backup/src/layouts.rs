@@ -30,6 +30,8 @@ pub(crate) struct Layouts {
 struct Worker {
     roles: Vec<String>,
     memory_bytes: u64,
+    #[serde(default)]
+    zone: Option<String>,
     id: NodeId,
 }
 
@@ -40,6 +42,7 @@ impl Layouts {
         let workers = board.nodes.iter().filter(|node| node.roles.worker).map(|node| Worker {
             roles: node.roles.names().into_iter().map(String::from).collect(),
             memory_bytes: node.memory_bytes,
+            zone: node.zone.clone(),
             id: node.id,
         });
         let placings = chosen.iter().map(placing).collect::<Option<_>>()?;
@@ -58,11 +61,17 @@ impl Layouts {
             return Ok(None);
         };
         let members = client.members().await?.into_iter().filter(|it| it.roles.iter().any(|role| role == "worker"));
-        let workers = members.map(|it| Worker { roles: it.roles, memory_bytes: it.memory_bytes_max, id: it.id });
+        let workers =
+            members.map(|it| Worker { roles: it.roles, memory_bytes: it.memory_bytes_max, zone: it.zone, id: it.id });
         Ok(layouts.among(workers.collect()))
     }
 
     fn among(mut self, mut workers: Vec<Worker>) -> Option<Vec<Placing>> {
+        let (zones, huddled_count) = (zones_of(&workers), self.huddled_count(&zones_of(&self.workers)));
+        // A backup that names no zones may be an early one of this very cluster, whose ids then correspond.
+        if self.workers.iter().all(|worker| worker.zone.is_none()) {
+            workers.iter_mut().for_each(|worker| worker.zone = None);
+        }
         [&mut self.workers, &mut workers].into_iter().for_each(|list| list.sort_unstable());
         let pairs = || self.workers.iter().zip(&workers);
         let is_equal = self.workers.len() == workers.len()
@@ -71,8 +80,22 @@ impl Layouts {
         for nodes in self.placings.iter_mut().flat_map(|it| it.runners.iter_mut().chain(&mut it.relays)) {
             *nodes = nodes.iter().filter_map(|node| ids.get(node).copied()).collect();
         }
-        is_equal.then_some(self.placings)
+        // A full cluster has no room to part them later.
+        (is_equal && self.huddled_count(&zones) <= huddled_count).then_some(self.placings)
     }
+
+    /// How many cells and relays have several copies, all in one of several `zones`.
+    fn huddled_count(&self, zones: &BTreeMap<NodeId, String>) -> usize {
+        let has_several = zones.values().min() != zones.values().max();
+        let copies = self.placings.iter().flat_map(|it| it.runners.iter().chain(&it.relays));
+        let is_huddled =
+            |nodes: &&Vec<NodeId>| nodes.len() > 1 && nodes.iter().all(|it| zones.get(it) == zones.get(&nodes[0]));
+        copies.filter(|_| has_several).filter(is_huddled).count()
+    }
+}
+
+fn zones_of(workers: &[Worker]) -> BTreeMap<NodeId, String> {
+    workers.iter().filter_map(|worker| Some((worker.id, worker.zone.clone()?))).collect()
 }
 
 #[cfg(test)]
@@ -87,6 +110,7 @@ mod tests {
             let worker = |&(id, role, memory_bytes): &(u32, &str, u64)| Worker {
                 roles: vec![role.into()],
                 memory_bytes,
+                zone: None,
                 id: NodeId(id),
             };
             Vec::from_iter(nodes.iter().map(worker))
@@ -99,5 +123,28 @@ mod tests {
         };
         assert_eq!(node_in(&[(0, "log", 64), (1, "worker", 64)]), Some(0));
         assert_eq!([node_in(&[(0, "log", 64), (1, "worker", 32)]), node_in(&[(0, "log", 64)])], [None; 2]);
+    }
+
+    #[test]
+    fn the_twins_of_a_cell_are_not_put_into_one_zone() {
+        // A letter for each worker's zone, or a dot for none.
+        let workers = |zones: &str| {
+            let worker = |(id, zone): (u32, char)| {
+                let zone = (zone != '.').then(|| zone.to_string());
+                Worker { roles: Vec::new(), memory_bytes: 1, zone, id: NodeId(id) }
+            };
+            Vec::from_iter((0..).zip(zones.chars()).map(worker))
+        };
+        let twins = |old, new| {
+            let (grid, runners) = (Grid::new(1, 1), vec![vec![NodeId(0), NodeId(1)]]);
+            let placing = Placing { grid, working_room_bytes: 1, memory_bytes: 1, runners, relays: Vec::new() };
+            let placings = Layouts { workers: workers(old), placings: vec![placing] }.among(workers(new))?;
+            Some([0, 1].map(|copy| placings[0].runners[0][copy].0))
+        };
+        assert_eq!(twins("abcabc", "xxyyzz"), Some([0, 2]));
+        assert_eq!(twins("......", "xxyyzz"), None);
+        for (old, new) in [("......", "xyzxyz"), ("......", "......"), ("aabbcc", "xxyyzz"), ("......", "xxxxxx")] {
+            assert_eq!(twins(old, new), Some([0, 1]), "{old} to {new}");
+        }
     }
 }

@@ -142,6 +142,9 @@ pub struct Member {
     pub id: NodeId,
     /// Any of `gateway`, `log` and `worker`.
     pub roles: Vec<String>,
+    /// Its zone, if the cluster has any.
+    #[serde(default)]
+    pub zone: Option<String>,
     /// The cap on its memory.
     #[serde(default)]
     pub memory_bytes_max: u64,
