@@ -80,6 +80,8 @@ impl Graph {
 pub(crate) struct Graphs {
     pub kinds: Kinds,
     pub lender: Arc<Lender>,
+    /// The one turn for creating a graph whose definition is long.
+    pub long_definition: tokio::sync::Semaphore,
     gateway: NodeId,
     log: LogClient,
     confirmer: Arc<Confirmer>,
@@ -109,6 +111,7 @@ impl Graphs {
             Self {
                 kinds,
                 lender: Lender::start(),
+                long_definition: tokio::sync::Semaphore::new(1),
                 gateway,
                 log,
                 confirmer: Arc::new(confirmer),

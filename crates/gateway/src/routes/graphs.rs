@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use axum::body::{Body, to_bytes};
+use axum::body::{Body, HttpBody, to_bytes};
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
@@ -20,6 +20,8 @@ use crate::error::{Error, ErrorBody};
 
 const NAME_BYTES_MAX: usize = 64;
 const DEFINITION_BYTES_MAX: usize = 4 << 10;
+/// Enough for the `placing` of the largest grid. There is memory for one such at a time.
+const LONG_DEFINITION_BYTES_MAX: usize = 32 << 10;
 const LOG_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// What a graph is to be.
@@ -66,7 +68,11 @@ pub(super) async fn create_graph(
     }
     let example = r#"a definition is like {"measure": "matching", "weighted": true}"#;
     let unread = |cause| Error::bad_request(example).or_unreadable(cause);
-    let body = to_bytes(body, DEFINITION_BYTES_MAX).await.map_err(unread)?;
+    let is_long = (DEFINITION_BYTES_MAX + 1..=LONG_DEFINITION_BYTES_MAX).contains(&(body.size_hint().lower() as usize));
+    let busy = |_| Error::unavailable("another long definition is being read: send it again");
+    let _turn = is_long.then(|| gateway.graphs.long_definition.try_acquire()).transpose().map_err(busy)?;
+    let bytes_max = if is_long { LONG_DEFINITION_BYTES_MAX } else { DEFINITION_BYTES_MAX };
+    let body = to_bytes(body, bytes_max).await.map_err(unread)?;
     let Definition { measure, weighted, placing } =
         serde_json::from_slice(&body).map_err(|error| Error::bad_request(format!("{example}: {error}")))?;
     let definition = gateway.graphs.kinds.define(&measure, weighted).map_err(Error::bad_request)?;

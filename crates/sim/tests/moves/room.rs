@@ -240,6 +240,16 @@ fn the_room_that_was_kept_for_a_restore_comes_back_if_that_is_given_up() {
 }
 
 #[test]
+fn the_placing_of_a_graph_on_thousands_of_nodes_is_not_too_long_to_be_read() {
+    let mut story = Story::new(&small(3, 1), 1, "matching");
+    let runners = Vec::from_iter((0..1024).map(|cell| vec![NodeId(2048 + cell), NodeId(4095 - cell)]));
+    let placing = Placing { grid: Grid::new(32, 32), runners, ..story.placings()["g"].clone() };
+    let body = json!({ "measure": "matching", "placing": placing }).to_string();
+    // This cluster has no such grid.
+    assert_eq!(story.insist(axum::http::Method::PUT, "graphs/wide", &body).0, 507);
+}
+
+#[test]
 fn and_keeps_out_no_insert_and_no_new_graph_meanwhile() {
     for is_insert in [true, false] {
         let mut story = Story::new(&small(3, 1), 1, "matching");
