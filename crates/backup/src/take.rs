@@ -370,10 +370,16 @@ fn ensure_steady(
     let is_moving = |id| board.handover_to(id).is_some();
     for &(id, _) in chosen {
         let Some(MeasureStatus { name, published, is_halted: true, .. }) = measures.get(&id) else { continue };
+        let last_result = match is_moving(id) {
+            true => String::new(),
+            false => {
+                format!(". `--graph {name} --batch {published}` gives its last result, without the updates saved since")
+            }
+        };
         ensure!(
             !is_moving(id) && named.is_some_and(|batch| batch <= *published),
             "the job of graph {name} keeps failing, so it has no result to back up: see the status, and meanwhile \
-             name the other graphs with --graph"
+             name the other graphs with --graph{last_result}"
         );
     }
     ensure!(!chosen.iter().any(|&(id, _)| is_moving(id)), Missed("a graph that is moving to another grid".into()));
@@ -400,6 +406,16 @@ mod tests {
         let board = Plan::new(&Cluster::of_size(3)).unwrap().first_board(2);
         let chosen = Vec::from_iter(board.measures.iter().map(|(&id, part)| (id, part)));
         ensure_steady(&chosen, &board, &[(MeasureId(1), status_of_routes(true))].into(), None).unwrap();
+    }
+
+    #[test]
+    fn its_last_result_can_if_that_is_asked_for() {
+        let board = Plan::new(&Cluster::of_size(3)).unwrap().first_board(2);
+        let (id, status) = (MeasureId(1), MeasureStatus { published: Batch(7), ..status_of_routes(true) });
+        let outcome =
+            |named| ensure_steady(&[(id, &board.measures[&id])], &board, &[(id, status.clone())].into(), named);
+        assert!(outcome(None).unwrap_err().to_string().contains("`--graph routes --batch 7`"));
+        assert!(outcome(Some(Batch(7))).is_ok() && outcome(Some(Batch(8))).is_err());
     }
 
     #[test]
