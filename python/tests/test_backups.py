@@ -110,6 +110,20 @@ def test_a_source_comes_back_at_the_position_that_goes_with_the_edges(
     assert restored.get("position") == str(cluster.client().matching().edges)
 
 
+def test_a_backup_of_a_batch_that_a_source_has_left_behind_says_so(start: Start, tmp_path: Path) -> None:
+    cluster = start(1)
+    step = (
+        f"http://{cluster.nodes[0]['http']}/v1/graphs/compat/updates?source=offers&source_version=0&source_position=1"
+    )
+    # It has no updates, so no checkpoint can put batch 0 out of reach.
+    eventually("its receipt", lambda: urllib3.request("POST", step, headers={"Content-Type": "text/csv"}).status == 200)
+    warning = b"lacks the positions of the sources of compat"
+    assert warning in cluster.run("backup", tmp_path / "early", "--batch", 0).stderr
+    assert warning not in cluster.run("backup", tmp_path / "now").stderr
+    cluster.run("drop", "compat")
+    assert warning in cluster.run("restore", tmp_path / "early").stderr
+
+
 def test_parts_get_names_of_their_own_on_a_store_that_ignores_conditions(
     cluster: Cluster, client: Client, bucket: Path
 ) -> None:

@@ -73,6 +73,9 @@ pub struct Contents {
     /// How many further parts each hold the position of one of its sources.
     #[serde(default)]
     pub sources: u64,
+    /// Whether it had sources whose positions at the backup's batch were no longer known.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_sources: bool,
     /// How many edges the cluster said that it had.
     pub edges: u64,
     /// The digest that the cluster gave for it, in hex.

@@ -228,11 +228,12 @@ impl Source {
             let early = early.into_iter().map(Some).chain(std::iter::repeat_with(|| None));
             let each =
                 chosen.iter().zip(jobs).zip(early).zip(positions).map(async |(((&it, job), early), positions)| {
-                    let (found, contents, claims) = match early.filter(|&(found, ..)| found == job) {
+                    let (found, mut contents, claims) = match early.filter(|&(found, ..)| found == job) {
                         Some(early) => early,
                         None => self.describe(it, job).await?,
                     };
                     ensure!(found == job, Missed(format!("batch {job}, which is no longer readable")));
+                    contents.lacks_sources = positions.is_none();
                     Ok((contents, claims, positions.unwrap_or_default()))
                 });
             Ok((batch, try_join_all(each).await?))
@@ -352,6 +353,7 @@ impl Source {
             parts: 0,
             claim_parts: 0,
             sources: 0,
+            lacks_sources: false,
             claims: claims.len() as u64,
             edges,
             graph_digest: format!("{graph_digest:016x}"),

@@ -99,5 +99,12 @@ fn report(deed: &str, manifest: &Manifest) {
     for contents in &manifest.graphs {
         let claims = if contents.claims > 0 { format!(", {} claims", contents.claims) } else { String::new() };
         say!("{}: {} edges{claims}, digest {}", contents.graph, contents.edges, contents.graph_digest);
+        if contents.lacks_sources {
+            remark!(
+                "warning: the backup lacks the positions of the sources of {}, which had moved on from that batch. \
+                 A connector would start afresh on it. A backup without --batch has them",
+                contents.graph
+            );
+        }
     }
 }
