@@ -26,6 +26,10 @@ use roundhouse_rounds::{Need, Outcome, Ramp, Setup, Slope};
 
 use crate::Summary;
 
+/// No graph has more edges. A job counts in 31 bits, and its largest count is the length of the order's line, which is
+/// one for each vertex and two for each edge. Its lists have three hops for an edge at most.
+const EDGES_MAX: u64 = 500_000_000;
+const _: () = assert!(4 * EDGES_MAX < 1 << 31);
 /// What a cell needs for an edge and for a vertex.
 const NEEDED_EDGE_BYTES: u64 = 100;
 const NEEDED_VERTEX_BYTES: u64 = 54;
@@ -94,6 +98,8 @@ pub(crate) struct Room {
     /// What is comfortable: at first, and for an edge over all cells.
     base_bytes: u64,
     edge_bytes: u64,
+    /// The least that an edge counts for over all cells, so that [`EDGES_MAX`] fill them however large they are.
+    edge_bytes_min: u64,
     /// All that a node has to give, and whether no other cell wants any of it.
     node_bytes: u64,
     is_alone: bool,
@@ -109,13 +115,15 @@ impl Room {
             2..16 => FEW_CELLS_SPREAD_BYTES.max(cells * FEW_CELLS_GATHERED_BYTES),
             16.. => EDGE_BYTES + cells.saturating_sub(20) * CORE_BYTES,
         };
+        let edge_bytes_min = setup.cell_bytes_max.saturating_mul(cells).div_ceil(EDGES_MAX);
         let empty_bytes = (EMPTY_BYTES_MIN + (cells - 1) * EMPTY_BYTES_PER_CELL).min(EMPTY_BYTES_MAX);
         let base_bytes = ((cells - 1) * START_BYTES_PER_CELL).min(setup.cell_bytes_max / 8).max(empty_bytes);
         Self {
             cells,
             empty_bytes,
             base_bytes,
-            edge_bytes,
+            edge_bytes: edge_bytes.max(edge_bytes_min),
+            edge_bytes_min,
             node_bytes: setup.cell_bytes_max,
             is_alone: false,
             others_bytes: 0,
@@ -166,11 +174,12 @@ impl Room {
 
     /// The most that is needed for an edge, over all cells.
     fn needed_edge_bytes(&self) -> u64 {
-        if self.cells == 1 { LONE_CELL_EDGE_BYTES } else { EDGE_BYTES }
+        self.edge_bytes_min.max(if self.cells == 1 { LONE_CELL_EDGE_BYTES } else { EDGE_BYTES })
     }
 
     fn needed_bytes(&self, shape: Shape) -> u64 {
-        self.empty_bytes + shape.load_bytes_max.min(shape.edges * self.needed_edge_bytes())
+        let load_bytes = shape.load_bytes_max.min(shape.edges * self.needed_edge_bytes());
+        self.empty_bytes + load_bytes.max(shape.edges * self.edge_bytes_min / self.cells)
     }
 
     pub fn bytes(&self, shape: Shape) -> usize {
@@ -246,6 +255,29 @@ mod tests {
                         claim_bytes > node_bytes || room.bytes(shape.after(inserts, room.cells)) as u64 <= claim_bytes;
                     assert!(is_kept, "{room:?}, {shape:?} and {inserts} inserts");
                 }
+            }
+        }
+    }
+
+    /// The log refuses an insert that would take a claim past the size that the cells were made for.
+    #[test]
+    fn no_memory_lets_a_graph_have_more_edges_than_its_counts_hold() {
+        let grids = [(1, 1), (1, 3), (4, 5), (7, 7), (20, 20)];
+        for (node_bytes, (rows, columns)) in (26..44).flat_map(|log| grids.map(|grid| (1 << log, grid))) {
+            let grid = Grid::new(rows, columns);
+            let room = Room::new(Setup { seed: 1, grid, cell_bytes_max: node_bytes, epsilon_thousandths: 100 });
+            let dense = |edges| Shape { edges, vertices: 0, load_bytes_max: Shape::load_bytes(edges, 0) / room.cells };
+            for room in [room, room.on_own_nodes(), room.on_shared_nodes(node_bytes, node_bytes / 2)] {
+                let claim_bytes = |edges, inserts| {
+                    room.outcome(&Summary::default(), dense(edges)).need().claim_bytes(room.growth_bytes(inserts))
+                };
+                for edges in [0, 1_000, EDGES_MAX / 2, EDGES_MAX, EDGES_MAX + 1] {
+                    assert!(claim_bytes(edges, EDGES_MAX + 1 - edges) > node_bytes, "{room:?} with {edges} edges");
+                    let inserts = EDGES_MAX / 100;
+                    let (after_bytes, claim_bytes) = (room.bytes(dense(edges + inserts)), claim_bytes(edges, inserts));
+                    assert!(after_bytes as u64 <= claim_bytes, "{room:?} with {edges} edges");
+                }
+                assert!(node_bytes < 1 << 37 || claim_bytes(EDGES_MAX / 100 * 99, 0) <= node_bytes, "{room:?}");
             }
         }
     }
