@@ -21,6 +21,9 @@ pub const RANKS_MAX: usize = 10_000;
 /// How many entries of the view one vertex takes.
 pub const ENTRIES_PER_RANK: usize = 2;
 
+/// So many of a score's last bits are left by the order in which it was added up, and not by the graph.
+const NOISY_BITS: u32 = 10;
+
 /// A vertex with its score. The better of two is the lesser: the higher score, and then the lower id.
 #[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
 #[repr(C)]
@@ -70,7 +73,7 @@ impl Best {
         // An estimate may pass 1, which no score does.
         let score = score.min(1.0);
         // Sums that are equal on paper differ in their last bits. Dropping those lets such scores go by id.
-        let score = f64::from_bits((score.to_bits() + (1 << 9)) >> 10 << 10);
+        let score = f64::from_bits((score.to_bits() + (1 << (NOISY_BITS - 1))) >> NOISY_BITS << NOISY_BITS);
         if score <= 0.0 {
             return;
         }
@@ -98,6 +101,13 @@ impl Best {
     /// The best first.
     pub fn into_ranking(self) -> Vec<Ranked> {
         let mut ranking = self.0.into_sorted_vec();
+        // Two equal sums can lie on both sides of the point where rounding turns, so the nearest neighbours are equal too.
+        let are_equal = |a: &Ranked, b: &Ranked| a.score.to_bits() - b.score.to_bits() <= 2 << NOISY_BITS;
+        for equals in ranking.chunk_by_mut(are_equal) {
+            let score = equals[0].score;
+            equals.iter_mut().for_each(|ranked| ranked.score = score);
+            equals.sort_unstable();
+        }
         ranking.shrink_to_fit();
         ranking
     }

@@ -103,6 +103,23 @@ fn equal_scores_go_by_id() {
     }
 }
 
+/// The sums of mirror images are added up in different orders, and so differ in their last bits.
+#[test]
+fn so_do_those_of_mirror_images_in_a_grid() {
+    for (side, columns) in [(24, 1), (30, 3), (33, 2), (47, 4), (64, 3)] {
+        let top = Rig::new(measure(1, columns, 1)).run(&inserts(routes::grid((side * side) as usize, 1, 1))).top;
+        let mut scores = vec![0.0; top.len()];
+        top.iter().for_each(|ranked| scores[ranked.vertex as usize] = ranked.score);
+        for (at, score) in (0..).zip(&scores) {
+            let (row, column): (u64, u64) = (at / side, at % side);
+            for image in [column * side + row, row * side + side - 1 - column] {
+                assert_eq!(*score, scores[image as usize], "{at} and {image} in a grid of {side}");
+            }
+        }
+        assert!(top.is_sorted());
+    }
+}
+
 /// Deletions reserve nothing, so there is no room to gather the dense part in memory.
 #[test]
 fn a_dense_graph_is_gathered_in_the_least_room_even_if_deletions_made_it_small() {
