@@ -1,6 +1,6 @@
 # On a large grid of equal weights, `error_bound` is far above the best score (open)
 
-**How it showed.** 1,000 × 1,000 on twelve nodes: a best score of 0.0015, and a bound of 0.065 from 108 sources. It now gets fewer. The real error is a
+**How it showed.** 1,000 × 1,000 on twelve nodes: a best score of 0.0015, and a bound of 0.065 from 108 sources. It now gets 64, for 0.11. The real error is a
 small part of the score. The result is marked `rough`, so nothing is false, but no rank is proved.
 
 **Cause.** A hundred sources miss a thirtieth of the vertices 3 times in 100. Such a part could give one vertex twice its share, so the bound

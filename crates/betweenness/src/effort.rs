@@ -10,6 +10,15 @@ const CELLS_COUNTED_MAX: u64 = 20;
 /// as many. It counts at least the second number, and each cell twice at most.
 const EDGES_OF_ONE_COUNTED_CELL: u64 = 690_000;
 const WHOLE_CELLS_COUNTED_MIN: u64 = 4;
+/// That is cut to fit the dearest jobs, those of large small worlds. Up to so many edges, a graph costs next to nothing to
+/// gather. It counts one cell for the second number of them, and at least the third.
+const SMALL_EDGES_MAX: u64 = 200_000;
+const SMALL_EDGES_PER_COUNTED_CELL: u64 = 50_000;
+const SMALL_CELLS_COUNTED_MIN: u64 = 6;
+/// A larger graph is a *map* if no more of its hops are far. Its scores are close together, so its ranks suffer most from a
+/// small sample. It counts at least the second number of cells.
+const MAP_FAR_PERCENT_MAX: u64 = 3;
+const MAP_CELLS_COUNTED_MIN: u64 = 8;
 /// A graph has hubs if some vertex has more edges.
 const USUAL_DEGREE_MAX: usize = 32;
 
@@ -57,18 +66,23 @@ impl Effort {
         }
     }
 
-    /// How many visits each of `cells` may spend on a graph of `edges` that is searched as it is.
-    pub(crate) fn visits_on_whole_graph(self, edges: u64, cells: u64) -> u64 {
-        let counted = cells_counted_for(edges).max(WHOLE_CELLS_COUNTED_MIN.min(cells));
-        self.visits_per_cell * counted.min(2 * cells) / cells
+    /// How many visits each of `cells` may spend on a `graph` that is searched as it is.
+    pub(crate) fn visits_on_whole_graph(self, graph: Whole, cells: u64) -> u64 {
+        let counted_min = match graph.edges {
+            _ if graph.pays_for_far_hops() => WHOLE_CELLS_COUNTED_MIN.min(cells),
+            ..=SMALL_EDGES_MAX => SMALL_CELLS_COUNTED_MIN.min(cells).max(graph.edges / SMALL_EDGES_PER_COUNTED_CELL),
+            _ => MAP_CELLS_COUNTED_MIN,
+        };
+        self.visits_per_cell * cells_counted_for(graph.edges).max(counted_min).min(2 * cells) / cells
     }
 
-    /// The same for pairs, where `far_percent` of the hops wait for main memory and so make a step take twice as long.
+    /// The same for pairs, where a far hop makes a step take twice as long.
     ///
     /// That is charged only to the work that any graph gets. What a large one gets besides was measured with such steps.
-    pub(crate) fn visits_on_pairs(self, edges: u64, cells: u64, far_percent: u64) -> u64 {
-        let by_size = self.visits_per_cell * cells_counted_for(edges).min(2 * cells) / cells;
-        by_size.max(self.visits_on_whole_graph(edges, cells) * 100 / (100 + far_percent))
+    pub(crate) fn visits_on_pairs(self, graph: Whole, cells: u64) -> u64 {
+        let by_size = self.visits_per_cell * cells_counted_for(graph.edges).min(2 * cells) / cells;
+        let far_percent = if graph.pays_for_far_hops() { graph.far_percent } else { 0 };
+        by_size.max(self.visits_on_whole_graph(graph, cells) * 100 / (100 + far_percent))
     }
 
     /// How many samples to try first. A graph of middling size has the room and the time for twice as many.
@@ -90,39 +104,78 @@ impl Effort {
     }
 }
 
+/// What the work on a graph that is searched as it is depends on.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Whole {
+    pub edges: u64,
+    /// How many of a hundred hops lead far away in the numbering, and so wait for main memory.
+    pub far_percent: u64,
+}
+
+impl Whole {
+    /// Whether it is a large small world.
+    pub fn pays_for_far_hops(self) -> bool {
+        self.edges > SMALL_EDGES_MAX && self.far_percent > MAP_FAR_PERCENT_MAX
+    }
+}
+
 fn cells_counted_for(edges: u64) -> u64 {
     edges.saturating_pow(2) / EDGES_OF_ONE_COUNTED_CELL.pow(2)
 }
 
 /// From so many cells on, more of them spend no more visits on a graph of `edges` that is searched as it is.
 pub(crate) fn useful_cells_max(edges: u64) -> u64 {
-    cells_counted_for(edges).div_ceil(2).max(WHOLE_CELLS_COUNTED_MIN)
+    let least = if edges <= SMALL_EDGES_MAX { SMALL_CELLS_COUNTED_MIN } else { WHOLE_CELLS_COUNTED_MIN };
+    cells_counted_for(edges).div_ceil(2).max(least)
 }
 
 #[cfg(test)]
 mod tests {
-    use super::{Effort, useful_cells_max};
+    use super::{Effort, Whole, useful_cells_max};
+
+    /// The visits of all cells together.
+    fn millions(edges: u64, far_percent: u64, cells: u64) -> u64 {
+        (Effort::USUAL.visits_on_whole_graph(Whole { edges, far_percent }, cells) * cells).div_ceil(1_000_000)
+    }
+
+    /// The visits of one cell.
+    fn millions_on_pairs(edges: u64, far_percent: u64, cells: u64) -> u64 {
+        Effort::USUAL.visits_on_pairs(Whole { edges, far_percent }, cells) / 1_000_000
+    }
 
     #[test]
     fn cells_are_called_useful_for_just_as_long_as_they_add_work() {
-        for edges in [5_000, 800_000, 2_000_000, 4_400_000, 6_000_000] {
-            let millions = |cells| (Effort::USUAL.visits_on_whole_graph(edges, cells) * cells).div_ceil(1_000_000);
-            let most = useful_cells_max(edges);
-            assert!(millions(most - 1) < millions(most) && millions(most) == millions(300), "{edges} edges");
+        for edges in [5_000, 200_000, 200_001, 800_000, 2_000_000, 4_400_000, 6_000_000] {
+            for far_percent in [0, 50] {
+                let (millions, most) = (|cells| millions(edges, far_percent, cells), useful_cells_max(edges));
+                assert!(millions(most - 1) < millions(most) && millions(most) == millions(300), "{edges} edges");
+            }
         }
     }
 
+    /// The first is the checker's `--worlds 800000`, with 39 far hops in a hundred.
     #[test]
     fn the_work_of_a_job_follows_the_graph_and_not_the_cells() {
-        let millions = |edges, cells| (Effort::USUAL.visits_on_whole_graph(edges, cells) * cells).div_ceil(1_000_000);
-        assert_eq!([3, 4, 12, 64].map(|cells| millions(800_000, cells)), [300, 400, 400, 400]);
-        assert_eq!([3, 20, 64].map(|cells| millions(4_400_000, cells)), [600, 4_000, 4_000]);
+        for far_percent in [4, 39, 100] {
+            assert_eq!([3, 4, 12, 64].map(|cells| millions(800_000, far_percent, cells)), [300, 400, 400, 400]);
+        }
+        for far_percent in [0, 100] {
+            assert_eq!([3, 20, 64].map(|cells| millions(4_400_000, far_percent, cells)), [600, 4_000, 4_000]);
+        }
+    }
+
+    /// The checker's `full-of-routes` ends with about 60 far hops in a hundred.
+    #[test]
+    fn pairs_pay_for_far_hops_unless_the_graph_is_large() {
+        assert_eq!([25, 60, 100].map(|far| millions_on_pairs(700_000, far, 3)), [80, 62, 50]);
+        assert_eq!([0, 100].map(|far| millions_on_pairs(4_400_000, far, 20)), [200; 2]);
     }
 
     #[test]
-    fn pairs_pay_for_far_hops_unless_the_graph_is_large() {
-        let millions = |edges, cells, far| Effort::USUAL.visits_on_pairs(edges, cells, far) / 1_000_000;
-        assert_eq!([0, 60, 100].map(|far| millions(700_000, 3, far)), [100, 62, 50]);
-        assert_eq!([0, 100].map(|far| millions(4_400_000, 20, far)), [200; 2]);
+    fn small_graphs_and_maps_do_not_pay_for_the_haste_of_large_small_worlds() {
+        assert_eq!([1, 3, 12].map(|cells| millions(40_000, 0, cells)), [100, 300, 600]);
+        assert_eq!([1, 3, 12].map(|cells| millions(200_000, 40, cells)), [200, 400, 600]);
+        assert_eq!([1, 3, 12].map(|cells| millions_on_pairs(200_000, 40, cells)), [200, 133, 50]);
+        assert_eq!([1, 3, 12].map(|cells| millions(680_000, 0, cells)), [200, 600, 800]);
     }
 }

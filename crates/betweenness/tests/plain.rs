@@ -175,6 +175,15 @@ fn a_job_on_a_middling_small_world_does_no_more_work_for_having_many_cells() {
     assert!(many <= few && (32..48).contains(&few), "{few} and {many} sources");
 }
 
+/// The effort is cut to a twentieth. A source takes 560,000 visits on this grid, so a cell's share pays for nine.
+#[test]
+fn a_map_has_twice_the_work_of_a_small_world() {
+    let effort = Effort { visits_per_cell: Effort::USUAL.visits_per_cell / 20, sources_min: 1, ..SOURCES };
+    let mut rig = Rig::new(measure(1, 3, 1).on_own_nodes().with_effort(effort));
+    let summary = rig.run(&inserts(routes::grid(120_000, 1, 1))).summary;
+    assert!((48..56).contains(&summary.samples), "{summary:?}");
+}
+
 /// Expected to fail: see the README's known issues.
 ///
 /// It is a grid of a million vertices on twelve cells, with the vertices and the effort both cut to a sixteenth.

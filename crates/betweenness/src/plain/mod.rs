@@ -31,6 +31,7 @@ use self::sources::{Scaling, Search};
 use crate::allowance::Allowance;
 use crate::census::Censuses;
 use crate::directory::Ends;
+use crate::effort::Whole;
 use crate::estimate::{EXACT_VERTICES_MAX, Estimate};
 use crate::layout::Layout;
 use crate::link::Link;
@@ -115,16 +116,20 @@ impl<'a> Plain<'a> {
         [first, (first + 1 + coin.below(2 * at + 1, vertices - 1)) % vertices].map(|vertex| vertex as u32)
     }
 
+    fn whole(&self, graph: &Reduced) -> Whole {
+        Whole { edges: self.edges as u64, far_percent: 100 * graph.far_hops / graph.kept.hops.len().max(1) as u64 }
+    }
+
     /// How many visits each cell may spend.
-    fn visits(&self) -> u64 {
-        self.layout.effort.visits_on_whole_graph(self.edges as u64, self.layout.cells as u64)
+    fn visits(&self, graph: &Reduced) -> u64 {
+        self.layout.effort.visits_on_whole_graph(self.whole(graph), self.layout.cells as u64)
     }
 
     /// Whether pairs would tell more than sources for the same work. All cells come to the same answer.
     fn are_pairs_cheap(&self, graph: &mut Reduced, memory: &Memory) -> Result<bool> {
         let (Layout { cells, effort, .. }, source_visits) = (self.layout, graph.source_visits());
         // The error of sources vanishes as they come to be all the vertices.
-        if self.visits() * cells as u64 / source_visits >= self.vertices as u64 / 2 || effort.pairs_max == 0 {
+        if self.visits(graph) * cells as u64 / source_visits >= self.vertices as u64 / 2 || effort.pairs_max == 0 {
             return Ok(false);
         }
         graph.kept.refit(60)?;
@@ -147,8 +152,7 @@ impl<'a> Plain<'a> {
         let mut moments = Paged::<Moments>::new(self.vertices, Access::Random, memory, 100)?;
         let (mut count, mut abandoned, count_max) = (0, 0, effort.pairs_max.div_ceil(cells as u64));
         let spent = |meeting: &Meeting| meeting.steps * VISITS_PER_STEP + memory.transfers() * VISITS_PER_TRANSFER;
-        let far_percent = 100 * graph.far_hops / graph.kept.hops.len().max(1) as u64;
-        let spent_max = spent(&meeting) + effort.visits_on_pairs(self.edges as u64, cells as u64, far_percent);
+        let spent_max = spent(&meeting) + effort.visits_on_pairs(self.whole(&graph), cells as u64);
         while count < TRIAL_PAIRS || (count < count_max && spent(&meeting) < spent_max) {
             memory.ensure_wanted()?;
             if meeting.run(&mut graph, self.pair(me, count))? {
@@ -172,9 +176,10 @@ impl<'a> Plain<'a> {
     ) -> Result<(Paged<Moments>, Drawn)> {
         let (Layout { me, cells, effort, .. }, vertices) = (self.layout, self.vertices as u64);
         // A far hop waits for main memory, which takes as long as a whole visit does on a map.
-        let source_visits = graph.source_visits() + graph.far_hops;
+        let far_visits = if self.whole(&graph).pays_for_far_hops() { graph.far_hops } else { 0 };
+        let (source_visits, visits_max) = (graph.source_visits() + far_visits, self.visits(&graph));
         let mut search = Search::new(graph, memory)?;
-        let affordable = |visits: u64| (self.visits() / visits).max(1) * cells as u64;
+        let affordable = |visits: u64| (visits_max / visits).max(1) * cells as u64;
         let is_exact = vertices <= EXACT_VERTICES_MAX || affordable(source_visits) >= vertices;
         let mut sources = evenly_spread(vertices, self.coin).enumerate().skip(me).step_by(cells);
         let mut count = vertices;
