@@ -5,7 +5,7 @@
 **Cause.** A node held the whole saved state in memory to write a cut point, to move the cut there, to check the cut, and for each follower that
 it sent the cut to. These overlap, so there were several copies beside the ledger itself.
 
-**Fix.** The state is written, checked, moved and sent in pieces. Only a node that starts, or takes in another's state, still holds a whole copy. The same run peaks at 23.3 with the dev profile's larger program.
+**Fix.** The state is written, checked, moved and sent in pieces. [So it is now loaded](bug-second-ledger-while-loading.md). The same run peaks at 23.3 with the dev profile's larger program.
 
 **Cost.** A cut that is moved or sent is read twice, the second time from the page cache.
 

@@ -92,7 +92,9 @@ async fn live(
     }
     copy.recall(saved);
     // The state goes back first: what it has applied says nothing about this copy's entries.
-    node.load(&copy.read_cut().await?).map_err(|error| copy.spoil(error))?;
+    let cut = copy.open_cut().await?;
+    node.load(cut.whole.point.id, cut.body.as_ref()).map_err(|error| copy.spoil(error))?;
+    drop(cut);
     copy.name(node.state.history().filter(|_| copy.cut_index() > 0));
     // Others may need this node's report in order to start, so it gives one even while it rests.
     node.life.lock().copy = Some(copy.clone());

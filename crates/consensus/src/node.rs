@@ -10,6 +10,7 @@ use roundhouse_model::{Generation, NodeId};
 use tokio::sync::{Notify, watch};
 
 use crate::contacts::Contacts;
+use crate::copy::files::Body;
 use crate::copy::{LocalCopy, Outline, Point, Saved};
 use crate::pieces::Assembly;
 use crate::recovery::rule::Floor;
@@ -127,11 +128,17 @@ impl Node {
         }
     }
 
-    /// Puts a saved state in place of the current one.
-    pub fn load(&self, saved: &Saved) -> io::Result<()> {
-        let unreadable = |error| io::Error::other(format!("the saved state does not decode: {error}"));
-        self.state.load(&saved.state).map_err(unreadable)?;
-        self.set_applied(saved.point.id);
+    /// Puts the state that was `saved` after the entry `id` in place of the current one. The origin's has no file.
+    ///
+    /// It reads on the event loop, as nobody may look meanwhile. The file has just been written or checked, so it is in the page
+    /// cache. After an error the state is the origin's, and the node's life must end.
+    pub fn load(&self, id: EntryId, saved: Option<&Body>) -> io::Result<()> {
+        let origin = &self.origin.state;
+        match saved {
+            Some(saved) => self.state.load(origin, &mut saved.pieces())?,
+            None => self.state.load(origin, &mut std::iter::once(Ok(origin.clone())))?,
+        }
+        self.set_applied(id);
         Ok(())
     }
 }

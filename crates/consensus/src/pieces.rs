@@ -1,9 +1,14 @@
 //! A saved state on its way to another node. It goes in pieces, so that no size can keep a node from catching up.
 
+use std::io;
+use std::sync::Arc;
+
 use bytes::Bytes;
+use roundhouse_host::{Disk, File};
 use serde::{Deserialize, Serialize};
 
-use crate::copy::{Point, Saved};
+use crate::copy::Point;
+use crate::copy::files::Body;
 
 /// Small, as a piece is held several times over on its way, and heartbeats queue behind it.
 pub(crate) const PIECE_BYTES: usize = 512 << 10;
@@ -24,16 +29,17 @@ pub(crate) struct Whole {
     pub checksum: u32,
 }
 
-/// The pieces that have come so far.
+/// The pieces that have come so far. They wait on the disk, since the node still has its own state in memory.
 #[derive(Default)]
 pub(crate) struct Assembly {
-    whole: Option<Whole>,
-    bytes: Vec<u8>,
+    begun: Option<(Whole, Arc<dyn File>)>,
+    len_bytes: usize,
+    crc: crc32fast::Hasher,
 }
 
 /// What came of a piece.
 pub(crate) enum Added {
-    Done(Saved),
+    Done(Point, Body),
     WantsMore,
     /// It does not follow the last one. The sender must begin again.
     Stray,
@@ -42,25 +48,28 @@ pub(crate) enum Added {
 impl Assembly {
     /// Where the next piece begins.
     pub fn len_bytes(&self) -> usize {
-        self.bytes.len()
+        self.len_bytes
     }
 
-    pub fn add(&mut self, Piece { whole, offset, bytes }: Piece) -> Added {
+    /// After an error the sender must begin again.
+    pub fn add(&mut self, disk: &dyn Disk, Piece { whole, offset, bytes }: Piece) -> io::Result<Added> {
         if offset == 0 {
-            *self = Self { whole: Some(whole.clone()), bytes: Vec::new() };
+            *self = Self { begun: Some((whole.clone(), disk.scratch()?)), ..Self::default() };
         }
-        if self.whole.as_ref() != Some(&whole) || offset != self.bytes.len() {
-            return Added::Stray;
+        let Some((_, file)) = self.begun.take_if(|(begun, _)| *begun == whole && offset == self.len_bytes) else {
+            return Ok(Added::Stray);
+        };
+        file.append(&bytes)?;
+        self.crc.update(&bytes);
+        self.len_bytes += bytes.len();
+        if self.len_bytes < whole.len_bytes {
+            self.begun = Some((whole, file));
+            return Ok(Added::WantsMore);
         }
-        if self.bytes.try_reserve_exact(whole.len_bytes.saturating_sub(offset)).is_err() {
-            return Added::Stray;
-        }
-        self.bytes.extend_from_slice(&bytes);
-        if self.bytes.len() < whole.len_bytes {
-            return Added::WantsMore;
-        }
-        let state = Bytes::from(std::mem::take(self).bytes);
-        let is_sound = crc32fast::hash(&state) == whole.checksum;
-        if is_sound { Added::Done(Saved { point: whole.point, state }) } else { Added::Stray }
+        let Self { len_bytes, crc, .. } = std::mem::take(self);
+        Ok(match crc.finalize() == whole.checksum {
+            true => Added::Done(whole.point, Body::of(file, len_bytes, whole.checksum)),
+            false => Added::Stray,
+        })
     }
 }

@@ -78,10 +78,12 @@ async fn vote(node: Arc<Node>, AskVote { request, is_trial }: AskVote) -> Option
 }
 
 async fn install(node: Arc<Node>, Install { vote, piece }: Install) -> Option<Installed> {
-    let (raft, added) = (node.life().raft?, node.incoming_cut.lock().add(piece));
-    match added {
-        Added::Done(saved) => {
-            let snapshot = crate::raft::snapshot(saved.point, saved.state);
+    let life = node.life();
+    let (raft, copy) = (life.raft?, life.copy?);
+    let added = node.incoming_cut.lock().add(&**node.host.disk(), piece);
+    match added.map_err(|error| copy.spoil(error)).ok()? {
+        Added::Done(point, state) => {
+            let snapshot = crate::raft::snapshot(point, Some(state));
             raft.install_full_snapshot(vote, snapshot).await.ok().map(Installed::Wholly)
         }
         Added::WantsMore => Some(Installed::Partly),

@@ -2,8 +2,9 @@
 
 use std::io::{self, Write};
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use parking_lot::RwLock;
+use postcard::de_flavors;
 use postcard::ser_flavors::Flavor;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -18,6 +19,8 @@ const BUFFER_BYTES: usize = 64 << 10;
 /// Its readers may still need entries that it has already applied, so it says itself where the log may be cut. The log
 /// saves the state at every *cut point*, and when one of those becomes the *cut*, that saved state replaces the entries
 /// through it. A node that restarts, or that is sent the saved state, applies everything after the cut again.
+///
+/// It is decoded from a stream, so its fields must ask for owned strings and bytes, as `String` and `Bytes` do.
 pub trait StateMachine: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// What an entry holds.
     type Command: Serialize + DeserializeOwned + Send + Sync + 'static;
@@ -49,8 +52,12 @@ pub(crate) trait AnyStateMachine: Send + Sync {
     fn save(&self) -> Bytes;
     /// The same bytes, but never all in memory.
     fn save_to(&self, out: &mut dyn Write) -> io::Result<()>;
-    fn load(&self, saved: &[u8]) -> postcard::Result<()>;
+    /// Becomes the small state `first`, so that there are never two large ones, and then the `saved` one if that is sound.
+    fn load(&self, first: &[u8], saved: Pieces) -> io::Result<()>;
 }
+
+/// The bytes of a saved state. An error may follow the last, and then none of them can be trusted.
+pub(crate) type Pieces<'a> = &'a mut dyn Iterator<Item = io::Result<Bytes>>;
 
 /// What came of one command.
 pub(crate) struct Applied {
@@ -80,8 +87,69 @@ impl<M: StateMachine> AnyStateMachine for RwLock<M> {
         postcard::serialize_with_flavor(&*self.read(), spill).expect("it is plain data")
     }
 
-    fn load(&self, saved: &[u8]) -> postcard::Result<()> {
-        postcard::from_bytes(saved).map(|state| *self.write() = state)
+    fn load(&self, first: &[u8], saved: Pieces) -> io::Result<()> {
+        let undecodable = |error| io::Error::other(format!("the saved state does not decode: {error}"));
+        let mut state = self.write();
+        *state = postcard::from_bytes(first).map_err(undecodable)?;
+        let mut input = postcard::Deserializer::from_flavor(Unspill::of(saved));
+        let decoded = M::deserialize(&mut input);
+        input.finalize().map_err(undecodable)??;
+        *state = decoded.map_err(undecodable)?;
+        Ok(())
+    }
+}
+
+/// Reads what is to be decoded a piece at a time. Postcard's own reader would not say why a disk has failed either.
+struct Unspill<'a> {
+    pieces: Pieces<'a>,
+    unread: Bytes,
+    /// The last string or bytes that were asked for.
+    taken: Vec<u8>,
+    outcome: io::Result<()>,
+}
+
+impl<'a> Unspill<'a> {
+    fn of(pieces: Pieces<'a>) -> Self {
+        Self { pieces, unread: Bytes::new(), taken: Vec::new(), outcome: Ok(()) }
+    }
+
+    /// Makes sure that something is unread.
+    fn fill(&mut self) -> postcard::Result<()> {
+        while self.unread.is_empty() {
+            self.unread = Bytes::new();
+            let piece = self.pieces.next().and_then(|piece| piece.map_err(|error| self.outcome = Err(error)).ok());
+            self.unread = piece.ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
+        }
+        Ok(())
+    }
+}
+
+impl<'de> de_flavors::Flavor<'de> for Unspill<'de> {
+    type Remainder = io::Result<()>;
+    type Source = ();
+
+    fn pop(&mut self) -> postcard::Result<u8> {
+        self.fill().map(|()| self.unread.get_u8())
+    }
+
+    fn try_take_n(&mut self, _: usize) -> postcard::Result<&'de [u8]> {
+        Err(postcard::Error::WontImplement)
+    }
+
+    fn try_take_n_temp<'a>(&'a mut self, len_bytes: usize) -> postcard::Result<&'a [u8]>
+    where
+        'de: 'a,
+    {
+        self.taken.clear();
+        while let missing_bytes @ 1.. = len_bytes - self.taken.len() {
+            self.fill()?;
+            self.taken.extend_from_slice(&self.unread.split_to(missing_bytes.min(self.unread.len())));
+        }
+        Ok(&self.taken)
+    }
+
+    fn finalize(self) -> postcard::Result<io::Result<()>> {
+        Ok(self.outcome.and_then(|()| self.pieces.filter_map(Result::err).next().map_or(Ok(()), Err)))
     }
 }
 
@@ -145,6 +213,24 @@ mod tests {
         fn cut(&self) -> u64 {
             0
         }
+    }
+
+    #[test]
+    fn a_state_is_loaded_from_pieces_of_any_size_and_never_from_doubtful_ones() {
+        let large = || RwLock::new(Large((0..20_000).collect(), (0..100_000).map(|at| at as u8).collect()));
+        let (saved, first) = (large().save(), RwLock::new(Large(vec![1], Bytes::new())).save());
+        let pieces = |len_bytes| saved.chunks(len_bytes).map(|piece| Ok(saved.slice_ref(piece)));
+        for len_bytes in [1, 7, 4096, saved.len()] {
+            let state = RwLock::new(Large(vec![2], Bytes::new()));
+            state.load(&first, &mut pieces(len_bytes)).unwrap();
+            assert!(state.save() == saved);
+        }
+        for sound_count in [0, 3, saved.len().div_ceil(4096)] {
+            let (state, failure) = (large(), Err(io::ErrorKind::InvalidData.into()));
+            let error = state.load(&first, &mut pieces(4096).take(sound_count).chain([failure])).unwrap_err();
+            assert!(error.kind() == io::ErrorKind::InvalidData && state.save() == first);
+        }
+        assert!(large().load(&first, &mut pieces(4096).take(3)).is_err());
     }
 
     struct Writes(Vec<Vec<u8>>);

@@ -1,7 +1,6 @@
 //! The saved states: the one at the cut, and those at later cut points. They are large, so they stay on the disk.
 //!
-//! They are written, checked, copied and sent a piece at a time. Several of those may be under way at once, and a small node has no
-//! memory for a whole state each.
+//! They are written, checked, copied, sent and loaded a piece at a time, as a small node has no memory for a second state.
 
 use std::io;
 use std::sync::Arc;
@@ -18,7 +17,7 @@ use crate::types::{ORIGIN, damaged};
 pub(crate) struct OpenCut {
     pub whole: Whole,
     /// The state before any entry has no file.
-    body: Option<Body>,
+    pub body: Option<Body>,
 }
 
 impl LocalCopy {
@@ -32,17 +31,6 @@ impl LocalCopy {
         self.memory.lock().cut.id.index
     }
 
-    /// The state at the cut.
-    pub async fn read_cut(self: &Arc<Self>) -> io::Result<Saved> {
-        let _alone = self.saving_cut.lock().await;
-        let cut = self.cut();
-        if cut.id == ORIGIN {
-            return Ok(self.origin.clone());
-        }
-        let (point, state) = self.read_saved(files::CUT.to_owned(), files::read, move |point| *point == cut).await?;
-        Ok(Saved { point, state })
-    }
-
     /// Checks the state at the cut, and leaves it on the disk.
     pub async fn open_cut(self: &Arc<Self>) -> io::Result<OpenCut> {
         let _alone = self.saving_cut.lock().await;
@@ -52,7 +40,7 @@ impl LocalCopy {
             let whole = Whole { point, len_bytes: state.len(), checksum: crc32fast::hash(&state) };
             return Ok(OpenCut { whole, body: None });
         }
-        let (point, body) = self.read_saved(files::CUT.to_owned(), files::open, move |point| *point == cut).await?;
+        let (point, body) = self.read_saved(files::CUT.to_owned(), move |point| *point == cut).await?;
         Ok(OpenCut { whole: Whole { point, len_bytes: body.len_bytes(), checksum: body.checksum }, body: Some(body) })
     }
 
@@ -79,21 +67,13 @@ impl LocalCopy {
         Ok(())
     }
 
-    /// Moves the cut to `saved`, unless it is further already.
-    pub async fn save_cut(self: &Arc<Self>, saved: Saved) -> io::Result<()> {
-        self.move_cut(saved.point, move |disk, point| files::replace(disk, files::CUT, point, &saved.state)).await
-    }
-
-    async fn move_cut(
-        self: &Arc<Self>,
-        point: Point,
-        write: impl FnOnce(&dyn Disk, &Point) -> io::Result<()> + Send + 'static,
-    ) -> io::Result<()> {
+    /// Moves the cut to the `state` at `point`, unless it is further already.
+    pub async fn save_cut(self: &Arc<Self>, point: Point, state: Body) -> io::Result<()> {
         let _alone = self.saving_cut.lock().await;
         if point.id.index > self.cut_index() {
             let head = point.clone();
             self.on_disk(move |disk, _| {
-                write(disk, &head)?;
+                files::replace_by_copy(disk, files::CUT, &head, &state)?;
                 files::remove_before(disk, files::CUT_POINT, head.id.index + 1)
             })
             .await?;
@@ -123,20 +103,19 @@ impl LocalCopy {
             if index <= self.cut_index() {
                 return Ok(());
             }
-            self.read_saved(cut_point_name(index), files::open, |point| point.id.index == index).await?
+            self.read_saved(cut_point_name(index), |point| point.id.index == index).await?
         };
-        self.move_cut(point, move |disk, point| files::replace_by_copy(disk, files::CUT, point, &body)).await
+        self.save_cut(point, body).await
     }
 
     /// An older copy of the file has a good checksum too, so its point must be the one that is expected.
-    async fn read_saved<T: Send + 'static>(
+    async fn read_saved(
         self: &Arc<Self>,
         name: String,
-        read: fn(&dyn Disk, &str) -> io::Result<(Point, T)>,
         is_expected: impl Fn(&Point) -> bool,
-    ) -> io::Result<(Point, T)> {
+    ) -> io::Result<(Point, Body)> {
         let other = damaged(format_args!("the file {name}"));
-        let (point, state) = self.on_disk(move |disk, _| read(disk, &name)).await?;
+        let (point, state) = self.on_disk(move |disk, _| files::open(disk, &name)).await?;
         if is_expected(&point) { Ok((point, state)) } else { Err(self.spoil(other)) }
     }
 }

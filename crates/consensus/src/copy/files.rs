@@ -76,13 +76,7 @@ pub(crate) fn replace(disk: &dyn Disk, name: &str, head: &impl Serialize, body: 
 /// The same with the body of another file.
 pub(super) fn replace_by_copy(disk: &dyn Disk, name: &str, head: &impl Serialize, body: &Body) -> io::Result<()> {
     replace_by(disk, name, |new_name| {
-        let mut crc = crc32fast::Hasher::new();
-        let file = draft_by(disk, new_name, head, |out| {
-            read_pieces(&*body.file, body.range.clone())
-                .try_for_each(|read| out.write_all(&read.inspect(|it| crc.update(it))?))
-        })?;
-        // What was read wrongly this time would otherwise get a good checksum.
-        if crc.finalize() == body.checksum { Ok(file) } else { Err(damaged(format_args!("the source of {name}"))) }
+        draft_by(disk, new_name, head, |out| body.pieces().try_for_each(|piece| out.write_all(&piece?)))
     })
 }
 
@@ -95,13 +89,27 @@ fn replace_by(disk: &dyn Disk, name: &str, write: impl FnOnce(&str) -> io::Resul
 
 /// The bytes after a file's head, which have been checked and left on the disk.
 #[derive(Clone)]
-pub(super) struct Body {
+pub(crate) struct Body {
     file: Arc<dyn File>,
     range: Range<u64>,
     pub checksum: u32,
 }
 
 impl Body {
+    /// The first `len_bytes` of a file that has no head.
+    pub fn of(file: Arc<dyn File>, len_bytes: usize, checksum: u32) -> Self {
+        Self { file, range: 0..len_bytes as u64, checksum }
+    }
+
+    /// All of it, and then an error if that was not what had been checked.
+    pub fn pieces(&self) -> impl Iterator<Item = io::Result<Bytes>> {
+        let (mut pieces, mut crc) = (read_pieces(&*self.file, self.range.clone()), Some(crc32fast::Hasher::new()));
+        std::iter::from_fn(move || match pieces.next() {
+            Some(piece) => Some(piece.inspect(|piece| crc.iter_mut().for_each(|crc| crc.update(piece)))),
+            None => (crc.take()?.finalize() != self.checksum).then(|| Err(damaged("a saved state"))),
+        })
+    }
+
     pub fn len_bytes(&self) -> usize {
         (self.range.end - self.range.start) as usize
     }

@@ -337,7 +337,7 @@ pub(crate) fn sound_end(disk: Arc<dyn Disk>, cluster: u32, history: u64) -> Opti
 }
 
 fn load(disk: Arc<dyn Disk>, seed: u64, origin: Point, cluster: u32) -> io::Result<(Store, Memory)> {
-    let cut = files::read::<Point>(&*disk, files::CUT).map(|(point, _)| point);
+    let cut = files::open::<Point>(&*disk, files::CUT).map(|(point, _)| point);
     let is_cut_lost = cut.as_ref().is_err_and(|error| error.kind() != io::ErrorKind::NotFound);
     let is_cut_unread = cut.as_ref().is_err_and(|error| !is_damage(error));
     let cut = cut.unwrap_or(origin);

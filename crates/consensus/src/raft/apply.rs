@@ -7,23 +7,23 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use openraft::RaftSnapshotBuilder;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf};
 
-use crate::copy::{LocalCopy, Point, Saved};
+use crate::copy::files::Body;
+use crate::copy::{LocalCopy, Point};
 use crate::node::Node;
 use crate::types::{Answer, Entry, EntryId, Payload, StoredMembers, Types, damaged};
 
 /// Beyond this many cut points after the cut, one is forgotten. A cut there frees only through the one before it.
 const CUT_POINTS_MAX: usize = 20;
 
-pub(crate) type Snapshot = SnapshotOf<Types, Bytes>;
+pub(crate) type Snapshot = SnapshotOf<Types, Option<Body>>;
 
 /// A snapshot at `point`. The ones that this node gives to openraft have no `state`: it is read only to be sent.
-pub(crate) fn snapshot(point: Point, state: Bytes) -> Snapshot {
+pub(crate) fn snapshot(point: Point, state: Option<Body>) -> Snapshot {
     let meta = SnapshotMetaOf::<Types> { last_log_id: Some(point.id), last_membership: point.members };
     Snapshot { meta, snapshot: state }
 }
@@ -88,7 +88,7 @@ impl Applier {
 }
 
 impl RaftStateMachine<Types> for Applier {
-    type SnapshotData = Bytes;
+    type SnapshotData = Option<Body>;
     type SnapshotBuilder = SavedCut;
 
     async fn applied_state(&mut self) -> io::Result<(Option<EntryId>, StoredMembers)> {
@@ -119,18 +119,19 @@ impl RaftStateMachine<Types> for Applier {
         SavedCut(self.copy.cut())
     }
 
-    async fn install_snapshot(&mut self, meta: &SnapshotMetaOf<Types>, state: Bytes) -> io::Result<()> {
-        let id = meta.last_log_id.ok_or_else(|| damaged("a snapshot"))?;
+    async fn install_snapshot(&mut self, meta: &SnapshotMetaOf<Types>, state: Option<Body>) -> io::Result<()> {
+        let (id, state) = meta.last_log_id.zip(state).ok_or_else(|| damaged("a snapshot"))?;
         self.applied = Point { id, members: meta.last_membership.clone() };
         self.cut_points.clear();
-        let saved = Saved { point: self.applied.clone(), state };
-        self.copy.save_cut(saved.clone()).await?;
+        self.copy.save_cut(self.applied.clone(), state.clone()).await?;
         self.copy.check()?;
-        self.node.load(&saved).map(|()| self.copy.name(self.node.state.history()))
+        self.node.load(id, Some(&state)).map_err(|error| self.copy.spoil(error))?;
+        self.copy.name(self.node.state.history());
+        Ok(())
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
-        Ok(Some(snapshot(self.copy.cut(), Bytes::new())))
+        Ok(Some(snapshot(self.copy.cut(), None)))
     }
 }
 
@@ -138,9 +139,9 @@ impl RaftStateMachine<Types> for Applier {
 pub(crate) struct SavedCut(Point);
 
 impl RaftSnapshotBuilder<Types> for SavedCut {
-    type SnapshotData = Bytes;
+    type SnapshotData = Option<Body>;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        Ok(snapshot(self.0.clone(), Bytes::new()))
+        Ok(snapshot(self.0.clone(), None))
     }
 }

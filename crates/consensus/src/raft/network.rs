@@ -7,7 +7,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream, FuturesOrdered, FuturesUnordered};
 use futures::{FutureExt, Stream, StreamExt};
@@ -20,6 +19,7 @@ use roundhouse_model::NodeId;
 use tokio::time::{sleep, timeout};
 
 use super::apply::Snapshot;
+use crate::copy::files::Body;
 use crate::copy::{LocalCopy, entry_bytes};
 use crate::messages::{Append, AskVote, Install, Installed, Ping};
 use crate::node::Node;
@@ -148,7 +148,7 @@ impl Link {
 }
 
 impl RaftNetworkV2<Types> for Link {
-    type SnapshotData = Bytes;
+    type SnapshotData = Option<Body>;
 
     async fn append_entries(&mut self, heartbeat: AppendEntriesRequest<Types>, _: RPCOption) -> Appended {
         self.beat(Append(heartbeat)).await

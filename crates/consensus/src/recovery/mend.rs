@@ -11,7 +11,8 @@ use roundhouse_host::{Host, NoAnswer};
 use roundhouse_model::NodeId;
 
 use crate::COMMAND_BYTES_MAX;
-use crate::copy::{LocalCopy, Record, Saved};
+use crate::copy::files::Body;
+use crate::copy::{LocalCopy, Point, Record};
 use crate::messages::{Fetch, Fetched};
 use crate::pieces::{Added, Assembly};
 use crate::timing::transfer_timeout;
@@ -23,13 +24,13 @@ pub(super) async fn mend(host: &Host, copy: &Arc<LocalCopy>, mut peers: BTreeSet
     for mut wanted in copy.damage().map(|damage| damage.holes).unwrap_or_default() {
         // Each record names the one before it, so a hole is filled from its end.
         while wanted.index > copy.outline(|outline| outline.last().index) && copy.find(wanted).await.is_none() {
-            match fetch(host, &mut peers, wanted).await {
+            match fetch(host, &mut peers, wanted).await.map_err(|error| copy.spoil(error))? {
                 Some(Found::Entry(record)) => {
                     wanted = record.previous;
                     copy.patch(record).await?;
                     has_mended = true;
                 }
-                Some(Found::Cut(saved)) => return copy.save_cut(saved).await.map(|()| true),
+                Some(Found::Cut(point, state)) => return copy.save_cut(point, state).await.map(|()| true),
                 None => break,
             }
         }
@@ -40,30 +41,32 @@ pub(super) async fn mend(host: &Host, copy: &Arc<LocalCopy>, mut peers: BTreeSet
 /// An entry, or the cut that has taken its place.
 enum Found {
     Entry(Record),
-    Cut(Saved),
+    Cut(Point, Body),
 }
 
-async fn fetch(host: &Host, peers: &mut BTreeSet<NodeId>, id: EntryId) -> Option<Found> {
+async fn fetch(host: &Host, peers: &mut BTreeSet<NodeId>, id: EntryId) -> io::Result<Option<Found>> {
     for peer in peers.clone() {
         match fetch_from(host, peer, id).await {
-            Ok(Some(found)) => return Some(found),
+            Ok(Some(found)) => return found.map(Some),
             Ok(None) => {}
             Err(_) => drop(peers.remove(&peer)),
         }
     }
-    None
+    Ok(None)
 }
 
-async fn fetch_from(host: &Host, peer: NodeId, id: EntryId) -> Result<Option<Found>, NoAnswer> {
+/// The inner error is of this node's own disk.
+async fn fetch_from(host: &Host, peer: NodeId, id: EntryId) -> Result<Option<io::Result<Found>>, NoAnswer> {
     let mut cut = Assembly::default();
     loop {
         let fetch = Fetch { id, offset: cut.len_bytes() };
         match host.call(peer, &fetch, transfer_timeout(COMMAND_BYTES_MAX)).await? {
-            Some(Fetched::Entry(record)) => return Ok(Some(Found::Entry(record))),
-            Some(Fetched::Cut(piece)) => match cut.add(piece) {
-                Added::Done(saved) => return Ok(Some(Found::Cut(saved))),
-                Added::WantsMore => {}
-                Added::Stray => return Ok(None),
+            Some(Fetched::Entry(record)) => return Ok(Some(Ok(Found::Entry(record)))),
+            Some(Fetched::Cut(piece)) => match cut.add(&**host.disk(), piece) {
+                Ok(Added::Done(point, state)) => return Ok(Some(Ok(Found::Cut(point, state)))),
+                Ok(Added::WantsMore) => {}
+                Ok(Added::Stray) => return Ok(None),
+                Err(error) => return Ok(Some(Err(error))),
             },
             None => return Ok(None),
         }

@@ -169,6 +169,23 @@ fn a_running_node_moves_checks_and_sends_its_cut_without_reading_it_whole() {
     assert!((1..1 << 20).contains(&largest_bytes), "{largest_bytes}");
 }
 
+/// Its cells and its old state are in memory meanwhile.
+#[test]
+fn a_node_that_starts_over_loads_its_cut_without_reading_it_whole() {
+    let mut group = swollen(13);
+    let (leader, largest_bytes) = (group.wait_for_health(), Arc::new(AtomicU64::new(0)));
+    let (node, seen_bytes) = (group.others(leader)[0], largest_bytes.clone());
+    group.world.kill(node);
+    group.world.disk(node).fail_reads(move |name, range| {
+        seen_bytes.fetch_max(if name == "log-cut" { range.end - range.start } else { 0 }, Ordering::Relaxed);
+        false
+    });
+    group.boot(node);
+    group.assert_nothing_lost();
+    let largest_bytes = largest_bytes.load(Ordering::Relaxed);
+    assert!((1..1 << 20).contains(&largest_bytes), "{largest_bytes}");
+}
+
 #[test]
 fn a_lost_cut_that_is_larger_than_a_frame_is_fetched_without_a_leader() {
     let mut group = swollen(11);
