@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use roundhouse_model::Batch;
-use roundhouse_protocol::{LogIndex, Published, Publishing};
+use roundhouse_protocol::{LogIndex, Published, Publishing, trim_results};
 use serde::{Deserialize, Serialize};
 
 use crate::Timestamp;
@@ -112,9 +112,7 @@ impl Results {
             self.kept.pop_front();
             self.changed_index = index;
         }
-        if self.kept.len() < self.kept.capacity() / 4 {
-            self.kept.shrink_to_fit();
-        }
+        trim_results(&mut self.kept);
     }
 
     fn has_expired(&self, now_ms: u64) -> bool {

@@ -67,7 +67,7 @@ pub use leader::{Leadership, LogClient, Probe, WhoLeads};
 pub use letters::{Letter, Page, Post, Posted, Resend, Resent, Route, Sender, Stage, Stamp};
 pub use news::{Amendment, BoardNews};
 pub use pieces::{ExportPart, FetchExport, FetchPiece, HoldLog, Lease, PartStart, Piece, Recheck};
-pub use read::{Lookup, Newest, Published, Publishing, ReadError, Scan, ScanPage};
+pub use read::{Lookup, Newest, Published, Publishing, ReadError, Scan, ScanPage, trim_results};
 pub use roundhouse_host::Vitals;
 pub use sources::{GetSource, ListSources, Positions, PositionsAt, SOURCE_POSITION_BYTES_MAX, SourceState, SourceStep};
 pub use status::{

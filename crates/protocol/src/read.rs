@@ -1,5 +1,7 @@
 //! From a gateway: what is published, which the log knows, and what is in it, which the cells' views know.
 
+use std::collections::VecDeque;
+
 use bytes::Bytes;
 use roundhouse_model::{Batch, MeasureId};
 use roundhouse_rounds::Key;
@@ -28,6 +30,14 @@ pub struct Publishing {
     pub oldest: Batch,
     /// Every readable result after [`Newest::after`], oldest first.
     pub results: Vec<Published>,
+}
+
+/// Gives back the spare capacity of a graph's readable `results`. Only the sum of all graphs' is capped, so none may keep the
+/// room of its busiest minute.
+pub fn trim_results<T>(results: &mut VecDeque<T>) {
+    if results.capacity() > results.len() + results.len() / 4 + 4 {
+        results.shrink_to(results.len() + results.len() / 8);
+    }
 }
 
 /// The headline of one result.

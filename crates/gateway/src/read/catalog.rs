@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use roundhouse_model::Batch;
-use roundhouse_protocol::{Published, Publishing};
+use roundhouse_protocol::{Published, Publishing, trim_results};
 
 /// The readable results, with no gaps: every batch that was published between the first and the last is here. The log
 /// bounds how many there are.
@@ -49,6 +49,7 @@ impl Catalog {
         while self.0.len() > 1 && self.0[0].batch < oldest {
             self.0.pop_front();
         }
+        trim_results(&mut self.0);
         self.newest().map(|result| result.batch) > known
     }
 }
@@ -63,6 +64,15 @@ mod tests {
 
     fn answer(oldest: u64, batches: &[u64]) -> Publishing {
         Publishing { oldest: Batch(oldest), results: batches.iter().copied().map(result).collect() }
+    }
+
+    #[test]
+    fn a_graph_that_goes_quiet_keeps_no_room_for_its_busy_minute() {
+        let mut catalog = Catalog::default();
+        (0..2_100).for_each(|batch| _ = catalog.learn(answer(0, &[batch])));
+        assert!(catalog.0.capacity() < 2_700);
+        catalog.learn(answer(2_099, &[]));
+        assert!(catalog.0.capacity() < 10);
     }
 
     #[test]
