@@ -11,9 +11,6 @@ for a run. Once all together pass 1 MiB, runs bridge ever longer gaps, so they s
 **Cost.** The saved ledger's format has changed. Past about 600,000 single requests to many graphs in one manual batch, relays read entries that have nothing for them.
 While checkpoints are held up, graphs with over 512 jobs since their last get 429 once all have 32,768.
 
-With every cap reached at once the ledger takes 7.5 MiB. That is more than the 5 which a node with every role gives its log, and rests on the slack of its other parts.
-That is still open. The producers, sources and notes of skipped requests that are promised take 3.6 MiB when encoded, the readable results 0.9 and the share's other uses 2.5, so no packing
-would do. And a larger share would leave three nodes with twins short of their 500,000 edges. Real nodes did pass their cap, for [copies of the ledger](bug-copies-of-the-ledger-pass-the-cap.md), which is mended.
-With a saved ledger of 4 MB, full nodes of 64 MiB with twins peaked at 59 even before that.
+With every cap reached at once the ledger still took 7.5 MiB, which was [more than its share](bug-ledger-has-no-share.md).
 
 **Test.** `ledger/tests/ledger/size.rs`.

@@ -161,9 +161,10 @@ impl Ledger {
         } else if skipped != 0 {
             self.skips.note(index, skipped);
         }
-        let all_bytes = self.tracks.values().map(|track| track.trail.len_bytes()).sum();
+        let all_bytes: usize = self.tracks.values().map(|track| track.trail.len_bytes()).sum();
+        let excess_bytes = all_bytes.saturating_sub(self.exact_trails_bytes_max());
         changed.dedup();
-        changed.into_iter().for_each(|measure| self.track_mut(measure).trail.save(index, all_bytes));
+        changed.into_iter().for_each(|measure| self.track_mut(measure).trail.save(index, excess_bytes));
     }
 
     fn accept(&mut self, request: &Request) -> Receipt {

@@ -4,8 +4,8 @@ use roundhouse_model::{Batch, MeasureId};
 use roundhouse_protocol::Checkpoint;
 
 use crate::limits::{
-    ALL_JOBS_SINCE_STABLE_MAX, ALL_RESULTS_MAX, CHECKPOINT_EVERY_ENTRIES, CHECKPOINT_EVERY_JOBS, ENTRIES_MAX,
-    JOBS_IN_FLIGHT_MAX, JOBS_SINCE_STABLE_MAX, MANUAL_JOBS_IN_FLIGHT_MAX, RESULTS_MAX, checkpoint_every_work_ms,
+    ALL_JOBS_SINCE_STABLE_MAX, CHECKPOINT_EVERY_ENTRIES, CHECKPOINT_EVERY_JOBS, ENTRIES_MAX, JOBS_IN_FLIGHT_MAX,
+    JOBS_SINCE_STABLE_MAX, MANUAL_JOBS_IN_FLIGHT_MAX, RESULTS_MAX, checkpoint_every_work_ms,
 };
 use crate::track::Track;
 use crate::{Closing, Ledger, Obstacle};
@@ -13,7 +13,7 @@ use crate::{Closing, Ledger, Obstacle};
 impl Ledger {
     /// What keeps the open batch from being closed, if anything does.
     pub fn closing_obstacle(&self) -> Option<Obstacle> {
-        let of_all = (self.result_counts().sum::<usize>() >= ALL_RESULTS_MAX).then_some(Obstacle::Results);
+        let of_all = (self.result_counts().sum::<usize>() >= self.all_results_max()).then_some(Obstacle::Results);
         self.bound().into_iter().filter_map(|measure| self.job_obstacle(measure)).chain(of_all).max()
     }
 
@@ -186,7 +186,7 @@ impl Ledger {
     /// Whether so many results are readable that clients' closes must be spaced out. At the cap none would close for a minute.
     pub fn is_short_of_results(&self) -> bool {
         self.result_counts().any(|count| count >= RESULTS_MAX / 4 * 3)
-            || self.result_counts().sum::<usize>() >= ALL_RESULTS_MAX / 4 * 3
+            || self.result_counts().sum::<usize>() >= self.all_results_max() / 4 * 3
     }
 
     /// For each graph, its readable results and those that are on their way.

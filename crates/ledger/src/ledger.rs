@@ -119,10 +119,11 @@ impl Ledger {
         self.is_founded
     }
 
-    /// A copy to plan by, without the largest part.
+    /// A copy to plan by, without the producers and the sources, which are large and decide nothing there.
     #[must_use]
     pub fn without_producers(&self) -> Self {
-        let (cuts, tracks, seats) = (self.cuts.clone(), self.tracks.clone(), self.seats.clone());
+        let lighter = |(&id, track): (_, &Track)| (id, track.without_sources());
+        let (cuts, tracks, seats) = (self.cuts.clone(), self.tracks.iter().map(lighter).collect(), self.seats.clone());
         Self {
             cuts,
             fences: self.fences.clone(),

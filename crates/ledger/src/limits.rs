@@ -3,9 +3,13 @@
 //! These decide which requests are applied, so all log nodes must use the same ones for the same entries. That is why
 //! the two that can be configured reach the ledger through the log, and never straight from a file.
 
-use roundhouse_plan::budget::MIB;
+use std::ops::RangeInclusive;
+
+use roundhouse_plan::budget::{LEDGER_LEEWAY_BYTES_MAX, MIB};
 use roundhouse_plan::{Cluster, Policy};
 use serde::{Deserialize, Serialize};
+
+use crate::Ledger;
 
 /// The most updates that one job hands to one diagonal. Further requests are told to wait for the next batch.
 pub const DIAGONAL_UPDATES_MAX: u32 = 262_144;
@@ -13,8 +17,6 @@ pub const DIAGONAL_UPDATES_MAX: u32 = 262_144;
 pub const REQUESTS_PER_ENTRY_MAX: usize = u64::BITS as usize;
 
 /// The most producers that are remembered, at about 25 bytes each. New ones are told to wait.
-///
-/// A shared node may hold the whole ledger three times over while it takes one in.
 pub(crate) const PRODUCERS_MAX: usize = 110_000;
 /// The most sources of all graphs together, at up to 4 KiB each. New ones are refused.
 pub(crate) const SOURCES_MAX: usize = 128;
@@ -33,20 +35,43 @@ pub(crate) const ENTRIES_MAX: u64 = 400_000;
 /// The contract's promise: a manual batch takes at least this many updates, even if each has an entry to itself.
 pub(crate) const MANUAL_UPDATES_MIN: u64 = 200_000;
 /// What the trails of all graphs may take before they become coarser, so that relays read more entries in vain.
-pub(crate) const EXACT_TRAILS_BYTES_MAX: usize = 1 << 20;
+const EXACT_TRAILS_BYTES_MAX: RangeInclusive<usize> = 4 << 10..=1 << 20;
 /// What the notes of requests that were logged and not applied may take, at 2 to 11 bytes for an entry that has any.
 /// Requests are told to wait.
 pub(crate) const SKIPS_BYTES_MAX: usize = 800 << 10;
 /// The most graphs. A node's heartbeat lists its cells and checkpoints of them all. No more can be created.
 pub(crate) const GRAPHS_MAX: usize = 256;
 /// The most readable results of all graphs together, at about 130 bytes each on every log node and gateway. Batches are
-/// spaced out to stay below it, and a client that closes them is told to wait.
-pub(crate) const ALL_RESULTS_MAX: usize = 12_288;
+/// spaced out to stay below it, and a client that closes them is told to wait. The least lets two graphs keep the usual pace.
+const ALL_RESULTS_MAX: RangeInclusive<usize> = 1_536..=12_288;
 /// The most members. No more can be added.
 pub(crate) const NODES_MAX: usize = 4_096;
 
 /// A job that has run for longer than this is long.
 pub(crate) const USUAL_JOB_MS_MAX: u64 = 30_000;
+
+impl Ledger {
+    pub(crate) fn exact_trails_bytes_max(&self) -> usize {
+        self.within_leeway(EXACT_TRAILS_BYTES_MAX)
+    }
+
+    pub(crate) fn all_results_max(&self) -> usize {
+        self.within_leeway(ALL_RESULTS_MAX)
+    }
+
+    /// How many times further apart than usual clients' closes must be, once the ledger [is short of results](Self::is_short_of_results).
+    pub fn results_scarcity(&self) -> u32 {
+        ALL_RESULTS_MAX.end().div_ceil(self.all_results_max()) as u32
+    }
+
+    /// A cap that only buys speed, for the leeway of the tightest node that holds the log or serves clients.
+    fn within_leeway(&self, range: RangeInclusive<usize>) -> usize {
+        let holders = self.board().nodes.iter().filter(|node| node.roles.log || node.roles.gateway);
+        let leeways = holders.filter_map(|node| Some(self.seats.members.get(&node.id)?.budget.ledger_leeway_bytes));
+        let leeway_bytes = leeways.min().unwrap_or(LEDGER_LEEWAY_BYTES_MAX);
+        range.start() + ((range.end() - range.start()) as u64 * leeway_bytes / LEDGER_LEEWAY_BYTES_MAX) as usize
+    }
+}
 
 /// A checkpoint is due when this many entries depend on it.
 pub(crate) const CHECKPOINT_EVERY_ENTRIES: u64 = 8_192;

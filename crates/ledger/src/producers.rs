@@ -3,8 +3,6 @@
 //! Every one must be remembered for an hour, in memory. So they are kept encoded, at about 25 bytes each, in buckets
 //! that are small enough to read through.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use roundhouse_model::mix;
 use roundhouse_protocol::{Producer, Receipt};
@@ -24,8 +22,8 @@ const BUCKET_COUNT: u64 = 2048;
 /// The remembered producers, by 75 bits of a hash of the name, so that a record's size does not depend on the client.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Producers {
-    /// Each is one encoded [`Latest`] after another. None is empty.
-    buckets: BTreeMap<u16, Bytes>,
+    /// Each is one encoded [`Latest`] after another. The list ends with the last that has been used.
+    buckets: Vec<Bytes>,
     count: usize,
     swept_ms: u64,
 }
@@ -86,7 +84,7 @@ impl Producers {
     pub fn sweep(&mut self, now_ms: u64) -> bool {
         let count = self.count;
         if self.wants_sweep(now_ms) {
-            for bucket in Vec::from_iter(self.buckets.keys().copied()) {
+            for bucket in 0..self.buckets.len() {
                 self.edit(bucket, |records| records.retain(|latest| latest.age_minutes(now_ms) <= REMEMBER_MINUTES));
             }
             self.swept_ms = now_ms;
@@ -99,15 +97,15 @@ impl Producers {
         self.records(bucket).find(|latest| latest.key == key)
     }
 
-    fn put(&mut self, bucket: u16, latest: Latest) {
+    fn put(&mut self, bucket: usize, latest: Latest) {
         self.edit(bucket, |records| {
             records.retain(|other| other.key != latest.key);
             records.push(latest);
         });
     }
 
-    fn records(&self, bucket: u16) -> impl Iterator<Item = Latest> {
-        let mut rest = self.buckets.get(&bucket).map_or(&[][..], |bytes| bytes);
+    fn records(&self, bucket: usize) -> impl Iterator<Item = Latest> {
+        let mut rest = self.buckets.get(bucket).map_or(&[][..], |bytes| bytes);
         std::iter::from_fn(move || {
             let latest;
             (latest, rest) = postcard::take_from_bytes(rest).ok()?;
@@ -115,16 +113,14 @@ impl Producers {
         })
     }
 
-    fn edit(&mut self, bucket: u16, change: impl FnOnce(&mut Vec<Latest>)) {
+    fn edit(&mut self, bucket: usize, change: impl FnOnce(&mut Vec<Latest>)) {
         let mut records: Vec<Latest> = self.records(bucket).collect();
         self.count -= records.len();
         change(&mut records);
         self.count += records.len();
         let append = |bytes, latest| postcard::to_extend(latest, bytes).expect("it is plain data");
-        match records.iter().fold(Vec::new(), append) {
-            bytes if bytes.is_empty() => self.buckets.remove(&bucket),
-            bytes => self.buckets.insert(bucket, Bytes::copy_from_slice(&bytes)),
-        };
+        self.buckets.resize(self.buckets.len().max(bucket + 1), Bytes::new());
+        self.buckets[bucket] = Bytes::copy_from_slice(&records.iter().fold(Vec::new(), append));
     }
 }
 
@@ -139,9 +135,9 @@ fn minute(now_ms: u64) -> u16 {
 }
 
 /// A producer's bucket, and its key there.
-fn place(producer: &Producer) -> (u16, [u8; 8]) {
+fn place(producer: &Producer) -> (usize, [u8; 8]) {
     let hash = |start| producer.name.bytes().fold(mix(start), |state, byte| mix(state ^ u64::from(byte)));
-    ((hash(1) % BUCKET_COUNT) as u16, hash(2).to_le_bytes())
+    ((hash(1) % BUCKET_COUNT) as usize, hash(2).to_le_bytes())
 }
 
 fn fingerprint(producer: &Producer) -> [u8; 6] {

@@ -135,6 +135,10 @@ impl Track {
         }
     }
 
+    pub fn without_sources(&self) -> Self {
+        Self { sources: Sources::default(), ..self.clone() }
+    }
+
     /// Whether the next job has claims, which its cells judge after all its other updates.
     pub fn has_claims(&self) -> bool {
         self.open_share > 0

@@ -10,14 +10,13 @@ use roundhouse_model::{Batch, MeasureId};
 use roundhouse_protocol::{FeedError, Job, LogIndex};
 use serde::{Deserialize, Serialize};
 
-use crate::limits::EXACT_TRAILS_BYTES_MAX;
 use crate::skips::Skips;
 
 /// The most marks in a [`Stretch`].
 const STRETCH_MARKS_MAX: usize = 128;
 /// A run goes on over this many entries that have nothing for the measure, which its relays then read in vain.
 const GAP_MAX: u64 = 8;
-/// Each time that all trails have grown by this much beyond [`EXACT_TRAILS_BYTES_MAX`], a run bridges one more entry.
+/// Each time that all trails have grown by this much beyond what exact ones may take, a run bridges one more entry.
 /// The log has only so many entries, so runs then end ever more rarely, and take under half a MiB more.
 const BYTES_PER_FURTHER_GAP: usize = 256;
 /// A page is read from its start, and ends with the span that takes it past this size.
@@ -119,9 +118,10 @@ impl Page {
 }
 
 impl Trail {
-    /// Notes that the entry `index` has requests that were applied to the measure. All trails take `all_bytes`.
-    pub fn save(&mut self, index: u64, all_bytes: usize) {
-        let gap_max = GAP_MAX + (all_bytes.saturating_sub(EXACT_TRAILS_BYTES_MAX) / BYTES_PER_FURTHER_GAP) as u64;
+    /// Notes that the entry `index` has requests that were applied to the measure. All trails take `excess_bytes` more
+    /// than exact ones may.
+    pub fn save(&mut self, index: u64, excess_bytes: usize) {
+        let gap_max = GAP_MAX + (excess_bytes / BYTES_PER_FURTHER_GAP) as u64;
         match &mut self.running {
             Some(run) if index - run.last() <= gap_max + 1 => run.kind = Kind::Run(index - run.first),
             _ => {

@@ -16,9 +16,13 @@
 //! sixteenth is for the allocator's waste and the rest is room. With less, all but the process shrink, a little faster
 //! than in proportion.
 //!
+//! Half of the process's 12 is for the log's state, the ledger. The program's own pages have it only until the node nears its cap,
+//! and are then unmapped. What the ledger promises clients fits that, on a node of any size. Beyond it, the ledger has *leeway*
+//! for what only buys speed. The usual node takes that from its log's share, and the smallest has none.
+//!
 //! Among three workers, replicas leave a matching only one cell, and a node holds the whole graph. So in a cluster that asks for
 //! replicas, whatever size it begins with, 7 of the 12 of a log node's process are room.
-//! They are those of the program's own pages, which a node unmaps when it nears its cap.
+//! Its ledger then lives in the log's share, and has no leeway unless the node is large.
 
 use roundhouse_protocol::Roles;
 use serde::{Deserialize, Serialize};
@@ -27,6 +31,10 @@ use serde::{Deserialize, Serialize};
 pub const MIB: u64 = 1 << 20;
 /// The least memory that a node can be given.
 pub const MEMORY_BYTES_MIN: u64 = 24 * MIB;
+/// What the ledger may take on any log node.
+pub const LEDGER_BYTES: u64 = SERVER_PROCESS_BYTES / 2;
+/// The most that its leeway adds to that.
+pub const LEDGER_LEEWAY_BYTES_MAX: u64 = 3 * MIB;
 
 /// Most of it is the program's own file, whose pages count as resident once they are near code that has run.
 const WORKER_PROCESS_BYTES: u64 = 9 * MIB;
@@ -42,8 +50,10 @@ const USUAL_MEMORY_BYTES: u64 = 64 * MIB;
 pub struct Budget {
     /// Connections, frames on their way, and the buffers that a worker's cells share.
     pub network_bytes: u64,
-    /// The log's store and caches, the ledger, and the proposals in flight.
+    /// The log's store and caches, and the proposals in flight.
     pub log_bytes: u64,
+    /// What the ledger, and a gateway's copy of its results, may take beyond the least that they need.
+    pub ledger_leeway_bytes: u64,
     /// Clients' connections, bodies and answers.
     pub gateway_bytes: u64,
     /// All that cells and relays may take, their overheads included.
@@ -81,13 +91,19 @@ impl Budget {
             Roles { worker: false, .. } => rest_bytes,
         };
         let half_bytes = USUAL_MEMORY_BYTES / 2;
-        let spare_bytes = match whole_replicas && roles.log {
+        let spare_bytes = match whole_replicas && roles.log && roles.worker {
             true => SPARE_CODE_BYTES * memory_bytes.saturating_sub(half_bytes).min(half_bytes) / half_bytes,
             false => 0,
         };
+        let leeway_bytes = LEDGER_LEEWAY_BYTES_MAX.saturating_mul(memory_bytes - MEMORY_BYTES_MIN)
+            / (USUAL_MEMORY_BYTES - MEMORY_BYTES_MIN);
         Self {
             network_bytes,
             log_bytes,
+            ledger_leeway_bytes: match roles.log || roles.gateway {
+                true => leeway_bytes.saturating_sub(spare_bytes).min(LEDGER_LEEWAY_BYTES_MAX),
+                false => 0,
+            },
             gateway_bytes,
             work_bytes: if roles.worker { rest_bytes - gateway_bytes + spare_bytes } else { 0 },
             cell_overhead_bytes: share(1),

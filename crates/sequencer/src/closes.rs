@@ -89,9 +89,11 @@ async fn await_close(log_node: &LogNode, deadline: Instant) -> Closed {
 /// Closes a manual batch.
 async fn close(log_node: &LogNode, queue: &Mutex<()>, deadline: Instant) -> Closed {
     log_node.lead_until(deadline, |ledger, _| ledger.closing_obstacle().is_none()).await?;
-    if log_node.lead(|ledger, _| ledger.is_short_of_results())? {
+    if let Some(scarcity) =
+        log_node.lead(|ledger, _| ledger.is_short_of_results().then(|| ledger.results_scarcity()))?
+    {
         let Ok(_turn) = timeout_at(deadline, queue.lock()).await else { return Ok(Err(Obstacle::Results.into())) };
-        sleep(SPARING_PAUSE).await;
+        sleep(SPARING_PAUSE * scarcity).await;
     }
     if let Some(obstacle) = log_node.lead(|ledger, _| ledger.closing_obstacle())? {
         return Ok(Err(obstacle.into()));

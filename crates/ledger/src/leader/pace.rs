@@ -14,7 +14,7 @@
 
 use roundhouse_model::{Batch, MeasureId};
 
-use crate::limits::{ALL_RESULTS_MAX, CHECKPOINT_EVERY_JOBS, checkpoint_every_work_ms};
+use crate::limits::{CHECKPOINT_EVERY_JOBS, checkpoint_every_work_ms};
 use crate::results::READABLE_MS;
 use crate::track::Track;
 use crate::{Closing, DIAGONAL_UPDATES_MAX, Ledger};
@@ -105,7 +105,7 @@ impl Pace {
         let least_ms = if ledger.is_short_of_entries() { SPARING_PAUSE_MS } else { CLOSE_PAUSE_MS_MIN };
         let is_busy = |track: &&Track| track.closed_ms.is_some_and(|at_ms| ledger.now_ms < at_ms + BUSY_FOR_MS);
         let busy_count = ledger.tracks.values().filter(is_busy).count() as u64;
-        let sharing_ms = busy_count * READABLE_MS / (ALL_RESULTS_MAX as u64 / 8 * 7);
+        let sharing_ms = busy_count * READABLE_MS / (ledger.all_results_max() as u64 / 8 * 7);
         self.pause_ms.unwrap_or(CLOSE_PAUSE_MS).clamp(least_ms, CLOSE_PAUSE_MS_MAX).max(sharing_ms)
     }
 

@@ -2,7 +2,7 @@
 
 use roundhouse_ledger::{Answer, Closing, Command, Mark, NewGraph, Obstacle};
 use roundhouse_model::{Grid, MeasureId};
-use roundhouse_plan::budget::MIB;
+use roundhouse_plan::budget::{LEDGER_BYTES, MEMORY_BYTES_MIN, MIB};
 use roundhouse_plan::{Cluster, MATCHING};
 use roundhouse_protocol::{LogIndex, Request, SourceStep};
 use roundhouse_rounds::Definition;
@@ -10,7 +10,11 @@ use roundhouse_rounds::Definition;
 use crate::bench::{Bench, delete, from, outcome, report};
 
 fn manual_graphs(count: u32) -> Bench {
-    let mut bench = Bench::new(Cluster { manual_batches: true, ..Cluster::of_size(1) });
+    manual_graphs_in(Cluster::of_size(1), count)
+}
+
+fn manual_graphs_in(cluster: Cluster, count: u32) -> Bench {
+    let mut bench = Bench::new(Cluster { manual_batches: true, ..cluster });
     for number in 2..count {
         let (layout, policy) = bench.plan.shape(true, Grid::new(1, 1));
         let definition = Definition { measure: "matching".into(), is_weighted: false };
@@ -109,21 +113,33 @@ fn graphs_whose_checkpoints_are_held_up_share_one_cap_on_jobs() {
     assert!(job_count > 32_000, "{job_count}");
 }
 
-/// The log's share of a node of 64 MiB that does everything is 5 MiB. The rest must come from the slack of the others.
+/// A node of the usual size has 3 MiB of leeway.
 #[test]
 fn a_ledger_at_every_cap_takes_under_8_mib() {
-    assert!(bytes_at_every_cap() < 8 * MIB);
+    assert!(bytes_at_every_cap(Cluster::of_size(1)) < 8 * MIB);
 }
 
-/// Expected to fail: see the README's known issues.
 #[test]
-#[should_panic = "more than the log's share"]
 fn a_ledger_at_every_cap_fits_the_logs_share() {
-    assert!(bytes_at_every_cap() < 5 * MIB, "it takes more than the log's share");
+    let smallest = Cluster { memory_bytes: MEMORY_BYTES_MIN, ..Cluster::of_size(1) };
+    assert!(bytes_at_every_cap(smallest) < LEDGER_BYTES, "it takes more than the log's share");
 }
 
-fn bytes_at_every_cap() -> u64 {
-    let mut bench = manual_graphs(256);
+#[test]
+fn the_tightest_node_that_holds_the_log_or_serves_clients_decides_the_leeway() {
+    let scarcity = |cluster: Cluster| Bench::new(cluster).ledger.results_scarcity();
+    let with_small = |node: usize, mut cluster: Cluster| {
+        cluster.nodes[node].memory_bytes = Some(MEMORY_BYTES_MIN);
+        cluster
+    };
+    let with_twins = |nodes| Cluster { twins: Some(true), ..Cluster::of_size(nodes) };
+    let roomy = [Cluster::of_size(3), Cluster::of_size(8), with_twins(16), with_small(3, Cluster::of_size(4))];
+    assert_eq!(roomy.map(scarcity), [1; 4]);
+    assert_eq!([with_twins(3), with_small(2, Cluster::of_size(4))].map(scarcity), [8; 2]);
+}
+
+fn bytes_at_every_cap(cluster: Cluster) -> u64 {
+    let mut bench = manual_graphs_in(cluster, 256);
     let mut is_taken = |requests: Vec<Request>| {
         let Answer::Saved(fates) = bench.commit(Command::Save(requests)) else { panic!() };
         fates[0].is_ok()
