@@ -68,6 +68,10 @@ impl Network {
         self.in_flight.insert((arrival_ms, self.sent_count), packet);
     }
 
+    pub(crate) fn lose_all(&mut self) {
+        self.in_flight.clear();
+    }
+
     pub(crate) fn next_arrival_ms(&self) -> Option<u64> {
         self.in_flight.first_key_value().map(|(&(arrival_ms, _), _)| arrival_ms)
     }

@@ -92,6 +92,11 @@ impl World {
         self.cut(others, some);
     }
 
+    /// Loses every frame that is on its way now.
+    pub fn lose_frames_in_flight(&mut self) {
+        self.network.lose_all();
+    }
+
     /// Ends all cuts and partitions.
     pub fn heal(&mut self) {
         self.network.cuts.clear();

@@ -127,6 +127,8 @@ impl Machines {
         let cluster = Cluster { generation, ..self.plan.cluster().clone() };
         self.plan = Arc::new(Plan::new(&cluster).expect("the configuration is sound"));
         self.nodes().into_iter().for_each(|node| self.world.kill(node));
+        // A real node names its generation when it connects, and is turned away by every other.
+        self.world.lose_frames_in_flight();
         self.nodes().into_iter().filter(|node| !lost.contains(node)).for_each(|node| self.start(node));
     }
 
