@@ -40,8 +40,32 @@ impl Layouts {
         self.boards.values().filter_map(|board| board.borrow().clone()).max_by_key(|board| board.version)
     }
 
-    /// The layouts that `compat` has had after its first, in order.
+    /// The layouts that `compat` has had after its first, in order. One whose import was made again has never run a batch.
     pub fn of_compat(&self) -> impl Iterator<Item = &GraphEntry> {
-        self.graphs.values().map(|graph| &**graph).filter(|graph| graph.former_ids.contains(&MATCHING))
+        let is_replaced = |id: &MeasureId| {
+            let later = || self.handovers.range(id.next()..).map(|(_, handover)| handover.from);
+            self.handovers.get(id).is_some_and(|own| later().any(|from| from == own.from))
+        };
+        let kept = self.graphs.iter().filter(move |(id, _)| !is_replaced(id));
+        kept.map(|(_, graph)| &**graph).filter(|graph| graph.former_ids.contains(&MATCHING))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use roundhouse_plan::{Cluster, Plan};
+
+    use super::*;
+
+    #[test]
+    fn an_import_that_is_made_again_is_one_move_and_the_next_is_another() {
+        let (mut layouts, first) = (Layouts::default(), Plan::new(&Cluster::of_size(3)).unwrap().first_graph(MATCHING));
+        let mut former_ids = vec![MATCHING];
+        for [from, to] in [[0, 2], [0, 3], [3, 4]].map(|ids| ids.map(MeasureId)) {
+            layouts.graphs.insert(to, Arc::new(GraphEntry { former_ids: former_ids.clone(), ..first.clone() }));
+            layouts.handovers.insert(to, Handover { from, to, saved_as: None, is_imported: false });
+            former_ids.push(to);
+        }
+        assert_eq!(Vec::from_iter(layouts.of_compat().map(|graph| graph.former_ids.len())), [2, 3]);
     }
 }
