@@ -99,16 +99,21 @@ impl Ledger {
                 self.cuts.lay(self.end);
             }
         }
-        self.is_job_owed = self.is_manual && self.graphs().any(|measure| self.track(measure).has_updates);
+        self.is_job_owed = self.is_manual && self.graphs().any(|measure| self.lacks_job(measure));
         batch
     }
 
-    /// Gives a graph that runs again a job for the manual batches that closed while it had halted.
+    fn lacks_job(&self, measure: MeasureId) -> bool {
+        self.track(measure).has_updates || self.is_outdated(measure)
+    }
+
+    /// Gives a graph that runs again a job for the manual batches that closed while it had halted, and each graph its first
+    /// after a forced recovery. Any entry may have taken the last obstacle away.
     ///
     /// Only a client may say where its updates' batch ends, but an empty one is nobody's.
     pub(crate) fn close_if_owed(&mut self) {
-        if self.is_job_owed && self.bound().into_iter().any(|measure| self.track(measure).has_updates) {
-            let _or_a_later_result_will = self.close(&Closing::default());
+        if self.is_job_owed && self.bound().into_iter().any(|measure| self.lacks_job(measure)) {
+            let _or_a_later_entry_will = self.close(&Closing::default());
         }
     }
 
@@ -147,7 +152,6 @@ impl Ledger {
         if let Some(handover) = self.board().handover_to(measure) {
             self.remove_track(handover.from);
             self.track_mut(measure).is_halted = false;
-            self.close_if_owed();
         }
     }
 

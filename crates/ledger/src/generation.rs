@@ -5,7 +5,7 @@ use std::sync::Arc;
 use roundhouse_model::{Batch, MeasureId};
 use roundhouse_protocol::{GraphEntry, Receipt};
 
-use crate::{Closing, Ledger};
+use crate::Ledger;
 
 /// The numbers of layouts would not last for all generations at this rate, so the later ones get fewer.
 const LAYOUTS_PER_EARLY_GENERATION: u32 = 10_000_000;
@@ -22,6 +22,11 @@ impl Ledger {
     /// The number of the generation that this ledger has reached.
     pub fn generation(&self) -> u16 {
         self.open_batch.generation()
+    }
+
+    /// Whether `measure` has had no job since the last forced recovery.
+    pub(crate) fn is_outdated(&self, measure: MeasureId) -> bool {
+        self.newest_job(measure).generation() < self.generation()
     }
 
     /// Gives new numbers to the open batch, and to every closed one that the lost history may have closed otherwise.
@@ -71,8 +76,6 @@ impl Ledger {
         self.seats.skip_to(first_layout(generation));
         // Plain reads wait for a result of this generation. The leader sees to that, unless batches are manual. Then only a
         // client may say where its updates' batch ends, but an empty one is nobody's.
-        if self.is_manual && self.tracks.values().all(|track| !track.has_updates) {
-            let _or_jobs_are_waiting = self.close(&Closing::default());
-        }
+        self.is_job_owed |= self.is_manual && self.tracks.values().all(|track| !track.has_updates);
     }
 }

@@ -33,7 +33,7 @@ pub struct Ledger {
     pub(crate) cuts: Cuts,
     pub(crate) fences: Fences,
     pub(crate) open_batch: Batch,
-    /// Whether the last manual batch closed without a job for some graph's updates, and no request has come since.
+    /// Whether some graph lacks a job that no client's close may bring, and no request has come in the open manual batch.
     pub(crate) is_job_owed: bool,
     /// The numbers that each forced recovery has given up.
     pub(crate) lost_batches: Vec<Range<Batch>>,
@@ -170,10 +170,7 @@ impl Ledger {
             Command::Drop(call) => answer = Answer::Dropped(self.drop_graph(call)),
             Command::Close(closing) => answer = Answer::Closed(self.close(closing).map_err(Into::into)),
             Command::Enrol(change) => answer = Answer::Enrolled(self.seats.enrol(change)),
-            Command::Publish(report) => {
-                self.publish(report);
-                self.close_if_owed();
-            }
+            Command::Publish(report) => self.publish(report),
             Command::Regrid(regrid) => answer = if self.regrid(regrid) { Answer::Noted } else { Answer::Declined },
             Command::Reimport(measure) => self.reimport(*measure),
             Command::SaveExport(from, moves) => self.save_export(*from, moves),
@@ -196,6 +193,7 @@ impl Ledger {
             Command::Precede(claimant) if self.may_precede(*claimant, self.now_ms) => self.precedence = Some(*claimant),
             Command::Save(_) | Command::Tick | Command::Precede(_) | Command::Found(_) => {}
         }
+        self.close_if_owed();
         self.note_idle();
         self.cut_what_is_done();
         answer

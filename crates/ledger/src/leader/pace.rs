@@ -134,7 +134,7 @@ impl Pace {
         // would leave the cells idle for two hops in seven. That costs one empty job at the end.
         let is_asked = self.is_asked && track.policy.every_batch;
         // After a forced recovery, clients may have seen later batches than any of the old generation that is left.
-        let is_outdated = track.newest_job().generation() < ledger.generation();
+        let is_outdated = ledger.is_outdated(measure);
         let has_work = track.has_updates || track.is_unfinished || wants_checkpoint || is_asked || is_outdated;
         // A client of the first two graphs may wait, in either, for a batch that any receipt named.
         let is_behind = track.newest_job() < awaited && ledger.board().measures[&measure].graph.created == Batch(0);

@@ -10,10 +10,10 @@ use roundhouse_rounds::Need;
 use crate::bench::{Bench, delete, insert, outcome, report};
 use crate::reclaim::weighed;
 
-const NEW: MeasureId = MeasureId(2);
+pub const NEW: MeasureId = MeasureId(2);
 
 /// Three nodes, whose matching has published batch 1 with `cell_bytes`.
-fn bench(cell_bytes: u64, manual_batches: bool) -> Bench {
+pub fn bench(cell_bytes: u64, manual_batches: bool) -> Bench {
     let mut bench = Bench::new(Cluster { manual_batches, ..Cluster::of_size(3) });
     bench.save(insert(MATCHING, cell_bytes)).unwrap();
     bench.run(false, [cell_bytes, 0]);
@@ -21,7 +21,7 @@ fn bench(cell_bytes: u64, manual_batches: bool) -> Bench {
 }
 
 /// Moves the matching to one cell on node 0, which needs `cell_bytes` for the first update and a MiB for each other.
-fn regrid(bench: &mut Bench, cell_bytes: u64) -> Answer {
+pub fn regrid(bench: &mut Bench, cell_bytes: u64) -> Answer {
     let (layout, policy) = bench.plan.shape(true, Grid::new(1, 1));
     let tasks = [(0, Task::Run), (0, Task::Relay), (1, Task::Keep), (2, Task::Keep)];
     let placement = tasks.map(|(node, task)| (NodeId(node), task, 0)).into();
@@ -123,6 +123,24 @@ fn a_graph_that_had_halted_at_the_end_of_its_move_gets_a_job_for_the_manual_batc
         bench.commit(Command::Stabilize(NEW, Batch(1)));
         assert_eq!(bench.ledger.newest_job(NEW), if is_written_to { Batch(1) } else { batch.next() });
     }
+}
+
+#[test]
+fn so_does_one_whose_job_has_had_to_wait_for_room_among_the_results() {
+    let mut bench = bench(MIB, true);
+    let stuck = bench.try_close(false).unwrap();
+    bench.commit(Command::Publish(report(BETWEENNESS, stuck, 0)));
+    bench.commit(Command::Halt(MATCHING));
+    bench.save(delete(MATCHING)).unwrap();
+    while let Ok(batch) = bench.try_close(false) {
+        bench.commit(Command::Publish(report(BETWEENNESS, batch, 0)));
+        bench.commit(Command::Stabilize(BETWEENNESS, batch));
+    }
+    bench.commit(Command::Publish(report(MATCHING, stuck, MIB)));
+    let open = bench.ledger.open_batch();
+    assert_eq!(bench.ledger.newest_job(MATCHING), stuck);
+    (0..2).for_each(|_| bench.pass_ms(70_000));
+    assert_eq!(bench.ledger.newest_job(MATCHING), open);
 }
 
 #[test]
