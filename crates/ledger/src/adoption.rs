@@ -1,8 +1,9 @@
 //! Going on from the lost history's checkpoints, after a forced recovery.
 //!
-//! The workers drop a checkpoint once the next is stable, or its graph has moved or been dropped. A log that has survived may
-//! never have heard of that. Its graph then *adopts* the newest checkpoint that is whole, on whichever layout. If there is none
-//! the graph is *stranded*, and takes no updates, as it could never publish them.
+//! The workers may have checkpoints that the surviving log has never heard of. They have then dropped the one that it names, as
+//! they do when a graph has moved or been dropped. Each graph *adopts* its newest checkpoint that is whole, on whichever layout,
+//! unless the log can make that again. If it has none and needs one, it is *stranded*, and takes no updates, as it could never
+//! publish them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -27,7 +28,7 @@ impl Remains {
     pub fn add(&mut self, Inventory { checkpoints, exports, layouts }: Inventory) {
         self.files.extend(checkpoints);
         self.exports.extend(exports.iter().map(|it| (it.measure, it.batch)));
-        for noted in layouts {
+        for noted in layouts.into_iter().flatten() {
             // An old layout that has been stopped has no runners left to go by.
             if !noted.part.runners.is_empty() {
                 self.layouts.insert(noted.measure, noted.part);
@@ -41,55 +42,102 @@ impl Remains {
     }
 }
 
+/// Whether two entries are of one graph. Numbers do not tell: the last entries of a log may never have been committed, and the
+/// lost history has then given their numbers to others.
+fn is_same_graph(one: &GraphEntry, other: &GraphEntry) -> bool {
+    let marks = |graph: &GraphEntry| (graph.id, graph.created.in_generation(0));
+    (&one.name, &one.definition, marks(one)) == (&other.name, &other.definition, marks(other))
+}
+
 impl Ledger {
-    /// The entries that each graph needs whose stable checkpoint is not whole among the `remains`.
+    /// The entries that each graph needs whose stable checkpoint is not whole among the `remains`, or which has a whole one there
+    /// with more than this log has.
     pub fn adoptions(&self, remains: &Remains) -> Vec<Command> {
-        let board = self.board();
         let mut plans = Vec::from_iter(self.graphs().filter_map(|measure| {
-            let oldest = board.handover_to(measure).map_or(measure, |handover| handover.from);
-            let part = &board.measures[&oldest];
+            let (oldest, best) = (self.oldest_layout(measure), self.best_checkpoint(measure, remains));
+            let part = &self.board().measures[&oldest];
             let is_sound = !part.has_checkpoint() || remains.is_whole(oldest, part, part.stable.batch);
-            (!is_sound).then(|| (self.best_checkpoint(measure, remains), measure))
+            let has_more = best.is_some_and(|(batch, ..)| !self.track(measure).has_job(batch));
+            (!is_sound || has_more).then_some((best, measure))
         }));
         // Layouts enter the catalogue in the order of their numbers.
-        plans.sort();
-        let command = |(best, measure)| match best {
+        plans.sort_by_key(|&(best, _)| best.map(|(_, layout, _)| layout));
+        let command = |(best, measure): (Option<(_, _, &MeasureBoard)>, _)| match best {
             None => Command::Strand(measure),
-            Some((layout, batch)) if layout == measure => Command::Adopt(measure, batch),
-            Some((layout, batch)) => {
-                Command::AdoptMoved(measure, layout, Box::new(remains.layouts[&layout].clone()), batch)
+            Some((batch, layout, part)) if self.is_present_layout(measure, layout, part) => {
+                Command::Adopt(measure, batch)
             }
+            Some((batch, layout, part)) => Command::AdoptMoved(measure, layout, Box::new(part.clone()), batch),
         };
         plans.into_iter().map(command).collect()
     }
 
+    /// Whether only a note can say whose checkpoints those of `measure` are.
+    pub fn needs_note(&self, measure: MeasureId) -> bool {
+        self.board().measures.get(&measure).is_none_or(|part| !part.has_checkpoint() && part.graph.is_noted())
+    }
+
+    /// The layout that the graph under `measure` is leaving, or else that one.
+    fn oldest_layout(&self, measure: MeasureId) -> MeasureId {
+        self.board().handover_to(measure).map_or(measure, |handover| handover.from)
+    }
+
+    fn is_present_layout(&self, measure: MeasureId, layout: MeasureId, part: &MeasureBoard) -> bool {
+        layout == measure && part.graph.layout == self.board().measures[&measure].graph.layout
+    }
+
     /// The newest whole checkpoint that the graph under `measure` could go on from, and its layout.
-    fn best_checkpoint(&self, measure: MeasureId, remains: &Remains) -> Option<(MeasureId, Batch)> {
-        let (board, stable) = (self.board(), self.stable(measure));
-        let (own, newest_job) = (&board.measures[&measure], self.newest_job(measure));
-        // A move at this log's end may never have been committed, and its number given to another.
-        let is_own = remains.layouts.get(&measure).is_none_or(|noted| noted.graph.layout == own.graph.layout);
-        let is_heir = |graph: &GraphEntry| graph.name == own.graph.name && graph.former_ids.contains(&measure);
-        let later = remains.layouts.range(board.next_measure..).filter(|(_, part)| is_heir(&part.graph));
-        let layouts = later.map(|(&layout, part)| (layout, part)).chain(is_own.then_some((measure, own)));
-        let checkpoints = layouts.flat_map(|(layout, part)| {
+    fn best_checkpoint<'a>(
+        &'a self,
+        measure: MeasureId,
+        remains: &'a Remains,
+    ) -> Option<(Batch, MeasureId, &'a MeasureBoard)> {
+        let (parts, own) = (&self.board().measures, [measure, self.oldest_layout(measure)]);
+        let unnoted = parts.iter().filter(move |&(id, _)| own.contains(id) && !remains.layouts.contains_key(id));
+        let layouts = remains.layouts.iter().chain(unnoted.filter(|&(&id, _)| !self.needs_note(id)));
+        let layouts =
+            layouts.filter(|(_, part)| is_same_graph(&part.graph, &parts[&measure].graph) && !part.runners.is_empty());
+        let checkpoints = layouts.flat_map(|(&layout, part)| {
             let firsts = remains.files.iter().filter(move |it| (it.measure, it.cell) == (layout, CellId(0)));
-            firsts.map(move |it| (layout, it.batch)).filter(move |&(_, batch)| remains.is_whole(layout, part, batch))
+            firsts.map(move |it| (it.batch, layout, part))
         });
-        let is_usable = |&(layout, batch): &(MeasureId, Batch)| {
-            // A later layout begins where the jobs of this one end.
-            (if layout == measure { batch > stable } else { batch >= stable.max(newest_job) })
-                && !remains.exports.contains(&(layout, batch))
-                && !self.lost_batches.iter().any(|lost| lost.contains(&batch))
+        let is_usable = |&(batch, layout, part): &(Batch, MeasureId, &MeasureBoard)| {
+            let may_adopt = match self.is_present_layout(measure, layout, part) {
+                true => self.may_adopt(measure, batch),
+                false => self.may_adopt_moved(measure, layout, batch),
+            };
+            may_adopt && remains.is_whole(layout, part, batch) && !remains.exports.contains(&(layout, batch))
         };
-        checkpoints.filter(is_usable).max()
+        checkpoints.filter(is_usable).max_by_key(|&(batch, layout, _)| (batch, layout))
+    }
+
+    /// The test for a lost batch also turns an entry away that comes late, after the generation has begun.
+    fn may_adopt(&self, measure: MeasureId, batch: Batch) -> bool {
+        self.is_graph(measure) && batch > self.stable(measure) && !self.is_lost(batch)
+    }
+
+    fn may_adopt_moved(&self, from: MeasureId, to: MeasureId, batch: Batch) -> bool {
+        if !self.is_graph(from) || self.is_lost(batch) {
+            return false;
+        }
+        let reached = self.stable(from).max(self.newest_job(from));
+        match to >= self.board().next_measure {
+            // A later layout begins where the jobs of this one end.
+            true => batch >= reached,
+            // The lost history has never made this log's last move.
+            false => batch > reached && (!self.has(to) || [from, self.oldest_layout(from)].contains(&to)),
+        }
+    }
+
+    fn is_lost(&self, batch: Batch) -> bool {
+        self.lost_batches.iter().any(|lost| lost.contains(&batch))
     }
 
     /// Makes the checkpoint at `batch` the stable one, in place of the jobs and updates that are in it.
     ///
     /// If the graph is moving, the move ends here.
     pub(crate) fn adopt(&mut self, measure: MeasureId, batch: Batch) {
-        if !self.is_graph(measure) || batch <= self.stable(measure) {
+        if !self.may_adopt(measure, batch) {
             return;
         }
         if let Some(handover) = self.board().handover_to(measure) {
@@ -97,14 +145,18 @@ impl Ledger {
         }
         let (open_batch, index, now_ms) = (self.open_batch, self.end.index, self.now_ms);
         let track = self.track_mut(measure);
-        let is_known = batch <= track.results.newest() || track.in_flight.iter().any(|it| it.job.batch == batch);
+        let is_known = track.has_job(batch);
         // Otherwise it was made after all that this log has, or has rightly.
         let through = if is_known { batch } else { open_batch };
         if !is_known {
             track.close(through, false, index, now_ms);
         }
         track.skip_jobs_through(through);
-        track.is_stranded = false;
+        (track.is_stranded, track.is_halted) = (false, false);
+        // An earlier recovery may have gone on from a shorter log than this. Its cells never had this one's last results.
+        if batch.generation() > open_batch.generation() {
+            track.results.withhold_before(batch, index);
+        }
         let closed_at = track.trail.drop_through(through);
         let part = self.seats.edit_catalogue().get_mut(&measure).expect("the graph is in the catalogue");
         (part.stable, part.pending) = (Checkpoint { batch, closed_at }, part.pending.filter(|&it| it > through));
@@ -114,7 +166,7 @@ impl Ledger {
 
     /// The same for a checkpoint of the layout `to`, to which the lost history has moved the graph. It has the nodes of `noted`.
     pub(crate) fn adopt_moved(&mut self, from: MeasureId, to: MeasureId, noted: &MeasureBoard, batch: Batch) {
-        if !self.is_graph(from) || to < self.board().next_measure {
+        if !self.may_adopt_moved(from, to, batch) {
             return;
         }
         let (index, now_ms, old) = (self.end.index, self.now_ms, self.board().measures[&from].graph.clone());
@@ -122,15 +174,18 @@ impl Ledger {
         let policy = Policy { grid: noted.graph.layout.setup.grid, copies: noted.runners[0].len(), ..track.policy };
         // The first job says what the new cells really need.
         let need = track.needs.need(Depth::Settled);
-        let (track, closed_at) = track.successor(policy, need, true, (from, index), now_ms);
-        let former_ids = [&old.former_ids[..], &[from]].concat();
+        let has_import = track.newest_job() > old.created;
+        let (track, closed_at) = track.successor(policy, need, has_import, (from, index), now_ms);
+        let former_ids = old.former_ids.iter().copied().chain([from]).filter(|&former| former < to).collect();
         let graph = Arc::new(GraphEntry { layout: noted.graph.layout, former_ids, ..GraphEntry::clone(&old) });
         let duties = self.duties_as_noted(to, noted);
         let older = self.board().handover_to(from).map(|handover| handover.from);
         older.into_iter().chain([from]).for_each(|layout| self.remove_track(layout));
         self.tracks.insert(to, track);
         let part = MeasureBoard::unplaced(graph, Checkpoint { batch: old.created, closed_at });
+        let next_measure = self.board().next_measure;
         self.seats.add_graph(to, part, duties.into_iter());
+        self.seats.skip_to(next_measure);
         self.adopt(to, batch);
     }
 

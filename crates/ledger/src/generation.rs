@@ -53,7 +53,13 @@ impl Ledger {
         // A position is also the version of a source, which a client may have kept from the lost history.
         self.position = Batch(0).in_generation(generation).0;
         for measure in self.measures() {
-            let is_adopted = self.has_adopted(measure);
+            let (is_adopted, created) = (self.has_adopted(measure), self.board().measures[&measure].graph.created);
+            // A checkpoint proves that its graph was created, and must stay after that.
+            let renumber = |batch: &mut Batch| {
+                if !(is_adopted && *batch == created) {
+                    renumber(batch);
+                }
+            };
             let (track, position) = (self.tracks.get_mut(&measure).expect("it is a measure"), &mut self.position);
             track.renumber(renumber);
             // The lost history may have given the position of an uncommitted request to another of the same source.
@@ -74,6 +80,9 @@ impl Ledger {
         unsaved.flat_map(|handover| &mut handover.saved_as).for_each(renumber);
         // A layout's first checkpoint is of an old batch, so it is by its number that it must differ from a lost one's.
         self.seats.skip_to(first_layout(generation));
+        // That goes for a move at this log's end too, as the lost history may have given its number to another.
+        let unproved = board.handovers.iter().filter(|handover| board.runs_old_cells(**handover));
+        unproved.for_each(|handover| self.reimport(handover.to));
         // Plain reads wait for a result of this generation. The leader sees to that, unless batches are manual. Then only a
         // client may say where its updates' batch ends, but an empty one is nobody's.
         self.is_job_owed |= self.is_manual && self.tracks.values().all(|track| !track.has_updates);

@@ -17,6 +17,8 @@ pub(crate) struct Results {
     kept: VecDeque<Kept>,
     /// The last entry that added or expired one.
     changed_index: u64,
+    /// Readers are told of none before this batch.
+    shown_from: Batch,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -35,6 +37,7 @@ impl Results {
         Self {
             kept: [Kept { result: first, index, proposed_ms: 0, committed_ms: Some(0) }].into(),
             changed_index: index,
+            shown_from: Batch(0),
         }
     }
 
@@ -88,10 +91,13 @@ impl Results {
     }
 
     fn starting_at(&self, start: usize) -> Publishing {
-        Publishing {
-            oldest: self.oldest(),
-            results: self.kept.range(start..).map(|kept| kept.result.clone()).collect(),
-        }
+        let results = self.kept.range(start..).map(|kept| &kept.result).filter(|it| it.batch >= self.shown_from);
+        Publishing { oldest: self.oldest().max(self.shown_from), results: results.cloned().collect() }
+    }
+
+    /// Has readers take the results before `batch` for expired, from the entry `index` on.
+    pub fn withhold_before(&mut self, batch: Batch, index: u64) {
+        (self.shown_from, self.changed_index) = (batch, index);
     }
 
     pub fn push(&mut self, result: Published, index: u64, now_ms: u64) {

@@ -149,6 +149,11 @@ impl Track {
         self.in_flight.back().map_or(self.results.newest(), |newest| newest.job.batch)
     }
 
+    /// Whether `batch` is published, or is that of a job in flight.
+    pub fn has_job(&self, batch: Batch) -> bool {
+        batch <= self.results.newest() || self.in_flight.iter().any(|it| it.job.batch == batch)
+    }
+
     /// Since when the oldest unpublished job has had the cells to itself.
     pub fn running_since_ms(&self) -> Option<u64> {
         self.in_flight.front().map(|oldest| oldest.closed_ms.max(self.results.newest_ms()))

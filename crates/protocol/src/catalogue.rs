@@ -34,6 +34,11 @@ impl GraphEntry {
         Self { name, id: 0, definition, layout, created, since: created, former_ids: Vec::new() }
     }
 
+    /// Whether its keepers write a [`NotedLayout`](crate::NotedLayout). Every log has the layouts that the cluster began with.
+    pub fn is_noted(&self) -> bool {
+        self.id != 0 || !self.former_ids.is_empty()
+    }
+
     /// Its measure, unless this program lacks its kind.
     pub fn measure(&self, kinds: &Kinds) -> Option<Arc<dyn Measure>> {
         kinds.build(&self.definition, &self.layout)

@@ -57,11 +57,11 @@ pub struct Inventory {
     pub checkpoints: Vec<Holding>,
     /// Those among them that are exports, which are named like checkpoints and are none.
     pub exports: Vec<Holding>,
-    /// What it has noted about some of them.
-    pub layouts: Vec<NotedLayout>,
+    /// What it has noted about some of them, unless that cannot be read.
+    pub layouts: Option<Vec<NotedLayout>>,
 }
 
-/// What it takes to use the checkpoints of a graph that has moved, should the log lose that move.
+/// What it takes to use the checkpoints of a graph that a client has created or that has moved, should the log lose that.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NotedLayout {
     /// The layout's number.

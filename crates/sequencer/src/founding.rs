@@ -15,7 +15,7 @@ use roundhouse_host::{Disk, Host};
 use roundhouse_ledger::{Command, Entry, Ledger, Membership, Remains};
 use roundhouse_model::NodeId;
 use roundhouse_plan::Plan;
-use roundhouse_protocol::{AskWitness, Board, ListCheckpoints, Status, Testimony};
+use roundhouse_protocol::{AskWitness, Board, Inventory, ListCheckpoints, Status, Testimony};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -137,8 +137,13 @@ impl LogNode {
         let ask = |node| async move { (node, self.host.call(node, call, ASK_TIMEOUT).await.ok().flatten()) };
         let mut answers = stream::iter(workers).map(ask).buffer_unordered(WORKERS_AT_ONCE);
         let (mut remains, mut silent, mut joins) = (Remains::default(), BTreeSet::new(), Vec::new());
+        let (mut unread, mut lost_count) = (BTreeSet::new(), 0);
         while let Some((node, answer)) = answers.next().await {
-            silent.extend((answer.is_none() && !cluster.generation.lost.contains(&node)).then_some(node.0));
+            match &answer {
+                _ if cluster.generation.lost.contains(&node) => lost_count += 1,
+                None => drop(silent.insert(node.0)),
+                Some(inventory) => unread.extend(self.lacks_notes(inventory).then_some(node.0)),
+            }
             joins.extend(answer.as_ref().and_then(|_| self.lost_join(node)));
             remains.add(answer.unwrap_or_default());
         }
@@ -147,14 +152,27 @@ impl LogNode {
         }
         let adoptions = self.read(|ledger| ledger.adoptions(&remains));
         // To go on without them may cost a whole graph for good, so only the operator may decide that.
-        let must_wait = adoptions.iter().any(|it| matches!(it, Command::Strand(_))) && !silent.is_empty();
-        self.inquiry.lock().obstacle = must_wait.then(|| {
-            format!(
+        let unsure_count = silent.len() + unread.len();
+        let may_hide_one = unsure_count + lost_count >= self.read(Ledger::replicas);
+        let must_wait =
+            unsure_count > 0 && (may_hide_one || adoptions.iter().any(|it| matches!(it, Command::Strand(_))));
+        self.inquiry.lock().obstacle = must_wait.then(|| match silent.is_empty() {
+            false => format!(
                 "the forced recovery is waiting for checkpoints on nodes {silent:?}: start them, or force it again and name \
                  them as lost too"
-            )
+            ),
+            true => format!(
+                "the forced recovery is waiting, as nodes {unread:?} cannot read their file `layouts`: mend their disks, or \
+                 remove that file and so give up the checkpoints that only it explains"
+            ),
         });
         adoptions.into_iter().chain([Command::Begin(cluster.generation.number)]).filter(|_| !must_wait).collect()
+    }
+
+    /// Whether a worker has checkpoints that are of no use without the notes that it cannot read.
+    fn lacks_notes(&self, inventory: &Inventory) -> bool {
+        let needs_note = |ledger: &Ledger| inventory.checkpoints.iter().any(|it| ledger.needs_note(it.measure));
+        inventory.layouts.is_none() && self.read(needs_note)
     }
 
     /// The entry that adds `node` again, if it has joined in the lost history. It may have a checkpoint's only copies.

@@ -1,5 +1,7 @@
 //! A forced recovery may lose updates. It must never lead to a wrong result, nor to one batch with two.
 
+mod adopted;
+
 use std::time::Duration;
 
 use axum::http::Method;
@@ -129,6 +131,13 @@ fn after_a_second_recovery_a_disk_with_the_first_lost_history_gives_that_up() {
             sim.run_for(Duration::from_secs(2));
         }
         let old_disk = sim.machines.world.disk(a).copy();
+        // With their checkpoints, nothing would be lost.
+        for node in [a, b] {
+            sim.machines.world.kill(node);
+            let mut files = sim.machines.world.disk(node).copy();
+            files.0.retain(|name, _| !name.ends_with(".checkpoint"));
+            sim.machines.world.disk(node).restore(&files);
+        }
         sim.machines.force_recovery(&[a, b]);
         sim.machines.start_all();
         sim.await_health();

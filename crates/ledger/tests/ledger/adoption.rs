@@ -4,10 +4,13 @@ use std::sync::Arc;
 
 use roundhouse_ledger::{Command, Remains};
 use roundhouse_model::{Batch, CellId, MeasureId, NodeId};
+use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 use roundhouse_protocol::{Holding, Inventory, MeasureBoard, NotedLayout};
 
+use crate::bench::Bench;
 use crate::crew::Crew;
+use crate::handover::{NEW, bench, regrid};
 
 const LOST_BATCH: Batch = Batch(5);
 
@@ -17,7 +20,7 @@ fn adoptions(crew: &Crew, noted: NotedLayout, are_exports: bool) -> Vec<Command>
     let checkpoints = Vec::from_iter(cells.map(|cell| Holding { measure: noted.measure, cell, batch: LOST_BATCH }));
     let exports = if are_exports { checkpoints.clone() } else { Vec::new() };
     let mut remains = Remains::default();
-    remains.add(Inventory { checkpoints, exports, layouts: vec![noted] });
+    remains.add(Inventory { checkpoints, exports, layouts: Some(vec![noted]) });
     crew.bench.ledger.adoptions(&remains)
 }
 
@@ -46,6 +49,67 @@ fn a_new_layout_goes_to_its_own_graph_and_finds_nodes_although_its_own_have_left
     crew.run_ms(10_000);
     let part = &crew.bench.ledger.board().measures[&measure];
     assert!(part.stable.batch == LOST_BATCH && part.keepers.iter().all(|nodes| nodes.len() == 3), "{part:?}");
+}
+
+/// A ledger whose matching has a stable checkpoint.
+fn checkpointed(manual_batches: bool) -> Bench {
+    let mut bench = bench(2 * MIB, manual_batches);
+    let batch = bench.run(false, [MIB, 0]);
+    bench.commit(Command::Checkpoint(MATCHING));
+    bench.commit(Command::Stabilize(MATCHING, batch));
+    bench
+}
+
+fn ending_in_a_move() -> Bench {
+    let mut bench = checkpointed(false);
+    regrid(&mut bench, MIB);
+    assert!(bench.ledger.board().measures[&MATCHING].has_checkpoint() && bench.ledger.has(NEW));
+    bench
+}
+
+/// Recovers from the checkpoints of one layout, and returns the matching's number and stable batch after that.
+fn recover(bench: &mut Bench, measure: MeasureId, part: MeasureBoard) -> (MeasureId, Batch) {
+    let cells = (0..).map(CellId).take(part.keepers.len());
+    let checkpoints = Vec::from_iter(cells.map(|cell| Holding { measure, cell, batch: LOST_BATCH }));
+    let (mut remains, noted) = (Remains::default(), part.graph.is_noted().then_some(NotedLayout { measure, part }));
+    remains.add(Inventory { checkpoints, exports: Vec::new(), layouts: Some(Vec::from_iter(noted)) });
+    let commands = bench.ledger.adoptions(&remains);
+    commands.into_iter().chain([Command::Begin(1)]).for_each(|command| drop(bench.commit(command)));
+    let measure = bench.ledger.find("compat").unwrap();
+    (measure, bench.ledger.board().measures[&measure].stable.batch)
+}
+
+#[test]
+fn a_move_that_was_never_committed_gets_no_files_of_another_that_was_given_its_number() {
+    let mut bench = ending_in_a_move();
+    let mut others = bench.ledger.board().measures[&NEW].clone();
+    Arc::make_mut(&mut others.graph).name = "other".into();
+    let (measure, stable) = recover(&mut bench, NEW, others);
+    assert_eq!(stable, Batch(0), "it has adopted another graph");
+    assert_ne!(measure, NEW, "its import would be named like the other's");
+}
+
+#[test]
+fn nor_does_it_hide_its_graphs_checkpoints_wherever_those_are() {
+    for (measure, like) in [(MATCHING, MATCHING), (NEW, MATCHING), (NEW, NEW), (NEW.next(), NEW)] {
+        let mut bench = ending_in_a_move();
+        let mut part = bench.ledger.board().measures[&like].clone();
+        Arc::make_mut(&mut part.graph).former_ids = Vec::from_iter((measure != MATCHING).then_some(MATCHING));
+        let layout = part.graph.layout;
+        assert_eq!(recover(&mut bench, measure, part), (measure, LOST_BATCH));
+        assert_eq!(bench.ledger.board().measures[&measure].graph.layout, layout);
+    }
+}
+
+#[test]
+fn a_graph_that_had_halted_gets_manual_batches_again_once_it_has_adopted_a_checkpoint() {
+    let mut bench = checkpointed(true);
+    bench.try_close(false).unwrap();
+    bench.commit(Command::Halt(MATCHING));
+    let part = bench.ledger.board().measures[&MATCHING].clone();
+    assert_eq!(recover(&mut bench, MATCHING, part), (MATCHING, LOST_BATCH));
+    let batch = bench.try_close(false).unwrap();
+    assert_eq!(bench.ledger.newest_job(MATCHING), batch);
 }
 
 #[test]

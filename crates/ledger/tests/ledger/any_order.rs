@@ -69,8 +69,9 @@ impl Story {
         if let (Command::Save(requests), Answer::Saved(fates)) = (&command, &answer) {
             requests.iter().zip(fates).for_each(|(request, fate)| self.note(request, fate.as_ref().ok()));
         }
-        // These two count something twice for a while that no node holds twice: its overheads, or the refused cells.
-        let counts_twice = matches!(command, Command::Regrid(_) | Command::Reimport(_));
+        // These count something twice for a while that no node holds twice: its overheads, or the cells that import again.
+        let counts_twice = matches!(command, Command::Regrid(_) | Command::Reimport(_))
+            || (matches!(command, Command::Begin(_)) && !self.ledger().board().handovers.is_empty());
         assert!(counts_twice || self.ledger().fullness() <= fullness.max(1.0), "{command:?} gives out too much room");
         answer
     }

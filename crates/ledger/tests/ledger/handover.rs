@@ -158,11 +158,11 @@ fn a_forced_recovery_numbers_layouts_afresh_and_renames_what_is_unproved() {
     let last = bench.save(delete(MATCHING)).unwrap().batch;
     regrid(&mut bench, 20 * MIB);
     bench.commit(Command::Begin(1));
-    let board = bench.ledger.board();
-    let (old, new) = (&board.measures[&MATCHING], &board.measures[&NEW]);
+    let (board, to) = (bench.ledger.board(), bench.ledger.find("compat").unwrap());
+    let (old, new) = (&board.measures[&MATCHING], &board.measures[&to]);
     assert_eq!((new.graph.since, new.pending), (last.in_generation(1), Some(last.in_generation(1))));
-    assert_eq!([old.pending, handover(&bench).unwrap().saved_as], [Some(bench.ledger.open_batch()); 2]);
-    assert!(board.next_measure.0 > 1_000_000);
+    assert_eq!([old.pending, board.handover_to(to).unwrap().saved_as], [Some(bench.ledger.open_batch()); 2]);
+    assert!(board.next_measure > to && to.0 > 1_000_000);
 }
 
 #[test]

@@ -38,7 +38,7 @@ pub(crate) fn serve_lists(host: &Host) {
         let list = move || {
             let checkpoints = files::list(&*disk, history).ok()?;
             let exports = checkpoints.iter().copied().filter(|&it| files::is_export(&*disk, history, it)).collect();
-            Some(Inventory { checkpoints, exports, layouts: layouts::read(&*disk, history).ok()? })
+            Some(Inventory { checkpoints, exports, layouts: layouts::read(&*disk, history).ok() })
         };
         async move { host.blocking(list).await }
     });

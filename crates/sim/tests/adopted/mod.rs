@@ -1,0 +1,143 @@
+//! What becomes of the workers' checkpoints when the surviving log is older than they are.
+
+use std::time::Duration;
+
+use axum::http::Method;
+use roundhouse_model::{NodeId, Update};
+use roundhouse_plan::{Cluster, MATCHING};
+use roundhouse_sim::{Answer, Ask, Change, Content, Simulation, What, When};
+use serde_json::Value;
+
+use crate::{edges, log_of, publish, recover_from, send};
+
+const KEPT: NodeId = NodeId(0);
+const SECOND: Duration = Duration::from_secs(1);
+
+fn start(cluster: Cluster) -> Simulation {
+    let mut sim = Simulation::start(&Cluster { checkpoint_every_bytes: Some(200), ..cluster }, 1);
+    sim.await_health();
+    sim
+}
+
+/// Sends a request until it is served.
+fn insist(sim: &mut Simulation, method: Method, route: &str, body: &str) -> Value {
+    let mut last = None;
+    for _ in 0..100 {
+        let (status, answer) = last.insert(send(sim, method.clone(), &format!("/v1/{route}"), body));
+        if *status < 300 {
+            return serde_json::from_str(answer).unwrap();
+        }
+        sim.run_for(SECOND / 2);
+    }
+    panic!("{route} ends in {last:?}")
+}
+
+/// Adds 100 edges from `first` on to `graph`, leaves time for their checkpoint, and says how many edges it has then.
+fn load(sim: &mut Simulation, graph: &str, first: u64) -> u64 {
+    let body = String::from_iter((first..first + 100).map(|id| format!("insert,{id},{id}\n")));
+    let batch = insist(sim, Method::POST, &format!("graphs/{graph}/updates"), &body)["batch"].clone();
+    let summary = insist(sim, Method::GET, &format!("graphs/{graph}/matching?min_batch={batch}"), "");
+    sim.run_for(5 * SECOND);
+    summary["edges"].as_u64().unwrap()
+}
+
+#[test]
+fn a_graph_that_the_log_has_no_checkpoint_of_goes_on_from_a_later_one() {
+    for (graph, manual_batches, spread_from_bytes) in
+        [("compat", false, None), ("new", false, None), ("new", true, None), ("new", false, Some(1))]
+    {
+        let mut sim = start(Cluster { manual_batches, spread_from_bytes, ..Cluster::of_size(9) });
+        insist(&mut sim, Method::PUT, &format!("graphs/{graph}"), r#"{"measure": "matching"}"#);
+        sim.run_for(SECOND);
+        let old_log = log_of(&mut sim, KEPT);
+        assert_eq!([0, 100].map(|first| load(&mut sim, graph, first)), [100, 200]);
+        recover_from(&mut sim, KEPT, old_log);
+        assert_eq!(load(&mut sim, graph, 200), 300, "{graph}");
+        sim.await_health();
+    }
+}
+
+/// The survivor's whole disk is old, so it still has the checkpoint that its log names.
+#[test]
+fn so_does_one_whose_old_checkpoint_is_still_there() {
+    let mut sim = start(Cluster::of_size(3));
+    load(&mut sim, "compat", 0);
+    let old_disk = sim.machines.world.disk(KEPT).copy();
+    load(&mut sim, "compat", 100);
+    sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.cut_power(node));
+    sim.machines.world.disk(KEPT).restore(&old_disk);
+    sim.machines.force_recovery(&[1, 2].map(NodeId));
+    sim.machines.start_all();
+    assert_eq!(load(&mut sim, "compat", 200), 300);
+}
+
+#[test]
+fn the_recovery_waits_for_enough_workers_to_hide_no_checkpoint() {
+    let mut sim = start(Cluster::of_size(9));
+    let old_log = log_of(&mut sim, KEPT);
+    let keepers = |sim: &Simulation| sim.machines.layouts.board().unwrap().measures[&MATCHING].keepers[0].clone();
+    load(&mut sim, "compat", 0);
+    let late = keepers(&sim);
+    recover_from(&mut sim, KEPT, old_log);
+    late.iter().for_each(|&node| sim.machines.world.cut_power(node));
+    sim.run_for(80 * SECOND);
+    sim.machines.start_all();
+    assert_eq!(load(&mut sim, "compat", 100), 200);
+
+    // One alone hides none, so it need not be named.
+    sim.machines.destroy(NodeId(8));
+    sim.machines.force_recovery(&[]);
+    assert_eq!(load(&mut sim, "compat", 200), 300);
+}
+
+/// The first recovery has kept a short log, and the second keeps the long one that the first had given up.
+#[test]
+fn no_result_is_read_from_the_checkpoint_of_a_history_that_never_had_it() {
+    let mut sim = start(Cluster::of_size(9));
+    load(&mut sim, "compat", 0);
+    let early = Vec::from_iter(sim.machines.nodes().into_iter().map(|id| (id, sim.machines.world.disk(id).copy())));
+    let shown = publish(&mut sim, vec![Update::insert(1000, 1000)]);
+    sim.run_for(SECOND);
+    let long_log = log_of(&mut sim, KEPT);
+    for (node, disk) in &early {
+        sim.machines.world.cut_power(*node);
+        sim.machines.world.disk(*node).restore(disk);
+    }
+    sim.machines.force_recovery(&[]);
+    assert_eq!(load(&mut sim, "compat", 100), 200);
+    recover_from(&mut sim, KEPT, long_log);
+    for _ in 0..100 {
+        for when in [When::Exactly(shown.batch), When::AtLeast(0)] {
+            if let Answer::Result(batch, Content::Left(mate)) = sim.ask(KEPT, Ask::Read(What::Left(1000), when)) {
+                assert_eq!(mate.right, (batch == shown.batch).then_some(1000), "batch {batch}");
+            }
+        }
+        sim.run_for(SECOND / 20);
+    }
+    assert_eq!(load(&mut sim, "compat", 200), 300);
+}
+
+#[test]
+fn a_note_of_layouts_that_cannot_be_read_holds_up_only_a_recovery_that_may_need_it() {
+    for is_needed in [false, true] {
+        let mut sim = start(Cluster::of_size(1));
+        insist(&mut sim, Method::PUT, "graphs/new", r#"{"measure": "matching"}"#);
+        load(&mut sim, "compat", 0);
+        let early_log = log_of(&mut sim, KEPT);
+        load(&mut sim, "new", 0);
+        let log = if is_needed { early_log } else { log_of(&mut sim, KEPT) };
+        let mut files = sim.machines.world.disk(KEPT).copy();
+        files.0.entry("layouts".into()).or_insert(vec![0]);
+        sim.machines.world.cut_power(KEPT);
+        sim.machines.world.disk(KEPT).restore(&files);
+        sim.machines.world.disk(KEPT).fail_reads(|name, _| name == "layouts");
+        recover_from(&mut sim, KEPT, log);
+        if is_needed {
+            sim.run_for(80 * SECOND);
+            let status = send(&mut sim, Method::GET, "/v1/status", "").1;
+            assert!(status.contains("nodes {0} cannot read"), "{status}");
+            sim.machines.world.disk(KEPT).fail_reads(|_, _| false);
+        }
+        assert_eq!(load(&mut sim, "new", 100), 200);
+    }
+}
