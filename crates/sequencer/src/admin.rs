@@ -23,6 +23,7 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
     if !log_node.plan.cluster().generation.is_first() {
         tokio::spawn(redo_replacements(log_node.clone()));
         tokio::spawn(redo_additions(log_node.clone()));
+        tokio::spawn(redo_drains(log_node.clone()));
     }
     let log_status = log_node.status.clone();
     log_node.host.serve(move |_, WhoLeads| {
@@ -223,6 +224,20 @@ async fn redo_replacements(log_node: Arc<LogNode>) {
         });
         if let Ok(Some((old, new))) = due {
             let _tried_again_anyway = change(log_node.clone(), Admin::ReplaceLogNode { old, new }).await;
+        }
+    }
+}
+
+/// The same for drains. A worker that has left would otherwise be silent for ever, and count when grids are chosen.
+async fn redo_drains(log_node: Arc<LogNode>) {
+    let left = Vec::from_iter(log_node.plan.cluster().nodes.iter().filter(|node| node.left).map(|node| node.id));
+    for &node in left.iter().cycle() {
+        tokio::time::sleep(REDO_PAUSE).await;
+        let is_due = |ledger: &Ledger| {
+            ledger.draining(node).is_none() && ledger.board().nodes.iter().any(|it| it.id == node && !it.roles.log)
+        };
+        if log_node.lead(|ledger, _| is_due(ledger)) == Ok(true) {
+            let _tried_again_anyway = enrol(&log_node, Membership::Drain(node)).await;
         }
     }
 }

@@ -118,6 +118,19 @@ fn no_result_is_read_from_the_checkpoint_of_a_history_that_never_had_it() {
 }
 
 #[test]
+fn a_worker_that_the_lost_history_has_drained_leaves_again() {
+    let mut sim = start(Cluster::of_size(5));
+    publish(&mut sim, edges(0..10));
+    let old_log = log_of(&mut sim, KEPT);
+    sim.make(Change::Drain(NodeId(4)));
+    sim.machines.mark_left();
+    recover_from(&mut sim, KEPT, old_log);
+    sim.run_for(30 * SECOND);
+    sim.await_health();
+    assert_eq!(insist(&mut sim, Method::GET, "status", "")["silent"].to_string(), "[]");
+}
+
+#[test]
 fn a_note_of_layouts_that_cannot_be_read_holds_up_only_a_recovery_that_may_need_it() {
     for is_needed in [false, true] {
         let mut sim = start(Cluster::of_size(1));
