@@ -36,6 +36,13 @@ impl Remains {
         }
     }
 
+    /// The whole checkpoints of all layouts that are noted.
+    pub(crate) fn noted_checkpoints(&self) -> impl Iterator<Item = (Batch, MeasureId, &MeasureBoard)> {
+        let firsts = self.files.iter().filter(|it| it.cell == CellId(0));
+        let noted = firsts.filter_map(|it| Some((it.batch, it.measure, self.layouts.get(&it.measure)?)));
+        noted.filter(|&(batch, id, part)| self.is_whole(id, part, batch) && !self.exports.contains(&(id, batch)))
+    }
+
     fn is_whole(&self, measure: MeasureId, part: &MeasureBoard, batch: Batch) -> bool {
         let mut cells = (0..).map(CellId).take(part.graph.layout.setup.grid.cell_count());
         cells.all(|cell| self.files.contains(&Holding { measure, cell, batch }))
@@ -44,7 +51,7 @@ impl Remains {
 
 /// Whether two entries are of one graph. Numbers do not tell: the last entries of a log may never have been committed, and the
 /// lost history has then given their numbers to others.
-fn is_same_graph(one: &GraphEntry, other: &GraphEntry) -> bool {
+pub(crate) fn is_same_graph(one: &GraphEntry, other: &GraphEntry) -> bool {
     let marks = |graph: &GraphEntry| (graph.id, graph.created.in_generation(0));
     (&one.name, &one.definition, marks(one)) == (&other.name, &other.definition, marks(other))
 }
@@ -129,7 +136,7 @@ impl Ledger {
         }
     }
 
-    fn is_lost(&self, batch: Batch) -> bool {
+    pub(crate) fn is_lost(&self, batch: Batch) -> bool {
         self.lost_batches.iter().any(|lost| lost.contains(&batch))
     }
 
@@ -190,7 +197,7 @@ impl Ledger {
     }
 
     /// The duties that `noted` gives out. Those whose nodes have all left go round the workers, and the leader moves them on.
-    fn duties_as_noted(&self, measure: MeasureId, noted: &MeasureBoard) -> Vec<(NodeId, Duty)> {
+    pub(crate) fn duties_as_noted(&self, measure: MeasureId, noted: &MeasureBoard) -> Vec<(NodeId, Duty)> {
         let is_worker = |node: &NodeId| self.seats.is_worker(*node);
         let (mut stand_ins, mut duties) = (self.seats.members.keys().copied().filter(is_worker).cycle(), Vec::new());
         for (task, places) in [(Task::Run, &noted.runners), (Task::Keep, &noted.keepers), (Task::Relay, &noted.relays)]

@@ -180,9 +180,14 @@ impl Ledger {
             return Err(DropError::Void(self.tickets.newest));
         }
         self.tickets.note_drop(&call.name);
+        self.remove_graph(measure);
+        Ok(())
+    }
+
+    /// Takes a graph out of the catalogue, with any layout that it is leaving.
+    pub(crate) fn remove_graph(&mut self, measure: MeasureId) {
         let old_layout = self.board().handover_to(measure).map(|handover| handover.from);
         old_layout.into_iter().chain([measure]).for_each(|layout| self.remove_track(layout));
-        Ok(())
     }
 
     /// Whether a gateway that asks `call` lacks a result, or the catalogue.

@@ -7,7 +7,7 @@ use roundhouse_protocol::{
 use roundhouse_rounds::Need;
 use serde::{Deserialize, Serialize};
 
-use crate::{FirstPlacement, Ledger, Limits, Membership, Move, NewGraph, Precedence, Regrid, Resized};
+use crate::{FirstPlacement, Ledger, Limits, Membership, Move, NewGraph, Precedence, Regrid, Resized, Revival};
 
 /// One entry of the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -80,6 +80,8 @@ pub enum Command {
     Reimport(MeasureId),
     /// Notes that an insert has been refused for want of room, so that every later leader warns of it too.
     NoteFull,
+    /// Before a generation begins, brings back a graph that the lost history has created.
+    Revive(Box<Revival>),
 }
 
 /// What goes with the end of a batch.

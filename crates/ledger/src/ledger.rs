@@ -188,6 +188,7 @@ impl Ledger {
             Command::Limit(limits) => self.limits = *limits,
             Command::Adopt(measure, batch) => self.adopt(*measure, *batch),
             Command::AdoptMoved(from, to, noted, batch) => self.adopt_moved(*from, *to, noted, *batch),
+            Command::Revive(revival) => self.revive(revival),
             Command::Strand(measure) => self.track_mut(*measure).is_stranded = true,
             Command::Begin(generation) => self.begin(*generation),
             Command::Precede(claimant) if self.may_precede(*claimant, self.now_ms) => self.precedence = Some(*claimant),

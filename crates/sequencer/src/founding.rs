@@ -12,10 +12,10 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
 use roundhouse_host::{Disk, Host};
-use roundhouse_ledger::{Command, Entry, Ledger, Membership, Remains};
-use roundhouse_model::NodeId;
+use roundhouse_ledger::{Command, Entry, Ledger, Membership, Remains, Revival};
+use roundhouse_model::{Batch, Grid, NodeId};
 use roundhouse_plan::Plan;
-use roundhouse_protocol::{AskWitness, Board, Inventory, ListCheckpoints, Status, Testimony};
+use roundhouse_protocol::{AskWitness, Board, Inventory, ListCheckpoints, NotedLayout, Status, Testimony};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -150,7 +150,9 @@ impl LogNode {
         if !joins.is_empty() {
             return joins;
         }
-        let adoptions = self.read(|ledger| ledger.adoptions(&remains));
+        let (mut adoptions, lost_graphs) =
+            self.read(|ledger| (ledger.adoptions(&remains), ledger.lost_graphs(&remains)));
+        adoptions.extend(lost_graphs.into_iter().filter_map(|(noted, batch)| self.revival(noted, batch)));
         // To go on without them may cost a whole graph for good, so only the operator may decide that.
         let unsure_count = silent.len() + unread.len();
         let may_hide_one = unsure_count + lost_count >= self.read(Ledger::replicas);
@@ -167,6 +169,12 @@ impl LogNode {
             ),
         });
         adoptions.into_iter().chain([Command::Begin(cluster.generation.number)]).filter(|_| !must_wait).collect()
+    }
+
+    fn revival(&self, noted: NotedLayout, batch: Batch) -> Option<Command> {
+        let measure = noted.part.graph.measure(&self.kinds)?;
+        let (_, policy) = self.plan.shape(measure.is_urgent(), Grid::new(1, 1));
+        Some(Command::Revive(Box::new(Revival { noted, batch, policy, empty: measure.empty() })))
     }
 
     /// Whether a worker has checkpoints that are of no use without the notes that it cannot read.

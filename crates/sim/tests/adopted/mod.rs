@@ -90,6 +90,23 @@ fn the_recovery_waits_for_enough_workers_to_hide_no_checkpoint() {
     assert_eq!(load(&mut sim, "compat", 200), 300);
 }
 
+#[test]
+fn a_graph_that_the_lost_history_has_created_comes_back() {
+    for (manual_batches, spread_from_bytes) in [(false, Some(1)), (true, None)] {
+        let mut sim = start(Cluster { manual_batches, spread_from_bytes, ..Cluster::of_size(5) });
+        load(&mut sim, "compat", 0);
+        let old_log = log_of(&mut sim, KEPT);
+        insist(&mut sim, Method::DELETE, "graphs/compat", "");
+        for graph in ["new", "compat"] {
+            insist(&mut sim, Method::PUT, &format!("graphs/{graph}"), r#"{"measure": "matching"}"#);
+            assert_eq!([100, 200].map(|first| load(&mut sim, graph, first)), [100, 200]);
+        }
+        recover_from(&mut sim, KEPT, old_log);
+        assert_eq!(["new", "compat"].map(|graph| load(&mut sim, graph, 300)), [300, 300]);
+        sim.await_health();
+    }
+}
+
 /// The first recovery has kept a short log, and the second keeps the long one that the first had given up.
 #[test]
 fn no_result_is_read_from_the_checkpoint_of_a_history_that_never_had_it() {
