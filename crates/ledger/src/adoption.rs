@@ -13,6 +13,7 @@ use roundhouse_plan::Policy;
 use roundhouse_protocol::{Checkpoint, GraphEntry, Holding, Inventory, MeasureBoard};
 
 use crate::needs::Depth;
+use crate::track::Track;
 use crate::{Command, Duty, Ledger, Task};
 
 /// What the workers' disks hold together.
@@ -120,7 +121,9 @@ impl Ledger {
 
     /// The test for a lost batch also turns an entry away that comes late, after the generation has begun.
     fn may_adopt(&self, measure: MeasureId, batch: Batch) -> bool {
-        self.is_graph(measure) && batch > self.stable(measure) && !self.is_lost(batch)
+        // The lost history may have made this log's last move at an earlier batch, and the jobs after that are not this layout's.
+        let can_go_on = |track: &Track| !track.has_job(batch) || track.trail.reaches_back_to(batch);
+        self.is_graph(measure) && batch > self.stable(measure) && !self.is_lost(batch) && can_go_on(self.track(measure))
     }
 
     fn may_adopt_moved(&self, from: MeasureId, to: MeasureId, batch: Batch) -> bool {

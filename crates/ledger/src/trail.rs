@@ -195,6 +195,11 @@ impl Trail {
         self.first_needed
     }
 
+    /// Whether it has the job of `batch`, or an earlier one.
+    pub fn reaches_back_to(&self, batch: Batch) -> bool {
+        self.closes().next().is_some_and(|(_, job)| job.batch <= batch)
+    }
+
     /// Drops everything through the job of `batch`, and returns the entry that closed it.
     pub fn drop_through(&mut self, batch: Batch) -> LogIndex {
         let dropped = self.closes().take_while(|(_, job)| job.batch <= batch);

@@ -4,12 +4,15 @@ use std::collections::BTreeMap;
 
 use roundhouse_ledger::leader::{Pace, Survey, Turn, Waiters};
 use roundhouse_ledger::{
-    Answer, Closing, Command, Entry, Ledger, Limits, Mark, Membership, NewGraph, Obstacle, Regrid, Standing, Timestamp,
+    Answer, Closing, Command, Entry, Ledger, Limits, Mark, Membership, NewGraph, Obstacle, Regrid, Remains, Standing,
+    Timestamp,
 };
-use roundhouse_model::{Batch, Coin, Grid, MeasureId, NodeId};
+use roundhouse_model::{Batch, CellId, Coin, Grid, MeasureId, NodeId};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{Cluster, MATCHING};
-use roundhouse_protocol::{DropGraph, Finished, NodeEntry, Receipt, Request, SourceStep, Ticket, Watch};
+use roundhouse_protocol::{
+    DropGraph, Finished, Holding, Inventory, NodeEntry, NotedLayout, Receipt, Request, SourceStep, Ticket, Watch,
+};
 use roundhouse_rounds::Need;
 
 use crate::bench::{delete, from, insert, outcome, report};
@@ -29,6 +32,8 @@ struct Story {
     /// For each graph's name and id, the batch of each applied request and what it adds. One that adds nothing deletes all.
     applied: BTreeMap<(String, u64), Vec<(Batch, u64)>>,
     last_receipt: Option<Receipt>,
+    /// A graph goes on from a checkpoint whether or not that fits, so too much room may be given out from then on.
+    has_adopted: bool,
 }
 
 impl Story {
@@ -36,7 +41,16 @@ impl Story {
         let (manual_batches, twins) = (seed.is_multiple_of(2), Some(seed.is_multiple_of(3)));
         let crew = Crew::new(Cluster { manual_batches, twins, ..Cluster::of_size(3 + (seed % 5) as u32) }, 0);
         let (reloaded, (past, applied)) = (crew.bench.ledger.clone(), Default::default());
-        Self { crew, coin: Coin::new(seed), toss_count: 0, reloaded, past, applied, last_receipt: None }
+        Self {
+            crew,
+            coin: Coin::new(seed),
+            toss_count: 0,
+            reloaded,
+            past,
+            applied,
+            last_receipt: None,
+            has_adopted: false,
+        }
     }
 
     fn ledger(&self) -> &Ledger {
@@ -72,7 +86,10 @@ impl Story {
         // These count something twice for a while that no node holds twice: its overheads, or the cells that import again.
         let counts_twice = matches!(command, Command::Regrid(_) | Command::Reimport(_))
             || (matches!(command, Command::Begin(_)) && !self.ledger().board().handovers.is_empty());
-        assert!(counts_twice || self.ledger().fullness() <= fullness.max(1.0), "{command:?} gives out too much room");
+        assert!(
+            counts_twice || self.has_adopted || self.ledger().fullness() <= fullness.max(1.0),
+            "{command:?} gives out too much room"
+        );
         answer
     }
 
@@ -254,6 +271,28 @@ impl Story {
         }
     }
 
+    /// Forces a recovery with one whole checkpoint for some graphs, on any layout. Says how many of those it has adopted.
+    fn recover(&mut self) -> usize {
+        let (board, mut remains) = (self.ledger().board().clone(), Remains::default());
+        for (&id, part) in board.measures.iter().filter(|(_, part)| !part.runners.is_empty()) {
+            let (open, later) = (self.ledger().open_batch(), MeasureId(board.next_measure.0 + self.below(9) as u32));
+            let batches =
+                [part.stable.batch, self.ledger().newest(id), self.ledger().newest_job(id), open, open.next()];
+            let (batch, measure) = (self.pick(batches).unwrap(), self.pick([id, id, later]).unwrap());
+            let cells = (0..).map(CellId).take(part.keepers.len() - self.below(8) / 7);
+            let checkpoints = cells.map(|cell| Holding { measure, cell, batch }).collect();
+            let layouts = Some(vec![NotedLayout { measure, part: part.clone() }]);
+            remains.add(Inventory { checkpoints, exports: Vec::new(), layouts });
+        }
+        let mut commands = self.ledger().adoptions(&remains);
+        let adopted_count = commands.iter().filter(|it| !matches!(it, Command::Strand(_))).count();
+        self.has_adopted |= adopted_count > 0;
+        commands.push(Command::Begin(self.ledger().generation() + 1));
+        self.past.extend(commands.clone());
+        commands.into_iter().for_each(|command| drop(self.commit(command)));
+        adopted_count
+    }
+
     /// With no more faults or requests, every move must end and every update be published.
     fn settle(&mut self, seed: u64) {
         self.crew.down.clear();
@@ -292,4 +331,18 @@ fn no_order_of_entries_breaks_the_ledger_and_no_reload_changes_it() {
         story.settle(seed);
     }
     assert!(handover_count > 200, "only {handover_count} moves have ended");
+}
+
+#[test]
+fn nor_do_forced_recoveries_from_whatever_checkpoints_are_left() {
+    let mut adopted_count = 0;
+    for seed in 0..60 {
+        let mut story = Story::new(seed);
+        for _ in 0..10 {
+            (0..story.below(150)).for_each(|_| story.step());
+            adopted_count += story.recover();
+        }
+        story.settle(seed);
+    }
+    assert!(adopted_count > 200, "only {adopted_count} checkpoints were adopted");
 }

@@ -1,0 +1,12 @@
+# A forced recovery could make every log node panic at every start
+
+**How it showed.** In the ledger's fuzzer, once it had forced recoveries. It takes a log that ends in a move which was never committed, and a lost history
+that made the same move at an earlier batch.
+
+**Cause.** The graph adopted a checkpoint from before its layout's first job, and looked for the entry that had closed it.
+
+**Fix.** Such a checkpoint is passed over.
+
+**Cost.** If the graph has no other, it is stranded.
+
+**Test.** `nor_do_forced_recoveries_from_whatever_checkpoints_are_left` in `ledger/tests/ledger/any_order.rs`.
