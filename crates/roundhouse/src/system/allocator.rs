@@ -9,7 +9,7 @@
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Once, OnceLock};
 
 /// Smaller blocks fit almost any hole, and are too many to add up across threads.
@@ -20,6 +20,12 @@ const LOOKS_PER_CAP: u64 = 32;
 const SMALL_BLOCKS_PER_LOOK: u32 = 2048;
 /// So near the cap, the program's own pages are unmapped. It covers what heap and code can add between two looks.
 const CODE_MARGIN_BYTES: u64 = 5 << 20;
+/// A busy node can map ten MiB of code between two such looks. So from this near the cap, a thread also glances at every
+/// counted block, and after this many small ones.
+const GLANCING_MARGIN_BYTES: u64 = 14 << 20;
+const SMALL_BLOCKS_PER_GLANCE: u32 = 32;
+/// A glance unmaps the code only this near the cap, as most of it comes straight back.
+const LAST_MARGIN_BYTES: u64 = 5 << 19;
 /// So near the cap, they are mapped in small pieces. In the usual ones, a start or a first request can map over ten MiB
 /// between two looks. It costs the kernel half a MiB, which a node that stays far from its cap is spared.
 const SMALL_PIECES_MARGIN_BYTES: u64 = 20 << 20;
@@ -31,7 +37,7 @@ thread_local!(static SMALL_BLOCKS: Cell<u32> = const { Cell::new(0) });
 
 /// From now on, free pages are handed back at once while the process is in the last quarter of `cap_bytes`.
 pub fn stay_under(cap_bytes: u64) {
-    WATCH.get_or_init(|| Watch { cap_bytes, unseen_bytes: AtomicU64::new(0) });
+    WATCH.get_or_init(|| Watch::new(cap_bytes));
     release_code_if_short(0);
 }
 
@@ -39,9 +45,15 @@ struct Watch {
     cap_bytes: u64,
     /// What has been given out since the last look.
     unseen_bytes: AtomicU64,
+    /// Whether the last look found the process within [`GLANCING_MARGIN_BYTES`] of its cap.
+    is_near: AtomicBool,
 }
 
 impl Watch {
+    fn new(cap_bytes: u64) -> Self {
+        Self { cap_bytes, unseen_bytes: AtomicU64::new(0), is_near: AtomicBool::new(false) }
+    }
+
     /// Notes that `bytes` are about to be given out, and says whether to hand back free pages first.
     fn is_tight(&self, bytes: u64, resident_bytes: impl FnOnce() -> u64) -> bool {
         if self.unseen_bytes.fetch_add(bytes, Ordering::Relaxed).saturating_add(bytes) < self.cap_bytes / LOOKS_PER_CAP
@@ -54,7 +66,14 @@ impl Watch {
 
     /// Whether `resident_bytes` leave so little room that code must go as well.
     fn is_short_of_room(&self, resident_bytes: u64) -> bool {
+        self.is_near.store(resident_bytes.saturating_add(GLANCING_MARGIN_BYTES) > self.cap_bytes, Ordering::Relaxed);
         resident_bytes.saturating_add(CODE_MARGIN_BYTES) > self.cap_bytes
+    }
+
+    /// Whether code must go before the next look, with `bytes` about to be given out.
+    fn cannot_wait(&self, bytes: u64, resident_bytes: impl FnOnce() -> u64) -> bool {
+        self.is_near.load(Ordering::Relaxed)
+            && resident_bytes().saturating_add(bytes).saturating_add(LAST_MARGIN_BYTES) > self.cap_bytes
     }
 }
 
@@ -62,12 +81,23 @@ impl Watch {
 #[inline]
 fn make_room(bytes: usize) {
     if bytes < COUNTED_BYTES_MIN {
-        if SMALL_BLOCKS.replace(SMALL_BLOCKS.get().wrapping_add(1)).is_multiple_of(SMALL_BLOCKS_PER_LOOK) {
+        let count = SMALL_BLOCKS.replace(SMALL_BLOCKS.get().wrapping_add(1));
+        if count.is_multiple_of(SMALL_BLOCKS_PER_LOOK) {
             release_code_if_short(0);
+        } else if count.is_multiple_of(SMALL_BLOCKS_PER_GLANCE) {
+            glance(0);
         }
     } else if WATCH.get().is_some_and(|watch| watch.is_tight(bytes as u64, roundhouse_machine::resident_bytes)) {
         super::release_free_memory();
         release_code_if_short(bytes as u64);
+    } else {
+        glance(bytes as u64);
+    }
+}
+
+fn glance(more_bytes: u64) {
+    if WATCH.get().is_some_and(|watch| watch.cannot_wait(more_bytes, roundhouse_machine::resident_bytes)) {
+        super::release_code();
     }
 }
 
@@ -116,10 +146,19 @@ mod tests {
 
     #[test]
     fn pages_go_back_only_near_the_cap_and_not_for_every_block() {
-        let watch = Watch { cap_bytes: 64 * MIB, unseen_bytes: AtomicU64::new(0) };
+        let watch = Watch::new(64 * MIB);
         let is_tight = |block_mib, resident_mib| watch.is_tight(block_mib * MIB, || resident_mib * MIB);
         assert_eq!([50; 4].map(|resident_mib| is_tight(1, resident_mib)), [false, true, false, true]);
         assert_eq!([is_tight(8, 39), is_tight(10, 39)], [false, true]);
         assert_eq!([59, 61].map(|resident_mib| watch.is_short_of_room(resident_mib * MIB)), [false, true]);
+    }
+
+    #[test]
+    fn code_goes_between_two_looks_only_at_the_very_cap() {
+        let watch = Watch::new(24 * MIB);
+        assert!(!watch.is_short_of_room(9 * MIB) && !watch.cannot_wait(0, || unreachable!("it is far from its cap")));
+        assert!(!watch.is_short_of_room(18 * MIB));
+        let cannot_wait = |block_mib, resident_mib| watch.cannot_wait(block_mib * MIB, || resident_mib * MIB);
+        assert_eq!([cannot_wait(0, 21), cannot_wait(1, 21), cannot_wait(0, 22)], [false, true, true]);
     }
 }
