@@ -293,7 +293,9 @@ impl Reader {
         // Hidden rows would be missing from the snapshot, and not from the changes. This makes that an error.
         sql.batch_execute("SET row_security = off; SET statement_timeout = 0").await?;
         let mut rows = pin!(sql.query_raw(&self.table.scan(after.as_ref()), [0; 0]).await?);
-        // No later audit would notice what was done to the table just before the scan, and undone after it.
+        // No later audit would notice what was done to the table just before the scan, and undone after it. The scan goes by
+        // names, which its lock now keeps as they are.
+        self.table_check(control, position)().await?;
         if !position.stamp.is_current(control, &self.table).await? {
             return Ok(false);
         }
@@ -335,6 +337,7 @@ impl Reader {
         saved: watch::Receiver<Position>,
     ) -> Result<()> {
         let (mut tick, mut looked) = (Instant::now() + IDLE_TICK, Instant::now());
+        let check_table = self.table_check(sql, &saved.borrow());
         loop {
             let event = match stream.recv().now_or_never() {
                 Some(event) => Some(event),
@@ -353,6 +356,9 @@ impl Reader {
             }
             // Nothing that follows a change of the table's definition is saved before that has been looked at.
             if !changes.ready.is_empty() && (changes.is_described() || looked.elapsed() >= IDLE_TICK) {
+                if changes.is_described() {
+                    check_table().await?;
+                }
                 let is_harmless = changes.renew_stamp(sql).await?;
                 self.has_lost_part = changes.has_lost_part(sql).await?;
                 if self.has_lost_part || !is_harmless {

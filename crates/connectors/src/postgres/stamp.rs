@@ -23,7 +23,7 @@ const PARTS: &str = "
 /// The stamp of the table `$1`, whose ends are the columns `$2`, and whose weight is in `$3`. Then the sum of the versions of
 /// the parts up to the number `$4`.
 ///
-/// Last, the parts after that number, unless all of them are native.
+/// Then the parts after that number, unless all of them are native. Last, the sum of the versions of the other columns.
 const STAMP: &str = "
     SELECT extract(epoch FROM pg_postmaster_start_time())::text,
         (SELECT concat(sum(hashtextextended(concat(oid, ' ', relfilenode), 0))) FROM parts),
@@ -32,7 +32,8 @@ const STAMP: &str = "
         (SELECT concat(sum(hashtextextended(version, 0))) FROM parts), (SELECT coalesce(max(oid), 0) FROM parts),
         ARRAY(SELECT oid FROM keys ORDER BY oid LIMIT 8),
         (SELECT concat(sum(hashtextextended(version, 0))) FROM parts WHERE oid <= $4),
-        (SELECT array_agg(oid) FROM parts WHERE oid > $4 HAVING NOT bool_and(is_native))
+        (SELECT array_agg(oid) FROM parts WHERE oid > $4 HAVING NOT bool_and(is_native)),
+        concat(sum(hashtextextended(xmin::text, attnum)) FILTER (WHERE attnum > 0 AND attnum <> ALL ($2 || $3)))
     FROM pg_attribute WHERE attrelid = $1";
 
 /// Whether an index is being dropped. That transaction may be in the stream already, a moment before others see it.
@@ -50,6 +51,8 @@ pub struct Stamp {
     /// The versions of the columns' definitions.
     ends: String,
     weight: String,
+    #[serde(default)]
+    others: String,
     /// The sum of the versions of its parts, and the greatest of their numbers. A new partition has a greater one.
     parts: String,
     last_part: u32,
@@ -64,7 +67,8 @@ pub struct Doubts {
     pub is_restarted: bool,
     /// An end's column has been altered.
     pub has_new_ends: bool,
-    /// The rows may have had other values: by `ALTER COLUMN … USING` of an end, or since a part came, went or was unlogged.
+    /// The rows may have had other values: by `ALTER COLUMN … USING` of an end, since another column had its name, or since a
+    /// part came, went or was unlogged.
     pub has_new_rows: bool,
     /// The same for the weights alone.
     pub has_new_weights: bool,
@@ -80,8 +84,11 @@ impl Stamp {
             sleep(IDLE_TICK / 10).await;
         }
         let (now, row) = self.look(sql, table).await?;
-        let (is_rewritten, has_lost_part) = (now.files != self.files, row.get::<_, &str>(7) != self.parts);
-        let mut has_new_rows = has_lost_part || (is_rewritten && now.ends != self.ends);
+        // The stream knows a column only by its name. For another to take that, both must be altered.
+        let altered_count = now.columns().zip(self.columns()).filter(|(new, old)| new != old).count();
+        let may_have_new_values = now.files != self.files || altered_count > 1;
+        let has_lost_part = row.get::<_, &str>(7) != self.parts;
+        let mut has_new_rows = has_lost_part || (may_have_new_values && now.ends != self.ends);
         if let (false, Some(newcomers)) = (has_new_rows, row.get::<_, Option<Vec<u32>>>(8)) {
             let has_rows = "SELECT EXISTS (SELECT FROM unnest($1::oid[]) part WHERE pg_relation_size(part) > 0)";
             has_new_rows = sql.query_one(has_rows, &[&newcomers]).await?.get(0);
@@ -90,10 +97,15 @@ impl Stamp {
             is_restarted: now.started != self.started,
             has_new_ends: now.ends != self.ends,
             has_new_rows,
-            has_new_weights: is_rewritten && now.weight != self.weight,
+            has_new_weights: may_have_new_values && now.weight != self.weight,
             has_new_key: !now.keys.iter().any(|key| self.keys.contains(key)),
         };
         Ok((now, doubts))
+    }
+
+    /// The versions of the two ends, of the weight, and of all other columns together.
+    fn columns(&self) -> impl Iterator<Item = &str> {
+        self.ends.split(' ').chain([self.weight.as_str(), &self.others])
     }
 
     /// Whether this is the table's present stamp. It waits for no lock, so it may be asked while a scan holds some.
@@ -105,6 +117,7 @@ impl Stamp {
         let (query, numbers) = (format!("{TREE}, {KEYS}, {PARTS} {STAMP}"), table.numbers());
         let row = sql.query_one(&query, &[&table.oid, &&numbers[..2], &&numbers[2..], &self.last_part]).await?;
         let [started, files, ends, weight, parts] = std::array::from_fn(|index| row.get(index));
-        Ok((Self { started, files, ends, weight, parts, last_part: row.get(5), keys: row.get(6) }, row))
+        let (last_part, keys, others) = (row.get(5), row.get(6), row.get(9));
+        Ok((Self { started, files, ends, weight, others, parts, last_part, keys }, row))
     }
 }

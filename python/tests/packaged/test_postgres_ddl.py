@@ -1,0 +1,66 @@
+"""What from-postgres makes of a table whose definition changes while it is at work."""
+
+from functools import partial
+
+from conftest import Cluster, eventually
+from services import Connect, Connector, Postgres, digest, edit_position
+from services import connect as connect
+from test_postgres import feeding
+from test_postgres import postgres as postgres
+from test_postgres_audits import WEIGHTED, await_weights
+from test_postgres_stops import stop
+
+from roundhouse import Client
+
+TRADE = "ALTER TABLE {0} RENAME {1} TO spare; ALTER TABLE {0} RENAME {2} TO {1}; ALTER TABLE {0} RENAME spare TO {2}"
+
+
+def test_columns_that_trade_names_for_a_while(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    """As in a migration that is rolled back, since it has stopped the connector."""
+    trades = {"prices": ("weight", "cents"), "ends": ("src", "dst")}
+
+    def launch(name: str) -> Connector:
+        return connect(cluster, "from-postgres", "--postgres", postgres.url, "--table", name, "--graph", name)
+
+    def is_equal(name: str) -> bool:
+        return client.matching(graph=name).graph_digest == digest(postgres.sql(f"SELECT src, dst, weight FROM {name}"))
+
+    for name in trades:
+        client.create_graph(name, "matching", weighted=True)
+        postgres.sql(f"{WEIGHTED}; ALTER TABLE edges ADD cents int DEFAULT 500".replace("edges", name))
+        postgres.sql(f"INSERT INTO {name} VALUES (1, 2, 5)")
+    connectors = {name: launch(name) for name in trades}
+    for name, columns in trades.items():
+        eventually(f"the row of {name}", partial(is_equal, name))
+        postgres.sql(TRADE.format(name, *columns))
+        postgres.sql(f"UPDATE {name} SET weight = weight")
+        assert "other columns" in connectors[name].failure()
+        postgres.sql(f"{TRADE.format(name, *columns)}; INSERT INTO {name} VALUES (9, 9, 9)")
+        connectors[name] = launch(name)
+    assert "not replicated" in connectors["ends"].failure()
+    assert cluster.status()["saved_updates"]["ends"] == 1
+    eventually("the weights", partial(is_equal, "prices"))
+
+
+def test_a_snapshot_takes_no_rows_of_a_table_that_has_only_borrowed_the_name(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    client.create_graph("berlin", "matching", weighted=True)
+    postgres.sql(f"{WEIGHTED}; INSERT INTO edges VALUES (1, 1, 5)")
+    postgres.sql("CREATE TABLE other (LIKE edges INCLUDING ALL); INSERT INTO other VALUES (2, 2, 2)")
+    words = feeding(postgres, "--graph", "berlin")
+    connector = connect(cluster, *words)
+    await_weights(client, postgres)
+    stop(connector, postgres)
+    # As if it had been killed just before its snapshot.
+    eventually("that position", lambda: edit_position(cluster, "berlin", "roundhouse_berlin", snapshot={"after": None}))
+    trade = "ALTER TABLE edges RENAME TO spare; ALTER TABLE other RENAME TO edges; ALTER TABLE spare RENAME TO other"
+    with postgres.connect() as admin, admin.transaction():
+        admin.execute(trade)
+        connector = connect(cluster, *words)
+        scan = "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'relation' AND query LIKE 'SELECT t.%'"
+        eventually("the scan", lambda: postgres.sql(scan))
+    assert "another table" in connector.failure()
+    assert cluster.status()["saved_updates"]["berlin"] == 1
