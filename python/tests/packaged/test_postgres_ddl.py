@@ -1,5 +1,6 @@
 """What from-postgres makes of a table whose definition changes while it is at work."""
 
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from conftest import Cluster, eventually
@@ -7,8 +8,8 @@ from services import Connect, Connector, Postgres, digest, edit_position
 from services import connect as connect
 from test_postgres import feeding
 from test_postgres import postgres as postgres
-from test_postgres_audits import WEIGHTED, await_weights
-from test_postgres_stops import stop
+from test_postgres_audits import PARTITIONED, WEIGHTED, await_weights
+from test_postgres_stops import await_slot, stop
 
 from roundhouse import Client
 
@@ -64,3 +65,31 @@ def test_a_snapshot_takes_no_rows_of_a_table_that_has_only_borrowed_the_name(
         eventually("the scan", lambda: postgres.sql(scan))
     assert "another table" in connector.failure()
     assert cluster.status()["saved_updates"]["berlin"] == 1
+
+
+def test_a_partition_that_is_streamed_before_others_see_it_is_no_reason_to_copy(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    """That is only a moment, unless the commit waits for a synchronous replica."""
+    client.create_graph("berlin", "matching", weighted=True)
+    postgres.sql(f"{PARTITIONED.format('edges')}; INSERT INTO edges VALUES (1, 1, 5)")
+    postgres.administer("ALTER ROLE ALL SET synchronous_commit = local")
+    postgres.administer("ALTER SYSTEM SET synchronous_standby_names = absent")
+    postgres.restart()
+    connector = connect(cluster, *feeding(postgres, "--graph", "berlin"))
+    eventually("the first sum", lambda: "accounted for" in connector.output)
+    audit_count = connector.output.count("comparing")
+    new = "CREATE TABLE new PARTITION OF edges DEFAULT; INSERT INTO edges VALUES (99, 99, 9)"
+    waiting = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
+    asking = "SELECT 1 FROM pg_stat_activity WHERE query LIKE 'SELECT FROM pg_locks%'"
+    with ThreadPoolExecutor() as pool:
+        pool.submit(postgres.sql, f"SET synchronous_commit = on; {new}")
+        try:
+            eventually("the commit", lambda: postgres.sql(f"SELECT 1 {waiting}"))
+            eventually("its turn", lambda: postgres.sql(asking) or connector.output.count("comparing") > audit_count)
+        finally:
+            postgres.sql(f"SELECT pg_cancel_backend(pid) {waiting}")
+    await_weights(client, postgres)
+    await_slot(postgres)
+    assert connector.output.count("comparing") == audit_count
+    assert cluster.status()["saved_updates"]["berlin"] == 2

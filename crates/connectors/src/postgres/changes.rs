@@ -3,7 +3,7 @@
 //! A transaction that fits one request is never split, so no result shows half of it. A larger one is, and its parts' positions
 //! count its changes. Postgres sends a transaction again from its start, and always in the same order.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::take;
 
 use anyhow::Result;
@@ -16,6 +16,7 @@ use tokio_postgres::Client;
 use super::audit::Suspects;
 use super::history::{Commit, History, ensure_same_past};
 use super::origin::Origin;
+use super::server::await_commits;
 use super::stamp::{Doubts, Stamp};
 use super::table::{Row, Signs, Table};
 use super::tally::{Tally, term};
@@ -93,7 +94,8 @@ pub struct Changes<'a> {
     reached_lsn: u64,
     /// The table, and those of its partitions, that have been described since the stamp was renewed. Postgres does that
     /// before the first change that follows one to the table's definition.
-    described: BTreeSet<u32>,
+    /// Each has the last transaction that it was described in.
+    described: BTreeMap<u32, u32>,
     /// In an audit, the changes go here and into no request.
     pub suspects: Option<Suspects>,
 }
@@ -133,7 +135,7 @@ impl<'a> Changes<'a> {
             open: None,
             awaited,
             reached_lsn: slot_lsn,
-            described: BTreeSet::new(),
+            described: BTreeMap::new(),
             suspects: None,
         }
     }
@@ -156,9 +158,18 @@ impl<'a> Changes<'a> {
         Ok(is_harmless)
     }
 
+    /// A commit is streamed a moment before others see it. Until then, a partition that it has made would seem to have gone.
+    pub async fn await_new_parts(&self, sql: &Client) -> Result<()> {
+        let (oids, xids): (Vec<u32>, Vec<u32>) = self.described.iter().unzip();
+        if !self.table.has_parts(sql, &oids).await? {
+            await_commits(sql, &xids).await?;
+        }
+        Ok(())
+    }
+
     /// Whether a change since the last call was of a partition that has gone. If it came after a stamp too, it is in none.
     pub async fn has_lost_part(&mut self, sql: &Client) -> Result<bool> {
-        Ok(!self.table.has_parts(sql, &Vec::from_iter(take(&mut self.described))).await?)
+        Ok(!self.table.has_parts(sql, &Vec::from_iter(take(&mut self.described).into_keys())).await?)
     }
 
     pub fn has_committed(&self) -> bool {
@@ -255,7 +266,8 @@ impl<'a> Changes<'a> {
         // A partition that is gone may be described again, by the last commit that was saved.
         let known_lsn = self.position.lsn.max(self.position.audited_lsn);
         let is_new = self.open.as_ref().is_none_or(|open| open.commit.lsn >= known_lsn);
-        self.described.insert(if is_new { oid } else { self.table.oid });
+        let xid = self.open.as_ref().map_or(0, |open| open.xid);
+        self.described.insert(if is_new { oid } else { self.table.oid }, xid);
         let place = |wanted: &String| columns.iter().position(|column| *column.name == **wanted);
         let is_logged = |end| place(end).is_some_and(|place| replica_identity == b'f' || columns[place].is_key());
         match self.table.columns[..2].iter().all(is_logged) {

@@ -357,6 +357,7 @@ impl Reader {
             // Nothing that follows a change of the table's definition is saved before that has been looked at.
             if !changes.ready.is_empty() && (changes.is_described() || looked.elapsed() >= IDLE_TICK) {
                 if changes.is_described() {
+                    changes.await_new_parts(sql).await?;
                     check_table().await?;
                 }
                 let is_harmless = changes.renew_stamp(sql).await?;
