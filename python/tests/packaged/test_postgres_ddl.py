@@ -1,15 +1,18 @@
 """What from-postgres makes of a table whose definition changes while it is at work."""
 
+import itertools
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
+import pytest
 from conftest import Cluster, eventually
-from services import Connect, Connector, Postgres, digest, edit_position
+from services import Connect, Connector, Postgres, digest, edit_position, while_running
 from services import connect as connect
-from test_postgres import feeding
+from test_postgres import EDGES, await_table, feeding
 from test_postgres import postgres as postgres
 from test_postgres_audits import PARTITIONED, WEIGHTED, await_weights
-from test_postgres_stops import await_slot, stop
+from test_postgres_stops import await_slot, rows, stop
 
 from roundhouse import Client
 
@@ -93,3 +96,59 @@ def test_a_partition_that_is_streamed_before_others_see_it_is_no_reason_to_copy(
     await_slot(postgres)
     assert connector.output.count("comparing") == audit_count
     assert cluster.status()["saved_updates"]["berlin"] == 2
+
+
+ROLLING = f"""{EDGES} PARTITION BY RANGE (src);
+    CREATE TABLE low PARTITION OF edges FOR VALUES FROM (0) TO (100);
+    CREATE TABLE rest PARTITION OF edges DEFAULT; {rows(1, 1)}"""
+RETUNE = "ALTER TABLE edges ALTER src SET STATISTICS 50"
+ROLL = "LOCK edges; DROP TABLE rest; CREATE TABLE rest PARTITION OF edges DEFAULT"
+
+
+def while_altered(postgres: Postgres, statement: str, work: Callable[[], object]) -> None:
+    """The statement's next transaction is always under way, so it also comes within each wait for those."""
+    with postgres.connect() as one, postgres.connect() as other:
+        turns = itertools.cycle([(one, other), (other, one)])
+        one.execute("BEGIN; SELECT txid_current()")
+
+        def alter() -> None:
+            present, following = next(turns)
+            following.execute("BEGIN; SELECT txid_current()")
+            present.execute(f"{statement}; COMMIT")
+
+        while_running(work, alter)
+
+
+@pytest.mark.parametrize("statement", [RETUNE, ROLL], ids=["column", "partition"])
+def test_it_keeps_up_with_a_table_that_is_altered_all_the_time(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, statement: str
+) -> None:
+    postgres.sql(ROLLING)
+    connector = connect(cluster, *feeding(postgres))
+    await_table(client, postgres)
+
+    def write() -> None:
+        eventually("an audit", lambda: "comparing" in connector.output)
+        postgres.sql(f"{rows(2, 1)}; DELETE FROM edges WHERE src = 1")
+        await_table(client, postgres)
+        await_slot(postgres)
+
+    while_altered(postgres, statement, write)
+    assert cluster.saved_updates() == 3
+
+
+KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="See the README's known issues.")
+
+
+@pytest.mark.parametrize("statement", [RETUNE, pytest.param(ROLL, marks=KNOWN_ISSUE)], ids=["column", "partition"])
+def test_it_copies_a_table_that_is_altered_all_the_time(
+    cluster: Cluster, postgres: Postgres, connect: Connect, statement: str
+) -> None:
+    postgres.sql(f"{ROLLING}; CREATE PUBLICATION roundhouse_compat FOR TABLE edges WITH (publish_via_partition_root)")
+
+    def copy() -> None:
+        connector = connect(cluster, *feeding(postgres))
+        eventually("four attempts", lambda: "is read" in connector.output or connector.output.count("under way") > 4)
+        assert "is read" in connector.output
+
+    while_altered(postgres, statement, copy)

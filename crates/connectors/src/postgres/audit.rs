@@ -23,7 +23,7 @@ use tokio_postgres::Client;
 use super::changes::{Changes, Position, START_AFRESH, Snapshot};
 use super::history::History;
 use super::quoted;
-use super::server::leave_mark;
+use super::server::{leave_mark, wal_end};
 use super::source::Reader;
 use super::stamp::Doubts;
 use super::table::{Row, Table};
@@ -141,10 +141,14 @@ struct Findings {
 
 impl Reader {
     /// Fails for good if the table has parted from its stream. Otherwise `position` gets the present stamp.
-    pub(super) async fn audit(&self, sql: &Client, position: &mut Position) -> Result<()> {
+    ///
+    /// It returns a place from before that stamp. The changes up to there may be saved however the table is altered later.
+    /// Otherwise none would be, while it is altered more often than it can be audited.
+    pub(super) async fn audit(&self, sql: &Client, position: &mut Position) -> Result<Option<u64>> {
         if position.sum.is_none() {
             self.take_first_sum(sql, position).await?;
         }
+        let stamped_lsn = wal_end(sql).await?;
         let (stamp, mut doubts) = position.stamp.renewed(sql, &self.table).await?;
         doubts.has_new_rows |= self.has_lost_part;
         doubts.has_new_weights |= doubts.has_new_rows && self.table.has_weights();
@@ -184,15 +188,19 @@ impl Reader {
                 position.snapshot = Snapshot::DueAt(found.lsn);
             }
         }
+        // Ends that were rewritten once more may have misled the lookups.
+        let is_misled = doubts.has_new_rows && stamp.has_rewritten_ends(sql, &self.table).await?;
         position.stamp = stamp;
-        Ok(())
+        Ok((!is_misled).then_some(stamped_lsn))
     }
 
     /// It would hide what had happened to the table before it. But no row is saved yet, so the position can begin later instead.
     async fn take_first_sum(&self, sql: &Client, position: &mut Position) -> Result<()> {
         loop {
             let sum = self.read_ahead(position, Doubts { has_new_ends: true, ..Doubts::default() }, false).await?.sum;
-            if position.stamp.renewed(sql, &self.table).await?.1 == Doubts::default() {
+            // These two leave the sum right, and the next audit has them still.
+            let doubts = position.stamp.renewed(sql, &self.table).await?.1;
+            if (Doubts { has_new_ends: false, has_new_key: false, ..doubts }) == Doubts::default() {
                 position.sum = sum;
                 return Ok(());
             }

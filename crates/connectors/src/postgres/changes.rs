@@ -96,6 +96,8 @@ pub struct Changes<'a> {
     /// before the first change that follows one to the table's definition.
     /// Each has the last transaction that it was described in.
     described: BTreeMap<u32, u32>,
+    /// Until the stream gets to this place, all that it sends has been audited with the position's stamp. A request ends there.
+    pub stamped_lsn: Option<u64>,
     /// In an audit, the changes go here and into no request.
     pub suspects: Option<Suspects>,
 }
@@ -136,6 +138,7 @@ impl<'a> Changes<'a> {
             awaited,
             reached_lsn: slot_lsn,
             described: BTreeMap::new(),
+            stamped_lsn: None,
             suspects: None,
         }
     }
@@ -191,6 +194,7 @@ impl<'a> Changes<'a> {
             ReplicationEvent::Begin { final_lsn, xid, commit_time_micros } => {
                 let commit = Commit { lsn: final_lsn.as_u64(), micros: Some(commit_time_micros) };
                 ensure_same_past(self.awaited.take().is_none_or(|awaited| awaited == commit))?;
+                self.pass_stamp(commit.lsn);
                 self.position.history.meet_transaction(xid, commit.lsn);
                 self.open = Some(Transaction { commit, xid, change_count: 0, terms: 0, updates: Vec::new() });
             }
@@ -235,7 +239,15 @@ impl<'a> Changes<'a> {
             // The copy's rows may be other and older ones.
             self.position.history.written.clear();
         }
-        self.tally.reach(self.position.sum, lsn, &self.table.name)
+        self.tally.reach(self.position.sum, lsn, &self.table.name)?;
+        self.pass_stamp(lsn);
+        Ok(())
+    }
+
+    fn pass_stamp(&mut self, lsn: u64) {
+        if self.stamped_lsn.take_if(|stamped_lsn| *stamped_lsn <= lsn).is_some() {
+            self.flush();
+        }
     }
 
     fn take_message(&mut self, message: Message, rejects: &mut Rejects) -> Result<()> {

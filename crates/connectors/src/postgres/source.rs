@@ -16,7 +16,7 @@ use futures::{FutureExt, TryStreamExt};
 use pgwire_replication::{Lsn, ReplicationClient};
 use roundhouse_client::{Body, Op};
 use tokio::sync::{Notify, mpsc, watch};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tokio_postgres::Client;
 
 use super::changes::{Changes, Position, Request, START_AFRESH, Snapshot};
@@ -260,7 +260,7 @@ impl Reader {
             tally.keep(&server, &sql, &table, &slot).await
         };
         let reading = async {
-            self.audit(&sql, &mut position).await?;
+            let stamped_lsn = self.audit(&sql, &mut position).await?;
             self.has_lost_part = false;
             requests.send((Groups::default(), position.clone())).await?;
             audited.notify_one();
@@ -268,7 +268,9 @@ impl Reader {
                 return Ok(());
             }
             let (stream, slot_lsn) = self.replicate(&sql, &position).await?;
-            self.stream(&sql, stream, Changes::new(&table, &tally, position, slot_lsn), &requests, saved).await
+            let mut changes = Changes::new(&table, &tally, position, slot_lsn);
+            changes.stamped_lsn = stamped_lsn;
+            self.stream(&sql, stream, changes, &requests, saved).await
         };
         tokio::select! {
             outcome = reading => outcome,
@@ -296,7 +298,7 @@ impl Reader {
         // No later audit would notice what was done to the table just before the scan, and undone after it. The scan goes by
         // names, which its lock now keeps as they are.
         self.table_check(control, position)().await?;
-        if !position.stamp.is_current(control, &self.table).await? {
+        if !position.stamp.has_same_rows(control, &self.table).await? {
             return Ok(false);
         }
         // The scan also sees commits that did not wait for the disk, and a crash would undo those without a trace in the WAL.
@@ -337,7 +339,7 @@ impl Reader {
         saved: watch::Receiver<Position>,
     ) -> Result<()> {
         let (mut tick, mut looked) = (Instant::now() + IDLE_TICK, Instant::now());
-        let check_table = self.table_check(sql, &saved.borrow());
+        let (check_table, mut first_told) = (self.table_check(sql, &saved.borrow()), None);
         loop {
             let event = match stream.recv().now_or_never() {
                 Some(event) => Some(event),
@@ -349,6 +351,7 @@ impl Reader {
                 None => timeout_at(tick, stream.recv()).await.ok(),
             };
             let is_due = event.is_none() || Instant::now() >= tick;
+            let is_stamped = changes.stamped_lsn.is_some();
             let taken =
                 event.map_or(Ok(()), |event| changes.take(event?.context("the stream ended")?, &mut self.rejects));
             if is_due || taken.is_err() {
@@ -360,9 +363,13 @@ impl Reader {
                     changes.await_new_parts(sql).await?;
                     check_table().await?;
                 }
-                let is_harmless = changes.renew_stamp(sql).await?;
+                let is_harmless = is_stamped || changes.renew_stamp(sql).await?;
                 self.has_lost_part = changes.has_lost_part(sql).await?;
                 if self.has_lost_part || !is_harmless {
+                    // The library tells the server only now and then. If every session were short, the slot would stand still.
+                    if let Some(told) = first_told {
+                        sleep_until(told + IDLE_TICK).await;
+                    }
                     return Ok(());
                 }
                 looked = Instant::now();
@@ -376,6 +383,7 @@ impl Reader {
                 }
                 if taken.is_ok() && changes.is_past_proved() {
                     stream.update_applied_lsn(Lsn::from_u64(saved.borrow().lsn));
+                    first_told.get_or_insert_with(Instant::now);
                 }
                 tick = Instant::now() + IDLE_TICK;
             }

@@ -108,9 +108,15 @@ impl Stamp {
         self.ends.split(' ').chain([self.weight.as_str(), &self.others])
     }
 
-    /// Whether this is the table's present stamp. It waits for no lock, so it may be asked while a scan holds some.
-    pub async fn is_current(&self, sql: &Client, table: &Table) -> Result<bool> {
-        Ok(self.look(sql, table).await?.0 == *self)
+    /// Whether the table still has these parts and files. It waits for no lock, so it may be asked while a scan holds some.
+    pub async fn has_same_rows(&self, sql: &Client, table: &Table) -> Result<bool> {
+        let (now, _) = self.look(sql, table).await?;
+        Ok((&now.started, &now.files, &now.parts) == (&self.started, &self.files, &self.parts))
+    }
+
+    pub async fn has_rewritten_ends(&self, sql: &Client, table: &Table) -> Result<bool> {
+        let (_, doubts) = self.renewed(sql, table).await?;
+        Ok(doubts.has_new_ends && doubts.has_new_rows)
     }
 
     async fn look(&self, sql: &Client, table: &Table) -> Result<(Self, Row)> {
