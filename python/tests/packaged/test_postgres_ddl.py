@@ -152,3 +152,18 @@ def test_it_copies_a_table_that_is_altered_all_the_time(
         assert "is read" in connector.output
 
     while_altered(postgres, statement, copy)
+
+
+def test_an_old_slot_serves_a_publication_that_is_made_during_a_transaction(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    postgres.sql(EDGES)
+    postgres.sql("SELECT pg_create_logical_replication_slot('roundhouse_compat', 'pgoutput')")
+    with postgres.connect() as writer, writer.transaction():
+        writer.execute(rows(1, 1))
+        connector = connect(cluster, *feeding(postgres))
+        eventually("its wait", lambda: "waiting for" in connector.output)
+    eventually("the snapshot", lambda: "is read" in connector.output or "trying again" in connector.output)
+    assert "is read" in connector.output
+    postgres.sql(rows(2, 1))
+    await_table(client, postgres)

@@ -138,6 +138,9 @@ impl Reader {
         let origin = Origin::of(sql, &self.table, &self.publication).await?;
         // It may have been altered just before its version was read.
         self.table.publish(sql, &self.publication).await?;
+        // Postgres cannot send a change that is older than its publication, and an earlier slot would have such ones.
+        tracing::info!("waiting for the transactions that are older than the publication");
+        await_transactions(sql).await?;
         // The snapshot needs nothing of what an earlier slot has lost.
         let drop_lost = "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = $1 \
             AND database = current_database() AND wal_status = 'lost'";
