@@ -344,3 +344,20 @@ def test_it_mends_a_table_that_went_back_while_the_graph_is_quiet(
     eventually("the pair", lambda: postgres.sql("SELECT 1 FROM pairs"))
     postgres.go_back()
     eventually("the pair again", lambda: postgres.sql("SELECT 1 FROM pairs"))
+
+
+def test_it_fills_a_table_again_that_was_emptied_or_restored_from_a_dump(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    def is_whole() -> bool:
+        with suppress(psycopg.errors.UndefinedTable):
+            return postgres.sql("SELECT left_id, right_id FROM pairs") == [(1, 2)]
+        return False
+
+    client.matching(after=client.insert("compat", [(1, 2)]))
+    connect(cluster, "to-postgres", "--postgres", postgres.url, "--table", "pairs")
+    eventually("the pair", is_whole)
+    restore = "CREATE TABLE old (LIKE pairs INCLUDING ALL); INSERT INTO old VALUES (7, 2, 0); DROP TABLE pairs"
+    for statement in ["TRUNCATE pairs", f"{restore}; ALTER TABLE old RENAME TO pairs"]:
+        postgres.sql(statement)
+        eventually("the pair again", is_whole)

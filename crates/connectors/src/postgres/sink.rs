@@ -45,6 +45,8 @@ struct TableSink {
     /// Its name, ready for SQL.
     table: String,
     graph: String,
+    /// What [`TableSink::file`] was when its turn came.
+    file: String,
 }
 
 impl ToPostgres {
@@ -82,7 +84,15 @@ impl ToPostgres {
             "SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 4",
         )
         .await?;
-        Ok(TableSink { sql, table, graph: graph.name().into() })
+        Ok(TableSink { sql, table, graph: graph.name().into(), file: String::new() })
+    }
+}
+
+impl TableSink {
+    /// It changes if the table is emptied, dropped or replaced.
+    async fn file(&self) -> Result<String> {
+        let query = "SELECT concat(found::oid, ' ', pg_relation_filenode(found)) FROM to_regclass($1) found";
+        Ok(self.sql.query_one(query, &[&self.table]).await?.get(0))
     }
 }
 
@@ -97,12 +107,14 @@ impl Sink for TableSink {
                 sleep(STANDBY_TICK).await;
             }
         }
+        self.file = self.file().await?;
         Ok(())
     }
 
-    /// A server that was restored, or has failed over, has lost this connection.
+    /// A server that was restored, or has failed over, has lost this connection. A table that is restored from a dump has not.
     async fn check(&mut self) -> Result<()> {
-        Ok(self.sql.batch_execute("SELECT 1").await?)
+        ensure!(self.file().await? == self.file, "{} has been emptied, replaced or rewritten", self.table);
+        Ok(())
     }
 
     async fn pairs(&mut self) -> Result<HashSet<Pair>> {
