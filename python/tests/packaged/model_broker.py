@@ -21,7 +21,7 @@ from typing import Any
 from services import Kafka
 
 _OUT_OF_RANGE, _UNKNOWN_TOPIC, _UNSUPPORTED_VERSION, _FENCED, _CONCURRENT_TRANSACTIONS = 1, 3, 35, 47, 51
-_FETCH, _VERSIONS, _PRODUCER_ID = 1, 18, 1
+_PRODUCE, _FETCH, _VERSIONS, _PRODUCER_ID = 0, 1, 18, 1
 _TRANSACTIONAL, _CONTROL = 16, 32
 
 
@@ -83,6 +83,8 @@ class ModelBroker(Kafka):
         """While it is set, a request to commit breaks its connection."""
         self.holds_markers = False
         """While it is set, only `write_markers` ends a transaction."""
+        self.holds_records, self.held_count = False, 0
+        """While it is set, requests to append wait, and are counted."""
         self.committed_look_count = 0
         """How often a consumer with `read_committed` has asked for records or offsets."""
         self._epoch, self._is_ending = -1, False
@@ -123,7 +125,7 @@ class ModelBroker(Kafka):
 
     def _serve(self, request: _Request) -> bytes:
         routes = {  # For each key, the newest version and its handler.
-            0: (3, self._produce),
+            _PRODUCE: (3, self._produce),
             _FETCH: (4, self._fetch),
             2: (2, self._list_offsets),
             3: (4, self._metadata),
@@ -140,6 +142,9 @@ class ModelBroker(Kafka):
             return _pack("ih", number, _UNSUPPORTED_VERSION if version else 0) + _array(listed)
         if key == _FETCH:
             time.sleep(0.02)  # In place of a long poll.
+        self.held_count += key == _PRODUCE and self.holds_records
+        while key == _PRODUCE and self.holds_records:
+            time.sleep(0.02)
         with self.lock:
             return _pack("i", number) + routes[key][1](request)
 

@@ -347,6 +347,21 @@ def test_it_fills_a_topic_that_was_made_again_while_the_graph_is_quiet(
     eventually("the result again", lambda: pairs(broker) == {1: 40})
 
 
+def test_so_it_does_if_the_next_result_makes_the_new_topic_as_long_as_the_old(
+    cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect
+) -> None:
+    broker.create("pairs")
+    client.matching(after=client.insert("compat", [(1, 40)]))
+    connector = connect(cluster, "to-kafka", *on(broker, "pairs"))
+    eventually("a result", lambda: connector.metric("batch"))
+    broker.holds_records = True
+    client.insert("compat", [(2, 41)])
+    eventually("its records", lambda: broker.held_count)
+    broker.create("pairs")
+    broker.holds_records = False
+    eventually("the whole result", lambda: pairs(broker) == pairs(broker, "read_uncommitted") == {1: 40, 2: 41})
+
+
 def test_no_key_moves_when_the_topic_gains_partitions(
     cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect
 ) -> None:

@@ -1,9 +1,10 @@
 //! Connecting to Kafka, through librdkafka.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 use std::path::PathBuf;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 use std::{env, fs};
 
@@ -15,7 +16,7 @@ use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode};
 use rdkafka::message::BorrowedMessage;
 use rdkafka::producer::{DeliveryResult, ProducerContext};
 use rdkafka::topic_partition_list::TopicPartitionListElem;
-use rdkafka::{Offset, TopicPartitionList};
+use rdkafka::{Message, Offset, TopicPartitionList};
 
 /// How long a question to the brokers may take.
 pub const TIMEOUT: Duration = Duration::from_secs(10);
@@ -188,6 +189,23 @@ pub fn partitions_at(topic: &str, offsets: impl IntoIterator<Item = Offset>) -> 
 pub struct Listener {
     /// The latest, so that one that repeats is logged once.
     trouble: Mutex<Option<String>>,
+    /// For each partition of a producer's topic, the greatest offset that is known to be taken.
+    taken: Mutex<BTreeMap<i32, i64>>,
+    has_gone_back: AtomicBool,
+}
+
+impl Listener {
+    /// Notes a record of a producer's topic, and says whether it lies beyond all that were noted.
+    pub fn note(&self, record: &impl Message) -> bool {
+        let mut taken = self.taken.lock().expect("nobody panics with it");
+        let last = taken.entry(record.partition()).or_insert(-1);
+        std::mem::replace(last, record.offset().max(*last)) < record.offset()
+    }
+
+    /// Whether a record was given an offset that was taken. The topic has then been made anew, or has lost records.
+    pub fn has_gone_back(&self) -> bool {
+        self.has_gone_back.load(SeqCst)
+    }
 }
 
 impl ClientContext for Listener {
@@ -212,5 +230,10 @@ impl ProducerContext for Listener {
     type DeliveryOpaque = ();
 
     /// A record that is not delivered fails its transaction's commit.
-    fn delivery(&self, _: &DeliveryResult<'_>, (): ()) {}
+    fn delivery(&self, outcome: &DeliveryResult<'_>, (): ()) {
+        // One that was sent twice may not be told its offset.
+        if outcome.as_ref().is_ok_and(|record| record.offset() >= 0 && !self.note(record)) {
+            self.has_gone_back.store(true, SeqCst);
+        }
+    }
 }

@@ -163,6 +163,10 @@ impl Sink for TopicSink {
 }
 
 impl TopicSink {
+    fn listener(&self) -> &Listener {
+        self.producer.client().context()
+    }
+
     /// The pairs that all of the topic's consumers have. Those that do not ask for committed records also have what was aborted.
     fn read_back(&mut self) -> Result<HashSet<Pair>> {
         // Opening the session has ended every earlier transaction.
@@ -202,6 +206,7 @@ impl TopicSink {
         }
         let (mut partners, mut keyed_count) = (HashMap::new(), self.keyed_count);
         self.brokers.read_to_end(isolation, vec![Offset::Beginning; self.partition_count], |record| {
+            self.listener().note(record);
             let header = record.headers().and_then(|headers| headers.iter().find(|header| header.key == KEYED_HEADER));
             if let Some(count) = header.and_then(|header| str::from_utf8(header.value?).ok()?.parse::<usize>().ok()) {
                 keyed_count = count.clamp(1, keyed_count);
@@ -228,6 +233,7 @@ impl TopicSink {
                 producer.begin_transaction().and_then(|()| send(&sink)).and_then(|()| producer.flush(6 * TIMEOUT));
             // Only an attempt to abort makes the library sure that it is fenced.
             outcome
+                .and_then(|()| if sink.listener().has_gone_back() { Err(KafkaError::Canceled) } else { Ok(()) })
                 .and_then(|()| producer.commit_transaction(TIMEOUT))
                 .inspect_err(|_| drop(producer.abort_transaction(TIMEOUT)))
         });
@@ -239,6 +245,7 @@ impl TopicSink {
                     self.brokers.topic
                 )
             }
+            _ if self.listener().has_gone_back() => bail!("{} has lost records", self.brokers.topic),
             (Err(error), _) => Err(anyhow!("cannot write to {}: {error}", self.brokers.topic)),
         }
     }

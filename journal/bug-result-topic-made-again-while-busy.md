@@ -1,0 +1,11 @@
+# To-kafka left a topic without its older pairs if that was made again while results were written
+
+**How it showed.** A short topic was deleted and made again, and a pair was added at once. The topic then had that pair and a summary of two, for good.
+
+**Cause.** The connector told a new topic only by its being shorter than at the last check, a second before. By then its own records could have made up for that.
+
+**Fix.** It notes the offsets of all that it reads back and writes. If a record is given one that was taken, the transaction is aborted, and a new session reads the topic and writes what it lacks.
+
+**Cost.** None.
+
+**Test.** `test_so_it_does_if_the_next_result_makes_the_new_topic_as_long_as_the_old` in `python/tests/packaged/test_kafka_model.py`, on the model of a broker.
