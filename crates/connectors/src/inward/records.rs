@@ -197,16 +197,17 @@ impl Decoder {
     fn old_row(&self, key: Option<&[u8]>, change: &Object) -> Result<Routed, Flaw> {
         let delete = |row: &Object| self.update(Some(Op::Delete), |name| row.field(name));
         let key = key.and_then(|key| Object::payload(key).ok());
+        let keyed = key.as_ref().and_then(|key| delete(key).ok());
         let Some(before) = change.object("before") else {
             // Then the key did not change. Unless it has the ends, they may have.
-            return key.and_then(|key| delete(&key).ok()).ok_or(Flaw::Gap(NO_OLD_ROW));
+            return keyed.ok_or(Flaw::Gap(NO_OLD_ROW));
         };
         // Debezium fills a NOT NULL column that was not logged with 0, or the like. Such a row would be another's edge.
         let is_filled_in = |key: Object| {
             let is_blank = |value: &RawValue| matches!(value.get(), "null" | "0" | "0.0" | "\"0\"" | "\"\"" | "false");
-            delete(&key).is_err() && before.0.iter().all(|(name, value)| key.0.contains_key(name) || is_blank(value))
+            keyed.is_none() && before.0.iter().all(|(name, value)| key.0.contains_key(name) || is_blank(value))
         };
-        let old = delete(&before)?;
+        let old = delete(&before).or_else(|why| keyed.ok_or(why))?;
         if key.is_some_and(is_filled_in) {
             return Err("its old row has only the key and zeros. The table needs REPLICA IDENTITY FULL".into());
         }

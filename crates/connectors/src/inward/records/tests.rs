@@ -70,6 +70,7 @@ fn a_change_of_debezium_says_which_edge_went_or_is_refused() {
         (id, "u", old, r#"{"src":1,"dst":null}"#, "delete,1,2 ! dst is missing"),
         (id, "u", r#"{"src":1,"dst":null}"#, new, "insert,1,3 ! dst is missing"),
         (id, "d", "null", "null", "! no old row"),
+        (ends, "d", r#"{"id":5,"src":null}"#, "null", "delete,1,3"),
         (id, "d", r#"{"id":5,"src":0,"dst":0,"note":""}"#, "null", zeros),
         (id, "d", r#"{"id":5,"src":0,"dst":0,"note":"real"}"#, "null", "delete,0,0"),
         (Some(r#"{"src":0,"dst":0}"#), "d", r#"{"src":0,"dst":0}"#, "null", "delete,0,0"),
