@@ -70,7 +70,7 @@ def test_a_snapshot_takes_no_rows_of_a_table_that_has_only_borrowed_the_name(
     assert cluster.status()["saved_updates"]["berlin"] == 1
 
 
-def test_a_partition_that_is_streamed_before_others_see_it_is_no_reason_to_copy(
+def test_an_alteration_that_is_streamed_before_others_see_it(
     cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
 ) -> None:
     """That is only a moment, unless the commit waits for a synchronous replica."""
@@ -80,22 +80,41 @@ def test_a_partition_that_is_streamed_before_others_see_it_is_no_reason_to_copy(
     postgres.administer("ALTER SYSTEM SET synchronous_standby_names = absent")
     postgres.restart()
     connector = connect(cluster, *feeding(postgres, "--graph", "berlin"))
+    await_weights(client, postgres)
     eventually("the first sum", lambda: "accounted for" in connector.output)
     audit_count = connector.output.count("comparing")
-    new = "CREATE TABLE new PARTITION OF edges DEFAULT; INSERT INTO edges VALUES (99, 99, 9)"
     waiting = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
-    asking = "SELECT 1 FROM pg_stat_activity WHERE query LIKE 'SELECT FROM pg_locks%'"
-    with ThreadPoolExecutor() as pool:
-        pool.submit(postgres.sql, f"SET synchronous_commit = on; {new}")
-        try:
-            eventually("the commit", lambda: postgres.sql(f"SELECT 1 {waiting}"))
-            eventually("its turn", lambda: postgres.sql(asking) or connector.output.count("comparing") > audit_count)
-        finally:
-            postgres.sql(f"SELECT pg_cancel_backend(pid) {waiting}")
+    asking = "SELECT 1 FROM pg_stat_activity WHERE application_name = 'roundhouse' AND query LIKE '%pg_locks own%'"
+
+    def has_come_to_it(saved_count: int) -> bool:
+        is_misled = connector.output.count("comparing") > audit_count or saved_updates() > saved_count
+        return is_misled or bool(postgres.sql(asking))
+
+    def saved_updates() -> int:
+        return int(cluster.status()["saved_updates"]["berlin"])
+
+    def commit_slowly(statements: str) -> None:
+        saved_count = saved_updates()
+        with ThreadPoolExecutor() as pool:
+            pool.submit(postgres.sql, f"SET synchronous_commit = on; {statements}")
+            try:
+                eventually("the commit", lambda: postgres.sql(f"SELECT 1 {waiting}"))
+                eventually("its turn", partial(has_come_to_it, saved_count))
+            finally:
+                postgres.sql(f"SELECT pg_cancel_backend(pid) {waiting}")
+
+    # A new partition is not taken for one that has gone, which would call for a copy.
+    commit_slowly("CREATE TABLE new PARTITION OF edges DEFAULT; INSERT INTO edges VALUES (99, 98, 9)")
     await_weights(client, postgres)
     await_slot(postgres)
-    assert connector.output.count("comparing") == audit_count
-    assert cluster.status()["saved_updates"]["berlin"] == 2
+    assert (connector.output.count("comparing"), saved_updates()) == (audit_count, 2)
+
+    # Once this update was saved, no audit would find its edge wrong.
+    trade = TRADE.format("edges", "src", "dst")
+    commit_slowly(f"{trade}; UPDATE edges SET weight = 7; {trade}")
+    assert saved_updates() == 2
+    assert "not replicated" in connector.failure()
+    assert saved_updates() == 2
 
 
 ROLLING = f"""{EDGES} PARTITION BY RANGE (src);

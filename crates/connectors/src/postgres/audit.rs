@@ -149,6 +149,8 @@ impl Reader {
             self.take_first_sum(sql, position).await?;
         }
         let stamped_lsn = wal_end(sql).await?;
+        // Such a one may have committed before that place, and be too late for the stamp.
+        let has_alterer = !self.table.alterers(sql, &[]).await?.is_empty();
         let (stamp, mut doubts) = position.stamp.renewed(sql, &self.table).await?;
         doubts.has_new_rows |= self.has_lost_part;
         doubts.has_new_weights |= doubts.has_new_rows && self.table.has_weights();
@@ -191,7 +193,7 @@ impl Reader {
         // Ends that were rewritten once more may have misled the lookups.
         let is_misled = doubts.has_new_rows && stamp.has_rewritten_ends(sql, &self.table).await?;
         position.stamp = stamp;
-        Ok((!is_misled).then_some(stamped_lsn))
+        Ok((!is_misled && !has_alterer).then_some(stamped_lsn))
     }
 
     /// It would hide what had happened to the table before it. But no row is saved yet, so the position can begin later instead.

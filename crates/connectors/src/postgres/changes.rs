@@ -11,16 +11,16 @@ use pg_walstream::protocol::{ColumnInfo, LogicalReplicationMessage as Message, L
 use pgwire_replication::{Lsn, ReplicationEvent};
 use roundhouse_client::{Body, Op, Update};
 use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
 use tokio_postgres::Client;
 
 use super::audit::Suspects;
 use super::history::{Commit, History, ensure_same_past};
 use super::origin::Origin;
-use super::server::await_commits;
 use super::stamp::{Doubts, Stamp};
 use super::table::{Row, Signs, Table};
 use super::tally::{Tally, term};
-use crate::inward::{Groups, Place, Rejects};
+use crate::inward::{Groups, IDLE_TICK, Place, Rejects};
 use crate::sessions::fatal;
 
 /// What to do once a graph can no longer be brought up to date.
@@ -161,11 +161,12 @@ impl<'a> Changes<'a> {
         Ok(is_harmless)
     }
 
-    /// A commit is streamed a moment before others see it. Until then, a partition that it has made would seem to have gone.
-    pub async fn await_new_parts(&self, sql: &Client) -> Result<()> {
+    /// A commit is streamed a moment before others see it. Until then, the catalogue would hide what it has done to the table,
+    /// and a partition that it has made would seem to have gone.
+    pub async fn await_alterers(&self, sql: &Client) -> Result<()> {
         let (oids, xids): (Vec<u32>, Vec<u32>) = self.described.iter().unzip();
-        if !self.table.has_parts(sql, &oids).await? {
-            await_commits(sql, &xids).await?;
+        while self.table.alterers(sql, &oids).await?.iter().any(|xid| xids.contains(xid)) {
+            sleep(IDLE_TICK / 50).await;
         }
         Ok(())
     }

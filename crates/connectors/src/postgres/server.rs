@@ -187,15 +187,6 @@ pub async fn await_transactions(sql: &Client) -> Result<()> {
     Ok(())
 }
 
-/// Waits until others see these transactions, which have committed. That may take as long as a synchronous replica does.
-pub async fn await_commits(sql: &Client, xids: &[u32]) -> Result<()> {
-    let unseen = "SELECT FROM pg_locks WHERE transactionid::text::oid = ANY ($1) LIMIT 1";
-    while sql.query_opt(unseen, &[&xids]).await?.is_some() {
-        sleep(Duration::from_millis(10)).await;
-    }
-    Ok(())
-}
-
 async fn in_time<T>(connecting: impl Future<Output = Result<T>>) -> Result<T> {
     timeout(CONNECT_TIMEOUT, connecting).await.map_err(|_| anyhow!("the server does not answer"))?
 }

@@ -363,7 +363,7 @@ impl Reader {
             // Nothing that follows a change of the table's definition is saved before that has been looked at.
             if !changes.ready.is_empty() && (changes.is_described() || looked.elapsed() >= IDLE_TICK) {
                 if changes.is_described() {
-                    changes.await_new_parts(sql).await?;
+                    changes.await_alterers(sql).await?;
                     check_table().await?;
                 }
                 let is_harmless = is_stamped || changes.renew_stamp(sql).await?;

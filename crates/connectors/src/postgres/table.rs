@@ -64,6 +64,14 @@ const WRITERS: &str = "
     SELECT ARRAY(SELECT virtualtransaction FROM pg_locks JOIN tree ON relation = oid
         WHERE mode = 'RowExclusiveLock' AND database = (SELECT oid FROM pg_database WHERE datname = current_database()))";
 
+/// The transactions that have both written to and altered the table `$1`, or one of `$2`, and have not ended for all to see.
+const ALTERERS: &str = "
+    SELECT ARRAY(SELECT transactionid::text::oid FROM pg_locks own WHERE mode = 'ExclusiveLock' AND transactionid IS NOT NULL
+        AND virtualtransaction IN (SELECT virtualtransaction FROM pg_locks
+            WHERE granted AND (relation IN (TABLE tree) OR relation = ANY ($2))
+                AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+            GROUP BY 1 HAVING array_agg(mode) @> '{RowExclusiveLock, AccessExclusiveLock}'))";
+
 /// Which table, and which of its columns.
 #[derive(Clone, clap::Args)]
 pub struct TableFlags {
@@ -191,6 +199,11 @@ impl Table {
             sleep(IDLE_TICK / 20).await;
         }
         Ok(())
+    }
+
+    /// The transactions under way that have changed both the rows and the definition of this table, or of one of `parts`.
+    pub async fn alterers(&self, sql: &Client, parts: &[u32]) -> Result<Vec<u32>> {
+        Ok(sql.query_one(&format!("{TREE} {ALTERERS}"), &[&self.oid, &parts]).await?.get(0))
     }
 
     /// Fails unless old rows are logged with their ends. The stream will show whether any harm has been done by then.
