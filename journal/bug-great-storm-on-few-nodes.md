@@ -9,8 +9,8 @@ Using it again was no help by itself: a vertex always went to the same column, s
 each time. The last pass has one column, so that no edge is left between them. The batch now takes 28 rounds.
 
 Still open: the rounds grow with the size of such a batch, by four for every 60,000 loads on three nodes. A cell's working memory bounds
-what a round can carry, so only more nodes or more memory change that. The same goes for new bids: 100,000 take 26 exchanges
-on three nodes, and 12,000 take 46 in cells of 2 MiB. That test, and the two that ask for nine exchanges in full cells, are expected to fail.
+what a round can carry, so only more nodes or more memory change that. The same goes for
+[new bids](bug-flood-of-bids.md). The two tests that ask for nine exchanges in full cells are expected to fail.
 
 **Cost.** None.
 

@@ -28,11 +28,12 @@
 use roundhouse_model::{CellId, Coin};
 use serde::{Deserialize, Serialize};
 
-use crate::gauge::{Shortlist, pack};
+use crate::gauge::{Gauge, Shortlist, pack};
 use crate::layout::Side;
 use crate::mail::{Inbox, Outbox};
 use crate::messages::{GAINS, Gain, Invitation, NEIGHBOURS};
 use crate::relay::collect;
+use crate::sample::Sampler;
 use crate::store::{Flag, Slot, Store};
 use crate::tally::Tally;
 use crate::weight::Weight;
@@ -42,6 +43,8 @@ use crate::weight::Weight;
 pub struct Audits {
     /// Whether the last pass was an audit's, and changed nothing.
     pub is_narrow: bool,
+    /// Whether there are probably more gains than one column of solvers can take.
+    pub is_flooded: bool,
     /// One more than the number of a cell that had a gaining edge at the last audit.
     pub gainer: u64,
     /// The last audit's bound, as the cells added it up. There is none before the first.
@@ -49,6 +52,11 @@ pub struct Audits {
 }
 
 impl Audits {
+    /// Whether the audit may use a second column of solvers.
+    pub fn may_split(self) -> bool {
+        self.is_flooded && !self.is_narrow
+    }
+
     /// How many edges `cell` may invite, if it usually may `most`. Nothing has changed since the gainer was named, so it still has one.
     fn invitations(self, cell: CellId, most: usize) -> usize {
         if self.is_narrow { usize::from(self.gainer == u64::from(cell.0) + 1) } else { most }
@@ -125,17 +133,17 @@ pub fn lot(coin: Coin, slots: [Slot; 2], gain: u64) -> u64 {
     (coin.toss(pack(0, slots)) >> 8) / gain
 }
 
-/// Invites the ends of up to `most` edges with a gain, and puts what it has found in the cell's `own` figures.
+/// Invites the ends of up to `most` gaining edges for each column of solvers, and puts what it has found in the cell's `own` figures.
 pub fn audit<W: Weight>(
     store: &Store<W>,
-    coin: Coin,
+    Sampler { gauge: Gauge { coin, .. }, partition, .. }: Sampler,
     audits: Audits,
     most: usize,
     own: &mut Tally,
     outbox: &mut Outbox,
 ) {
     let most = audits.invitations(store.cell(), most);
-    let (loads, mut gains, mut best) = (&store.sides[Side::Left], 0, Shortlist::new(most));
+    let (loads, mut gains, mut best) = (&store.sides[Side::Left], 0, [(); 2].map(|()| Shortlist::new(most)));
     for load in loads.occupied() {
         let (mut greatest, mut drawn) = (0, (u64::MAX, [load; 2]));
         loads.adjacency.links(load).for_each(|link| {
@@ -146,10 +154,11 @@ pub fn audit<W: Weight>(
         });
         if greatest > 0 {
             gains += greatest;
-            best.offer((drawn, greatest as u32));
+            let carrier = store.sides[Side::Right].record(drawn.1[Side::Right]);
+            best[partition.half(Side::Right, carrier)].offer((drawn, greatest as u32));
         }
     }
-    for ((_, slots), amount) in best.into_sorted() {
+    for ((_, slots), amount) in best.into_iter().flat_map(Shortlist::into_sorted) {
         let ids = store.ids(slots);
         let group = store.sides[Side::Right].own_group(ids[Side::Right]);
         Side::BOTH.into_iter().for_each(|side| outbox.broadcast(side, NEIGHBOURS, Invitation { id: ids[side], group }));

@@ -82,11 +82,12 @@ impl Job {
 
     /// Whether this pass may use a second column of solvers.
     pub fn may_split(&self) -> bool {
-        self.passes == 0 || self.is_flooded
+        if self.is_audit { self.audits.may_split() } else { self.passes == 0 || self.is_flooded }
     }
 
     /// Moves on to the stage of the step `round`, by the `totals` of two steps before. False if the job is over.
     pub fn advance<W: Weight>(&mut self, state: &State<W>, round: Round, totals: &Tally, quotas: Quotas) -> bool {
+        let invitations = (quotas.invitations * state.store.layout.grid.cell_count()) as u64;
         self.stage = match self.stage {
             // The first sample is sent in the hope that all was announced. The totals say so one step later.
             Stage::Announce if round == Round(1) => Stage::Sample,
@@ -97,6 +98,7 @@ impl Job {
             Stage::Sample if self.is_audit => {
                 (self.bound, self.audits.gainer) = (self.bound.min(totals.audited_bound), totals.gainer);
                 self.audits.bound = Some(totals.audited_bound);
+                self.audits.is_flooded = totals.active >= invitations * 3 / 4;
                 if self.is_proved(state, totals) && !(self.is_audit_scheduled && totals.gainer > 0) {
                     return false;
                 }
@@ -116,6 +118,10 @@ impl Job {
                 let is_proved = self.is_proved(state, totals);
                 self.is_audit_scheduled = is_proved && self.is_audit_due(state, totals);
                 self.is_audit = !needs_plain_pass && (!is_proved || self.is_audit_scheduled);
+                // Until an audit has counted the gains, any update may be one.
+                if self.audits.bound.is_none() {
+                    self.audits.is_flooded = !is_proved && totals.updates > 2 * invitations;
+                }
                 match (needs_plain_pass, self.is_audit) {
                     // Pairs from another grid stay as they are. Nobody is shown this job's bound, and the next proves its own.
                     _ if totals.imported > 0 => return false,

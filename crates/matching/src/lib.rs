@@ -74,7 +74,7 @@
 //! # Shortcuts
 //!
 //! - A graph that fits one solver is sampled whole, if it has only a few thousand edges or is largely new.
-//! - Only one column of cells solves in a pass, or two in a storm, as a row or a column could not hear of many more changes anyway.
+//! - Only one column of cells solves in a pass, or two in a flood, as a row or a column could not hear of many more changes anyway.
 //! - A solver cuts a search short when it has used its share of the work.
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 

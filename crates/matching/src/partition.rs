@@ -4,6 +4,7 @@
 //! group. A load's is chosen by its relay. Few solvers are used if there is little to do, since each cut between them loses paths.
 //!
 //! When far more vertices are free than one column can take, half of them, by their groups, go to a second column.
+//! In a grid of one row, so do half of the carriers of an audit with more gains than that, each with its bidders and its pairs.
 //!
 //! No totals are needed for this. It is enough that the cells of a row agree about its loads, and those of a column about
 //! its carriers. If two lines estimate the work differently, a few edges are not used in this pass.
@@ -11,7 +12,7 @@
 use crate::Matching;
 use crate::job::Job;
 use crate::layout::{Position, Side};
-use crate::store::{Flag, GROUPS, Record};
+use crate::store::{Flag, GROUPS, Record, Slot, Store};
 use crate::tally::{Heard, Tally};
 use crate::weight::Weight;
 
@@ -28,6 +29,7 @@ pub struct Partition {
     mask: u8,
     /// How many solvers of a column get carriers from here.
     count: u8,
+    is_audit: bool,
 }
 
 impl Partition {
@@ -42,10 +44,13 @@ impl Partition {
         };
         // A cell sends about two edges for each dirty vertex, and one for each load that the search has reached.
         let is_flooded = |side: Side| solvers_for(side, 2 * heard.lines[side].dirty) > 2 * rows;
+        // A bid makes three pieces of news. A column of several cells might have no room to pass on twice as many.
+        let is_split = |side: Side| if job.is_audit { rows == 1 } else { is_flooded(side) };
         let Tally { dirty, active, .. } = heard.lines[Side::Right];
         Self {
             columns: [column, ((u64::from(column) + 1) % columns) as Position],
-            is_split: Side::BOTH.map(|side| job.may_split() && columns > 1 && is_flooded(side)),
+            is_split: Side::BOTH.map(|side| job.may_split() && columns > 1 && is_split(side)),
+            is_audit: job.is_audit,
             mask: (2 * job.passes + 1) as u8,
             // The whole grid waits for the slowest solver, so they are filled to a third if there are enough.
             count: solvers_for(Side::Right, 3 * (2 * dirty + active)).clamp(1, rows) as u8,
@@ -68,7 +73,18 @@ impl Partition {
     /// Which of the two columns a vertex goes to.
     #[inline]
     pub fn half<W: Weight>(self, side: Side, record: Record<W>) -> usize {
-        usize::from(self.is_split[side] && !record.is(Flag::Full) && (record.group() & self.mask).count_ones() % 2 == 1)
+        let may_move = self.is_audit || !record.is(Flag::Full);
+        usize::from(self.is_split[side] && may_move && (record.group() & self.mask).count_ones() % 2 == 1)
+    }
+
+    /// Which of the two columns an edge goes to. That is the same for all that are sent of one load.
+    ///
+    /// Of a load that an audit has not invited, only its pair is sent, so that can follow its carrier.
+    #[inline]
+    pub fn half_of_edge<W: Weight>(self, store: &Store<W>, slots: [Slot; 2]) -> usize {
+        let is_outbid = self.is_audit && !store.sides[Side::Left].queues.active.has(slots[Side::Left]);
+        let leader = if is_outbid { Side::Right } else { Side::Left };
+        self.half(Side::Left, store.sides[leader].record(slots[leader]))
     }
 
     /// The number of a carrier's solver in its column.

@@ -56,8 +56,7 @@ impl Samples {
     /// about what is worth sending. If two relays got a load's edges, two solvers could each give it a pair.
     #[inline]
     fn offer<W: Weight>(&mut self, store: &Store<W>, packed: u64) {
-        let load = store.sides[Side::Left].record(unpack(packed)[Side::Left]);
-        let half = self.partition.half(Side::Left, load);
+        let half = self.partition.half_of_edge(store, unpack(packed));
         #[cfg(feature = "planted-bugs")]
         let half = if is_planted(Bug::LoadAtTwoSolvers) && store.here[Side::Left] == 0 { 0 } else { half };
         self.lists[half].offer(packed);
@@ -109,13 +108,14 @@ impl Sampler {
             if let Some(carrier) = store.mate(load) {
                 samples.offer(store, pack(Purpose::Pair as u16 * RANKS, [load, carrier]));
             }
-            let solver = self.partition.solver(loads.record(load));
+            let place = |side, record| (self.partition.half(side, record), self.partition.solver(record));
+            let own_place = place(Side::Left, loads.record(load));
             loads.adjacency.links(load).for_each(|link| {
                 let (slots, carrier) = ([load, link.neighbour()], carriers.record(link.neighbour()));
                 let is_offered = !carrier.is(Flag::Full) || carriers.queues.invited.has(link.neighbour());
                 if let Some(gain) = is_offered.then(|| audit::gain(store, slots, link.weight())).flatten() {
                     best.offer((
-                        self.partition.solver(carrier) != solver,
+                        place(Side::Right, carrier) != own_place,
                         audit::lot(self.gauge.coin, slots, gain),
                         slots,
                     ));
@@ -266,7 +266,7 @@ impl Sampler {
             spare: match carrier.is(Flag::Sure) {
                 #[cfg(feature = "planted-bugs")]
                 true if is_planted(Bug::PlacesAtTwoSolvers) => short_spare(carriers.usage(slots[1])),
-                true if self.partition.half(Side::Left, load) != self.partition.half(Side::Right, carrier) => 0,
+                true if self.partition.half_of_edge(store, slots) != self.partition.half(Side::Right, carrier) => 0,
                 true => short_spare(carriers.usage(slots[1])),
                 false => UNKNOWN_SPARE,
             },

@@ -149,9 +149,16 @@ impl<W: Weight> Turn<'_, W> {
     }
 
     fn audit(&mut self) {
-        let (coin, store) = (self.gauge().coin, &mut self.state.store);
+        let (sampler, store) = (self.sampler(), &mut self.state.store);
         search::clear(store);
-        audit::audit(store, coin, self.progress.job.audits, self.quotas.invitations, &mut self.own, &mut self.outbox);
+        audit::audit(
+            store,
+            sampler,
+            self.progress.job.audits,
+            self.quotas.invitations,
+            &mut self.own,
+            &mut self.outbox,
+        );
         // The job may end two steps on. By then every copy of a carrier must have heard if its dual value has fallen.
         self.quote(Side::Right);
     }

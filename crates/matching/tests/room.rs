@@ -255,6 +255,21 @@ fn nor_do_audits() {
     }
 }
 
+/// Each bid ends two pairs and begins one, and all that news, from both columns of solvers, goes to the first column.
+#[test]
+fn nor_do_audits_that_fill_two_columns_of_solvers() {
+    for (columns, capacity) in [(2, 1), (2, 500), (3, 1), (3, 500)] {
+        let (mut grid, count) = (Weighed::with_weights(1, columns, 6 << 20, true), 6000);
+        let in_column = (0..).filter(|&id| grid.measure.home(Side::Right, id) == CellId(0));
+        let carriers = Vec::from_iter(in_column.take(2 * count / capacity));
+        let capacities = carriers.iter().map(|&right| Update::capacity(right, capacity as u32));
+        let edge =
+            |load: usize, place: usize, weight| Update::weighted(load as u64, carriers[place / capacity], weight);
+        grid.run(&Vec::from_iter(capacities.chain((0..2 * count).map(|load| edge(load, load, 10)))));
+        grid.run(&Vec::from_iter((0..count).map(|load| edge(load, count + load, 1000))));
+    }
+}
+
 /// The last two shapes are a graph of capacities, and hubs that the old grids keep apart and the new ones put in one row.
 #[test]
 fn a_moved_graph_fits_its_forecast_and_nearly_fills_it() {

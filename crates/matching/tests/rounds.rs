@@ -127,12 +127,26 @@ fn an_audit_ends_when_the_bidders_have_lighter_pairs_than_those_they_outbid() {
     }
 }
 
-/// Expected to fail: see the README's known issues.
+/// One column of solvers is too little for them.
 #[test]
-#[should_panic = "thirty rounds or more"]
 fn twelve_thousand_such_bids_take_under_thirty_rounds_in_small_cells() {
     let mut grid = Checked::with_weights(setup(1, (1, 3), 2 << 20), true);
     let [_, exchanges] = common::lighter_bidders(12_000).map(|updates| grid.run(&updates).exchanges);
+    assert!(exchanges < 29, "it takes thirty rounds or more: {exchanges} exchanges");
+}
+
+/// While the contract stands, the bids are too little to matter, so the job that deletes it has to take them all.
+///
+/// Expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "thirty rounds or more"]
+fn deleting_one_pair_that_has_outweighed_a_flood_of_bids_takes_under_thirty_rounds() {
+    let (mut grid, count, other) = (Checked::with_weights(setup(1, (1, 3), 2 << 20), true), 12_000, 1 << 30);
+    let bids = |loads: std::ops::Range<u64>, weight| loads.map(move |load| Update::weighted(load, 0, weight));
+    let rest = [Update::capacity(0, count as u32), Update::weighted(other, other, u32::MAX)];
+    grid.run(&Vec::from_iter(bids(0..count, 10).chain(rest)));
+    grid.run(&Vec::from_iter(bids(count..2 * count, 1000)));
+    let exchanges = grid.run(&[Update::delete(other, other)]).exchanges;
     assert!(exchanges < 29, "it takes thirty rounds or more: {exchanges} exchanges");
 }
 
