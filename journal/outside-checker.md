@@ -402,6 +402,7 @@ rounds went from 13 to 10.
 | A full table of producers may take 2.5 MiB, not 2, and `throng` has 50 s, not 30 (726b3ae, b0607aa) | Stricter: both are for 110,000 producers, not 40,000 | |
 | The storms' `scattered` graph is drawn anew (9e10a64) | As strict, and the grids and counts are stricter | The old graph passes on all the new grids |
 | Waves get 16 times the traffic, and need a bound below 0.25, not 1 (709354d) | Another workload, on which the bound says something. None now covers the bound with under 20 samples | |
+| `full` counts as room the 20,000 inserts that were in doubt, if they are saved after the first delete | As strict: one such write has to be saved after the deletes, as before. By chance it asked for two | `full --nodes 1 --seed 8565 -- --memory 24MiB` had failed on `1839575c`, though its record shows such a write saved 0.7 s after the deletes |
 
 ## By hand
 

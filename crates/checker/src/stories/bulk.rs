@@ -91,9 +91,14 @@ pub fn full(stage: &mut Stage, graph: Graph, edge: fn(u64) -> Pair) -> Result<()
     let loss = if layout.nodes > 1 { plan::lose_disk(&layout, &mut stage.rng) } else { Vec::new() };
     let steps = [loss, vec![Step::AwaitHealthy], plan::crash_all(&layout, &mut stage.rng)].concat();
     stage.perform(&steps)?;
+    let Sent::Saved(first_delete) = emptier.send(graph, vec![delete(edge(0))]) else { bail!("a delete was not saved") };
     send_all(&mut emptier, graph, 0..edges / 2, |index| delete(edge(index)))?;
     let inserts = Vec::from_iter((0..UPDATES_A_WRITE).map(|index| insert(edge(FILL_EDGES_MAX + index))));
-    let has_room = || matches!(filler.send(graph, inserts.clone()), Sent::Saved(_));
+    // Inserts that are still in doubt go first, and may take all the room that was made. So they count, if saved since.
+    let has_room = || {
+        let sent = filler.resend().unwrap_or_else(|| filler.send(graph, inserts.clone()));
+        matches!(sent, Sent::Saved(receipt) if receipt > first_delete)
+    };
     ensure!(session.insist(Goal::RoomAgain, session.patience, has_room), "the cluster stayed full");
     Ok(())
 }
