@@ -71,13 +71,21 @@ impl Ledger {
         // Layouts enter the catalogue in the order of their numbers.
         plans.sort_by_key(|&(best, _)| best.map(|(_, layout, _)| layout));
         let command = |(best, measure): (Option<(_, _, &MeasureBoard)>, _)| match best {
-            None => Command::Strand(measure),
+            None => self.late_stabilize(measure, remains).unwrap_or(Command::Strand(measure)),
             Some((batch, layout, part)) if self.is_present_layout(measure, layout, part) => {
                 Command::Adopt(measure, batch)
             }
             Some((batch, layout, part)) => Command::AdoptMoved(measure, layout, Box::new(part.clone()), batch),
         };
         plans.into_iter().map(command).collect()
+    }
+
+    /// The entry that makes stable what the layout that a graph is leaving has pending, if that is whole. A lost history that
+    /// never made the move has dropped the checkpoint before it.
+    fn late_stabilize(&self, measure: MeasureId, remains: &Remains) -> Option<Command> {
+        let from = self.board().handover_to(measure).filter(|handover| handover.saved_as.is_none())?.from;
+        let batch = self.reported_checkpoint(from)?;
+        remains.is_whole(from, &self.board().measures[&from], batch).then_some(Command::Stabilize(from, batch))
     }
 
     /// Whether only a note can say whose checkpoints those of `measure` are.

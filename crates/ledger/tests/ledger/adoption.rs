@@ -8,7 +8,7 @@ use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 use roundhouse_protocol::{Holding, Inventory, MeasureBoard, NotedLayout};
 
-use crate::bench::Bench;
+use crate::bench::{Bench, delete};
 use crate::crew::Crew;
 use crate::handover::{NEW, bench, regrid};
 
@@ -99,6 +99,19 @@ fn nor_does_it_hide_its_graphs_checkpoints_wherever_those_are() {
         assert_eq!(recover(&mut bench, measure, part), (measure, LOST_BATCH));
         assert_eq!(bench.ledger.board().measures[&measure].graph.layout, layout);
     }
+}
+
+#[test]
+fn nor_one_that_was_pending_when_it_began() {
+    let mut bench = checkpointed(false);
+    assert_eq!([MIB, MIB, MIB / 2].map(|bytes| bench.run(false, [bytes, 0]))[2], LOST_BATCH);
+    bench.commit(Command::Checkpoint(MATCHING));
+    bench.save(delete(MATCHING)).unwrap();
+    regrid(&mut bench, MIB);
+    let part = bench.ledger.board().measures[&MATCHING].clone();
+    let (measure, _) = recover(&mut bench, MATCHING, part);
+    assert_eq!(bench.status(delete(measure)), 200, "it is stranded");
+    assert_eq!(bench.ledger.board().measures[&MATCHING].stable.batch, LOST_BATCH);
 }
 
 #[test]
