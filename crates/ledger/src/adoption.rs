@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use roundhouse_model::{Batch, CellId, MeasureId, NodeId};
 use roundhouse_plan::Policy;
-use roundhouse_protocol::{Checkpoint, GraphEntry, Holding, Inventory, MeasureBoard};
+use roundhouse_protocol::{Checkpoint, GraphEntry, Holding, Inventory, MeasureBoard, Positions};
 
 use crate::needs::Depth;
 use crate::track::Track;
@@ -22,11 +22,13 @@ pub struct Remains {
     files: BTreeSet<Holding>,
     layouts: BTreeMap<MeasureId, MeasureBoard>,
     exports: BTreeSet<(MeasureId, Batch)>,
+    positions: BTreeMap<(MeasureId, Batch), Positions>,
 }
 
 impl Remains {
     /// Takes in one worker's.
-    pub fn add(&mut self, Inventory { checkpoints, exports, layouts }: Inventory) {
+    pub fn add(&mut self, Inventory { checkpoints, exports, layouts, positions }: Inventory) {
+        self.positions.extend(positions.into_iter().map(|(it, positions)| ((it.measure, it.batch), positions)));
         self.files.extend(checkpoints);
         self.exports.extend(exports.iter().map(|it| (it.measure, it.batch)));
         for noted in layouts.into_iter().flatten() {
@@ -42,6 +44,11 @@ impl Remains {
         let firsts = self.files.iter().filter(|it| it.cell == CellId(0));
         let noted = firsts.filter_map(|it| Some((it.batch, it.measure, self.layouts.get(&it.measure)?)));
         noted.filter(|&(batch, id, part)| self.is_whole(id, part, batch) && !self.exports.contains(&(id, batch)))
+    }
+
+    /// Where the sources stood at a checkpoint, if that has been noted.
+    pub fn positions(&self, measure: MeasureId, batch: Batch) -> Option<Positions> {
+        self.positions.get(&(measure, batch)).cloned()
     }
 
     fn is_whole(&self, measure: MeasureId, part: &MeasureBoard, batch: Batch) -> bool {
@@ -73,9 +80,11 @@ impl Ledger {
         let command = |(best, measure): (Option<(_, _, &MeasureBoard)>, _)| match best {
             None => self.late_stabilize(measure, remains).unwrap_or(Command::Strand(measure)),
             Some((batch, layout, part)) if self.is_present_layout(measure, layout, part) => {
-                Command::Adopt(measure, batch)
+                Command::Adopt(measure, batch, remains.positions(layout, batch))
             }
-            Some((batch, layout, part)) => Command::AdoptMoved(measure, layout, Box::new(part.clone()), batch),
+            Some((batch, layout, part)) => {
+                Command::AdoptMoved(measure, layout, Box::new(part.clone()), batch, remains.positions(layout, batch))
+            }
         };
         plans.into_iter().map(command).collect()
     }
@@ -154,7 +163,7 @@ impl Ledger {
     /// Makes the checkpoint at `batch` the stable one, in place of the jobs and updates that are in it.
     ///
     /// If the graph is moving, the move ends here.
-    pub(crate) fn adopt(&mut self, measure: MeasureId, batch: Batch) {
+    pub(crate) fn adopt(&mut self, measure: MeasureId, batch: Batch, positions: Option<&Positions>) {
         if !self.may_adopt(measure, batch) {
             return;
         }
@@ -168,6 +177,7 @@ impl Ledger {
         let through = if is_known { batch } else { open_batch };
         if !is_known {
             track.close(through, false, index, now_ms);
+            positions.inspect(|positions| track.sources.adopt(positions, open_batch));
         }
         track.skip_jobs_through(through);
         (track.is_stranded, track.is_halted) = (false, false);
@@ -183,7 +193,14 @@ impl Ledger {
     }
 
     /// The same for a checkpoint of the layout `to`, to which the lost history has moved the graph. It has the nodes of `noted`.
-    pub(crate) fn adopt_moved(&mut self, from: MeasureId, to: MeasureId, noted: &MeasureBoard, batch: Batch) {
+    pub(crate) fn adopt_moved(
+        &mut self,
+        from: MeasureId,
+        to: MeasureId,
+        noted: &MeasureBoard,
+        batch: Batch,
+        positions: Option<&Positions>,
+    ) {
         if !self.may_adopt_moved(from, to, batch) {
             return;
         }
@@ -204,7 +221,7 @@ impl Ledger {
         let next_measure = self.board().next_measure;
         self.seats.add_graph(to, part, duties.into_iter());
         self.seats.skip_to(next_measure);
-        self.adopt(to, batch);
+        self.adopt(to, batch, positions);
     }
 
     /// The duties that `noted` gives out. Those whose nodes have all left go round the workers, and the leader moves them on.

@@ -95,7 +95,7 @@ impl Ledger {
                 || (closing.saving.contains(&measure) && self.pending(measure).is_none());
             self.track_mut(measure).close(batch, checkpoint, index, now_ms);
             if checkpoint {
-                self.seats.edit(measure).pending = Some(batch);
+                self.order_checkpoint(measure, batch, self.track(measure).sources.positions());
                 self.cuts.lay(self.end);
             }
         }

@@ -2,7 +2,8 @@
 
 use roundhouse_model::{Batch, MeasureId};
 use roundhouse_protocol::{
-    AdminError, CreateError, Created, DropError, DropGraph, Finished, LogIndex, MeasureBoard, Receipt, Refusal, Request,
+    AdminError, CreateError, Created, DropError, DropGraph, Finished, LogIndex, MeasureBoard, Positions, Receipt,
+    Refusal, Request,
 };
 use roundhouse_rounds::Need;
 use serde::{Deserialize, Serialize};
@@ -49,9 +50,11 @@ pub enum Command {
     /// Begins the generation of this number, after a forced recovery.
     Begin(u16),
     /// Before that, has a graph go on from a checkpoint of the lost history, because its stable one is gone.
-    Adopt(MeasureId, Batch),
+    ///
+    /// With it come the positions of its sources at that checkpoint, if those were noted.
+    Adopt(MeasureId, Batch, Option<Positions>),
     /// The same for a checkpoint of the second layout, to which the lost history has moved the graph from the first.
-    AdoptMoved(MeasureId, MeasureId, Box<MeasureBoard>, Batch),
+    AdoptMoved(MeasureId, MeasureId, Box<MeasureBoard>, Batch, Option<Positions>),
     /// Or has it take no updates until it has published again, because no checkpoint of it has been found.
     Strand(MeasureId),
     /// Has others leave room for a request that keeps being refused, unless one has waited longer.

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use roundhouse_model::{Batch, MeasureId, NodeId};
 use roundhouse_plan::Policy;
-use roundhouse_protocol::{Checkpoint, Finished, GraphEntry, Handover, MeasureBoard};
+use roundhouse_protocol::{Checkpoint, Finished, GraphEntry, Handover, MeasureBoard, Positions};
 use roundhouse_rounds::{Layout, Need};
 use serde::{Deserialize, Serialize};
 
@@ -95,12 +95,18 @@ impl Ledger {
         let (old, index, now_ms) = (self.board().measures[&from].graph.clone(), self.end.index, self.now_ms);
         let since = self.track(from).newest_job();
         let has_import = since > old.created;
+        // They are unknown only if that close had to wait, and then the leader tries again.
+        let positions = if has_import { self.positions_after_job(from, since) } else { Some(Positions::new()) };
+        let Some(positions) = positions else { return false };
         let (track, closed_at) = self.track_mut(from).successor(regrid.policy, need, has_import, (from, index), now_ms);
         let former_ids = [&old.former_ids[..], &[from]].concat();
         let graph = Arc::new(GraphEntry { layout: regrid.layout, since, former_ids, ..GraphEntry::clone(&old) });
         let part = MeasureBoard::unplaced(graph, Checkpoint { batch: old.created, closed_at });
         self.tracks.insert(to, track);
-        self.seats.add_graph(to, MeasureBoard { pending: has_import.then_some(since), ..part }, duties);
+        self.seats.add_graph(to, part, duties);
+        if has_import {
+            self.order_checkpoint(to, since, positions);
+        }
         self.precedence.take_if(|first| first.measure == from);
         // The old layout has no job of the open batch, so no checkpoint has that name.
         let saved_as = (!fits_beside || !has_import).then_some(self.open_batch);
@@ -144,7 +150,8 @@ impl Ledger {
         let from = self.board().handover_to(refused).expect("it is importing").from;
         track.is_halted = former_ids.iter().filter(|&&id| id > from).count() >= REFUSED_IMPORTS_MAX;
         let graph = Arc::new(GraphEntry { former_ids, ..GraphEntry::clone(&old_part.graph) });
-        let part = MeasureBoard { pending: old_part.pending, ..MeasureBoard::unplaced(graph, old_part.stable) };
+        let MeasureBoard { pending, has_sources, .. } = old_part;
+        let part = MeasureBoard { pending, has_sources, ..MeasureBoard::unplaced(graph, old_part.stable) };
         let duties = self.seats.members.iter().flat_map(|(&node, member)| {
             member.duties.iter().filter(|it| it.measure == refused).map(move |&it| (node, Duty { measure: to, ..it }))
         });

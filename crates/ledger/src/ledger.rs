@@ -186,8 +186,10 @@ impl Ledger {
             Command::Checkpoint(measure) => self.checkpoint_late(*measure),
             Command::Place(moves) => moves.iter().for_each(|&step| self.make_move(step)),
             Command::Limit(limits) => self.limits = *limits,
-            Command::Adopt(measure, batch) => self.adopt(*measure, *batch),
-            Command::AdoptMoved(from, to, noted, batch) => self.adopt_moved(*from, *to, noted, *batch),
+            Command::Adopt(measure, batch, positions) => self.adopt(*measure, *batch, positions.as_ref()),
+            Command::AdoptMoved(from, to, noted, batch, positions) => {
+                self.adopt_moved(*from, *to, noted, *batch, positions.as_ref())
+            }
             Command::Revive(revival) => self.revive(revival),
             Command::Strand(measure) => self.track_mut(*measure).is_stranded = true,
             Command::Begin(generation) => self.begin(*generation),

@@ -9,7 +9,7 @@
 //!   it by a replay, as they would if its files were lost.
 
 use roundhouse_model::MeasureId;
-use roundhouse_protocol::LogIndex;
+use roundhouse_protocol::{LogIndex, Positions};
 
 use crate::{Command, Ledger, Obstacle};
 
@@ -19,7 +19,7 @@ impl Ledger {
         let remedy = |measure| match obstacle {
             _ if !self.is_manual => None,
             Obstacle::Reservations => self.track(measure).needs.can_weigh().then_some(Command::Weigh(measure)),
-            Obstacle::Past => self.can_checkpoint_late(measure).then_some(Command::Checkpoint(measure)),
+            Obstacle::Past => self.late_positions(measure).map(|_| Command::Checkpoint(measure)),
             _ => None,
         };
         self.graphs().filter_map(remedy).collect()
@@ -41,13 +41,16 @@ impl Ledger {
 
     /// Orders a checkpoint of the newest published job, if there is still a use for one.
     pub(crate) fn checkpoint_late(&mut self, measure: MeasureId) {
-        if self.can_checkpoint_late(measure) {
+        if let Some(positions) = self.late_positions(measure) {
             self.track_mut(measure).needs.checkpoint_newest();
-            self.seats.edit(measure).pending = Some(self.newest(measure));
+            self.order_checkpoint(measure, self.newest(measure), positions);
         }
     }
 
-    fn can_checkpoint_late(&self, measure: MeasureId) -> bool {
-        self.is_graph(measure) && self.can_free_room(measure) && self.newest(measure) > self.stable(measure)
+    /// The positions for a late checkpoint, if one can be made. A graph with sources may have to finish its jobs first.
+    fn late_positions(&self, measure: MeasureId) -> Option<Positions> {
+        let is_of_use =
+            self.is_graph(measure) && self.can_free_room(measure) && self.newest(measure) > self.stable(measure);
+        is_of_use.then(|| self.positions_after_job(measure, self.newest(measure)))?
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use roundhouse_model::{Batch, MeasureId};
 use roundhouse_plan::Policy;
-use roundhouse_protocol::{Checkpoint, GraphEntry, LogIndex, MeasureBoard, NotedLayout};
+use roundhouse_protocol::{Checkpoint, GraphEntry, LogIndex, MeasureBoard, NotedLayout, Positions};
 use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +21,8 @@ pub struct Revival {
     pub noted: NotedLayout,
     /// The batch of that.
     pub batch: Batch,
+    /// Where its sources stood then, if that has been noted.
+    pub positions: Option<Positions>,
     /// How a graph of its kind is run, on any grid.
     pub policy: Policy,
     /// Its measure's outcome for the empty graph.
@@ -53,7 +55,8 @@ impl Ledger {
     }
 
     /// Adds a graph to the catalogue in the entry that has just been counted, and has it adopt its checkpoint.
-    pub(crate) fn revive(&mut self, Revival { noted: NotedLayout { measure, part }, batch, policy, empty }: &Revival) {
+    pub(crate) fn revive(&mut self, revival: &Revival) {
+        let Revival { noted: NotedLayout { measure, part }, batch, positions, policy, empty } = revival;
         if !self.may_revive(*measure, &part.graph, *batch) {
             return;
         }
@@ -69,6 +72,6 @@ impl Ledger {
         let unplaced = MeasureBoard::unplaced(graph, Checkpoint { batch: created, closed_at: LogIndex(index) });
         self.seats.add_graph(*measure, unplaced, duties.into_iter());
         self.seats.skip_to(next_measure);
-        self.adopt(*measure, *batch);
+        self.adopt(*measure, *batch, positions.as_ref());
     }
 }

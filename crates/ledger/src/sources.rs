@@ -17,6 +17,8 @@ pub(crate) struct Sources {
     latest: BTreeMap<String, Latest>,
     /// Where they stood at the end of the last batch that a backup may ask about.
     noted: Option<(Batch, Positions)>,
+    /// The same for the latest checkpoint. Its keepers note them, for a recovery from a log that ends before it.
+    checkpointed: Option<(Batch, Positions)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -54,7 +56,22 @@ impl Sources {
         self.latest.values_mut().map(|latest| &mut latest.state.receipt).for_each(change);
     }
 
-    fn positions(&self) -> Positions {
+    /// Changes the batch of the latest checkpoint, which may be unpublished.
+    pub fn renumber_checkpoint(&mut self, renumber: impl Fn(&mut Batch)) {
+        self.checkpointed.iter_mut().for_each(|(batch, _)| renumber(batch));
+    }
+
+    /// Takes the `positions` of a checkpoint that a lost history made. The generation's start gives each a new version.
+    pub fn adopt(&mut self, positions: &Positions, open_batch: Batch) {
+        self.latest.retain(|name, latest| positions.get(name) == Some(&latest.state.position));
+        for (name, position) in positions {
+            let state = SourceState { position: position.clone(), receipt: Receipt { batch: open_batch, position: 0 } };
+            // No request expects this version, so none is taken for a repeat.
+            self.latest.entry(name.clone()).or_insert(Latest { state, version_before: u64::MAX, fingerprint: 0 });
+        }
+    }
+
+    pub fn positions(&self) -> Positions {
         self.latest.iter().map(|(name, latest)| (name.clone(), latest.state.position.clone())).collect()
     }
 }
@@ -73,10 +90,32 @@ impl Ledger {
     /// Where a graph's sources stood at the end of `batch`, if that is closed and they are still known.
     pub fn positions_at(&self, measure: MeasureId, batch: Batch) -> Option<Positions> {
         let sources = self.sources(measure).filter(|_| batch < self.open_batch)?;
-        match &sources.noted {
-            Some((noted, positions)) if *noted == batch => Some(positions.clone()),
-            _ => sources.latest.values().all(|it| it.state.receipt.batch <= batch).then(|| sources.positions()),
+        match sources.noted.iter().chain(&sources.checkpointed).find(|(noted, _)| *noted == batch) {
+            Some((_, positions)) => Some(positions.clone()),
+            None => sources.latest.values().all(|it| it.state.receipt.batch <= batch).then(|| sources.positions()),
         }
+    }
+
+    /// The positions that go with the graph as the job of `batch` has left it, if they are still known.
+    pub(crate) fn positions_after_job(&self, measure: MeasureId, batch: Batch) -> Option<Positions> {
+        let track = self.track(measure);
+        // A source that has moved without updates may as well have done so before the job.
+        let is_unchanged = track.newest_job() == batch && !track.has_updates;
+        if is_unchanged || track.sources.latest.is_empty() {
+            return Some(track.sources.positions());
+        }
+        self.positions_at(measure, batch)
+    }
+
+    /// Orders a checkpoint of `measure` after the job of `batch`, when its sources had these `positions`.
+    pub(crate) fn order_checkpoint(&mut self, measure: MeasureId, batch: Batch, positions: Positions) {
+        let has_sources = !positions.is_empty();
+        self.seats.edit(measure).pending = Some(batch);
+        // An amendment of the board does not carry this.
+        if self.board().measures[&measure].has_sources != has_sources {
+            self.seats.edit_catalogue().entry(measure).and_modify(|part| part.has_sources = has_sources);
+        }
+        self.track_mut(measure).sources.checkpointed = has_sources.then_some((batch, positions));
     }
 
     /// What the source's history alone says of a request.

@@ -74,6 +74,7 @@ impl Seating {
             relays,
             stable: Checkpoint::default(),
             pending: None,
+            has_sources: false,
             idle_after: None,
         }
     }

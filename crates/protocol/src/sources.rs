@@ -54,7 +54,8 @@ pub type Positions = BTreeMap<String, String>;
 
 /// Asks the leader where a graph's sources stood at the end of a batch.
 ///
-/// It knows that of the batch of the latest [`CloseForAll`](crate::CloseForAll), and of any since which none has moved.
+/// It knows that of the batch of the latest [`CloseForAll`](crate::CloseForAll), of the graph's latest checkpoint, and of any
+/// since which none has moved.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PositionsAt(pub MeasureId, pub Batch);
 call!(73, PositionsAt => FromLeader<Option<Positions>>);

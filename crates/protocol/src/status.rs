@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use roundhouse_model::{Batch, MeasureId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{FromLeader, Holding, MeasureBoard, Vitals};
+use crate::{FromLeader, Holding, MeasureBoard, Positions, Vitals};
 
 /// Asks the leader how the cluster is doing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,6 +59,8 @@ pub struct Inventory {
     pub exports: Vec<Holding>,
     /// What it has noted about some of them, unless that cannot be read.
     pub layouts: Option<Vec<NotedLayout>>,
+    /// Where the graph's sources stood at some of them.
+    pub positions: Vec<(Holding, Positions)>,
 }
 
 /// What it takes to use the checkpoints of a graph that a client has created or that has moved, should the log lose that.

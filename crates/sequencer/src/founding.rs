@@ -152,7 +152,7 @@ impl LogNode {
         }
         let (mut adoptions, lost_graphs) =
             self.read(|ledger| (ledger.adoptions(&remains), ledger.lost_graphs(&remains)));
-        adoptions.extend(lost_graphs.into_iter().filter_map(|(noted, batch)| self.revival(noted, batch)));
+        adoptions.extend(lost_graphs.into_iter().filter_map(|(noted, batch)| self.revival(&remains, noted, batch)));
         // To go on without them may cost a whole graph for good, so only the operator may decide that.
         let unsure_count = silent.len() + unread.len();
         let may_hide_one = unsure_count + lost_count >= self.read(Ledger::replicas);
@@ -171,10 +171,11 @@ impl LogNode {
         adoptions.into_iter().chain([Command::Begin(cluster.generation.number)]).filter(|_| !must_wait).collect()
     }
 
-    fn revival(&self, noted: NotedLayout, batch: Batch) -> Option<Command> {
+    fn revival(&self, remains: &Remains, noted: NotedLayout, batch: Batch) -> Option<Command> {
         let measure = noted.part.graph.measure(&self.kinds)?;
         let (_, policy) = self.plan.shape(measure.is_urgent(), Grid::new(1, 1));
-        Some(Command::Revive(Box::new(Revival { noted, batch, policy, empty: measure.empty() })))
+        let positions = remains.positions(noted.measure, batch);
+        Some(Command::Revive(Box::new(Revival { noted, batch, positions, policy, empty: measure.empty() })))
     }
 
     /// Whether a worker has checkpoints that are of no use without the notes that it cannot read.

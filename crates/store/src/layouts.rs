@@ -1,14 +1,17 @@
-//! The file in which a node notes the layouts that its checkpoints belong to. Only a forced recovery reads it.
+//! The files in which a node notes the layouts that its checkpoints belong to, and where the graphs' sources stood at them.
+//! Only a forced recovery uses these.
 
 use std::io;
 
 use roundhouse_host::{Disk, is_damage};
-use roundhouse_protocol::NotedLayout;
+use roundhouse_protocol::{Holding, NotedLayout, Positions};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
-const NAME: &str = "layouts";
-const DRAFT_NAME: &str = "layouts.new";
+const LAYOUTS: &str = "layouts";
+const POSITIONS: &str = "positions";
 
-/// Replaces the file, so that a crash leaves the old one or the new one.
+/// Replaces the notes of layouts.
 ///
 /// A layout whose cells have been stopped keeps the note that it has, as only that says who ran them.
 pub fn write(disk: &dyn Disk, history: u64, layouts: &[NotedLayout]) -> io::Result<()> {
@@ -16,22 +19,51 @@ pub fn write(disk: &dyn Disk, history: u64, layouts: &[NotedLayout]) -> io::Resu
     let layouts = Vec::from_iter(layouts.iter().map(|new| {
         earlier.iter().find(|old| old.measure == new.measure && new.part.runners.is_empty()).unwrap_or(new)
     }));
-    let (bytes, file) = (postcard::to_stdvec(&(history, layouts)).map_err(io::Error::other)?, disk.create(DRAFT_NAME)?);
+    write_note(disk, LAYOUTS, history, &layouts)
+}
+
+/// The layouts that have been noted.
+pub fn read(disk: &dyn Disk, history: u64) -> io::Result<Vec<NotedLayout>> {
+    read_note(disk, LAYOUTS, history)
+}
+
+/// Notes the sources' `positions` at the checkpoint `which`. Of the earlier notes, it keeps those that are `is_needed`.
+pub fn add_positions(
+    disk: &dyn Disk,
+    history: u64,
+    (which, positions): (Holding, Positions),
+    is_needed: impl Fn(Holding) -> bool,
+) -> io::Result<()> {
+    let mut notes = read_positions(disk, history)?;
+    notes.retain(|&(old, _)| old != which && is_needed(old));
+    notes.push((which, positions));
+    write_note(disk, POSITIONS, history, &notes)
+}
+
+/// The positions that have been noted.
+pub fn read_positions(disk: &dyn Disk, history: u64) -> io::Result<Vec<(Holding, Positions)>> {
+    read_note(disk, POSITIONS, history)
+}
+
+/// Replaces a file, so that a crash leaves the old one or the new one.
+fn write_note(disk: &dyn Disk, name: &str, history: u64, items: &[impl Serialize]) -> io::Result<()> {
+    let draft_name = format!("{name}.new");
+    let (bytes, file) = (postcard::to_stdvec(&(history, items)).map_err(io::Error::other)?, disk.create(&draft_name)?);
     file.append(&bytes)?;
     file.append(&crc32fast::hash(&bytes).to_le_bytes())?;
     file.sync()?;
-    disk.rename(DRAFT_NAME, NAME)?;
+    disk.rename(&draft_name, name)?;
     disk.sync_names()
 }
 
-/// What the file holds: nothing if it is missing, damaged or of another history.
-pub fn read(disk: &dyn Disk, history: u64) -> io::Result<Vec<NotedLayout>> {
-    let read = disk.open(NAME).and_then(|file| {
+/// What a file holds: nothing if it is missing, damaged or of another history.
+fn read_note<T: DeserializeOwned>(disk: &dyn Disk, name: &str, history: u64) -> io::Result<Vec<T>> {
+    let read = disk.open(name).and_then(|file| {
         let mut bytes = vec![0; file.len_bytes()? as usize];
         file.read_at(0, &mut bytes).map(|()| bytes)
     });
     let bytes = read.or_else(|error| if is_damage(&error) { Ok(Vec::new()) } else { Err(error) })?;
     let sound = bytes.split_last_chunk().filter(|&(body, &sum)| crc32fast::hash(body) == u32::from_le_bytes(sum));
-    let noted = sound.and_then(|(body, _)| postcard::from_bytes::<(u64, Vec<NotedLayout>)>(body).ok());
-    Ok(noted.filter(|&(owner, _)| owner == history).map(|(_, layouts)| layouts).unwrap_or_default())
+    let noted = sound.and_then(|(body, _)| postcard::from_bytes::<(u64, Vec<T>)>(body).ok());
+    Ok(noted.filter(|&(owner, _)| owner == history).map(|(_, items)| items).unwrap_or_default())
 }

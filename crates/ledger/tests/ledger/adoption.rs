@@ -20,7 +20,7 @@ fn adoptions(crew: &Crew, noted: NotedLayout, are_exports: bool) -> Vec<Command>
     let checkpoints = Vec::from_iter(cells.map(|cell| Holding { measure: noted.measure, cell, batch: LOST_BATCH }));
     let exports = if are_exports { checkpoints.clone() } else { Vec::new() };
     let mut remains = Remains::default();
-    remains.add(Inventory { checkpoints, exports, layouts: Some(vec![noted]) });
+    remains.add(Inventory { checkpoints, exports, layouts: Some(vec![noted]), positions: Vec::new() });
     crew.bench.ledger.adoptions(&remains)
 }
 
@@ -32,7 +32,7 @@ fn part(crew: &Crew) -> MeasureBoard {
 fn an_export_is_not_taken_for_a_checkpoint() {
     let crew = Crew::new(Cluster::of_size(3), 0);
     let with = |are_exports| adoptions(&crew, NotedLayout { measure: MATCHING, part: part(&crew) }, are_exports);
-    assert!(matches!(with(false)[..], [Command::Strand(BETWEENNESS), Command::Adopt(MATCHING, LOST_BATCH)]));
+    assert!(matches!(with(false)[..], [Command::Strand(BETWEENNESS), Command::Adopt(MATCHING, LOST_BATCH, None)]));
     assert!(matches!(with(true)[..], [Command::Strand(MATCHING), Command::Strand(BETWEENNESS)]));
 }
 
@@ -72,7 +72,7 @@ fn recover(bench: &mut Bench, measure: MeasureId, part: MeasureBoard) -> (Measur
     let cells = (0..).map(CellId).take(part.keepers.len());
     let checkpoints = Vec::from_iter(cells.map(|cell| Holding { measure, cell, batch: LOST_BATCH }));
     let (mut remains, noted) = (Remains::default(), part.graph.is_noted().then_some(NotedLayout { measure, part }));
-    remains.add(Inventory { checkpoints, exports: Vec::new(), layouts: Some(Vec::from_iter(noted)) });
+    remains.add(Inventory { checkpoints, layouts: Some(Vec::from_iter(noted)), ..Inventory::default() });
     let commands = bench.ledger.adoptions(&remains);
     commands.into_iter().chain([Command::Begin(1)]).for_each(|command| drop(bench.commit(command)));
     let measure = bench.ledger.find("compat").unwrap();

@@ -282,7 +282,7 @@ impl Story {
             let cells = (0..).map(CellId).take(part.keepers.len() - self.below(8) / 7);
             let checkpoints = cells.map(|cell| Holding { measure, cell, batch }).collect();
             let layouts = Some(vec![NotedLayout { measure, part: part.clone() }]);
-            remains.add(Inventory { checkpoints, exports: Vec::new(), layouts });
+            remains.add(Inventory { checkpoints, layouts, ..Inventory::default() });
         }
         let mut commands = self.ledger().adoptions(&remains);
         let adopted_count = commands.iter().filter(|it| !matches!(it, Command::Strand(_))).count();

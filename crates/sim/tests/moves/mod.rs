@@ -5,6 +5,7 @@ mod flawed;
 mod readers;
 mod recovery;
 mod room;
+mod sources;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,6 +15,7 @@ use roundhouse_model::{MeasureId, NodeId, mix};
 use roundhouse_plan::Cluster;
 use roundhouse_protocol::{Handover, MeasureBoard};
 use roundhouse_sim::{Change, Simulation};
+use roundhouse_sim_machine::DiskCopy;
 use serde_json::{Value, json};
 
 use crate::SECOND;
@@ -132,6 +134,20 @@ impl Story {
 
     fn add_workers(&mut self, count: usize) {
         (0..count).for_each(|_| self.change(Change::AddWorker));
+    }
+
+    /// Stops every node, puts the `old_log` back on one, and forces a recovery from that.
+    fn lose_all_logs_but(&mut self, kept: NodeId, old_log: DiskCopy) {
+        self.sim.machines.nodes().into_iter().for_each(|node| self.sim.machines.world.kill(node));
+        // Frames on their way would reach the next generation here, which a real connection rules out.
+        self.sim.run_for(SECOND);
+        let machines = &mut self.sim.machines;
+        let mut files = machines.world.disk(kept).copy();
+        files.0.retain(|name, _| !name.starts_with("log-"));
+        files.0.extend(old_log.0);
+        machines.world.disk(kept).restore(&files);
+        machines.force_recovery(&Vec::from_iter((0..3).map(NodeId).filter(|&node| node != kept)));
+        machines.start_all();
     }
 
     /// Waits until the graph has left the layout `from` behind.

@@ -62,16 +62,7 @@ fn recover(is_layout_lost: bool, has_come: impl Fn(&mut Story, Handover) -> bool
     {
         story.sim.step();
     }
-    story.sim.machines.nodes().into_iter().for_each(|node| story.sim.machines.world.kill(node));
-    // Frames on their way would reach the next generation here, which a real connection rules out.
-    story.sim.run_for(SECOND);
-    let machines = &mut story.sim.machines;
-    let mut files = machines.world.disk(KEPT).copy();
-    files.0.retain(|name, _| !name.starts_with("log-"));
-    files.0.extend(old_log.0);
-    machines.world.disk(KEPT).restore(&files);
-    machines.force_recovery(&[1, 2].map(NodeId));
-    machines.start_all();
+    story.lose_all_logs_but(KEPT, old_log);
 
     (story.producer, story.seq) = ("after", 1);
     assert!(story.write(&[(edges[0].0, 0)]));

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use roundhouse_host::Crew;
 use roundhouse_model::{Batch, CellId, MeasureId, NodeId};
-use roundhouse_protocol::{Board, Holding, NotedLayout};
+use roundhouse_protocol::{Board, Holding, NotedLayout, PositionsAt};
 use roundhouse_store::layouts;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -17,11 +17,12 @@ use crate::shared::Shared;
 /// A node that holds all that it should looks again at the next board, or after this long, in case a file has gone bad.
 const REST_PAUSE: Duration = Duration::from_secs(3);
 const FAR_BEHIND_BATCHES: u64 = 8;
+const POSITIONS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Fetches what this node should hold and does not, and drops what a newer stable checkpoint or a drop has made needless.
 pub(crate) async fn keep(shared: &Arc<Shared>) {
     let (mut boards, files) = (shared.board.clone(), &shared.checkpoint_files);
-    let mut noted = Vec::new();
+    let (mut noted, mut asked) = (Vec::new(), Vec::new());
     loop {
         sleep(RETRY_PAUSE).await;
         let Some(board) = boards.borrow_and_update().clone() else { continue };
@@ -33,6 +34,7 @@ pub(crate) async fn keep(shared: &Arc<Shared>) {
             shared.host.blocking(move || files.discard(which)).await;
         }
         let wanted = wanted(&board, shared.host.id());
+        let has_positions = note_positions(shared, &board, &wanted, &mut asked).await.is_some();
         for &which in wanted.iter().filter(|&&which| !files.has(which)) {
             if Some(which.batch) == stable(&board, which.measure) {
                 fetch_stable(shared, which).await;
@@ -40,7 +42,7 @@ pub(crate) async fn keep(shared: &Arc<Shared>) {
                 seek_pending(shared, which).await;
             }
         }
-        if wanted.iter().all(|&which| files.is_held(which)) {
+        if has_positions && wanted.iter().all(|&which| files.is_held(which)) {
             let _ = timeout(REST_PAUSE, boards.changed()).await;
             // Either of those ends the cluster's rest: a file that is dropped shows in the pulse. A lease's end does not.
             if leased.is_empty() {
@@ -66,6 +68,33 @@ async fn note_layouts(shared: &Shared, board: &Board, noted: &mut Vec<MeasureId>
     if shared.host.blocking_on(Crew::Syncs, move || layouts::write(&*disk, history, &notes)).await.is_ok() {
         *noted = due;
     }
+}
+
+/// Notes on the disk where the sources stood at each of the `wanted` checkpoints, unless the leader has been `asked` already.
+///
+/// A graph that adopts one of them would otherwise be sent again what it has. Nothing if it has to be tried again.
+async fn note_positions(
+    shared: &Shared,
+    board: &Arc<Board>,
+    wanted: &[Holding],
+    asked: &mut Vec<Holding>,
+) -> Option<()> {
+    asked.retain(|which| wanted.contains(which));
+    for &which in wanted.iter().filter(|it| it.cell == CellId(0) && board.measures[&it.measure].has_sources) {
+        if asked.contains(&which) {
+            continue;
+        }
+        let call = PositionsAt(which.measure, which.batch);
+        if let Some(positions) = shared.log.ask_once(&call, POSITIONS_TIMEOUT).await.ok()? {
+            let (board, disk) = (board.clone(), shared.host.disk().clone());
+            let add = move || {
+                layouts::add_positions(&*disk, board.history, (which, positions), |it| !is_needless(&board, it))
+            };
+            shared.host.blocking_on(Crew::Syncs, add).await.ok()?;
+        }
+        asked.push(which);
+    }
+    Some(())
 }
 
 /// Fetches a pending checkpoint, unless a copy on this node is to make it.

@@ -38,7 +38,8 @@ pub(crate) fn serve_lists(host: &Host) {
         let list = move || {
             let checkpoints = files::list(&*disk, history).ok()?;
             let exports = checkpoints.iter().copied().filter(|&it| files::is_export(&*disk, history, it)).collect();
-            Some(Inventory { checkpoints, exports, layouts: layouts::read(&*disk, history).ok() })
+            let positions = layouts::read_positions(&*disk, history).unwrap_or_default();
+            Some(Inventory { checkpoints, exports, layouts: layouts::read(&*disk, history).ok(), positions })
         };
         async move { host.blocking(list).await }
     });

@@ -1,0 +1,15 @@
+# After a forced recovery, a connector applied records that its graph already had
+
+**How it showed.** On sixteen real nodes, a graph went on from a checkpoint with 43 records of a source, whose position said 21. The other 22 came a
+second time. The graph went through states that the source never had, and an old `delete` ended a claim that had been granted since.
+
+**Cause.** Positions are in the log and edges are in the checkpoints. A recovery from an older log took each from another time.
+
+**Fix.** The ledger keeps the positions as of each graph's latest checkpoint. The keepers of the first cell ask for them and sync them to a file before they fetch that
+checkpoint, and the entry that adopts it brings them back. A move or a late checkpoint of a graph with sources waits until its positions are known.
+The note holds up no checkpoint, since a fault in it must not stop the log from being cut. So one that had only just been made when all nodes stopped may lack it. The
+log's positions then stay, which repeats records and loses none.
+
+**Cost.** For a graph with sources, one call and one sync on three nodes for each checkpoint, and one more copy of the positions in the ledger. The formats of the folder and the wire change.
+
+**Test.** `a_source_goes_on_from_where_the_adopted_checkpoint_ends` and `so_it_does_if_that_is_the_first_checkpoint_after_a_move` in `sim/tests/moves/sources.rs`.
