@@ -15,3 +15,5 @@ Two busy graphs keep their pace, and ten get a batch every 480 ms. Manual closes
 If a node's memory is lowered while more results are readable than its leeway allows, batches wait until those have expired, for up to a minute. The saved ledger's format has changed.
 
 **Test.** `a_ledger_at_every_cap_fits_the_logs_share` and `the_tightest_node_that_holds_the_log_…` in `ledger/tests/ledger/size.rs`.
+
+The smaller cap [at first stalled very many busy graphs](bug-busy-graphs-use-up-results.md).

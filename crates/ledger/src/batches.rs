@@ -194,7 +194,7 @@ impl Ledger {
     }
 
     /// For each graph, its readable results and those that are on their way.
-    fn result_counts(&self) -> impl Iterator<Item = usize> {
+    pub(crate) fn result_counts(&self) -> impl Iterator<Item = usize> {
         self.tracks.values().map(|track| track.results.count() + track.in_flight.len())
     }
 

@@ -85,7 +85,7 @@ impl Pace {
             self.claims_free_ms(ledger, pause_ms).min(closed_ms + CLAIMS_PAUSE_MS_MAX).max(closed_ms + pause_ms / 2)
         });
         let wanted_ms = wants.iter().map(|&(_, at_ms)| at_ms).chain(self.is_asked.then_some(0)).min();
-        match wanted_ms.map(|wanted_ms| free.chain(paced_ms).fold(wanted_ms, u64::max)) {
+        match wanted_ms.map(|wanted_ms| free.chain(paced_ms).chain(paid_ms(ledger)).fold(wanted_ms, u64::max)) {
             None | Some(u64::MAX) => Turn::Rest,
             Some(at_ms) if at_ms > now_ms => Turn::WaitUntil(at_ms),
             Some(_) => {
@@ -150,6 +150,17 @@ impl Pace {
             }
         }
     }
+}
+
+/// Until when the last close has used up the results that may be published, once half of their cap is taken.
+///
+/// At the cap nothing closes until the oldest have expired. A pause for each graph cannot prevent that by itself, as it may be
+/// longer than a graph counts as busy. Beside a minute's results, each graph has an older one, and one of the newest close.
+fn paid_ms(ledger: &Ledger) -> Option<u64> {
+    let (closes, count_max) = (|| ledger.tracks.values().filter_map(|track| track.closed_ms), ledger.all_results_max());
+    let last_ms = closes().max().filter(|_| ledger.result_counts().sum::<usize>() >= count_max / 2)?;
+    let job_count = closes().filter(|&closed_ms| closed_ms == last_ms).count() as u64;
+    Some(last_ms + job_count * READABLE_MS / (count_max - 2 * ledger.graphs().count()) as u64)
 }
 
 /// From when another job would find the cells of `track` free by the time it reached them.

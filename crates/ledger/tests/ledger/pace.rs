@@ -4,12 +4,14 @@ use std::collections::VecDeque;
 
 use roundhouse_ledger::leader::{Pace, Turn};
 use roundhouse_ledger::{Answer, Command};
-use roundhouse_model::Batch;
+use roundhouse_model::{Batch, MeasureId};
+use roundhouse_plan::budget::MEMORY_BYTES_MIN;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 
 use roundhouse_protocol::{Finished, Request};
 
 use crate::bench::{Bench, delete, report};
+use crate::size::graphs_in;
 
 /// How long the matching takes.
 #[derive(Clone, Copy)]
@@ -152,4 +154,48 @@ fn a_long_job_waits_a_while_for_the_last_checkpoint_so_that_it_has_one_too() {
         }
         assert!(joins(&bench));
     }
+}
+
+/// The longest that a graph waits for a job in 200 s on the smallest node, if each has an update whenever `is_written` says so.
+fn longest_wait_ms(graph_count: u32, job_share: u32, is_written: fn(u32, u64) -> bool) -> u64 {
+    let mut bench = graphs_in(Cluster { memory_bytes: MEMORY_BYTES_MIN, ..Cluster::of_size(1) }, graph_count);
+    let (mut since_ms, mut longest_ms) = (vec![None; graph_count as usize], 0);
+    while bench.now_ms < 200_000 {
+        bench.pass_ms(100);
+        let now_ms = bench.now_ms;
+        for graph in (0..graph_count).filter(|&graph| is_written(graph, now_ms)) {
+            since_ms[graph as usize].get_or_insert_with(|| {
+                let job_share = if graph > 1 { job_share } else { 0 };
+                bench.save(Request { job_share, ..delete(MeasureId(graph)) }).unwrap();
+                now_ms
+            });
+        }
+        longest_ms = since_ms.iter().flatten().map(|since_ms| now_ms - since_ms).fold(longest_ms, u64::max);
+        let Turn::Close(closing) = Pace::default().turn(&bench.ledger, now_ms) else { continue };
+        let Answer::Closed(Ok(batch)) = bench.commit(Command::Close(closing)) else { panic!() };
+        for graph in bench.ledger.measures() {
+            if bench.ledger.newest_job(graph) == batch {
+                bench.commit(Command::Publish(report(graph, batch, 0)));
+                bench.commit(Command::Stabilize(graph, batch));
+                since_ms[graph.index()] = None;
+            }
+        }
+    }
+    longest_ms
+}
+
+/// After 30 s a claim gets 503, and the cluster is unhealthy.
+#[test]
+fn many_busy_graphs_on_a_small_node_never_use_up_a_minutes_results() {
+    let always = |_, _| true;
+    let in_turns = |graph, now_ms| now_ms % 6_400 == u64::from(graph % 2) * 3_200;
+    let out_of_step = |graph, now_ms| graph > 1 || now_ms % 3_000 == u64::from(graph) * 1_500;
+    let waits_ms = [
+        longest_wait_ms(32, 0, always),
+        longest_wait_ms(128, 0, always),
+        longest_wait_ms(256, 0, always),
+        longest_wait_ms(256, 0, in_turns),
+        longest_wait_ms(64, 1, out_of_step),
+    ];
+    assert!(waits_ms.iter().all(|&wait_ms| wait_ms < 20_000), "{waits_ms:?}");
 }

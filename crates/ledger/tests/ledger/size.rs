@@ -14,7 +14,11 @@ fn manual_graphs(count: u32) -> Bench {
 }
 
 fn manual_graphs_in(cluster: Cluster, count: u32) -> Bench {
-    let mut bench = Bench::new(Cluster { manual_batches: true, ..cluster });
+    graphs_in(Cluster { manual_batches: true, ..cluster }, count)
+}
+
+pub fn graphs_in(cluster: Cluster, count: u32) -> Bench {
+    let mut bench = Bench::new(cluster);
     for number in 2..count {
         let (layout, policy) = bench.plan.shape(true, Grid::new(1, 1));
         let definition = Definition { measure: "matching".into(), is_weighted: false };
