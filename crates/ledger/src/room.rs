@@ -22,6 +22,8 @@ use crate::{Command, Ledger, NewGraph, Obstacle, Precedence, Task};
 
 /// For this long after a node took in a lost node's cell, its being full is put down to the fault.
 const CROWDING_EXCUSE_MS: u64 = 60_000;
+/// After a move for the sake of balance, the excuse ends with the moves. This is time enough for the next to begin.
+const BALANCE_EXCUSE_MS: u64 = 5_000;
 
 /// Whether the producer of `request` is restoring a backup.
 pub(crate) fn is_restore(request: &Request) -> bool {
@@ -64,8 +66,11 @@ impl Ledger {
             rid.dropped.clear();
             !overflows(&rid, Depth::Settled) || member.is_releasing_much()
         };
-        let obstacle = |member: &Member| match member.crowded_since_ms() {
-            Some(since_ms) if now_ms < since_ms + CROWDING_EXCUSE_MS => Obstacle::Crowded,
+        let excused_since_ms =
+            |member: &Member| member.crowded_since_ms().filter(|ms| now_ms < ms + CROWDING_EXCUSE_MS);
+        let obstacle = |member: &Member| match excused_since_ms(member) {
+            Some(_) if !member.is_given_for_balance => Obstacle::Crowded,
+            Some(since_ms) if now_ms < since_ms + BALANCE_EXCUSE_MS || self.is_cell_in_transit() => Obstacle::Moving,
             _ if overflows(member, Depth::Settled) && self.is_moving() => Obstacle::Moving,
             _ if overflows(member, Depth::Settled) && (is_freeing || fits_after_drops(member)) => Obstacle::Freeing,
             _ if overflows(member, Depth::Settled) => Obstacle::Full,

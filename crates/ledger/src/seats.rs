@@ -48,6 +48,8 @@ pub enum Move {
     Reclaim(NodeId),
     /// Ends a drained node's time as a worker.
     Dismiss(NodeId),
+    /// Notes that the cell which a node has just been given only evens out the load, as no worker is missing.
+    NoteBalance(NodeId),
 }
 
 /// A change of members.
@@ -87,6 +89,8 @@ pub(crate) struct Member {
     pub is_draining: bool,
     /// When it was last given a cell, unless that was at the start.
     given_cell_ms: Option<u64>,
+    /// Whether that cell is likely to stay: see [`Move::NoteBalance`].
+    pub is_given_for_balance: bool,
     /// The cells that the first board gave it.
     first_cells: Vec<Duty>,
 }
@@ -122,6 +126,7 @@ impl Member {
             given_versions,
             is_draining: false,
             given_cell_ms: None,
+            is_given_for_balance: false,
             first_cells,
         }
     }
@@ -437,13 +442,14 @@ impl Ledger {
         | Move::Take(node, _)
         | Move::Release(node, _)
         | Move::Reclaim(node)
-        | Move::Dismiss(node)) = step;
+        | Move::Dismiss(node)
+        | Move::NoteBalance(node)) = step;
         let Some(mut member) = self.seats.members.get(&node).cloned() else { return };
         match step {
             Move::Give(_, duty) if self.seats.is_worker(node) && self.seats.has_duty(duty) => {
                 member.give(duty);
                 if duty.task == Task::Run {
-                    member.given_cell_ms = Some(self.now_ms);
+                    (member.given_cell_ms, member.is_given_for_balance) = (Some(self.now_ms), false);
                 }
                 if duty.task == Task::Keep || self.claims().on(&member) <= member.room_bytes() {
                     self.seats.reseat(node, member, duty);
@@ -473,7 +479,19 @@ impl Ledger {
                 self.seats.members.insert(node, Member::new(member.budget));
                 self.seats.drop_role(node, |roles| roles.worker = false);
             }
+            Move::NoteBalance(_) if member.given_cell_ms == Some(self.now_ms) => {
+                self.seats.members.insert(node, Member { is_given_for_balance: true, ..member });
+            }
             _ => {}
         }
+    }
+
+    /// Whether some cell takes room both on the node that it is leaving and on another.
+    pub(crate) fn is_cell_in_transit(&self) -> bool {
+        let has_spare = |(&id, part): (_, &MeasureBoard)| {
+            part.runners.iter().any(|runners| runners.len() > self.track(id).policy.copies)
+        };
+        self.board().measures.iter().any(has_spare)
+            || self.seats.members.values().any(|member| member.vacated.iter().any(|duty| duty.task == Task::Run))
     }
 }

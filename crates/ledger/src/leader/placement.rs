@@ -355,6 +355,10 @@ impl<'a> Planner<'a> {
             && let Some(node) = holders.iter().find_map(|&holder| self.better_place(holder, duty))
         {
             self.give(node, duty);
+            let mut workers = self.members.keys().filter(|&&worker| survey.ledger.seats.is_worker(worker));
+            if duty.task == Task::Run && workers.all(|&worker| survey.is_reliable(worker, Task::Run)) {
+                self.moves.push(Move::NoteBalance(node));
+            }
         }
     }
 

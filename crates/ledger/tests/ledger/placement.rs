@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 
 use proptest::prelude::*;
 use roundhouse_ledger::leader::{Roll, Survey};
-use roundhouse_ledger::{Answer, Command, Duty, Membership, Move, Task};
-use roundhouse_model::{MeasureId, NodeId};
+use roundhouse_ledger::{Answer, Command, Duty, Membership, Move, NewGraph, Task};
+use roundhouse_model::{Grid, MeasureId, NodeId};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING, Plan};
 use roundhouse_protocol::{AdminError, BoardNews, NodeEntry, Progress, Roles};
 
+use crate::bench::{insert, outcome};
 use crate::crew::Crew;
 
 fn on_machines(node_count: u32, machine_count: u32) -> Cluster {
@@ -405,5 +406,23 @@ fn a_cell_without_a_twin_leaves_a_node_that_keeps_restarting_within_its_job() {
             crew.run_ms(4_000);
             assert_eq!(runners(&crew).contains(&victim), restart == 1, "{node_count} nodes, restart {restart}");
         }
+    }
+}
+
+#[test]
+fn a_cell_that_has_moved_for_the_sake_of_balance_soon_excuses_no_refusal() {
+    for (is_one_down, status) in [(false, 507), (true, 429)] {
+        let mut crew = Crew::new(Cluster { room_bytes_max: Some(MIB), ..Cluster::of_size(4) }, 1);
+        let added = join_fifth(&mut crew);
+        let (layout, policy) = crew.bench.plan.shape(true, Grid::new(1, 1));
+        let (name, definition) = ("g".into(), crew.bench.plan.first_graph(MATCHING).definition);
+        let new = NewGraph { name, definition, layout, policy, empty: outcome(0), ticket: None, placing: None };
+        let duties = [(added, Task::Run), (added, Task::Relay), (NodeId(0), Task::Keep), (NodeId(1), Task::Keep)];
+        crew.bench.commit(Command::Create(Box::new(new), duties.map(|(node, task)| (node, task, 0)).into()));
+        crew.down.extend(is_one_down.then_some(NodeId(3)));
+        crew.run_ms(20_000);
+        let cells = crew.bench.ledger.board().measures.values().flat_map(|part| part.runners.concat());
+        assert!(cells.filter(|&node| node == added).count() > 1, "{:?}", crew.moves);
+        assert_eq!(crew.bench.status(insert(MeasureId(2), 2 * MIB)), status);
     }
 }
