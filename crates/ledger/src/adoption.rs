@@ -176,6 +176,8 @@ impl Ledger {
         // Otherwise it was made after all that this log has, or has rightly.
         let through = if is_known { batch } else { open_batch };
         if !is_known {
+            // How many updates it has is lost. With none at all, a move would take it for empty.
+            track.saved_updates = track.saved_updates.max(1);
             track.close(through, false, index, now_ms);
             positions.inspect(|positions| track.sources.adopt(positions, open_batch));
         }

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use roundhouse_ledger::{Command, Remains};
+use roundhouse_ledger::{Answer, Command, Remains};
 use roundhouse_model::{Batch, CellId, MeasureId, NodeId};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 use roundhouse_protocol::{Holding, Inventory, MeasureBoard, NotedLayout};
 
-use crate::bench::{Bench, delete};
+use crate::bench::{Bench, delete, report};
 use crate::crew::Crew;
 use crate::handover::{NEW, bench, regrid};
 
@@ -123,6 +123,17 @@ fn a_graph_that_had_halted_gets_manual_batches_again_once_it_has_adopted_a_check
     assert_eq!(recover(&mut bench, MATCHING, part), (MATCHING, LOST_BATCH));
     let batch = bench.try_close(false).unwrap();
     assert_eq!(bench.ledger.newest_job(MATCHING), batch);
+}
+
+#[test]
+fn a_graph_stays_where_it_is_until_a_result_says_how_large_the_adopted_checkpoint_is() {
+    let mut bench = checkpointed(false);
+    let part = bench.ledger.board().measures[&MATCHING].clone();
+    recover(&mut bench, MATCHING, part);
+    let batch = bench.try_close(false).unwrap();
+    assert_eq!(regrid(&mut bench, MIB), Answer::Declined);
+    bench.commit(Command::Publish(report(MATCHING, batch, MIB)));
+    assert_eq!(regrid(&mut bench, MIB), Answer::Noted);
 }
 
 #[test]

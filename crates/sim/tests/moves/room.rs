@@ -311,6 +311,23 @@ fn edges_that_an_open_batch_has_deleted_count_for_the_new_cells_too() {
 }
 
 #[test]
+fn so_do_those_that_only_an_adopted_checkpoint_has() {
+    let mut story = Story::new(&Cluster { checkpoint_every_bytes: Some(200), ..small(4, 1) }, 1, "degree");
+    story.sim.run_for(SECOND);
+    let mut old_log = story.sim.machines.world.disk(NodeId(0)).copy();
+    old_log.0.retain(|name, _| name.starts_with("log-"));
+    story.fill(lone_edges());
+    story.sim.run_for(5 * SECOND);
+    story.publish();
+    story.sim.run_for(5 * SECOND);
+    story.lose_all_logs_but(NodeId(0), old_log);
+    story.publish();
+    let first = story.layout().0;
+    story.change(Change::Drain(NodeId(3)));
+    assert_eq!(story.layout().0, first, "it has moved to cells that cannot hold it");
+}
+
+#[test]
 fn four_nodes_can_be_drained_to_three_with_nine_tenths_of_what_three_take() {
     let count = Story::new(&small(3, 1), 1, "matching").fill(lone_edges());
     let mut story = Story::new(&small(4, 1), 1, "matching");
