@@ -20,6 +20,8 @@ use crate::{Command, Duty, Ledger, Task};
 #[derive(Default)]
 pub struct Remains {
     files: BTreeSet<Holding>,
+    /// Those among them of which some copy has passed its check.
+    sound_files: BTreeSet<Holding>,
     layouts: BTreeMap<MeasureId, MeasureBoard>,
     exports: BTreeSet<(MeasureId, Batch)>,
     positions: BTreeMap<(MeasureId, Batch), Positions>,
@@ -27,8 +29,9 @@ pub struct Remains {
 
 impl Remains {
     /// Takes in one worker's.
-    pub fn add(&mut self, Inventory { checkpoints, exports, layouts, positions }: Inventory) {
+    pub fn add(&mut self, Inventory { checkpoints, exports, layouts, positions, damaged, .. }: Inventory) {
         self.positions.extend(positions.into_iter().map(|(it, positions)| ((it.measure, it.batch), positions)));
+        self.sound_files.extend(checkpoints.iter().filter(|it| !damaged.contains(it)));
         self.files.extend(checkpoints);
         self.exports.extend(exports.iter().map(|it| (it.measure, it.batch)));
         for noted in layouts.into_iter().flatten() {
@@ -39,11 +42,11 @@ impl Remains {
         }
     }
 
-    /// The whole checkpoints of all layouts that are noted.
+    /// The sound checkpoints of all layouts that are noted.
     pub(crate) fn noted_checkpoints(&self) -> impl Iterator<Item = (Batch, MeasureId, &MeasureBoard)> {
         let firsts = self.files.iter().filter(|it| it.cell == CellId(0));
         let noted = firsts.filter_map(|it| Some((it.batch, it.measure, self.layouts.get(&it.measure)?)));
-        noted.filter(|&(batch, id, part)| self.is_whole(id, part, batch) && !self.exports.contains(&(id, batch)))
+        noted.filter(|&(batch, id, part)| self.is_sound(id, part, batch) && !self.exports.contains(&(id, batch)))
     }
 
     /// Where the sources stood at a checkpoint, if that has been noted.
@@ -52,9 +55,17 @@ impl Remains {
     }
 
     fn is_whole(&self, measure: MeasureId, part: &MeasureBoard, batch: Batch) -> bool {
-        let mut cells = (0..).map(CellId).take(part.graph.layout.setup.grid.cell_count());
-        cells.all(|cell| self.files.contains(&Holding { measure, cell, batch }))
+        files_of(measure, part, batch).all(|file| self.files.contains(&file))
     }
+
+    fn is_sound(&self, measure: MeasureId, part: &MeasureBoard, batch: Batch) -> bool {
+        files_of(measure, part, batch).all(|file| self.sound_files.contains(&file))
+    }
+}
+
+fn files_of(measure: MeasureId, part: &MeasureBoard, batch: Batch) -> impl Iterator<Item = Holding> {
+    let cells = (0..).map(CellId).take(part.graph.layout.setup.grid.cell_count());
+    cells.map(move |cell| Holding { measure, cell, batch })
 }
 
 /// Whether two entries are of one graph. Numbers do not tell: the last entries of a log may never have been committed, and the
@@ -65,15 +76,17 @@ pub(crate) fn is_same_graph(one: &GraphEntry, other: &GraphEntry) -> bool {
 }
 
 impl Ledger {
-    /// The entries that each graph needs whose stable checkpoint is not whole among the `remains`, or which has a whole one there
+    /// The entries that each graph needs whose stable checkpoint is not whole among the `remains`, or which has a sound one there
     /// with more than this log has.
     pub fn adoptions(&self, remains: &Remains) -> Vec<Command> {
         let mut plans = Vec::from_iter(self.graphs().filter_map(|measure| {
             let (oldest, best) = (self.oldest_layout(measure), self.best_checkpoint(measure, remains));
             let part = &self.board().measures[&oldest];
-            let is_sound = !part.has_checkpoint() || remains.is_whole(oldest, part, part.stable.batch);
-            let has_more = best.is_some_and(|(batch, ..)| !self.track(measure).has_job(batch));
-            (!is_sound || has_more).then_some((best, measure))
+            let has_own = !part.has_checkpoint() || remains.is_whole(oldest, part, part.stable.batch);
+            let has_more = best.is_some_and(|(batch, layout, part)| {
+                !self.track(measure).has_job(batch) && remains.is_sound(layout, part, batch)
+            });
+            (!has_own || has_more).then_some((best, measure))
         }));
         // Layouts enter the catalogue in the order of their numbers.
         plans.sort_by_key(|&(best, _)| best.map(|(_, layout, _)| layout));
@@ -112,6 +125,8 @@ impl Ledger {
     }
 
     /// The newest whole checkpoint that the graph under `measure` could go on from, and its layout.
+    ///
+    /// One that has failed its check is the last resort, as the fault may have been the read's.
     fn best_checkpoint<'a>(
         &'a self,
         measure: MeasureId,
@@ -133,7 +148,9 @@ impl Ledger {
             };
             may_adopt && remains.is_whole(layout, part, batch) && !remains.exports.contains(&(layout, batch))
         };
-        checkpoints.filter(is_usable).max_by_key(|&(batch, layout, _)| (batch, layout))
+        checkpoints
+            .filter(is_usable)
+            .max_by_key(|&(batch, layout, part)| (remains.is_sound(layout, part, batch), batch, layout))
     }
 
     /// The test for a lost batch also turns an entry away that comes late, after the generation has begun.

@@ -57,6 +57,10 @@ pub struct Inventory {
     pub checkpoints: Vec<Holding>,
     /// Those among them that are exports, which are named like checkpoints and are none.
     pub exports: Vec<Holding>,
+    /// Those among them that are damaged, or cannot be read.
+    pub damaged: Vec<Holding>,
+    /// Whether it is still finding that out.
+    pub is_checking: bool,
     /// What it has noted about some of them, unless that cannot be read.
     pub layouts: Option<Vec<NotedLayout>>,
     /// Where the graph's sources stood at some of them.

@@ -137,18 +137,24 @@ impl LogNode {
         let ask = |node| async move { (node, self.host.call(node, call, ASK_TIMEOUT).await.ok().flatten()) };
         let mut answers = stream::iter(workers).map(ask).buffer_unordered(WORKERS_AT_ONCE);
         let (mut remains, mut silent, mut joins) = (Remains::default(), BTreeSet::new(), Vec::new());
-        let (mut unread, mut lost_count) = (BTreeSet::new(), 0);
+        let (mut unread, mut checking, mut lost_count) = (BTreeSet::new(), BTreeSet::new(), 0);
         while let Some((node, answer)) = answers.next().await {
             match &answer {
                 _ if cluster.generation.lost.contains(&node) => lost_count += 1,
                 None => drop(silent.insert(node.0)),
                 Some(inventory) => unread.extend(self.lacks_notes(inventory).then_some(node.0)),
             }
+            checking.extend(answer.as_ref().filter(|it| it.is_checking).map(|_| node.0));
             joins.extend(answer.as_ref().and_then(|_| self.lost_join(node)));
             remains.add(answer.unwrap_or_default());
         }
         if !joins.is_empty() {
             return joins;
+        }
+        if !checking.is_empty() {
+            let words = format!("the forced recovery is waiting while nodes {checking:?} check their checkpoints");
+            self.inquiry.lock().obstacle = Some(words);
+            return Vec::new();
         }
         let (mut adoptions, lost_graphs) =
             self.read(|ledger| (ledger.adoptions(&remains), ledger.lost_graphs(&remains)));

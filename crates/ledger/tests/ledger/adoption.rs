@@ -20,7 +20,7 @@ fn adoptions(crew: &Crew, noted: NotedLayout, are_exports: bool) -> Vec<Command>
     let checkpoints = Vec::from_iter(cells.map(|cell| Holding { measure: noted.measure, cell, batch: LOST_BATCH }));
     let exports = if are_exports { checkpoints.clone() } else { Vec::new() };
     let mut remains = Remains::default();
-    remains.add(Inventory { checkpoints, exports, layouts: Some(vec![noted]), positions: Vec::new() });
+    remains.add(Inventory { checkpoints, exports, layouts: Some(vec![noted]), ..Inventory::default() });
     crew.bench.ledger.adoptions(&remains)
 }
 

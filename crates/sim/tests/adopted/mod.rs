@@ -71,6 +71,27 @@ fn so_does_one_whose_old_checkpoint_is_still_there() {
     assert_eq!(load(&mut sim, "compat", 200), 300);
 }
 
+/// What has ruined the others' logs may have reached their checkpoints too.
+#[test]
+fn a_later_checkpoint_displaces_a_sound_one_only_if_it_has_a_sound_copy() {
+    for (damaged, edges) in [(&[1][..], 300), (&[1, 2], 200)] {
+        let mut sim = start(Cluster::of_size(3));
+        load(&mut sim, "compat", 0);
+        let old_disk = sim.machines.world.disk(KEPT).copy();
+        load(&mut sim, "compat", 100);
+        sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.cut_power(node));
+        sim.machines.world.disk(KEPT).restore(&old_disk);
+        for node in damaged.iter().copied().map(NodeId) {
+            let mut files = sim.machines.world.disk(node).copy();
+            files.0.iter_mut().filter(|(name, _)| name.ends_with(".checkpoint")).for_each(|(_, bytes)| bytes[50] ^= 1);
+            sim.machines.world.disk(node).restore(&files);
+        }
+        sim.machines.force_recovery(&[1, 2].map(NodeId));
+        sim.machines.start_all();
+        assert_eq!(load(&mut sim, "compat", 200), edges);
+    }
+}
+
 #[test]
 fn the_recovery_waits_for_enough_workers_to_hide_no_checkpoint() {
     let mut sim = start(Cluster::of_size(9));

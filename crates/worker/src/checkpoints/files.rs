@@ -217,8 +217,16 @@ pub(crate) fn list(disk: &dyn Disk, history: u64) -> io::Result<Vec<Holding>> {
 
 /// Whether the file of `which` can be read, and is an export.
 pub(crate) fn is_export(disk: &dyn Disk, history: u64, which: Holding) -> bool {
-    let name = checkpoint::name(which).replace(SUFFIX, &ending(history));
-    disk.open(&name).and_then(|file| export::is_export(&*file)).unwrap_or(false)
+    open(disk, history, which).and_then(|file| export::is_export(&*file)).unwrap_or(false)
+}
+
+/// Whether the file of `which` can be read, and passes its check.
+pub(crate) fn is_sound(disk: &dyn Disk, history: u64, which: Holding) -> bool {
+    open(disk, history, which).and_then(|file| checkpoint::verify(&file, which)).is_ok()
+}
+
+fn open(disk: &dyn Disk, history: u64, which: Holding) -> io::Result<Arc<dyn File>> {
+    disk.open(&checkpoint::name(which).replace(SUFFIX, &ending(history)))
 }
 
 fn ending(history: u64) -> String {

@@ -9,7 +9,7 @@ mod files;
 mod keeper;
 mod leases;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use roundhouse_host::{File, Host};
@@ -31,18 +31,42 @@ const LOOK_PAUSE: Duration = Duration::from_secs(5);
 const LOOKS_PER_SCRUB: usize = 12;
 
 /// Tells a leader what is here. It asks after a forced recovery, before there is any board.
+///
+/// Checking the files may take far longer than a call, so the first begins that, and the leader asks until it is done.
 pub(crate) fn serve_lists(host: &Host) {
-    let asked = host.clone();
+    let (asked, check) = (host.clone(), OnceLock::new());
     host.serve(move |_, ListCheckpoints(history)| {
         let (host, disk) = (asked.clone(), asked.disk().clone());
+        let damaged = check.get_or_init(|| find_damaged(&host, history)).get().cloned();
         let list = move || {
             let checkpoints = files::list(&*disk, history).ok()?;
             let exports = checkpoints.iter().copied().filter(|&it| files::is_export(&*disk, history, it)).collect();
             let positions = layouts::read_positions(&*disk, history).unwrap_or_default();
-            Some(Inventory { checkpoints, exports, layouts: layouts::read(&*disk, history).ok(), positions })
+            let (layouts, is_checking) = (layouts::read(&*disk, history).ok(), damaged.is_none());
+            Some(Inventory {
+                checkpoints,
+                exports,
+                damaged: damaged.unwrap_or_default(),
+                is_checking,
+                layouts,
+                positions,
+            })
         };
         async move { host.blocking(list).await }
     });
+}
+
+/// Begins to check the checkpoints of `history`, and returns where the damaged ones will be listed.
+fn find_damaged(host: &Host, history: u64) -> Arc<OnceLock<Vec<Holding>>> {
+    let found = Arc::new(OnceLock::new());
+    let (host, disk, place) = (host.clone(), host.disk().clone(), found.clone());
+    let check = move || {
+        let mut damaged = files::list(&*disk, history).unwrap_or_default();
+        damaged.retain(|&which| !files::is_sound(&*disk, history, which));
+        place.get_or_init(|| damaged);
+    };
+    tokio::spawn(async move { host.blocking(check).await });
+    found
 }
 
 /// Checks what an earlier life of this node left on the disk, once a board has said whose checkpoints count.
