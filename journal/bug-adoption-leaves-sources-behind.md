@@ -10,6 +10,12 @@ checkpoint, and the entry that adopts it brings them back. A move or a late chec
 The note holds up no checkpoint, since a fault in it must not stop the log from being cut. So one that had only just been made when all nodes stopped may lack it. The
 log's positions then stay, which repeats records and loses none.
 
+A review found two ways in which a position could stay *ahead* of its graph, which loses records. The log may end in a request and a close that were never committed,
+and the checkpoint of that batch then lacks the request. So the noted positions also win if the log has others for a batch without a result. And a checkpoint
+of a later generation may come of a shorter log that never had the source. If it has no note, the sources are therefore forgotten. The positions of the last manual batch now
+get its new number too, as a move or a late checkpoint waited for a client's close without them.
+
 **Cost.** For a graph with sources, one call and one sync on three nodes for each checkpoint, and one more copy of the positions in the ledger. The formats of the folder and the wire change.
 
 **Test.** `a_source_goes_on_from_where_the_adopted_checkpoint_ends` and `so_it_does_if_that_is_the_first_checkpoint_after_a_move` in `sim/tests/moves/sources.rs`.
+The last three in `ledger/tests/ledger/sources.rs`.

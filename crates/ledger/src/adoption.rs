@@ -187,6 +187,7 @@ impl Ledger {
         if let Some(handover) = self.board().handover_to(measure) {
             self.remove_track(handover.from);
         }
+        self.adopt_positions(measure, batch, positions);
         let (open_batch, index, now_ms) = (self.open_batch, self.end.index, self.now_ms);
         let track = self.track_mut(measure);
         let is_known = track.has_job(batch);
@@ -196,7 +197,6 @@ impl Ledger {
             // How many updates it has is lost. With none at all, a move would take it for empty.
             track.saved_updates = track.saved_updates.max(1);
             track.close(through, false, index, now_ms);
-            positions.inspect(|positions| track.sources.adopt(positions, open_batch));
         }
         track.skip_jobs_through(through);
         (track.is_stranded, track.is_halted) = (false, false);
@@ -241,6 +241,20 @@ impl Ledger {
         self.seats.add_graph(to, part, duties.into_iter());
         self.seats.skip_to(next_measure);
         self.adopt(to, batch, positions);
+    }
+
+    /// Takes the positions that were `noted` for the checkpoint at `batch`, unless this log leads up to just that.
+    ///
+    /// A position that is behind its graph repeats records, but one that is ahead loses them.
+    fn adopt_positions(&mut self, measure: MeasureId, batch: Batch, noted: Option<&Positions>) {
+        let (open_batch, none) = (self.open_batch, Positions::new());
+        // Another generation may have begun before this log's sources did, and nothing is noted for a graph without any.
+        let Some(noted) = noted.or((batch.generation() > open_batch.generation()).then_some(&none)) else { return };
+        // A close without a result may never have been committed, nor the requests before it.
+        let is_alike = self.track(measure).has_job(batch) && self.positions_at(measure, batch).as_ref() == Some(noted);
+        if batch > self.newest(measure) && !is_alike {
+            self.track_mut(measure).sources.adopt(noted, open_batch);
+        }
     }
 
     /// The duties that `noted` gives out. Those whose nodes have all left go round the workers, and the leader moves them on.

@@ -62,7 +62,7 @@ impl Ledger {
             };
             let (track, position) = (self.tracks.get_mut(&measure).expect("it is a measure"), &mut self.position);
             track.renumber(renumber);
-            track.sources.renumber_checkpoint(renumber);
+            track.sources.renumber_batches(renumber);
             // The lost history may have given the position of an uncommitted request to another of the same source.
             track.sources.renumber(|receipt| {
                 if receipt.batch > proved {

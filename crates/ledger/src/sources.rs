@@ -56,9 +56,9 @@ impl Sources {
         self.latest.values_mut().map(|latest| &mut latest.state.receipt).for_each(change);
     }
 
-    /// Changes the batch of the latest checkpoint, which may be unpublished.
-    pub fn renumber_checkpoint(&mut self, renumber: impl Fn(&mut Batch)) {
-        self.checkpointed.iter_mut().for_each(|(batch, _)| renumber(batch));
+    /// Changes the batches for which positions are remembered, which may be unpublished.
+    pub fn renumber_batches(&mut self, renumber: impl Fn(&mut Batch)) {
+        self.noted.iter_mut().chain(&mut self.checkpointed).for_each(|(batch, _)| renumber(batch));
     }
 
     /// Takes the `positions` of a checkpoint that a lost history made. The generation's start gives each a new version.

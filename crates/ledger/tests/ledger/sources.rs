@@ -1,11 +1,13 @@
 //! A source's position moves with its updates, once, and is never forgotten by itself.
 
-use roundhouse_ledger::{Closing, Command};
+use roundhouse_ledger::{Answer, Closing, Command};
 use roundhouse_model::MeasureId;
+use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
-use roundhouse_protocol::{Refusal, Request, SourceStep};
+use roundhouse_protocol::{Positions, Refusal, Request, SourceStep};
 
 use crate::bench::{Bench, delete, insert, report};
+use crate::handover::{bench, regrid};
 
 fn step(name: &str, version: u64, position: &str) -> SourceStep {
     SourceStep { name: name.into(), version, position: Some(position.into()), fingerprint: 7 }
@@ -110,4 +112,49 @@ fn a_manual_batch_keeps_entries_for_its_updates_however_often_a_source_moves() {
     for _ in 1..200_000 {
         bench.save(delete(MATCHING)).unwrap();
     }
+}
+
+/// Saves the next update of the source `s`.
+fn advance(bench: &mut Bench, position: &str) {
+    let version = bench.ledger.source(MATCHING, "s").map_or(0, |state| state.version());
+    bench.save(read(step("s", version, position))).unwrap();
+}
+
+/// The log ends in a deposed leader's request and close. The others have given that batch a checkpoint without the request.
+#[test]
+fn a_position_that_was_never_committed_does_not_get_ahead_of_an_adopted_checkpoint() {
+    for (noted, expected) in [("1", "1"), ("2", "3")] {
+        let mut bench = bench(MIB, false);
+        advance(&mut bench, "1");
+        bench.run(false, [MIB, 0]);
+        advance(&mut bench, "2");
+        let closing = Closing { saving: vec![MATCHING], ..Closing::default() };
+        let Answer::Closed(Ok(batch)) = bench.commit(Command::Close(closing)) else { panic!() };
+        advance(&mut bench, "3");
+        bench.commit(Command::Adopt(MATCHING, batch, Some(Positions::from([("s".into(), noted.into())]))));
+        bench.commit(Command::Begin(1));
+        assert_eq!(position(&bench, MATCHING), Some(expected));
+    }
+}
+
+/// An earlier recovery has gone on from a log that had never heard of the source, and nothing has fed the graph since.
+#[test]
+fn nor_does_one_that_the_checkpoints_history_never_had() {
+    let mut bench = bench(MIB, false);
+    advance(&mut bench, "1");
+    let batch = bench.run(false, [MIB, 0]);
+    bench.commit(Command::Adopt(MATCHING, batch.in_generation(1), None));
+    bench.commit(Command::Begin(2));
+    assert_eq!(position(&bench, MATCHING), None);
+}
+
+#[test]
+fn a_graph_can_move_in_an_open_manual_batch_although_a_recovery_has_renumbered_the_last() {
+    let mut bench = bench(MIB, true);
+    advance(&mut bench, "1");
+    let batch = bench.try_close(false).unwrap();
+    advance(&mut bench, "2");
+    bench.commit(Command::Begin(1));
+    bench.commit(Command::Publish(report(MATCHING, batch.in_generation(1), MIB)));
+    assert_eq!(regrid(&mut bench, MIB), Answer::Noted);
 }
