@@ -35,6 +35,9 @@ pub fn add_positions(
     is_needed: impl Fn(Holding) -> bool,
 ) -> io::Result<()> {
     let mut notes = read_positions(disk, history)?;
+    if notes.iter().any(|(old, noted)| (*old, noted) == (which, &positions)) {
+        return Ok(());
+    }
     notes.retain(|&(old, _)| old != which && is_needed(old));
     notes.push((which, positions));
     write_note(disk, POSITIONS, history, &notes)

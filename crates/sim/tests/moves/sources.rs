@@ -4,6 +4,7 @@ use axum::http::Method;
 use roundhouse_model::NodeId;
 use roundhouse_plan::Cluster;
 use roundhouse_sim::Simulation;
+use roundhouse_sim_machine::DiskCopy;
 
 use super::Story;
 use crate::SECOND;
@@ -90,4 +91,44 @@ fn so_it_does_if_that_is_the_first_checkpoint_after_a_move() {
             }
         });
     }
+}
+
+/// Stops all nodes as soon as the first has a checkpoint of the last record, and does some `harm` to each before the recovery.
+fn stop_at_a_checkpoint(seed: u64, harm: impl Fn(&mut DiskCopy)) {
+    let mut story = Story::new(&Cluster { checkpoint_every_bytes: Some(200), ..Cluster::of_size(3) }, seed, "matching");
+    bring(&mut story, "a", 2);
+    assert_eq!(published_records(&mut story), 2);
+    let mut old_log = story.sim.machines.world.disk(KEPT).copy();
+    old_log.0.retain(|name, _| name.starts_with("log-"));
+    let (nodes, (_, part)) = (story.sim.machines.nodes(), story.layout());
+    let checkpoints = |story: &mut Story| {
+        let names = story.sim.machines.world.disk(part.runners[0][0]).copy().0.into_keys();
+        Vec::from_iter(names.filter(|name| name.ends_with(".checkpoint")))
+    };
+    let before = checkpoints(&mut story);
+    bring(&mut story, "a", 1);
+    while checkpoints(&mut story) == before {
+        story.sim.step();
+    }
+    for node in nodes {
+        story.sim.machines.world.kill(node);
+        let mut files = story.sim.machines.world.disk(node).copy();
+        harm(&mut files);
+        story.sim.machines.world.disk(node).restore(&files);
+    }
+    story.lose_all_logs_but(KEPT, old_log);
+    assert_eq!(published_records(&mut story), 3);
+    assert_eq!(source(&mut story, "a").1, 3, "records would be applied twice");
+}
+
+#[test]
+fn and_if_all_nodes_stop_just_as_that_is_made() {
+    (1..=4).for_each(|seed| stop_at_a_checkpoint(seed, |_| {}));
+}
+
+/// Expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "records would be applied twice"]
+fn and_if_its_positions_could_not_be_noted() {
+    stop_at_a_checkpoint(1, |files| files.0.retain(|name, _| name != "positions"));
 }

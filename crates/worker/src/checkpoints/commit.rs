@@ -8,6 +8,7 @@ use roundhouse_store::checkpoint::Draft;
 use tokio::time::sleep;
 
 use super::Claim;
+use super::keeper::{has_positions, note_positions};
 use crate::shared::Shared;
 
 /// All cells checkpoint together, and may share a machine's cores and disk. So they take turns to begin, at about this
@@ -22,7 +23,12 @@ pub(crate) async fn finish_in_turn(shared: Arc<Shared>, claim: Claim, draft: Dra
     // Multiples of the golden ratio fall more evenly than random turns do.
     let turn = shared.host.id().0.wrapping_mul(0x9e37_79b9);
     sleep(Duration::from_millis((spread_ms * u64::from(turn)) >> u32::BITS)).await;
-    match shared.host.blocking(move || draft.finish()).await {
+    let finished = shared.host.blocking(move || draft.finish()).await;
+    // A recovery may adopt the file as soon as it has its name. But a fault in the note must not keep the log from being cut.
+    if has_positions(&shared, claim.which) {
+        let _or_the_keepers_will = note_positions(&shared, claim.which).await;
+    }
+    match finished {
         Ok(file) => commit_gently(shared, claim, file).await,
         Err(error) => shared.ailments.note_disk_error("finishing a checkpoint", &error),
     }

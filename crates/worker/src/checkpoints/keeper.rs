@@ -34,7 +34,7 @@ pub(crate) async fn keep(shared: &Arc<Shared>) {
             shared.host.blocking(move || files.discard(which)).await;
         }
         let wanted = wanted(&board, shared.host.id());
-        let has_positions = note_positions(shared, &board, &wanted, &mut asked).await.is_some();
+        let has_noted = note_all_positions(shared, &wanted, &mut asked).await.is_some();
         for &which in wanted.iter().filter(|&&which| !files.has(which)) {
             if Some(which.batch) == stable(&board, which.measure) {
                 fetch_stable(shared, which).await;
@@ -42,7 +42,7 @@ pub(crate) async fn keep(shared: &Arc<Shared>) {
                 seek_pending(shared, which).await;
             }
         }
-        if has_positions && wanted.iter().all(|&which| files.is_held(which)) {
+        if has_noted && wanted.iter().all(|&which| files.is_held(which)) {
             let _ = timeout(REST_PAUSE, boards.changed()).await;
             // Either of those ends the cluster's rest: a file that is dropped shows in the pulse. A lease's end does not.
             if leased.is_empty() {
@@ -73,28 +73,30 @@ async fn note_layouts(shared: &Shared, board: &Board, noted: &mut Vec<MeasureId>
 /// Notes on the disk where the sources stood at each of the `wanted` checkpoints, unless the leader has been `asked` already.
 ///
 /// A graph that adopts one of them would otherwise be sent again what it has. Nothing if it has to be tried again.
-async fn note_positions(
-    shared: &Shared,
-    board: &Arc<Board>,
-    wanted: &[Holding],
-    asked: &mut Vec<Holding>,
-) -> Option<()> {
+async fn note_all_positions(shared: &Shared, wanted: &[Holding], asked: &mut Vec<Holding>) -> Option<()> {
     asked.retain(|which| wanted.contains(which));
-    for &which in wanted.iter().filter(|it| it.cell == CellId(0) && board.measures[&it.measure].has_sources) {
-        if asked.contains(&which) {
-            continue;
+    for &which in wanted {
+        if has_positions(shared, which) && !asked.contains(&which) {
+            note_positions(shared, which).await?;
+            asked.push(which);
         }
-        let call = PositionsAt(which.measure, which.batch);
-        if let Some(positions) = shared.log.ask_once(&call, POSITIONS_TIMEOUT).await.ok()? {
-            let (board, disk) = (board.clone(), shared.host.disk().clone());
-            let add = move || {
-                layouts::add_positions(&*disk, board.history, (which, positions), |it| !is_needless(&board, it))
-            };
-            shared.host.blocking_on(Crew::Syncs, add).await.ok()?;
-        }
-        asked.push(which);
     }
     Some(())
+}
+
+/// Whether the sources' positions are noted along with the file `which`.
+pub(super) fn has_positions(shared: &Shared, which: Holding) -> bool {
+    which.cell == CellId(0) && shared.with_board(which.measure, |part| part.has_sources)
+}
+
+/// Notes them, if the leader still knows them. Nothing if it does not answer, or the disk fails.
+pub(super) async fn note_positions(shared: &Shared, which: Holding) -> Option<()> {
+    let call = PositionsAt(which.measure, which.batch);
+    let Some(positions) = shared.log.ask_once(&call, POSITIONS_TIMEOUT).await.ok()? else { return Some(()) };
+    let _turn = shared.noting.lock().await;
+    let (board, disk) = (shared.board.borrow().clone()?, shared.host.disk().clone());
+    let add = move || layouts::add_positions(&*disk, board.history, (which, positions), |it| !is_needless(&board, it));
+    shared.host.blocking_on(Crew::Syncs, add).await.ok()
 }
 
 /// Fetches a pending checkpoint, unless a copy on this node is to make it.
