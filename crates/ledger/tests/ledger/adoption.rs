@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use roundhouse_ledger::{Answer, Command, Remains};
+use roundhouse_ledger::{Answer, Closing, Command, Remains};
 use roundhouse_model::{Batch, CellId, MeasureId, NodeId};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 use roundhouse_protocol::{Holding, Inventory, MeasureBoard, NotedLayout};
 
-use crate::bench::{Bench, delete, report};
+use crate::bench::{Bench, delete, insert, report};
 use crate::crew::Crew;
 use crate::handover::{NEW, bench, regrid};
 
@@ -67,13 +67,17 @@ fn ending_in_a_move() -> Bench {
     bench
 }
 
-/// Recovers from the checkpoints of one layout, and returns the matching's number and stable batch after that.
-fn recover(bench: &mut Bench, measure: MeasureId, part: MeasureBoard) -> (MeasureId, Batch) {
+fn remains_of(measure: MeasureId, part: MeasureBoard) -> Remains {
     let cells = (0..).map(CellId).take(part.keepers.len());
     let checkpoints = Vec::from_iter(cells.map(|cell| Holding { measure, cell, batch: LOST_BATCH }));
     let (mut remains, noted) = (Remains::default(), part.graph.is_noted().then_some(NotedLayout { measure, part }));
     remains.add(Inventory { checkpoints, layouts: Some(Vec::from_iter(noted)), ..Inventory::default() });
-    let commands = bench.ledger.adoptions(&remains);
+    remains
+}
+
+/// Recovers from the checkpoints of one layout, and returns the matching's number and stable batch after that.
+fn recover(bench: &mut Bench, measure: MeasureId, part: MeasureBoard) -> (MeasureId, Batch) {
+    let commands = bench.ledger.adoptions(&remains_of(measure, part));
     commands.into_iter().chain([Command::Begin(1)]).for_each(|command| drop(bench.commit(command)));
     let measure = bench.ledger.find("compat").unwrap();
     (measure, bench.ledger.board().measures[&measure].stable.batch)
@@ -112,6 +116,55 @@ fn nor_one_that_was_pending_when_it_began() {
     let (measure, _) = recover(&mut bench, MATCHING, part);
     assert_eq!(bench.status(delete(measure)), 200, "it is stranded");
     assert_eq!(bench.ledger.board().measures[&MATCHING].stable.batch, LOST_BATCH);
+}
+
+/// Expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "it is stranded"]
+fn nor_one_whose_result_the_log_has_missed() {
+    let mut bench = checkpointed(false);
+    (0..2).for_each(|_| _ = bench.run(false, [MIB, 0]));
+    let closed = bench.commit(Command::Close(Closing { saving: vec![MATCHING], ..Closing::default() }));
+    assert_eq!((closed, regrid(&mut bench, MIB)), (Answer::Closed(Ok(LOST_BATCH)), Answer::Noted));
+    let part = bench.ledger.board().measures[&MATCHING].clone();
+    let (measure, _) = recover(&mut bench, MATCHING, part);
+    assert_eq!(bench.status(delete(measure)), 200, "it is stranded");
+}
+
+/// Expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "it does not come back"]
+fn nor_a_new_graph_that_was_given_its_number() {
+    let bench = ending_in_a_move();
+    let mut others = bench.ledger.board().measures[&NEW].clone();
+    Arc::make_mut(&mut others.graph).name = "other".into();
+    assert_eq!(bench.ledger.lost_graphs(&remains_of(NEW.next(), others.clone())).len(), 1);
+    assert_eq!(bench.ledger.lost_graphs(&remains_of(NEW, others)).len(), 1, "it does not come back");
+}
+
+/// The matching adopts a checkpoint that takes most of the room, and `measure` is sent as much before any result says so.
+fn insert_after_an_adoption(measure: MeasureId) {
+    for manual_batches in [false, true] {
+        let mut bench = Bench::new(Cluster { manual_batches, room_bytes_max: Some(4 * MIB), ..Cluster::of_size(1) });
+        bench.commit(Command::Adopt(MATCHING, LOST_BATCH, None));
+        bench.commit(Command::Begin(1));
+        (!manual_batches).then(|| bench.try_close(false));
+        bench.status(insert(measure, 3 * MIB));
+        bench.commit(Command::Publish(report(MATCHING, bench.ledger.newest_job(MATCHING), 3 * MIB)));
+        assert_eq!(bench.status(insert(measure, MIB / 8)), 200, "too much room was given out");
+    }
+}
+
+#[test]
+fn a_graph_gets_no_room_that_its_adopted_checkpoint_has_taken() {
+    insert_after_an_adoption(MATCHING);
+}
+
+/// Expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "too much room was given out"]
+fn nor_does_another() {
+    insert_after_an_adoption(BETWEENNESS);
 }
 
 #[test]
