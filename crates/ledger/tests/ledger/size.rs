@@ -1,5 +1,7 @@
 //! The ledger stays small, whatever a manual batch is filled with.
 
+use std::sync::LazyLock;
+
 use roundhouse_ledger::{Answer, Closing, Command, Mark, NewGraph, Obstacle};
 use roundhouse_model::{Grid, MeasureId};
 use roundhouse_plan::budget::{LEDGER_BYTES, MEMORY_BYTES_MIN, MIB};
@@ -123,10 +125,21 @@ fn a_ledger_at_every_cap_takes_under_8_mib() {
     assert!(bytes_at_every_cap(Cluster::of_size(1)) < 8 * MIB);
 }
 
+static BYTES_WITHOUT_LEEWAY: LazyLock<u64> =
+    LazyLock::new(|| bytes_at_every_cap(Cluster { memory_bytes: MEMORY_BYTES_MIN, ..Cluster::of_size(1) }));
+
 #[test]
 fn a_ledger_at_every_cap_fits_the_logs_share() {
-    let smallest = Cluster { memory_bytes: MEMORY_BYTES_MIN, ..Cluster::of_size(1) };
-    assert!(bytes_at_every_cap(smallest) < LEDGER_BYTES, "it takes more than the log's share");
+    assert!(*BYTES_WITHOUT_LEEWAY < LEDGER_BYTES, "it takes more than the log's share");
+}
+
+/// Such a node of the usual size has no leeway, and gives the ledger's own share out as room. That leaves the log's 5 MiB.
+///
+/// Expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "more than the log's share"]
+fn a_ledger_at_every_cap_fits_the_logs_share_beside_a_whole_replica() {
+    assert!(*BYTES_WITHOUT_LEEWAY < 5 * MIB, "it takes more than the log's share");
 }
 
 #[test]
