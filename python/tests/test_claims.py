@@ -2,16 +2,20 @@
 
 import multiprocessing
 import signal
+import socket
 import subprocess
 import sys
+import threading
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import networkx as nx
 import pandas as pd
 import polars as pl
 import pytest
-from conftest import PATIENCE_S, ROOT, Cluster, Start, eventually
+from conftest import PATIENCE_S, PROGRAM, ROOT, Cluster, Start, eventually
 
 from roundhouse import Client, Refused
 
@@ -168,3 +172,43 @@ def test_so_does_that_of_a_client_that_was_writing_long_before(start: Start) -> 
         eventually("the release to end", lambda: client.close_batch() and release.done())
         release.result()
     assert client.partner("left", 12, min_batch=client.close_batch()).owner is None
+
+
+@contextmanager
+def holding_reads(cluster: Cluster, may_read: threading.Event) -> Iterator[str]:
+    """The address of a way to the first gateway, on which a GET waits for `may_read`."""
+    host, port = cluster.nodes[0]["http"].split(":")
+
+    def pass_on(source: socket.socket, sink: socket.socket) -> None:
+        with suppress(OSError), source:
+            while data := source.recv(1 << 16):
+                may_read.wait(PATIENCE_S if data.startswith(b"GET ") else 0)
+                sink.sendall(data)
+
+    def accept() -> None:
+        with suppress(OSError):
+            while True:
+                ends = listener.accept()[0], socket.create_connection((host, int(port)))
+                for way in ends, ends[::-1]:
+                    threading.Thread(target=pass_on, args=way, daemon=True).start()
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        threading.Thread(target=accept, daemon=True).start()
+        yield f"127.0.0.1:{listener.getsockname()[1]}"
+
+
+@pytest.mark.parametrize("by_command", [False, True])
+def test_a_slow_release_spares_a_claim_that_was_made_after_it_showed(cluster: Cluster, by_command: bool) -> None:
+    client, may_read = cluster.client(), threading.Event()
+    client.insert("compat", [(12, 40)])
+    assert client.claim(12, 40, 7)
+    with holding_reads(cluster, may_read) as address, ThreadPoolExecutor() as pool:
+        words = [str(PROGRAM), "release", "12", "40", "--owner=7", f"--gateways={address}"]
+        release = pool.submit(
+            lambda: subprocess.run(words, check=True) if by_command else Client([address]).release(12, 40, 7)
+        )
+        eventually("the release to show", lambda: client.partner("left", 12).owner is None)
+        assert client.claim(12, 40, 7)
+        may_read.set()
+        release.result()
+    assert client.claim(12, 40, 8).reason == "left_taken"

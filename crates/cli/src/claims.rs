@@ -3,10 +3,13 @@
 use std::io::Write;
 
 use anyhow::{Context, Result, bail};
-use roundhouse_client::{At, Claim, ClaimOutcome, Error, Graph};
+use roundhouse_client::{At, Batch, Claim, ClaimOutcome, Client, Error, Graph, Lookup, Receipt};
 
 use crate::connect::Connect;
 use crate::{doubt, write_json};
+
+/// How far the first result that shows a release is looked for. A forced recovery skips billions of numbers.
+const SKIPPED_BATCHES_MAX: usize = 256;
 
 /// The flags that `claim` and `release` share.
 #[derive(clap::Args)]
@@ -81,7 +84,7 @@ impl Booking {
         // A killed command's claim may be saved in the release's own batch, and is then judged after it.
         let (receipt, shown) = loop {
             let receipt = producer.send(graph, &[Claim { left, right, owner }.release()]).await?;
-            let shown = client.on(graph).left(left, At::showing(receipt)).await;
+            let shown = first_showing(&client.on(graph), left, receipt).await;
             let shown = shown.context("it is saved, but no result shows yet whether the claim has ended")?;
             if (shown.right, shown.owner) != (Some(right), Some(owner)) {
                 break (receipt, shown);
@@ -94,4 +97,16 @@ impl Booking {
             }
         }?)
     }
+}
+
+/// The partner of `left` in the first readable result that shows `receipt`. After that, an owner may have claimed it anew.
+async fn first_showing(client: &Client, left: u64, receipt: Receipt) -> Result<Lookup, Error> {
+    let newest = client.left(left, At::showing(receipt)).await?;
+    for batch in (receipt.batch.0..newest.batch.0).take(SKIPPED_BATCHES_MAX).filter(|_| newest.owner.is_some()) {
+        match client.left(left, At::Exactly(Batch(batch))).await {
+            Err(Error::Refused { status: 404 | 410, .. }) => {}
+            found => return found,
+        }
+    }
+    Ok(newest)
 }

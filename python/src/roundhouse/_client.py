@@ -42,6 +42,9 @@ from ._tables import (
 if TYPE_CHECKING:
     import pandas
 
+_SKIPPED_BATCHES_MAX = 256
+"""How far the first result that shows a release is looked for. A forced recovery skips billions of numbers."""
+
 _WAIT_MS = int(FIRST_TIMEOUT_S * 1000 / 2)
 """A healthy gateway then says "not yet" before it is taken for a paused one."""
 
@@ -383,8 +386,21 @@ class Client:
         """Whether a pair is held after its release. A claim that is saved in the same batch is judged after it."""
         if release.batch > self._state(claim.graph).get("claims_through", release.batch):
             return False
-        shown = json.loads(self._read(claim.graph, f"matching/left/{claim.left}", {"after": release})[1])
-        return (shown["right"], shown["owner"]) == (claim.right, claim.owner)
+
+        def look_up(at: At) -> tuple[int, bool]:
+            batch, body = self._read(claim.graph, f"matching/left/{claim.left}", at)
+            shown = json.loads(body)
+            return batch, (shown["right"], shown["owner"]) == (claim.right, claim.owner)
+
+        newest, is_held = look_up({"after": release})
+        # Only the first result that shows the release counts. After that, the owner may have claimed the pair anew.
+        for batch in range(release.batch, newest)[:_SKIPPED_BATCHES_MAX] if is_held else ():
+            try:
+                return look_up({"batch": batch})[1]
+            except Refused as refusal:
+                if refusal.status not in (404, 410):
+                    raise
+        return is_held
 
     def _send_edges(self, op: str, graph: Graph, edges: Edges, *columns: str | None) -> Receipt:
         """If the graph's definition decides how the edges are read, they go to no other graph of its name."""
