@@ -58,7 +58,7 @@ pub use handover::Regrid;
 pub use ledger::{Ledger, Standing};
 pub use limits::{DIAGONAL_UPDATES_MAX, Limits, REQUESTS_PER_ENTRY_MAX};
 pub use memory::Resized;
-pub use precedence::Precedence;
+pub use precedence::{Precedence, key as retry_key};
 pub use revival::Revival;
 pub use seats::{Duty, Membership, Move, Task};
 pub use trail::{Mark, Stretch};

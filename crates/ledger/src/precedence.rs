@@ -40,7 +40,7 @@ impl Precedence {
 }
 
 /// What tells a retry from other requests. Without a producer, those of the same sizes count as one.
-pub(crate) fn key(request: &Request) -> u64 {
+pub fn key(request: &Request) -> u64 {
     let sender = request.producer.iter().flat_map(|producer| [producer.seq, producer.fingerprint as u64]);
     let sizes = request.reserve_bytes.iter().map(|&(_, bytes)| bytes).chain([request.update_count.into()]);
     sender.chain(sizes).fold(request.measure.0.into(), |state, word| mix(state ^ word))

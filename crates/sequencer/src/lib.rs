@@ -15,6 +15,7 @@
 
 mod admin;
 mod bundler;
+mod calm;
 mod catalogue;
 mod closes;
 mod counts;

@@ -3,25 +3,20 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use roundhouse_ledger::leader::Refused;
-use roundhouse_ledger::{Command, Ledger, Obstacle, Verdict};
+use roundhouse_ledger::{Command, Ledger, Obstacle, Verdict, retry_key};
 use roundhouse_model::Records;
 use roundhouse_protocol::{FromLeader, Refusal, Request, Submit, Ticket};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::Instant;
 
 use crate::bundler::{Bundler, Saved};
+use crate::calm::Calm;
 use crate::growth;
 use crate::log_node::{LogNode, Tenure, ask_again};
 
 /// How long a request may wait for a job to end. A refusal would cost its writer a whole second.
 const HOLD: Duration = Duration::from_millis(700);
-/// Once a client has found its ticket void, renewals wait this long. A stream of them would otherwise void every ticket before a
-/// large request could come back with it.
-const CALM: Duration = Duration::from_millis(400);
-/// The least time between two such calms, in which the renewals have their turn.
-const CALM_GAP: Duration = Duration::from_millis(100);
 /// The most bytes of requests in hand, however much memory there is. With four followers each byte is held several times.
 const IN_FLIGHT_BYTES_MAX: u64 = 8 << 20;
 
@@ -31,7 +26,7 @@ struct Writes {
     memory: Arc<Semaphore>,
     memory_bytes: u64,
     bundler: Bundler,
-    calm_until: Mutex<Instant>,
+    calm: Calm,
 }
 
 pub(crate) fn serve(log_node: &Arc<LogNode>) {
@@ -39,13 +34,7 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
     let memory_bytes = (log_node.plan.budget(log_node.host.id()).log_bytes / 3).clamp(1, IN_FLIGHT_BYTES_MAX);
     let memory = Arc::new(Semaphore::new(memory_bytes as usize));
     let bundler = Bundler::start(log_node.clone());
-    let writes = Arc::new(Writes {
-        log_node: log_node.clone(),
-        memory,
-        memory_bytes,
-        bundler,
-        calm_until: Instant::now().into(),
-    });
+    let writes = Arc::new(Writes { log_node: log_node.clone(), memory, memory_bytes, bundler, calm: Calm::new() });
     log_node.serve(ask_again, move |Submit(mut request)| {
         if request.ticket == Some(Ticket::Renewal) {
             request.records = Records::default();
@@ -62,19 +51,19 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
 
 impl Writes {
     async fn submit(self: Arc<Self>, request: Request, memory: Option<OwnedSemaphorePermit>) -> Saved {
-        let (ticket, calm_until) = (request.ticket, *self.calm_until.lock());
-        let refused = Refused::from(&request);
+        let (ticket, key, refused) = (request.ticket, retry_key(&request), Refused::from(&request));
         if ticket == Some(Ticket::Renewal) {
-            sleep_until(calm_until).await;
+            self.calm.await_turn().await;
         }
-        match self.save(request, memory).await? {
-            void @ Err(Refusal::Void { .. }) if matches!(ticket, Some(Ticket::Held(1..))) => {
-                let (mut calm_until, now) = (self.calm_until.lock(), Instant::now());
-                if now >= *calm_until + CALM_GAP {
-                    *calm_until = now + CALM;
-                }
-                Ok(void)
-            }
+        let fate = self.save(request, memory).await?;
+        match (ticket, &fate) {
+            (Some(Ticket::Held(ticket @ 1..)), Err(Refusal::Void { .. })) => self.calm.note_void(key, ticket),
+            // Its gateway sends it again.
+            (_, Err(Refusal::Busy)) => {}
+            (Some(Ticket::Held(1..)), _) => self.calm.note_honoured(key),
+            _ => {}
+        }
+        match fate {
             Err(Refusal::Full) if Box::pin(growth::makes_room(&self.log_node, refused)).await == Ok(true) => {
                 Ok(Err(Obstacle::Moving.into()))
             }

@@ -171,3 +171,29 @@ fn a_stream_of_loads_does_not_keep_a_slow_client_from_writing() {
     }
     assert!(saved_count >= 10, "only {saved_count} of its attempts were saved");
 }
+
+#[test]
+fn nor_does_one_of_releases_keep_out_clients_whose_requests_take_seconds() {
+    let mut story = Story::new(1);
+    let send = |story: &Story, ticket: String, query: &str| {
+        let url = format!("/v1/graphs/compat/updates?{query}");
+        story.sim.machines.send_showing(Some(ticket), story.live, Method::POST, &url, "insert,1,2".into()).unwrap()
+    };
+    // For each writer: the tenths of a second that a request takes to arrive, its ticket, and its seq.
+    let (mut writers, mut renewals) = ([(7, 0, 1), (11, 0, 1), (30, 0, 1)], Vec::new());
+    for tenth in 1..=600 {
+        renewals.push(send(&story, "renew".into(), ""));
+        story.sim.run_for(SECOND / 10);
+        for (tenths, ticket, seq) in writers.iter_mut().filter(|(tenths, ..)| tenth % tenths == 0) {
+            let mut write = send(&story, ticket.to_string(), &format!("producer=p{tenths}&seq={seq}"));
+            match story.sim.machines.world.run_until(SECOND, |_| write.poll()).flatten().flatten().unwrap() {
+                (412, next, _) => *ticket = next.unwrap(),
+                (status, ..) => *seq += u32::from(status == 200),
+            }
+        }
+    }
+    assert!(writers.iter().all(|&(.., seq)| seq > 3), "too few were saved: {writers:?}");
+    story.sim.run_for(10 * SECOND);
+    let mut statuses = renewals.iter_mut().map(|renewal| renewal.poll().flatten().flatten().unwrap().0);
+    assert!(statuses.all(|status| status == 412), "a renewal has not had its turn");
+}
