@@ -90,9 +90,11 @@ impl Ledger {
                 continue;
             }
             let expected_ms = if track.has_updates { track.typical(|timing| timing.ran_ms) } else { 0 };
-            let checkpoint = self.is_checkpoint_due(measure, expected_ms)
-                || (closing.frees_room && self.can_free_room(measure))
-                || (closing.saving.contains(&measure) && self.pending(measure).is_none());
+            let checkpoint = if closing.saving.contains(&measure) {
+                closing.is_for_backup && self.pending(measure).is_none()
+            } else {
+                self.is_checkpoint_due(measure, expected_ms) || (closing.frees_room && self.can_free_room(measure))
+            };
             self.track_mut(measure).close(batch, checkpoint, index, now_ms);
             if checkpoint {
                 self.order_checkpoint(measure, batch, self.track(measure).sources.positions());

@@ -96,7 +96,8 @@ pub struct Closing {
     pub frees_room: bool,
     /// Whether a backup will ask where the sources stood. It may do so of any manual batch.
     pub is_for_backup: bool,
-    /// The measures whose job ends in a checkpoint whether or not one is due, unless one is pending.
+    /// The measures that a backup wants checkpoints of, all at one batch. If this close is for it, each job ends in one,
+    /// unless one is pending. If not, none does although it is due, so that none is pending by then.
     pub saving: Vec<MeasureId>,
 }
 

@@ -13,7 +13,7 @@ use roundhouse_protocol::{CloseBatch, CloseForAll, FromLeader, Refusal};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::log_node::{LogNode, ask_again};
+use crate::log_node::{LogNode, Tenure, ask_again};
 
 /// How long a close may wait for the jobs before it.
 const HOLD: Duration = Duration::from_secs(8);
@@ -21,6 +21,23 @@ const HOLD: Duration = Duration::from_secs(8);
 const SPARING_PAUSE: Duration = Duration::from_millis(100);
 
 type Closed = FromLeader<Result<Batch, Refusal>>;
+
+/// A backup's order for checkpoints at one batch. Busy graphs nearly always have one pending, so until then they begin none.
+pub(crate) struct Order {
+    graphs: Vec<MeasureId>,
+    /// Whether the next close is to be that batch's.
+    is_ripe: bool,
+    /// It lapses by itself, as the backup may be gone.
+    until: Instant,
+}
+
+/// `closing`, with what a backup has ordered.
+pub(crate) fn heed_order(tenure: &Tenure, closing: Closing) -> Closing {
+    match tenure.order.as_ref().filter(|order| Instant::now() < order.until) {
+        Some(order) => Closing { saving: order.graphs.clone(), is_for_backup: order.is_ripe, ..closing },
+        None => closing,
+    }
+}
 
 pub(crate) fn serve(log_node: &Arc<LogNode>) {
     let (server, queue) = (log_node.clone(), Arc::new(Mutex::new(())));
@@ -37,22 +54,40 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
     log_node.serve(ask_again, move |call| close_for_all(server.clone(), call));
 }
 
-async fn close_for_all(
-    log_node: Arc<LogNode>,
-    CloseForAll { graphs: joining, with_checkpoints }: CloseForAll,
-) -> Closed {
-    let saving = if with_checkpoints { joining.clone() } else { Vec::new() };
-    await_checkpoints(&log_node, &saving).await?;
-    if log_node.plan.cluster().manual_batches {
-        if with_checkpoints {
-            // If no client closes a batch, no checkpoint cuts the log either.
-            log_node.lead(|_, tenure| tenure.saving = saving)?;
-            let open_batch = log_node.lead(|ledger, _| ledger.open_batch())?;
-            log_node.lead_until(Instant::now() + HOLD, |ledger, _| ledger.open_batch() > open_batch).await?;
-        }
-        log_node.confirm().await?;
-        return log_node.lead(|ledger, _| Ok(Batch(ledger.open_batch().0 - 1)));
+async fn close_for_all(log_node: Arc<LogNode>, CloseForAll { graphs, with_checkpoints }: CloseForAll) -> Closed {
+    if with_checkpoints {
+        await_checkpoints(&log_node, &graphs).await?;
     }
+    let closed = match log_node.plan.cluster().manual_batches {
+        true => last_manual_batch(&log_node, graphs, with_checkpoints).await,
+        false => close_for_backup(&log_node, graphs, with_checkpoints).await,
+    };
+    log_node.lead(|_, tenure| tenure.order.take_if(|_| with_checkpoints))?;
+    closed
+}
+
+/// The batch of a client's last close, or else of the next, if that comes soon and is to end in checkpoints of `graphs`.
+async fn last_manual_batch(log_node: &LogNode, graphs: Vec<MeasureId>, with_checkpoints: bool) -> Closed {
+    if with_checkpoints {
+        let (open_batch, until) = (log_node.lead(|ledger, _| ledger.open_batch())?, Instant::now() + HOLD);
+        let ordered = |ledger: &Ledger| {
+            let parts = graphs.iter().filter_map(|id| ledger.board().measures.get(id));
+            parts.map(|part| part.pending.unwrap_or(part.stable.batch)).filter(|&batch| batch >= open_batch).min()
+        };
+        log_node.lead(|_, tenure| tenure.order = Some(Order { graphs: graphs.clone(), is_ripe: true, until }))?;
+        // If no client closes a batch, no checkpoint cuts the log either.
+        log_node.lead_until(until, |ledger, _| ordered(ledger).is_some()).await?;
+        if let Some(batch) = log_node.lead(|ledger, _| ordered(ledger).filter(|&batch| batch < ledger.open_batch()))? {
+            log_node.confirm().await?;
+            return Ok(Ok(batch));
+        }
+    }
+    log_node.confirm().await?;
+    log_node.lead(|ledger, _| Ok(Batch(ledger.open_batch().0 - 1)))
+}
+
+async fn close_for_backup(log_node: &LogNode, joining: Vec<MeasureId>, with_checkpoints: bool) -> Closed {
+    let saving = if with_checkpoints { joining.clone() } else { Vec::new() };
     let present = |ledger: &Ledger| Vec::from_iter(joining.iter().copied().filter(|&measure| ledger.has(measure)));
     let obstacle = |ledger: &Ledger| present(ledger).into_iter().find_map(|measure| ledger.job_obstacle(measure));
     log_node.lead_until(Instant::now() + HOLD, |ledger, _| obstacle(ledger).is_none()).await?;
@@ -60,7 +95,7 @@ async fn close_for_all(
         return Ok(Err(obstacle.into()));
     }
     let closing = Closing { joining: joining.clone(), is_for_backup: true, saving, ..Closing::default() };
-    let closed = propose(&log_node, closing).await?;
+    let closed = propose(log_node, closing).await?;
     // A close passes over a graph that another has just given its last free place. It might never have a later job.
     log_node.lead(|ledger, _| {
         let has_all = |batch| present(ledger).into_iter().all(|measure| ledger.newest_job(measure) >= batch);
@@ -68,10 +103,12 @@ async fn close_for_all(
     })
 }
 
-/// Waits a while for a moment at which each of `graphs` could begin a checkpoint.
+/// Has `graphs` begin no checkpoint, and waits a while for those that they have pending.
 async fn await_checkpoints(log_node: &LogNode, graphs: &[MeasureId]) -> FromLeader<bool> {
     // The backup's last try may still be holding them back.
     log_node.lead(|_, tenure| tenure.roll.log_holds.retain(|measure, _| !graphs.contains(measure)))?;
+    let order = Order { graphs: graphs.to_vec(), is_ripe: false, until: Instant::now() + 2 * HOLD };
+    log_node.lead(|_, tenure| tenure.order = Some(order))?;
     let is_free = |ledger: &Ledger, id| ledger.board().measures.get(id).is_none_or(|part| part.pending.is_none());
     log_node.lead_until(Instant::now() + HOLD, |ledger, _| graphs.iter().all(|id| is_free(ledger, id))).await
 }
@@ -98,8 +135,7 @@ async fn close(log_node: &LogNode, queue: &Mutex<()>, deadline: Instant) -> Clos
     if let Some(obstacle) = log_node.lead(|ledger, _| ledger.closing_obstacle())? {
         return Ok(Err(obstacle.into()));
     }
-    let saving = log_node.lead(|_, tenure| std::mem::take(&mut tenure.saving))?;
-    propose(log_node, Closing { saving, ..Closing::default() }).await
+    propose(log_node, log_node.lead(|_, tenure| heed_order(tenure, Closing::default()))?).await
 }
 
 async fn propose(log_node: &LogNode, closing: Closing) -> Closed {

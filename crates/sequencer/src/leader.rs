@@ -11,6 +11,7 @@ use roundhouse_ledger::{Answer, Command, Ledger, Limits, Move, Task};
 use roundhouse_protocol::{BoardNews, Bulletin, FromLeader, GetBoard, Heartbeats, HoldLog, Holders};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::closes::heed_order;
 use crate::growth;
 use crate::log_node::{LogNode, Tenure, ask_again};
 
@@ -66,7 +67,8 @@ async fn close_batches(log_node: Arc<LogNode>) {
             let wants_room = tenure.wanted_room_ms.is_some_and(|at_ms| now_ms < at_ms + WANTS_ROOM_MS);
             let (pause_ms, wants_slack) = (log_node.plan.cluster().batch_pause_ms, tenure.roll.wants_slack());
             let is_asked = tenure.asked_batch == Some(ledger.open_batch());
-            (Pace { wants_room, pause_ms, wants_slack, is_asked }.turn(ledger, now_ms), now_ms)
+            let turn = Pace { wants_room, pause_ms, wants_slack, is_asked }.turn(ledger, now_ms);
+            (if let Turn::Close(closing) = turn { Turn::Close(heed_order(tenure, closing)) } else { turn }, now_ms)
         });
         let pause = match turn {
             Ok((Turn::Close(closing), _)) => {

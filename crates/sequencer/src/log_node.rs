@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, timeout_at};
 
+use crate::closes::Order;
 use crate::founding::Inquiry;
 use crate::growth::Growth;
 
@@ -92,8 +93,8 @@ pub(crate) struct Tenure {
     pub wanted_room_ms: Option<u64>,
     /// The last batch that a client has asked the leader to close.
     pub asked_batch: Option<Batch>,
-    /// The graphs that a backup wants checkpoints of at the next manual close.
-    pub saving: Vec<MeasureId>,
+    /// The checkpoints that a backup is about to order.
+    pub order: Option<Order>,
     /// What it knows of graphs that should move.
     pub growth: Growth,
     /// A report that contradicted a published result, in words.
@@ -114,7 +115,7 @@ impl Tenure {
             watchers: BTreeMap::new(),
             wanted_room_ms: None,
             asked_batch: None,
-            saving: Vec::new(),
+            order: None,
             growth: Growth::default(),
             contradiction: None,
         }

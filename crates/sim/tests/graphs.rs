@@ -9,6 +9,7 @@ use std::time::Duration;
 use axum::http::Method;
 use roundhouse_model::NodeId;
 use roundhouse_plan::Cluster;
+use roundhouse_protocol::{CloseForAll, GetBoard, LogClient};
 use roundhouse_sim::Simulation;
 use serde_json::{Value, json};
 
@@ -133,4 +134,41 @@ fn the_checkpoints_of_many_graphs_become_stable_together() {
     sim.run_for(4 * SECOND);
     let status = ask(&mut sim, 0, Method::GET, "status", "").1;
     assert!(status["saved_updates"]["g79"] == 1 && status["log_bytes"].as_u64() < Some(80 * 256), "{status}");
+}
+
+#[test]
+fn a_backup_gets_checkpoints_at_its_batch_although_some_graph_always_has_one_pending() {
+    for manual_batches in [false, true] {
+        let busy = Cluster { checkpoint_every_bytes: Some(1), round_delay_ms: 100, ..Cluster::of_size(3) };
+        let mut sim = Simulation::start(&Cluster { manual_batches, ..busy }, 1);
+        sim.hold_batch_open();
+        sim.await_health();
+        let names = ["compat", "routes", "a", "b", "c", "d"];
+        for (name, measure) in names[2..].iter().zip(["matching", "betweenness", "degree", "matching"]) {
+            assert_eq!(create(&mut sim, name, measure), 201);
+        }
+        let log_nodes = sim.machines.log_nodes();
+        let mut backups = sim.machines.world.spawn(NodeId(0), |host| async move {
+            let (log, mut missed) = (LogClient::start(host, log_nodes), Vec::new());
+            let graphs = Vec::from_iter(log.ask(&GetBoard, SECOND).await.unwrap().measures.keys().copied());
+            let call = CloseForAll { graphs, with_checkpoints: true };
+            for _ in 0..5 {
+                tokio::time::sleep(5 * SECOND).await;
+                let batch = log.ask(&call, 60 * SECOND).await.unwrap().unwrap();
+                let board = log.ask(&GetBoard, SECOND).await.unwrap();
+                let lacking = board.measures.values().filter(|part| part.pending != Some(batch));
+                missed.extend(lacking.map(|part| (part.graph.name.clone(), batch)));
+            }
+            missed
+        });
+        let missed = (0..).zip(names.iter().cycle()).find_map(|(turn, name)| {
+            ask(&mut sim, 0, Method::POST, &format!("graphs/{name}/updates"), "insert,1,2");
+            if manual_batches && turn % 5 == 0 {
+                ask(&mut sim, 0, Method::POST, "batches", "");
+            }
+            sim.run_for(SECOND / 8);
+            backups.poll()
+        });
+        assert_eq!(missed.flatten(), Some(Vec::new()), "manual: {manual_batches}");
+    }
 }
