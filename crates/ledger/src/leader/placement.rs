@@ -228,11 +228,15 @@ impl Survey<'_> {
         })
     }
 
-    /// Whether `duty` belongs to a graph that has halted, and is on a node that is being drained.
+    /// Whether `duty` belongs to a graph that has halted, and is on a node that is being drained, or has a spare copy
+    /// in room that a drain may need. That would stay for ever, as neither copy catches up.
     fn holds_up_a_drain(&self, duty: Duty) -> bool {
         let (ledger, seats) = (self.ledger, &self.ledger.seats);
         let newest = ledger.board().handover_from(duty.measure).map_or(duty.measure, |handover| handover.to);
-        ledger.track(newest).is_halted && seats.holders(duty).iter().any(|node| seats.members[node].is_draining)
+        let (holders, copies) = (seats.holders(duty), ledger.track(duty.measure).policy.copies);
+        let is_held_up =
+            |(node, member): (_, &Member)| member.is_draining && (holders.contains(node) || holders.len() > copies);
+        ledger.track(newest).is_halted && seats.members.iter().any(is_held_up)
     }
 
     /// Whether `node` has all that a drained copy of a cell has, in a graph whose cells may never catch up.

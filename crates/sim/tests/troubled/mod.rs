@@ -295,3 +295,43 @@ fn so_can_those_of_one_whose_import_does() {
 fn or_whose_export_does() {
     drain_beside(ROOTED);
 }
+
+/// Saves a thousand more edges than the `count` in `compat`, unless it is full.
+fn press(sim: &mut Simulation, count: &mut u64) -> bool {
+    let lines: String = (10_000 + *count..11_000 + *count).map(|id| format!("insert,{id},{id}\n")).collect();
+    let status = (0..30).find_map(|_| {
+        let status = write(sim, "compat", &lines).0;
+        sim.run_for(if status == 429 { SECOND } else { SECOND / 10 });
+        (status != 429).then_some(status)
+    });
+    *count += if status == Some(200) { 1000 } else { 0 };
+    status == Some(200)
+}
+
+#[test]
+fn a_stand_in_that_can_never_catch_up_keeps_no_room_from_a_drain() {
+    let full = Cluster { spread_from_bytes: Some(4096), room_bytes_max: Some(4 << 20), ..Cluster::of_size(3) };
+    let (mut sim, compat, mut count) = (planted(&full), FIRST_GRAPHS[1], 2001);
+    sim.hold_batch_open();
+    enlarge(&mut sim, compat, HOMESICK);
+    while press(&mut sim, &mut count) {}
+    add_workers(&mut sim);
+    press(&mut sim, &mut count);
+    assert_status_names(&mut sim, "compat");
+    assert!(sim.machines.layouts.board().unwrap().handovers[0].saved_as.is_some(), "there is room for both layouts");
+
+    // The only free node stands in for one that then comes back.
+    sim.make(Change::AddWorker);
+    sim.machines.world.kill(NodeId(4));
+    sim.run_for(10 * SECOND);
+    sim.machines.start(NodeId(4));
+    sim.run_for(10 * SECOND);
+    sim.make(Change::Drain(NodeId(3)));
+    assert!(!sim.machines.nodes().contains(&NodeId(3)), "the drain was called off");
+
+    restart_with(&mut sim, None);
+    sim.run_for(60 * SECOND);
+    let (_, receipt) = write(&mut sim, "compat", "delete,7,8");
+    assert_eq!(edges_through(&mut sim, compat, &receipt["batch"]), count);
+    sim.await_health();
+}
