@@ -63,6 +63,29 @@ impl Choice {
     }
 
     pub fn layout(&self, heading: &Heading, definition: &Definition) -> Result<Layout> {
+        let layout = self.first_layout(heading, definition)?;
+        layout.columns().try_for_each(|column| self.ensure_unmistakable(heading, column))?;
+        Ok(layout)
+    }
+
+    /// Fails if `column` was found by a name that another has too, as after a join.
+    fn ensure_unmistakable(&self, heading: &Heading, column: usize) -> Result<()> {
+        let Heading::Names(names) = heading else { return Ok(()) };
+        let name = &names[column];
+        let flags = [&self.src, &self.dst, &self.capacity, &self.owner, &self.weight, &self.op];
+        let is_by_name = match flags.into_iter().flatten().find(|flag| find(heading, flag).ok() == Some(column)) {
+            Some(flag) => flag == name,
+            None => ["src", "dst", "op", "weight", "capacity", "owner"].contains(&name.as_str()),
+        };
+        ensure!(
+            !is_by_name || names.iter().filter(|&other| other == name).count() == 1,
+            "several columns are named `{name}`: choose one by its position from 1, or rename the others"
+        );
+        Ok(())
+    }
+
+    /// The layout in which each name stands for the first column that has it.
+    fn first_layout(&self, heading: &Heading, definition: &Definition) -> Result<Layout> {
         let is_weighted = definition.weighted;
         let chosen = |column: &Option<String>| column.as_deref().map(|column| find(heading, column)).transpose();
         let named = |name| find(heading, name).ok();

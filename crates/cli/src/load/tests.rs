@@ -107,6 +107,25 @@ fn nor_are_they_if_those_are_in_capitals() {
 }
 
 #[test]
+fn a_name_that_two_columns_have_chooses_neither() {
+    for (flags, header, name) in [
+        ("", "src,dst,src,note", "src"),
+        ("--src id --dst 4", "id,name,id,carrier", "id"),
+        ("--graph routes", "src,dst,weight,weight", "weight"),
+        ("", "src,dst,op,op", "op"),
+    ] {
+        let words = read(flags, format!("{header}\n1,2,3,4\n").as_bytes());
+        assert!(words.starts_with(&format!("! several columns are named `{name}`")), "{header}: {words}");
+    }
+    check(&[
+        ("--src 1 --dst 3", "id,name,id,name\n1,a,3,b\n", "insert,1,3"),
+        ("--graph routes --weight 4", "src,dst,weight,weight\n1,2,3,4\n", "insert,1,2,4"),
+        ("", "src,dst,weight,weight\n1,2,3,4\n", "insert,1,2"),
+        ("", "id,id\n1,2\n", "insert,1,2"),
+    ]);
+}
+
+#[test]
 fn a_file_of_another_kind_gives_no_row() {
     for start in [&b"\xfd7zXZ\0\0"[..], b"PK\x03\x04", b"\xff\xfea\0"] {
         assert!(read("", &[start, b",b\n1,2\n"].concat()).starts_with("! it is not CSV"));
