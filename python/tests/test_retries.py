@@ -25,16 +25,20 @@ def scripted(*answers: bytes, tickets: list[str] | None = None) -> Iterator[tupl
     """A client of a gateway that gives these answers, and the requests that it has got. It notes their `tickets`."""
     script = list(answers)
     requests: list[tuple[str, bytes]] = []
+    owed_looks: list[str] = []
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
-            # A release may look whether it has ended the claim.
-            if self.path.endswith("/state") and requests and b"release" in requests[-1][1]:
+            # A release asks its own graph, once, whether its batch has claims.
+            if self.path in owed_looks:
+                owed_looks.remove(self.path)
                 self.wfile.write(answer(200, b'{"claims_through": 0}'))
                 return
             requests.append((self.path, self.rfile.read(int(self.headers.get("Content-Length", 0)))))
             if tickets is not None:
                 tickets.append(self.headers["Roundhouse-Ticket"])
+            if b"release" in requests[-1][1] and script[0] == RECEIPT:
+                owed_looks.append(self.path.partition("/updates")[0] + "/state")
             self.wfile.write(script.pop(0))
 
         do_POST = do_PUT = do_DELETE = do_GET
@@ -45,7 +49,7 @@ def scripted(*answers: bytes, tickets: list[str] | None = None) -> Iterator[tupl
             yield Client(f"127.0.0.1:{server.server_port}"), requests
         finally:
             server.shutdown()
-    assert not script
+    assert not script and not owed_looks
 
 
 def test_a_write_in_doubt_is_repeated_unchanged_until_its_outcome_is_known() -> None:
@@ -219,3 +223,22 @@ def test_so_does_every_release() -> None:
         client.release(1, 2, 7)
         client.release(1, 2, 7)
     assert tickets == ["renew", "5", "renew", "6", "renew", "7"]
+
+
+def test_a_release_voids_only_in_its_own_graph_and_counts_as_the_first_write_there() -> None:
+    tickets: list[str] = []
+    with scripted(void(5), GRANTED, void(6), RECEIPT, RECEIPT, RECEIPT, tickets=tickets) as (client, requests):
+        client.claim(1, 2, 7)
+        client.release(1, 2, 7, graph="berlin")
+        for graph in ["berlin", "compat"]:
+            client.delete_vertices("left", [1], graph=graph)
+    assert tickets == ["renew", "5", "renew", "6", "6", "6"]
+    assert [path.split("/")[3] for path, _ in requests] == ["compat"] * 2 + ["berlin"] * 3 + ["compat"]
+
+
+def test_a_release_goes_through_after_a_write_in_doubt_has_been_refused() -> None:
+    with scripted(void(5), HANG_UP, answer(507), void(6), answer(507), void(7), RECEIPT) as (client, requests):
+        with pytest.raises(Refused):
+            client.insert("compat", [(1, 2)])
+        assert client.release(3, 4, 7).batch == 7
+    assert routes(requests) == [("updates", "1")] * 7
