@@ -174,3 +174,9 @@ def test_names_in_capitals_are_heeded_too(client: Client) -> None:
             client.insert("compat", pd.DataFrame([(44, 17)], columns=names))
     client.insert("compat", [(1, 44), (2, 44)])
     assert client.matching(after=client.set_capacities("compat", pd.DataFrame({"CAPACITY": [2], "ID": [44]}))).size == 2
+
+
+def test_so_is_a_column_of_ops(client: Client) -> None:
+    changes = pd.DataFrame({"OP": ["insert", "DELETE"], "SRC": [1, 2], "DST": [44, 44]})
+    with pytest.raises(ValueError, match="not all rows are inserts"):
+        client.insert("compat", changes, src="SRC", dst="DST")

@@ -69,8 +69,9 @@ def edge_updates(
         src, dst = ("src", "dst") if {"src", "dst"} <= columns.keys() else columns
         if _belie_their_order(src, dst):
             raise ValueError(f"choose src and dst: the columns {list(columns)} do not seem to be those, in that order")
-    if op == "insert" and "op" in columns.keys() - {src, dst, weight} and _has_other_ops(columns):
-        raise ValueError("the column 'op' says that not all rows are inserts: give the table to `apply`")
+    for name in columns if op == "insert" else ():
+        if name not in (src, dst, weight) and name.lower() == "op" and _has_other_ops(columns, name):
+            raise ValueError(f"the column {name!r} says that not all rows are inserts: give the table to `apply`")
     if weight is None and op == "insert" and "weight" in columns and definition().weighted:
         weight = "weight"
     columns = _without_names(columns, names, {src: "left", dst: "right"})
@@ -131,9 +132,9 @@ def _without_names(columns: dict[str, Any], names: Names, sides: Mapping[str | N
     return columns
 
 
-def _has_other_ops(columns: Mapping[str, Any]) -> bool:
-    values = _sequence(columns, "op")
-    found = set(map(str, pc.unique(values).to_pylist() if hasattr(values, "to_pylist") else values))
+def _has_other_ops(columns: Mapping[str, Any], name: str) -> bool:
+    values = _sequence(columns, name)
+    found = {str(op).lower() for op in (pc.unique(values).to_pylist() if hasattr(values, "to_pylist") else values)}
     return any(op.startswith("delete") or op in ("capacity", "release") for op in found)
 
 
