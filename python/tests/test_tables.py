@@ -1,6 +1,8 @@
 """Tables in and out."""
 
+import sys
 from contextlib import suppress
+from types import ModuleType
 from typing import Any
 
 import networkx as nx
@@ -180,3 +182,12 @@ def test_so_is_a_column_of_ops(client: Client) -> None:
     changes = pd.DataFrame({"OP": ["insert", "DELETE"], "SRC": [1, 2], "DST": [44, 44]})
     with pytest.raises(ValueError, match="not all rows are inserts"):
         client.insert("compat", changes, src="SRC", dst="DST")
+
+
+def test_a_write_does_not_mind_that_another_thread_is_importing_pandas(
+    client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    # Arrow imports it by itself at the first write. Until that is over, the module lacks its classes.
+    client.insert("compat", [(1, 2)])
+    monkeypatch.setitem(sys.modules, "pandas", ModuleType("pandas"))
+    assert client.matching(after=client.insert("compat", [(3, 4)])).edges == 2

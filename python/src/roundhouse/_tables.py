@@ -143,8 +143,8 @@ def _with_op(op: str, table: pa.Table) -> pa.Table:
 
 
 def _is_a(value: object, module: str, kind: str) -> bool:
-    """Does not import the module: if nobody has, the value cannot be from it."""
-    return module in sys.modules and isinstance(value, getattr(sys.modules[module], kind))
+    """Does not import the module: if nobody has, or another thread is still at it, the value cannot be from it."""
+    return isinstance(value, getattr(sys.modules.get(module), kind, ()))
 
 
 def _columns(data: Any, may_have_weights: Callable[[], bool] = lambda: True) -> dict[str, Any]:
