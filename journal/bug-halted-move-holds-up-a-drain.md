@@ -13,3 +13,6 @@ any that is running. Checkpoints move as before, so nothing that is saved depend
 
 In a full cluster a drain could still wait for ever, if another node of that graph had been down for a while. Its stand-in was never dropped, as neither copy catches up,
 and held the only free room. While any node is drained, a halted graph's spare copies now go by the same rule: `a_stand_in_that_can_never_catch_up_keeps_no_room_from_a_drain`.
+
+So it could if workers had been restarted twice since the graph halted. Such a node is given no cell until the job ends, which it never does. A drain now
+overlooks that: `and_after_the_operator_has_restarted_them_in_vain`.

@@ -228,15 +228,20 @@ impl Survey<'_> {
         })
     }
 
-    /// Whether `duty` belongs to a graph that has halted, and is on a node that is being drained, or has a spare copy
-    /// in room that a drain may need. That would stay for ever, as neither copy catches up.
-    fn holds_up_a_drain(&self, duty: Duty) -> bool {
-        let (ledger, seats) = (self.ledger, &self.ledger.seats);
+    /// Whether `duty` belongs to a graph that has halted, while some node is being drained.
+    pub(super) fn is_halted_beside_a_drain(&self, duty: Duty) -> bool {
+        let ledger = self.ledger;
         let newest = ledger.board().handover_from(duty.measure).map_or(duty.measure, |handover| handover.to);
-        let (holders, copies) = (seats.holders(duty), ledger.track(duty.measure).policy.copies);
-        let is_held_up =
-            |(node, member): (_, &Member)| member.is_draining && (holders.contains(node) || holders.len() > copies);
-        ledger.track(newest).is_halted && seats.members.iter().any(is_held_up)
+        ledger.track(newest).is_halted && ledger.seats.members.values().any(|member| member.is_draining)
+    }
+
+    /// Whether such a `duty` is on a node that is being drained, or has a spare copy in room that the drain may need.
+    /// That would stay for ever, as neither copy catches up.
+    fn holds_up_a_drain(&self, duty: Duty) -> bool {
+        let (seats, copies) = (&self.ledger.seats, self.ledger.track(duty.measure).policy.copies);
+        let holders = seats.holders(duty);
+        self.is_halted_beside_a_drain(duty)
+            && (holders.len() > copies || holders.iter().any(|node| seats.members[node].is_draining))
     }
 
     /// Whether `node` has all that a drained copy of a cell has, in a graph whose cells may never catch up.

@@ -202,11 +202,13 @@ impl<'a> Survey<'a> {
     /// Whether `node` has restarted twice within the running job of a cell that has no twin.
     ///
     /// It may never be silent for long, and has every published batch. But each restart begins the job again.
+    /// A job that has halted never ends, so a drain could not wait for that.
     pub(super) fn keeps_restarting(&self, node: NodeId, duty: Duty) -> bool {
         let earlier_ms = self.roll.heard(node).and_then(|heard| heard.restarted_ms[0]);
         // A layout that is being placed has no track yet.
         let track = self.ledger.tracks.get(&duty.measure).filter(|it| duty.task == Task::Run && it.policy.copies == 1);
         track.and_then(|track| track.running_since_ms()).is_some_and(|since_ms| earlier_ms > Some(since_ms))
+            && !self.is_halted_beside_a_drain(duty)
     }
 
     /// Whether no node seems to be doing `duty` at all.

@@ -296,6 +296,20 @@ fn or_whose_export_does() {
     drain_beside(ROOTED);
 }
 
+#[test]
+fn and_after_the_operator_has_restarted_them_in_vain() {
+    let mut sim = restless(false);
+    enlarge(&mut sim, FIRST_GRAPHS[1], HOMESICK);
+    add_workers(&mut sim);
+    assert_status_names(&mut sim, "compat");
+    for node in [3, 4, 5, 3, 4, 5].map(NodeId) {
+        sim.machines.world.kill(node);
+        sim.machines.start(node);
+        sim.run_for(2 * SECOND);
+    }
+    drain_the_nodes_of(&mut sim, "compat");
+}
+
 /// Saves a thousand more edges than the `count` in `compat`, unless it is full.
 fn press(sim: &mut Simulation, count: &mut u64) -> bool {
     let lines: String = (10_000 + *count..11_000 + *count).map(|id| format!("insert,{id},{id}\n")).collect();
@@ -320,12 +334,14 @@ fn a_stand_in_that_can_never_catch_up_keeps_no_room_from_a_drain() {
     assert_status_names(&mut sim, "compat");
     assert!(sim.machines.layouts.board().unwrap().handovers[0].saved_as.is_some(), "there is room for both layouts");
 
-    // The only free node stands in for one that then comes back.
+    // The only free node stands in for one that then comes back, and both are taken for nodes that keep restarting.
     sim.make(Change::AddWorker);
-    sim.machines.world.kill(NodeId(4));
-    sim.run_for(10 * SECOND);
-    sim.machines.start(NodeId(4));
-    sim.run_for(10 * SECOND);
+    for node in [4, 4, 6, 6].map(NodeId) {
+        sim.machines.world.kill(node);
+        sim.run_for(10 * SECOND);
+        sim.machines.start(node);
+        sim.run_for(10 * SECOND);
+    }
     sim.make(Change::Drain(NodeId(3)));
     assert!(!sim.machines.nodes().contains(&NodeId(3)), "the drain was called off");
 
