@@ -106,7 +106,8 @@ impl Job {
             }
             Stage::Sample => Stage::Relay,
             Stage::Relay => {
-                if let Some(audited_bound) = self.audits.bound.filter(|_| self.is_audit) {
+                // Nothing can be taken off a sum that was cut short.
+                if let Some(audited_bound) = self.audits.bound.filter(|&bound| self.is_audit && bound < u64::MAX) {
                     self.bound = self.bound.min(audited_bound - totals.audited_bound);
                 }
                 self.before = totals.sums.pairs;
@@ -140,7 +141,9 @@ impl Job {
         #[cfg(feature = "planted-bugs")]
         let priced_bound = priced_bound >> u8::from(crate::planted::is_planted(crate::planted::Bug::BoundHalved));
         let last_bound = if totals.updates == 0 { state.carried.pace.last_bound() } else { u64::MAX };
-        let bounds = [priced_bound.try_into().unwrap_or(u64::MAX), totals.sums.edges.weight, last_bound];
+        let may_have_wrapped = W::IS_STORED && totals.sums.edges.count > u32::MAX.into();
+        let edges_bound = if may_have_wrapped { u64::MAX } else { totals.sums.edges.weight };
+        let bounds = [priced_bound.try_into().unwrap_or(u64::MAX), edges_bound, last_bound];
         self.bound = bounds.into_iter().fold(self.bound, u64::min);
         let (gain, was_whole) = (pairs.weight.saturating_sub(self.before.weight), self.is_whole(state));
         (self.passes, self.gained) = (self.passes + 1, self.gained + gain);
@@ -221,4 +224,40 @@ pub fn fits_one_solver<W: Weight>(state: &State<W>, inserted: u64) -> bool {
     // That is with three edges to a load. If there are fewer, the relays leave loads out, and another pass follows.
     let fitting_edges = (solver_bytes / (EDGE_BYTES + LOAD_BYTES / 3)) as u64;
     edges_max <= fitting_edges.min(WHOLE_EDGES_MAX.max(4 * inserted * cells))
+}
+
+#[cfg(test)]
+mod tests {
+    use roundhouse_model::{CellId, Grid};
+    use roundhouse_rounds::Setup;
+
+    use super::*;
+    use crate::Matching;
+    use crate::store::Store;
+
+    /// The bound of a job that goes on from `stage` with each of these `totals` in turn.
+    fn bound_after(stage: Stage, totals: &[Tally]) -> u64 {
+        let setup = Setup { seed: 1, grid: Grid::new(1, 1), cell_bytes_max: 44 << 20, epsilon_thousandths: 100 };
+        let (measure, (claims, carried, applied)) = (Matching::new(setup).weighted(true), Default::default());
+        let (store, quotas) = (Store::<u32>::new(measure.layout, CellId(0)), measure.budget.quotas(0, 0));
+        let state = State { measure, store, claims, carried, applied };
+        let mut job = Job { stage, is_audit: stage == Stage::Sample, ..Job::new(&state) };
+        totals.iter().for_each(|totals| _ = job.advance(&state, Round(9), totals, quotas));
+        job.bound
+    }
+
+    #[test]
+    fn a_sum_of_edges_that_has_wrapped_is_no_bound() {
+        let mut half = Tally { updates: 1, bound_parts: u128::from(PARTS) << 50, ..Tally::default() };
+        let count = (1 << 31) + 1;
+        half.sums.edges = Sum { count, weight: count * u64::from(u32::MAX), digest: 0 };
+        assert_eq!(bound_after(Stage::Spread, &[half.plus(half)]), 1 << 51);
+    }
+
+    #[test]
+    fn nor_is_an_audit_that_passes_64_bits() {
+        let [half, overcounted] = [(1 << 63) + 100, 50].map(|it| Tally { audited_bound: it, ..Tally::default() });
+        assert_eq!(bound_after(Stage::Sample, &[half, overcounted]), (1 << 63) + 50);
+        assert_eq!(bound_after(Stage::Sample, &[half.plus(half), overcounted]), u64::MAX);
+    }
 }

@@ -44,19 +44,20 @@ pub struct Tally {
     pub gainer: u64,
 }
 
-/// How many words at the end are maxima. All others but the first two are wrapping sums.
+/// How many words at the end are maxima. All others are wrapping sums, but for the two bounds.
 const MAXIMA: usize = 4;
 
 impl Tally {
     pub fn plus(mut self, other: Self) -> Self {
         self.bound_parts += other.bound_parts;
+        let audited_bound = self.audited_bound.saturating_add(other.audited_bound);
         let words: &mut [u64] = bytemuck::cast_slice_mut(std::slice::from_mut(&mut self));
         let (others, first_maximum): (&[u64], _) =
             (bytemuck::cast_slice(std::slice::from_ref(&other)), words.len() - MAXIMA);
         for (at, (word, &other)) in words.iter_mut().zip(others).enumerate().skip(2) {
             *word = if at < first_maximum { word.wrapping_add(other) } else { other.max(*word) };
         }
-        self
+        Self { audited_bound, ..self }
     }
 }
 

@@ -1,0 +1,13 @@
+# Beyond billions of edges of the greatest weight, `upper_bound` could have been below the optimum
+
+**How it showed.** By reading. Nobody has run a graph of that size.
+
+**Cause.** The weight of all edges is one of a job's bounds, and its sum wraps at 64 bits: from 4.29 billion edges. The sum of an audit is at most that and the
+pairs' weight again, and wrapped too. A job would have published too low a bound, or stopped at the check that no matching outweighs it.
+
+**Fix.** A weighted graph of more than 2^32 edges does without the first bound. The sum of an audit stops at the greatest number, which is still a bound.
+The matching's own weight has 64 bits as before, which hold 4.29 billion pairs of the greatest weight.
+
+**Cost.** None.
+
+**Test.** `a_sum_of_edges_that_has_wrapped_is_no_bound` and `nor_is_an_audit_that_passes_64_bits` in `matching/src/job.rs`, on made-up totals.
