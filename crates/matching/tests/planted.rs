@@ -62,6 +62,35 @@ fn every_result_is_right_and_every_job_ends_whatever_each_line_decides() {
     seeds(1000).for_each(fuzz);
 }
 
+/// Floods a small row of cells with bids for ordinary carriers or fleets, among new loads, claims and deletions.
+fn fuzz_floods_of_bids(seed: u64) {
+    let coin = Coin::new(seed);
+    let choose = |item, among: &[u64]| among[coin.below(item, among.len() as u64) as usize];
+    let setup = setup(seed, (1, choose(0, &[2, 3, 3, 5]) as u16), TINY);
+    let mut grid = Checked::with_weights(Setup { epsilon_thousandths: choose(1, &[0, 100]) as _, ..setup }, true);
+    let (loads, places, spare) = (300, choose(2, &[1, 1, 2, 5, 40]), coin.below(3, 2));
+    scramble_lines(coin.below(4, 3) == 0);
+    let capacities = (0..loads / places).map(|right| Update::capacity(right, (places + right % 2 * spare) as u32));
+    grid.run(&Vec::from_iter(capacities.chain(inserts((0..loads).map(|left| (left, left / places))))));
+    for round in 1..4 {
+        let (batch, top) = (coin.with(round), 100_u32.pow(round as u32));
+        let bid = |at| {
+            let coin = batch.with(1).with(at);
+            let weight = top - coin.below(2, (top / 2).into()) as u32;
+            Update::weighted(coin.below(0, loads + 40 * round), coin.below(1, loads / places + 1), weight)
+        };
+        let light = |it: Update| if it.op == Op::Insert { Update { weight: it.weight.min(top), ..it } } else { it };
+        let others = grid.chaos(batch.with(2), loads, 200, true).into_iter().map(light);
+        grid.run(&Vec::from_iter((0..loads * (1 + batch.below(0, 3))).map(bid).chain(others)));
+    }
+}
+
+/// The other seeds seldom come to an audit that uses a second solver, or that counts a load's gain in several cells.
+#[test]
+fn so_it_is_when_a_flood_of_bids_takes_two_solvers_and_several_audits() {
+    seeds(100).for_each(fuzz_floods_of_bids);
+}
+
 /// New vertices with hubs and fleets among them. Each load has a spare carrier, so deleting the pairs floods several passes.
 fn newcomers(coin: Coin, first: u64, count: u64) -> Vec<Update> {
     let ids = first..first + count;
