@@ -177,5 +177,6 @@ mod tests {
         assert_eq!([1, 3, 12].map(|cells| millions(200_000, 40, cells)), [200, 400, 600]);
         assert_eq!([1, 3, 12].map(|cells| millions_on_pairs(200_000, 40, cells)), [200, 133, 50]);
         assert_eq!([1, 3, 12].map(|cells| millions(680_000, 0, cells)), [200, 600, 800]);
+        assert_eq!([0, 3, 4].map(|far| millions_on_pairs(700_000, far, 3)), [200, 200, 96]);
     }
 }
