@@ -30,6 +30,8 @@ use crate::Summary;
 /// one for each vertex and two for each edge. Its lists have three hops for an edge at most.
 const EDGES_MAX: u64 = 500_000_000;
 const _: () = assert!(4 * EDGES_MAX < 1 << 31);
+/// The edges beyond so many count for enough to fill the cells by then. If all did, they would fill the smaller workers too soon.
+const CHEAP_EDGES_MAX: u64 = EDGES_MAX / 2;
 /// What a cell needs for an edge and for a vertex.
 const NEEDED_EDGE_BYTES: u64 = 100;
 const NEEDED_VERTEX_BYTES: u64 = 54;
@@ -98,8 +100,8 @@ pub(crate) struct Room {
     /// What is comfortable: at first, and for an edge over all cells.
     base_bytes: u64,
     edge_bytes: u64,
-    /// The least that an edge counts for over all cells, so that [`EDGES_MAX`] fill them however large they are.
-    edge_bytes_min: u64,
+    /// What an edge beyond [`CHEAP_EDGES_MAX`] counts for over all cells, so that [`EDGES_MAX`] fill them however large they are.
+    late_edge_bytes: u64,
     /// All that a node has to give, and whether no other cell wants any of it.
     node_bytes: u64,
     is_alone: bool,
@@ -115,15 +117,15 @@ impl Room {
             2..16 => FEW_CELLS_SPREAD_BYTES.max(cells * FEW_CELLS_GATHERED_BYTES),
             16.. => EDGE_BYTES + cells.saturating_sub(20) * CORE_BYTES,
         };
-        let edge_bytes_min = setup.cell_bytes_max.saturating_mul(cells).div_ceil(EDGES_MAX);
+        let late_edge_bytes = setup.cell_bytes_max.saturating_mul(cells).div_ceil(EDGES_MAX - CHEAP_EDGES_MAX);
         let empty_bytes = (EMPTY_BYTES_MIN + (cells - 1) * EMPTY_BYTES_PER_CELL).min(EMPTY_BYTES_MAX);
         let base_bytes = ((cells - 1) * START_BYTES_PER_CELL).min(setup.cell_bytes_max / 8).max(empty_bytes);
         Self {
             cells,
             empty_bytes,
             base_bytes,
-            edge_bytes: edge_bytes.max(edge_bytes_min),
-            edge_bytes_min,
+            edge_bytes,
+            late_edge_bytes,
             node_bytes: setup.cell_bytes_max,
             is_alone: false,
             others_bytes: 0,
@@ -140,7 +142,7 @@ impl Room {
 
     /// How much more room every cell may need after `inserts`, apart from the ramp.
     pub fn growth_bytes(&self, inserts: u64) -> u64 {
-        (inserts * self.edge_bytes).div_ceil(self.cells)
+        (inserts * self.edge_bytes.max(self.late_edge_bytes)).div_ceil(self.cells)
     }
 
     /// How many inserts, spread evenly, would bring each cell `load_bytes`.
@@ -150,7 +152,7 @@ impl Room {
 
     /// What `edges` bring on top, if the ramp has not ended by then.
     fn steep_bytes(&self, edges: u64) -> u64 {
-        STEEPNESS * self.growth_bytes(edges.saturating_sub(CORELESS_EDGES))
+        STEEPNESS * (edges.saturating_sub(CORELESS_EDGES) * self.edge_bytes).div_ceil(self.cells)
     }
 
     /// Where comfort stops being steep, for a cell that is alone. The rest lets a load go on in large jobs.
@@ -174,12 +176,13 @@ impl Room {
 
     /// The most that is needed for an edge, over all cells.
     fn needed_edge_bytes(&self) -> u64 {
-        self.edge_bytes_min.max(if self.cells == 1 { LONE_CELL_EDGE_BYTES } else { EDGE_BYTES })
+        if self.cells == 1 { LONE_CELL_EDGE_BYTES } else { EDGE_BYTES }
     }
 
     fn needed_bytes(&self, shape: Shape) -> u64 {
         let load_bytes = shape.load_bytes_max.min(shape.edges * self.needed_edge_bytes());
-        self.empty_bytes + load_bytes.max(shape.edges * self.edge_bytes_min / self.cells)
+        let late_bytes = shape.edges.saturating_sub(CHEAP_EDGES_MAX) * self.late_edge_bytes / self.cells;
+        self.empty_bytes + load_bytes.max(late_bytes)
     }
 
     pub fn bytes(&self, shape: Shape) -> usize {
@@ -196,7 +199,7 @@ impl Room {
         // On a lone cell, the need grows faster than this until the graph has vertices enough.
         let shape = if self.cells == 1 { Shape { load_bytes_max: u64::MAX, ..shape } } else { shape };
         [
-            slope(self.needed_bytes(shape), self.needed_edge_bytes().div_ceil(self.cells)),
+            slope(self.needed_bytes(shape), self.needed_edge_bytes().max(self.late_edge_bytes).div_ceil(self.cells)),
             slope(self.comfortable_bytes_max(), STORED_CHARGE_BYTES.div_ceil(self.cells)),
         ]
     }
@@ -278,6 +281,22 @@ mod tests {
                     assert!(after_bytes as u64 <= claim_bytes, "{room:?} with {edges} edges");
                 }
                 assert!(node_bytes < 1 << 37 || claim_bytes(EDGES_MAX / 100 * 99, 0) <= node_bytes, "{room:?}");
+            }
+        }
+    }
+
+    /// The cells are made for the largest worker, but the smallest must hold them too.
+    #[test]
+    fn a_large_worker_takes_no_room_from_a_graph_on_small_ones() {
+        for (small_bytes, large_bytes) in [(48 << 20, 4 << 30), (48 << 20, 256 << 30), (1 << 30, 64 << 30)] {
+            for grid in [Grid::new(1, 1), Grid::new(1, 3), Grid::new(3, 4), Grid::new(5, 7)] {
+                let [equal, mixed] = [small_bytes, large_bytes].map(|cell_bytes_max| {
+                    let setup = Setup { seed: 1, grid, cell_bytes_max, epsilon_thousandths: 100 };
+                    Room::new(setup).on_shared_nodes(small_bytes, 0)
+                });
+                let full = Shape::default().after(small_bytes / 10 * 9 * equal.cells / EDGE_BYTES, equal.cells);
+                assert!(equal.bytes(full) as u64 <= small_bytes);
+                assert!(mixed.bytes(full) as u64 <= small_bytes, "{mixed:?} with {full:?}");
             }
         }
     }
