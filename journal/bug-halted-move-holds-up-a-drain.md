@@ -15,4 +15,4 @@ In a full cluster a drain could still wait for ever, if another node of that gra
 and held the only free room. While any node is drained, a halted graph's spare copies now go by the same rule: `a_stand_in_that_can_never_catch_up_keeps_no_room_from_a_drain`.
 
 So it could if workers had been restarted twice since the graph halted. Such a node is given no cell until the job ends, which it never does. A drain now
-overlooks that: `and_after_the_operator_has_restarted_them_in_vain`.
+overlooks that. The same test fails without it.

@@ -296,20 +296,6 @@ fn or_whose_export_does() {
     drain_beside(ROOTED);
 }
 
-#[test]
-fn and_after_the_operator_has_restarted_them_in_vain() {
-    let mut sim = restless(false);
-    enlarge(&mut sim, FIRST_GRAPHS[1], HOMESICK);
-    add_workers(&mut sim);
-    assert_status_names(&mut sim, "compat");
-    for node in [3, 4, 5, 3, 4, 5].map(NodeId) {
-        sim.machines.world.kill(node);
-        sim.machines.start(node);
-        sim.run_for(2 * SECOND);
-    }
-    drain_the_nodes_of(&mut sim, "compat");
-}
-
 /// Saves a thousand more edges than the `count` in `compat`, unless it is full.
 fn press(sim: &mut Simulation, count: &mut u64) -> bool {
     let lines: String = (10_000 + *count..11_000 + *count).map(|id| format!("insert,{id},{id}\n")).collect();
