@@ -346,7 +346,13 @@ def test_the_topic_has_a_whole_matching_at_every_summary(
         client.insert("compat", [(TOP_ID - chance.randrange(500), chance.randrange(500)) for _ in range(30)])
 
     words = ("to-kafka", *on(kafka, "pairs"))
-    while_running(lambda: harass(cluster, lambda: connect(cluster, *words), lambda: upset(kafka, front), 3), change)
+
+    def has_written_amid_faults() -> bool:
+        """They come by the clock. On a busy machine, one round of them may leave too little time between."""
+        while_running(lambda: harass(cluster, lambda: connect(cluster, *words), lambda: upset(kafka, front), 3), change)
+        return len({summary["batch"] for summary in summaries(kafka, "pairs")}) >= 5
+
+    eventually("five batches", has_written_amid_faults)
     last = client.insert("compat", [(1, 1_000)])
     eventually("the last batch", lambda: any(summary["batch"] >= last.batch for summary in summaries(kafka, "pairs")))
     batches = [summary["batch"] for summary in summaries(kafka, "pairs")]
