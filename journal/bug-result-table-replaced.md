@@ -4,7 +4,8 @@
 
 **Cause.** The check of each second showed only that the connection had lasted. A write noticed a change only if it met one of the rows.
 
-**Fix.** The check compares the table's number and file with those of the session's start. A difference begins a new session, which reads the table and writes what it lacks.
+**Fix.** The check compares the numbers and files of the table and of its partitions with those of the session's start. A partitioned table has no file
+of its own, so a first fix missed its `TRUNCATE`. A difference begins a new session, which reads the table and writes what it lacks.
 Single rows that somebody else changes are still noticed only when a write meets them, or at the next connection: the table belongs to the connector.
 
 **Cost.** The table is also read once after `VACUUM FULL`.

@@ -358,6 +358,8 @@ def test_it_fills_a_table_again_that_was_emptied_or_restored_from_a_dump(
     connect(cluster, "to-postgres", "--postgres", postgres.url, "--table", "pairs")
     eventually("the pair", is_whole)
     restore = "CREATE TABLE old (LIKE pairs INCLUDING ALL); INSERT INTO old VALUES (7, 2, 0); DROP TABLE pairs"
-    for statement in ["TRUNCATE pairs", f"{restore}; ALTER TABLE old RENAME TO pairs"]:
+    split = """ALTER TABLE pairs RENAME TO part; CREATE TABLE pairs (LIKE part) PARTITION BY RANGE (left_id);
+        TRUNCATE part; ALTER TABLE pairs ATTACH PARTITION part DEFAULT"""
+    for statement in ["TRUNCATE pairs", f"{restore}; ALTER TABLE old RENAME TO pairs", split, "TRUNCATE pairs"]:
         postgres.sql(statement)
         eventually("the pair again", is_whole)

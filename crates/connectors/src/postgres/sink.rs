@@ -14,6 +14,7 @@ use tokio_postgres::types::Type;
 use tokio_postgres::{Client, Transaction};
 
 use super::server::ServerFlags;
+use super::table::TREE;
 use crate::Context;
 use crate::graphs::Graph;
 use crate::outward::{ResultFlags, Sink};
@@ -89,10 +90,11 @@ impl ToPostgres {
 }
 
 impl TableSink {
-    /// It changes if the table is emptied, dropped or replaced.
+    /// It changes if the table, or a partition of it, is emptied, dropped or replaced.
     async fn file(&self) -> Result<String> {
-        let query = "SELECT concat(found::oid, ' ', pg_relation_filenode(found)) FROM to_regclass($1) found";
-        Ok(self.sql.query_one(query, &[&self.table]).await?.get(0))
+        let oid: Option<u32> = self.sql.query_one("SELECT to_regclass($1)::oid", &[&self.table]).await?.get(0);
+        let files = "SELECT string_agg(concat(oid, ' ', pg_relation_filenode(oid)), ',' ORDER BY oid) FROM tree";
+        Ok(self.sql.query_one(&format!("{TREE} {files}"), &[&oid]).await?.get(0))
     }
 }
 
