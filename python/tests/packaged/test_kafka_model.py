@@ -11,7 +11,7 @@ import urllib3
 from confluent_kafka import Message, Producer
 from conftest import PATIENCE_S, Cluster, eventually, is_still
 from model_broker import ModelBroker, Partition
-from services import Connect, digest, edit_position, saved_position, while_running
+from services import Connect, Connector, digest, edit_position, saved_position, while_running
 from services import connect as connect
 from test_kafka import change, on
 from test_postgres_full import Gate
@@ -100,6 +100,41 @@ def test_it_stops_at_a_gap_if_deletes_may_have_expired(
     else:
         eventually("a newer position", lambda: saved(cluster)["caught_up_s"] > time.time() - 3600)
         assert cluster.saved_updates() == 2
+
+
+@pytest.mark.parametrize("hours_away", [25, 0], ids=["expired", "compacted"])
+def test_a_gap_stops_only_the_graphs_that_have_yet_to_pass_it(
+    cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect, hours_away: int
+) -> None:
+    """As when one of a topic's graphs is restored from a backup."""
+
+    def write(load: int) -> None:
+        row = {"market": "berlin", "src": load, "dst": 40}
+        broker.write("offers", [(json.dumps({"id": load}), json.dumps({"op": "c", "after": row}))])
+
+    def await_berlin(connector: Connector, count: int) -> None:
+        eventually(
+            "the records", lambda: cluster.status()["saved_updates"]["berlin"] == count or not connector.is_running
+        )
+        assert connector.is_running
+        connector.kill()
+
+    client.create_graph("berlin")
+    broker.topic_settings["cleanup.policy"] = "compact"
+    broker.create("offers")
+    for load in range(4):
+        write(load)
+    words = ("from-kafka", *on(broker, "offers"), "--format", "debezium", "--graph-field", "market", "--graph")
+    await_berlin(connect(cluster, *words, "berlin,compat"), 4)
+    restored = {"offsets": [1], "caught_up_s": int(time.time()) - 3600 * hours_away}
+    eventually("an older position", lambda: edit_position(cluster, "compat", "offers", **restored))
+    del broker.topics["offers"][0].batches[1]
+    why = connect(cluster, *words, "berlin,compat").failure()
+    assert ("may have lost deletes" if hours_away else "must not be compacted") in why
+    assert "of compat has stopped for good" in connect(cluster, *words, "berlin,compat").failure()
+    assert saved_position(cluster, "berlin", "offers")[1]["caught_up_s"] > time.time() - 3600
+    write(4)
+    await_berlin(connect(cluster, *words, "berlin"), 5)
 
 
 @pytest.mark.parametrize("has_expired", [True, False])

@@ -32,7 +32,7 @@ use super::witness::{Probe, Witness};
 use crate::graphs::Graph;
 use crate::inward::records::{Decoder, Flaw, Mapping, Routed};
 use crate::inward::{Feed, Groups, IDLE_TICK, Place, RejectFlags, Rejects};
-use crate::sessions::{Retries, fatal, lost};
+use crate::sessions::{Lost, Retries, fatal, lost};
 use crate::{Context, Metrics};
 
 /// Their offsets fit a source's position, with up to 14 digits each.
@@ -93,6 +93,20 @@ impl Place for Position {
 impl Position {
     fn offset(&self, partition: usize) -> i64 {
         self.offsets.get(partition).copied().unwrap_or(0)
+    }
+}
+
+/// Where records are missing. A graph that has been further has had them, and lacks nothing.
+#[derive(Debug, thiserror::Error)]
+#[error("partition {partition} has a gap before offset {end}")]
+struct Gap {
+    partition: usize,
+    end: i64,
+}
+
+impl Gap {
+    fn lost(self, why: &str) -> Result<()> {
+        Err(Lost(format!("{why}. {START_AFRESH}"))).context(self)
     }
 }
 
@@ -179,7 +193,10 @@ impl FromKafka {
             save(&mut feeds, queue, progress).await?;
             let outcome;
             (outcome, reader) = reading.await?;
-            try_join_all(feeds.iter_mut().map(|feed| feed.conclude(&outcome))).await?;
+            let gap = outcome.as_ref().err().and_then(anyhow::Error::downcast_ref::<Gap>);
+            let is_affected = |saved: &Position| gap.is_none_or(|gap| saved.offset(gap.partition) < gap.end);
+            let affected = feeds.iter_mut().filter(|feed| is_affected(feed.position()));
+            try_join_all(affected.map(|feed| feed.conclude(&outcome))).await?;
             retries.outlast(outcome).await?;
         }
     }
@@ -204,7 +221,11 @@ async fn save(
             let saved = feed.position();
             let offsets =
                 read.offsets.iter().enumerate().map(|(partition, &offset)| offset.max(saved.offset(partition)));
-            let position = Position { offsets: offsets.collect(), ..read.clone() };
+            let mut position = Position { offsets: offsets.collect(), ..read.clone() };
+            // A graph that is ahead is no staler for another's being behind.
+            if position.offsets != read.offsets {
+                position.caught_up_s = saved.caught_up_s;
+            }
             feed.save(updates, position)
         }))
         .await?;
@@ -353,14 +374,14 @@ impl Reader {
         let may_be_delete = match chunk.gaps.filling(&self.brokers, partition, gap.clone())? {
             Filling::Markers => false,
             // Unless they are aborted, they are of a new leader, which has compacted less.
-            Filling::Records => Probe::new(&self.brokers)?.has_record(partition, gap)?,
+            Filling::Records => Probe::new(&self.brokers)?.has_record(partition, gap.clone())?,
             Filling::Hole => true,
         };
         if may_be_delete {
             let topic = &self.brokers.topic;
-            lost!(
-                "{topic} was left unread for longer than its delete.retention.ms, and may have lost deletes. {START_AFRESH}"
-            );
+            let why =
+                format!("{topic} was left unread for longer than its delete.retention.ms, and may have lost deletes");
+            return Gap { partition, end: gap.end }.lost(&why);
         }
         Ok(())
     }
@@ -404,7 +425,9 @@ impl Reader {
             let why = || format!("compaction may have discarded old rows before {}, whose key lacks an end", place());
             match chunk.retention.is_compacted(&self.brokers)? {
                 Some(false) => {}
-                Some(true) => lost!("{}. Such a topic must not be compacted. {START_AFRESH}", why()),
+                Some(true) => {
+                    Gap { partition, end: offset }.lost(&format!("{}. Such a topic must not be compacted", why()))?
+                }
                 None => fatal!("{}. To tell, this user needs the right to describe the topic's configuration", why()),
             }
         }
