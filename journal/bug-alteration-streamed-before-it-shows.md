@@ -7,6 +7,7 @@ The reversed edges were saved before any audit.
 
 **Fix.** Before it looks, the connector waits for any transaction in its stream that still holds the table's lock for altering it. An audit that begins beside such a transaction vouches for no change.
 
-**Cost.** The changes wait for as long as such a commit does. So a connector must not be the server's synchronous standby, as `synchronous_standby_names = '*'` may make it.
+**Cost.** The changes wait for as long as such a commit does. So a connector should not be the server's synchronous standby, as `synchronous_standby_names = '*'` may make it.
+[If it is, it makes way](bug-migration-waits-for-the-connector.md).
 
 **Test.** `test_an_alteration_that_is_streamed_before_others_see_it` in `python/tests/packaged/test_postgres_ddl.py`.

@@ -13,7 +13,7 @@ import time
 import urllib.request
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from importlib.resources import files
 from pathlib import Path
 from typing import Any
@@ -75,6 +75,10 @@ def certify(folder: Path) -> None:
         subprocess.run(words, cwd=folder, check=True, capture_output=True)
 
 
+def _postgres_program(name: str) -> str:
+    return shutil.which(name) or str(max(Path("/usr/lib/postgresql").glob(f"*/bin/{name}")))
+
+
 class Postgres:
     """A server with the database `freight`, whose owner `feed` may replicate and is no superuser."""
 
@@ -98,8 +102,18 @@ class Postgres:
             admin.execute("CREATE DATABASE freight OWNER feed")
 
     def _run(self, program: str, *words: str) -> None:
-        path = shutil.which(program) or max(Path("/usr/lib/postgresql").glob(f"*/bin/{program}"))
-        subprocess.run([path, *words], cwd=self.folder, user=self._user, check=True, stdout=subprocess.DEVNULL)
+        command = [_postgres_program(program), *words]
+        subprocess.run(command, cwd=self.folder, user=self._user, check=True, stdout=subprocess.DEVNULL)
+
+    @contextmanager
+    def replica(self, folder: Path) -> Iterator[None]:
+        """One that keeps only the WAL, and can be a synchronous standby."""
+        words = ["-d", f"host={self.folder} port={self.port} user=postgres", "--synchronous", "--status-interval=1"]
+        with subprocess.Popen([_postgres_program("pg_receivewal"), *words, "-D", str(folder)]) as process:
+            try:
+                yield
+            finally:
+                process.kill()
 
     def start(self) -> None:
         self._run("pg_ctl", "-D", "data", "-l", "log.txt", "-t", str(PATIENCE_S), "start")

@@ -4,6 +4,7 @@ import itertools
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
+from pathlib import Path
 
 import pytest
 from conftest import Cluster, eventually
@@ -115,6 +116,27 @@ def test_an_alteration_that_is_streamed_before_others_see_it(
     assert saved_updates() == 2
     assert "not replicated" in connector.failure()
     assert saved_updates() == 2
+
+
+def test_an_alteration_does_not_wait_for_a_connector_that_waits_for_it(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, tmp_path: Path
+) -> None:
+    """With `synchronous_standby_names = '*'`, the server may prefer the connector to its replica."""
+    postgres.sql(f"{EDGES}; {rows(1, 1)}")
+    postgres.administer("ALTER ROLE ALL SET synchronous_commit = local")
+    postgres.administer("ALTER SYSTEM SET synchronous_standby_names = roundhouse, '*'")
+    postgres.restart()
+    connector = connect(cluster, *feeding(postgres))
+    await_slot(postgres)
+    waiting = "FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
+    with postgres.replica(tmp_path), ThreadPoolExecutor() as pool:
+        migration = f"SET synchronous_commit = on; ALTER TABLE edges ADD note text; {rows(2, 1)}"
+        try:
+            eventually("the commit", pool.submit(postgres.sql, migration).done)
+        finally:
+            postgres.sql(f"SELECT pg_cancel_backend(pid) {waiting}")
+    await_table(client, postgres)
+    assert connector.is_running
 
 
 ROLLING = f"""{EDGES} PARTITION BY RANGE (src);

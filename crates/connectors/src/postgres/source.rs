@@ -16,7 +16,7 @@ use futures::{FutureExt, TryStreamExt};
 use pgwire_replication::{Lsn, ReplicationClient};
 use roundhouse_client::{Body, Op};
 use tokio::sync::{Notify, mpsc, watch};
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 use tokio_postgres::Client;
 
 use super::changes::{Changes, Position, Request, START_AFRESH, Snapshot};
@@ -363,7 +363,12 @@ impl Reader {
             // Nothing that follows a change of the table's definition is saved before that has been looked at.
             if !changes.ready.is_empty() && (changes.is_described() || looked.elapsed() >= IDLE_TICK) {
                 if changes.is_described() {
-                    changes.await_alterers(sql).await?;
+                    let Ok(awaited) = timeout(IDLE_TICK, changes.await_alterers(sql)).await else {
+                        // The commit may be waiting for this very stream, if the server has made it its synchronous standby.
+                        drop(stream);
+                        return changes.await_alterers(sql).await;
+                    };
+                    awaited?;
                     check_table().await?;
                 }
                 let is_harmless = is_stamped || changes.renew_stamp(sql).await?;
