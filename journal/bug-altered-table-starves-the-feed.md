@@ -12,7 +12,8 @@ copy begin again only if the table may have had other rows.
 
 **Still open.** A copy does not begin while the table is rewritten, or loses a partition, during every reading. The catalogue cannot tell that from rows that
 are only visiting, which no later audit would notice once they were copied. Holding the table's lock from the audit to the end of the copy would do, but would make
-that upkeep, and every writer behind it, wait for both. For the like reason the changes still wait if the ends were rewritten both before and during an audit.
+that upkeep, and every writer behind it, wait for both. For the like reason the changes still wait if the ends were rewritten both before and during an audit,
+or [if partitions with rows move during each](bug-partition-moves-during-an-audit.md).
 
 **Cost.** An audit may begin up to a second later.
 

@@ -139,6 +139,38 @@ def test_an_alteration_does_not_wait_for_a_connector_that_waits_for_it(
     assert connector.is_running
 
 
+# An audit asks this between its census and its lookups. So whoever has the lock can hold it up there.
+PAUSE = """CREATE FUNCTION public.format_type(oid, int) RETURNS text LANGUAGE sql
+        AS 'SELECT pg_advisory_xact_lock_shared(7); SELECT pg_catalog.format_type($1, $2)';
+    ALTER ROLE feed SET search_path = public, pg_catalog"""
+ATTACH = "ALTER TABLE edges ATTACH PARTITION high FOR VALUES FROM (50) TO (99)"
+DETACH = "ALTER TABLE edges DETACH PARTITION high"
+
+
+@pytest.mark.parametrize(("first", "second"), [(ATTACH, DETACH), (DETACH, ATTACH)], ids=["comes", "goes"])
+def test_a_partition_that_moves_again_during_an_audit(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, first: str, second: str
+) -> None:
+    """If the change of its edge were saved, and it moved back, no later audit would find the graph wrong."""
+    postgres.sql(f"""{PAUSE}; {EDGES} PARTITION BY RANGE (src); CREATE TABLE rest PARTITION OF edges DEFAULT;
+        {rows(1, 1)}; CREATE TABLE high (LIKE edges); INSERT INTO high VALUES (50, 50)""")
+    postgres.sql(ATTACH if first == DETACH else "")
+    connector = connect(cluster, *feeding(postgres))
+    await_table(client, postgres)
+    await_slot(postgres)
+    stop(connector, postgres)
+    saved_count, insert, delete = cluster.saved_updates(), rows(50, 1), "DELETE FROM edges WHERE src = 50"
+    for statement in [first, *([delete, insert] if first == ATTACH else [insert, delete]), second]:
+        postgres.sql(statement)
+    with postgres.connect() as holder:
+        holder.execute("SELECT pg_advisory_lock(7)")
+        connector = connect(cluster, *feeding(postgres))
+        eventually("its lookups", lambda: postgres.sql("SELECT 1 FROM pg_stat_activity WHERE wait_event = 'advisory'"))
+        postgres.sql(first)
+    assert "replicated" in connector.failure()
+    assert cluster.saved_updates() == saved_count
+
+
 ROLLING = f"""{EDGES} PARTITION BY RANGE (src);
     CREATE TABLE low PARTITION OF edges FOR VALUES FROM (0) TO (100);
     CREATE TABLE rest PARTITION OF edges DEFAULT; {rows(1, 1)}"""

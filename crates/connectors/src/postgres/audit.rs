@@ -16,7 +16,7 @@
 use std::cmp::Ordering;
 use std::collections::{HashMap, HashSet};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use tokio::time::sleep;
 use tokio_postgres::Client;
 
@@ -25,7 +25,7 @@ use super::history::History;
 use super::quoted;
 use super::server::{leave_mark, wal_end};
 use super::source::Reader;
-use super::stamp::Doubts;
+use super::stamp::{Doubts, filled_parts};
 use super::table::{Row, Table};
 use super::tally::{Census, Tally};
 use crate::inward::{IDLE_TICK, RejectFlags};
@@ -49,6 +49,8 @@ pub struct Suspects {
     /// The deletes and the inserts that committed before these places are looked up.
     delete_end_lsn: u64,
     insert_end_lsn: u64,
+    /// The table's [`filled_parts`] from before the census.
+    parts: HashMap<u32, String>,
     /// Each with whether it should have a row.
     unchecked: HashMap<Ends, bool>,
     /// Those for which the opposite was found.
@@ -75,7 +77,14 @@ impl Suspects {
     }
 
     async fn check(&mut self, sql: &Client, table: &Table) -> Result<()> {
+        // The lookup's lock keeps the partitions that it has read until they have been listed.
+        sql.batch_execute("BEGIN ISOLATION LEVEL READ COMMITTED").await?;
         let found = look_up(sql, table, self.unchecked.keys().cloned(), "0").await?;
+        let parts = filled_parts(sql, table).await?;
+        sql.batch_execute("COMMIT").await?;
+        // One that has just come or gone would bear out the changes of its last such move. If it then moved back, no later
+        // audit would notice.
+        ensure!(parts == self.parts, "the partitions or files of {} have changed during its audit", table.name);
         let wrong = self.unchecked.drain().filter(|(ends, has_row)| found.contains_key(ends) != *has_row);
         self.wrong.extend(wrong.map(|(ends, _)| ends));
         Ok(())
@@ -190,8 +199,11 @@ impl Reader {
                 position.snapshot = Snapshot::DueAt(found.lsn);
             }
         }
-        // Ends that were rewritten once more may have misled the lookups.
-        let is_misled = doubts.has_new_rows && stamp.has_rewritten_ends(sql, &self.table).await?;
+        // Ends that were rewritten meanwhile may have misled the lookups. So may any move of rows, if there was no census.
+        let is_misled = (doubts.has_new_rows || doubts.has_new_key) && {
+            let later = stamp.renewed(sql, &self.table).await?.1;
+            later.has_new_rows && (later.has_new_ends || !doubts.has_new_rows)
+        };
         position.stamp = stamp;
         Ok((!is_misled && !has_alterer).then_some(stamped_lsn))
     }
@@ -223,6 +235,9 @@ impl Reader {
             insert_end_lsn: end_if(doubts.has_new_rows),
             ..Suspects::default()
         };
+        if suspects.delete_end_lsn > 0 {
+            suspects.parts = filled_parts(&sql, table).await?;
+        }
         // A copy that is yet to come puts any weight right.
         let is_copy_due = doubts.has_new_weights || matches!(position.snapshot, Snapshot::DueAt(_));
         let has_many_new =

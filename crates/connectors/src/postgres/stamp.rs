@@ -2,6 +2,8 @@
 //!
 //! Each also has harmless causes, which the catalogue cannot tell from the others. So it only calls for an [audit](super::audit).
 
+use std::collections::HashMap;
+
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
@@ -114,11 +116,6 @@ impl Stamp {
         Ok((&now.started, &now.files, &now.parts) == (&self.started, &self.files, &self.parts))
     }
 
-    pub async fn has_rewritten_ends(&self, sql: &Client, table: &Table) -> Result<bool> {
-        let (_, doubts) = self.renewed(sql, table).await?;
-        Ok(doubts.has_new_ends && doubts.has_new_rows)
-    }
-
     async fn look(&self, sql: &Client, table: &Table) -> Result<(Self, Row)> {
         let (query, numbers) = (format!("{TREE}, {KEYS}, {PARTS} {STAMP}"), table.numbers());
         let row = sql.query_one(&query, &[&table.oid, &&numbers[..2], &&numbers[2..], &self.last_part]).await?;
@@ -126,4 +123,11 @@ impl Stamp {
         let (last_part, keys, others) = (row.get(5), row.get(6), row.get(9));
         Ok((Self { started, files, ends, weight, others, parts, last_part, keys }, row))
     }
+}
+
+/// The parts that may have rows, each with its version.
+pub async fn filled_parts(sql: &Client, table: &Table) -> Result<HashMap<u32, String>> {
+    let query = format!("{TREE}, {PARTS} SELECT oid, version, (pg_relation_size(oid) > 0) IS TRUE FROM parts");
+    let parts = sql.query(&query, &[&table.oid]).await?;
+    Ok(parts.iter().filter(|part| part.get(2)).map(|part| (part.get(0), part.get(1))).collect())
 }
