@@ -300,7 +300,11 @@ def while_running(work: Callable[[], object], step: Callable[[], object]) -> Non
 
 
 def harass(
-    cluster: Cluster, launch: Callable[[], Connector], upset_other_system: Callable[[], object], seed: int
+    cluster: Cluster,
+    launch: Callable[[], Connector],
+    upset_other_system: Callable[[], object],
+    seed: int,
+    stands_by: bool = False,
 ) -> list[Connector]:
     """Keeps a connector running, as a supervisor would, through every kind of fault, twice in a seeded order."""
     chance, connectors = random.Random(seed), [launch()]
@@ -332,4 +336,7 @@ def harass(
         fault()
         if not any(connector.is_running for connector in connectors):
             start_twice()
+    # Before it was killed, it may have taken over from those that still run. They end once they notice that.
+    if not connectors[-1].is_running and not stands_by:
+        start_twice()
     return connectors

@@ -281,7 +281,7 @@ def test_the_table_is_always_one_whole_matching(start: Start, postgres: Postgres
         postgres.crash()
         postgres.start()
 
-    while_running(lambda: harass(cluster, launch, crash, seed=3), change)
+    while_running(lambda: harass(cluster, launch, crash, seed=3, stands_by=True), change)
     last = client.insert("compat", [(1, 1)])
     eventually("the last batch", lambda: check() >= last.batch)
     assert len(checked) > 10
