@@ -164,9 +164,7 @@ pub(crate) struct Closer;
 
 impl Client for Closer {
     fn next(&mut self, shared: &mut Shared) -> Option<Ask> {
-        // A refused request may need a close. But closes that outrun the jobs put the checkpoint that it waits for ever further off.
-        let may_help = shared.unsettled_count > 0 && shared.shown_batch >= shared.closed_batch;
-        let is_wanted = shared.is_loading || may_help || shared.closed_batch < shared.saved_batch;
+        let is_wanted = shared.is_loading || shared.unsettled_count > 0 || shared.closed_batch < shared.saved_batch;
         (is_wanted && !shared.is_batch_held).then_some(Ask::CloseBatch)
     }
 
