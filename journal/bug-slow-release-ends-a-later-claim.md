@@ -7,6 +7,6 @@ The look-up then found the pair held, so Python's `release`, or the command, rel
 
 **Fix.** If the newest result has the claim, they look at the first that shows the release.
 
-**Cost.** More reads in that case. If that result has expired, after a minute, or is over 256 batches from the receipt's, a later one decides as before.
+**Cost.** More reads in that case. If that result has expired, after a minute, or is over 256 batches from the receipt's, they fail and say so. At first they let a later one decide, which could still end the new claim.
 
 **Test.** `test_a_slow_release_spares_a_claim_that_was_made_after_it_showed` in `python/tests/test_claims.py`.

@@ -17,7 +17,7 @@ import polars as pl
 import pytest
 from conftest import PATIENCE_S, PROGRAM, ROOT, Cluster, Start, eventually
 
-from roundhouse import Client, Refused
+from roundhouse import Client, Refused, RoundhouseError
 
 TOP = 2**64 - 1
 
@@ -175,15 +175,19 @@ def test_so_does_that_of_a_client_that_was_writing_long_before(start: Start) -> 
 
 
 @contextmanager
-def holding_reads(cluster: Cluster, may_read: threading.Event) -> Iterator[str]:
-    """The address of a way to the first gateway, on which a GET waits for `may_read`."""
+def holding_reads(cluster: Cluster, may_read: threading.Event, has_expired: bool) -> Iterator[str]:
+    """The address of a way to the first gateway, on which a GET waits for `may_read`. Old results may be gone."""
     host, port = cluster.nodes[0]["http"].split(":")
+    expired = b'{"error": "expired", "message": "that result has expired"}'
 
     def pass_on(source: socket.socket, sink: socket.socket) -> None:
         with suppress(OSError), source:
             while data := source.recv(1 << 16):
                 may_read.wait(PATIENCE_S if data.startswith(b"GET ") else 0)
-                sink.sendall(data)
+                if has_expired and b"?batch=" in data:
+                    source.sendall(b"HTTP/1.1 410 Gone\r\nContent-Length: %d\r\n\r\n%s" % (len(expired), expired))
+                else:
+                    sink.sendall(data)
 
     def accept() -> None:
         with suppress(OSError):
@@ -197,12 +201,15 @@ def holding_reads(cluster: Cluster, may_read: threading.Event) -> Iterator[str]:
         yield f"127.0.0.1:{listener.getsockname()[1]}"
 
 
+@pytest.mark.parametrize("has_expired", [False, True])
 @pytest.mark.parametrize("by_command", [False, True])
-def test_a_slow_release_spares_a_claim_that_was_made_after_it_showed(cluster: Cluster, by_command: bool) -> None:
+def test_a_slow_release_spares_a_claim_that_was_made_after_it_showed(
+    cluster: Cluster, by_command: bool, has_expired: bool
+) -> None:
     client, may_read = cluster.client(), threading.Event()
     client.insert("compat", [(12, 40)])
     assert client.claim(12, 40, 7)
-    with holding_reads(cluster, may_read) as address, ThreadPoolExecutor() as pool:
+    with holding_reads(cluster, may_read, has_expired) as address, ThreadPoolExecutor() as pool:
         words = [str(PROGRAM), "release", "12", "40", "--owner=7", f"--gateways={address}"]
         release = pool.submit(
             lambda: subprocess.run(words, check=True) if by_command else Client([address]).release(12, 40, 7)
@@ -210,5 +217,6 @@ def test_a_slow_release_spares_a_claim_that_was_made_after_it_showed(cluster: Cl
         eventually("the release to show", lambda: client.partner("left", 12).owner is None)
         assert client.claim(12, 40, 7)
         may_read.set()
-        release.result()
+        failure = release.exception()
     assert client.claim(12, 40, 8).reason == "left_taken"
+    assert isinstance(failure, RoundhouseError | subprocess.CalledProcessError) if has_expired else failure is None

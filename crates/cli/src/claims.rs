@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use roundhouse_client::{At, Batch, Claim, ClaimOutcome, Client, Error, Graph, Lookup, Receipt};
 
 use crate::connect::Connect;
@@ -85,10 +85,12 @@ impl Booking {
         let (receipt, shown) = loop {
             let receipt = producer.send(graph, &[Claim { left, right, owner }.release()]).await?;
             let shown = first_showing(&client.on(graph), left, receipt).await;
-            let shown = shown.context("it is saved, but no result shows yet whether the claim has ended")?;
+            let (shown, is_first) =
+                shown.context("it is saved, but no result shows yet whether the claim has ended")?;
             if (shown.right, shown.owner) != (Some(right), Some(owner)) {
                 break (receipt, shown);
             }
+            ensure!(is_first, "it is saved, but the pair is held, and it is too late to tell by which claim");
         };
         Ok(match json {
             true => write_json(out, &receipt),
@@ -99,14 +101,18 @@ impl Booking {
     }
 }
 
-/// The partner of `left` in the first readable result that shows `receipt`. After that, an owner may have claimed it anew.
-async fn first_showing(client: &Client, left: u64, receipt: Receipt) -> Result<Lookup, Error> {
+/// The partner of `left` in the first result that shows `receipt`. After that, an owner may have claimed it anew.
+///
+/// If that result cannot be read, it is the newest's, and false.
+async fn first_showing(client: &Client, left: u64, receipt: Receipt) -> Result<(Lookup, bool), Error> {
     let newest = client.left(left, At::showing(receipt)).await?;
-    for batch in (receipt.batch.0..newest.batch.0).take(SKIPPED_BATCHES_MAX).filter(|_| newest.owner.is_some()) {
+    let earlier = receipt.batch.0..newest.batch.0;
+    for batch in earlier.clone().take(SKIPPED_BATCHES_MAX).filter(|_| newest.owner.is_some()) {
         match client.left(left, At::Exactly(Batch(batch))).await {
-            Err(Error::Refused { status: 404 | 410, .. }) => {}
-            found => return found,
+            Err(Error::Refused { status: 404, .. }) => {}
+            Err(Error::Refused { status: 410, .. }) => return Ok((newest, false)),
+            found => return Ok((found?, true)),
         }
     }
-    Ok(newest)
+    Ok((newest, earlier.end.saturating_sub(earlier.start) <= SKIPPED_BATCHES_MAX as u64))
 }

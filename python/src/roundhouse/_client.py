@@ -20,7 +20,7 @@ from urllib3 import BaseHTTPResponse
 from urllib3.exceptions import HTTPError
 
 from ._edges import Explanation, VertexEdges
-from ._errors import Refused, Unavailable
+from ._errors import Refused, RoundhouseError, Unavailable
 from ._events import changes_of, claims_of, whole_batches
 from ._folders import gateways_in
 from ._gateways import ARROW, FIRST_TIMEOUT_S, Gateways, graph_path
@@ -394,12 +394,21 @@ class Client:
 
         newest, is_held = look_up({"after": release})
         # Only the first result that shows the release counts. After that, the owner may have claimed the pair anew.
-        for batch in range(release.batch, newest)[:_SKIPPED_BATCHES_MAX] if is_held else ():
+        earlier = range(release.batch, newest if is_held else 0)
+        is_known = len(earlier) <= _SKIPPED_BATCHES_MAX
+        for batch in earlier[:_SKIPPED_BATCHES_MAX]:
             try:
                 return look_up({"batch": batch})[1]
             except Refused as refusal:
-                if refusal.status not in (404, 410):
+                if refusal.status == 410:
+                    is_known = False
+                    break
+                if refusal.status != 404:
                     raise
+        if not is_known:
+            raise RoundhouseError(
+                "the release is saved, but the pair is held, and it is too late to tell by which claim"
+            )
         return is_held
 
     def _send_edges(self, op: str, graph: Graph, edges: Edges, *columns: str | None) -> Receipt:
