@@ -108,22 +108,29 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [audit-ties-bidders](bug-audit-ties-bidders.md) | A job took thousands of rounds when loads bid for each other's fleets |
 | [endless-audit](bug-endless-audit.md) | A job never ended, and the disk filled |
 | [fleet-rests-poor](bug-fleet-rests-poor.md) | An outbid fleet came to rest at 0.6 of the best |
+| [flood-of-bids](bug-flood-of-bids.md) | Twelve thousand bids took 47 rounds on three small cells. **Fixed in part** |
+| [gains-counted-in-every-column](bug-gains-counted-in-every-column.md) | Deleting forty pairs took 46 rounds on a wide grid |
 | [great-storm-on-few-nodes](bug-great-storm-on-few-nodes.md) | Deleting 200,000 pairs on three nodes took over thirty rounds. **Fixed in part** |
 | [invalid-matching-published](bug-invalid-matching-published.md) | Nothing stopped an invalid matching from being published. **Fixed but for the last step** |
 | [load-in-two-pairs](bug-load-in-two-pairs.md) | A load was in two pairs, and the cluster then never started again |
 | [lone-edges-wait](bug-lone-edges-wait.md) | Loads waited beside their free carriers for a job longer |
+| [matching-bound-wraps](bug-matching-bound-wraps.md) | Beyond billions of edges of the greatest weight, `upper_bound` could have been below the optimum |
 | [storm-rounds](bug-storm-rounds.md) | Deleting a thousand pairs took two thousand rounds |
 
 | connectors and the chart | |
 |---|---|
 | [aborted-result-stays](bug-aborted-result-stays.md) | After a kill of to-kafka, consumers without read_committed had a carrier twice for good |
 | [advanced-slot-unnoticed](bug-advanced-slot-unnoticed.md) | On Postgres from before August 2025, from-postgres ran on past a slot that somebody had advanced |
+| [alteration-streamed-before-it-shows](bug-alteration-streamed-before-it-shows.md) | From-postgres saved edges that the table never had, if one transaction altered it and wrote to it |
+| [altered-table-starves-the-feed](bug-altered-table-starves-the-feed.md) | From-postgres applied nothing for as long as its table was altered more often than it could be audited. **Fixed in part** |
 | [audit-waits-for-strangers](bug-audit-waits-for-strangers.md) | From-postgres stood still, and said nothing, while a transaction on another table was open |
+| [change-older-than-publication](bug-change-older-than-publication.md) | From-postgres never began if it made its publication during a transaction, and the slot was there already |
 | [changes-that-keep-the-checksum](bug-changes-that-keep-the-checksum.md) | From-postgres had wrong edges or weights after changes that leave the checksum as it was |
 | [chart-loses-rejects](bug-chart-loses-rejects.md) | Under the chart, a connector's file of rejects went with its pod |
 | [chart-zones-change](bug-chart-zones-change.md) | A change of the chart's zones gave every pod a new volume |
 | [copy-undoes-an-unseen-commit](bug-copy-undoes-an-unseen-commit.md) | From-postgres brought a deleted edge back when it copied a table again |
 | [debezium-delete-compacted](bug-debezium-delete-compacted.md) | From-kafka missed a delete of Debezium's that compaction had replaced by its tombstone |
+| [debezium-ends-only-in-the-key](bug-debezium-ends-only-in-the-key.md) | From-kafka set a delete of Debezium's aside, and kept its edge, though the key had both ends |
 | [debezium-update-compacted](bug-debezium-update-compacted.md) | From-kafka kept an old edge when compaction had discarded Debezium's change to it. **Fixed in part** |
 | [debezium-update-keeps-old-edge](bug-debezium-update-keeps-old-edge.md) | An update of Debezium's without its old row left the old edge in the graph |
 | [exchanged-or-unlogged-rows](bug-exchanged-or-unlogged-rows.md) | From-postgres missed what a table did while it was unlogged, and the weights of a partition that was exchanged |
@@ -135,6 +142,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [keys-move-to-new-partitions](bug-keys-move-to-new-partitions.md) | After partitions were added to its topic, to-kafka left old pairs in it |
 | [lost-slot-remedy](bug-lost-slot-remedy.md) | The remedy that from-postgres named for a lost slot never worked |
 | [marker-taken-for-a-delete](bug-marker-taken-for-a-delete.md) | From-kafka stopped for good at a transaction's marker, after a long absence |
+| [new-partition-taken-for-gone](bug-new-partition-taken-for-gone.md) | From-postgres now and then copied a whole table again after a partition was made and filled in one transaction |
 | [overtaken-insert-comes-back](bug-overtaken-insert-comes-back.md) | After a restart on a full cluster, from-kafka brought back an edge that it had deleted |
 | [partitions-come-and-go](bug-partitions-come-and-go.md) | A partition that was dropped left its edges in the graph, and one that was attached brought none |
 | [partitions-lose-deletes](bug-partitions-lose-deletes.md) | A partitioned table lost every delete, after the statement that from-postgres had named |
@@ -145,11 +153,14 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [read-back-before-markers](bug-read-back-before-markers.md) | After a slow write, to-kafka left a withdrawn pair in the committed topic |
 | [replay-ends-restored-claims](bug-replay-ends-restored-claims.md) | After a restore, from-kafka ended the restored claims, and a load was booked twice |
 | [restore-with-slot-made-by-hand](bug-restore-with-slot-made-by-hand.md) | From-postgres kept rows that a restored server had lost, if the slot was then made by hand |
+| [result-table-replaced](bug-result-table-replaced.md) | To-postgres left its table without most pairs after that was truncated, or restored from a dump |
+| [result-topic-made-again-while-busy](bug-result-topic-made-again-while-busy.md) | To-kafka left a topic without its older pairs if that was made again while results were written |
 | [rewritten-column](bug-rewritten-column.md) | From-postgres kept the old edges and weights after `ALTER COLUMN … USING` |
 | [standby-stops-vacuum](bug-standby-stops-vacuum.md) | A to-postgres that stood by stopped VACUUM in the whole database, and ended when Postgres restarted |
 | [table-replaced-unnoticed](bug-table-replaced-unnoticed.md) | A table that was swapped, made again or taken out of its publication went unnoticed |
 | [tests-share-a-port](bug-tests-share-a-port.md) | A connector's test failed now and then with "Address already in use" |
 | [topic-made-again](bug-topic-made-again.md) | After its topic was made again, from-kafka stopped, was started again, and skipped records |
+| [traded-names](bug-traded-names.md) | From-postgres kept wrong edges and weights after two columns, or two tables, had traded names for a while |
 | [two-phase-slot](bug-two-phase-slot.md) | From-postgres stood still at a prepared transaction, if its slot had been made for two phases |
 | [unchanged-value-taken-for-null](bug-unchanged-value-taken-for-null.md) | From-postgres deleted an edge when another column of a wide row was updated |
 | [unique-index-remade](bug-unique-index-remade.md) | From-postgres lost an edge that had two rows while its unique index was away |
@@ -160,18 +171,24 @@ the row says otherwise. What is still open is in [the README's known issues](../
 |---|---|
 | [a-drain-under-load-is-refused](bug-a-drain-under-load-is-refused.md) | A drain under a moderate load was refused, although the graph fitted |
 | [backup-hangs-when-idle](bug-backup-hangs-when-idle.md) | A backup hung for five minutes and failed, on a healthy and idle cluster |
+| [backup-is-outrun-by-a-full-log](bug-backup-is-outrun-by-a-full-log.md) | Heavy writes kept a backup over a slow link from ever ending, once the log was half full. **Fixed in part** |
 | [backup-is-outrun-by-the-log](bug-backup-is-outrun-by-the-log.md) | A cluster that was written to faster than a backup's link could carry gave no backup. **Fixed in part** |
+| [backup-is-silent-about-lost-positions](bug-backup-is-silent-about-lost-positions.md) | A backup of a named batch left out its sources' positions without a word. **Only a warning** |
 | [backup-lacks-a-new-graph](bug-backup-lacks-a-new-graph.md) | A backup of all graphs lacked one that existed at its batch |
+| [backup-lacks-acknowledged-updates](bug-backup-lacks-acknowledged-updates.md) | A backup that was taken straight after a load lacked most of it, and said that all was well |
 | [booking-not-released](bug-booking-not-released.md) | A `booking` block that failed could leave its pair held |
 | [closed-pipe](bug-closed-pipe.md) | `demo | head` left five nodes running, and a refused claim could exit with 0 |
+| [columns-in-capitals](bug-columns-in-capitals.md) | Columns that were named in capitals were saved in the wrong places |
 | [copied-folder](bug-copied-folder.md) | `load --dir A` saved its rows in a copy of that folder |
 | [down-after-a-move](bug-down-after-a-move.md) | `down` ended with 0, and the nodes went on running |
+| [full-backup-without-its-layouts](bug-full-backup-without-its-layouts.md) | A nearly full backup does not fit an equal cluster if its graphs cannot be put where they were. **Open** |
 | [full-cluster-does-not-fit-its-equal](bug-full-cluster-does-not-fit-its-equal.md) | The backup of a nearly full cluster with several graphs did not fit an equal one. **Fixed in part** |
 | [given-up-restore-keeps-the-room](bug-given-up-restore-keeps-the-room.md) | After a restore that was given up, an empty cluster said that it was full |
 | [hubs-do-not-restore](bug-hubs-do-not-restore.md) | A backup with large hubs did not restore into an equal cluster |
 | [load-changes-updates](bug-load-changes-updates.md) | `load` dropped the weights of lines of updates, and made claims of releases |
 | [load-swapped-columns](bug-load-swapped-columns.md) | `load` saved carriers as loads from a file headed `right,left` |
 | [local-stops-another-cluster](bug-local-stops-another-cluster.md) | `roundhouse.local(folder=)` stopped a running cluster that was not its own |
+| [long-placing-is-refused](bug-long-placing-is-refused.md) | From about 600 cells up, a restore never put a full cluster's graphs where they were |
 | [manual-restore-is-refused](bug-manual-restore-is-refused.md) | Under manual batches, a full cluster's backup did not fit its equal |
 | [python-drops-weights](bug-python-drops-weights.md) | Python saved weights of 1 in a graph that had just been made again with weights |
 | [python-fork](bug-python-fork.md) | A forked Python process was told that its write was saved, and it was not |
@@ -185,30 +202,38 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [restore-deletes-an-edge](bug-restore-deletes-an-edge.md) | A restore into an equal cluster lost an edge, and said that all was well |
 | [restore-drops-saved-updates](bug-restore-drops-saved-updates.md) | `restore` took a cluster with unpublished updates for empty, and dropped them |
 | [restore-drops-the-first-graphs](bug-restore-drops-the-first-graphs.md) | Restoring one graph dropped `compat` and `routes` |
+| [restore-ignores-zones](bug-restore-ignores-zones.md) | A restore could put both twins of a cell into one zone |
 | [restore-of-many-graphs](bug-restore-of-many-graphs.md) | A backup of 256 graphs did not restore, and `--again` failed on a graph that was whole |
 | [slow-backup-never-ends](bug-slow-backup-never-ends.md) | A cluster that was written to gave no backup if the copy took over half a minute |
 | [small-hubs-do-not-restore](bug-small-hubs-do-not-restore.md) | A full cluster's backup did not fit its equal if small hubs met under the new hash |
 | [stable-names-refused](bug-stable-names-refused.md) | Python refused some names that every process spells alike, and gave others a new id |
 | [two-backups-in-one-folder](bug-two-backups-in-one-folder.md) | Two backups into one folder both succeeded, and it did not restore |
+| [two-columns-of-one-name](bug-two-columns-of-one-name.md) | `load` saved the first of two columns that had the same name |
+| [write-while-pandas-is-imported](bug-write-while-pandas-is-imported.md) | A Python write failed with "module 'pandas' has no attribute 'DataFrame'" |
 
 | betweenness, and graphs that fail | |
 |---|---|
 | [a-failing-move-holds-up-others](bug-a-failing-move-holds-up-others.md) | A graph whose move kept failing kept all others from moving, and from being backed up |
 | [a-panic-stops-every-graph](bug-a-panic-stops-every-graph.md) | A job that panicked took every graph down with it, for good |
+| [betweenness-counts-overflow](bug-betweenness-counts-overflow.md) | A cluster with enough memory would have acknowledged a graph of betweenness whose jobs overflow |
 | [betweenness-slow-to-catch-up](bug-betweenness-slow-to-catch-up.md) | After a restart, a betweenness of 800,000 routes took over 90 s to catch up where nodes share cores |
 | [dropped-search-holds-its-node](bug-dropped-search-holds-its-node.md) | After a graph was dropped during a long search, its node started nothing else for minutes |
+| [equal-scores-out-of-order](bug-equal-scores-out-of-order.md) | Vertices with the same exact score were now and then listed with different scores, and not by id |
 | [error-bound-missed](bug-error-bound-missed.md) | A listed score was outside `error_bound` in three or four results of ten |
 | [error-bound-uneven-strata](bug-error-bound-uneven-strata.md) | A contraction's score was outside `error_bound` in three results of ten, where some strata held many more vertices than others |
 | [grid-bound-says-nothing](bug-grid-bound-says-nothing.md) | On a large grid of equal weights, `error_bound` is far above the best score. **Open** |
 | [halted-graph-and-moves](bug-halted-graph-and-moves.md) | A graph whose job kept failing kept all others from spreading |
 | [halted-graph-has-no-backup](bug-halted-graph-has-no-backup.md) | No backup can be taken that includes a graph whose job keeps failing. **Open** |
+| [halted-move-holds-up-a-drain](bug-halted-move-holds-up-a-drain.md) | A drain never ended while a graph on that node had a move that kept failing |
 | [log-node-that-never-started-stops-restart](bug-log-node-that-never-started-stops-restart.md) | After a `replace` whose new node could not start, the next restart never came up |
 | [long-job-fills-the-log](bug-long-job-fills-the-log.md) | While a job of betweenness runs for many minutes, other graphs' writes get 429. **Open** |
 | [mended-graph-waits-for-a-close](bug-mended-graph-waits-for-a-close.md) | Under manual batches, a graph that had halted never published the batches that closed meanwhile |
 | [nearly-full-routes-429](bug-nearly-full-routes-429.md) | Near the end of a load of routes on three nodes, a large insert got 429 for over 90 s |
 | [ordering-loses-a-hub](bug-ordering-loses-a-hub.md) | A legal route graph ended every node that was given one of its cells |
+| [owed-close-is-not-tried-again](bug-owed-close-is-not-tried-again.md) | A mended graph's manual batches stayed unpublished if too many results were readable just then |
 | [restarting-node-stops-betweenness](bug-restarting-node-stops-betweenness.md) | One worker that kept restarting stopped betweenness for as long as it did so |
 | [score-above-one](bug-score-above-one.md) | The hub of a star scored 1.0000017 |
+| [small-graphs-lost-their-samples](bug-small-graphs-lost-their-samples.md) | Grids and small graphs were ranked from up to half as many samples, for a wait that they had never caused. **Fixed in part** |
 | [two-long-jobs-hold-up-a-third](bug-two-long-jobs-hold-up-a-third.md) | Two long jobs on a node held up every other graph of betweenness or degree |
 
 | the gateway and keys | |
@@ -217,10 +242,12 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [bytes-behind-the-last-request](bug-bytes-behind-the-last-request.md) | A request with a line break too many got a reset in place of its answer |
 | [dns-rebinding](bug-dns-rebinding.md) | A web page could read and drop the graphs of a cluster without tokens |
 | [empty-writes-take-reads-turns](bug-empty-writes-take-reads-turns.md) | A flood of requests that only move a source took a gateway past its budget for requests, and held up its reads |
+| [gateway-without-a-server](bug-gateway-without-a-server.md) | A gateway reset every connection for good, said nothing, and the cluster was healthy |
 | [healthz-fails-on-takeover](bug-healthz-fails-on-takeover.md) | `/healthz` failed on nodes that had long caught up |
 | [keys-leaves-a-bad-file](bug-keys-leaves-a-bad-file.md) | `keys` succeeded, and no gateway would start with its files |
 | [leader-calls-memory](bug-leader-calls-memory.md) | 1,500 reads of a graph's sources took an empty leader over its cap |
-| [new-gateway-without-a-certificate](bug-new-gateway-without-a-certificate.md) | With keys, `replace` succeeded, and no client could use the new gateway. **Only a warning** |
+| [new-gateway-without-a-certificate](bug-new-gateway-without-a-certificate.md) | With keys, `replace` succeeded, and no client could use the new gateway. **Open** |
+| [no-thread-ends-the-node](bug-no-thread-ends-the-node.md) | A machine that was out of threads for a moment lost all its nodes |
 | [open-files](bug-open-files.md) | Idle clients took the log's file descriptors, and writes stopped |
 | [placeholder-host](bug-placeholder-host.md) | A program that wrote `Host: x` got 403 for every request |
 | [readable-data](bug-readable-data.md) | Every user of the machine could read the data, and with it the secret seed |
@@ -235,9 +262,15 @@ the row says otherwise. What is still open is in [the README's known issues](../
 |---|---|
 | [a-move-after-a-forced-recovery-never-ends](bug-a-move-after-a-forced-recovery-never-ends.md) | A move that began just after a forced recovery could never end |
 | [absent-node-never-finds-new-leader](bug-absent-node-never-finds-new-leader.md) | A worker that was paused during a `replace` stayed silent for good |
+| [adopted-checkpoint-takes-unknown-room](bug-adopted-checkpoint-takes-unknown-room.md) | Right after a forced recovery, a full cluster took inserts for which it had no room. **Fixed in part** |
+| [adopted-graph-is-taken-for-empty](bug-adopted-graph-is-taken-for-empty.md) | After a forced recovery, a drain moved a full graph to cells that could not hold it |
+| [adoption-leaves-sources-behind](bug-adoption-leaves-sources-behind.md) | After a forced recovery, a connector applied records that its graph already had. **Fixed in part** |
+| [adoption-panics-in-the-ledger](bug-adoption-panics-in-the-ledger.md) | A forced recovery could make every log node panic at every start |
 | [checkpoints-given-up-after-a-failed-read](bug-checkpoints-given-up-after-a-failed-read.md) | Sound checkpoints were given up for good after reads had failed |
 | [configuration-goes-back](bug-configuration-goes-back.md) | After a loss of power, the configuration was as before `force-recovery` |
 | [damaged-checkpoint-counts-on](bug-damaged-checkpoint-counts-on.md) | A node that had sent a damaged checkpoint went on counting as its replica |
+| [damaged-checkpoint-displaces-a-sound-one](bug-damaged-checkpoint-displaces-a-sound-one.md) | A forced recovery gave up a sound checkpoint for a later one that was damaged, and so lost the whole graph |
+| [drained-worker-returns-to-the-board](bug-drained-worker-returns-to-the-board.md) | After a forced recovery, a worker that had been drained was silent for ever |
 | [emptied-majority-goes-back](bug-emptied-majority-goes-back.md) | With most of the log's disks emptied, the cluster went back, said healthy, and gave old batch numbers other results |
 | [emptied-segment-unnoticed](bug-emptied-segment-unnoticed.md) | An emptied segment of the log went unnoticed for over a minute |
 | [export-adopted-as-checkpoint](bug-export-adopted-as-checkpoint.md) | A forced recovery took a fresh export for a checkpoint, and the graph never published again |
@@ -262,9 +295,15 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [old-cut-over-a-running-node](bug-old-cut-over-a-running-node.md) | An old copy written over one running node after another lost everything, while the cluster stayed healthy |
 | [old-majority-goes-back](bug-old-majority-goes-back.md) | With most of the log's disks put back from old copies, the cluster went back and used batch numbers again. **Fixed in part** |
 | [recovered-graph-never-publishes](bug-recovered-graph-never-publishes.md) | After a forced recovery, a graph that had been moved or dropped took writes and never published |
+| [recovery-forgets-a-new-graph](bug-recovery-forgets-a-new-graph.md) | A forced recovery deleted a graph that was newer than the surviving log |
+| [recovery-ignores-later-checkpoints](bug-recovery-ignores-later-checkpoints.md) | A forced recovery threw away whole checkpoints, and with them acknowledged updates |
 | [recovery-in-a-move-by-disk](bug-recovery-in-a-move-by-disk.md) | A forced recovery in the middle of a move by way of the disks lost the whole graph |
+| [recovery-waits-for-an-unreadable-note](bug-recovery-waits-for-an-unreadable-note.md) | A forced recovery waited for ever for a node that was running |
 | [retired-nodes-found-a-second-log](bug-retired-nodes-found-a-second-log.md) | Two replaced log nodes that booted again founded a second log with a wiped one |
 | [second-recovery-old-disk](bug-second-recovery-old-disk.md) | After a second forced recovery, one old disk aborted both sound nodes |
+| [second-recovery-shows-other-pairs](bug-second-recovery-shows-other-pairs.md) | After two forced recoveries, one batch had two results |
+| [uncommitted-entry-hides-a-checkpoint](bug-uncommitted-entry-hides-a-checkpoint.md) | A forced recovery can miss a graph's checkpoint if the log ends in a move or a creation that was never committed. **Open** |
+| [uncommitted-move-adopts-another-graph](bug-uncommitted-move-adopts-another-graph.md) | After a forced recovery, a graph could get another graph's edges, or none |
 
 | moves, growth and room | |
 |---|---|
@@ -285,6 +324,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [false-507-that-passes-by-itself](bug-false-507-that-passes-by-itself.md) | A nearly full cluster answered 507, and later took the same insert though nothing was deleted |
 | [first-node-waits-for-one-that-never-started](bug-first-node-waits-for-one-that-never-started.md) | After an `add` whose new node never started, a cluster of one did not come up again. **Fixed in part** |
 | [first-node-with-an-old-file](bug-first-node-with-an-old-file.md) | The first node of a grown cluster started a second log, with an old file and an old disk. **Fixed in part** |
+| [full-after-add-says-wait](bug-full-after-add-says-wait.md) | After `add`, a full cluster answered 429 for a minute, and blamed a fault that there was not |
 | [full-without-a-warning](bug-full-without-a-warning.md) | The status said that the cluster was full, and had no warning |
 | [graph-moved-onto-a-lost-node](bug-graph-moved-onto-a-lost-node.md) | With one worker or one zone lost, a growing graph stopped publishing for good |
 | [graphs-that-fit-are-refused](bug-graphs-that-fit-are-refused.md) | `up --memory` and `drain` refused graphs that fit, and a fourth node gave a full cluster no room |
@@ -313,13 +353,18 @@ the row says otherwise. What is still open is in [the README's known issues](../
 |---|---|
 | [507-advises-useless-memory](bug-507-advises-useless-memory.md) | The 507 advised more memory to a graph that could not use it |
 | [all-checkpoints-fetched-at-once](bug-all-checkpoints-fetched-at-once.md) | A node with an empty disk fetched all its checkpoints at once, in memory that no budget had |
+| [busy-graphs-use-up-results](bug-busy-graphs-use-up-results.md) | With many busy graphs on small nodes, all results stopped for half a minute or more |
 | [capacities-leave-holes](bug-capacities-leave-holes.md) | A node of 256 MiB passed its cap after many capacities had been set back to 1 |
+| [code-returns-between-looks](bug-code-returns-between-looks.md) | Busy nodes of 24 MiB peaked at 27 with a heap of 16 |
 | [copies-of-the-ledger-pass-the-cap](bug-copies-of-the-ledger-pass-the-cap.md) | With many producers, three nodes of 24 MiB peaked at 27 |
 | [follower-never-catches-up](bug-follower-never-catches-up.md) | A log node with an empty disk never caught up: "the log's state is too large to send" |
 | [larger-nodes-pass-their-cap](bug-larger-nodes-pass-their-cap.md) | A plain load took a node of 448 MiB to 478, and deletes and a refill took one of 256 to 295 |
+| [ledger-has-no-share](bug-ledger-has-no-share.md) | With a large ledger and busy gateways, three nodes of 24 MiB peaked at 25.8. **Fixed in part** |
 | [ledger-passes-cap](bug-ledger-passes-cap.md) | Under manual batches the log's nodes passed their cap, although every graph was empty. **Fixed in part** |
 | [message-larger-than-a-frame](bug-message-larger-than-a-frame.md) | A message between cells of over 6 MiB would have stopped its graph for ever |
 | [quiet-graph-keeps-its-history](bug-quiet-graph-keeps-its-history.md) | A graph with no edges kept 283 MiB of files and a checkpoint of 201 MiB |
+| [quiet-graphs-keep-room-for-results](bug-quiet-graphs-keep-room-for-results.md) | A gateway's memory grew with every graph that had ever been busy |
+| [second-ledger-while-loading](bug-second-ledger-while-loading.md) | A log node that caught up from another's state held the ledger three times |
 | [smallest-nodes-pass-cap](bug-smallest-nodes-pass-cap.md) | Nodes of 24 and 32 MiB passed their caps, even with a graph of 100 edges |
 | [steady-stream-passes-cap](bug-steady-stream-passes-cap.md) | A steady stream and two abandoned downloads took a node of 64 MiB past its cap |
 | [temporary-files-unchecked](bug-temporary-files-unchecked.md) | A byte that changed in a gateway's temporary file would have been saved as another edge |
@@ -336,6 +381,8 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [long-position](bug-long-position.md) | A source's position of 4,096 bytes got 431 |
 | [refused-but-applied](bug-refused-but-applied.md) | A write that was reported as refused was applied, and the client then got 409 for every write |
 | [release-behind-a-killed-claim](bug-release-behind-a-killed-claim.md) | `release` said that a pair was free, and it stayed booked for good |
+| [release-by-an-older-client](bug-release-by-an-older-client.md) | A Python client that had been writing for a while released a pair, and it stayed booked |
+| [releases-starve-a-slow-writer](bug-releases-starve-a-slow-writer.md) | A writer on a slow link saved nothing for as long as others were releasing pairs |
 | [repeat-not-remembered](bug-repeat-not-remembered.md) | A producer could be forgotten minutes after its last request |
 | [repeat-refused](bug-repeat-refused.md) | The repeat of an applied write got 400 once the name had another definition |
 | [repeated-claim-without-a-receipt](bug-repeated-claim-without-a-receipt.md) | The repeat of a claim on a dropped graph was answered without `Roundhouse-Receipt` |
@@ -344,6 +391,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [resume-other-graph](bug-resume-other-graph.md) | A subscriber kept the pairs of a graph that had been dropped and made again |
 | [resumed-too-late](bug-resumed-too-late.md) | A write that was resumed after more than an hour could be applied twice, or be called refused |
 | [rust-read-before-a-claim](bug-rust-read-before-a-claim.md) | In Rust, a read could be older than the outcome of a claim that the client had just been given |
+| [slow-release-ends-a-later-claim](bug-slow-release-ends-a-later-claim.md) | One release ended two claims, and another owner was granted a pair that was booked |
 | [source-denied](bug-source-denied.md) | A gateway that had been paused denied a source that was acknowledged |
 | [source-fills-manual-batch](bug-source-fills-manual-batch.md) | A source that only moved its position could leave a manual batch no room for its updates |
 | [source-manual-batch](bug-source-manual-batch.md) | A manual batch was full at 32,768 updates when a source moved between them |
