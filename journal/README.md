@@ -142,8 +142,11 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [keys-move-to-new-partitions](bug-keys-move-to-new-partitions.md) | After partitions were added to its topic, to-kafka left old pairs in it |
 | [lost-slot-remedy](bug-lost-slot-remedy.md) | The remedy that from-postgres named for a lost slot never worked |
 | [marker-taken-for-a-delete](bug-marker-taken-for-a-delete.md) | From-kafka stopped for good at a transaction's marker, after a long absence |
+| [migration-waits-for-the-connector](bug-migration-waits-for-the-connector.md) | A migration hung for good, with the table locked, if the server had made from-postgres its synchronous standby |
 | [new-partition-taken-for-gone](bug-new-partition-taken-for-gone.md) | From-postgres now and then copied a whole table again after a partition was made and filled in one transaction |
+| [one-graphs-gap-stops-all](bug-one-graphs-gap-stops-all.md) | From-kafka stopped every graph of a topic for good when one of them met a gap |
 | [overtaken-insert-comes-back](bug-overtaken-insert-comes-back.md) | After a restart on a full cluster, from-kafka brought back an edge that it had deleted |
+| [partition-moves-during-an-audit](bug-partition-moves-during-an-audit.md) | From-postgres could keep a wrong edge, or lack one, if a partition moved a second time during an audit |
 | [partitions-come-and-go](bug-partitions-come-and-go.md) | A partition that was dropped left its edges in the graph, and one that was attached brought none |
 | [partitions-lose-deletes](bug-partitions-lose-deletes.md) | A partitioned table lost every delete, after the statement that from-postgres had named |
 | [postgres-13](bug-postgres-13.md) | from-postgres did not work with PostgreSQL 13, which the documents promise |
@@ -342,6 +345,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [restart-before-a-replacement-is-redone](bug-restart-before-a-replacement-is-redone.md) | Soon after a forced recovery, a restart waited for a node that had left |
 | [room-back-a-batch-late](bug-room-back-a-batch-late.md) | The room of deletes came back a batch late if the batch also had inserts |
 | [rough-warning-advises-nodes](bug-rough-warning-advises-nodes.md) | The warning of a rough betweenness advised more nodes, where they would not have helped |
+| [too-few-batches-amid-faults](bug-too-few-batches-amid-faults.md) | A test of to-kafka failed on a busy machine, though nothing was wrong |
 | [twins-full-early](bug-twins-full-early.md) | Three nodes with twins were full at 428,000 edges, and not 500,000 |
 | [twins-full-early-after-growing](bug-twins-full-early-after-growing.md) | Three nodes with twins did not hold 500,000 edges if the cluster had begun with another size |
 | [unreadable-pin-hides-a-copy](bug-unreadable-pin-hides-a-copy.md) | A damaged file of a stopped cell could keep its node from serving that batch's pairs |
