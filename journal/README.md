@@ -142,7 +142,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [keys-move-to-new-partitions](bug-keys-move-to-new-partitions.md) | After partitions were added to its topic, to-kafka left old pairs in it |
 | [lost-slot-remedy](bug-lost-slot-remedy.md) | The remedy that from-postgres named for a lost slot never worked |
 | [marker-taken-for-a-delete](bug-marker-taken-for-a-delete.md) | From-kafka stopped for good at a transaction's marker, after a long absence |
-| [migration-waits-for-the-connector](bug-migration-waits-for-the-connector.md) | A migration hung for good, with the table locked, if the server had made from-postgres its synchronous standby |
+| [migration-waits-for-the-connector](bug-migration-waits-for-the-connector.md) | A migration hung for good, with the table locked, if the server had made from-postgres its synchronous standby. **Fixed in part** |
 | [new-partition-taken-for-gone](bug-new-partition-taken-for-gone.md) | From-postgres now and then copied a whole table again after a partition was made and filled in one transaction |
 | [one-graphs-gap-stops-all](bug-one-graphs-gap-stops-all.md) | From-kafka stopped every graph of a topic for good when one of them met a gap |
 | [overtaken-insert-comes-back](bug-overtaken-insert-comes-back.md) | After a restart on a full cluster, from-kafka brought back an edge that it had deleted |

@@ -13,4 +13,4 @@ Under manual batches it is a client's next close that gets the checkpoints.
 once a newer checkpoint is stable it is out of reach, as the documents say.
 
 **Test.** `test_and_although_the_log_has_no_room_to_wait_for_it` in `python/tests/test_whole_backups.py`, and
-`a_backup_gets_checkpoints_at_its_batch_although_some_graph_always_has_one_pending` in `crates/sim/tests/graphs.rs`.
+`a_backup_gets_checkpoints_at_its_batch_although_some_graph_always_has_one_pending` in `crates/sim/tests/graphs.rs`. There `so_it_does_if_those_stay_pending_for_long` is expected to fail.

@@ -138,8 +138,19 @@ fn the_checkpoints_of_many_graphs_become_stable_together() {
 
 #[test]
 fn a_backup_gets_checkpoints_at_its_batch_although_some_graph_always_has_one_pending() {
+    order_checkpoints_of_busy_graphs(100);
+}
+
+/// Expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "some graph still needs its log"]
+fn so_it_does_if_those_stay_pending_for_long() {
+    order_checkpoints_of_busy_graphs(2500);
+}
+
+fn order_checkpoints_of_busy_graphs(round_delay_ms: u64) {
     for manual_batches in [false, true] {
-        let busy = Cluster { checkpoint_every_bytes: Some(1), round_delay_ms: 100, ..Cluster::of_size(3) };
+        let busy = Cluster { checkpoint_every_bytes: Some(1), round_delay_ms, ..Cluster::of_size(3) };
         let mut sim = Simulation::start(&Cluster { manual_batches, ..busy }, 1);
         sim.hold_batch_open();
         sim.await_health();
@@ -169,6 +180,6 @@ fn a_backup_gets_checkpoints_at_its_batch_although_some_graph_always_has_one_pen
             sim.run_for(SECOND / 8);
             backups.poll()
         });
-        assert_eq!(missed.flatten(), Some(Vec::new()), "manual: {manual_batches}");
+        assert_eq!(missed.flatten(), Some(Vec::new()), "some graph still needs its log; manual: {manual_batches}");
     }
 }

@@ -171,6 +171,24 @@ def test_a_partition_that_moves_again_during_an_audit(
     assert cluster.saved_updates() == saved_count
 
 
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="see the README's known issues")
+def test_nor_does_it_if_there_is_no_other_standby(cluster: Cluster, postgres: Postgres, connect: Connect) -> None:
+    postgres.sql(f"{EDGES}; {rows(1, 1)}")
+    postgres.administer("ALTER ROLE ALL SET synchronous_commit = local")
+    postgres.administer("ALTER SYSTEM SET synchronous_standby_names = roundhouse")
+    postgres.restart()
+    connect(cluster, *feeding(postgres))
+    await_slot(postgres)
+    with ThreadPoolExecutor() as pool:
+        migration = f"SET synchronous_commit = on; ALTER TABLE edges ADD note text; {rows(2, 1)}"
+        commit = pool.submit(postgres.sql, migration)
+        try:
+            commit.result(timeout=8)
+        finally:
+            cancel = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
+            eventually("the commit to be cancelled", lambda: postgres.sql(cancel) is not None and commit.done())
+
+
 ROLLING = f"""{EDGES} PARTITION BY RANGE (src);
     CREATE TABLE low PARTITION OF edges FOR VALUES FROM (0) TO (100);
     CREATE TABLE rest PARTITION OF edges DEFAULT; {rows(1, 1)}"""
