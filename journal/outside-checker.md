@@ -116,6 +116,44 @@ with no result in their last 10 s.
 
 ## What the campaigns found
 
+### Seed 85
+
+`full --nodes 1 --seed 8565 -- --memory 24MiB` failed on `1839575c`, with "the cluster stayed full". Its record shows 20,000 inserts saved 0.7 s after 20,000 deletes.
+They were the ones that had been refused, and were in doubt because the client had hung up on one attempt. So the producer sent them again first, and the story
+then asked for room for 20,000 more, which no delete had made. It now counts a write that was in doubt, if its receipt is later than that of a first delete.
+As before, one write of that size has to be saved once deletes have begun. The rest of that campaign is in [promises.md](../docs/promises.md#last-result).
+
+### Seeds 81 and 83
+
+Someone who had written none of the engine made these runs, all of release builds. They had eight cores, with one to six runs at a time.
+**None showed a lost update, a wrong result, or a claim that was granted, kept or refused wrongly.**
+
+| commit | runs | passed |
+|---|---|---|
+| `47e8b2a` | the whole of `campaign --seed 81`, which then had 98 runs | **95** |
+| `47e8b2a` | the four newest stories: `stragglers`, `failed-syncs`, `full-disks` and `power-cuts` | 12 of 12 |
+| `3d188f30`, `79b4cea6` | some that bear on the mends, and the three that had failed, with their own seeds | 16 of 16 |
+| `10d8e5c3` | 86 of the 108 runs of `campaign --seed 83`, beside CI: all but 14 on 16 nodes or more, and eight long ones | **86** |
+
+| run that failed on `47e8b2a` | what was broken | since |
+|---|---|---|
+| `chaos --nodes 3 --seconds 60 --seed 8106 -- --twins on --round-delay 150ms` | P8: a graph of one cell did not catch up under load | [mended](bug-lone-cell-never-catches-up.md) |
+| `chaos --nodes 16 --seconds 40 --worlds 800000 --seed 8143 -- --checkpoint-every 1MiB` | P8's 90 s, waiting for betweenness. A build took some of its cores for a few seconds | [mended](bug-betweenness-slow-to-catch-up.md): it heals in 21 s |
+| `repeat --nodes 16 --seconds 16 --worlds 800000 --seed 8138 -- --checkpoint-every 1MiB` | the same, with the eight cores to itself | mended with it |
+
+On `47e8b2a` most of the crowd's requests got 403 for their `Host`, so `crowd` and `cornered` proved less there. They passed again on `3d188f30`, which serves them.
+`power-cuts` fails on a program whose syncs do nothing, and the plain races of `stragglers` fail on `c43bc34`. The 110 runs on `47e8b2a` had:
+
+| saved writes | reads | claims | steps of the nemesis | changes of grid |
+|--:|--:|--:|--:|--:|
+| 1,661,790 | 1,013,717 | 79,083 | 4,913 | 136 |
+
+**A second recorder and judge,** which are not part of the project, made 42 runs on the same commits. They add sources, `explain`, imports, writes that race with
+drops, and failing writes, renames and opens. Some also ran the Python client, the commands and all four connectors under the faults, with and without keys.
+One run failed: [`release` left a killed command's claim in force](bug-release-behind-a-killed-claim.md). Probes by hand found that
+[`/healthz` failed on a node that took over work](bug-healthz-fails-on-takeover.md), and that a loss of power could undo `force-recovery`'s change to its file.
+All three are mended, and were tried again.
+
 ### Seed 71
 
 Someone who had written none of the engine ran `campaign --seed 71` run by run while the known bugs were being mended, so on three commits:
@@ -402,7 +440,6 @@ rounds went from 13 to 10.
 | A full table of producers may take 2.5 MiB, not 2, and `throng` has 50 s, not 30 (726b3ae, b0607aa) | Stricter: both are for 110,000 producers, not 40,000 | |
 | The storms' `scattered` graph is drawn anew (9e10a64) | As strict, and the grids and counts are stricter | The old graph passes on all the new grids |
 | Waves get 16 times the traffic, and need a bound below 0.25, not 1 (709354d) | Another workload, on which the bound says something. None now covers the bound with under 20 samples | |
-| `full` counts as room the 20,000 inserts that were in doubt, if they are saved after the first delete | As strict: one such write has to be saved after the deletes, as before. By chance it asked for two | `full --nodes 1 --seed 8565 -- --memory 24MiB` had failed on `1839575c`, though its record shows such a write saved 0.7 s after the deletes |
 
 ## By hand
 
