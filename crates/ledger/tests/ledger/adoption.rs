@@ -124,7 +124,8 @@ fn nor_one_that_was_pending_when_it_began() {
 fn nor_one_whose_result_the_log_has_missed() {
     let mut bench = checkpointed(false);
     (0..2).for_each(|_| _ = bench.run(false, [MIB, 0]));
-    let closed = bench.commit(Command::Close(Closing { saving: vec![MATCHING], ..Closing::default() }));
+    let closed =
+        bench.commit(Command::Close(Closing { saving: vec![MATCHING], is_for_backup: true, ..Closing::default() }));
     assert_eq!((closed, regrid(&mut bench, MIB)), (Answer::Closed(Ok(LOST_BATCH)), Answer::Noted));
     let part = bench.ledger.board().measures[&MATCHING].clone();
     let (measure, _) = recover(&mut bench, MATCHING, part);

@@ -128,8 +128,9 @@ fn a_position_that_was_never_committed_does_not_get_ahead_of_an_adopted_checkpoi
         advance(&mut bench, "1");
         bench.run(false, [MIB, 0]);
         advance(&mut bench, "2");
-        let closing = Closing { saving: vec![MATCHING], ..Closing::default() };
+        let closing = Closing { saving: vec![MATCHING], is_for_backup: true, ..Closing::default() };
         let Answer::Closed(Ok(batch)) = bench.commit(Command::Close(closing)) else { panic!() };
+        assert_eq!(bench.ledger.board().measures[&MATCHING].pending, Some(batch));
         advance(&mut bench, "3");
         bench.commit(Command::Adopt(MATCHING, batch, Some(Positions::from([("s".into(), noted.into())]))));
         bench.commit(Command::Begin(1));
