@@ -301,6 +301,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [recovery-forgets-a-new-graph](bug-recovery-forgets-a-new-graph.md) | A forced recovery deleted a graph that was newer than the surviving log |
 | [recovery-ignores-later-checkpoints](bug-recovery-ignores-later-checkpoints.md) | A forced recovery threw away whole checkpoints, and with them acknowledged updates |
 | [recovery-in-a-move-by-disk](bug-recovery-in-a-move-by-disk.md) | A forced recovery in the middle of a move by way of the disks lost the whole graph |
+| [recovery-keeps-what-was-given-up](bug-recovery-keeps-what-was-given-up.md) | A forced recovery kept updates that only the nodes named as lost had saved |
 | [recovery-waits-for-an-unreadable-note](bug-recovery-waits-for-an-unreadable-note.md) | A forced recovery waited for ever for a node that was running |
 | [retired-nodes-found-a-second-log](bug-retired-nodes-found-a-second-log.md) | Two replaced log nodes that booted again founded a second log with a wiped one |
 | [second-recovery-old-disk](bug-second-recovery-old-disk.md) | After a second forced recovery, one old disk aborted both sound nodes |

@@ -20,7 +20,7 @@ use crate::{Command, Duty, Ledger, Task};
 #[derive(Default)]
 pub struct Remains {
     files: BTreeSet<Holding>,
-    /// Those among them of which some copy has passed its check.
+    /// Those among them of which some copy has passed its check, on a node that was not named as lost.
     sound_files: BTreeSet<Holding>,
     layouts: BTreeMap<MeasureId, MeasureBoard>,
     exports: BTreeSet<(MeasureId, Batch)>,
@@ -40,6 +40,12 @@ impl Remains {
                 self.layouts.insert(noted.measure, noted.part);
             }
         }
+    }
+
+    /// Takes in that of a worker which was named as lost. The operator has given up what only such nodes have, so like damaged
+    /// files, its own serve only a graph that could not go on otherwise.
+    pub fn add_given_up(&mut self, inventory: Inventory) {
+        self.add(Inventory { damaged: inventory.checkpoints.clone(), ..inventory });
     }
 
     /// The sound checkpoints of all layouts that are noted.

@@ -146,7 +146,10 @@ impl LogNode {
             }
             checking.extend(answer.as_ref().filter(|it| it.is_checking).map(|_| node.0));
             joins.extend(answer.as_ref().and_then(|_| self.lost_join(node)));
-            remains.add(answer.unwrap_or_default());
+            match answer.unwrap_or_default() {
+                inventory if cluster.generation.lost.contains(&node) => remains.add_given_up(inventory),
+                inventory => remains.add(inventory),
+            }
         }
         if !joins.is_empty() {
             return joins;

@@ -131,13 +131,6 @@ fn after_a_second_recovery_a_disk_with_the_first_lost_history_gives_that_up() {
             sim.run_for(Duration::from_secs(2));
         }
         let old_disk = sim.machines.world.disk(a).copy();
-        // With their checkpoints, nothing would be lost.
-        for node in [a, b] {
-            sim.machines.world.kill(node);
-            let mut files = sim.machines.world.disk(node).copy();
-            files.0.retain(|name, _| !name.ends_with(".checkpoint"));
-            sim.machines.world.disk(node).restore(&files);
-        }
         sim.machines.force_recovery(&[a, b]);
         sim.machines.start_all();
         sim.await_health();

@@ -21,7 +21,6 @@ pub fn damage(disk: &Path, older_copy: &Path, damage: Damage) -> Result<()> {
     let seed = match damage {
         Damage::Wipe => return empty(disk),
         Damage::OlderCopy => return copy(older_copy, disk),
-        Damage::LoseCheckpoints => return remove_checkpoints(disk),
         Damage::FlipBytes(seed) | Damage::Truncate(seed) => seed,
     };
     let mut rng = Rng::with_seed(seed);
@@ -41,11 +40,6 @@ pub fn damage(disk: &Path, older_copy: &Path, damage: Damage) -> Result<()> {
         }
     }
     Ok(())
-}
-
-fn remove_checkpoints(disk: &Path) -> Result<()> {
-    let paths = files(disk)?.into_iter().map(|(path, _)| path);
-    Ok(paths.filter(|path| path.extension().is_some_and(|it| it == "checkpoint")).try_for_each(fs::remove_file)?)
 }
 
 fn empty(folder: &Path) -> Result<()> {

@@ -126,8 +126,6 @@ pub enum Damage {
     FlipBytes(u64),
     /// Files cut short at places drawn from this seed.
     Truncate(u64),
-    /// Its checkpoints removed, and its log left.
-    LoseCheckpoints,
 }
 
 /// Which packets a cut drops.

@@ -9,7 +9,7 @@ use crate::record::{At, Damage, Graph, NodeId, Route, Step};
 const DOOMED_WRITES: usize = 10;
 
 /// After a calm load, a minority of the log dies. The majority saves some more, and is then given up: one of it loses
-/// its disk, and the rest return with their logs. The load then goes on, in chaos.
+/// its disk, and the rest return with theirs. The load then goes on, in chaos.
 pub fn forced(stage: &mut Stage) -> Result<()> {
     give_up_majority(stage)?;
     stage.tell_under_load(faults::chaos)
@@ -44,8 +44,6 @@ fn give_up_majority(stage: &mut Stage) -> Result<[NodeId; 2]> {
     let all = Vec::from_iter(0..layout.nodes);
     let force = Step::Force { lost: lost.to_vec(), since_us };
     stage.perform(&[Step::Kill(all.clone()), Step::CopyDisk(lost[1])])?;
-    // The graphs would go on from these, and so keep the doomed writes.
-    stage.perform(&Vec::from_iter(lost[1..].iter().map(|&node| Step::Damage(node, Damage::LoseCheckpoints))))?;
     stage.perform(&[Step::Damage(lost[0], Damage::Wipe), force, Step::Start(all)])?;
     session.set_gateways(stage.cluster.gateways());
     session.rewind(kept);

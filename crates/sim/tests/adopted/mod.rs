@@ -57,6 +57,17 @@ fn a_graph_that_the_log_has_no_checkpoint_of_goes_on_from_a_later_one() {
     }
 }
 
+/// The other two lose their logs. They are not named as lost, which would give up their checkpoints too.
+fn recover_without_the_other_logs(sim: &mut Simulation) {
+    for node in [1, 2].map(NodeId) {
+        let mut files = sim.machines.world.disk(node).copy();
+        files.0.retain(|name, _| !name.starts_with("log-"));
+        sim.machines.world.disk(node).restore(&files);
+    }
+    sim.machines.force_recovery(&[]);
+    sim.machines.start_all();
+}
+
 /// The survivor's whole disk is old, so it still has the checkpoint that its log names.
 #[test]
 fn so_does_one_whose_old_checkpoint_is_still_there() {
@@ -66,8 +77,7 @@ fn so_does_one_whose_old_checkpoint_is_still_there() {
     load(&mut sim, "compat", 100);
     sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.cut_power(node));
     sim.machines.world.disk(KEPT).restore(&old_disk);
-    sim.machines.force_recovery(&[1, 2].map(NodeId));
-    sim.machines.start_all();
+    recover_without_the_other_logs(&mut sim);
     assert_eq!(load(&mut sim, "compat", 200), 300);
 }
 
@@ -86,8 +96,7 @@ fn a_later_checkpoint_displaces_a_sound_one_only_if_it_has_a_sound_copy() {
             files.0.iter_mut().filter(|(name, _)| name.ends_with(".checkpoint")).for_each(|(_, bytes)| bytes[50] ^= 1);
             sim.machines.world.disk(node).restore(&files);
         }
-        sim.machines.force_recovery(&[1, 2].map(NodeId));
-        sim.machines.start_all();
+        recover_without_the_other_logs(&mut sim);
         assert_eq!(load(&mut sim, "compat", 200), edges);
     }
 }
