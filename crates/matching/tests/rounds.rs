@@ -194,7 +194,7 @@ fn exchanges_after_losing_contracts(shape: (u16, u16), count: u64, is_fleet: boo
     grid.run(&Vec::from_iter((0..count).map(|i| Update::delete(i, other + i)))).exchanges
 }
 
-/// The brief names 30 rounds as a failure. The report of a result is one more than these exchanges.
+/// At 150 ms a round, 30 rounds miss the deadline by far. The report of a result is one more than these exchanges.
 #[test]
 fn deleting_thousands_of_pairs_in_a_market_or_beside_a_full_fleet_takes_under_thirty_rounds() {
     for shape in [(1, 1), (1, 3), (17, 17)] {
