@@ -13,6 +13,9 @@ reservations. Betweenness, whose jobs are long, may go without a count if a fres
 **Cost.** A new call, `CountFor`. Each count holds up a graph's jobs for a pass over a cell's edges, and there are up to twelve for a
 layout. Under a heavy load the updates on their way can put a move off until the graph is full. A graph that must move
 gives all updates but claims 429 until its cells have caught up: without that, a drain never ended under 100,000 updates a second at 150 ms.
+A full graph may also end with less room. The guess was high, and so made it keep its old, smaller working memory. The count finds that it can afford the new grid's.
+Three full nodes of 32 MiB that grow to six hold 435,000 to 440,000 sparse edges at 95db7b2d, and held 485,000 to 490,000 at c43bc34.
+If the graph moves while it is small, both hold 420,000.
 
 **Test.** `crates/sim/tests/moves/room.rs`: `hubs_of_degrees_never_meet_in_a_cell_that_cannot_hold_them` and the three after it.
 `a_moved_graph_fits_its_forecast_and_nearly_fills_it` holds the matching's count against the allocator, and
