@@ -16,12 +16,22 @@ use crate::needs::Depth;
 use crate::track::Track;
 use crate::{Command, Duty, Ledger, Task};
 
+/// How far a checkpoint can be relied on, the least first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Grade {
+    /// It has failed its check. That makes it the last resort, as the fault may have been the read's.
+    Damaged,
+    /// It needs a node that was named as lost. The operator has given up what only such nodes have, so it serves only a graph
+    /// that could not go on otherwise.
+    GivenUp,
+    Sound,
+}
+
 /// What the workers' disks hold together.
 #[derive(Default)]
 pub struct Remains {
-    files: BTreeSet<Holding>,
-    /// Those among them of which some copy has passed its check, on a node that was not named as lost.
-    sound_files: BTreeSet<Holding>,
+    /// Each file, as its best copy is.
+    files: BTreeMap<Holding, Grade>,
     layouts: BTreeMap<MeasureId, MeasureBoard>,
     exports: BTreeSet<(MeasureId, Batch)>,
     positions: BTreeMap<(MeasureId, Batch), Positions>,
@@ -29,10 +39,25 @@ pub struct Remains {
 
 impl Remains {
     /// Takes in one worker's.
-    pub fn add(&mut self, Inventory { checkpoints, exports, layouts, positions, damaged, .. }: Inventory) {
+    pub fn add(&mut self, inventory: Inventory) {
+        self.add_as(Grade::Sound, inventory);
+    }
+
+    /// Takes in that of a worker which was named as lost.
+    pub fn add_given_up(&mut self, inventory: Inventory) {
+        self.add_as(Grade::GivenUp, inventory);
+    }
+
+    fn add_as(
+        &mut self,
+        if_intact: Grade,
+        Inventory { checkpoints, exports, layouts, positions, damaged, .. }: Inventory,
+    ) {
         self.positions.extend(positions.into_iter().map(|(it, positions)| ((it.measure, it.batch), positions)));
-        self.sound_files.extend(checkpoints.iter().filter(|it| !damaged.contains(it)));
-        self.files.extend(checkpoints);
+        for file in checkpoints {
+            let grade = if damaged.contains(&file) { Grade::Damaged } else { if_intact };
+            self.files.entry(file).and_modify(|best| *best = grade.max(*best)).or_insert(grade);
+        }
         self.exports.extend(exports.iter().map(|it| (it.measure, it.batch)));
         for noted in layouts.into_iter().flatten() {
             // An old layout that has been stopped has no runners left to go by.
@@ -42,15 +67,9 @@ impl Remains {
         }
     }
 
-    /// Takes in that of a worker which was named as lost. The operator has given up what only such nodes have, so like damaged
-    /// files, its own serve only a graph that could not go on otherwise.
-    pub fn add_given_up(&mut self, inventory: Inventory) {
-        self.add(Inventory { damaged: inventory.checkpoints.clone(), ..inventory });
-    }
-
     /// The sound checkpoints of all layouts that are noted.
     pub(crate) fn noted_checkpoints(&self) -> impl Iterator<Item = (Batch, MeasureId, &MeasureBoard)> {
-        let firsts = self.files.iter().filter(|it| it.cell == CellId(0));
+        let firsts = self.files.keys().filter(|it| it.cell == CellId(0));
         let noted = firsts.filter_map(|it| Some((it.batch, it.measure, self.layouts.get(&it.measure)?)));
         noted.filter(|&(batch, id, part)| self.is_sound(id, part, batch) && !self.exports.contains(&(id, batch)))
     }
@@ -60,18 +79,19 @@ impl Remains {
         self.positions.get(&(measure, batch)).cloned()
     }
 
+    /// That of a checkpoint's worst file, or none if one is missing.
+    fn grade(&self, measure: MeasureId, part: &MeasureBoard, batch: Batch) -> Option<Grade> {
+        let cells = (0..).map(CellId).take(part.graph.layout.setup.grid.cell_count());
+        cells.map(|cell| self.files.get(&Holding { measure, cell, batch }).copied()).min().flatten()
+    }
+
     fn is_whole(&self, measure: MeasureId, part: &MeasureBoard, batch: Batch) -> bool {
-        files_of(measure, part, batch).all(|file| self.files.contains(&file))
+        self.grade(measure, part, batch).is_some()
     }
 
     fn is_sound(&self, measure: MeasureId, part: &MeasureBoard, batch: Batch) -> bool {
-        files_of(measure, part, batch).all(|file| self.sound_files.contains(&file))
+        self.grade(measure, part, batch) == Some(Grade::Sound)
     }
-}
-
-fn files_of(measure: MeasureId, part: &MeasureBoard, batch: Batch) -> impl Iterator<Item = Holding> {
-    let cells = (0..).map(CellId).take(part.graph.layout.setup.grid.cell_count());
-    cells.map(move |cell| Holding { measure, cell, batch })
 }
 
 /// Whether two entries are of one graph. Numbers do not tell: the last entries of a log may never have been committed, and the
@@ -82,17 +102,19 @@ pub(crate) fn is_same_graph(one: &GraphEntry, other: &GraphEntry) -> bool {
 }
 
 impl Ledger {
-    /// The entries that each graph needs whose stable checkpoint is not whole among the `remains`, or which has a sound one there
-    /// with more than this log has.
+    /// The entries that each graph needs whose stable checkpoint is not whole among the `remains`, or is damaged while another
+    /// is not, or which has a sound one there with more than this log has.
     pub fn adoptions(&self, remains: &Remains) -> Vec<Command> {
         let mut plans = Vec::from_iter(self.graphs().filter_map(|measure| {
             let (oldest, best) = (self.oldest_layout(measure), self.best_checkpoint(measure, remains));
             let part = &self.board().measures[&oldest];
-            let has_own = !part.has_checkpoint() || remains.is_whole(oldest, part, part.stable.batch);
-            let has_more = best.is_some_and(|(batch, layout, part)| {
-                !self.track(measure).has_job(batch) && remains.is_sound(layout, part, batch)
-            });
-            (!has_own || has_more).then_some((best, measure))
+            let own =
+                if part.has_checkpoint() { remains.grade(oldest, part, part.stable.batch) } else { Some(Grade::Sound) };
+            let is_better = |(batch, layout, part)| {
+                let has_more = !self.track(measure).has_job(batch) && remains.is_sound(layout, part, batch);
+                has_more || (own == Some(Grade::Damaged) && remains.grade(layout, part, batch) > own)
+            };
+            (own.is_none() || best.is_some_and(is_better)).then_some((best, measure))
         }));
         // Layouts enter the catalogue in the order of their numbers.
         plans.sort_by_key(|&(best, _)| best.map(|(_, layout, _)| layout));
@@ -130,9 +152,7 @@ impl Ledger {
         layout == measure && part.graph.layout == self.board().measures[&measure].graph.layout
     }
 
-    /// The newest whole checkpoint that the graph under `measure` could go on from, and its layout.
-    ///
-    /// One that has failed its check is the last resort, as the fault may have been the read's.
+    /// The newest whole checkpoint of the best grade that the graph under `measure` could go on from, and its layout.
     fn best_checkpoint<'a>(
         &'a self,
         measure: MeasureId,
@@ -144,7 +164,7 @@ impl Ledger {
         let layouts =
             layouts.filter(|(_, part)| is_same_graph(&part.graph, &parts[&measure].graph) && !part.runners.is_empty());
         let checkpoints = layouts.flat_map(|(&layout, part)| {
-            let firsts = remains.files.iter().filter(move |it| (it.measure, it.cell) == (layout, CellId(0)));
+            let firsts = remains.files.keys().filter(move |it| (it.measure, it.cell) == (layout, CellId(0)));
             firsts.map(move |it| (it.batch, layout, part))
         });
         let is_usable = |&(batch, layout, part): &(Batch, MeasureId, &MeasureBoard)| {
@@ -156,7 +176,7 @@ impl Ledger {
         };
         checkpoints
             .filter(is_usable)
-            .max_by_key(|&(batch, layout, part)| (remains.is_sound(layout, part, batch), batch, layout))
+            .max_by_key(|&(batch, layout, part)| (remains.grade(layout, part, batch), batch, layout))
     }
 
     /// The test for a lost batch also turns an entry away that comes late, after the generation has begun.

@@ -91,14 +91,44 @@ fn a_later_checkpoint_displaces_a_sound_one_only_if_it_has_a_sound_copy() {
         load(&mut sim, "compat", 100);
         sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.cut_power(node));
         sim.machines.world.disk(KEPT).restore(&old_disk);
-        for node in damaged.iter().copied().map(NodeId) {
-            let mut files = sim.machines.world.disk(node).copy();
-            files.0.iter_mut().filter(|(name, _)| name.ends_with(".checkpoint")).for_each(|(_, bytes)| bytes[50] ^= 1);
-            sim.machines.world.disk(node).restore(&files);
-        }
+        damaged.iter().for_each(|&node| damage_checkpoints(&mut sim, NodeId(node)));
         recover_without_the_other_logs(&mut sim);
         assert_eq!(load(&mut sim, "compat", 200), edges);
     }
+}
+
+fn damage_checkpoints(sim: &mut Simulation, node: NodeId) {
+    let mut files = sim.machines.world.disk(node).copy();
+    files.0.iter_mut().filter(|(name, _)| name.ends_with(".checkpoint")).for_each(|(_, bytes)| bytes[50] ^= 1);
+    sim.machines.world.disk(node).restore(&files);
+}
+
+/// Node 1 has the only checkpoint that can be loaded. The survivor has a later one, or the one that its log names.
+fn recover_with_damage(has_later: bool) {
+    let mut sim = start(Cluster::of_size(3));
+    load(&mut sim, "compat", 0);
+    let (old_disk, old_log) = (sim.machines.world.disk(KEPT).copy(), log_of(&mut sim, KEPT));
+    load(&mut sim, "compat", 100);
+    let middle_disk = sim.machines.world.disk(NodeId(1)).copy();
+    load(&mut sim, "compat", 200);
+    sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.cut_power(node));
+    sim.machines.world.disk(NodeId(1)).restore(&middle_disk);
+    if !has_later {
+        sim.machines.world.disk(KEPT).restore(&old_disk);
+    }
+    [KEPT, NodeId(2)].into_iter().for_each(|node| damage_checkpoints(&mut sim, node));
+    recover_from(&mut sim, KEPT, old_log);
+    assert_eq!(load(&mut sim, "compat", 300), 300);
+}
+
+#[test]
+fn an_intact_checkpoint_on_a_node_that_was_given_up_comes_before_a_later_damaged_one() {
+    recover_with_damage(true);
+}
+
+#[test]
+fn and_before_the_logs_own_if_that_is_damaged() {
+    recover_with_damage(false);
 }
 
 #[test]
