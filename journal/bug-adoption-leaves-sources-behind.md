@@ -5,22 +5,20 @@ second time. The graph went through states that the source never had, and an old
 
 **Cause.** Positions are in the log and edges are in the checkpoints. A recovery from an older log took each from another time.
 
-**Fix.** The ledger keeps the positions as of each graph's latest checkpoint. The keepers of the first cell ask for them and sync them to a file before they fetch that
-checkpoint, and the entry that adopts it brings them back. A move or a late checkpoint of a graph with sources waits until its positions are known.
-That alone left a quarter of a second in which a new checkpoint had no note, and one of nine recoveries of real nodes under load met it. So whoever makes the first cell's file
-now notes them before it gives that its name.
+**Fix.** The positions are part of the first cell's checkpoint, and the entry that adopts it brings them back. The ledger keeps them from the entry that orders a checkpoint,
+also for a layout that is being left. The job says whether there are any, and the copy that makes the file then asks the log nodes. Any of them can answer, with or without a leader.
+The file is never made without them: if none answers for 30 s, it is fetched or replayed, as after a fault of the disk. A move or a late checkpoint of a graph with sources waits until its positions are known.
+A recovery waits, and names the file, if it needs a checkpoint whose positions no node can read.
 
-**Still open.** It tries only once, for a second, since a fault in the note must not stop the log from being cut. So a checkpoint lacks it if the log loses its leader for good
-just then, if the note cannot be written or read, or if it is the first with a source and the nodes stop before the board says so. The log's positions then stay, which repeats
-records. To rule that out, the positions would have to travel with the job and be part of the checkpoint's file. That has not been tried.
+Two earlier fixes kept them in a note beside the file. A checkpoint lacked that if the log lost its leader just then, if the note could not be written or read, or if it was the first
+with a source. Nor could a missing note be told from a graph without sources, so a deleted source came back.
 
-A review found two ways in which a position could stay *ahead* of its graph, which loses records. The log may end in a request and a close that were never committed,
-and the checkpoint of that batch then lacks the request. So the noted positions also win if the log has others for a batch without a result. And a checkpoint
-of a later generation may come of a shorter log that never had the source. If it has no note, the sources are therefore forgotten. The positions of the last manual batch now
-get its new number too, as a move or a late checkpoint waited for a client's close without them.
+A position could also stay *ahead* of its graph, which loses records. The log may end in a request and a close that were never committed,
+and the checkpoint of that batch then lacks the request. So the checkpoint's positions also win if the log has others for a batch without a result.
+The positions of the last manual batch get its new number too, as a move or a late checkpoint waited for a client's close without them.
 
-**Cost.** For a graph with sources, one call and one sync on three nodes for each checkpoint, and one more copy of the positions in the ledger. The formats of the folder and the wire change.
+**Cost.** One call for each checkpoint of a graph with sources, and for each late one. The ledger has one more copy of the positions, and two while a graph moves with a checkpoint pending.
+A graph's only checkpoint, if its end is destroyed, holds up a forced recovery until the operator removes it. The formats of checkpoints, the ledger and the wire change. That of backups does not.
 
-**Test.** `a_source_goes_on_from_where_the_adopted_checkpoint_ends` and `so_it_does_if_that_is_the_first_checkpoint_after_a_move` in `sim/tests/moves/sources.rs`,
-and there `and_if_all_nodes_stop_just_as_that_is_made`. `and_if_its_positions_could_not_be_noted` is expected to fail.
-The last three in `ledger/tests/ledger/sources.rs`.
+**Test.** All of `sim/tests/moves/sources.rs`, such as `and_if_its_positions_could_not_be_noted` and `and_if_the_log_loses_its_leader_just_before`.
+In `ledger/tests/ledger/sources.rs`, those from `a_position_that_was_never_committed_…` on. `any_order` checks that every checkpoint that is ordered has its positions.

@@ -74,7 +74,7 @@ impl Remains {
         noted.filter(|&(batch, id, part)| self.is_sound(id, part, batch) && !self.exports.contains(&(id, batch)))
     }
 
-    /// Where the sources stood at a checkpoint, if that has been noted.
+    /// Where the sources stood at a checkpoint, if some node can read that in its file.
     pub fn positions(&self, measure: MeasureId, batch: Batch) -> Option<Positions> {
         self.positions.get(&(measure, batch)).cloned()
     }
@@ -269,17 +269,17 @@ impl Ledger {
         self.adopt(to, batch, positions);
     }
 
-    /// Takes the positions that were `noted` for the checkpoint at `batch`, unless this log leads up to just that.
+    /// Takes the positions that are `saved` in the checkpoint at `batch`, unless this log leads up to just that.
     ///
     /// A position that is behind its graph repeats records, but one that is ahead loses them.
-    fn adopt_positions(&mut self, measure: MeasureId, batch: Batch, noted: Option<&Positions>) {
+    fn adopt_positions(&mut self, measure: MeasureId, batch: Batch, saved: Option<&Positions>) {
         let (open_batch, none) = (self.open_batch, Positions::new());
-        // Another generation may have begun before this log's sources did, and nothing is noted for a graph without any.
-        let Some(noted) = noted.or((batch.generation() > open_batch.generation()).then_some(&none)) else { return };
+        let saved = saved.unwrap_or(&none);
         // A close without a result may never have been committed, nor the requests before it.
-        let is_alike = self.track(measure).has_job(batch) && self.positions_at(measure, batch).as_ref() == Some(noted);
+        let logged = self.checkpoint_positions(measure, batch).or_else(|| self.positions_at(measure, batch));
+        let is_alike = self.track(measure).has_job(batch) && logged.as_ref() == Some(saved);
         if batch > self.newest(measure) && !is_alike {
-            self.track_mut(measure).sources.adopt(noted, open_batch);
+            self.track_mut(measure).sources.adopt(saved, open_batch);
         }
     }
 

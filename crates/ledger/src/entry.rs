@@ -51,7 +51,7 @@ pub enum Command {
     Begin(u16),
     /// Before that, has a graph go on from a checkpoint of the lost history, because its stable one is gone.
     ///
-    /// With it come the positions of its sources at that checkpoint, if those were noted.
+    /// With it come the positions of its sources at that checkpoint. The leader commits no entry that lacks them.
     Adopt(MeasureId, Batch, Option<Positions>),
     /// The same for a checkpoint of the second layout, to which the lost history has moved the graph from the first.
     AdoptMoved(MeasureId, MeasureId, Box<MeasureBoard>, Batch, Option<Positions>),

@@ -99,7 +99,10 @@ impl Ledger {
         // They are unknown only if that close had to wait, and then the leader tries again.
         let positions = if has_import { self.positions_after_job(from, since) } else { Some(Positions::new()) };
         let Some(positions) = positions else { return false };
+        // The old cells may still have a checkpoint to make.
+        let left = self.pending(from).map(|_| self.track(from).sources.only_checkpointed());
         let (track, closed_at) = self.track_mut(from).successor(regrid.policy, need, has_import, (from, index), now_ms);
+        self.track_mut(from).sources = left.unwrap_or_default();
         let former_ids = [&old.former_ids[..], &[from]].concat();
         let graph = Arc::new(GraphEntry { layout: regrid.layout, since, former_ids, ..GraphEntry::clone(&old) });
         let part = MeasureBoard::unplaced(graph, Checkpoint { batch: old.created, closed_at });
@@ -151,8 +154,7 @@ impl Ledger {
         let from = self.board().handover_to(refused).expect("it is importing").from;
         track.is_halted = former_ids.iter().filter(|&&id| id > from).count() >= REFUSED_IMPORTS_MAX;
         let graph = Arc::new(GraphEntry { former_ids, ..GraphEntry::clone(&old_part.graph) });
-        let MeasureBoard { pending, has_sources, .. } = old_part;
-        let part = MeasureBoard { pending, has_sources, ..MeasureBoard::unplaced(graph, old_part.stable) };
+        let part = MeasureBoard { pending: old_part.pending, ..MeasureBoard::unplaced(graph, old_part.stable) };
         let duties = self.seats.members.iter().flat_map(|(&node, member)| {
             member.duties.iter().filter(|it| it.measure == refused).map(move |&it| (node, Duty { measure: to, ..it }))
         });

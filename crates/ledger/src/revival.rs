@@ -21,7 +21,7 @@ pub struct Revival {
     pub noted: NotedLayout,
     /// The batch of that.
     pub batch: Batch,
-    /// Where its sources stood then, if that has been noted.
+    /// Where its sources stood then. The leader commits no entry that lacks this.
     pub positions: Option<Positions>,
     /// How a graph of its kind is run, on any grid.
     pub policy: Policy,

@@ -17,7 +17,7 @@ pub(crate) struct Sources {
     latest: BTreeMap<String, Latest>,
     /// Where they stood at the end of the last batch that a backup may ask about.
     noted: Option<(Batch, Positions)>,
-    /// The same for the latest checkpoint. Its keepers note them, for a recovery from a log that ends before it.
+    /// The same for the latest checkpoint. Its first cell writes them into its file, for a recovery from a log that ends before it.
     checkpointed: Option<(Batch, Positions)>,
 }
 
@@ -71,6 +71,15 @@ impl Sources {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.latest.is_empty()
+    }
+
+    /// What a layout keeps of them when its graph moves on.
+    pub fn only_checkpointed(&self) -> Self {
+        Self { checkpointed: self.checkpointed.clone(), ..Self::default() }
+    }
+
     pub fn positions(&self) -> Positions {
         self.latest.iter().map(|(name, latest)| (name.clone(), latest.state.position.clone())).collect()
     }
@@ -96,12 +105,18 @@ impl Ledger {
         }
     }
 
+    /// The positions that belong in the checkpoint of the layout `measure` at `batch`. They are known while that is pending.
+    pub fn checkpoint_positions(&self, measure: MeasureId, batch: Batch) -> Option<Positions> {
+        let (ordered, positions) = self.tracks.get(&measure)?.sources.checkpointed.as_ref()?;
+        (*ordered == batch).then(|| positions.clone())
+    }
+
     /// The positions that go with the graph as the job of `batch` has left it, if they are still known.
     pub(crate) fn positions_after_job(&self, measure: MeasureId, batch: Batch) -> Option<Positions> {
         let track = self.track(measure);
         // A source that has moved without updates may as well have done so before the job.
         let is_unchanged = track.newest_job() == batch && !track.has_updates;
-        if is_unchanged || track.sources.latest.is_empty() {
+        if is_unchanged || track.sources.is_empty() {
             return Some(track.sources.positions());
         }
         self.positions_at(measure, batch)
@@ -109,13 +124,8 @@ impl Ledger {
 
     /// Orders a checkpoint of `measure` after the job of `batch`, when its sources had these `positions`.
     pub(crate) fn order_checkpoint(&mut self, measure: MeasureId, batch: Batch, positions: Positions) {
-        let has_sources = !positions.is_empty();
         self.seats.edit(measure).pending = Some(batch);
-        // An amendment of the board does not carry this.
-        if self.board().measures[&measure].has_sources != has_sources {
-            self.seats.edit_catalogue().entry(measure).and_modify(|part| part.has_sources = has_sources);
-        }
-        self.track_mut(measure).sources.checkpointed = has_sources.then_some((batch, positions));
+        self.track_mut(measure).sources.checkpointed = Some((batch, positions));
     }
 
     /// What the source's history alone says of a request.

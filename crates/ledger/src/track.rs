@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use roundhouse_model::{Batch, MeasureId};
 use roundhouse_plan::Policy;
-use roundhouse_protocol::{Finished, Job, LogIndex, MeasureStatus, Published, Request};
+use roundhouse_protocol::{CheckpointOrder, Finished, Job, LogIndex, MeasureStatus, Published, Request};
 use roundhouse_rounds::{Need, Outcome};
 use serde::{Deserialize, Serialize};
 
@@ -219,7 +219,7 @@ impl Track {
 
     /// Ends the updates of the job for `batch`.
     pub fn close(&mut self, batch: Batch, checkpoint: bool, index: u64, now_ms: u64) {
-        let job = Job { batch, checkpoint_keeping: checkpoint.then(|| self.results.oldest()) };
+        let job = Job { batch, checkpoint: checkpoint.then(|| self.checkpoint_order()) };
         let (opened_ms, saved_updates) = (self.opened_ms.take(), self.saved_updates);
         self.in_flight.push_back(InFlight { job, closed_ms: now_ms, opened_ms, saved_updates });
         self.trail.close(index, job);
@@ -235,6 +235,10 @@ impl Track {
             self.wear = Wear { since: batch, ..Wear::default() };
             self.churned = self.churned.filter(|_| !self.has_expired_history());
         }
+    }
+
+    fn checkpoint_order(&self) -> CheckpointOrder {
+        CheckpointOrder { horizon: self.results.oldest(), has_sources: !self.sources.is_empty() }
     }
 
     /// Publishes the oldest job in flight, if that is the one reported, and returns its result.
@@ -253,7 +257,7 @@ impl Track {
             self.wear.work_ms += timing.ran_ms;
         }
         self.is_unfinished = report.outcome.unfinished;
-        self.needs.settle(&report.outcome, job.checkpoint_keeping.is_some());
+        self.needs.settle(&report.outcome, job.checkpoint.is_some());
         let state_bytes = self.needs.settled_bytes() * self.policy.grid.cell_count() as u64;
         if saved_updates - self.churned_updates >= checkpoint_every_expired_updates(state_bytes) {
             (self.churned, self.churned_updates) = (Some(job.batch), saved_updates);
@@ -300,8 +304,7 @@ impl Track {
         former: (MeasureId, u64),
         now_ms: u64,
     ) -> (Self, LogIndex) {
-        let import =
-            has_import.then(|| Job { batch: self.newest_job(), checkpoint_keeping: Some(self.results.oldest()) });
+        let import = has_import.then(|| Job { batch: self.newest_job(), checkpoint: Some(self.checkpoint_order()) });
         let saved_updates = self.in_flight.back().map_or(self.published_updates, |last| last.saved_updates);
         let in_flight = import.map(|job| InFlight { job, closed_ms: now_ms, opened_ms: None, saved_updates });
         let (trail, start) = self.trail.successor(import, former);

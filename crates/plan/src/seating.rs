@@ -74,7 +74,6 @@ impl Seating {
             relays,
             stable: Checkpoint::default(),
             pending: None,
-            has_sources: false,
             idle_after: None,
         }
     }

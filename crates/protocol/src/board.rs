@@ -86,8 +86,6 @@ pub struct MeasureBoard {
     pub stable: Checkpoint,
     /// The checkpoint that is being made, if any. There is one at a time, and it is never given up.
     pub pending: Option<Batch>,
-    /// Whether the graph had sources when its latest checkpoint was ordered. Keepers then note where they stood.
-    pub has_sources: bool,
     /// Its last job, if it has had neither jobs nor updates for a while. Copies that have finished that ask for nothing more.
     pub idle_after: Option<Batch>,
 }
@@ -97,16 +95,7 @@ impl MeasureBoard {
     pub fn unplaced(graph: Arc<GraphEntry>, stable: Checkpoint) -> Self {
         let grid = graph.layout.setup.grid;
         let (runners, relays) = (vec![Vec::new(); grid.cell_count()], vec![Vec::new(); grid.diagonal_count().into()]);
-        Self {
-            graph,
-            keepers: runners.clone(),
-            runners,
-            relays,
-            stable,
-            pending: None,
-            has_sources: false,
-            idle_after: None,
-        }
+        Self { graph, keepers: runners.clone(), runners, relays, stable, pending: None, idle_after: None }
     }
 
     /// Whether `stable` has files. Until it has, a new copy starts from the empty graph, or from an import.

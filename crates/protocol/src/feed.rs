@@ -64,8 +64,17 @@ pub enum FeedError {
 pub struct Job {
     /// The batch that it publishes. A measure that skips batches has no jobs for them.
     pub batch: Batch,
-    /// If set, every cell writes a checkpoint after the job, and may forget the results before the batch given here.
-    pub checkpoint_keeping: Option<Batch>,
+    /// If set, every cell writes a checkpoint after the job.
+    pub checkpoint: Option<CheckpointOrder>,
+}
+
+/// What the cells must know of the checkpoint that a job ends in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CheckpointOrder {
+    /// They may forget the results before this batch.
+    pub horizon: Batch,
+    /// Whether the graph has sources, so that the first cell must ask for [their positions](crate::CheckpointPositions).
+    pub has_sources: bool,
 }
 
 /// Tells the leader what a job came to. It is sent again until the answer is `true`: the batch is published.

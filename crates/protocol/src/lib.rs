@@ -59,7 +59,7 @@ pub use catalogue::{
 };
 pub use changes::PackedChanges;
 pub use edges::{CellEdges, ReadEdges, Terms};
-pub use feed::{Feed, FeedError, FeedItem, Finished, Follow, Job, LogIndex, Weigh};
+pub use feed::{CheckpointOrder, Feed, FeedError, FeedItem, Finished, Follow, Job, LogIndex, Weigh};
 pub use forward::Forward;
 pub use handover::{CountFor, Handover};
 pub use heartbeat::{Beacon, Bulletin, CellFailure, DatedPulse, Heartbeats, Holders, Pulse};
@@ -69,7 +69,10 @@ pub use news::{Amendment, BoardNews};
 pub use pieces::{ExportPart, FetchExport, FetchPiece, HoldLog, Lease, PartStart, Piece, Recheck};
 pub use read::{Lookup, Newest, Published, Publishing, ReadError, Scan, ScanPage, trim_results};
 pub use roundhouse_host::Vitals;
-pub use sources::{GetSource, ListSources, Positions, PositionsAt, SOURCE_POSITION_BYTES_MAX, SourceState, SourceStep};
+pub use sources::{
+    CheckpointPositions, GetSource, ListSources, Positions, PositionsAt, SOURCE_POSITION_BYTES_MAX, SourceState,
+    SourceStep,
+};
 pub use status::{
     AskWitness, GetStatus, GetVitals, Inventory, ListCheckpoints, MeasureStatus, NotedLayout, Status, Testimony,
 };

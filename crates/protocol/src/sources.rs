@@ -59,3 +59,10 @@ pub type Positions = BTreeMap<String, String>;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PositionsAt(pub MeasureId, pub Batch);
 call!(73, PositionsAt => FromLeader<Option<Positions>>);
+
+/// Asks any log node for the positions that belong in a layout's checkpoint.
+///
+/// All that answer say the same. Each knows them from the entry that orders that checkpoint, until it is stable or needless.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckpointPositions(pub MeasureId, pub Batch);
+call!(74, CheckpointPositions => Option<Positions>);

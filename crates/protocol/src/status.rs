@@ -63,7 +63,7 @@ pub struct Inventory {
     pub is_checking: bool,
     /// What it has noted about some of them, unless that cannot be read.
     pub layouts: Option<Vec<NotedLayout>>,
-    /// Where the graph's sources stood at some of them.
+    /// Where the graph's sources stood, from each file of a first cell in which that can be read.
     pub positions: Vec<(Holding, Positions)>,
 }
 

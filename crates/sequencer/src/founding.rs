@@ -177,7 +177,30 @@ impl LogNode {
                  remove that file and so give up the checkpoints that only it explains"
             ),
         });
-        adoptions.into_iter().chain([Command::Begin(cluster.generation.number)]).filter(|_| !must_wait).collect()
+        if must_wait || self.lacks_positions(&adoptions) {
+            return Vec::new();
+        }
+        adoptions.into_iter().chain([Command::Begin(cluster.generation.number)]).collect()
+    }
+
+    /// Whether one of the `adoptions` must wait, as it is unknown which of its sources' records the graph would have.
+    ///
+    /// The file is then damaged or unreadable on every node. But that may be the read's fault, and pass.
+    fn lacks_positions(&self, adoptions: &[Command]) -> bool {
+        let unread = adoptions.iter().find_map(|command| match command {
+            Command::Adopt(layout, batch, None) | Command::AdoptMoved(_, layout, _, batch, None) => {
+                Some((*layout, *batch))
+            }
+            Command::Revive(it) if it.positions.is_none() => Some((it.noted.measure, it.batch)),
+            _ => None,
+        });
+        self.inquiry.lock().obstacle = unread.map(|(layout, batch)| {
+            format!(
+                "the forced recovery is waiting, as no node can read the end of its file `{layout}-0-{batch}.*.checkpoint`: \
+                 mend its disk, or remove that file and so give up that checkpoint"
+            )
+        });
+        unread.is_some()
     }
 
     fn revival(&self, remains: &Remains, noted: NotedLayout, batch: Batch) -> Option<Command> {

@@ -1,9 +1,9 @@
-//! Telling the gateways where sources have got to.
+//! Telling gateways, backups and cells where sources have got to.
 
 use std::sync::Arc;
 
 use roundhouse_ledger::Ledger;
-use roundhouse_protocol::{FromLeader, GetSource, ListSources, PositionsAt};
+use roundhouse_protocol::{CheckpointPositions, FromLeader, GetSource, ListSources, Positions, PositionsAt};
 
 use crate::log_node::{LogNode, ask_again};
 
@@ -20,6 +20,19 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
     log_node.serve_rare(ask_again, move |PositionsAt(measure, batch)| {
         read_confirmed(server.clone(), move |ledger| ledger.positions_at(measure, batch))
     });
+    let server = log_node.clone();
+    log_node.serve_rare(|| None, move |call| checkpoint_positions(server.clone(), call));
+}
+
+async fn checkpoint_positions(
+    log_node: Arc<LogNode>,
+    CheckpointPositions(measure, batch): CheckpointPositions,
+) -> Option<Positions> {
+    // Until it has recovered, this node's ledger may be of a history that was given up, or of another cluster.
+    let is_recovered = log_node.status.borrow().is_recovered;
+    log_node.read(|ledger| {
+        ledger.checkpoint_positions(measure, batch).filter(|_| is_recovered && log_node.is_current(ledger))
+    })
 }
 
 /// A deposed leader would name an old position, whose records the source may have discarded since.

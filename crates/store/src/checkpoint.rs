@@ -1,8 +1,10 @@
 //! A cell and its history, between two jobs, in one file.
 //!
-//! The file is a label, the cell, the history, where the history starts, and a CRC-32 of all that. It has the history as
-//! well as the cell so that old results stay readable without keeping the log back to the oldest of them. Every copy of a
-//! cell writes the same bytes, so a checkpoint can be fetched from any node that has it.
+//! The file is a label, the cell, the history, the positions of the graph's sources, a footer, and a CRC-32 of all that. It
+//! has the history as well as the cell so that old results stay readable without keeping the log back to the oldest of them.
+//! Every copy of a cell writes the same bytes, so a checkpoint can be fetched from any node that has it.
+//!
+//! Only the first cell's file has any positions. They are for a forced recovery whose log ends before the checkpoint.
 
 use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::ops::Range;
@@ -10,16 +12,42 @@ use std::sync::Arc;
 
 use roundhouse_host::{Disk, File, FileReader, FileWriter};
 use roundhouse_model::{Batch, CellId, MeasureId};
-use roundhouse_protocol::Holding;
+use roundhouse_protocol::{Holding, Positions};
 use roundhouse_rounds::{Cell, Measure};
+use serde::{Deserialize, Serialize};
 
 use crate::{History, Results, damaged};
 
-const FORMAT: &str = "roundhouse checkpoint 3";
+const FORMAT: &str = "roundhouse checkpoint 4";
 const SUFFIX: &str = ".checkpoint";
 const BUFFER_BYTES: usize = 96 << 10;
 pub(crate) const CHECKSUM_BYTES: u64 = 4;
-const OFFSET_BYTES: u64 = 8;
+const FOOTER_BYTES: u64 = 16;
+/// No more is read, so that a damaged length cannot take a node past its cap. The ledger holds about half of this.
+const POSITIONS_BYTES_MAX: u32 = 1 << 20;
+
+/// Where the parts of a file are. Its numbers are little-endian.
+#[derive(Serialize, Deserialize)]
+struct Footer {
+    positions_bytes: [u8; 4],
+    /// Of the label and the positions, so that they can be read without the rest.
+    positions_checksum: [u8; 4],
+    /// It comes last, as that tells a checkpoint from an [export](crate::export::is_export).
+    history_start: [u8; 8],
+}
+
+impl Footer {
+    /// The footer of `file`, and where the positions are.
+    fn read(file: &dyn File, which: Holding) -> io::Result<(Self, Range<u64>)> {
+        let (mut bytes, error) = ([0; FOOTER_BYTES as usize], || damaged(&name(which)));
+        let end = file.len_bytes()?.checked_sub(FOOTER_BYTES + CHECKSUM_BYTES).ok_or_else(error)?;
+        file.read_at(end, &mut bytes)?;
+        let footer: Self = postcard::from_bytes(&bytes).map_err(|_| error())?;
+        let len_bytes = Some(u32::from_le_bytes(footer.positions_bytes)).filter(|&it| it <= POSITIONS_BYTES_MAX);
+        let start = len_bytes.and_then(|len_bytes| end.checked_sub(len_bytes.into())).ok_or_else(error)?;
+        Ok((footer, start..end))
+    }
+}
 
 /// The name of a checkpoint's file.
 pub fn name(which: Holding) -> String {
@@ -39,6 +67,7 @@ pub fn parse_name(name: &str) -> Option<Holding> {
 /// The history's results never change, so the cell can go on to its next job while they are written.
 pub struct Draft {
     out: Summing<FileWriter>,
+    which: Holding,
     results: Results,
 }
 
@@ -48,7 +77,7 @@ impl Draft {
         let mut out = BufWriter::with_capacity(BUFFER_BYTES, Summing::new(FileWriter(file)));
         out.write_all(label(which).as_bytes())?;
         cell.save(&mut out)?;
-        Ok(Self { out: out.into_inner()?, results: history.results() })
+        Ok(Self { out: out.into_inner()?, which, results: history.results() })
     }
 
     /// About how long the finished file will be.
@@ -57,11 +86,18 @@ impl Draft {
     }
 
     /// Writes the rest, and returns the file, which is not synced.
-    pub fn finish(self) -> io::Result<Arc<dyn File>> {
+    pub fn finish(self, positions: &Positions) -> io::Result<Arc<dyn File>> {
         let history_start = self.out.len_bytes;
         let mut out = BufWriter::with_capacity(BUFFER_BYTES, self.out);
         self.results.save(&mut out)?;
-        out.write_all(&history_start.to_le_bytes())?;
+        let positions = postcard::to_stdvec(positions).map_err(io::Error::other)?;
+        let footer = Footer {
+            positions_bytes: (positions.len() as u32).to_le_bytes(),
+            positions_checksum: positions_checksum(self.which, &positions),
+            history_start: history_start.to_le_bytes(),
+        };
+        out.write_all(&positions)?;
+        out.write_all(&postcard::to_stdvec(&footer).map_err(io::Error::other)?)?;
         out.into_inner()?.seal()
     }
 }
@@ -94,15 +130,30 @@ pub fn read(
 ) -> io::Result<(Box<dyn Cell>, History)> {
     // First, because a damaged length could make the cell allocate past the node's cap.
     verify(file, which)?;
-    let (start, end) = (label(which).len() as u64, file.len_bytes()? - CHECKSUM_BYTES - OFFSET_BYTES);
-    let mut history_start = [0; OFFSET_BYTES as usize];
-    file.read_at(end, &mut history_start)?;
-    let history_start = u64::from_le_bytes(history_start);
+    let (footer, positions) = Footer::read(&**file, which)?;
+    let (start, history_start, end) =
+        (label(which).len() as u64, u64::from_le_bytes(footer.history_start), positions.start);
     if !(start..end).contains(&history_start) {
         return Err(damaged(&name(which)));
     }
     let history = History::load(disk, which.batch, &mut stretch(file, history_start..end))?;
     Ok((measure.load_cell(which.cell, &mut stretch(file, start..history_start))?, history))
+}
+
+/// Where the graph's sources stood at a checkpoint of its first cell. Damage to the rest of `file` does not matter.
+pub fn read_positions(file: &dyn File, which: Holding) -> io::Result<Positions> {
+    let (footer, place) = Footer::read(file, which)?;
+    let mut bytes = vec![0; (place.end - place.start) as usize];
+    file.read_at(place.start, &mut bytes)?;
+    let is_sound = positions_checksum(which, &bytes) == footer.positions_checksum;
+    is_sound.then(|| postcard::from_bytes(&bytes).ok()).flatten().ok_or_else(|| damaged(&name(which)))
+}
+
+fn positions_checksum(which: Holding, positions: &[u8]) -> [u8; 4] {
+    let mut sum = crc32fast::Hasher::new();
+    sum.update(label(which).as_bytes());
+    sum.update(positions);
+    sum.finalize().to_le_bytes()
 }
 
 pub(crate) fn label(which: Holding) -> String {

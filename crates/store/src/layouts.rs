@@ -1,15 +1,13 @@
-//! The files in which a node notes the layouts that its checkpoints belong to, and where the graphs' sources stood at them.
-//! Only a forced recovery uses these.
+//! The file in which a node notes the layouts that its checkpoints belong to. Only a forced recovery uses it.
 
 use std::io;
 
 use roundhouse_host::{Disk, is_damage};
-use roundhouse_protocol::{Holding, NotedLayout, Positions};
+use roundhouse_protocol::NotedLayout;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 const LAYOUTS: &str = "layouts";
-const POSITIONS: &str = "positions";
 
 /// Replaces the notes of layouts.
 ///
@@ -25,27 +23,6 @@ pub fn write(disk: &dyn Disk, history: u64, layouts: &[NotedLayout]) -> io::Resu
 /// The layouts that have been noted.
 pub fn read(disk: &dyn Disk, history: u64) -> io::Result<Vec<NotedLayout>> {
     read_note(disk, LAYOUTS, history)
-}
-
-/// Notes the sources' `positions` at the checkpoint `which`. Of the earlier notes, it keeps those that are `is_needed`.
-pub fn add_positions(
-    disk: &dyn Disk,
-    history: u64,
-    (which, positions): (Holding, Positions),
-    is_needed: impl Fn(Holding) -> bool,
-) -> io::Result<()> {
-    let mut notes = read_positions(disk, history)?;
-    if notes.iter().any(|(old, noted)| (*old, noted) == (which, &positions)) {
-        return Ok(());
-    }
-    notes.retain(|&(old, _)| old != which && is_needed(old));
-    notes.push((which, positions));
-    write_note(disk, POSITIONS, history, &notes)
-}
-
-/// The positions that have been noted.
-pub fn read_positions(disk: &dyn Disk, history: u64) -> io::Result<Vec<(Holding, Positions)>> {
-    read_note(disk, POSITIONS, history)
 }
 
 /// Replaces a file, so that a crash leaves the old one or the new one.

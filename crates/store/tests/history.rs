@@ -65,7 +65,7 @@ fn assert_reads_right(results: &Results, maps: &[Map], since: usize, batch: usiz
 
 fn saved(disk: &Arc<dyn Disk>, history: &History, batch: usize) -> (Arc<dyn File>, Vec<u8>) {
     let draft = checkpoint::Draft::begin(disk.scratch().unwrap(), at(batch), &*measure().new_cell(CellId(0)), history);
-    let file = draft.unwrap().finish().unwrap();
+    let file = draft.unwrap().finish(&Default::default()).unwrap();
     let mut bytes = vec![0; file.len_bytes().unwrap() as usize];
     file.read_at(0, &mut bytes).unwrap();
     (file, bytes)

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use roundhouse_host::{Crew, contain_panic};
 use roundhouse_model::{Batch, CellId, Round, Update};
-use roundhouse_protocol::{Finished, Holding, Job, Letter, Page, Sender, Stage, Stamp};
+use roundhouse_protocol::{CheckpointOrder, Finished, Holding, Job, Letter, Page, Sender, Stage, Stamp};
 use roundhouse_rounds::{Cell, EdgeSource, Moment, Outcome, Step};
 use roundhouse_store::{DiskScratch, History, UndoLog, checkpoint, record_edge};
 use tokio::time::Instant;
@@ -109,8 +109,8 @@ pub(crate) async fn run(
                 .await;
         }
         // A checkpoint may also be ordered after its job has run. This is then the replay that makes it.
-        if job.checkpoint_keeping.is_some() || shared.with_board(handle.measure, |it| it.pending) == Some(job.batch) {
-            copy.write_checkpoint(job.batch).await;
+        if job.checkpoint.is_some() || shared.with_board(handle.measure, |it| it.pending) == Some(job.batch) {
+            copy.write_checkpoint(job).await;
         }
         handle.reach(job.batch);
         after = job.batch;
@@ -218,8 +218,8 @@ impl RunningCell<'_> {
                     state.apply(&page);
                     state.is_within_job = true;
                     state.cell.use_scratch(scratch.clone());
-                    match job.checkpoint_keeping.filter(|_| job.batch == handle.graph.since) {
-                        Some(horizon) => state.history.begin_again(horizon, job.batch),
+                    match job.checkpoint.filter(|_| job.batch == handle.graph.since) {
+                        Some(order) => state.history.begin_again(order.horizon, job.batch),
                         None => state.history.begin(job.batch),
                     }
                     let State { cell, history, .. } = state;
@@ -253,14 +253,18 @@ impl RunningCell<'_> {
     }
 
     /// Writes the cell to the page cache now, and the rest later. A failure is mended by [`checkpoints::keep`].
-    async fn write_checkpoint(&self, batch: Batch) {
-        let which = Holding { measure: self.handle.measure, cell: self.id, batch };
+    async fn write_checkpoint(&self, job: Job) {
+        let which = Holding { measure: self.handle.measure, cell: self.id, batch: job.batch };
+        // The job says nothing of a checkpoint that was ordered after it.
+        let has_positions = self.id == CellId(0) && job.checkpoint.is_none_or(|order| order.has_sources);
         let Some(claim) = self.shared.checkpoint_files.claim(which) else { return };
         let written = self.compute(move |state| {
             checkpoint::Draft::begin(claim.create()?, which, &*state.cell, &state.history).map(|draft| (claim, draft))
         });
         match written.await {
-            Ok((claim, draft)) => drop(tokio::spawn(checkpoints::finish_in_turn(self.shared.clone(), claim, draft))),
+            Ok((claim, draft)) => {
+                drop(tokio::spawn(checkpoints::finish_in_turn(self.shared.clone(), claim, draft, has_positions)))
+            }
             Err(error) => self.shared.ailments.note_disk_error("writing a checkpoint", &error),
         }
     }
@@ -284,7 +288,7 @@ impl State {
         self.is_within_job = false;
         self.history.commit()?;
         self.undo.as_mut().map_or(Ok(()), |undo| undo.commit(job.batch))?;
-        if let Some(horizon) = job.checkpoint_keeping {
+        if let Some(CheckpointOrder { horizon, .. }) = job.checkpoint {
             self.history.forget_before(horizon)?;
             self.undo.iter_mut().for_each(|undo| undo.forget_before(horizon));
             handle.outbox.seal();

@@ -51,8 +51,6 @@ pub(crate) struct Shared {
     pub(crate) early_bytes: EarlyBytes,
     /// Held by the one lone cell whose replay may fetch many pages in a call.
     pub(crate) large_fetch: tokio::sync::Mutex<()>,
-    /// Held while the note of the sources' positions is replaced.
-    pub(crate) noting: tokio::sync::Mutex<()>,
     pub(crate) ailments: Ailments,
 }
 
@@ -71,7 +69,6 @@ impl Shared {
             detours: Detours::default(),
             early_bytes: EarlyBytes::default(),
             large_fetch: Default::default(),
-            noting: Default::default(),
             ailments: Ailments::default(),
             host,
             log,

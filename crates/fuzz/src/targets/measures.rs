@@ -104,7 +104,7 @@ pub(super) fn checkpoints(id: MeasureId) -> Target {
     history.commit().expect("the disk works");
     let sample = |job: &Job| {
         let draft = checkpoint::Draft::begin(file_with(&*disk, &[]), which, &*job.load(&*measure), &history);
-        let file = draft.and_then(checkpoint::Draft::finish).expect("the disk works");
+        let file = draft.and_then(|draft| draft.finish(&Default::default())).expect("the disk works");
         contents(&*file).split_last_chunk::<4>().expect("it has a checksum").0.to_vec()
     };
     Target::new(Vec::from_iter(jobs.iter().map(sample)), move |input| {

@@ -158,6 +158,10 @@ impl Story {
             for (index, mark) in stretch.marks {
                 assert!(index.0 > ledger.cut() || !matches!(mark, Mark::Saved { .. }), "a replay needs what is cut");
                 let Mark::Closed(job) = mark else { continue };
+                let export = ledger.board().handover_from(measure).and_then(|it| it.saved_as);
+                let is_pending = ledger.board().measures[&measure].pending == Some(job.batch) && export.is_none();
+                let has_positions = ledger.checkpoint_positions(measure, job.batch).is_some();
+                assert!(has_positions || !(is_pending || job.checkpoint.is_some()), "a checkpoint could never be made");
                 let report = report(measure, job.batch, self.bytes(measure, job.batch)[0]);
                 if ledger.standing(&report) == Standing::Next {
                     return Some(report);

@@ -181,7 +181,9 @@ fn a_graph_that_goes_quiet_is_told_once_to_forget_its_busy_minute() {
             if let Turn::Close(closing) = Pace::default().turn(&bench.ledger, bench.now_ms) {
                 bench.commit(Command::Close(closing));
                 let newest = marks(&bench, MATCHING).pop();
-                assert!(matches!(newest, Some((_, Mark::Closed(job))) if job.checkpoint_keeping == Some(last)));
+                assert!(
+                    matches!(newest, Some((_, Mark::Closed(job))) if job.checkpoint.map(|it| it.horizon) == Some(last))
+                );
                 close_count += 1;
                 settle(&mut bench);
             }

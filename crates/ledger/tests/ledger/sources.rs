@@ -7,7 +7,7 @@ use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 use roundhouse_protocol::{Positions, Refusal, Request, SourceStep};
 
 use crate::bench::{Bench, delete, insert, report};
-use crate::handover::{bench, regrid};
+use crate::handover::{NEW, bench, regrid};
 
 fn step(name: &str, version: u64, position: &str) -> SourceStep {
     SourceStep { name: name.into(), version, position: Some(position.into()), fingerprint: 7 }
@@ -158,4 +158,18 @@ fn a_graph_can_move_in_an_open_manual_batch_although_a_recovery_has_renumbered_t
     bench.commit(Command::Begin(1));
     bench.commit(Command::Publish(report(MATCHING, batch.in_generation(1), MIB)));
     assert_eq!(regrid(&mut bench, MIB), Answer::Noted);
+}
+
+#[test]
+fn both_layouts_of_a_move_know_the_positions_for_their_pending_checkpoints() {
+    let mut bench = bench(MIB, false);
+    advance(&mut bench, "1");
+    let closing = Closing { saving: vec![MATCHING], is_for_backup: true, ..Closing::default() };
+    let Answer::Closed(Ok(batch)) = bench.commit(Command::Close(closing)) else { panic!() };
+    advance(&mut bench, "2");
+    assert_eq!(regrid(&mut bench, MIB), Answer::Noted);
+    let version = bench.ledger.source(NEW, "s").unwrap().version();
+    bench.save(Request { source: Some(step("s", version, "3")), ..delete(NEW) }).unwrap();
+    let at = |measure, batch| bench.ledger.checkpoint_positions(measure, batch).map(|it| it["s"].clone());
+    assert_eq!([at(MATCHING, batch), at(NEW, batch.next())], ["1", "2"].map(|it| Some(it.into())));
 }

@@ -93,42 +93,135 @@ fn so_it_does_if_that_is_the_first_checkpoint_after_a_move() {
     }
 }
 
-/// Stops all nodes as soon as the first has a checkpoint of the last record, and does some `harm` to each before the recovery.
-fn stop_at_a_checkpoint(seed: u64, harm: impl Fn(&mut DiskCopy)) {
+/// A graph with `count` records of the source `a`, and the log as it is then.
+fn begin_with(count: usize, seed: u64) -> (Story, DiskCopy) {
     let mut story = Story::new(&Cluster { checkpoint_every_bytes: Some(200), ..Cluster::of_size(3) }, seed, "matching");
-    bring(&mut story, "a", 2);
-    assert_eq!(published_records(&mut story), 2);
+    bring(&mut story, "a", count);
+    assert_eq!(published_records(&mut story), count as u64);
     let mut old_log = story.sim.machines.world.disk(KEPT).copy();
     old_log.0.retain(|name, _| name.starts_with("log-"));
-    let (nodes, (_, part)) = (story.sim.machines.nodes(), story.layout());
-    let checkpoints = |story: &mut Story| {
-        let names = story.sim.machines.world.disk(part.runners[0][0]).copy().0.into_keys();
-        Vec::from_iter(names.filter(|name| name.ends_with(".checkpoint")))
-    };
-    let before = checkpoints(&mut story);
-    bring(&mut story, "a", 1);
-    while checkpoints(&mut story) == before {
+    (story, old_log)
+}
+
+fn maker(story: &Story) -> NodeId {
+    story.layout().1.runners[0][0]
+}
+
+/// The files whose names have this `ending`, on the `node` that runs the first cell.
+fn files(story: &mut Story, node: NodeId, ending: &str) -> Vec<String> {
+    story.sim.machines.world.disk(node).copy().0.into_keys().filter(|name| name.ends_with(ending)).collect()
+}
+
+/// Brings a record, and returns just as the first cell has another file with this `ending`.
+fn bring_until_file(story: &mut Story, ending: &str) {
+    let node = maker(story);
+    let before = files(story, node, ending);
+    bring(story, "a", 1);
+    while files(story, node, ending) == before {
         story.sim.step();
     }
-    for node in nodes {
+}
+
+fn stop_and_harm(story: &mut Story, harm: impl Fn(&mut DiskCopy)) {
+    for node in story.sim.machines.nodes() {
         story.sim.machines.world.kill(node);
         let mut files = story.sim.machines.world.disk(node).copy();
         harm(&mut files);
         story.sim.machines.world.disk(node).restore(&files);
     }
+}
+
+fn assert_has_records(story: &mut Story, count: u64) {
+    assert_eq!(published_records(story), count);
+    assert_eq!(source(story, "a").1, count, "records would be applied twice");
+}
+
+/// Stops all nodes as soon as the first has a checkpoint of the record after `count`, and does some `harm` to each before the recovery.
+fn stop_at_a_checkpoint(count: usize, seed: u64, harm: impl Fn(&mut DiskCopy)) {
+    let (mut story, old_log) = begin_with(count, seed);
+    bring_until_file(&mut story, ".checkpoint");
+    stop_and_harm(&mut story, harm);
     story.lose_all_logs_but(KEPT, old_log);
-    assert_eq!(published_records(&mut story), 3);
-    assert_eq!(source(&mut story, "a").1, 3, "records would be applied twice");
+    assert_has_records(&mut story, count as u64 + 1);
 }
 
 #[test]
 fn and_if_all_nodes_stop_just_as_that_is_made() {
-    (1..=4).for_each(|seed| stop_at_a_checkpoint(seed, |_| {}));
+    (1..=4).for_each(|seed| stop_at_a_checkpoint(2, seed, |_| {}));
 }
 
-/// Expected to fail: see the README's known issues.
+/// They once had a file of their own.
 #[test]
-#[should_panic = "records would be applied twice"]
 fn and_if_its_positions_could_not_be_noted() {
-    stop_at_a_checkpoint(1, |files| files.0.retain(|name, _| name != "positions"));
+    stop_at_a_checkpoint(2, 1, |files| files.0.retain(|name, _| name != "positions"));
+}
+
+#[test]
+fn and_if_it_is_the_first_with_a_source() {
+    (1..=4).for_each(|seed| stop_at_a_checkpoint(0, seed, |_| {}));
+}
+
+#[test]
+fn and_if_the_log_loses_its_leader_just_before() {
+    for seed in 1..=3 {
+        let (mut story, old_log) = begin_with(2, seed);
+        let (maker, nodes) = (maker(&story), story.sim.machines.nodes());
+        bring_until_file(&mut story, ".unfinished");
+        nodes.into_iter().filter(|&node| node != maker).for_each(|node| story.sim.machines.world.kill(node));
+        story.sim.run_for(10 * SECOND);
+        story.lose_all_logs_but(KEPT, old_log);
+        assert_has_records(&mut story, 3);
+    }
+}
+
+#[test]
+fn a_source_that_was_deleted_before_the_adopted_checkpoint_stays_deleted() {
+    let (mut story, old_log) = begin_with(2, 1);
+    bring(&mut story, "a", 1);
+    assert_eq!(story.insist(Method::DELETE, "graphs/g/sources/a", "").0, 200);
+    for round in 0..2 {
+        story.write(&Vec::from_iter((0..EDGES_PER_RECORD).map(|id| ((round, id), 1))));
+        published_records(&mut story);
+    }
+    story.lose_all_logs_but(KEPT, old_log);
+    assert!(published_records(&mut story) > 3, "no checkpoint was adopted");
+    assert_eq!(source(&mut story, "a"), (0, 0));
+}
+
+/// Such a file is the graph's last resort, as the fault may pass. Here it does.
+#[test]
+fn a_recovery_waits_while_no_node_can_read_the_positions_in_the_only_checkpoint() {
+    let (mut story, old_log) = begin_with(2, 1);
+    bring(&mut story, "a", 1);
+    published_records(&mut story);
+    let flip = |files: &mut DiskCopy| {
+        for (_, bytes) in files.0.iter_mut().filter(|(name, _)| name.ends_with(".checkpoint")) {
+            let last_of_positions = bytes.len() - 21;
+            bytes[last_of_positions] ^= 1;
+        }
+    };
+    stop_and_harm(&mut story, flip);
+    story.lose_all_logs_but(KEPT, old_log);
+    story.sim.run_for(20 * SECOND);
+    let (_, status) = crate::ask(&mut story.sim, 0, Method::GET, "status", "");
+    assert!(status.to_string().contains("no node can read the end of its file"), "{status}");
+    stop_and_harm(&mut story, flip);
+    story.sim.machines.start_all();
+    assert_has_records(&mut story, 3);
+}
+
+#[test]
+fn a_checkpoint_whose_maker_was_long_cut_off_from_the_log_still_becomes_stable() {
+    for seconds in [5, 100] {
+        let (mut story, _) = begin_with(2, 1);
+        story.add_workers(3);
+        story.await_that("it has settled", |story| story.handover().is_none());
+        bring_until_file(&mut story, ".unfinished");
+        let before = story.layout().1.stable.batch;
+        (0..3).for_each(|node| story.sim.machines.world.set_paused(NodeId(node), true));
+        story.sim.run_for(seconds * SECOND);
+        (0..3).for_each(|node| story.sim.machines.world.set_paused(NodeId(node), false));
+        story.await_that("it is stable", |story| story.layout().1.stable.batch > before);
+        assert_has_records(&mut story, 3);
+    }
 }

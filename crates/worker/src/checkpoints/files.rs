@@ -12,7 +12,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use roundhouse_host::{Disk, File};
-use roundhouse_protocol::{Holding, Piece};
+use roundhouse_protocol::{Holding, Piece, Positions};
 use roundhouse_store::{checkpoint, export};
 
 use super::leases::Leases;
@@ -223,6 +223,11 @@ pub(crate) fn is_export(disk: &dyn Disk, history: u64, which: Holding) -> bool {
 /// Whether the file of `which` can be read, and passes its check.
 pub(crate) fn is_sound(disk: &dyn Disk, history: u64, which: Holding) -> bool {
     open(disk, history, which).and_then(|file| checkpoint::verify(&file, which)).is_ok()
+}
+
+/// Where the sources stood, according to the file of `which`.
+pub(crate) fn positions(disk: &dyn Disk, history: u64, which: Holding) -> io::Result<Positions> {
+    checkpoint::read_positions(&*open(disk, history, which)?, which)
 }
 
 fn open(disk: &dyn Disk, history: u64, which: Holding) -> io::Result<Arc<dyn File>> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use roundhouse_host::Crew;
 use roundhouse_model::{Batch, CellId, MeasureId, NodeId};
-use roundhouse_protocol::{Board, Holding, NotedLayout, PositionsAt};
+use roundhouse_protocol::{Board, Holding, NotedLayout};
 use roundhouse_store::layouts;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -17,12 +17,11 @@ use crate::shared::Shared;
 /// A node that holds all that it should looks again at the next board, or after this long, in case a file has gone bad.
 const REST_PAUSE: Duration = Duration::from_secs(3);
 const FAR_BEHIND_BATCHES: u64 = 8;
-const POSITIONS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Fetches what this node should hold and does not, and drops what a newer stable checkpoint or a drop has made needless.
 pub(crate) async fn keep(shared: &Arc<Shared>) {
     let (mut boards, files) = (shared.board.clone(), &shared.checkpoint_files);
-    let (mut noted, mut asked) = (Vec::new(), Vec::new());
+    let mut noted = Vec::new();
     loop {
         sleep(RETRY_PAUSE).await;
         let Some(board) = boards.borrow_and_update().clone() else { continue };
@@ -34,7 +33,6 @@ pub(crate) async fn keep(shared: &Arc<Shared>) {
             shared.host.blocking(move || files.discard(which)).await;
         }
         let wanted = wanted(&board, shared.host.id());
-        let has_noted = note_all_positions(shared, &wanted, &mut asked).await.is_some();
         for &which in wanted.iter().filter(|&&which| !files.has(which)) {
             if Some(which.batch) == stable(&board, which.measure) {
                 fetch_stable(shared, which).await;
@@ -42,7 +40,7 @@ pub(crate) async fn keep(shared: &Arc<Shared>) {
                 seek_pending(shared, which).await;
             }
         }
-        if has_noted && wanted.iter().all(|&which| files.is_held(which)) {
+        if wanted.iter().all(|&which| files.is_held(which)) {
             let _ = timeout(REST_PAUSE, boards.changed()).await;
             // Either of those ends the cluster's rest: a file that is dropped shows in the pulse. A lease's end does not.
             if leased.is_empty() {
@@ -68,35 +66,6 @@ async fn note_layouts(shared: &Shared, board: &Board, noted: &mut Vec<MeasureId>
     if shared.host.blocking_on(Crew::Syncs, move || layouts::write(&*disk, history, &notes)).await.is_ok() {
         *noted = due;
     }
-}
-
-/// Notes on the disk where the sources stood at each of the `wanted` checkpoints, unless the leader has been `asked` already.
-///
-/// A graph that adopts one of them would otherwise be sent again what it has. Nothing if it has to be tried again.
-async fn note_all_positions(shared: &Shared, wanted: &[Holding], asked: &mut Vec<Holding>) -> Option<()> {
-    asked.retain(|which| wanted.contains(which));
-    for &which in wanted {
-        if has_positions(shared, which) && !asked.contains(&which) {
-            note_positions(shared, which).await?;
-            asked.push(which);
-        }
-    }
-    Some(())
-}
-
-/// Whether the sources' positions are noted along with the file `which`.
-pub(super) fn has_positions(shared: &Shared, which: Holding) -> bool {
-    which.cell == CellId(0) && shared.with_board(which.measure, |part| part.has_sources)
-}
-
-/// Notes them, if the leader still knows them. Nothing if it does not answer, or the disk fails.
-pub(super) async fn note_positions(shared: &Shared, which: Holding) -> Option<()> {
-    let call = PositionsAt(which.measure, which.batch);
-    let Some(positions) = shared.log.ask_once(&call, POSITIONS_TIMEOUT).await.ok()? else { return Some(()) };
-    let _turn = shared.noting.lock().await;
-    let (board, disk) = (shared.board.borrow().clone()?, shared.host.disk().clone());
-    let add = move || layouts::add_positions(&*disk, board.history, (which, positions), |it| !is_needless(&board, it));
-    shared.host.blocking_on(Crew::Syncs, add).await.ok()
 }
 
 /// Fetches a pending checkpoint, unless a copy on this node is to make it.

@@ -13,6 +13,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use roundhouse_host::{File, Host};
+use roundhouse_model::CellId;
 use roundhouse_protocol::{Holding, Inventory, ListCheckpoints};
 use roundhouse_store::layouts;
 use tokio::time::sleep;
@@ -41,7 +42,8 @@ pub(crate) fn serve_lists(host: &Host) {
         let list = move || {
             let checkpoints = files::list(&*disk, history).ok()?;
             let exports = checkpoints.iter().copied().filter(|&it| files::is_export(&*disk, history, it)).collect();
-            let positions = layouts::read_positions(&*disk, history).unwrap_or_default();
+            let firsts = checkpoints.iter().filter(|it| it.cell == CellId(0));
+            let positions = firsts.filter_map(|&it| Some((it, files::positions(&*disk, history, it).ok()?))).collect();
             let (layouts, is_checking) = (layouts::read(&*disk, history).ok(), damaged.is_none());
             Some(Inventory {
                 checkpoints,

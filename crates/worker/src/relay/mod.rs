@@ -54,7 +54,7 @@ pub(crate) async fn run(shared: &Arc<Shared>, handle: &Arc<CopyHandle>, from: Ch
 
 async fn finish(shared: &Shared, handle: &Arc<CopyHandle>, job: Job) {
     handle.reach(job.batch);
-    if job.checkpoint_keeping.is_some() {
+    if job.checkpoint.is_some() {
         handle.outbox.seal();
     }
     let stable = shared.with_board(handle.measure, |board| board.stable.batch);

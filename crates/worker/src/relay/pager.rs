@@ -94,7 +94,7 @@ mod tests {
                 chunk.iter().for_each(|&id| records.push(lane(id), Update::insert(id, id)));
                 FeedItem::Updates(records.finish(), 0)
             });
-            let close = FeedItem::Close(Job { batch: Batch(9), checkpoint_keeping: None });
+            let close = FeedItem::Close(Job { batch: Batch(9), checkpoint: None });
             updates.chain([close]).flat_map(|item| pager.take(item)).collect::<Vec<_>>()
         };
         assert!(pages(1).len() > 2 && pages(1) == pages(9_999));
