@@ -277,9 +277,10 @@ impl Ledger {
         let saved = saved.unwrap_or(&none);
         // A close without a result may never have been committed, nor the requests before it.
         let logged = self.checkpoint_positions(measure, batch).or_else(|| self.positions_at(measure, batch));
-        let is_alike = self.track(measure).has_job(batch) && logged.as_ref() == Some(saved);
+        let has_job = self.track(measure).has_job(batch);
+        let is_alike = has_job && logged.as_ref() == Some(saved);
         if batch > self.newest(measure) && !is_alike {
-            self.track_mut(measure).sources.adopt(saved, open_batch);
+            self.track_mut(measure).sources.adopt(saved, has_job.then_some(batch), open_batch);
         }
     }
 

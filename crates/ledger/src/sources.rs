@@ -62,8 +62,13 @@ impl Sources {
     }
 
     /// Takes the `positions` of a checkpoint that a lost history made. The generation's start gives each a new version.
-    pub fn adopt(&mut self, positions: &Positions, open_batch: Batch) {
-        self.latest.retain(|name, latest| positions.get(name) == Some(&latest.state.position));
+    ///
+    /// A source keeps its own if its latest request is to be `replayed_after` that batch. Its earlier ones were all committed,
+    /// as only a receipt tells the next version, so the graph will have them too.
+    pub fn adopt(&mut self, positions: &Positions, replayed_after: Option<Batch>, open_batch: Batch) {
+        self.latest.retain(|name, Latest { state, .. }| {
+            positions.get(name) == Some(&state.position) || replayed_after.is_some_and(|it| state.receipt.batch > it)
+        });
         for (name, position) in positions {
             let state = SourceState { position: position.clone(), receipt: Receipt { batch: open_batch, position: 0 } };
             // No request expects this version, so none is taken for a repeat.

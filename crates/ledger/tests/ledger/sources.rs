@@ -131,7 +131,8 @@ fn a_position_that_was_never_committed_does_not_get_ahead_of_an_adopted_checkpoi
         let closing = Closing { saving: vec![MATCHING], is_for_backup: true, ..Closing::default() };
         let Answer::Closed(Ok(batch)) = bench.commit(Command::Close(closing)) else { panic!() };
         assert_eq!(bench.ledger.board().measures[&MATCHING].pending, Some(batch));
-        advance(&mut bench, "3");
+        // Only the receipt of a committed request lets its client send the next.
+        (noted == "2").then(|| advance(&mut bench, "3"));
         bench.commit(Command::Adopt(MATCHING, batch, Some(Positions::from([("s".into(), noted.into())]))));
         bench.commit(Command::Begin(1));
         assert_eq!(position(&bench, MATCHING), Some(expected));
@@ -172,4 +173,38 @@ fn both_layouts_of_a_move_know_the_positions_for_their_pending_checkpoints() {
     bench.save(Request { source: Some(step("s", version, "3")), ..delete(NEW) }).unwrap();
     let at = |measure, batch| bench.ledger.checkpoint_positions(measure, batch).map(|it| it["s"].clone());
     assert_eq!([at(MATCHING, batch), at(NEW, batch.next())], ["1", "2"].map(|it| Some(it.into())));
+}
+
+/// The log ends in a close and the request "2". The lost history's checkpoint of that batch has the source at `saved`.
+fn adopt_before_a_request(is_ordered: bool, saved: &str) -> Bench {
+    let mut bench = bench(MIB, false);
+    advance(&mut bench, "1");
+    let saving = Vec::from_iter(is_ordered.then_some(MATCHING));
+    let batch = bench.ledger.open_batch();
+    bench.commit(Command::Close(Closing { saving, is_for_backup: is_ordered, ..Closing::default() }));
+    advance(&mut bench, "2");
+    let saved = [("s", saved), ("other", "7")].map(|(name, position)| (name.into(), position.into()));
+    bench.commit(Command::Adopt(MATCHING, batch, Some(saved.into())));
+    bench.commit(Command::Begin(1));
+    bench
+}
+
+#[test]
+fn a_request_that_is_replayed_after_an_adopted_checkpoint_keeps_its_position() {
+    for is_ordered in [false, true] {
+        let bench = adopt_before_a_request(is_ordered, "1");
+        assert_eq!(position(&bench, MATCHING), Some("2"));
+        assert_eq!(bench.ledger.source(MATCHING, "other").unwrap().position, "7");
+    }
+}
+
+/// The close and the request are a deposed leader's. The next one took the request again, and another, before it closed.
+///
+/// Expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "records would be applied twice"]
+fn a_request_that_the_adopted_checkpoint_has_is_not_replayed() {
+    let bench = adopt_before_a_request(true, "3");
+    let unpublished = bench.ledger.graph_state(bench.ledger.name(MATCHING)).unwrap().unpublished_updates;
+    assert_eq!((position(&bench, MATCHING), unpublished), (Some("3"), 0), "records would be applied twice");
 }
