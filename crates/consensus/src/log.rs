@@ -55,6 +55,8 @@ pub struct Listing {
     pub left: Vec<NodeId>,
     /// The present nodes that had not been seen to run, and so had not been offered a place in the group.
     pub unstarted: Vec<NodeId>,
+    /// The replacements that are under way, each as the old node and the new. Both are present.
+    pub replacements: Vec<[NodeId; 2]>,
     /// The nodes that are told how far the log has come: see [`keep_sightings`](crate::keep_sightings).
     pub witnesses: Vec<NodeId>,
 }

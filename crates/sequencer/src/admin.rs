@@ -217,8 +217,10 @@ async fn redo_replacements(log_node: Arc<LogNode>) {
             let old = log_nodes().find(|&node| cluster.node(node).is_some_and(|node| node.left))?;
             let voters = log_node.status.borrow().voters.clone();
             // If the old node no longer votes, any voter will do as the new one, but one that the board lacks comes first.
-            let fitting =
-                log_node.plan.log_contacts().into_iter().filter(|it| voters.contains(it) != voters.contains(&old));
+            // So it will if the log ends in the middle of the change, where the old and the new all vote.
+            let contacts = log_node.plan.log_contacts();
+            let is_halfway = contacts.iter().all(|it| voters.contains(it));
+            let fitting = contacts.into_iter().filter(|it| is_halfway || voters.contains(it) != voters.contains(&old));
             let new = fitting.min_by_key(|&new| log_nodes().any(|listed| listed == new))?;
             Some((old, log_node.plan.entry(new)?))
         });

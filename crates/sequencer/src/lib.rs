@@ -39,7 +39,7 @@ use std::sync::Arc;
 use roundhouse_consensus::{Listing, Log, Settings};
 use roundhouse_host::Host;
 use roundhouse_ledger::Ledger;
-use roundhouse_plan::Plan;
+use roundhouse_plan::{NodeConfig, Pending, Plan};
 use roundhouse_rounds::Kinds;
 
 pub use founding::serve_as_witness;
@@ -108,8 +108,20 @@ impl Sequencer {
 }
 
 fn listing(plan: &Plan) -> Listing {
-    let left = plan.cluster().nodes.iter().filter(|node| node.left).map(|node| node.id).collect();
+    let left = Vec::from_iter(plan.cluster().nodes.iter().filter(|node| node.left).map(|node| node.id));
     let unstarted = Vec::from_iter(plan.cluster().present().filter(|node| node.unstarted).map(|node| node.id));
     let witnesses = founding::listed_witnesses(plan).into_iter().filter(|node| !unstarted.contains(node)).collect();
-    Listing { cluster: plan.fingerprint() as u32, present: plan.log_contacts(), left, unstarted, witnesses }
+    let replacement = |node: &NodeConfig| match node.pending? {
+        Pending::Replace(old) if !left.contains(&old) => Some([old, node.id]),
+        _ => None,
+    };
+    let replacements = plan.cluster().present().filter_map(replacement).collect();
+    Listing {
+        cluster: plan.fingerprint() as u32,
+        present: plan.log_contacts(),
+        left,
+        unstarted,
+        replacements,
+        witnesses,
+    }
 }

@@ -1,6 +1,7 @@
 //! A forced recovery may lose updates. It must never lead to a wrong result, nor to one batch with two.
 
 mod adopted;
+mod survivors;
 
 use std::time::Duration;
 

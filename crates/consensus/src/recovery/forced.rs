@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
-use roundhouse_model::NodeId;
+use roundhouse_model::{Generation, NodeId};
 use tokio::sync::oneshot;
 
 use super::rule::{Floor, Report, first_term, generation_of};
@@ -46,22 +46,45 @@ pub(crate) async fn give_up_if_outlived(copy: &Arc<LocalCopy>, floor: Floor) -> 
     Err(Ending::GivenUp)
 }
 
+/// The nodes without which a forced generation must not begin, although no log in `reports` may name them.
+///
+/// Empty and old logs know nothing of a node that has joined since, and it may be the very one that has survived.
+pub(crate) fn awaited(node: &Node, reports: &BTreeMap<NodeId, Report>) -> Vec<NodeId> {
+    let (generation, listing) = (&node.settings.generation, &node.settings.listing);
+    if generation.is_first() || is_begun(generation, reports) {
+        return Vec::new();
+    }
+    let is_excused = |it: &NodeId| generation.lost.contains(it) || listing.unstarted.contains(it);
+    let is_awaited = |it: &NodeId| reports.get(it).is_none_or(|own| needs_a_vote(own, reports));
+    listing.present.iter().copied().filter(|it| !is_excused(it) && is_awaited(it)).collect()
+}
+
+fn is_begun(generation: &Generation, reports: &BTreeMap<NodeId, Report>) -> bool {
+    reports.values().any(|report| report.holds.entry.leader_id >= first_term(generation))
+}
+
+/// Whether `own` is the longest log, and ends before its node got a vote, while all that could be elected are empty.
+fn needs_a_vote(own: &Report, reports: &BTreeMap<NodeId, Report>) -> bool {
+    let is_longest = reports.values().all(|it| it.holds.entry <= own.holds.entry);
+    is_longest && own.holds.entry > ORIGIN && Floor::of_whoever_answered(reports.values()).entry == ORIGIN
+}
+
 /// `reports`, and an empty disk's for each node that had left when the recovery was forced, once its generation has begun.
 ///
 /// The log names such a node until its replacement is made again, but it has had no part in this generation. One that has left
 /// since is still waited for: a log that names it is an old copy.
 pub(crate) fn with_those_that_left(node: &Node, mut reports: BTreeMap<NodeId, Report>) -> BTreeMap<NodeId, Report> {
     let (generation, listing) = (&node.settings.generation, &node.settings.listing);
-    let is_begun = reports.values().any(|report| report.holds.entry.leader_id >= first_term(generation));
     // Whoever has taken its place may have a longer log.
-    if is_begun && listing.present.iter().all(|it| reports.contains_key(it)) {
+    if is_begun(generation, &reports) && listing.present.iter().all(|it| reports.contains_key(it)) {
         let gone = listing.left.iter().filter(|it| generation.lost.contains(it));
         reports.extend(gone.map(|&it| (it, Report::default())));
     }
     reports
 }
 
-/// Makes the configuration's log nodes the voters, if this node has the log to go on from, and too many of its own have left.
+/// Makes the configuration's log nodes the voters, if this node has the log to go on from, and could not be elected with it:
+/// too many of its voters have left, or it is not yet one of them.
 ///
 /// No majority could ever commit that change, so the entry is simply appended. Its term comes after all that the lost history
 /// used, and before the generation's first: the operator's word still holds until a leader has begun that.
@@ -77,13 +100,18 @@ pub(crate) async fn replace_voters_that_left(
     let silent = Vec::from_iter(listing.present.iter().filter(|it| !reports.contains_key(it)));
     let is_heard = 2 * silent.len() < listing.present.len() && silent.iter().all(|it| generation.lost.contains(it));
     let is_unbegun = !generation.is_first() && own.holds.entry.leader_id < first_term(generation);
-    if !(is_unbegun && is_heard && own.voters.iter().chain([&own.members]).any(is_gone)) {
+    let is_stuck = own.voters.iter().chain([&own.members]).any(is_gone) || needs_a_vote(own, reports);
+    if !(is_unbegun && is_heard && is_stuck) {
         return Ok(());
     }
-    tracing::warn!(voters = ?listing.present, "most of this log's nodes have left, so the configured ones take their places");
+    // If both nodes of a replacement had votes, it could never be finished.
+    let is_spare =
+        |it: &NodeId| listing.replacements.iter().any(|&[old, new]| *it == if new == own_id { old } else { new });
+    let voters = BTreeSet::from_iter(listing.present.iter().filter(|it| !is_spare(it)).map(|voter| voter.0));
+    tracing::warn!(?voters, "this log's voters cannot elect this node, so the configured ones take their places");
     let term = Term { term: first_term(generation).term - 1, node_id: own_id.0 }.max(own.holds.entry.leader_id);
     copy.settle(term).await?;
-    let voters = Members::new_with_defaults(vec![listing.present.iter().map(|voter| voter.0).collect()], []);
+    let voters = Members::new_with_defaults(vec![voters], []);
     let entry = Entry { log_id: EntryId::new(term, own.holds.entry.index + 1), payload: Payload::Membership(voters) };
     let (done, synced) = oneshot::channel();
     copy.append([entry], Box::new(|| done.send(()).unwrap_or(())));

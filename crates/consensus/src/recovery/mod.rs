@@ -150,6 +150,7 @@ impl<'a> Recovery<'a> {
                     forced::replace_voters_that_left(self.node, self.copy, vetted).await?;
                 }
             }
+            let vetted = vetted.and_then(|vetted| self.if_complete(vetted));
             let vetted = vetted.map(|vetted| forced::with_those_that_left(self.node, vetted));
             let swept = vetted.and_then(|vetted| Sweep::in_generation(&vetted, &self.node.generation()));
             let (missing, objection) = match swept {
@@ -171,12 +172,19 @@ impl<'a> Recovery<'a> {
         let ask = |peer| async move { (peer, self.node.host.call(peer, &AskReport, CALL_TIMEOUT).await) };
         let mut replies: FuturesUnordered<_> = self.peers().into_iter().map(ask).collect();
         let mut reports = BTreeMap::from([(self.node.host.id(), report(self.node, self.copy))]);
-        while !history::vetted(&reports).and_then(|vetted| Sweep::of(&vetted)).is_ok_and(&is_enough)
+        let sweep = |reports: &_| Sweep::of(&self.if_complete(history::vetted(reports)?)?);
+        while !sweep(&reports).is_ok_and(&is_enough)
             && let Some((peer, reply)) = replies.next().await
         {
             reports.extend(reply.ok().flatten().map(|report| (peer, report)));
         }
         reports
+    }
+
+    /// `reports`, or else the nodes that a forced recovery is still waiting for.
+    fn if_complete(&self, reports: BTreeMap<NodeId, Report>) -> Result<BTreeMap<NodeId, Report>, Vec<NodeId>> {
+        let awaited = forced::awaited(self.node, &reports);
+        if awaited.is_empty() { Ok(reports) } else { Err(awaited) }
     }
 
     /// Stops waiting for nodes that never ran, and so cannot have joined.

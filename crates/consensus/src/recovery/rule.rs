@@ -139,7 +139,10 @@ impl Sweep {
     pub fn of(reports: &BTreeMap<NodeId, Report>) -> Result<Self, Vec<NodeId>> {
         // An old disk may name members that have left, so the longest log says who they are.
         let Some(longest) = reports.values().max_by_key(|report| report.holds.entry) else { return Err(Vec::new()) };
-        let missing: Vec<_> = longest.members.iter().copied().filter(|node| !reports.contains_key(node)).collect();
+        // Logs of one length can differ in that, as a node that is alone in its log adds those that may have joined it.
+        let as_long = reports.values().filter(|report| report.holds.entry == longest.holds.entry);
+        let members = BTreeSet::from_iter(as_long.flat_map(|report| &report.members));
+        let missing: Vec<_> = members.into_iter().copied().filter(|node| !reports.contains_key(node)).collect();
         if !missing.is_empty() {
             return Err(missing);
         }

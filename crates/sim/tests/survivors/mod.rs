@@ -1,0 +1,135 @@
+//! Recoveries whose only good log is on a node that the other logs have never heard of, or that has no vote in its own.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use roundhouse_model::NodeId;
+use roundhouse_plan::{Cluster, Pending, Plan};
+use roundhouse_sim::{Answer, Change, Simulation};
+use roundhouse_sim_machine::DiskCopy;
+
+use crate::{carry_on, edges, log_of, publish, recover_from, start};
+
+const MINUTE: Duration = Duration::from_secs(60);
+
+fn replace(sim: &mut Simulation, node: u32) {
+    sim.make(Change::ReplaceLogNode(NodeId(node)));
+    sim.machines.mark_left();
+    sim.await_health();
+}
+
+fn grown_from_one() -> Simulation {
+    let mut sim = Simulation::start(&Cluster::of_size(1), 1);
+    publish(&mut sim, edges(0..10));
+    (1..3).for_each(|_| sim.make(Change::AddWorker));
+    sim.await_health();
+    sim
+}
+
+/// Forces a recovery without `lost`, and starts `late` a minute after the others.
+fn recover(mut sim: Simulation, lost: &[u32], late: u32) {
+    sim.machines.force_recovery(&Vec::from_iter(lost.iter().copied().map(NodeId)));
+    sim.machines.start_all();
+    sim.machines.world.kill(NodeId(late));
+    sim.run_for(MINUTE);
+    sim.machines.start_all();
+    carry_on(&mut sim, &[]);
+    sim.await_health();
+}
+
+#[test]
+fn a_survivor_that_came_by_a_replacement_is_waited_for() {
+    for (replaced, lost, survivor) in
+        [(&[2][..], [0, 1], 3), (&[0], [1, 2], 3), (&[2, 3], [0, 1], 4), (&[1, 2], [0, 3], 4)]
+    {
+        let (mut sim, _) = start(Cluster::of_size(3));
+        replaced.iter().for_each(|&node| replace(&mut sim, node));
+        recover(sim, &lost, survivor);
+    }
+}
+
+#[test]
+fn so_it_is_by_a_survivor_whose_log_is_from_before_that() {
+    let mut sim = Simulation::start(&Cluster::of_size(3), 1);
+    sim.await_health();
+    let old_disk = sim.machines.world.disk(NodeId(0)).copy();
+    replace(&mut sim, 2);
+    publish(&mut sim, edges(0..10));
+    sim.run_for(Duration::from_secs(2));
+    sim.machines.world.cut_power(NodeId(0));
+    sim.machines.world.disk(NodeId(0)).restore(&old_disk);
+    recover(sim, &[1], 3);
+}
+
+#[test]
+fn and_so_is_one_that_joined_a_cluster_of_one() {
+    recover(grown_from_one(), &[0, 2], 1);
+    recover(grown_from_one(), &[0, 1], 2);
+}
+
+/// An empty log says that the first node is alone. Only that node's own report adds those that may have joined it.
+#[test]
+fn two_emptied_nodes_of_such_a_cluster_start_no_second_log() {
+    let mut sim = grown_from_one();
+    sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.cut_power(node));
+    for node in [0, 2].map(NodeId) {
+        sim.machines.world.disk(node).wipe();
+        sim.machines.start(node);
+    }
+    sim.run_for(MINUTE);
+    let write = sim.draft(edges(10..20));
+    let answer = sim.ask(NodeId(0), write);
+    assert!(matches!(answer, Answer::Error(503, _)), "{answer:?}");
+}
+
+/// A cluster in which node 3 is replacing node 2, and the log that it has after `write_count` writes, unless it is done by then.
+fn while_replacing(write_count: usize) -> Option<(Simulation, DiskCopy)> {
+    let (mut sim, _) = start(Cluster::of_size(3));
+    sim.begin(Change::ReplaceLogNode(NodeId(2)));
+    let mut logs = vec![DiskCopy::default()];
+    while logs.len() <= write_count && sim.is_operating() {
+        sim.step();
+        let log = log_of(&mut sim, NodeId(3));
+        // Until then it lacks the edges.
+        let has_entries = log.0.values().any(|bytes| bytes.len() > 1_000);
+        logs.extend(Some(log).filter(|log| has_entries && log.0 != logs[logs.len() - 1].0));
+    }
+    logs.pop().filter(|_| sim.is_operating()).map(|log| (sim, log))
+}
+
+fn recover_from_each_step(prepare: fn(&mut Simulation)) {
+    let mut step_count = 0;
+    for (mut sim, log) in (1..=5).map_while(while_replacing) {
+        prepare(&mut sim);
+        recover_from(&mut sim, NodeId(3), log);
+        await_change(&mut sim);
+        carry_on(&mut sim, &[]);
+        sim.await_health();
+        step_count += 1;
+    }
+    assert_eq!(step_count, 5, "they go from before the new node has a vote until after the old has none");
+}
+
+fn await_change(sim: &mut Simulation) {
+    while sim.is_operating() {
+        assert!(sim.machines.world.now() < 5 * MINUTE, "the replacement never ends");
+        sim.step();
+    }
+}
+
+#[test]
+fn a_recovery_in_the_middle_of_a_replacement_can_go_on_from_the_new_node() {
+    recover_from_each_step(|sim| {
+        let mut cluster = sim.machines.plan.cluster().clone();
+        cluster.nodes[3].pending = Some(Pending::Replace(NodeId(2)));
+        sim.machines.plan = Arc::new(Plan::new(&cluster).unwrap());
+    });
+}
+
+#[test]
+fn so_can_one_from_a_copy_of_its_log_that_was_taken_then() {
+    recover_from_each_step(|sim| {
+        await_change(sim);
+        sim.machines.mark_left();
+    });
+}
