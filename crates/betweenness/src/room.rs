@@ -301,6 +301,20 @@ mod tests {
         }
     }
 
+    /// Expected to fail: see the README's known issues.
+    #[test]
+    #[should_panic = "an empty graph refuses the request"]
+    fn nor_does_it_keep_a_large_request_out_of_them() {
+        let (small_bytes, inserts) = (48 << 20, 50_000);
+        let [equal_bytes, mixed_bytes] = [small_bytes, 256 << 30].map(|cell_bytes_max| {
+            let setup = Setup { seed: 1, grid: Grid::new(1, 1), cell_bytes_max, epsilon_thousandths: 100 };
+            let room = Room::new(setup).on_shared_nodes(small_bytes, 0);
+            room.outcome(&Summary::default(), Shape::default()).need().claim_bytes(room.growth_bytes(inserts))
+        });
+        assert!(equal_bytes <= small_bytes / 2);
+        assert!(mixed_bytes <= small_bytes, "an empty graph refuses the request, for a claim of {mixed_bytes} bytes");
+    }
+
     /// The log adds up the reservations of all jobs in flight, so the end of the first must not raise the claim.
     #[test]
     fn the_ceiling_holds_for_a_job_that_follows_another() {
