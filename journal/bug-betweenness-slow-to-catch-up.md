@@ -20,6 +20,8 @@ score of 0.57. On three cells the budget is up to a half less, and on twenty up 
 of 3 million depots has, twenty cells have what they had. Far hops took a third of this graph's sources, as they would on any cluster. On three nearly full nodes, two seeds now agree on [up to five in a hundred fewer](../BENCHMARKS.md#graphs-that-do-not-contract-and-full-clusters) of the top 1,000, and on far fewer in a grid or a ring. Sampled scores differ from those of earlier versions. Contraction is as it was.
 Small graphs and maps have [since got their samples back](bug-small-graphs-lost-their-samples.md).
 
+The run failed again on a slower day, for want of [one job fewer](bug-three-jobs-after-a-restart.md).
+
 The work still grows with the graph, so millions of edges on a few shared cores take minutes to catch up.
 
 **Test.** `the_work_of_a_job_follows_the_graph_and_not_the_cells` (`effort.rs`) and `a_job_on_a_middling_small_world_does_no_more_work_for_having_many_cells`

@@ -14,6 +14,7 @@
 
 use roundhouse_model::{Batch, MeasureId};
 
+use super::Roll;
 use crate::limits::{CHECKPOINT_EVERY_JOBS, checkpoint_every_work_ms};
 use crate::results::READABLE_MS;
 use crate::track::Track;
@@ -39,7 +40,7 @@ const BUSY_FOR_MS: u64 = 3_000;
 
 /// What the pace depends on beside the ledger.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Pace {
+pub struct Pace<'a> {
     /// Whether an insert is waiting for room that only checkpoints can free.
     pub wants_room: bool,
     /// The least time between two closes, if the operator has set it.
@@ -48,6 +49,8 @@ pub struct Pace {
     pub wants_slack: bool,
     /// Whether a client has asked for the open batch to be closed. It closes no sooner than an update would make it.
     pub is_asked: bool,
+    /// What the leader has heard of the cells.
+    pub roll: Option<&'a Roll>,
 }
 
 /// What to do about the open batch.
@@ -61,7 +64,7 @@ pub enum Turn {
     Rest,
 }
 
-impl Pace {
+impl Pace<'_> {
     /// What to do at `now_ms`.
     pub fn turn(self, ledger: &Ledger, now_ms: u64) -> Turn {
         if ledger.is_manual || ledger.closing_obstacle().is_some() {
@@ -146,7 +149,8 @@ impl Pace {
             _ if !track.in_flight.is_empty() || !(has_work || is_behind) => None,
             since_ms => {
                 let paced_ms = since_ms.map_or(0, |since_ms| since_ms + SKIPPING_PAUSE_MS.max(pause_ms));
-                Some(paced_ms.max(if ledger.pending(measure).is_some() { checkpoint_awaited_ms(track) } else { 0 }))
+                let redone_ms = self.roll.map_or(0, |roll| roll.redone_ms(measure));
+                Some(paced_ms.max(ledger.pending(measure).map_or(0, |_| checkpoint_awaited_ms(track, redone_ms))))
             }
         }
     }
@@ -181,10 +185,14 @@ fn free_ms(track: &Track, pause_ms: u64) -> u64 {
 ///
 /// A job gets no checkpoint while another is pending. Were long jobs run back to back, only every second one would have
 /// one, and a cell that is lost would have to do two again. Nodes that fail faster than that would hold up every round.
-fn checkpoint_awaited_ms(track: &Track) -> u64 {
-    let ran_ms = track.typical(|timing| timing.ran_ms);
+///
+/// If the last job had to be done again, the wait counts from `redone_ms`, as the next could not have begun before. It
+/// still ends when updates become overdue, in case that replay never does.
+fn checkpoint_awaited_ms(track: &Track, redone_ms: u64) -> u64 {
+    let (ran_ms, published_ms) = (track.typical(|timing| timing.ran_ms), track.results.newest_ms());
+    let ended_ms = redone_ms.clamp(published_ms, published_ms + track.policy.overdue_ms);
     let is_long = ran_ms >= checkpoint_every_work_ms(track.needs.settled_bytes(), track.policy);
-    if is_long { track.results.newest_ms() + ran_ms.min(CHECKPOINT_WAIT_MS_MAX) } else { 0 }
+    if is_long { ended_ms + ran_ms.min(CHECKPOINT_WAIT_MS_MAX) } else { 0 }
 }
 
 /// Whether the open batch is about to turn requests away. Only then is a job that has to queue the lesser evil.

@@ -42,6 +42,8 @@ pub struct Roll {
     heard: BTreeMap<NodeId, Heard>,
     rosters: Rosters,
     pub(super) stragglers: Stragglers,
+    /// When each measure was last seen to do a job again whose checkpoint is pending.
+    redone_ms: BTreeMap<MeasureId, u64>,
     /// The measures whose log a backup is copying, and until when that is believed.
     pub log_holds: BTreeMap<MeasureId, u64>,
 }
@@ -123,6 +125,7 @@ impl Roll {
             heard,
             rosters,
             stragglers,
+            redone_ms: BTreeMap::new(),
             log_holds: BTreeMap::new(),
         }
     }
@@ -201,8 +204,16 @@ impl Roll {
 
     /// Looks at who is behind, and whether they gain. It is meant to be called about twice a second.
     pub fn review_stragglers(&mut self, ledger: &Ledger, now_ms: u64) {
-        let lags = Survey::new(ledger, self, now_ms).lags();
+        let survey = Survey::new(ledger, self, now_ms);
+        let (lags, redoing) = (survey.lags(), survey.redoing());
         self.stragglers.review(&lags, ledger.seats.members.len(), now_ms);
+        self.redone_ms.retain(|&measure, _| ledger.has(measure));
+        self.redone_ms.extend(redoing.into_iter().map(|measure| (measure, now_ms)));
+    }
+
+    /// The last time that `measure` may have been doing a published job again. A new leader cannot know that it was not.
+    pub(super) fn redone_ms(&self, measure: MeasureId) -> u64 {
+        self.redone_ms.get(&measure).copied().unwrap_or(self.since_ms)
     }
 
     /// Whether batches should be spaced out, for a copy that stays behind.

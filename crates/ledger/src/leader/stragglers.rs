@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use roundhouse_model::NodeId;
+use roundhouse_model::{MeasureId, NodeId};
 
 use super::Survey;
 use crate::{Duty, Task};
@@ -138,6 +138,21 @@ impl Survey<'_> {
         self.ledger.seats.duties().flat_map(lags).filter(is_counted).collect()
     }
 
+    /// The measures with a cell that has lost a published job before its checkpoint was stable, and is doing it again.
+    ///
+    /// One whose node keeps restarting does not count. It will be moved only once a new job waits for it.
+    pub(super) fn redoing(&self) -> BTreeSet<MeasureId> {
+        let is_redone = |&duty: &Duty| {
+            let Some(batch) = self.ledger.reported_checkpoint(duty.measure) else { return false };
+            let published_ms = self.ledger.track(duty.measure).results.newest_ms();
+            let is_restless = |node| self.roll.heard(node).is_some_and(|it| it.restarted_ms[0] > Some(published_ms));
+            let is_on_its_way = |&node: &NodeId| self.reached(node, duty) < Some(batch) && !is_restless(node);
+            self.ledger.seats.holders(duty).iter().all(is_on_its_way)
+        };
+        let cells = self.ledger.seats.duties().filter(|duty| duty.task == Task::Run);
+        cells.filter(is_redone).map(|duty| duty.measure).collect()
+    }
+
     fn runner_lags(&self, duty: Duty) -> Vec<Lag> {
         let (doing, behind) = self.muster(duty);
         let (policy, newest) = (self.ledger.track(duty.measure).policy, self.ledger.newest(duty.measure));
@@ -165,8 +180,6 @@ impl Survey<'_> {
 
 #[cfg(test)]
 mod tests {
-    use roundhouse_model::MeasureId;
-
     use super::*;
 
     const CELL: Duty = Duty { measure: MeasureId(0), task: Task::Run, number: 0 };

@@ -11,6 +11,7 @@ use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 use roundhouse_protocol::{Finished, Request};
 
 use crate::bench::{Bench, delete, report};
+use crate::crew::Crew;
 use crate::size::graphs_in;
 
 /// How long the matching takes.
@@ -154,6 +155,53 @@ fn a_long_job_waits_a_while_for_the_last_checkpoint_so_that_it_has_one_too() {
         }
         assert!(joins(&bench));
     }
+}
+
+/// How long after a job of 40 s the next one closes, if the checkpoint stays pending and a cell takes `redo_ms` to do that
+/// job again. Its node restarts so often meanwhile.
+fn wait_after_a_lost_job_ms(redo_ms: u64, restarts: u64) -> u64 {
+    let mut crew = Crew::new(Cluster::of_size(3), 0);
+    for is_last in [false, false, true] {
+        crew.bench.save(delete(BETWEENNESS)).unwrap();
+        let batch = crew.bench.try_close(false).unwrap();
+        crew.bench.commit(Command::Publish(report(MATCHING, batch, 0)));
+        crew.bench.commit(Command::Stabilize(MATCHING, batch));
+        crew.bench.pass_ms(40_000);
+        crew.bench.commit(Command::Publish(report(BETWEENNESS, batch, 0)));
+        if !is_last {
+            crew.bench.commit(Command::Stabilize(BETWEENNESS, batch));
+        }
+    }
+    crew.bench.save(delete(BETWEENNESS)).unwrap();
+    let (board, published_ms) = (crew.bench.ledger.board().clone(), crew.bench.now_ms);
+    let victim = board.measures[&BETWEENNESS].runners[0][0];
+    loop {
+        crew.bench.pass_ms(500);
+        let (now_ms, waited_ms) = (crew.bench.now_ms, crew.bench.now_ms - published_ms);
+        crew.restarts.insert(victim, restarts.min(1 + waited_ms / 4_000));
+        crew.behind = (waited_ms <= redo_ms).then_some(victim).into_iter().collect();
+        for node in &board.nodes {
+            let pulse = crew.pulse(node.id);
+            crew.roll.hear(&crew.bench.ledger, pulse, now_ms);
+        }
+        crew.roll.review_stragglers(&crew.bench.ledger, now_ms);
+        let turn = Pace { roll: Some(&crew.roll), ..Pace::default() }.turn(&crew.bench.ledger, now_ms);
+        if matches!(turn, Turn::Close(closing) if closing.joining.contains(&BETWEENNESS)) {
+            return waited_ms;
+        }
+    }
+}
+
+/// A job that closed meanwhile would get no checkpoint, and after the next fault three would have to run in a row.
+#[test]
+fn it_waits_on_while_the_last_job_is_done_again() {
+    assert_eq!(wait_after_a_lost_job_ms(40_000, 1), 55_000);
+}
+
+#[test]
+fn but_not_for_ever_and_not_for_a_node_that_keeps_restarting() {
+    assert_eq!(wait_after_a_lost_job_ms(u64::MAX, 1), 135_000);
+    assert!(wait_after_a_lost_job_ms(u64::MAX, u64::MAX) < 20_000);
 }
 
 /// The longest that a graph waits for a job in 200 s on the smallest node, if each has an update whenever `is_written` says so.
