@@ -154,6 +154,7 @@ impl Ledger {
         if let Some(handover) = self.board().handover_to(measure) {
             self.remove_track(handover.from);
             self.track_mut(measure).is_halted = false;
+            self.expect_balance(measure);
         }
     }
 

@@ -80,6 +80,22 @@ impl Ledger {
         self.seats.members.values().filter(|member| overflows(member, Depth::Past)).map(obstacle).max()
     }
 
+    /// Excuses the nodes that have more than their share of the cells of `measure`, whose move has just ended.
+    ///
+    /// The old cells kept the new ones off their nodes. Those are now free, and the leader is about to even out the load.
+    pub(crate) fn expect_balance(&mut self, measure: MeasureId) {
+        let cell_count = |member: &Member| member.tenants(Task::Run).filter(|it| it.measure == measure).count();
+        let workers = self.seats.members.iter().filter(|&(&node, _)| self.seats.is_worker(node));
+        let least_count = workers.map(|(_, member)| cell_count(member)).min().unwrap_or(0);
+        for member in self.seats.members.values_mut().filter(|member| cell_count(member) > least_count + 1) {
+            let is_standing_in = !member.is_given_for_balance
+                && member.crowded_since_ms().is_some_and(|ms| self.now_ms < ms + CROWDING_EXCUSE_MS);
+            if !is_standing_in {
+                (member.given_cell_ms, member.is_given_for_balance) = (Some(self.now_ms), true);
+            }
+        }
+    }
+
     /// Whether `request` could keep `first` out, once the jobs that are in flight now have ended.
     ///
     /// The measures on a node get equal shares of what `first` would leave there. So neither waits for the other's jobs,

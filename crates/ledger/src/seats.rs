@@ -87,9 +87,9 @@ pub(crate) struct Member {
     /// The duties that it was given after the first board, and by which.
     given_versions: Vec<(Duty, u64)>,
     pub is_draining: bool,
-    /// When it was last given a cell, unless that was at the start.
-    given_cell_ms: Option<u64>,
-    /// Whether that cell is likely to stay: see [`Move::NoteBalance`].
+    /// When it was last given a cell, unless that was at the start, or when a move left it with too many.
+    pub given_cell_ms: Option<u64>,
+    /// Whether no fault was the cause of that: see [`Move::NoteBalance`].
     pub is_given_for_balance: bool,
     /// The cells that the first board gave it.
     first_cells: Vec<Duty>,

@@ -54,6 +54,29 @@ fn the_import_follows_the_last_old_result_and_is_never_published() {
     assert_eq!((bench.ledger.has(MATCHING), handover(&bench), bench.ledger.heir(MATCHING)), (false, None, Some(NEW)));
 }
 
+/// The old cells may leave the new ones room only on some nodes, from which they spread out once the old have gone.
+#[test]
+fn a_node_that_a_move_has_left_with_more_than_its_share_of_cells_makes_the_cluster_full_only_after_a_while() {
+    for (second_node, status) in [(0, 429), (1, 507)] {
+        let mut bench = bench(MIB, false);
+        let (layout, policy) = bench.plan.shape(true, Grid::new(1, 2));
+        let duties = |(cell, node)| {
+            let keepers = (0..3).map(move |keeper| (NodeId(keeper), Task::Keep, cell));
+            keepers.chain([Task::Run, Task::Relay].map(|task| (NodeId(node), task, cell)))
+        };
+        let placement = [(0, 0), (1, second_node)].into_iter().flat_map(duties).collect();
+        let need = Need { cell_bytes: MIB, ..Need::default() };
+        let regrid = Regrid { from: MATCHING, layout, policy, placement, need, saved_updates: 1, update_bytes: MIB };
+        assert_eq!(bench.commit(Command::Regrid(Box::new(regrid))), Answer::Noted);
+        bench.commit(Command::Publish(report(NEW, Batch(1), MIB)));
+        bench.pass_ms(60_000);
+        bench.commit(Command::Stabilize(NEW, Batch(1)));
+        assert_eq!((handover(&bench), bench.status(insert(NEW, 40 * MIB))), (None, status));
+        bench.pass_ms(5_000);
+        assert_eq!(bench.status(insert(NEW, 40 * MIB)), 507);
+    }
+}
+
 #[test]
 fn without_room_for_both_the_new_cells_wait_for_a_stable_export() {
     let mut bench = bench(20 * MIB, false);
