@@ -122,6 +122,11 @@ def test_a_backup_of_a_batch_that_a_source_has_left_behind_says_so(start: Start,
     assert warning not in cluster.run("backup", tmp_path / "now").stderr
     cluster.run("drop", "compat")
     assert warning in cluster.run("restore", tmp_path / "early").stderr
+    # A client that found no source would begin afresh, and apply records twice or miss those that have been discarded.
+    restored = urllib3.request("GET", f"http://{cluster.nodes[0]['http']}/v1/graphs/compat/sources/offers")
+    assert restored.status == 200
+    assert restored.json()["position"].startswith("lost")
+    assert urllib3.request("POST", step, headers={"Content-Type": "text/csv"}).status == 409
 
 
 def test_parts_get_names_of_their_own_on_a_store_that_ignores_conditions(

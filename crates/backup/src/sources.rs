@@ -12,6 +12,9 @@ use roundhouse_protocol::{ListSources, Positions, PositionsAt};
 use crate::archive::{Draft, Series};
 use crate::{Archive, Contents, Source};
 
+/// Stands for a position that is no longer known. No client can go on from it, where one that found no source would begin afresh.
+const LOST: &str = "lost, as the backup that this graph was restored from lacked it. Delete the source to begin afresh";
+
 impl Source {
     pub(crate) async fn has_sources(&self, graphs: &[MeasureId]) -> Result<bool> {
         let lists = graphs.iter().map(async |&graph| self.log.ask(&ListSources(graph), self.patience).await);
@@ -22,6 +25,15 @@ impl Source {
     pub(crate) async fn positions_at(&self, graphs: &[MeasureId], batch: Batch) -> Result<Vec<Option<Positions>>> {
         let each = graphs.iter().map(async |&graph| self.log.ask(&PositionsAt(graph, batch), self.patience).await);
         Ok(try_join_all(each).await?)
+    }
+
+    /// The positions to store for a graph, also if the backup has come too late for any to be `known`.
+    pub(crate) async fn known_or_lost(&self, graph: MeasureId, known: Option<Positions>) -> Result<Positions> {
+        if let Some(positions) = known {
+            return Ok(positions);
+        }
+        let names = self.log.ask(&ListSources(graph), self.patience).await?;
+        Ok(names.into_iter().map(|name| (name, LOST.into())).collect())
     }
 }
 

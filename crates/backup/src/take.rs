@@ -234,7 +234,7 @@ impl Source {
                     };
                     ensure!(found == job, Missed(format!("batch {job}, which is no longer readable")));
                     contents.lacks_sources = positions.is_none();
-                    Ok((contents, claims, positions.unwrap_or_default()))
+                    Ok((contents, claims, self.known_or_lost(it.0, positions).await?))
                 });
             Ok((batch, try_join_all(each).await?))
         };

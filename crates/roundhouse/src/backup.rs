@@ -102,7 +102,7 @@ fn report(deed: &str, manifest: &Manifest) {
         if contents.lacks_sources {
             remark!(
                 "warning: the backup lacks the positions of the sources of {}, which had moved on from that batch. \
-                 A connector would start afresh on it. A backup without --batch has them",
+                 Connectors will refuse to go on with it. A backup without --batch has them",
                 contents.graph
             );
         }

@@ -103,8 +103,9 @@ impl<P: Place> Feed<P> {
 
     async fn read(context: &Context, graph: &Graph, source: &str) -> Result<Option<(u64, P)>> {
         let Some(found) = context.client.source(graph.id, source).await? else { return Ok(None) };
-        let saved: Saved<P> = serde_json::from_str(&found.position)
-            .with_context(|| format!("the source {source} belongs to another kind of client: {}", found.position))?;
+        let saved: Saved<P> = serde_json::from_str(&found.position).with_context(|| {
+            format!("the source {source} is lost, or belongs to another kind of client: {}", found.position)
+        })?;
         if let Some(why) = saved.stopped {
             fatal!("the source {source} of {} has stopped for good: {why}", graph.name());
         }
