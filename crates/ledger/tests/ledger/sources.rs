@@ -208,3 +208,23 @@ fn a_request_that_the_adopted_checkpoint_has_is_not_replayed() {
     let unpublished = bench.ledger.graph_state(bench.ledger.name(MATCHING)).unwrap().unpublished_updates;
     assert_eq!((position(&bench, MATCHING), unpublished), (Some("3"), 0), "records would be applied twice");
 }
+
+/// The leader closes a full batch as soon as a result makes room, so under overload it always finds the ledger like this.
+///
+/// Expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "the move waits, with a source: true"]
+fn a_graph_with_a_source_can_move_while_its_jobs_queue() {
+    for has_source in [false, true] {
+        let mut bench = bench(MIB, false);
+        let mut is_closed = true;
+        while is_closed {
+            match has_source {
+                true => advance(&mut bench, "1"),
+                false => drop(bench.save(delete(MATCHING)).unwrap()),
+            }
+            is_closed = matches!(bench.commit(Command::Close(Closing::default())), Answer::Closed(Ok(_)));
+        }
+        assert_eq!(regrid(&mut bench, MIB), Answer::Noted, "the move waits, with a source: {has_source}");
+    }
+}
