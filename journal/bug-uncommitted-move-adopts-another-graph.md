@@ -8,7 +8,7 @@ A random search also stranded graphs in a second recovery, from a log that the f
 **Fix.** They are matched by the noted name, id, definition and first batch, and may be of any layout. A move that is under way begins its import again under a
 number of the new generation. A graph that had halted runs again once it has adopted a checkpoint: under manual batches it never got another job.
 
-Such a graph is still stranded if its only checkpoint is from before the log's last job and not yet reported in it, or is of a first layout that the log has left behind.
+[The rarer cases](bug-uncommitted-entry-hides-a-checkpoint.md) were mended later.
 
 **Cost.** A move that a recovery interrupts imports twice.
 

@@ -5,6 +5,7 @@
 //! unless the log can make that again. If it has none and needs one, it is *stranded*, and takes no updates, as it could never
 //! publish them.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -13,7 +14,6 @@ use roundhouse_plan::Policy;
 use roundhouse_protocol::{Checkpoint, GraphEntry, Holding, Inventory, MeasureBoard, Positions};
 
 use crate::needs::Depth;
-use crate::track::Track;
 use crate::{Command, Duty, Ledger, Task};
 
 /// How far a checkpoint can be relied on, the least first.
@@ -74,6 +74,17 @@ impl Remains {
         noted.filter(|&(batch, id, part)| self.is_sound(id, part, batch) && !self.exports.contains(&(id, batch)))
     }
 
+    /// The graph that has the layout `measure`, by the notes.
+    pub(crate) fn noted_graph(&self, measure: MeasureId) -> Option<&GraphEntry> {
+        self.layouts.get(&measure).map(|part| &*part.graph)
+    }
+
+    /// The number after those of all layouts that have left a trace.
+    pub(crate) fn first_unused(&self) -> MeasureId {
+        let used = self.files.keys().map(|it| it.measure).chain(self.layouts.keys().copied());
+        used.max().map_or(MeasureId(0), MeasureId::next)
+    }
+
     /// Where the sources stood at a checkpoint, if some node can read that in its file.
     pub fn positions(&self, measure: MeasureId, batch: Batch) -> Option<Positions> {
         self.positions.get(&(measure, batch)).cloned()
@@ -104,14 +115,23 @@ pub(crate) fn is_same_graph(one: &GraphEntry, other: &GraphEntry) -> bool {
 impl Ledger {
     /// The entries that each graph needs whose stable checkpoint is not whole among the `remains`, or is damaged while another
     /// is not, or which has a sound one there with more than this log has.
+    ///
+    /// Those come first that free the numbers which the lost history has given to other graphs.
     pub fn adoptions(&self, remains: &Remains) -> Vec<Command> {
+        let (vacancies, mut ledger) = (self.vacancies(remains), Cow::Borrowed(self));
+        vacancies.iter().for_each(|&(measure, to)| ledger.to_mut().vacate(measure, to));
+        let vacate = |(measure, to)| Command::Vacate(measure, to);
+        vacancies.into_iter().map(vacate).chain(ledger.adoptions_as_numbered(remains)).collect()
+    }
+
+    fn adoptions_as_numbered(&self, remains: &Remains) -> Vec<Command> {
         let mut plans = Vec::from_iter(self.graphs().filter_map(|measure| {
             let (oldest, best) = (self.oldest_layout(measure), self.best_checkpoint(measure, remains));
             let part = &self.board().measures[&oldest];
             let own =
                 if part.has_checkpoint() { remains.grade(oldest, part, part.stable.batch) } else { Some(Grade::Sound) };
             let is_better = |(batch, layout, part)| {
-                let has_more = !self.track(measure).has_job(batch) && remains.is_sound(layout, part, batch);
+                let has_more = !self.has_job(measure, batch) && remains.is_sound(layout, part, batch);
                 has_more || (own == Some(Grade::Damaged) && remains.grade(layout, part, batch) > own)
             };
             (own.is_none() || best.is_some_and(is_better)).then_some((best, measure))
@@ -120,7 +140,9 @@ impl Ledger {
         plans.sort_by_key(|&(best, _)| best.map(|(_, layout, _)| layout));
         let command = |(best, measure): (Option<(_, _, &MeasureBoard)>, _)| match best {
             None => self.late_stabilize(measure, remains).unwrap_or(Command::Strand(measure)),
-            Some((batch, layout, part)) if self.is_present_layout(measure, layout, part) => {
+            Some((batch, layout, part))
+                if self.is_present_layout(measure, layout, part) && self.may_adopt(measure, batch) =>
+            {
                 Command::Adopt(measure, batch, remains.positions(layout, batch))
             }
             Some((batch, layout, part)) => {
@@ -148,7 +170,17 @@ impl Ledger {
         self.board().handover_to(measure).map_or(measure, |handover| handover.from)
     }
 
-    fn is_present_layout(&self, measure: MeasureId, layout: MeasureId, part: &MeasureBoard) -> bool {
+    /// Whether `batch` is published, or is that of a job in flight on either layout of the graph under `measure`.
+    fn has_job(&self, measure: MeasureId, batch: Batch) -> bool {
+        [measure, self.oldest_layout(measure)].into_iter().any(|id| self.track(id).has_job(batch))
+    }
+
+    /// Whether no other graph than that under `measure` has the number `layout`.
+    pub(crate) fn is_free_for(&self, measure: MeasureId, layout: MeasureId) -> bool {
+        !self.has(layout) || [measure, self.oldest_layout(measure)].contains(&layout)
+    }
+
+    pub(crate) fn is_present_layout(&self, measure: MeasureId, layout: MeasureId, part: &MeasureBoard) -> bool {
         layout == measure && part.graph.layout == self.board().measures[&measure].graph.layout
     }
 
@@ -172,7 +204,9 @@ impl Ledger {
                 true => self.may_adopt(measure, batch),
                 false => self.may_adopt_moved(measure, layout, batch),
             };
-            may_adopt && remains.is_whole(layout, part, batch) && !remains.exports.contains(&(layout, batch))
+            (may_adopt || self.may_replay_on(measure, layout, part, batch))
+                && remains.is_whole(layout, part, batch)
+                && !remains.exports.contains(&(layout, batch))
         };
         checkpoints
             .filter(is_usable)
@@ -181,9 +215,13 @@ impl Ledger {
 
     /// The test for a lost batch also turns an entry away that comes late, after the generation has begun.
     fn may_adopt(&self, measure: MeasureId, batch: Batch) -> bool {
-        // The lost history may have made this log's last move at an earlier batch, and the jobs after that are not this layout's.
-        let can_go_on = |track: &Track| !track.has_job(batch) || track.trail.reaches_back_to(batch);
-        self.is_graph(measure) && batch > self.stable(measure) && !self.is_lost(batch) && can_go_on(self.track(measure))
+        self.is_graph(measure) && !self.is_lost(batch) && self.may_go_on(measure, batch)
+    }
+
+    /// The lost history may have made this log's last move at an earlier batch, and the jobs after that are not this layout's.
+    pub(crate) fn may_go_on(&self, measure: MeasureId, batch: Batch) -> bool {
+        batch > self.stable(measure)
+            && (!self.has_job(measure, batch) || self.track(measure).trail.reaches_back_to(batch))
     }
 
     fn may_adopt_moved(&self, from: MeasureId, to: MeasureId, batch: Batch) -> bool {
@@ -195,7 +233,7 @@ impl Ledger {
             // A later layout begins where the jobs of this one end.
             true => batch >= reached,
             // The lost history has never made this log's last move.
-            false => batch > reached && (!self.has(to) || [from, self.oldest_layout(from)].contains(&to)),
+            false => batch > reached && self.is_free_for(from, to),
         }
     }
 
@@ -246,23 +284,27 @@ impl Ledger {
         batch: Batch,
         positions: Option<&Positions>,
     ) {
-        if !self.may_adopt_moved(from, to, batch) {
+        let is_after_all_jobs = self.may_adopt_moved(from, to, batch);
+        if !is_after_all_jobs && !self.may_replay_on(from, to, noted, batch) {
             return;
         }
         let (index, now_ms, old) = (self.end.index, self.now_ms, self.board().measures[&from].graph.clone());
-        let track = self.track_mut(from);
+        let track = self.track(from);
         let policy = Policy { grid: noted.graph.layout.setup.grid, copies: noted.runners[0].len(), ..track.policy };
         // The first job says what the new cells really need.
         let need = track.needs.need(Depth::Settled);
         let has_import = track.newest_job() > old.created;
-        let (track, closed_at) = track.successor(policy, need, has_import, (from, index), now_ms);
+        let track = match is_after_all_jobs {
+            true => self.track_mut(from).successor(policy, need, has_import, (from, index), now_ms).0,
+            false => self.whole_track(from, policy),
+        };
         let former_ids = old.former_ids.iter().copied().chain([from]).filter(|&former| former < to).collect();
         let graph = Arc::new(GraphEntry { layout: noted.graph.layout, former_ids, ..GraphEntry::clone(&old) });
         let duties = self.duties_as_noted(to, noted);
         let older = self.board().handover_to(from).map(|handover| handover.from);
         older.into_iter().chain([from]).for_each(|layout| self.remove_track(layout));
         self.tracks.insert(to, track);
-        let part = MeasureBoard::unplaced(graph, Checkpoint { batch: old.created, closed_at });
+        let part = MeasureBoard::unplaced(graph, Checkpoint { batch: old.created, ..Checkpoint::default() });
         let next_measure = self.board().next_measure;
         self.seats.add_graph(to, part, duties.into_iter());
         self.seats.skip_to(next_measure);

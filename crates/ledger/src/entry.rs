@@ -85,6 +85,8 @@ pub enum Command {
     NoteFull,
     /// Before a generation begins, brings back a graph that the lost history has created.
     Revive(Box<Revival>),
+    /// Before that and the adoptions, gives a layout the second number, as the lost history has given its own to another graph.
+    Vacate(MeasureId, MeasureId),
 }
 
 /// What goes with the end of a batch.

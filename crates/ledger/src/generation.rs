@@ -29,6 +29,16 @@ impl Ledger {
         self.newest_job(measure).generation() < self.generation()
     }
 
+    /// Whether any cell has reported on `measure`. A graph's first result is the ledger's own, and proves nothing.
+    pub(crate) fn has_reported(&self, measure: MeasureId) -> bool {
+        self.newest(measure) > self.board().measures[&measure].graph.created
+    }
+
+    /// The last batch whose close has surely been committed.
+    pub(crate) fn last_proved(&self) -> Batch {
+        self.measures().filter(|&id| self.has_reported(id)).map(|id| self.newest(id)).max().unwrap_or_default()
+    }
+
     /// Gives new numbers to the open batch, and to every closed one that the lost history may have closed otherwise.
     ///
     /// The log that survived may end in a deposed leader's entries, which were never committed. A close among them
@@ -38,10 +48,7 @@ impl Ledger {
         if generation <= self.generation() {
             return;
         }
-        // A graph's first result is the ledger's own, and proves nothing.
-        let reported =
-            self.board().measures.iter().filter(|&(&measure, part)| self.newest(measure) > part.graph.created);
-        let proved = reported.map(|(&measure, _)| self.newest(measure)).max().unwrap_or_default();
+        let proved = self.last_proved();
         let renumber = |batch: &mut Batch| {
             if *batch > proved {
                 *batch = batch.in_generation(generation);

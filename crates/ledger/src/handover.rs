@@ -147,22 +147,28 @@ impl Ledger {
         if !self.is_importing(refused) {
             return;
         }
-        let (to, old_part) = (self.board().next_measure, self.board().measures[&refused].clone());
-        let mut track = self.track(refused).clone();
-        track.trail.inherit((refused, self.end.index));
-        let former_ids = [&old_part.graph.former_ids[..], &[refused]].concat();
+        let (to, old) = (self.board().next_measure, &self.board().measures[&refused].graph);
+        let former_ids = [&old.former_ids[..], &[refused]].concat();
         let from = self.board().handover_to(refused).expect("it is importing").from;
-        track.is_halted = former_ids.iter().filter(|&&id| id > from).count() >= REFUSED_IMPORTS_MAX;
-        let graph = Arc::new(GraphEntry { former_ids, ..GraphEntry::clone(&old_part.graph) });
-        let part = MeasureBoard { pending: old_part.pending, ..MeasureBoard::unplaced(graph, old_part.stable) };
+        let is_halted = former_ids.iter().filter(|&&id| id > from).count() >= REFUSED_IMPORTS_MAX;
+        self.renumber_layout(refused, to, Arc::new(GraphEntry { former_ids, ..GraphEntry::clone(old) }));
+        self.track_mut(to).is_halted = is_halted;
+    }
+
+    /// Gives a layout that has no checkpoint the number `to`, and the entry `graph` in the catalogue.
+    pub(crate) fn renumber_layout(&mut self, old: MeasureId, to: MeasureId, graph: Arc<GraphEntry>) {
+        let mut track = self.track(old).clone();
+        track.trail.inherit((old, self.end.index));
+        let MeasureBoard { stable, pending, .. } = self.board().measures[&old];
+        let part = MeasureBoard { pending, ..MeasureBoard::unplaced(graph, stable) };
         let duties = self.seats.members.iter().flat_map(|(&node, member)| {
-            member.duties.iter().filter(|it| it.measure == refused).map(move |&it| (node, Duty { measure: to, ..it }))
+            member.duties.iter().filter(|it| it.measure == old).map(move |&it| (node, Duty { measure: to, ..it }))
         });
         let duties = Vec::from_iter(duties);
-        self.remove_track(refused);
+        self.remove_track(old);
         self.tracks.insert(to, track);
         self.seats.add_graph(to, part, duties.into_iter());
-        self.seats.edit_handovers().iter_mut().filter(|it| it.to == refused).for_each(|handover| handover.to = to);
+        self.seats.edit_handovers().iter_mut().filter(|it| it.to == old).for_each(|handover| handover.to = to);
     }
 
     /// The summary of the old layout's last result, if `report` is that of the import which must come to the same graph.

@@ -191,6 +191,7 @@ impl Ledger {
                 self.adopt_moved(*from, *to, noted, *batch, positions.as_ref())
             }
             Command::Revive(revival) => self.revive(revival),
+            Command::Vacate(measure, to) => self.vacate(*measure, *to),
             Command::Strand(measure) => self.track_mut(*measure).is_stranded = true,
             Command::Begin(generation) => self.begin(*generation),
             Command::Precede(claimant) if self.may_precede(*claimant, self.now_ms) => self.precedence = Some(*claimant),

@@ -45,6 +45,7 @@ mod room;
 mod seats;
 mod skips;
 mod sources;
+mod tail;
 mod tickets;
 mod track;
 mod trail;

@@ -79,6 +79,15 @@ impl Needs {
         Self { settled: need, jobs_bytes, has_open_deletes, covers_inherited, ..Self::new(cell_count, &first) }
     }
 
+    /// The same on `cell_count` cells, with `job_count` jobs in flight. What this and the `next` layout's have reserved
+    /// stays so until all of those have ended.
+    pub fn relaid(&self, next: Option<&Self>, cell_count: usize, job_count: usize) -> Self {
+        let reserved = [self].into_iter().chain(next).map(|needs| needs.reserved_bytes(&[], Depth::Reserved));
+        let open_bytes = vec![reserved.fold(0, u64::saturating_add); cell_count];
+        let (jobs_bytes, has_open_deletes) = (vec![0; job_count].into(), next.unwrap_or(self).has_open_deletes);
+        Self { jobs_bytes, weighing: None, open_bytes, has_open_deletes, covers_inherited: false, ..self.clone() }
+    }
+
     /// Takes the outcome of the import in place of the estimate, unless that covers more.
     pub fn end_import(&mut self, outcome: &Outcome) {
         match self.covers_inherited {

@@ -33,7 +33,14 @@ impl Ledger {
     /// For each name, the newest whole checkpoint among the `remains` of the last graph that the lost history has given it.
     pub fn lost_graphs(&self, remains: &Remains) -> Vec<(NotedLayout, Batch)> {
         let mut found = Vec::from_iter(remains.noted_checkpoints());
-        found.retain(|&(batch, measure, part)| self.may_revive(measure, &part.graph, batch));
+        let vacated = Vec::from_iter(self.vacancies(remains).into_iter().map(|(measure, _)| measure));
+        found.retain(|&(batch, measure, part)| {
+            let is_free = vacated.contains(&measure) || self.is_free_for_name(measure, &part.graph);
+            // A graph that has a checkpoint from after this log's end is none that the log has dropped. But closes that were
+            // never committed may have run ahead of it.
+            let is_later = batch >= self.open_batch || (self.has_never_had(&part.graph) && batch > self.last_proved());
+            is_free && is_later && self.may_revive(&part.graph, batch)
+        });
         found.sort_by_key(|&(batch, measure, part)| (part.graph.id, batch, measure));
         let newest = BTreeMap::from_iter(found.into_iter().map(|it| (&it.2.graph.name, it)));
         newest
@@ -42,22 +49,37 @@ impl Ledger {
             .collect()
     }
 
-    /// A graph that has a checkpoint from after this log's end is none that the log has dropped. And an older one of its name has
-    /// been dropped to make way for it.
-    fn may_revive(&self, measure: MeasureId, graph: &GraphEntry, batch: Batch) -> bool {
-        let namesake = self.find(&graph.name);
-        let has_place = match namesake.map(|id| &self.board().measures[&id].graph) {
-            Some(other) => other.id <= graph.id && !is_same_graph(other, graph),
+    /// Whether this log has not given out the first number of `graph`, or has given it to another.
+    fn has_never_had(&self, graph: &GraphEntry) -> bool {
+        let first = MeasureId(graph.id as u32);
+        let is_anothers = |part: &MeasureBoard| !part.has_checkpoint() && !is_same_graph(&part.graph, graph);
+        // All graphs that the cluster began with have the id 0.
+        graph.id != 0
+            && (first >= self.board().next_measure || self.board().measures.get(&first).is_some_and(is_anothers))
+    }
+
+    fn is_free_for_name(&self, measure: MeasureId, graph: &GraphEntry) -> bool {
+        !self.has(measure) || self.find(&graph.name) == Some(measure)
+    }
+
+    /// An older graph of its name has been dropped to make way for it, and a newer one that nothing proves was never created.
+    ///
+    /// The test for its generation turns an entry away that comes late, after the generation has begun.
+    fn may_revive(&self, graph: &GraphEntry, batch: Batch) -> bool {
+        let has_place = match self.find(&graph.name).map(|id| (id, &self.board().measures[&id])) {
+            Some((id, other)) => {
+                let is_proved = self.has_reported(id) || other.has_checkpoint();
+                (other.graph.id <= graph.id || !is_proved) && !is_same_graph(&other.graph, graph)
+            }
             None => self.graphs().count() < GRAPHS_MAX,
         };
-        let is_later = batch >= self.open_batch && batch > graph.created && !self.is_lost(batch);
-        has_place && is_later && (!self.has(measure) || namesake == Some(measure))
+        has_place && batch > graph.created && !self.is_lost(batch) && batch.generation() >= self.generation()
     }
 
     /// Adds a graph to the catalogue in the entry that has just been counted, and has it adopt its checkpoint.
     pub(crate) fn revive(&mut self, revival: &Revival) {
         let Revival { noted: NotedLayout { measure, part }, batch, positions, policy, empty } = revival;
-        if !self.may_revive(*measure, &part.graph, *batch) {
+        if !self.is_free_for_name(*measure, &part.graph) || !self.may_revive(&part.graph, *batch) {
             return;
         }
         if let Some(namesake) = self.find(&part.graph.name) {

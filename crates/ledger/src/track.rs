@@ -325,6 +325,28 @@ impl Track {
         (successor, start)
     }
 
+    /// This track under another `policy`, with the jobs of the layout that it has `left` in place of its import.
+    ///
+    /// No job ends in a checkpoint. The trail begins with that of the `stable` one, so it is for an adoption to drop.
+    pub fn relaid(&self, left: Option<(MeasureId, &Self)>, policy: Policy, stable: Option<Batch>) -> Self {
+        let (first, next) = left.map_or((self, None), |(_, left)| (left, Some(self)));
+        let jobs = first.in_flight.iter().chain(next.into_iter().flat_map(|next| next.in_flight.iter().skip(1)));
+        let plain = |it: &InFlight| InFlight { job: Job { checkpoint: None, ..it.job }, ..*it };
+        let in_flight = VecDeque::from_iter(jobs.map(plain));
+        let diagonal_count = policy.grid.diagonal_count();
+        let open_updates = self.open_updates.iter().sum::<u32>().div_ceil(diagonal_count.into());
+        Self {
+            policy,
+            open_updates: vec![open_updates; diagonal_count.into()],
+            published_updates: first.published_updates,
+            wear: Wear::default(),
+            needs: first.needs.relaid(next.map(|it| &it.needs), policy.grid.cell_count(), in_flight.len()),
+            in_flight,
+            trail: self.trail.relaid(left.map(|(id, left)| (id, &left.trail)), stable),
+            ..self.clone()
+        }
+    }
+
     /// Notes that the cells have imported the graph, if that is what `report` says, and returns whether it is.
     pub fn end_import(&mut self, report: &Finished) -> bool {
         let import = self.take_reported(report);

@@ -43,11 +43,18 @@ pub struct Stretch {
     pub marks: Vec<(LogIndex, Mark)>,
     /// No other entry up to this one has a mark.
     pub through: LogIndex,
-    /// Earlier layouts of the measure's graph. Their requests before the given entries count as its own.
+    /// Earlier layouts of the measure's graph. Each was left in the given entry.
     pub formers: Vec<(MeasureId, u64)>,
 }
 
 impl Stretch {
+    /// The earlier layout whose requests in the entry `index` are the graph's, unless its present one's are.
+    ///
+    /// After a forced recovery a graph may have a number that was another's then, or its own on another layout.
+    pub fn former_at(&self, LogIndex(index): LogIndex) -> Option<MeasureId> {
+        self.formers.iter().find(|&&(_, left_at)| index < left_at).map(|&(former, _)| former)
+    }
+
     /// Whether waiting could not make it longer.
     pub fn is_full(&self) -> bool {
         self.marks.len() == STRETCH_MARKS_MAX
@@ -162,6 +169,27 @@ impl Trail {
         }
         let start = LogIndex(trail.start);
         (trail, start)
+    }
+
+    /// The trail of [`Track::relaid`](crate::track::Track::relaid).
+    pub fn relaid(&self, left: Option<(MeasureId, &Self)>, stable: Option<Batch>) -> Self {
+        let (start, mut after) = (left.map_or(self.start, |(_, left)| left.start), self.start);
+        let plain = |batch| Kind::Closed(Job { batch, checkpoint: None });
+        let (mut spans, mut formers) =
+            (Vec::from_iter(stable.map(|it| Span { first: start, kind: plain(it) })), vec![]);
+        if let Some((id, left)) = left {
+            // The import has the entry of the old layout's last close.
+            after += 1;
+            spans.extend(left.spans_after(start).take_while(|span| span.first <= after));
+            formers.extend(left.formers.iter().copied().chain([(id, after + 1)]));
+        }
+        let spans = spans.into_iter().chain(self.spans_after(after)).filter_map(|span| match span.kind {
+            Kind::Run(_) => Some(span),
+            Kind::Weighed => None,
+            Kind::Closed(job) => Some(Span { kind: plain(job.batch), ..span }),
+        });
+        formers.extend(&self.formers);
+        Self { formers, ..Self::of(start - u64::from(stable.is_some()), spans) }
     }
 
     /// Has the requests before an entry that name `former` count as its own.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use roundhouse_consensus::Status;
 use roundhouse_ledger::{Command, Fences, Mark, Stretch};
-use roundhouse_model::{MeasureId, RecordsBuilder};
+use roundhouse_model::RecordsBuilder;
 use roundhouse_protocol::{Feed, FeedError, FeedItem, Follow, LogIndex};
 use roundhouse_rounds::Measure;
 use tokio::sync::Semaphore;
@@ -40,7 +40,7 @@ struct Feeder {
 
 /// The requests of an open batch that were saved for a graph's earlier layouts, and have to be tagged for its new one.
 struct Inherited<'a> {
-    formers: &'a [(MeasureId, u64)],
+    stretch: &'a Stretch,
     measure: Arc<dyn Measure>,
 }
 
@@ -127,7 +127,7 @@ impl Feeder {
         }
         let graph = self.log_node.read(|ledger| Some(ledger.board().measures.get(&call.measure)?.graph.clone()));
         let measure = graph.and_then(|graph| graph.measure(&self.log_node.kinds)).ok_or(FeedError::Unable)?;
-        Ok(Some(Inherited { formers: &stretch.formers, measure }))
+        Ok(Some(Inherited { stretch, measure }))
     }
 
     /// Adds to `picked` the records that `call` wants from the applied requests of one entry.
@@ -141,12 +141,11 @@ impl Feeder {
     ) -> Result<(), FeedError> {
         let entry = self.entries.get(&self.log_node, index.0).await?;
         let Some(Command::Save(requests)) = entry.as_ref().map(|entry| &entry.command) else { return Ok(()) };
+        let former = inherited.as_ref().and_then(|it| Some((it.stretch.former_at(index)?, &it.measure)));
         for (_, request) in requests.iter().enumerate().filter(|(slot, _)| skipped >> slot & 1 == 0) {
-            if request.measure == call.measure {
+            if former.is_none() && request.measure == call.measure {
                 picked.copy_for(&call.lanes, &request.records);
-            } else if let Some(Inherited { formers, measure }) = inherited
-                && formers.iter().any(|&(former, ended_at)| former == request.measure && index.0 < ended_at)
-            {
+            } else if let Some((_, measure)) = former.filter(|&(id, _)| id == request.measure) {
                 let tagged = request.records.updates().map(|update| (measure.lane(&update), update));
                 tagged.filter(|&(lane, _)| call.lanes.contains(lane)).for_each(|(lane, it)| picked.push(lane, it));
             }

@@ -12,7 +12,7 @@ use crate::bench::{Bench, delete, insert, report};
 use crate::crew::Crew;
 use crate::handover::{NEW, bench, regrid};
 
-const LOST_BATCH: Batch = Batch(5);
+pub const LOST_BATCH: Batch = Batch(5);
 
 /// What a recovery does for both graphs, if the workers have only the files of `noted`.
 fn adoptions(crew: &Crew, noted: NotedLayout, are_exports: bool) -> Vec<Command> {
@@ -52,7 +52,7 @@ fn a_new_layout_goes_to_its_own_graph_and_finds_nodes_although_its_own_have_left
 }
 
 /// A ledger whose matching has a stable checkpoint.
-fn checkpointed(manual_batches: bool) -> Bench {
+pub fn checkpointed(manual_batches: bool) -> Bench {
     let mut bench = bench(2 * MIB, manual_batches);
     let batch = bench.run(false, [MIB, 0]);
     bench.commit(Command::Checkpoint(MATCHING));
@@ -67,7 +67,7 @@ fn ending_in_a_move() -> Bench {
     bench
 }
 
-fn remains_of(measure: MeasureId, part: MeasureBoard) -> Remains {
+pub fn remains_of(measure: MeasureId, part: MeasureBoard) -> Remains {
     let cells = (0..).map(CellId).take(part.keepers.len());
     let checkpoints = Vec::from_iter(cells.map(|cell| Holding { measure, cell, batch: LOST_BATCH }));
     let (mut remains, noted) = (Remains::default(), part.graph.is_noted().then_some(NotedLayout { measure, part }));
@@ -76,7 +76,7 @@ fn remains_of(measure: MeasureId, part: MeasureBoard) -> Remains {
 }
 
 /// Recovers from the checkpoints of one layout, and returns the matching's number and stable batch after that.
-fn recover(bench: &mut Bench, measure: MeasureId, part: MeasureBoard) -> (MeasureId, Batch) {
+pub fn recover(bench: &mut Bench, measure: MeasureId, part: MeasureBoard) -> (MeasureId, Batch) {
     let commands = bench.ledger.adoptions(&remains_of(measure, part));
     commands.into_iter().chain([Command::Begin(1)]).for_each(|command| drop(bench.commit(command)));
     let measure = bench.ledger.find("compat").unwrap();
@@ -118,9 +118,7 @@ fn nor_one_that_was_pending_when_it_began() {
     assert_eq!(bench.ledger.board().measures[&MATCHING].stable.batch, LOST_BATCH);
 }
 
-/// Expected to fail: see the README's known issues.
 #[test]
-#[should_panic = "it is stranded"]
 fn nor_one_whose_result_the_log_has_missed() {
     let mut bench = checkpointed(false);
     (0..2).for_each(|_| _ = bench.run(false, [MIB, 0]));
@@ -132,9 +130,7 @@ fn nor_one_whose_result_the_log_has_missed() {
     assert_eq!(bench.status(delete(measure)), 200, "it is stranded");
 }
 
-/// Expected to fail: see the README's known issues.
 #[test]
-#[should_panic = "it does not come back"]
 fn nor_a_new_graph_that_was_given_its_number() {
     let bench = ending_in_a_move();
     let mut others = bench.ledger.board().measures[&NEW].clone();

@@ -76,7 +76,7 @@ impl Story {
         while after.0 < ledger.stamp().committed {
             let stretch = ledger.stretch(measure, after).unwrap();
             for &(index, mark) in &stretch.marks {
-                let is_own = |of| of == measure || stretch.formers.iter().any(|&(id, end)| id == of && index.0 < end);
+                let is_own = |of| of == stretch.former_at(index).unwrap_or(measure);
                 match mark {
                     Mark::Closed(job) => jobs.push((index.0, job.batch)),
                     Mark::Weighed => {}

@@ -18,5 +18,6 @@ mod results;
 mod room;
 mod size;
 mod sources;
+mod tail;
 mod tickets;
 mod zones;

@@ -6,9 +6,10 @@ use axum::http::Method;
 use roundhouse_model::{NodeId, Update};
 use roundhouse_plan::{Cluster, MATCHING};
 use roundhouse_sim::{Answer, Ask, Change, Content, Simulation, What, When};
+use roundhouse_sim_machine::DiskCopy;
 use serde_json::Value;
 
-use crate::{edges, log_of, publish, recover_from, send};
+use crate::{edges, isolate, log_of, publish, recover_from, send};
 
 const KEPT: NodeId = NodeId(0);
 const SECOND: Duration = Duration::from_secs(1);
@@ -165,6 +166,59 @@ fn a_graph_that_the_lost_history_has_created_comes_back() {
         assert_eq!(["new", "compat"].map(|graph| load(&mut sim, graph, 300)), [300, 300]);
         sim.await_health();
     }
+}
+
+/// Putting all disks back makes the creation one that was never committed.
+#[test]
+fn a_graph_comes_back_although_the_log_has_given_its_number_to_another() {
+    let (mut sim, definition) = (start(Cluster::of_size(9)), r#"{"measure": "matching"}"#);
+    let early = Vec::from_iter(sim.machines.nodes().into_iter().map(|id| (id, sim.machines.world.disk(id).copy())));
+    insist(&mut sim, Method::PUT, "graphs/late", definition);
+    sim.run_for(SECOND);
+    let log = log_of(&mut sim, KEPT);
+    early.iter().for_each(|&(node, _)| sim.machines.world.cut_power(node));
+    early.iter().for_each(|(node, disk)| sim.machines.world.disk(*node).restore(disk));
+    sim.machines.start_all();
+    insist(&mut sim, Method::PUT, "graphs/new", definition);
+    load(&mut sim, "new", 0);
+    recover_from(&mut sim, KEPT, log);
+    assert_eq!(["new", "late"].map(|graph| load(&mut sim, graph, 100)), [200, 100]);
+    sim.await_health();
+}
+
+/// Has the leader take in the `requests` while it is cut off. Returns it, and its log, whose end the others then overwrite.
+fn log_with_uncommitted(sim: &mut Simulation, requests: &[(Method, &str, &str)]) -> (NodeId, DiskCopy) {
+    let deposed = sim.await_health().leader.unwrap();
+    isolate(sim, deposed);
+    let mut unanswered = Vec::new();
+    for (method, url, body) in requests {
+        unanswered.push(sim.machines.send_plain(deposed, method.clone(), url, (*body).into()));
+        sim.run_for(SECOND / 20);
+    }
+    sim.machines.world.cut_power(deposed);
+    let log = log_of(sim, deposed);
+    sim.machines.world.heal();
+    sim.run_for(5 * SECOND);
+    sim.machines.start(deposed);
+    (deposed, log)
+}
+
+/// The log's last jobs run on the cells that the graph has moved to.
+#[test]
+fn a_close_that_was_never_committed_does_not_hide_a_move_from_before_it() {
+    let mut sim = start(Cluster { manual_batches: true, spread_from_bytes: Some(1), ..Cluster::of_size(3) });
+    load(&mut sim, "compat", 0);
+    sim.hold_batch_open();
+    sim.run_for(SECOND);
+    let write = (Method::POST, "/v1/graphs/compat/updates", "insert,500,500\n");
+    let (deposed, log) = log_with_uncommitted(&mut sim, &[write, (Method::POST, "/v1/batches", "")]);
+    (0..4).for_each(|_| sim.make(Change::AddWorker));
+    sim.run_for(20 * SECOND);
+    assert!(!sim.machines.layouts.board().unwrap().measures.contains_key(&MATCHING));
+    recover_from(&mut sim, deposed, log);
+    let summary = insist(&mut sim, Method::GET, "graphs/compat/matching", "");
+    assert_eq!([&summary["edges"], &summary["size"]], [101, 101]);
+    sim.await_health();
 }
 
 /// The first recovery has kept a short log, and the second keeps the long one that the first had given up.
