@@ -1,14 +1,18 @@
 # Right after a forced recovery, a full cluster took inserts for which it had no room
 
-**How it showed.** In the ledger alone. A graph adopted a checkpoint that took three quarters of the room, and was given as much again before its first result.
+**How it showed.** In the ledger alone. A graph adopted a checkpoint that took three quarters of the room, and before its first result it or another graph was given as much again.
 
 **Cause.** Room is given out by what the cells last reported, and the log had never heard of that checkpoint.
 
-**Fix.** The graph's inserts wait for that result, unless only a client's close can bring it.
+**Fix.** Until its cells have said what they need, no graph on their nodes takes inserts, and none moves to another grid. They say so with their first result. While a manual batch
+stays open there is none, so a refused insert has them weigh it.
 
-**Still open.** Other graphs can take the room meanwhile. Having them wait too would let one checkpoint that cannot be loaded stop them all.
-And a graph keeps the nodes that the old log gave it, whether or not it still fits there.
+One checkpoint that cannot be loaded must not stop all graphs. So nobody waits for a graph that has halted, and one is stranded if a cell's node has been up for a minute and no node has a sound file of it.
 
-**Cost.** Such a graph answers inserts with 429 until its checkpoint is loaded.
+**Still open.** An adoption does not ask whether the checkpoint fits: a graph keeps the nodes that the old log gave it, and one that was stranded or halted goes on as soon as it can.
+Only loading it tells what it needs, and to refuse it would lose its data.
 
-**Test.** `a_graph_gets_no_room_that_its_adopted_checkpoint_has_taken` in `ledger/tests/ledger/adoption.rs`. `nor_does_another` is expected to fail.
+**Cost.** Such inserts get 429 for as long as the slowest of those graphs takes to load and run one job. The ledger has one more flag for each graph.
+
+**Test.** `a_graph_gets_no_room_that_its_adopted_checkpoint_has_taken` and the two after it, in `ledger/tests/ledger/adoption.rs`; `other_graphs_take_inserts_again_…` in `sim/tests/adopted`.
+`an_adopted_checkpoint_fits_its_nodes` is expected to fail.

@@ -37,6 +37,8 @@ pub enum Obstacle {
     Freeing,
     #[error("a graph is moving to other nodes")]
     Moving,
+    #[error("a graph has yet to say how much room it takes since the forced recovery")]
+    Unweighed,
     #[error("the log is waiting for a checkpoint")]
     Log,
     #[error("a node is short of room while it stands in for another")]
@@ -224,10 +226,8 @@ impl Ledger {
         let is_long = self.log_bytes() >= self.log_bytes_max() || self.has_too_many_jobs(track);
         let is_out_of_memory =
             self.log_entries() + self.entries_kept_from(request) >= ENTRIES_MAX || self.skips.is_full();
-        // Only its first result says how much room an adopted checkpoint has left.
-        let is_unweighed = self.has_adopted(request.measure) && !(self.is_manual && track.in_flight.is_empty());
         [
-            (is_unweighed && !request.reserve_bytes.is_empty()).then_some(Obstacle::Jobs),
+            (!request.reserve_bytes.is_empty() && self.is_room_unknown(request.measure)).then_some(Obstacle::Unweighed),
             self.room_obstacle(request, now_ms),
             ahead.is_some_and(|first| self.is_in_the_way(request, first)).then_some(Obstacle::Reservations),
             (overfills && track.has_updates).then_some(Obstacle::OpenBatch),

@@ -263,6 +263,7 @@ impl Ledger {
             track.close(through, false, index, now_ms);
         }
         track.skip_jobs_through(through);
+        track.needs.is_guess |= batch > track.results.newest();
         (track.is_stranded, track.is_halted) = (false, false);
         // An earlier recovery may have gone on from a shorter log than this. Its cells never had this one's last results.
         if batch.generation() > open_batch.generation() {
@@ -309,6 +310,7 @@ impl Ledger {
         self.seats.add_graph(to, part, duties.into_iter());
         self.seats.skip_to(next_measure);
         self.adopt(to, batch, positions);
+        self.track_mut(to).needs.is_guess = true;
     }
 
     /// Takes the positions that are `saved` in the checkpoint at `batch`, unless this log leads up to just that.

@@ -67,9 +67,9 @@ impl Ledger {
 
     /// Whether the cells of a graph will come to the end of its newest job, where they export. If not, a move would never
     /// end, and no other could begin. Those that have adopted a later checkpoint in a forced recovery are past it,
-    /// and only their next result says how much they hold.
+    /// and only their next result says how much they hold. Until then nobody knows where another graph would fit.
     pub(crate) fn can_export(&self, measure: MeasureId) -> bool {
-        !self.track(measure).is_halted && !self.has_adopted(measure)
+        !self.track(measure).is_halted && !self.has_adopted(measure) && self.unweighed().next().is_none()
     }
 
     /// Begins a handover in the entry that has just been counted, and says whether that was still possible.

@@ -46,6 +46,8 @@ pub(crate) struct Needs {
     has_open_deletes: bool,
     /// Whether `settled` also covers updates that were saved for an earlier layout, and come after the import.
     covers_inherited: bool,
+    /// Whether the cells start from a checkpoint of a lost history, and have not said yet what they need with it.
+    pub is_guess: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -68,6 +70,7 @@ impl Needs {
             open_bytes: vec![0; cell_count],
             has_open_deletes: false,
             covers_inherited: false,
+            is_guess: false,
         }
     }
 
@@ -128,7 +131,7 @@ impl Needs {
         self.peak_bytes = self.peak_bytes.max(during_bytes);
         self.recent_peak_bytes =
             if is_checkpoint { outcome.cell_bytes } else { self.recent_peak_bytes.max(during_bytes) };
-        self.settled = outcome.need();
+        (self.settled, self.is_guess) = (outcome.need(), false);
     }
 
     /// Takes the oldest job's reservations for used, as no cell will say.
@@ -136,9 +139,9 @@ impl Needs {
         self.settled = self.settled.after(self.jobs_bytes.pop_front().expect("a skipped job was closed"));
     }
 
-    /// Whether a weighing could start now, and might hand something back. The cells must be through with earlier jobs.
+    /// Whether a weighing could start now, and might hand something back or end a guess. The cells must be through with earlier jobs.
     pub fn can_weigh(&self) -> bool {
-        self.jobs_bytes.is_empty() && self.weighing.is_none() && self.open_bytes_max(&[]) > 0
+        self.jobs_bytes.is_empty() && self.weighing.is_none() && (self.open_bytes_max(&[]) > 0 || self.is_guess)
     }
 
     /// The entry that asked for the weighing that is under way.
@@ -155,9 +158,12 @@ impl Needs {
         let Some(Weighing { reserved_bytes, .. }) = self.weighing.take_if(|it| it.index == index) else { return };
         // A replay of the open batch starts from the last result's need, and no checkpoint can come between the two.
         found.cell_bytes = found.cell_bytes.max(self.settled.claim_bytes(0));
-        // Both are true bounds. A weighing's margin may be more than a small reservation was, and no claim may grow.
+        // Both are true bounds, unless one is a guess. A weighing's margin may be more than a small reservation was, and
+        // no claim may grow.
         let (granted, open_bytes) = (self.settled.after(reserved_bytes), self.open_bytes_max(&[]));
-        self.settled = if found.claim_bytes(open_bytes) <= granted.claim_bytes(open_bytes) { found } else { granted };
+        let is_closer =
+            std::mem::take(&mut self.is_guess) || found.claim_bytes(open_bytes) <= granted.claim_bytes(open_bytes);
+        self.settled = if is_closer { found } else { granted };
         // A smaller batch has a smaller margin.
         let highest = self.floor.into_iter().chain([self.settled]).max_by_key(|need| need.claim_bytes(0));
         self.floor = highest.filter(|_| !self.has_open_deletes);

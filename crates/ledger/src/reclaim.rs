@@ -19,6 +19,10 @@ impl Ledger {
         let remedy = |measure| match obstacle {
             _ if !self.is_manual => None,
             Obstacle::Reservations => self.track(measure).needs.can_weigh().then_some(Command::Weigh(measure)),
+            Obstacle::Unweighed => {
+                let needs = &self.track(measure).needs;
+                (needs.is_guess && needs.can_weigh()).then_some(Command::Weigh(measure))
+            }
             Obstacle::Past => self.late_positions(measure).map(|_| Command::Checkpoint(measure)),
             _ => None,
         };

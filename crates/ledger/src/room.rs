@@ -18,6 +18,7 @@ use roundhouse_protocol::{Handover, RESTORE_PREFIX, Request};
 
 use crate::needs::{Depth, Needs};
 use crate::seats::Member;
+use crate::track::Track;
 use crate::{Command, Ledger, NewGraph, Obstacle, Precedence, Task};
 
 /// For this long after a node took in a lost node's cell, its being full is put down to the fault.
@@ -94,6 +95,20 @@ impl Ledger {
                 (member.given_cell_ms, member.is_given_for_balance) = (Some(self.now_ms), true);
             }
         }
+    }
+
+    /// The graphs whose cells are about to say how much room an adopted checkpoint takes. One that cannot go on must
+    /// hold up no other.
+    pub(crate) fn unweighed(&self) -> impl Iterator<Item = MeasureId> {
+        let is_awaited = |track: &Track| track.needs.is_guess && !track.is_halted && !track.is_stranded;
+        self.tracks.iter().filter(move |(_, track)| is_awaited(track)).map(|(&id, _)| id)
+    }
+
+    /// Whether it is not known yet how much room the nodes of `measure` have left.
+    pub(crate) fn is_room_unknown(&self, measure: MeasureId) -> bool {
+        let runs = |member: &Member, id| member.tenants(Task::Run).any(|duty| duty.measure == id);
+        let is_beside = |id| self.seats.members.values().any(|member| runs(member, id) && runs(member, measure));
+        self.track(measure).needs.is_guess || self.unweighed().any(is_beside)
     }
 
     /// Whether `request` could keep `first` out, once the jobs that are in flight now have ended.

@@ -159,6 +159,8 @@ async fn keep_place(log_node: &LogNode, request: &Request, obstacle: Obstacle) {
 fn is_passing(ledger: &Ledger, request: &Request, verdict: Verdict) -> bool {
     matches!(
         verdict,
-        Verdict::Refuse(Obstacle::OpenBatch | Obstacle::Jobs | Obstacle::Reservations | Obstacle::Freeing)
+        Verdict::Refuse(
+            Obstacle::OpenBatch | Obstacle::Jobs | Obstacle::Reservations | Obstacle::Freeing | Obstacle::Unweighed
+        )
     ) && ledger.is_urgent(request.measure)
 }

@@ -26,6 +26,8 @@ const UPHEAVAL_PATIENCE_MS: u64 = 15_000;
 /// Stopped work waits no more than this for each member on that account. A small cluster has started by then, and needless
 /// stand-ins are too few there to do harm.
 const UPHEAVAL_PATIENCE_MS_PER_MEMBER: u64 = 250;
+/// A node that has been up for this long has checked the checkpoints on its disk.
+const STOCKTAKING_MS: u64 = 60_000;
 /// Entries that only let time pass are at least this far apart.
 const TICK_PAUSE_MS: u64 = 1_000;
 
@@ -76,6 +78,7 @@ impl<'a> Survey<'a> {
             .then_some(Command::Limit(limits))
             .or_else(|| ledger.measures().filter(|&measure| !self.is_log_held(measure)).find_map(stabilize))
             .or_else(|| self.rescue_by_way_of_disks())
+            .or_else(|| ledger.graphs().find(|&measure| self.cannot_load(measure)).map(Command::Strand))
             .or_else(|| self.newly_halted().map(Command::Halt))
             .or_else(|| is_tick_wanted().then_some(Command::Tick))
     }
@@ -99,6 +102,25 @@ impl<'a> Survey<'a> {
                 self.ledger.board().measures.get(&failure.measure).and_then(|it| it.runners.get(failure.cell.index()));
             runners.is_some_and(|runners| runners.contains(&node))
         })
+    }
+
+    /// Whether no node has a sound file of some cell of the checkpoint that `measure` has adopted, unless the ledger knows already.
+    fn cannot_load(&self, measure: MeasureId) -> bool {
+        let (track, part) = (self.ledger.track(measure), &self.ledger.board().measures[&measure]);
+        let live =
+            || self.ledger.seats.members.keys().filter(|&&it| self.is_live(it)).filter_map(|&it| self.roll.heard(it));
+        let is_missing = |cell| {
+            let file = Holding { measure, cell, batch: part.stable.batch };
+            !live().any(|heard| heard.pulse.keeping.contains(&file))
+        };
+        let is_waiting = |&node: &NodeId| {
+            self.is_live(node)
+                && self.roll.heard(node).is_some_and(|it| it.steady_since_ms + STOCKTAKING_MS <= self.now_ms)
+        };
+        let mut cells = (0..).map(CellId).zip(&part.runners);
+        track.needs.is_guess
+            && !track.is_stranded
+            && cells.any(|(cell, nodes)| nodes.iter().any(is_waiting) && is_missing(cell))
     }
 
     /// A measure that waits for a cell which all its live nodes have given up, or is stranded, unless the ledger knows already.

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use roundhouse_ledger::{Answer, Closing, Command, Remains};
+use roundhouse_ledger::{Answer, Closing, Command, Obstacle, Remains};
 use roundhouse_model::{Batch, CellId, MeasureId, NodeId};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 use roundhouse_protocol::{Holding, Inventory, MeasureBoard, NotedLayout};
+use roundhouse_rounds::Need;
 
 use crate::bench::{Bench, delete, insert, report};
 use crate::crew::Crew;
@@ -157,11 +158,35 @@ fn a_graph_gets_no_room_that_its_adopted_checkpoint_has_taken() {
     insert_after_an_adoption(MATCHING);
 }
 
-/// Expected to fail: see the README's known issues.
 #[test]
-#[should_panic = "too much room was given out"]
 fn nor_does_another() {
     insert_after_an_adoption(BETWEENNESS);
+}
+
+#[test]
+fn in_an_open_manual_batch_the_cells_are_asked_what_it_has_taken() {
+    let mut bench = Bench::new(Cluster { manual_batches: true, room_bytes_max: Some(4 * MIB), ..Cluster::of_size(1) });
+    bench.save(delete(BETWEENNESS)).unwrap();
+    bench.commit(Command::Adopt(MATCHING, LOST_BATCH, None));
+    bench.commit(Command::Begin(1));
+    assert_eq!([MATCHING, BETWEENNESS].map(|measure| bench.status(insert(measure, 3 * MIB))), [429, 429]);
+    bench.ledger.remedies(Obstacle::Unweighed).into_iter().for_each(|remedy| drop(bench.commit(remedy)));
+    let need = Need { cell_bytes: 3 * MIB, ..Need::default() };
+    bench.commit(Command::Weighed(MATCHING, bench.ledger.weighing(MATCHING).unwrap(), need));
+    assert_eq!([3 * MIB, MIB / 8].map(|bytes| bench.status(insert(BETWEENNESS, bytes))), [507, 200]);
+}
+
+/// Expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "it does not fit"]
+fn an_adopted_checkpoint_fits_its_nodes() {
+    let mut bench = Bench::new(Cluster { room_bytes_max: Some(4 * MIB), ..Cluster::of_size(1) });
+    bench.save(insert(BETWEENNESS, 3 * MIB)).unwrap();
+    bench.run(false, [0, 3 * MIB]);
+    let part = bench.ledger.board().measures[&MATCHING].clone();
+    let is_adopted = recover(&mut bench, MATCHING, part) == (MATCHING, LOST_BATCH);
+    bench.run(false, [if is_adopted { 3 * MIB } else { 0 }, 3 * MIB]);
+    assert!(bench.ledger.fullness() <= 1.0, "it does not fit");
 }
 
 #[test]

@@ -132,6 +132,34 @@ fn and_before_the_logs_own_if_that_is_damaged() {
     recover_with_damage(false);
 }
 
+/// The cells say what the checkpoint takes, also while a manual batch stays open. If they cannot load it, others
+/// do not wait for ever.
+#[test]
+fn other_graphs_take_inserts_again_whether_or_not_an_adopted_checkpoint_can_be_loaded() {
+    for (manual_batches, is_damaged) in [(true, false), (true, true), (false, true)] {
+        let mut sim = start(Cluster { manual_batches, ..Cluster::of_size(1) });
+        load(&mut sim, "compat", 100);
+        sim.hold_batch_open();
+        insist(&mut sim, Method::POST, "graphs/routes/updates", "insert,1,2\n");
+        insist(&mut sim, Method::PUT, "graphs/new", r#"{"measure": "matching"}"#);
+        let old_log = log_of(&mut sim, KEPT);
+        let body = String::from_iter((0..100).map(|id| format!("insert,{id},{id}\n")));
+        insist(&mut sim, Method::POST, "graphs/compat/updates", &body);
+        insist(&mut sim, Method::POST, "batches", "");
+        sim.run_for(5 * SECOND);
+        sim.machines.world.cut_power(KEPT);
+        let mut files = sim.machines.world.disk(KEPT).copy();
+        files.0.retain(|name, _| !name.ends_with(".checkpoint") || name.starts_with("0-"));
+        sim.machines.world.disk(KEPT).restore(&files);
+        is_damaged.then(|| damage_checkpoints(&mut sim, KEPT));
+        recover_from(&mut sim, KEPT, old_log);
+        sim.run_for(if is_damaged { 70 * SECOND } else { SECOND });
+        insist(&mut sim, Method::POST, "graphs/new/updates", "insert,1,2\n");
+        let status = send(&mut sim, Method::GET, "/v1/status", "").1;
+        assert_eq!(status.contains("no checkpoint of graph compat"), is_damaged, "{status}");
+    }
+}
+
 #[test]
 fn the_recovery_waits_for_enough_workers_to_hide_no_checkpoint() {
     let mut sim = start(Cluster::of_size(9));
