@@ -162,7 +162,7 @@ impl Ledger {
 
     /// Whether only a note can say whose checkpoints those of `measure` are.
     pub fn needs_note(&self, measure: MeasureId) -> bool {
-        self.board().measures.get(&measure).is_none_or(|part| !part.has_checkpoint() && part.graph.is_noted())
+        self.board().measures.get(&measure).is_none_or(|part| !part.has_checkpoint() && part.graph.needs_note())
     }
 
     /// The layout that the graph under `measure` is leaving, or else that one.

@@ -34,8 +34,9 @@ impl GraphEntry {
         Self { name, id: 0, definition, layout, created, since: created, former_ids: Vec::new() }
     }
 
-    /// Whether its keepers write a [`NotedLayout`](crate::NotedLayout). Every log has the layouts that the cluster began with.
-    pub fn is_noted(&self) -> bool {
+    /// Whether a recovery knows its files only by a [`NotedLayout`](crate::NotedLayout). No other graph can have had the number of
+    /// a layout that the cluster began with.
+    pub fn needs_note(&self) -> bool {
         self.id != 0 || !self.former_ids.is_empty()
     }
 

@@ -67,7 +67,7 @@ pub struct Inventory {
     pub positions: Vec<(Holding, Positions)>,
 }
 
-/// What it takes to use the checkpoints of a graph that a client has created or that has moved, should the log lose that.
+/// What it takes to use the checkpoints of a layout, should the log lose it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NotedLayout {
     /// The layout's number.

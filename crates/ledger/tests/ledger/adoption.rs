@@ -71,7 +71,7 @@ fn ending_in_a_move() -> Bench {
 pub fn remains_of(measure: MeasureId, part: MeasureBoard) -> Remains {
     let cells = (0..).map(CellId).take(part.keepers.len());
     let checkpoints = Vec::from_iter(cells.map(|cell| Holding { measure, cell, batch: LOST_BATCH }));
-    let (mut remains, noted) = (Remains::default(), part.graph.is_noted().then_some(NotedLayout { measure, part }));
+    let (mut remains, noted) = (Remains::default(), part.graph.needs_note().then_some(NotedLayout { measure, part }));
     remains.add(Inventory { checkpoints, layouts: Some(Vec::from_iter(noted)), ..Inventory::default() });
     remains
 }

@@ -276,6 +276,29 @@ fn no_result_is_read_from_the_checkpoint_of_a_history_that_never_had_it() {
     assert_eq!(load(&mut sim, "compat", 200), 300);
 }
 
+/// The first recovery has kept a log from before the graph moved, and the second keeps the one that has forgotten its first layout.
+#[test]
+fn a_graph_goes_back_to_the_layout_that_the_cluster_began_with() {
+    let mut sim = start(Cluster { spread_from_bytes: Some(1), ..Cluster::of_size(3) });
+    load(&mut sim, "compat", 0);
+    let has_first = |sim: &Simulation| sim.machines.layouts.board().unwrap().measures.contains_key(&MATCHING);
+    let early = Vec::from_iter(sim.machines.nodes().into_iter().map(|id| (id, sim.machines.world.disk(id).copy())));
+    assert!(has_first(&sim));
+    let added = [3, 4, 5, 6].map(NodeId);
+    added.iter().for_each(|_| sim.make(Change::AddWorker));
+    sim.run_for(20 * SECOND);
+    assert!(!has_first(&sim));
+    let long_log = log_of(&mut sim, KEPT);
+    sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.cut_power(node));
+    early.iter().for_each(|(node, disk)| sim.machines.world.disk(*node).restore(disk));
+    added.iter().for_each(|&node| sim.machines.world.disk(node).wipe());
+    sim.machines.force_recovery(&added);
+    early.iter().for_each(|&(node, _)| sim.machines.start(node));
+    assert_eq!(load(&mut sim, "compat", 100), 200);
+    recover_from(&mut sim, KEPT, long_log);
+    assert_eq!(load(&mut sim, "compat", 200), 300);
+}
+
 #[test]
 fn a_worker_that_the_lost_history_has_drained_leaves_again() {
     let mut sim = start(Cluster::of_size(5));

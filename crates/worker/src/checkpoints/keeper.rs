@@ -50,13 +50,14 @@ pub(crate) async fn keep(shared: &Arc<Shared>) {
     }
 }
 
-/// Notes on the disk the layouts that have been made since the cluster began, unless they are those `noted` already.
+/// Notes on the disk the layouts that this node keeps, unless they are those `noted` already.
 ///
-/// A log that has lost a move knows nothing of the new layout, and the old one's checkpoints are gone. Only the keepers of a
-/// layout's first cell note it: no checkpoint is whole without one of them.
+/// A log that has lost a move knows nothing of the new layout, and the old one's checkpoints are gone. One that ends in a
+/// move or a drop which was never committed has forgotten the old one. Only the keepers of a layout's first cell note it: no
+/// checkpoint is whole without one of them.
 async fn note_layouts(shared: &Shared, board: &Board, noted: &mut Vec<MeasureId>) {
     let kept = board.measures.iter().filter(|(_, part)| part.keepers[0].contains(&shared.host.id()));
-    let due = Vec::from_iter(kept.filter(|(_, part)| part.graph.is_noted()).map(|(&measure, _)| measure));
+    let due = Vec::from_iter(kept.map(|(&measure, _)| measure));
     if due == *noted {
         return;
     }
