@@ -197,7 +197,10 @@ impl Ledger {
             Command::Precede(claimant) if self.may_precede(*claimant, self.now_ms) => self.precedence = Some(*claimant),
             Command::Save(_) | Command::Tick | Command::Precede(_) | Command::Found(_) => {}
         }
-        self.close_if_owed();
+        // A relay starts after the entry of its stable checkpoint, which may be an adoption's. It would miss a job of that entry.
+        if !matches!(entry.command, Command::Adopt(..) | Command::AdoptMoved(..) | Command::Revive(_)) {
+            self.close_if_owed();
+        }
         self.note_idle();
         self.cut_what_is_done();
         answer

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use roundhouse_ledger::{Answer, Closing, Command, Obstacle, Remains};
+use roundhouse_ledger::{Answer, Closing, Command, Mark, Obstacle, Remains};
 use roundhouse_model::{Batch, CellId, MeasureId, NodeId};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
@@ -198,6 +198,22 @@ fn a_graph_that_had_halted_gets_manual_batches_again_once_it_has_adopted_a_check
     assert_eq!(recover(&mut bench, MATCHING, part), (MATCHING, LOST_BATCH));
     let batch = bench.try_close(false).unwrap();
     assert_eq!(bench.ledger.newest_job(MATCHING), batch);
+}
+
+#[test]
+fn and_its_relays_are_fed_the_job_that_it_was_owed() {
+    let mut bench = checkpointed(true);
+    bench.try_close(false).unwrap();
+    let adoption = Command::Adopt(MATCHING, LOST_BATCH.in_generation(1), None);
+    for command in [Command::Halt(MATCHING), Command::Begin(1), adoption, Command::Begin(2)] {
+        bench.commit(command);
+    }
+    let after = bench.ledger.board().measures[&MATCHING].stable.closed_at;
+    for (_, mark) in bench.ledger.stretch(MATCHING, after).unwrap().marks {
+        let Mark::Closed(job) = mark else { continue };
+        bench.commit(Command::Publish(report(MATCHING, job.batch, MIB)));
+    }
+    assert_eq!(bench.ledger.newest(MATCHING).generation(), 2);
 }
 
 #[test]
