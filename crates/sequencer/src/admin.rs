@@ -221,7 +221,9 @@ async fn redo_replacements(log_node: Arc<LogNode>) {
             let contacts = log_node.plan.log_contacts();
             let is_halfway = contacts.iter().all(|it| voters.contains(it));
             let fitting = contacts.into_iter().filter(|it| is_halfway || voters.contains(it) != voters.contains(&old));
-            let new = fitting.min_by_key(|&new| log_nodes().any(|listed| listed == new))?;
+            // One that is still joining is meant for another's place.
+            let is_joining = |new| cluster.node(new).is_some_and(|node| node.pending.is_some());
+            let new = fitting.min_by_key(|&new| (is_joining(new), log_nodes().any(|listed| listed == new)))?;
             Some((old, log_node.plan.entry(new)?))
         });
         if let Ok(Some((old, new))) = due {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roundhouse_model::NodeId;
-use roundhouse_plan::{Cluster, Pending, Plan};
+use roundhouse_plan::{Cluster, NodeConfig, Pending, Plan};
 use roundhouse_sim::{Answer, Change, Simulation};
 use roundhouse_sim_machine::DiskCopy;
 
@@ -119,11 +119,14 @@ fn await_change(sim: &mut Simulation) {
 
 #[test]
 fn a_recovery_in_the_middle_of_a_replacement_can_go_on_from_the_new_node() {
-    recover_from_each_step(|sim| {
-        let mut cluster = sim.machines.plan.cluster().clone();
-        cluster.nodes[3].pending = Some(Pending::Replace(NodeId(2)));
-        sim.machines.plan = Arc::new(Plan::new(&cluster).unwrap());
-    });
+    recover_from_each_step(|sim| mark_replacing(sim, 2));
+}
+
+/// Says in the configuration that the newest node is to replace `old`, as the command does.
+fn mark_replacing(sim: &mut Simulation, old: u32) {
+    let mut cluster = sim.machines.plan.cluster().clone();
+    cluster.nodes.last_mut().unwrap().pending = Some(Pending::Replace(NodeId(old)));
+    sim.machines.plan = Arc::new(Plan::new(&cluster).unwrap());
 }
 
 #[test]
@@ -132,4 +135,21 @@ fn so_can_one_from_a_copy_of_its_log_that_was_taken_then() {
         await_change(sim);
         sim.machines.mark_left();
     });
+}
+
+#[test]
+fn a_replacement_that_the_log_has_missed_does_not_take_the_new_node_of_the_next() {
+    let (mut sim, _) = start(Cluster::of_size(3));
+    let old_log = log_of(&mut sim, NodeId(0));
+    replace(&mut sim, 2);
+    // The command has started the new node, and is interrupted before it has asked for anything.
+    let mut cluster = sim.machines.plan.cluster().clone();
+    cluster.nodes.push(NodeConfig { id: NodeId(4), address: "node4:7300".into(), ..cluster.nodes[3].clone() });
+    sim.machines.plan = Arc::new(Plan::new(&cluster).unwrap());
+    mark_replacing(&mut sim, 1);
+    recover_from(&mut sim, NodeId(0), old_log);
+    sim.run_for(MINUTE);
+    // The other two are a majority only if node 3 has its vote again.
+    [1, 4].into_iter().for_each(|node| sim.machines.destroy(NodeId(node)));
+    carry_on(&mut sim, &[]);
 }

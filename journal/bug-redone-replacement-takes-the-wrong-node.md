@@ -1,0 +1,11 @@
+# After a forced recovery, a log node stayed "catching up" for ever, and `replace` never ended
+
+**How it showed.** On real nodes, the surviving log had missed the replacement of node 2 by 3, while that of 1 by 4 was still unfinished in the configuration. No data was lost.
+
+**Cause.** The leader made the first replacement again with node 4, as that was the one which the board lacked. Node 3 never got a vote, and 4 could no longer replace 1.
+
+**Fix.** A node that is still joining is the last choice.
+
+**Cost.** None.
+
+**Test.** `a_replacement_that_the_log_has_missed_does_not_take_the_new_node_of_the_next` in `sim/tests/survivors`.
