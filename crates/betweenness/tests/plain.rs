@@ -184,15 +184,6 @@ fn a_map_has_twice_the_work_of_a_small_world() {
     assert!((48..56).contains(&summary.samples), "{summary:?}");
 }
 
-#[test]
-fn no_time_is_lost_in_trying_to_contract_a_dense_graph() {
-    let effort = Effort { samples: Effort::USUAL.samples, ..USUAL };
-    let pairs = (0..4_200).flat_map(|a| (0..a).map(move |b| (a, b)));
-    let routes = pairs.filter(|&(a, b)| mix(a << 32 | b).is_multiple_of(36)).map(|(a, b)| (a, b, 1));
-    let summary = Rig::new(measure(1, 1, 1).on_own_nodes().with_effort(effort)).run(&inserts(routes.collect())).summary;
-    assert!(summary.edges > 50 * summary.vertices && summary.contraction_work == 0, "{summary:?}");
-}
-
 /// Expected to fail: see the README's known issues.
 ///
 /// It is a grid of a million vertices on twelve cells, with the vertices and the effort both cut to a sixteenth.

@@ -4,7 +4,7 @@
 //!
 //! 1. a [`small`] graph, which every cell is sent at once;
 //! 2. the regions of the last job, brought up to date;
-//! 3. new regions, on a new order, if the graph is sparse, and their core is small and ranks well;
+//! 3. new regions, on a new order, if their core is small and ranks well;
 //! 4. the graph as it is: see [`crate::plain`].
 
 mod changes;
@@ -32,8 +32,6 @@ use crate::store::{Road, Tally};
 
 /// A graph that did not contract is tried again once one edge in this many has changed.
 const EDGES_PER_PATIENCE: u64 = 4;
-/// A graph with more edges for each vertex is no map. Trying to contract it would take several times as long as its search.
-const EDGES_PER_VERTEX_MAX: u64 = 50;
 
 /// What a job leaves besides the cell's share.
 pub(crate) struct Ending {
@@ -108,8 +106,7 @@ impl Job<'_> {
         self.share.regions = None;
         let (bare, _) = self.contract().await;
         self.allowance = Allowance::new(self.share.layout.room.bytes(bare.shape()));
-        let may_contract = bare.vertices() > EXACT_VERTICES_MAX.max(self.total.edges / EDGES_PER_VERTEX_MAX);
-        if may_contract && self.share.patience == 0 && self.share.layout.effort.samples > 0 {
+        if bare.vertices() > EXACT_VERTICES_MAX && self.share.patience == 0 && self.share.layout.effort.samples > 0 {
             if let Some(estimate) = self.search_anew(&bare).await {
                 return estimate;
             }
