@@ -5,7 +5,7 @@ mod support;
 use roundhouse_betweenness::{Effort, Method};
 use roundhouse_workload::routes::Route;
 
-use self::support::{Rig, complete, inserts, measure, tail, true_scores};
+use self::support::{Rig, complete, inserts, measure, side_by_side, tail, true_scores};
 
 const SEEDS: u64 = 100;
 const PLAIN: Effort = Effort { samples: 0, visits_per_cell: 750_000, ..Effort::USUAL };
@@ -47,14 +47,14 @@ fn few_crowded_strata() -> Vec<Route> {
 
 fn assert_missed_at_most_once_in_ten(effort: Effort, method: Method) {
     let shapes = [star_with_remote_places(45), star_with_remote_places(65), stars_behind_a_gate(4), tours(2_100, 2)];
-    for (shape, routes) in shapes.into_iter().enumerate() {
+    side_by_side(shapes.into_iter().enumerate(), |(shape, routes)| {
         let (truth, updates) = (true_scores(&routes), inserts(routes));
         let run = |seed| Rig::new(measure(1, 2, seed).with_effort(effort)).run(&updates);
-        let results: Vec<_> = (0..SEEDS).map(run).collect();
+        let results = side_by_side(0..SEEDS, run);
         let misses = results.iter().filter(|it| it.error(&truth) > it.summary.error_bound + 1e-10).count() as u64;
         let used = results.iter().filter(|it| it.summary.method() == method).count() as u64;
         assert!(misses <= SEEDS / 10 && used > SEEDS / 2, "shape {shape}: {misses} misses, {method:?} {used} times");
-    }
+    });
 }
 
 #[test]
@@ -79,7 +79,7 @@ fn by_a_contraction_whose_strata_are_uneven() {
     let routes = few_crowded_strata();
     let (truth, updates) = (true_scores(&routes), inserts(routes));
     let run = |seed| Rig::new(measure(1, 1, seed).with_effort(Effort::of_samples(800))).run(&updates);
-    let results: Vec<_> = (0..SEEDS / 2).map(run).collect();
+    let results = side_by_side(0..SEEDS / 2, run);
     assert!(results.iter().all(|it| it.summary.method() == Method::Contraction));
     let misses = results.iter().filter(|it| it.error(&truth) > it.summary.error_bound).count();
     assert!(misses <= results.len() / 10, "{misses} misses in {}", results.len());
@@ -91,8 +91,7 @@ fn by_a_contraction_that_may_be_given_up() {
     let routes = roundhouse_workload::routes::roads(4_300, 1);
     let (truth, updates) = (true_scores(&routes), inserts(routes));
     let effort = Effort { relative_error_percent_max: 42, visits_per_cell: 500_000, ..Effort::of_samples(200) };
-    let results: Vec<_> =
-        (0..SEEDS).map(|seed| Rig::new(measure(1, 2, seed).with_effort(effort)).run(&updates)).collect();
+    let results = side_by_side(0..SEEDS, |seed| Rig::new(measure(1, 2, seed).with_effort(effort)).run(&updates));
     let kept: Vec<_> = results.iter().filter(|it| it.summary.method() == Method::Contraction).collect();
     let misses = kept.iter().filter(|it| it.error(&truth) > it.summary.error_bound).count();
     assert!((10..90).contains(&kept.len()) && misses <= kept.len() / 10, "{misses} misses in {}", kept.len());

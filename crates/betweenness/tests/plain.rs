@@ -7,7 +7,7 @@ use roundhouse_model::mix;
 use roundhouse_workload::reference::recall;
 use roundhouse_workload::routes::{self, Route, Tiers};
 
-use self::support::{Rig, assert_covered, cramped, inserts, measure, tail, true_scores};
+use self::support::{Rig, assert_covered, cramped, inserts, measure, side_by_side, tail, true_scores};
 
 /// So few samples are not worth a contraction, however well the graph would take it.
 const USUAL: Effort = Effort { samples: 0, visits_per_cell: 750_000, ..Effort::USUAL };
@@ -38,7 +38,8 @@ fn a_small_world_is_covered_by_pairs_and_by_sources() {
 /// With this many samples, a bias of a twentieth of the best score would pass the bound.
 #[test]
 fn many_samples_find_the_best_vertices() {
-    for routes in [small_world(), routes::tiered(6_000, Tiers::USUAL, 1), routes::tiered(6_000, Tiers::LEGS, 1)] {
+    let graphs = [small_world(), routes::tiered(6_000, Tiers::USUAL, 1), routes::tiered(6_000, Tiers::LEGS, 1)];
+    side_by_side(graphs, |routes| {
         let truth = true_scores(&routes);
         for effort in [USUAL, SOURCES] {
             let result =
@@ -47,7 +48,7 @@ fn many_samples_find_the_best_vertices() {
             assert!(result.error(&truth) <= summary.error_bound && !summary.is_rough(), "{summary:?}");
             assert!(recall(result.top.iter().map(|ranked| ranked.vertex), &truth, 100) >= 0.8, "{summary:?}");
         }
-    }
+    });
 }
 
 #[test]
@@ -86,12 +87,12 @@ fn a_town_is_covered_by_sources() {
 #[test]
 fn with_time_for_all_sources_the_scores_are_exact() {
     let heavy = small_world().into_iter().map(|(a, b, weight)| (a, b, weight << 27)).collect();
-    for routes in [town(66), routes::tiered(4_500, Tiers::LEGS, 1), heavy] {
+    side_by_side([town(66), routes::tiered(4_500, Tiers::LEGS, 1), heavy], |routes| {
         let (truth, effort) = (true_scores(&routes), Effort { visits_per_cell: 1 << 40, ..USUAL });
         let result = Rig::new(with(effort)(1)).run(&inserts(routes));
         assert!(result.summary.method() == Method::Exact && result.error(&truth) < 1e-11, "{:?}", result.summary);
         assert_eq!(result.top.len(), truth.values().filter(|&&score| score > 1e-30).count());
-    }
+    });
 }
 
 /// All vertices of a torus are alike, so any one source must give the scores their true sum, however ties are shared.
@@ -114,7 +115,7 @@ fn the_disk_changes_no_score() {
         (routes::small_world(60_000, 2, 3, 1), Effort { pairs_max: 0, ..few }, Method::Sources),
         (routes::tiered(100_000, Tiers::USUAL, 1), Effort { visits_per_cell: 1 << 26, ..few }, Method::Pairs),
     ];
-    for (routes, effort, method) in graphs {
+    side_by_side(graphs, |(routes, effort, method)| {
         let [(paged, files), (resident, no_files)] = [cramped(2, 4, 1), measure(2, 4, 1).on_own_nodes()].map(|it| {
             let mut rig = Rig::new(it.with_effort(effort));
             (rig.run(&inserts(routes.clone())), rig.files())
@@ -123,7 +124,7 @@ fn the_disk_changes_no_score() {
         assert_eq!((paged.summary.samples, paged.top.len()), (resident.summary.samples, resident.top.len()));
         let scores = resident.top.iter().map(|ranked| (ranked.vertex, ranked.score)).collect();
         assert!(paged.top.len() > 1_000 && paged.error(&scores) < 1e-12, "{}", paged.error(&scores));
-    }
+    });
 }
 
 /// Lone edges once hid a small world from the choice of method.
@@ -171,7 +172,7 @@ fn a_job_on_a_middling_small_world_does_no_more_work_for_having_many_cells() {
     let effort = Effort { visits_per_cell: Effort::USUAL.visits_per_cell / 20, sources_min: 1, ..SOURCES };
     let updates = inserts(routes::small_world(80_000, 3, 3, 1));
     let sources = |rows, columns| Rig::new(measure(rows, columns, 1).with_effort(effort)).run(&updates).summary.samples;
-    let (few, many) = (sources(2, 2), sources(2, 4));
+    let [few, many] = side_by_side([2, 4], |columns| sources(2, columns)).try_into().unwrap();
     assert!(many <= few && (32..48).contains(&few), "{few} and {many} sources");
 }
 

@@ -8,13 +8,13 @@ use roundhouse_rounds::Measure;
 use roundhouse_workload::reference::Network;
 use roundhouse_workload::routes::{self, Route, Traffic};
 
-use self::support::{HASTY, Rig, complete, cramped, inserts, measure};
+use self::support::{HASTY, Rig, complete, cramped, inserts, measure, side_by_side};
 
 /// Loads the graph in two jobs, changes it, and deletes it in two: where room is tightest, and where it ramps up.
 fn survive(routes: Vec<Route>) {
-    for measure in
-        [measure(1, 1, 1), cramped(1, 1, 1), cramped(1, 3, 1), cramped(4, 4, 1), measure(4, 4, 1).on_own_nodes()]
-    {
+    let measures =
+        [measure(1, 1, 1), cramped(1, 1, 1), cramped(1, 3, 1), cramped(4, 4, 1), measure(4, 4, 1).on_own_nodes()];
+    side_by_side(measures, |measure| {
         let (mut rig, mut network) = (Rig::new(measure.with_effort(HASTY)), Network::default());
         let mut traffic = Traffic::new(routes.clone(), 1);
         let mut run = |network: &mut Network, updates: Vec<Update>| {
@@ -31,7 +31,7 @@ fn survive(routes: Vec<Route>) {
         run(&mut network, most);
         let rest = network.vertices().into_iter().map(|vertex| Update::on_vertex(Op::DeleteVertex, vertex)).collect();
         run(&mut network, rest);
-    }
+    });
 }
 
 const EDGES: u64 = 160_000;
@@ -65,11 +65,11 @@ fn ids_of_one_home() -> impl Iterator<Item = u64> {
 #[test]
 fn ids_that_were_chosen_to_have_one_home() {
     let ids: Vec<u64> = ids_of_one_home().take(EDGES as usize).collect();
-    for (rows, columns) in [(1, 3), (4, 4)] {
+    side_by_side([(1, 3), (4, 4)], |(rows, columns)| {
         let lone: Vec<Route> = ids.chunks(2).map(|ends| (ends[0], ends[1], 1)).collect();
         let roads =
             routes::roads(60_000, 1).into_iter().map(|(a, b, weight)| (ids[a as usize], ids[b as usize], weight));
-        for routes in [lone, roads.collect()] {
+        side_by_side([lone, roads.collect()], |routes| {
             for measure in [cramped(rows, columns, 1), measure(rows, columns, 1)] {
                 let mut rig = Rig::new(measure.with_effort(HASTY));
                 let updates = inserts(routes.clone());
@@ -77,19 +77,19 @@ fn ids_that_were_chosen_to_have_one_home() {
                     rig.run(&updates[part]);
                 }
             }
-        }
-    }
+        });
+    });
 }
 
 #[test]
 fn edges_that_were_chosen_to_have_one_store() {
-    for measure in [cramped(4, 4, 1), measure(4, 4, 1)] {
+    side_by_side([cramped(4, 4, 1), measure(4, 4, 1)], |measure| {
         let all = (0..3_000).flat_map(|a| (3_000..3_700).map(move |b| Update::insert(a, b)));
         let chosen: Vec<Update> = all.filter(|update| measure.lane(update) == Lane(0)).collect();
         let mut rig = Rig::new(measure.with_effort(HASTY));
         rig.run(&inserts(routes::roads(10_000, 1).into_iter().map(|(a, b, weight)| (!a, !b, weight)).collect()));
         chosen.chunks(50_000).for_each(|updates| drop(rig.run(updates)));
-    }
+    });
 }
 
 #[test]
@@ -172,28 +172,28 @@ fn every_room_between_the_least_and_the_comfortable() {
         routes::hub_and_spoke(45_000, 1),
         routes::small_world(30_000, 2, 9, 1),
     ];
-    for (routes, first_kib) in shapes.into_iter().zip((0..).step_by(100)) {
-        for node_kib in (3_000 + first_kib..7_000).step_by(400) {
+    side_by_side(shapes.into_iter().zip((0..).step_by(100)), |(routes, first_kib)| {
+        side_by_side((3_000 + first_kib..7_000).step_by(400), |node_kib| {
             let measure = measure(2, 2, 1).on_shared_nodes(node_kib << 10, 0).with_effort(HASTY);
             let mut rig = Rig::new(measure);
             // A load has its reservations to spare, which later jobs do not.
             rig.run(&inserts(routes.clone()));
             let (peak_bytes, room_bytes) = rig.peak_and_room_bytes();
             assert!(peak_bytes <= room_bytes, "{peak_bytes} of {room_bytes} on nodes of {node_kib} KiB");
-        }
-    }
+        });
+    });
 }
 
 /// The inserts are stored while the regions of the last job still fill all that is comfortable.
 #[test]
 fn a_great_batch_on_top_of_a_contracted_graph() {
-    for node_kib in [5_000, 6_500, 8_000] {
+    side_by_side([5_000, 6_500, 8_000], |node_kib| {
         let mut rig = Rig::new(measure(1, 3, 1).on_shared_nodes(node_kib << 10, 0).with_effort(HASTY));
         rig.run(&inserts(routes::roads(40_000, 1)));
         for batch in [0..1_000, 1_000..20_000, 20_000..EDGES] {
             rig.run(&inserts(batch.map(|at| (u64::MAX - 2 * at, u64::MAX - 2 * at - 1, 1)).collect()));
         }
-    }
+    });
 }
 
 #[test]

@@ -6,29 +6,32 @@ use roundhouse_betweenness::{Effort, Method};
 use roundhouse_workload::reference::{Network, recall};
 use roundhouse_workload::routes::{self, Tiers, Traffic};
 
-use self::support::{HASTY, Published, Rig, assert_covered, cramped, inserts, measure, true_scores};
+use self::support::{HASTY, Published, Rig, assert_covered, cramped, inserts, measure, side_by_side, true_scores};
 
 #[test]
 fn roads_stay_within_the_bound_as_they_change() {
     let (mut rig, mut network) = (Rig::new(measure(1, 3, 1)), Network::default());
     let mut traffic = Traffic::new(routes::roads(6_000, 1), 1);
-    for updates in [traffic.load(usize::MAX), traffic.stream(300), traffic.stream(600)] {
+    let jobs = [traffic.load(usize::MAX), traffic.stream(300), traffic.stream(600)].into_iter().map(|updates| {
         let result = rig.run(&updates);
         network.extend(updates);
+        (result, network.clone())
+    });
+    side_by_side(jobs, |(result, network)| {
         let (truth, summary) = (network.betweenness(), result.summary);
         assert_eq!((summary.vertices as usize, summary.graph_digest), (truth.len(), network.digest()));
         assert!(summary.core_edges > 0 && summary.error_bound < 0.01, "{summary:?}");
         assert!(result.error(&truth) <= summary.error_bound);
         assert!(recall(result.top.iter().map(|ranked| ranked.vertex), &truth, 1_000) >= 0.97);
-    }
+    });
 }
 
 #[test]
 fn the_bound_of_a_core_covers_the_error_under_many_seeds() {
-    for routes in [routes::roads(5_000, 2), routes::hub_and_spoke(5_000, 2), routes::grid(4_300, 30, 2)] {
+    side_by_side([routes::roads(5_000, 2), routes::hub_and_spoke(5_000, 2), routes::grid(4_300, 30, 2)], |routes| {
         let measure = |seed| measure(2, 2, seed).with_effort(Effort::of_samples(256));
         assert!(assert_covered((&routes, &true_scores(&routes)), measure, 0.1).summary.core_edges > 0);
-    }
+    });
 }
 
 #[test]
@@ -76,7 +79,8 @@ fn cells_that_are_short_of_room_keep_their_order_and_go_on_bit_for_bit() {
         });
         warm.rounds < cold.rounds - 8 && warm.summary.contraction_work > cold.summary.contraction_work / 10 * 9
     };
-    let shedding: Vec<u64> = (2_900..5_100).step_by(250).filter(|&node_kib| sheds(node_kib)).collect();
+    let rooms = side_by_side((2_900..5_100).step_by(250), |node_kib| sheds(node_kib).then_some(node_kib));
+    let shedding: Vec<u64> = rooms.into_iter().flatten().collect();
     assert!((1..6).contains(&shedding.len()), "{shedding:?}");
 }
 
@@ -93,14 +97,14 @@ fn only_the_touched_regions_are_done_again() {
 #[test]
 fn roads_are_contracted_with_all_their_samples_in_the_least_room() {
     let effort = Effort { samples: 1_024, samples_max: 1_024, ..Effort::USUAL };
-    for (vertices, rows, columns) in [(60_000, 1, 1), (60_000, 1, 3), (100_000, 2, 3)] {
+    side_by_side([(60_000, 1, 1), (60_000, 1, 3), (100_000, 2, 3)], |(vertices, rows, columns)| {
         let updates = inserts(routes::roads(vertices, 6));
         let [tight, roomy] = [cramped(rows, columns, 6), measure(rows, columns, 6)]
             .map(|it| Rig::new(it.with_effort(effort)).run(&updates));
         assert!(tight.summary.method() == Method::Contraction && tight.summary.samples >= 1_000, "{:?}", tight.summary);
         let scores = roomy.top.iter().map(|ranked| (ranked.vertex, ranked.score)).collect();
         assert!(recall(tight.top.iter().map(|ranked| ranked.vertex), &scores, 1_000) >= 0.9, "{vertices} vertices");
-    }
+    });
 }
 
 /// Few of its customers have two depots, so it has a small core. But a hub's score then rests on a handful of samples.
@@ -110,10 +114,11 @@ fn a_tiered_network_that_contracts_well_is_still_searched_as_it_is() {
     let (updates, mut network) = (inserts(routes::tiered(60_000, tiers, 1)), Network::default());
     network.extend(updates.iter().copied());
     let (truth, usual) = (network.estimate_by_pairs(400_000, 1), Effort { pairs_max: 200_000, ..Effort::USUAL });
-    let [contracted, chosen] = [Effort { relative_error_percent_max: u16::MAX, ..usual }, usual].map(|effort| {
+    let outcomes = side_by_side([Effort { relative_error_percent_max: u16::MAX, ..usual }, usual], |effort| {
         let result = Rig::new(measure(1, 3, 1).with_effort(effort)).run(&updates);
         (result.summary.method(), recall(result.top.iter().map(|ranked| ranked.vertex), &truth, 1_000))
     });
+    let [contracted, chosen] = outcomes.try_into().unwrap();
     assert!(contracted.0 == Method::Contraction && contracted.1 < 0.85, "{contracted:?}");
     assert!(chosen.0 == Method::Pairs && chosen.1 > 0.92, "{chosen:?}");
 }
@@ -123,8 +128,9 @@ fn a_tiered_network_that_contracts_well_is_still_searched_as_it_is() {
 fn a_core_that_is_partly_on_the_disk_stays_within_its_bound() {
     let updates = inserts(routes::grid(60_000, 1_000, 1));
     let effort = Effort { visits_per_cell: 20_000_000, ..Effort::of_samples(1_024) };
+    let measures = [cramped(3, 3, 1), measure(3, 3, 1).on_own_nodes()];
     let [tight, roomy] =
-        [cramped(3, 3, 1), measure(3, 3, 1).on_own_nodes()].map(|it| Rig::new(it.with_effort(effort)).run(&updates));
+        side_by_side(measures, |it| Rig::new(it.with_effort(effort)).run(&updates)).try_into().unwrap();
     // Each of its edges takes 76 bytes, and a cell has under 2 MB beside its store.
     let (summary, scores) = (tight.summary, roomy.top.iter().map(|ranked| (ranked.vertex, ranked.score)).collect());
     assert!(summary.method() == Method::Contraction && summary.core_edges > 30_000, "{summary:?}");

@@ -1,5 +1,7 @@
 //! What the contract promises, on any updates. `Checked` consults the plain sequential model after every batch.
 
+#[path = "../../sim/tests/cases/mod.rs"]
+mod cases;
 #[allow(dead_code, reason = "the other tests use the rest")]
 mod common;
 
@@ -7,6 +9,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
+use cases::side_by_side;
 use common::{Checked, ROOMY, TINY, inserts, setup};
 use roundhouse_matching::{Matching, Summary, Table};
 use roundhouse_model::{Batch, CellId, Coin, Op, Update, mix};
@@ -17,7 +20,7 @@ const SHAPES: [(u16, u16); 6] = [(1, 1), (1, 3), (2, 2), (3, 5), (4, 1), (6, 6)]
 
 fn any_updates(is_weighted: bool, is_market: bool) {
     let seeds = std::env::var("MATCHING_SEEDS").map_or(72, |seeds| seeds.parse().unwrap());
-    for seed in 0..seeds {
+    side_by_side(0..seeds, |seed| {
         let room = [TINY, 600 << 10, TINY, ROOMY][seed as usize / SHAPES.len() % 4];
         let epsilon_thousandths = if seed % 5 == 0 { 0 } else { 100 };
         let setup = Setup { epsilon_thousandths, ..setup(seed, SHAPES[seed as usize % 6], room) };
@@ -28,7 +31,7 @@ fn any_updates(is_weighted: bool, is_market: bool) {
         }
         grid.rest();
         assert!(grid.quality() >= 0.95, "seed {seed}: {}", grid.quality());
-    }
+    });
 }
 
 /// Prices do not move with a graph, so the new cells cannot at once prove pairs that were chosen under rising weights.
@@ -81,7 +84,7 @@ fn p4_holds_when_one_column_samples_whole_and_the_others_split() {
 /// Every third job breaks fewer pairs than the last such job, past the borders at which a line chooses its columns and its solvers.
 #[test]
 fn p4_holds_when_rows_guess_differently_about_a_job() {
-    for shape in [(2, 3), (4, 4), (3, 1)] {
+    side_by_side([(2, 3), (4, 4), (3, 1)], |shape| {
         let mut grid = Checked::new(setup(2, shape, 6 << 20));
         let edges = |from: u64, count| inserts((from..from + count).map(|i| (mix(i) % 30_000, mix(!i) % 30_000)));
         grid.run(&edges(0, 120_000));
@@ -94,12 +97,12 @@ fn p4_holds_when_rows_guess_differently_about_a_job() {
             borderline_exchanges.extend((job % 3 == 2).then_some(exchanges));
         }
         assert!([5, 9].iter().all(|count| borderline_exchanges.contains(count)), "{borderline_exchanges:?}");
-    }
+    });
 }
 
 #[test]
 fn p6_a_reloaded_cell_behaves_as_the_saved_one_would() {
-    for (seed, shape) in (0..12).zip(SHAPES.into_iter().cycle()) {
+    side_by_side((0..12).zip(SHAPES.into_iter().cycle()), |(seed, shape)| {
         let setup = setup(seed, shape, 300 << 10);
         let [mut calm, mut crashing] = [setup; 2].map(|setup| Checked::with_weights(setup, seed >= 6));
         for batch in 0..40 {
@@ -109,7 +112,7 @@ fn p6_a_reloaded_cell_behaves_as_the_saved_one_would() {
             setup.grid.cells().for_each(|cell| drop(crashing.grid.reload(cell)));
         }
         setup.grid.cells().for_each(|cell| assert_eq!(calm.grid.reload(cell), crashing.grid.reload(cell)));
-    }
+    });
 }
 
 #[test]

@@ -1,8 +1,11 @@
 //! How near the optimum the matching comes. `Checked` compares every result with the sequential model.
 
+#[path = "../../sim/tests/cases/mod.rs"]
+mod cases;
 #[allow(dead_code, reason = "the other tests use the rest")]
 mod common;
 
+use cases::side_by_side;
 use common::{Checked, ROOMY, inserts, setup};
 use roundhouse_model::Update;
 use roundhouse_workload::{Workload, adversarial};
@@ -22,19 +25,20 @@ fn a_small_graph_is_solved_exactly_in_one_job() {
 
 #[test]
 fn the_search_escapes_traps_that_are_too_large_to_gather() {
-    for shape in [(1, 1), (1, 3), (4, 4)] {
-        for trap in [adversarial::half, adversarial::paths, adversarial::layers, adversarial::nested] {
+    side_by_side([(1, 1), (1, 3), (4, 4)], |shape| {
+        side_by_side([adversarial::half, adversarial::paths, adversarial::layers, adversarial::nested], |trap| {
             let mut grid = Checked::new(setup(2, shape, 6 << 20));
             trap(60_000, 2).chunks(6000).for_each(|piece| drop(grid.run(&inserts(piece.iter().copied()))));
             grid.rest();
             assert!(grid.quality() >= 0.97, "{shape:?}: {}", grid.quality());
-        }
-    }
+        });
+    });
 }
 
 #[test]
 fn quality_holds_while_clients_book_the_published_pairs() {
-    for (family, least) in [("dense", 0.985), ("fleets", 0.98), ("weighted-dense", 0.98), ("greedy-trap", 0.97)] {
+    let families = [("dense", 0.985), ("fleets", 0.98), ("weighted-dense", 0.98), ("greedy-trap", 0.97)];
+    side_by_side(families, |(family, least)| {
         let mut workload = Workload::named(family, 100_000, 7).unwrap();
         let mut grid = Checked::with_weights(setup(7, (3, 3), 12 << 20), workload.is_weighted());
         let load = workload.load(usize::MAX);
@@ -44,7 +48,7 @@ fn quality_holds_while_clients_book_the_published_pairs() {
             grid.run_for(&mut workload, &updates);
             assert!(job < 30 || grid.quality() >= least, "{family}, job {job}: {}", grid.quality());
         }
-    }
+    });
 }
 
 #[test]

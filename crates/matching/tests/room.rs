@@ -1,7 +1,11 @@
 //! The Room promise, which P7 rests on, checked with a counting allocator on the nastiest shapes we know.
 
+#[path = "../../sim/tests/cases/mod.rs"]
+mod cases;
+
 use allocation_counter::{measure, opt_out};
 use bytes::Bytes;
+use cases::side_by_side;
 use roundhouse_matching::{Matching, Side};
 use roundhouse_model::{Batch, CellId, Grid, Op, Round, Update, mix};
 use roundhouse_rounds::{Cell, Change, Forecast, Measure, Moment, Outcome, Setup, Step, View};
@@ -183,11 +187,12 @@ fn fill_and_drain(mut grid: Weighed, edges: &[(u64, u64)]) {
 
 #[test]
 fn no_shape_outgrows_its_room() {
-    for (rows, columns, cell_bytes_max) in [(1, 1, 6 << 20), (1, 3, 28 << 20), (2, 2, 1 << 20), (4, 3, 3 << 20)] {
-        for shape in SHAPES {
+    let grids = [(1, 1, 6 << 20), (1, 3, 28 << 20), (2, 2, 1 << 20), (4, 3, 3 << 20)];
+    side_by_side(grids, |(rows, columns, cell_bytes_max)| {
+        side_by_side(SHAPES, |shape| {
             fill_and_drain(Weighed::new(rows, columns, cell_bytes_max), &(0..60_000).map(shape).collect::<Vec<_>>());
-        }
-    }
+        });
+    });
 }
 
 #[test]
@@ -216,7 +221,7 @@ fn nor_do_ids_that_were_aimed_at_one_row_or_one_cell() {
 
 #[test]
 fn nor_do_weights_capacities_and_as_many_claims_as_a_job_may_have() {
-    for (rows, columns, cell_bytes_max) in [(1, 1, 6 << 20), (1, 3, 1 << 20), (3, 3, 3 << 20)] {
+    side_by_side([(1, 1, 6 << 20), (1, 3, 1 << 20), (3, 3, 3 << 20)], |(rows, columns, cell_bytes_max)| {
         for (shape, edge_count) in SHAPES.into_iter().zip([40_000, 300].into_iter().cycle()) {
             let mut grid = Weighed::with_weights(rows, columns, cell_bytes_max, true);
             let weighted = |salt| {
@@ -237,22 +242,22 @@ fn nor_do_weights_capacities_and_as_many_claims_as_a_job_may_have() {
             [0, 1].into_iter().for_each(|capacity| _ = grid.run(&capacities(capacity)));
             grid.run(&each(Update::delete, (0..edge_count).map(shape)));
         }
-    }
+    });
 }
 
 /// Every load has a pair and then bids far more for other carriers, so audits take all their quotas.
 #[test]
 fn nor_do_audits() {
     let shapes = [(1, 1, 2 << 20), (1, 3, 2 << 20), (5, 5, 2 << 20), (7, 9, 1 << 20)];
-    for ((rows, columns, cell_bytes_max), capacity) in shapes.into_iter().flat_map(|it| [1, 20, 5000].map(|n| (it, n)))
-    {
+    let cases = shapes.into_iter().flat_map(|it| [1, 20, 5000].map(|n| (it, n)));
+    side_by_side(cases, |((rows, columns, cell_bytes_max), capacity)| {
         let (mut grid, count) = (Weighed::with_weights(rows, columns, cell_bytes_max, true), 10_000);
         let carriers = count / capacity;
         let capacities = (0..carriers).map(|right| Update::capacity(right, capacity as u32));
         grid.run(&Vec::from_iter(capacities.chain((0..count).map(|i| Update::weighted(i, i % carriers, 10)))));
         let bid = |i: u64| Update::weighted(i / 4, mix(i) % carriers, 10_000 << (mix(!i) % 12));
         grid.run(&Vec::from_iter((0..8 * count).map(bid)));
-    }
+    });
 }
 
 /// Each bid ends two pairs and begins one, and all that news, from both columns of solvers, goes to the first column.
@@ -279,14 +284,14 @@ fn a_moved_graph_fits_its_forecast_and_nearly_fills_it() {
     let (hubs, mut graphs) = ([0, 1].map(hub), Vec::from(SHAPES.map(|it| each(Update::insert, (0..40_000).map(it)))));
     graphs.push(Vec::from_iter((0..30_000).map(|right| Update::capacity(right, 2))));
     graphs.push(each(Update::insert, (0..40_000).map(|i| (hubs[i as usize % 2], i))));
-    for (shape, graph) in graphs.iter().enumerate() {
+    side_by_side(graphs.iter().enumerate(), |(shape, graph)| {
         for (from, to) in [((1, 1), (2, 2)), ((1, 3), (1, 3)), ((5, 2), (3, 5)), ((5, 2), (1, 2))] {
             let [mut old, mut new] = [from, to].map(|it| Weighed::with_weights(it.0, it.1, 1 << 20, shape % 2 == 1));
             old.run(graph);
             let ratio = old.move_to(&mut new) as f64 / new.outcome.cell_bytes as f64;
             assert!(ratio < 1.15, "shape {shape}, from {from:?} to {to:?}: {ratio}");
         }
-    }
+    });
 }
 
 /// A cell can number 2^24 vertices of a side. Only the price of a record keeps it from being given more.
@@ -386,11 +391,12 @@ fn needs_after_deletes(
 
 #[test]
 fn so_is_that_of_several_hundred_thousand_on_a_small_cluster() {
-    for (rows, columns, shape) in [(1, 3, SHAPES[0]), (2, 2, SHAPES[0]), (2, 2, SHAPES[1]), (1, 3, SHAPES[4])] {
+    let cases = [(1, 3, SHAPES[0]), (2, 2, SHAPES[0]), (2, 2, SHAPES[1]), (1, 3, SHAPES[4])];
+    side_by_side(cases, |(rows, columns, shape)| {
         let [at_once, later] =
             needs_after_deletes(&mut Weighed::new(rows, columns, 28 << 20), shape, [450_000, 400_000, 0]);
         assert!(at_once <= later, "{at_once} bytes, and then {later}");
-    }
+    });
 }
 
 #[test]

@@ -1,8 +1,11 @@
 //! How many exchanges a job takes, in calm and in storm. `Checked` compares every result with the sequential model.
 
+#[path = "../../sim/tests/cases/mod.rs"]
+mod cases;
 #[allow(dead_code, reason = "the other tests use the rest")]
 mod common;
 
+use cases::side_by_side;
 use common::{Checked, ROOMY, inserts, setup};
 use roundhouse_model::{Op, Update, mix};
 use roundhouse_workload::{Edge, Workload, adversarial};
@@ -19,7 +22,7 @@ fn at_rest(shape: (u16, u16), cell_bytes_max: u64, workload: &mut Workload) -> C
 
 #[test]
 fn every_job_of_a_stream_takes_five_exchanges_and_matches_its_new_and_its_freed_loads() {
-    for family in ["dense", "weighted-dense"] {
+    side_by_side(["dense", "weighted-dense"], |family| {
         let mut workload = Workload::named(family, 200_000, 1).unwrap();
         let mut grid = at_rest((3, 3), 6 << 20, &mut workload);
         for job in 0..8 {
@@ -37,7 +40,7 @@ fn every_job_of_a_stream_takes_five_exchanges_and_matches_its_new_and_its_freed_
             let own = grid.pairs.difference(&before).filter(|pair| pair.0 < u64::MAX - 100);
             own.for_each(|&(left, right)| workload.paired(left, right));
         }
-    }
+    });
 }
 
 /// A batch that deletes many pairs must not set off a long chain of repairs.
@@ -54,7 +57,8 @@ fn storms_take_one_pass_and_great_ones_two() {
 
 #[test]
 fn a_hub_on_either_side_arrives_is_freed_is_deleted_and_returns() {
-    for (deletion, edge) in [(Op::DeleteLeft, (|i| (0, i)) as fn(u64) -> Edge), (Op::DeleteRight, |i| (i, 0))] {
+    let sides = [(Op::DeleteLeft, (|i| (0, i)) as fn(u64) -> Edge), (Op::DeleteRight, |i| (i, 0))];
+    side_by_side(sides, |(deletion, edge)| {
         let mut grid = Checked::new(setup(6, (3, 3), 12 << 20));
         grid.run(&inserts((1..2000).map(|i| (i, i))));
         grid.rest();
@@ -69,7 +73,7 @@ fn a_hub_on_either_side_arrives_is_freed_is_deleted_and_returns() {
             // Its 28,000 new loads take several exchanges to reach their homes, and an audit to prove the bound.
             assert!(exchanges[0] <= 12 && exchanges[1].max(exchanges[2]) <= 7, "{exchanges:?}");
         }
-    }
+    });
 }
 
 #[test]
@@ -83,24 +87,25 @@ fn a_large_fleet_is_outbid_many_pairs_at_a_time() {
 #[test]
 fn a_batch_that_is_too_much_for_the_solvers_is_matched_whole_in_its_own_job() {
     let shapes = [(1, 1), (1, 3), (2, 2), (3, 3)];
-    for (shape, room_mib) in shapes.into_iter().flat_map(|shape| [3, 16, 22, 28, 33].map(|mib| (shape, mib))) {
+    let cases = shapes.into_iter().flat_map(|shape| [3, 16, 22, 28, 33].map(|mib| (shape, mib)));
+    side_by_side(cases, |(shape, room_mib)| {
         let mut grid = Checked::new(setup(7, shape, room_mib << 20));
         grid.run(&inserts((0..30_000).map(|i| (i, i))));
         assert_eq!([grid.summary.size, grid.summary.upper_bound], [30_000; 2], "{shape:?}, {room_mib} MiB");
-    }
+    });
 }
 
 /// The second batch is large enough for the graph to be sampled whole, but the old pairs then take most of the solver.
 #[test]
 fn lone_edges_are_matched_in_their_own_job_also_beside_older_pairs() {
     let shapes = [(1, 1), (1, 3), (2, 2), (3, 3)];
-    for (shape, room_mib) in shapes.into_iter().flat_map(|shape| [16, 22, 28, 33].map(|mib| (shape, mib))) {
+    side_by_side(shapes.into_iter().flat_map(|shape| [16, 22, 28, 33].map(|mib| (shape, mib))), |(shape, room_mib)| {
         let mut grid = Checked::new(setup(7, shape, room_mib << 20));
         for edges in [0..20_000, 20_000..30_000] {
             grid.run(&inserts(edges.map(|i| (i, i))));
             assert_eq!(grid.waiting_count(), 0, "{shape:?}, {room_mib} MiB");
         }
-    }
+    });
 }
 
 /// The pairs that an audit invites must leave a solver room for the edges that are to replace them.
@@ -197,14 +202,13 @@ fn exchanges_after_losing_contracts(shape: (u16, u16), count: u64, is_fleet: boo
 /// At 150 ms a round, 30 rounds miss the deadline by far. The report of a result is one more than these exchanges.
 #[test]
 fn deleting_thousands_of_pairs_in_a_market_or_beside_a_full_fleet_takes_under_thirty_rounds() {
-    for shape in [(1, 1), (1, 3), (17, 17)] {
-        for (count, is_fleet, fits) in
-            [(40, false, 40), (500, false, 500), (10_000, false, 20), (3000, true, 1), (10_000, true, 1)]
-        {
+    side_by_side([(1, 1), (1, 3), (17, 17)], |shape| {
+        let markets = [(40, false, 40), (500, false, 500), (10_000, false, 20), (3000, true, 1), (10_000, true, 1)];
+        side_by_side(markets, |(count, is_fleet, fits)| {
             let exchanges = exchanges_after_losing_contracts(shape, count, is_fleet, fits);
             assert!(exchanges < 29, "{shape:?}, {count} loads that fit {fits}: {exchanges}");
-        }
-    }
+        });
+    });
 }
 
 /// Loads that lose their contracts displace cheaper loads, which displace still cheaper ones, and so on. Each has its gain in
@@ -240,26 +244,26 @@ fn deleting_200_000_pairs_on_three_nodes_takes_under_thirty_rounds() {
 ///
 /// A cell has a fiftieth of the usual room here, so 10,000 pairs strain it as half a million do in a real cluster.
 fn most_exchanges_of_storms(shape: (u16, u16)) -> u32 {
-    let mut most = 0;
-    for graph in [adversarial::paths, adversarial::half, adversarial::stars, adversarial::scattered] {
+    let graphs = [adversarial::paths, adversarial::half, adversarial::stars, adversarial::scattered];
+    let exchanges = side_by_side(graphs, |graph| {
         let mut grid = Checked::new(setup(3, shape, (44 << 20) / 50));
         graph(50_000, 3).chunks(10_000).for_each(|piece| drop(grid.run(&inserts(piece.iter().copied()))));
-        for _ in 0..3 {
+        [(); 3].map(|()| {
             let pairs = grid.pairs.iter().take(10_000);
             let updates = Vec::from_iter(pairs.map(|&(left, right)| Update::delete(left, right)));
-            most = most.max(grid.run(&updates).exchanges);
-        }
-    }
-    most
+            grid.run(&updates).exchanges
+        })
+    });
+    exchanges.into_iter().flatten().max().unwrap()
 }
 
 /// A pass can match only as many loads as a column of solvers holds, so a grid with few rows needs many. The limits are one
 /// pass over what was measured, and are here so that it gets no worse.
 #[test]
 fn deleting_pairs_again_and_again_takes_as_many_passes_as_fill_the_solvers() {
-    for (shape, limit) in [((1, 3), 62), ((2, 2), 37), ((3, 3), 27), ((4, 6), 23), ((9, 9), 18)] {
+    side_by_side([((1, 3), 62), ((2, 2), 37), ((3, 3), 27), ((4, 6), 23), ((9, 9), 18)], |(shape, limit)| {
         assert!(most_exchanges_of_storms(shape) <= limit, "{shape:?}");
-    }
+    });
 }
 
 /// Expected to fail: see the README's known issues.

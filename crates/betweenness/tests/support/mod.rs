@@ -1,6 +1,8 @@
 //! A grid of metered cells, run job by job.
 #![allow(dead_code, reason = "each test uses its own part of this")]
 
+#[path = "../../../sim/tests/cases/mod.rs"]
+mod cases;
 mod metered;
 
 use std::collections::BTreeMap;
@@ -13,6 +15,7 @@ use roundhouse_rounds::{Lockstep, Measure, Need, Ramp, Setup};
 use roundhouse_workload::reference::Network;
 use roundhouse_workload::routes::Route;
 
+pub use self::cases::side_by_side;
 use self::metered::{Meter, Metered};
 
 /// For tests of anything but accuracy.
@@ -73,11 +76,11 @@ pub fn true_scores(routes: &[Route]) -> BTreeMap<u64, f64> {
 /// The claim is 90%. At that rate, more than 6 misses in 24 would have a chance of under 1%.
 pub fn assert_covered(
     (routes, truth): (&[Route], &BTreeMap<u64, f64>),
-    measure: impl Fn(u64) -> Betweenness,
+    measure: impl Fn(u64) -> Betweenness + Sync,
     bound_max: f64,
 ) -> Published {
     let updates = inserts(routes.to_vec());
-    let mut results: Vec<Published> = (0..24).map(|seed| Rig::new(measure(seed)).run(&updates)).collect();
+    let mut results = side_by_side(0..24, |seed| Rig::new(measure(seed)).run(&updates));
     let misses = results.iter().filter(|result| result.error(truth) > result.summary.error_bound).count();
     assert!(misses <= 6, "{misses} misses");
     for Published { summary, .. } in &results {

@@ -9,6 +9,7 @@ use roundhouse_consensus::Failure;
 use roundhouse_model::NodeId;
 use roundhouse_sim_machine::{DiskCopy, Task, Trouble, Weather};
 
+use crate::cases::side_by_side;
 use crate::group::{Group, SECOND};
 use crate::tally::{Command, Tally};
 
@@ -160,7 +161,8 @@ fn assert_all_pass(default_seeds: &str, run: fn(u64)) {
     let seeds = std::env::var("SEEDS").unwrap_or(default_seeds.to_owned());
     let (first, end) = seeds.split_once("..").expect("SEEDS is a range");
     let seeds = first.parse().unwrap()..end.parse().unwrap();
-    let failed: Vec<u64> = seeds.filter(|&seed| catch_unwind(|| run(seed)).is_err()).collect();
+    let outcomes = side_by_side(seeds, |seed| catch_unwind(|| run(seed)).is_err().then_some(seed));
+    let failed: Vec<u64> = outcomes.into_iter().flatten().collect();
     assert!(failed.is_empty(), "these seeds fail: {failed:?}");
 }
 

@@ -1,5 +1,7 @@
 //! Groups of log nodes on simulated machines.
 
+#[path = "../../../sim/tests/cases/mod.rs"]
+mod cases;
 mod chaos;
 mod disks;
 mod group;

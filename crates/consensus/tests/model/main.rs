@@ -2,10 +2,13 @@
 //!
 //! The model calls the rule's own code. It has no damage: `tests/group` covers that.
 
+#[path = "../../../sim/tests/cases/mod.rs"]
+mod cases;
 mod members;
 mod state;
 mod steps;
 
+use cases::side_by_side;
 use members::{Members, Replacement};
 use state::Budget;
 use stateright::{Checker, Model};
@@ -53,7 +56,7 @@ fn three_nodes_lose_nothing() {
         Budget { campaigns: 2, ..LITTLE },
         Budget { backups: 1, later_floors: 1, late_entries: 1, ..LITTLE },
     ];
-    assert!(!budgets.into_iter().any(|budget| can_lose(Group { budget, ..THREE })));
+    assert_eq!(side_by_side(budgets, |budget| can_lose(Group { budget, ..THREE })), [false; 3]);
 }
 
 #[test]
@@ -64,14 +67,14 @@ fn five_nodes_lose_nothing() {
 #[test]
 fn a_voter_must_leave_in_three_entries() {
     let group = |changes| Group { asked: &[0b0101, 0b1101], ..replacing(3, changes, &[3]) };
-    assert_eq!([1, 2, 3].map(group).map(can_lose), [true, true, false]);
+    assert_eq!(side_by_side([1, 2, 3].map(group), can_lose), [true, true, false]);
 }
 
 #[test]
 fn the_log_of_a_leader_that_is_leaving_must_count() {
     let budget = Budget { appends: 0, ..LITTLE };
     let group = |rule| Group { rule, budget, asked: &[0b1100, 0b1101], ..replacing(0, 3, &[2]) };
-    assert_eq!([Rule::OnlyCampaigners, Rule::Whole].map(group).map(can_lose), [true, false]);
+    assert_eq!(side_by_side([Rule::OnlyCampaigners, Rule::Whole].map(group), can_lose), [true, false]);
 }
 
 #[test]
@@ -104,7 +107,10 @@ fn weaker_rules_fail_with_three_nodes() {
 
 #[test]
 fn subtler_ones_fail_with_five() {
-    assert!(can_lose(Group { rule: Rule::RecoveredMajority, ..FIVE }));
-    assert!(can_lose(Group { rule: Rule::RecoveredMajorityWithLeader, ..FIVE }));
-    assert!(can_lose(Group { rule: Rule::OneSweep, budget: Budget { restarts: 2, ..LITTLE }, ..FIVE }));
+    let groups = [
+        Group { rule: Rule::RecoveredMajority, ..FIVE },
+        Group { rule: Rule::RecoveredMajorityWithLeader, ..FIVE },
+        Group { rule: Rule::OneSweep, budget: Budget { restarts: 2, ..LITTLE }, ..FIVE },
+    ];
+    assert_eq!(side_by_side(groups, can_lose), [true; 3]);
 }
