@@ -2,8 +2,11 @@
 //!
 //! The fault lasts to the end of each story, and the cluster must publish and be healthy in spite of it.
 
+mod cases;
+
 use std::time::Duration;
 
+use cases::side_by_side;
 use roundhouse_model::{NodeId, Update};
 use roundhouse_plan::{Cluster, MATCHING};
 use roundhouse_sim::{Answer, Ask, Simulation};
@@ -56,7 +59,7 @@ fn workers(sim: &Simulation) -> Vec<NodeId> {
 
 #[test]
 fn a_copy_that_reaches_neither_twin_of_a_peer_keeps_up() {
-    for is_one_way in [false, true] {
+    side_by_side([false, true], |is_one_way| {
         let mut sim = start(9, true);
         let cells = runners(&sim);
         sim.machines.world.cut(&cells[0], &cells[1][..1]);
@@ -65,58 +68,58 @@ fn a_copy_that_reaches_neither_twin_of_a_peer_keeps_up() {
         }
         work(&mut sim, 10 * SECOND);
         assert_is_well(sim);
-    }
+    });
 }
 
 #[test]
 fn without_twins_one_cut_link_does_not_stop_the_results() {
-    for node_count in [3, 5] {
+    side_by_side([3, 5], |node_count| {
         let mut sim = start(node_count, false);
         let leader = sim.await_health().leader.unwrap();
         let others: Vec<_> = runners(&sim).concat().into_iter().filter(|&node| node != leader).collect();
         sim.machines.world.partition(&others[..1], &others[1..2]);
         assert!(work(&mut sim, 10 * SECOND) < 10 * SECOND);
         assert_is_well(sim);
-    }
+    });
 }
 
 #[test]
 fn a_worker_that_reaches_only_the_log_does_not_stop_the_results() {
-    for twins in [false, true] {
+    side_by_side([false, true], |twins| {
         let mut sim = start(16, twins);
         let (victim, workers) = (runners(&sim)[1][0], workers(&sim));
         sim.machines.world.partition(&[victim], &workers);
         work(&mut sim, 60 * SECOND);
         assert_is_well(sim);
-    }
+    });
 }
 
 #[test]
 fn a_worker_that_is_heard_and_hears_nothing_is_replaced() {
-    for twins in [false, true] {
+    side_by_side([false, true], |twins| {
         let mut sim = start(36, twins);
         let (victim, all) = (runners(&sim)[1][0], sim.machines.nodes());
         sim.machines.world.cut(&all, &[victim]);
         work(&mut sim, 30 * SECOND);
         assert_is_well(sim);
-    }
+    });
 }
 
 #[test]
 fn a_worker_that_reaches_all_but_the_log_does_not_stop_the_results() {
-    for twins in [false, true] {
+    side_by_side([false, true], |twins| {
         let mut sim = start(16, twins);
         let (victim, log_nodes) = (runners(&sim)[0][0], sim.machines.log_nodes());
         sim.machines.world.partition(&[victim], &log_nodes);
         work(&mut sim, 60 * SECOND);
         assert_is_well(sim);
-    }
+    });
 }
 
 /// With two of the log's nodes cut off, the lead may have to change twice.
 #[test]
 fn a_leader_that_reaches_its_followers_and_no_worker_or_no_gateway_gives_way() {
-    for (node_count, is_from_gateways, cut_count) in [(16, false, 1), (16, false, 2), (48, true, 1)] {
+    side_by_side([(16, false, 1), (16, false, 2), (48, true, 1)], |(node_count, is_from_gateways, cut_count)| {
         let mut sim = start(node_count, true);
         let leader = sim.await_health().leader.unwrap();
         let cut_off: Vec<_> = (0..cut_count).map(|step| NodeId((leader.0 + step) % 3)).collect();
@@ -125,7 +128,7 @@ fn a_leader_that_reaches_its_followers_and_no_worker_or_no_gateway_gives_way() {
         assert!(work(&mut sim, 30 * SECOND) < 20 * SECOND);
         assert!(!cut_off.contains(&sim.await_health().leader.unwrap()));
         sim.finish().unwrap();
-    }
+    });
 }
 
 #[test]
@@ -142,13 +145,13 @@ fn a_leader_stays_if_the_workers_are_lost_to_all() {
 
 #[test]
 fn the_cell_of_a_very_slow_node_is_moved() {
-    for slowness_ms in [300, 5_000] {
+    side_by_side([300, 5_000], |slowness_ms| {
         let mut sim = start(9, true);
         let victim = runners(&sim)[1][0];
         sim.machines.world.set_slowness(victim, slowness_ms);
         work(&mut sim, 70 * SECOND);
         assert_is_well(sim);
-    }
+    });
 }
 
 #[test]
@@ -163,7 +166,7 @@ fn a_keeper_whose_disk_hangs_does_not_keep_the_log_from_being_cut() {
 
 #[test]
 fn a_resting_cluster_whose_links_are_cut_publishes_a_lone_update_and_heals() {
-    for twins in [false, true] {
+    side_by_side([false, true], |twins| {
         let mut sim = start(36, twins);
         sim.run_for(15 * SECOND);
         let cells = runners(&sim);
@@ -173,12 +176,12 @@ fn a_resting_cluster_whose_links_are_cut_publishes_a_lone_update_and_heals() {
         sim.run_for(15 * SECOND);
         assert!(matches!(sim.ask(NodeId(0), Ask::Status), Answer::Health(health) if health.healthy));
         sim.finish().unwrap();
-    }
+    });
 }
 
 #[test]
 fn a_resting_cluster_that_loses_many_links_one_way_publishes_again() {
-    for twins in [false, true] {
+    side_by_side([false, true], |twins| {
         let mut sim = start(24, twins);
         sim.run_for(15 * SECOND);
         let (mut rng, nodes) = (fastrand::Rng::with_seed(14), sim.machines.nodes());
@@ -192,13 +195,13 @@ fn a_resting_cluster_that_loses_many_links_one_way_publishes_again() {
         work(&mut sim, 10 * SECOND);
         sim.await_health();
         sim.finish().unwrap();
-    }
+    });
 }
 
 /// Some cells then have no checkpoint within reach, and their stand-ins must not keep the returning copies out.
 #[test]
 fn all_plain_workers_die_just_after_a_restart_and_return_with_their_disks() {
-    for (alive_ms, away_s) in [(0, 5), (300, 20), (900, 40), (2_000, 40)] {
+    side_by_side([(0, 5), (300, 20), (900, 40), (2_000, 40)], |(alive_ms, away_s)| {
         let mut sim = start(9, true);
         sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.kill(node));
         sim.machines.start_all();
@@ -209,5 +212,5 @@ fn all_plain_workers_die_just_after_a_restart_and_return_with_their_disks() {
         sim.machines.start_all();
         assert!(work(&mut sim, 10 * SECOND) < 5 * SECOND);
         assert_is_well(sim);
-    }
+    });
 }

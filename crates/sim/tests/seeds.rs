@@ -2,12 +2,17 @@
 
 use roundhouse_sim::{Report, Scenario, sweep};
 
+/// Several tests sweep at once, so each takes half of the cores.
+fn thread_count() -> usize {
+    std::thread::available_parallelism().map_or(1, |cores| cores.get() / 2).max(4)
+}
+
 fn assert_pass(seeds: impl Iterator<Item = u64> + Send) {
     assert_pass_as(Scenario::new, seeds);
 }
 
 fn assert_pass_as(scenario: fn(u64) -> Scenario, seeds: impl Iterator<Item = u64> + Send) {
-    let outcomes = sweep(seeds, 4, |seed| scenario(seed).run());
+    let outcomes = sweep(seeds, thread_count(), |seed| scenario(seed).run());
     let failures: Vec<_> = outcomes.into_iter().filter_map(|outcome| Some(outcome.err()?.to_string())).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
@@ -50,7 +55,7 @@ fn and_while_dispatchers_race_for_few_trucks() {
 
 #[test]
 fn and_while_the_cluster_grows_and_shrinks() {
-    let outcomes = sweep(0..12, 4, |seed| Scenario::with_growth(seed).run());
+    let outcomes = sweep(0..12, thread_count(), |seed| Scenario::with_growth(seed).run());
     let sum = |[all, by_disk]: [u64; 2], report: Report| [all + report.handovers[0], by_disk + report.handovers[1]];
     let [all, by_disk] = outcomes.into_iter().map(Result::unwrap).fold([0; 2], sum);
     assert!(by_disk > 0 && all > by_disk, "{by_disk} of {all} graphs moved by way of the disk");

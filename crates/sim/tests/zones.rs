@@ -3,9 +3,12 @@
 //! The simulated cells compute in next to no time, so these gaps are what it takes to notice a fault and act on it.
 //! `cargo test -p roundhouse-sim --test zones -- --include-ignored --nocapture` prints them.
 
+mod cases;
+
 use std::time::Duration;
 
 use axum::http::Method;
+use cases::side_by_side;
 use roundhouse_model::{Grid, NodeId, Update, mix};
 use roundhouse_plan::{Cluster, MATCHING};
 use roundhouse_sim::{Answer, Ask, Change, Simulation, What, When};
@@ -68,30 +71,30 @@ fn leaders_zone(sim: &mut Simulation) -> Vec<NodeId> {
 
 #[test]
 fn the_leaders_zone_is_cut_off_and_no_update_waits_two_seconds() {
-    for node_count in [3, 6, 9, 64] {
+    side_by_side([3, 6, 9, 64], |node_count| {
         let mut sim = start(in_three_zones(node_count), 1);
         let away = leaders_zone(&mut sim);
         let longest = cut_off(&mut sim, &away, 40 * SECOND);
         println!("{node_count} nodes: {longest:?}");
         assert!(longest < 2 * SECOND, "{longest:?} on {node_count} nodes");
         sim.finish().unwrap();
-    }
+    });
 }
 
 /// On six nodes a cell is rescued before its relay, and has by then asked the dead one many times.
 #[test]
 fn a_cell_that_has_long_waited_for_its_relay_asks_the_new_one_at_once() {
-    for seed in 2..8 {
+    side_by_side(2..8, |seed| {
         let mut sim = start(in_three_zones(6), seed);
         let away = leaders_zone(&mut sim);
         let longest = cut_off(&mut sim, &away, 3 * SECOND);
         assert!(longest < 2 * SECOND, "{longest:?} with seed {seed}");
-    }
+    });
 }
 
 #[test]
 fn each_zone_in_turn_loses_its_disks_before_and_after_workers_are_added() {
-    for replicas in 1..=3 {
+    side_by_side(1..=3, |replicas| {
         let mut sim = start(Cluster { replicas: Some(replicas), ..Cluster::of_size(9).in_zones(3) }, 1);
         for zone in (0..6).map(|turn| NodeId(turn % 3)) {
             let away = sim.machines.zone_of(zone);
@@ -105,7 +108,7 @@ fn each_zone_in_turn_loses_its_disks_before_and_after_workers_are_added() {
             assert_eq!(sim.await_health().warnings, [""; 0]);
         }
         sim.finish().unwrap();
-    }
+    });
 }
 
 #[test]
@@ -160,8 +163,7 @@ fn assert_others_take_over(node_count: u32, replicas: usize, seed: u64) {
 
 #[test]
 fn a_tenth_is_cut_off_with_all_replicas_of_a_cell_and_others_take_over() {
-    assert_others_take_over(100, 2, 1);
-    assert_others_take_over(64, 3, 2);
+    side_by_side([(100, 2, 1), (64, 3, 2)], |(nodes, replicas, seed)| assert_others_take_over(nodes, replicas, seed));
 }
 
 /// That is enough for the leader to suspect itself, and to leave all else where it is.

@@ -8,6 +8,8 @@ use roundhouse_plan::Cluster;
 use roundhouse_sim::{Answer, Ask, Change, Simulation, What, When};
 use roundhouse_sim_machine::DiskCopy;
 
+use crate::cases::side_by_side;
+
 pub const SECOND: Duration = Duration::from_secs(1);
 
 /// Saves and publishes a request of 50 edges for each of `turns`, with time for checkpoints. Returns the last batch.
@@ -58,7 +60,7 @@ fn assert_waits(sim: &mut Simulation) {
 fn one_foreign_disk_or_some_of_its_files_cost_the_others_nothing() {
     let node = NodeId(0);
     let others = [cutting(3), Cluster::of_size(3), Cluster { id: 7, ..cutting(3) }, cutting(1)];
-    for (turn, other) in others.iter().enumerate() {
+    side_by_side(others.iter().enumerate(), |(turn, other)| {
         let foreign = foreign_disk(other, node);
         for (only, is_restarted) in
             [("", true), ("", false), ("log-entries", true), ("log-cut", true), ("log-term", false), ("checkp", true)]
@@ -77,12 +79,12 @@ fn one_foreign_disk_or_some_of_its_files_cost_the_others_nothing() {
             publish(&mut sim, 4..5);
             sim.finish().unwrap_or_else(|broken| panic!("{turn} {only:?} {is_restarted}: {broken}"));
         }
-    }
+    });
 }
 
 #[test]
 fn so_does_one_that_comes_as_soon_as_a_new_cluster_is_healthy() {
-    for node in [0, 1, 2].map(NodeId) {
+    side_by_side([0, 1, 2].map(NodeId), |node| {
         let foreign = foreign_disk(&cutting(3), node);
         for (seed, is_restarted) in [(3, false), (4, true), (5, false), (6, true)] {
             let mut sim = Simulation::start(&cutting(3), seed);
@@ -96,7 +98,7 @@ fn so_does_one_that_comes_as_soon_as_a_new_cluster_is_healthy() {
             publish(&mut sim, 0..1);
             sim.finish().unwrap();
         }
-    }
+    });
 }
 
 #[test]

@@ -7,6 +7,8 @@ use roundhouse_plan::Cluster;
 use roundhouse_sim::{Answer, Ask, Simulation};
 use roundhouse_sim_machine::SimDisk;
 
+use crate::cases::side_by_side;
+
 const MINUTE: Duration = Duration::from_secs(60);
 
 /// An idle cluster with a stable checkpoint, and an update that only the log has.
@@ -29,7 +31,7 @@ fn each_copy_in_turn_is_damaged_in_silence_and_is_whole_again_within_a_minute() 
         |disk| disk.truncate(|name| name == "log-cut"),
         |disk| (0..20).for_each(|_| drop(disk.corrupt(|name| name.starts_with("log-entries")))),
     ];
-    for blow in blows {
+    side_by_side(blows, |blow| {
         let mut sim = start(3);
         for node in sim.machines.nodes() {
             blow(&sim.machines.world.disk(node));
@@ -38,7 +40,7 @@ fn each_copy_in_turn_is_damaged_in_silence_and_is_whole_again_within_a_minute() 
         }
         sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.cut_power(node));
         sim.finish().unwrap();
-    }
+    });
 }
 
 #[test]

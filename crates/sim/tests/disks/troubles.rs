@@ -5,12 +5,13 @@ use roundhouse_plan::Cluster;
 use roundhouse_sim::{Answer, Ask, Simulation};
 use roundhouse_sim_machine::Trouble;
 
+use crate::cases::side_by_side;
 use crate::histories::{SECOND, cutting, publish, stop_all};
 
 /// They are ten times what the log may hold.
 #[test]
 fn writes_and_results_go_on_beside_a_node_whose_syncs_hang() {
-    for (victim, is_restarted) in [(0, false), (1, false), (2, false), (1, true)] {
+    side_by_side([(0, false), (1, false), (2, false), (1, true)], |(victim, is_restarted)| {
         let mut sim = Simulation::start(&Cluster { log_bytes_max: Some(30_000), ..Cluster::of_size(3) }, 1);
         publish(&mut sim, 0..20);
         sim.machines.world.disk(NodeId(victim)).set_trouble(Some(Trouble::SyncsHang));
@@ -23,7 +24,7 @@ fn writes_and_results_go_on_beside_a_node_whose_syncs_hang() {
             sim.summary_through(receipt.batch);
         }
         sim.finish().unwrap();
-    }
+    });
 }
 
 #[test]

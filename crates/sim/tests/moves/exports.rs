@@ -12,6 +12,7 @@ use roundhouse_sim::{Change, Simulation};
 use super::flawed::{Flaw, with_flaw};
 use super::{PATIENCE, Story, clique};
 use crate::SECOND;
+use crate::cases::side_by_side;
 
 const MEASURES: [&str; 3] = ["betweenness", "matching", "degree"];
 
@@ -130,7 +131,7 @@ impl Seen {
 }
 
 fn moves_twice(measure: &'static str, edge_count: usize) {
-    for (seed, fault) in (1..).zip([Fault::Restart, Fault::Pause]) {
+    side_by_side((1..).zip([Fault::Restart, Fault::Pause]), |(seed, fault)| {
         let mut story = Story::new(&cluster(), seed, measure);
         story.load_clique(edge_count);
         story.move_and_touch();
@@ -139,7 +140,7 @@ fn moves_twice(measure: &'static str, edge_count: usize) {
         story.publish();
         assert!(seen.part_count > 1, "{seen:?}");
         seen.assert_alike(measure, fault);
-    }
+    });
 }
 
 #[test]
@@ -159,7 +160,7 @@ fn and_one_of_degrees() {
 
 #[test]
 fn so_they_do_by_way_of_the_disks() {
-    for (seed, measure) in (1..).zip(MEASURES) {
+    side_by_side((1..).zip(MEASURES), |(seed, measure)| {
         let mut story = Story::new(&Cluster { room_bytes_max: Some(4 << 20), ..cluster() }, seed, measure);
         story.load_clique(10_000);
         story.move_and_touch();
@@ -176,7 +177,7 @@ fn so_they_do_by_way_of_the_disks() {
         let seen = story.strike_an_exporter(Fault::Wipe, Duration::ZERO);
         story.publish();
         seen.assert_alike(measure, Fault::Wipe);
-    }
+    });
 }
 
 /// In the test above, checkpoints have netted the past out by the second move. Here none comes between the two.

@@ -13,6 +13,7 @@ use serde_json::json;
 
 use super::{PATIENCE, Story};
 use crate::SECOND;
+use crate::cases::side_by_side;
 
 type Edge = ((u64, u64), u32);
 
@@ -104,7 +105,7 @@ impl Story {
 
 /// Up to `count` edges of three hubs are apart on three cells. Under many hashes of the next layout, too many would meet.
 fn hubs_stay_apart(measure: &'static str, count: usize, added_count: usize) {
-    for seed in 1..=8 {
+    side_by_side(1..=8, |seed| {
         let mut story = Story::new(&small(3, seed), seed, measure);
         let (first, hubs) = (story.layout().0, story.edges_of_three_hubs());
         story.fill(hubs.take(count));
@@ -115,7 +116,7 @@ fn hubs_stay_apart(measure: &'static str, count: usize, added_count: usize) {
         story.await_move_from(first);
         story.publish();
         assert!(story.fullness() <= 1.0, "{measure} with seed {seed}: {}", story.fullness());
-    }
+    });
 }
 
 #[test]
@@ -201,7 +202,7 @@ fn restore_full_clusters(is_laid_out: bool) {
         story.insist(axum::http::Method::PUT, &format!("graphs/g{graph}"), &body).0 == 201
     };
     // Some packings are found again by luck, so several are tried.
-    for graph_count in 8..=16 {
+    side_by_side(8..=16, |graph_count| {
         let (mut source, mut counts) = (start(1), vec![0; graph_count]);
         assert!((0..graph_count).all(|graph| create(&mut source, graph, None)));
         let mut growing = Vec::from_iter(0..graph_count);
@@ -226,7 +227,7 @@ fn restore_full_clusters(is_laid_out: bool) {
             assert_eq!(target.insist(axum::http::Method::POST, &path, "delete,0,1").0, 200);
             target.seq += 1;
         }
-    }
+    });
 }
 
 #[test]
@@ -360,7 +361,7 @@ fn a_drain_ends_although_more_updates_are_always_on_their_way_than_the_new_cells
 fn a_drain_is_not_refused_for_the_updates_that_come_while_the_cells_count() {
     let cluster = Cluster { manual_batches: false, round_delay_ms: 150, spread_from_bytes: Some(4096), ..small(4, 1) };
     // Whether it shows depends on the rate of updates, so several are tried.
-    for delete_count in [100, 140, 180] {
+    side_by_side([100, 140, 180], |delete_count| {
         let mut story = Story::new(&cluster, 1, "matching");
         story.fill(lone_edges().take(70_000));
         story.sim.run_for(20 * SECOND);
@@ -377,13 +378,13 @@ fn a_drain_is_not_refused_for_the_updates_that_come_while_the_cells_count() {
             press(&mut story);
         }
         assert!(!story.sim.machines.nodes().contains(&NodeId(3)), "the drain is refused although the graph fits");
-    }
+    });
 }
 
 #[test]
 fn a_drain_begins_soon_although_every_job_takes_several_seconds() {
     // With more deletes, updates have to be held back too.
-    for delete_count in [5, 100] {
+    side_by_side([5, 100], |delete_count| {
         let cluster =
             Cluster { manual_batches: false, round_delay_ms: 1000, spread_from_bytes: Some(4096), ..small(4, 1) };
         let mut story = Story::new(&cluster, 1, "matching");
@@ -406,7 +407,7 @@ fn a_drain_begins_soon_although_every_job_takes_several_seconds() {
             press(&mut story);
         }
         story.publish();
-    }
+    });
 }
 
 #[test]

@@ -9,6 +9,7 @@ use roundhouse_sim::Simulation;
 use serde_json::Value;
 
 use super::{MATCHING, SECOND};
+use crate::cases::side_by_side;
 
 /// A request as it was sent: its ticket, method, path and body.
 type Attempt = (u64, Method, String, String);
@@ -86,11 +87,10 @@ impl Racer {
 
 #[test]
 fn every_request_acts_once_and_in_order_on_the_graph_that_it_was_meant_for() {
-    for seed in 0..8 {
-        println!("seed {seed}");
+    side_by_side(0..8, |seed| {
         let mut sim = Simulation::start(&Cluster { round_delay_ms: seed % 2 * 100, ..Cluster::of_size(3) }, seed);
         sim.await_health();
         let mut racer = Racer { sim, rng: Rng::with_seed(seed), ticket: 0, seq: 0, sent: Vec::new() };
         (0..12).for_each(|_| racer.live_once());
-    }
+    });
 }
