@@ -116,12 +116,65 @@ with no result in their last 10 s.
 
 ## What the campaigns found
 
+### Seed 91
+
+On `95db7b2d`, 24 runs of the campaign were made, and passed. They had all five of `great-batches`, both with 800,000 routes, and the three of forced recovery.
+Two of the third program's twelve runs failed. One was its own error, and passes now that this is corrected. In the other a recovery
+[forgot a log node that had joined later](bug-recovery-forgets-a-later-log-node.md), and it passes with that mend. No story of the campaign had shown this.
+[promises.md](../docs/promises.md#last-result) has the search that followed.
+
+### Seeds 85 and 87
+
+Someone who had written none of the engine made these runs, all of release builds. They had eight cores, with up to nine runs at a time.
+**Outside forced recoveries, none showed a lost update, a wrong result, or a claim that was granted, kept or refused wrongly.**
+
+| commit | runs | passed |
+|---|---|---|
+| `1839575c` | the whole of `campaign --seed 85` | **107 of 108** |
+| `9aa7d5d1` | the one that had failed, with its own seed, and five of `campaign --seed 87` | 6 of 6 |
+| `ea2a7534` | of `campaign --seed 87` | **50 of 50** |
+| `2138b4a1` | of the same: ten of those again, among them all of forced recovery, and 57 others | **67 of 67** |
+
+That leaves one of seed 87's 108 runs not run: `great-batches` on 16 nodes.
+
+The run that failed was `full --nodes 1 --seed 8565 -- --memory 24MiB`, and [the story was wrong](#seed-85): room had come back
+within a second. The 108 runs on `1839575c` had:
+
+| saved writes | reads | claims | steps of the nemesis | changes of grid |
+|--:|--:|--:|--:|--:|
+| 1,427,774 | 795,711 | 52,821 | 4,894 | 122 |
+
+**A second recorder and judge,** which are not part of the project, made 21 runs on `1839575c`, 3 on `9aa7d5d1` and 21 on `2138b4a1`. They add sources, `explain`, imports,
+writes that race with drops, and failing writes, renames and opens. Nine also ran the Python client, the commands and all four connectors under the faults.
+One record was rejected, because that judge took a write with an empty body for a change of the graph. With that rule corrected, the same record passes.
+
+**Forced recoveries from a log that is older than the checkpoints** were checked by a third program, also outside the project. It forces three to five in a run, on 3 to 16 nodes at the start, under
+claims, moves, creations, drops, adds and drains, and names workers as lost too. Each graph must go on from a start of its own history, with that start's claims,
+and all later answers must follow from it. It and probes by hand found two broken promises in `1839575c`:
+
+| what was broken | since |
+|---|---|
+| K3: a graph went back to the surviving log, although workers had a later, whole checkpoint | [mended](bug-recovery-ignores-later-checkpoints.md) |
+| A13, O1: a source's position stayed behind its graph, so records were applied twice, and one ended a claim | [mended](bug-adoption-leaves-sources-behind.md), at the third try. After the first it still came in 1 of 28 recoveries on `ea2a7534`, and after the second in none on `2138b4a1` |
+
+On `2138b4a1` all eight runs passed. They had 28 recoveries, in which graphs went on from a later checkpoint at least 189 times and 20 workers were named as lost.
+
+**At full size,** on `79b4cea6` and one machine of 32 shared cores, with the nodes' folders in memory. Each was run once, with `beside`:
+
+    roundhouse bench dense --edges 50M --hub both --storm-every 8s --rate 200k --duration 50s --settle 3s --quality-samples 1 \
+        --fault kill,pause,wipe --victim worker,leader --fault-every 7s --followers 2 --seed 81      # on 160 nodes of 64 MiB
+
+The benchmark found all 67 results correct, and the judge no rule broken. The highest peak was 46.4 MiB. Under six faults, freshness was 2.3 s at the median and
+8.5 s at worst, and the two results of the stream that were solved exactly had 0.90 and 0.91 of the maximum. `wide` with its hub **did not fit 300 nodes**:
+it got 507 at 47.8 million edges, with a peak of 57.3 MiB, and so met no fault and was not judged. That follows from the grid: 300 nodes give the matching 11×11 cells, and the hub's 5 million edges lie
+in eleven of them, which are full while the others are not. We reckoned that 312 nodes would do, and were wrong: 360 do not.
+
 ### Seed 85
 
 `full --nodes 1 --seed 8565 -- --memory 24MiB` failed on `1839575c`, with "the cluster stayed full". Its record shows 20,000 inserts saved 0.7 s after 20,000 deletes.
 They were the ones that had been refused, and were in doubt because the client had hung up on one attempt. So the producer sent them again first, and the story
 then asked for room for 20,000 more, which no delete had made. It now counts a write that was in doubt, if its receipt is later than that of a first delete.
-As before, one write of that size has to be saved once deletes have begun. The rest of that campaign is in [promises.md](../docs/promises.md#last-result).
+As before, one write of that size has to be saved once deletes have begun.
 
 ### Seeds 81 and 83
 
