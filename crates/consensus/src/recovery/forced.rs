@@ -54,19 +54,24 @@ pub(crate) fn awaited(node: &Node, reports: &BTreeMap<NodeId, Report>) -> Vec<No
     if generation.is_first() || is_begun(generation, reports) {
         return Vec::new();
     }
+    let silent = Vec::from_iter(listing.present.iter().copied().filter(|it| !reports.contains_key(it)));
     let is_excused = |it: &NodeId| generation.lost.contains(it) || listing.unstarted.contains(it);
-    let is_awaited = |it: &NodeId| reports.get(it).is_none_or(|own| needs_a_vote(own, reports));
-    listing.present.iter().copied().filter(|it| !is_excused(it) && is_awaited(it)).collect()
+    match listing.present.iter().find(|it| reports.get(it).is_some_and(|own| needs_a_vote(own, reports))) {
+        Some(&survivor) if silent.is_empty() => vec![survivor],
+        // It takes its vote as soon as enough of them run, so these are the ones to start.
+        Some(_) => silent,
+        None => silent.into_iter().filter(|it| !is_excused(it)).collect(),
+    }
 }
 
 fn is_begun(generation: &Generation, reports: &BTreeMap<NodeId, Report>) -> bool {
     reports.values().any(|report| report.holds.entry.leader_id >= first_term(generation))
 }
 
-/// Whether `own` is the longest log, and ends before its node got a vote, while all that could be elected are empty.
+/// Whether `own` is the longest log, and longer than all that could be elected, as its node has no vote in it.
 fn needs_a_vote(own: &Report, reports: &BTreeMap<NodeId, Report>) -> bool {
     let is_longest = reports.values().all(|it| it.holds.entry <= own.holds.entry);
-    is_longest && own.holds.entry > ORIGIN && Floor::of_whoever_answered(reports.values()).entry == ORIGIN
+    is_longest && own.holds.entry > Floor::of_whoever_answered(reports.values()).entry
 }
 
 /// `reports`, and an empty disk's for each node that had left when the recovery was forced, once its generation has begun.

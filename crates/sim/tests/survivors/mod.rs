@@ -82,9 +82,8 @@ fn two_emptied_nodes_of_such_a_cluster_start_no_second_log() {
     assert!(matches!(answer, Answer::Error(503, _)), "{answer:?}");
 }
 
-/// A cluster in which node 3 is replacing node 2, and the log that it has after `write_count` writes, unless it is done by then.
-fn while_replacing(write_count: usize) -> Option<(Simulation, DiskCopy)> {
-    let (mut sim, _) = start(Cluster::of_size(3));
+/// Has node 3 begin to replace node 2, and returns the log that it has after `write_count` writes, unless it is done by then.
+fn replace_until(mut sim: Simulation, write_count: usize) -> Option<(Simulation, DiskCopy)> {
     sim.begin(Change::ReplaceLogNode(NodeId(2)));
     let mut logs = vec![DiskCopy::default()];
     while logs.len() <= write_count && sim.is_operating() {
@@ -99,7 +98,7 @@ fn while_replacing(write_count: usize) -> Option<(Simulation, DiskCopy)> {
 
 fn recover_from_each_step(prepare: fn(&mut Simulation)) {
     let mut step_count = 0;
-    for (mut sim, log) in (1..=5).map_while(while_replacing) {
+    for (mut sim, log) in (1..=5).map_while(|count| replace_until(start(Cluster::of_size(3)).0, count)) {
         prepare(&mut sim);
         recover_from(&mut sim, NodeId(3), log);
         await_change(&mut sim);
@@ -135,6 +134,25 @@ fn so_can_one_from_a_copy_of_its_log_that_was_taken_then() {
         await_change(sim);
         sim.machines.mark_left();
     });
+}
+
+/// Node 0 could be elected, but it lacks the edges.
+#[test]
+fn a_voter_with_an_older_log_gives_way_to_a_node_that_has_no_vote_yet() {
+    let mut sim = Simulation::start(&Cluster::of_size(3), 1);
+    sim.await_health();
+    let old_disk = sim.machines.world.disk(NodeId(0)).copy();
+    publish(&mut sim, edges(0..10));
+    let (mut sim, log) = replace_until(sim, 1).unwrap();
+    mark_replacing(&mut sim, 2);
+    sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.cut_power(node));
+    sim.machines.world.disk(NodeId(0)).restore(&old_disk);
+    sim.machines.world.disk(NodeId(3)).restore(&log);
+    sim.machines.force_recovery(&[1, 2].map(NodeId));
+    sim.machines.start_all();
+    await_change(&mut sim);
+    carry_on(&mut sim, &[]);
+    sim.await_health();
 }
 
 #[test]
