@@ -55,13 +55,21 @@ pub(crate) fn awaited(node: &Node, reports: &BTreeMap<NodeId, Report>) -> Vec<No
         return Vec::new();
     }
     let silent = Vec::from_iter(listing.present.iter().copied().filter(|it| !reports.contains_key(it)));
-    let is_excused = |it: &NodeId| generation.lost.contains(it) || listing.unstarted.contains(it);
+    let is_excused = |it: &NodeId| excused(generation, reports).contains(it) || listing.unstarted.contains(it);
     match listing.present.iter().find(|it| reports.get(it).is_some_and(|own| needs_a_vote(own, reports))) {
         Some(&survivor) if silent.is_empty() => vec![survivor],
         // It takes its vote as soon as enough of them run, so these are the ones to start.
         Some(_) => silent,
         None => silent.into_iter().filter(|it| !is_excused(it)).collect(),
     }
+}
+
+/// The nodes that were named as lost, if there is a log to go on from without them.
+///
+/// The configuration still names them long after they have returned. If the others' disks are then emptied, that looks just like
+/// the recovery's first start, and only they have the data.
+fn excused<'a>(generation: &'a Generation, reports: &BTreeMap<NodeId, Report>) -> &'a [NodeId] {
+    if reports.values().any(|report| report.holds.entry > ORIGIN) { &generation.lost } else { &[] }
 }
 
 fn is_begun(generation: &Generation, reports: &BTreeMap<NodeId, Report>) -> bool {
@@ -103,7 +111,8 @@ pub(crate) async fn replace_voters_that_left(
     let Some((_, own)) = reports.iter().max_by_key(rank).filter(|&(&id, _)| id == own_id) else { return Ok(()) };
     let is_gone = |set: &BTreeSet<NodeId>| 2 * set.iter().filter(|it| listing.left.contains(it)).count() >= set.len();
     let silent = Vec::from_iter(listing.present.iter().filter(|it| !reports.contains_key(it)));
-    let is_heard = 2 * silent.len() < listing.present.len() && silent.iter().all(|it| generation.lost.contains(it));
+    let is_heard =
+        2 * silent.len() < listing.present.len() && silent.iter().all(|it| excused(generation, reports).contains(it));
     let is_unbegun = !generation.is_first() && own.holds.entry.leader_id < first_term(generation);
     let is_stuck = own.voters.iter().chain([&own.members]).any(is_gone) || needs_a_vote(own, reports);
     if !(is_unbegun && is_heard && is_stuck) {

@@ -70,9 +70,28 @@ fn and_so_is_one_that_joined_a_cluster_of_one() {
 /// An empty log says that the first node is alone. Only that node's own report adds those that may have joined it.
 #[test]
 fn two_emptied_nodes_of_such_a_cluster_start_no_second_log() {
-    let mut sim = grown_from_one();
+    assert_refuses_writes_if_emptied(&mut grown_from_one(), [0, 2]);
+}
+
+/// The configuration still names it. With two of the first nodes replaced, an empty log could also change its voters.
+#[test]
+fn two_emptied_nodes_wait_for_one_that_was_once_named_as_lost() {
+    for (replaced, emptied, returned) in [(&[][..], [0, 1], 2), (&[1, 2], [0, 3], 4)] {
+        let (mut sim, _) = start(Cluster::of_size(3));
+        replaced.iter().for_each(|&node| replace(&mut sim, node));
+        sim.machines.force_recovery(&[NodeId(returned)]);
+        sim.machines.start_all();
+        sim.await_health();
+        sim.change_producer();
+        assert_refuses_writes_if_emptied(&mut sim, emptied);
+        recover(sim, &emptied, returned);
+    }
+}
+
+/// Stops all nodes, and starts only those that are `emptied`.
+fn assert_refuses_writes_if_emptied(sim: &mut Simulation, emptied: [u32; 2]) {
     sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.cut_power(node));
-    for node in [0, 2].map(NodeId) {
+    for node in emptied.map(NodeId) {
         sim.machines.world.disk(node).wipe();
         sim.machines.start(node);
     }
