@@ -7,7 +7,7 @@ use std::time::Duration;
 use roundhouse_ledger::leader::Survey;
 use roundhouse_ledger::{Answer, Command, Ledger, Membership};
 use roundhouse_model::NodeId;
-use roundhouse_plan::REPLICAS;
+use roundhouse_plan::{Cluster, Pending, REPLICAS};
 use roundhouse_protocol::{
     Admin, AdminError, FromLeader, GetStatus, GetVitals, Leadership, NodeEntry, Progress, Status, WhoLeads,
 };
@@ -223,7 +223,10 @@ async fn redo_replacements(log_node: Arc<LogNode>) {
             let fitting = contacts.into_iter().filter(|it| is_halfway || voters.contains(it) != voters.contains(&old));
             // One that is still joining is meant for another's place.
             let is_joining = |new| cluster.node(new).is_some_and(|node| node.pending.is_some());
-            let new = fitting.min_by_key(|&new| (is_joining(new), log_nodes().any(|listed| listed == new)))?;
+            // One that is being replaced may have lost its vote since this node read the configuration, and been stopped.
+            let is_leaving = |new| !voters.contains(&new) && is_being_replaced(cluster, new);
+            let is_unfit = |new| is_joining(new) || is_leaving(new);
+            let new = fitting.min_by_key(|&new| (is_unfit(new), log_nodes().any(|listed| listed == new)))?;
             Some((old, log_node.plan.entry(new)?))
         });
         if let Ok(Some((old, new))) = due {
@@ -232,7 +235,11 @@ async fn redo_replacements(log_node: Arc<LogNode>) {
     }
 }
 
-/// The same for drains. A worker that has left would otherwise be silent for ever, and count when grids are chosen.
+fn is_being_replaced(cluster: &Cluster, old: NodeId) -> bool {
+    cluster.present().any(|node| node.pending == Some(Pending::Replace(old)))
+}
+
+/// Makes lost drains again. A worker that has left would otherwise be silent for ever, and count when grids are chosen.
 async fn redo_drains(log_node: Arc<LogNode>) {
     let left = Vec::from_iter(log_node.plan.cluster().nodes.iter().filter(|node| node.left).map(|node| node.id));
     for &node in left.iter().cycle() {

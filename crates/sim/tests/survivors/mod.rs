@@ -190,3 +190,17 @@ fn a_replacement_that_the_log_has_missed_does_not_take_the_new_node_of_the_next(
     [1, 4].into_iter().for_each(|node| sim.machines.destroy(NodeId(node)));
     carry_on(&mut sim, &[]);
 }
+
+/// The log is from before node 3 replaced node 1. Node 4 is to replace node 2, so neither of those is the one to take.
+#[test]
+fn a_lost_replacement_is_made_again_beside_an_unfinished_one() {
+    let (mut sim, _) = start(Cluster::of_size(3));
+    let old_log = log_of(&mut sim, NodeId(0));
+    replace(&mut sim, 1);
+    sim.begin(Change::ReplaceLogNode(NodeId(2)));
+    mark_replacing(&mut sim, 2);
+    recover_from(&mut sim, NodeId(0), old_log);
+    await_change(&mut sim);
+    carry_on(&mut sim, &[]);
+    sim.await_health();
+}
