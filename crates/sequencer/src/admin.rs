@@ -224,7 +224,7 @@ async fn redo_replacements(log_node: Arc<LogNode>) {
             // One that is still joining is meant for another's place.
             let is_joining = |new| cluster.node(new).is_some_and(|node| node.pending.is_some());
             // One that is being replaced may have lost its vote since this node read the configuration, and been stopped.
-            let is_leaving = |new| !voters.contains(&new) && is_being_replaced(cluster, new);
+            let is_leaving = |new| !voters.contains(&new) && successors(cluster, new).next().is_some();
             let is_unfit = |new| is_joining(new) || is_leaving(new);
             let new = fitting.min_by_key(|&new| (is_unfit(new), log_nodes().any(|listed| listed == new)))?;
             Some((old, log_node.plan.entry(new)?))
@@ -235,8 +235,9 @@ async fn redo_replacements(log_node: Arc<LogNode>) {
     }
 }
 
-fn is_being_replaced(cluster: &Cluster, old: NodeId) -> bool {
-    cluster.present().any(|node| node.pending == Some(Pending::Replace(old)))
+/// The nodes that the configuration lists as about to replace `old`.
+fn successors(cluster: &Cluster, old: NodeId) -> impl Iterator<Item = NodeId> {
+    cluster.present().filter(move |node| node.pending == Some(Pending::Replace(old))).map(|node| node.id)
 }
 
 /// Makes lost drains again. A worker that has left would otherwise be silent for ever, and count when grids are chosen.
@@ -260,13 +261,19 @@ async fn redo_additions(log_node: Arc<LogNode>) {
     let settled = plan.cluster().present().filter(|it| plan.roles(it.id).log && it.pending.is_none() && !it.unstarted);
     let settled = Vec::from_iter(settled.filter_map(|node| plan.entry(node.id)));
     // With any other log node on the board, a replacement comes first, or this node's configuration is out of date.
-    let is_due = |ledger: &Ledger| {
-        let mut log_nodes = ledger.board().nodes.iter().filter(|node| node.roles.log);
-        ledger.replicas() < settled.len().min(REPLICAS) && log_nodes.all(|it| settled.iter().any(|own| own.id == it.id))
+    let is_due = |ledger: &Ledger, node: NodeId| {
+        let log_nodes = Vec::from_iter(ledger.board().nodes.iter().filter(|it| it.roles.log).map(|it| it.id));
+        // The operator may have finished a replacement since this node read the configuration.
+        let now = |old| {
+            let new = successors(plan.cluster(), old).find(|new| log_nodes.contains(new) && !log_nodes.contains(&old));
+            new.unwrap_or(old)
+        };
+        let is_settled = |it: &NodeId| settled.iter().any(|own| now(own.id) == *it);
+        ledger.replicas() < settled.len().min(REPLICAS) && is_settled(&node) && log_nodes.iter().all(is_settled)
     };
     for node in settled.iter().cycle() {
         tokio::time::sleep(REDO_PAUSE).await;
-        let is_due = || log_node.lead(|ledger, _| is_due(ledger)).is_ok_and(|is_due| is_due);
+        let is_due = || log_node.lead(|ledger, _| is_due(ledger, node.id)).is_ok_and(|is_due| is_due);
         // One that is gone would hold up the others.
         if is_due() && log_node.host.call(node.id, &WhoLeads, REDO_PAUSE).await.is_ok() && is_due() {
             let _tried_again_anyway = change(log_node.clone(), Admin::Add(node.clone())).await;

@@ -204,3 +204,20 @@ fn a_lost_replacement_is_made_again_beside_an_unfinished_one() {
     carry_on(&mut sim, &[]);
     sim.await_health();
 }
+
+/// The log is from before node 2 was added. The leader's configuration still has node 3 as joining, and not node 0 as left.
+#[test]
+fn so_is_a_lost_addition() {
+    let mut sim = Simulation::start(&Cluster::of_size(1), 1);
+    publish(&mut sim, edges(0..10));
+    sim.make(Change::AddWorker);
+    sim.run_for(Duration::from_secs(2));
+    let old_log = log_of(&mut sim, NodeId(1));
+    sim.make(Change::AddWorker);
+    sim.begin(Change::ReplaceLogNode(NodeId(0)));
+    mark_replacing(&mut sim, 0);
+    recover_from(&mut sim, NodeId(1), old_log);
+    await_change(&mut sim);
+    carry_on(&mut sim, &[]);
+    sim.await_health();
+}
