@@ -72,6 +72,13 @@ fn excused<'a>(generation: &'a Generation, reports: &BTreeMap<NodeId, Report>) -
     if reports.values().any(|report| report.holds.entry > ORIGIN) { &generation.lost } else { &[] }
 }
 
+/// Whether a forced generation would begin without the end of a damaged log, which its node may yet mend from the others.
+pub(crate) fn may_be_mended(generation: &Generation, reports: &BTreeMap<NodeId, Report>) -> bool {
+    let longest = reports.values().map(|report| report.holds.entry).max();
+    let was_longer = reports.values().any(|report| report.held_before_damage > longest);
+    was_longer && reports.len() > 1 && !generation.is_first() && !is_begun(generation, reports)
+}
+
 fn is_begun(generation: &Generation, reports: &BTreeMap<NodeId, Report>) -> bool {
     reports.values().any(|report| report.holds.entry.leader_id >= first_term(generation))
 }

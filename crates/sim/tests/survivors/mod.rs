@@ -221,3 +221,21 @@ fn so_is_a_lost_addition() {
     carry_on(&mut sim, &[]);
     sim.await_health();
 }
+
+/// Only node 0 has the later edges. They lie behind a hole, which node 1 can fill, and its disk is slow.
+#[test]
+fn a_damaged_log_has_time_to_be_mended() {
+    let (mut sim, _) = start(Cluster::of_size(3));
+    sim.machines.world.cut_power(NodeId(1));
+    publish(&mut sim, edges(10..20));
+    sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.cut_power(node));
+    let mut files = sim.machines.world.disk(NodeId(0)).copy();
+    let logs = files.0.iter_mut().filter(|(name, _)| name.starts_with("log-")).map(|(_, bytes)| bytes);
+    logs.max_by_key(|bytes| bytes.len()).unwrap()[600] ^= 1;
+    sim.machines.world.disk(NodeId(0)).restore(&files);
+    sim.machines.force_recovery(&[NodeId(2)]);
+    sim.machines.start_all();
+    sim.machines.world.set_slowness(NodeId(0), 300);
+    sim.change_producer();
+    assert_eq!(publish(&mut sim, edges(100..105)).edges, 25);
+}
