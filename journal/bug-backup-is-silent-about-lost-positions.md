@@ -5,6 +5,7 @@
 **Cause.** The log keeps a source's newest position, and that of one closed batch. For any other it knows none, and the backup took that for a graph without sources. Only the documents said so.
 
 **Fix.** The manifest notes it, and both commands say it. The edges and claims of that batch are still worth having, so it is not refused.
+A connector [now refuses](bug-restore-without-positions-starts-afresh.md) to start afresh on such a graph.
 
 **Cost.** An optional field in `backup.json`, which earlier programs ignore.
 

@@ -140,6 +140,19 @@ fn nor_a_new_graph_that_was_given_its_number() {
     assert_eq!(bench.ledger.lost_graphs(&remains_of(NEW, others)).len(), 1, "it does not come back");
 }
 
+/// Expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "it does not come back"]
+fn nor_one_whose_number_has_a_checkpoint_in_this_log() {
+    let mut bench = ending_in_a_move();
+    let mut others = bench.ledger.board().measures[&NEW].clone();
+    bench.commit(Command::Adopt(NEW, LOST_BATCH, None));
+    assert!(bench.ledger.board().measures[&NEW].has_checkpoint());
+    Arc::make_mut(&mut others.graph).name = "other".into();
+    assert_eq!(bench.ledger.lost_graphs(&remains_of(NEW.next(), others.clone())).len(), 1);
+    assert_eq!(bench.ledger.lost_graphs(&remains_of(NEW, others)).len(), 1, "it does not come back");
+}
+
 /// The matching adopts a checkpoint that takes most of the room, and `measure` is sent as much before any result says so.
 fn insert_after_an_adoption(measure: MeasureId) {
     for manual_batches in [false, true] {

@@ -67,6 +67,21 @@ fn and_so_is_one_that_joined_a_cluster_of_one() {
     recover(grown_from_one(), &[0, 1], 2);
 }
 
+/// Expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "the updates are never saved"]
+fn a_majority_of_the_configured_log_nodes_is_enough_whatever_the_log_has_missed() {
+    let (mut sim, _) = start(Cluster::of_size(3));
+    let old_disk = sim.machines.world.disk(NodeId(1)).copy();
+    replace(&mut sim, 2);
+    sim.machines.destroy(NodeId(0));
+    sim.machines.world.cut_power(NodeId(1));
+    sim.machines.world.disk(NodeId(1)).restore(&old_disk);
+    sim.machines.force_recovery(&[0, 3].map(NodeId));
+    sim.machines.start_all();
+    carry_on(&mut sim, &[]);
+}
+
 /// An empty log says that the first node is alone. Only that node's own report adds those that may have joined it.
 #[test]
 fn two_emptied_nodes_of_such_a_cluster_start_no_second_log() {
