@@ -23,8 +23,9 @@ const SUFFIX: &str = ".checkpoint";
 const BUFFER_BYTES: usize = 96 << 10;
 pub(crate) const CHECKSUM_BYTES: u64 = 4;
 const FOOTER_BYTES: u64 = 16;
-/// No more is read, so that a damaged length cannot take a node past its cap. The ledger holds about half of this.
-const POSITIONS_BYTES_MAX: u32 = 1 << 20;
+/// No more is read, so that a damaged length cannot take a node past its cap. The ledger holds about a quarter of this, and up
+/// to twice that after a forced recovery.
+const POSITIONS_BYTES_MAX: u32 = 2 << 20;
 
 /// Where the parts of a file are. Its numbers are little-endian.
 #[derive(Serialize, Deserialize)]
