@@ -132,7 +132,7 @@ impl Ledger {
         });
         let work_ms_max = checkpoint_every_work_ms(track.needs.settled_bytes(), track.policy);
         let is_worn = track.wear.jobs >= CHECKPOINT_EVERY_JOBS || track.wear.work_ms + expected_ms >= work_ms_max;
-        self.pending(measure).is_none() && (pins_log || is_worn || track.has_expired_history())
+        self.pending(measure).is_none() && (pins_log || is_worn || track.has_much_to_forget())
     }
 
     /// Whether a checkpoint of `measure` could start now, and would free some room.

@@ -20,6 +20,8 @@ pub const REQUESTS_PER_ENTRY_MAX: usize = u64::BITS as usize;
 pub(crate) const PRODUCERS_MAX: usize = 110_000;
 /// The most sources of all graphs together, at up to 4 KiB each. New ones are refused.
 pub(crate) const SOURCES_MAX: usize = 128;
+/// What the names and positions of deleted sources may take in a graph's latest checkpoint. Another is then due.
+pub(crate) const DELETED_SOURCES_BYTES_MAX: usize = 4 << 10;
 /// The most unpublished jobs of a measure. The open batch stays open, and then fills.
 pub(crate) const JOBS_IN_FLIGHT_MAX: usize = 4;
 /// The same when clients close batches, and may close many in a row. They are told to wait.

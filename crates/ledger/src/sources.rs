@@ -9,7 +9,7 @@ use roundhouse_model::{Batch, MeasureId};
 use roundhouse_protocol::{Positions, Receipt, SourceState, SourceStep};
 use serde::{Deserialize, Serialize};
 
-use crate::limits::SOURCES_MAX;
+use crate::limits::{DELETED_SOURCES_BYTES_MAX, SOURCES_MAX};
 use crate::{Ledger, Obstacle, Verdict};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -78,6 +78,13 @@ impl Sources {
 
     pub fn is_empty(&self) -> bool {
         self.latest.is_empty()
+    }
+
+    /// Whether the latest checkpoint has much of sources that have been deleted since. No cap counts those.
+    pub fn has_much_deleted(&self) -> bool {
+        let saved = self.checkpointed.iter().flat_map(|(_, positions)| positions);
+        let deleted = saved.filter(|&(name, _)| !self.latest.contains_key(name));
+        deleted.map(|(name, position)| name.len() + position.len()).sum::<usize>() > DELETED_SOURCES_BYTES_MAX
     }
 
     /// What a layout keeps of them when its graph moves on.

@@ -175,6 +175,11 @@ impl Track {
         self.churned.is_some_and(|batch| batch <= self.results.oldest())
     }
 
+    /// Whether much is kept that only a checkpoint gets rid of, even if no update comes.
+    pub fn has_much_to_forget(&self) -> bool {
+        self.has_expired_history() || self.sources.has_much_deleted()
+    }
+
     /// The median of some figure of the latest jobs, which ignores one that met a fault.
     pub fn typical(&self, figure: impl Fn(&Timing) -> u64) -> u64 {
         let mut figures: Vec<u64> = self.timings.iter().map(figure).collect();

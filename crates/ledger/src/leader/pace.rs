@@ -128,9 +128,8 @@ impl Pace<'_> {
     fn wants_job_ms(self, ledger: &Ledger, measure: MeasureId, pause_ms: u64, awaited: Batch) -> Option<u64> {
         let track = ledger.track(measure);
         // Slow empty jobs alone call for no checkpoint, or the job that makes one could lead to the next for ever.
-        let has_changed = track.wear.first_update.is_some()
-            || track.wear.jobs >= CHECKPOINT_EVERY_JOBS
-            || track.has_expired_history();
+        let has_changed =
+            track.wear.first_update.is_some() || track.wear.jobs >= CHECKPOINT_EVERY_JOBS || track.has_much_to_forget();
         let wants_checkpoint =
             (has_changed && ledger.is_checkpoint_due(measure, 0)) || (self.wants_room && ledger.can_free_room(measure));
         // One job seldom finishes what the last left. So the next need not wait for its result, which on a slow network

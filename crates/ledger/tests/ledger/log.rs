@@ -7,7 +7,7 @@ use roundhouse_ledger::leader::{Pace, Turn};
 use roundhouse_ledger::{Answer, Closing, Command, DIAGONAL_UPDATES_MAX, Mark};
 use roundhouse_model::{Batch, CellId, MeasureId};
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
-use roundhouse_protocol::{FeedError, LogIndex, Refusal, Request};
+use roundhouse_protocol::{FeedError, LogIndex, Refusal, Request, SourceStep};
 
 use crate::bench::{Bench, delete, from, report};
 
@@ -167,6 +167,28 @@ fn a_quiet_measure_does_not_pin_the_log() {
         assert!(bench.ledger.log_bytes() < 30_000);
     }
     assert_eq!(bench.ledger.stretch(MATCHING, LogIndex(0)), Err(FeedError::Cut));
+}
+
+/// Only living sources have a cap. So each graph could otherwise keep half a megabyte, in the ledger and in a recovery's inventory.
+#[test]
+fn a_quiet_graph_does_not_keep_the_long_positions_of_deleted_sources() {
+    for (position_bytes, kept_count) in [(4_096, 0), (8, 128)] {
+        let mut bench = Bench::new(Cluster::of_size(3));
+        let step_all = |bench: &mut Bench, position: Option<String>| {
+            for name in (0..128).map(|number| format!("s{number}")) {
+                let version = bench.ledger.source(MATCHING, &name).map_or(0, |it| it.version());
+                let source = Some(SourceStep { name, version, position: position.clone(), fingerprint: 0 });
+                bench.save(Request { source, update_count: 0, ..delete(MATCHING) }).unwrap();
+            }
+        };
+        step_all(&mut bench, Some("p".repeat(position_bytes)));
+        bench.commit(Command::Close(Closing { saving: vec![MATCHING], is_for_backup: true, ..Closing::default() }));
+        settle(&mut bench);
+        step_all(&mut bench, None);
+        settle(&mut bench);
+        let stable = bench.ledger.board().measures[&MATCHING].stable.batch;
+        assert_eq!(bench.ledger.checkpoint_positions(MATCHING, stable).unwrap().len(), kept_count);
+    }
 }
 
 #[test]
