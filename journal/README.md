@@ -156,6 +156,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [read-back-before-markers](bug-read-back-before-markers.md) | After a slow write, to-kafka left a withdrawn pair in the committed topic |
 | [replay-ends-restored-claims](bug-replay-ends-restored-claims.md) | After a restore, from-kafka ended the restored claims, and a load was booked twice |
 | [restore-with-slot-made-by-hand](bug-restore-with-slot-made-by-hand.md) | From-postgres kept rows that a restored server had lost, if the slot was then made by hand |
+| [restore-without-positions-starts-afresh](bug-restore-without-positions-starts-afresh.md) | After the restore of a named batch, from-kafka ran on with an edge that had been deleted |
 | [result-table-replaced](bug-result-table-replaced.md) | To-postgres left its table without most pairs after that was truncated, or restored from a dump |
 | [result-topic-made-again-while-busy](bug-result-topic-made-again-while-busy.md) | To-kafka left a topic without its older pairs if that was made again while results were written |
 | [rewritten-column](bug-rewritten-column.md) | From-postgres kept the old edges and weights after `ALTER COLUMN … USING` |
@@ -176,7 +177,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [backup-hangs-when-idle](bug-backup-hangs-when-idle.md) | A backup hung for five minutes and failed, on a healthy and idle cluster |
 | [backup-is-outrun-by-a-full-log](bug-backup-is-outrun-by-a-full-log.md) | Heavy writes kept a backup over a slow link from ever ending, once the log was half full. **Fixed in part** |
 | [backup-is-outrun-by-the-log](bug-backup-is-outrun-by-the-log.md) | A cluster that was written to faster than a backup's link could carry gave no backup. **Fixed in part** |
-| [backup-is-silent-about-lost-positions](bug-backup-is-silent-about-lost-positions.md) | A backup of a named batch left out its sources' positions without a word. **Only a warning** |
+| [backup-is-silent-about-lost-positions](bug-backup-is-silent-about-lost-positions.md) | A backup of a named batch left out its sources' positions without a word |
 | [backup-lacks-a-new-graph](bug-backup-lacks-a-new-graph.md) | A backup of all graphs lacked one that existed at its batch |
 | [backup-lacks-acknowledged-updates](bug-backup-lacks-acknowledged-updates.md) | A backup that was taken straight after a load lacked most of it, and said that all was well |
 | [booking-not-released](bug-booking-not-released.md) | A `booking` block that failed could leave its pair held |
@@ -201,7 +202,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [python-one-name-two-ids](bug-python-one-name-two-ids.md) | Two Python processes gave one name two ids, and booked one load twice |
 | [python-saves-other-edges](bug-python-saves-other-edges.md) | Python saved other edges than it was given |
 | [racing-up-memory](bug-racing-up-memory.md) | Two `up --memory` at once both failed, and left the cluster stopped |
-| [restore-begun-with-a-node-down](bug-restore-begun-with-a-node-down.md) | A restore that had found a node down did not fit once the node was back |
+| [restore-begun-with-a-node-down](bug-restore-begun-with-a-node-down.md) | A restore that had found a node down did not fit once the node was back. **Fixed in part** |
 | [restore-deletes-an-edge](bug-restore-deletes-an-edge.md) | A restore into an equal cluster lost an edge, and said that all was well |
 | [restore-drops-saved-updates](bug-restore-drops-saved-updates.md) | `restore` took a cluster with unpublished updates for empty, and dropped them |
 | [restore-drops-the-first-graphs](bug-restore-drops-the-first-graphs.md) | Restoring one graph dropped `compat` and `routes` |
@@ -228,6 +229,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [halted-graph-and-moves](bug-halted-graph-and-moves.md) | A graph whose job kept failing kept all others from spreading |
 | [halted-graph-has-no-backup](bug-halted-graph-has-no-backup.md) | No backup can be taken that includes a graph whose job keeps failing. **Open** |
 | [halted-move-holds-up-a-drain](bug-halted-move-holds-up-a-drain.md) | A drain never ended while a graph on that node had a move that kept failing |
+| [large-worker-refuses-large-inserts](bug-large-worker-refuses-large-inserts.md) | Beside a far larger worker, a graph of betweenness answered large requests with 507 though it was empty. **Open** |
 | [log-node-that-never-started-stops-restart](bug-log-node-that-never-started-stops-restart.md) | After a `replace` whose new node could not start, the next restart never came up |
 | [long-job-fills-the-log](bug-long-job-fills-the-log.md) | While a job of betweenness runs for many minutes, other graphs' writes get 429. **Open** |
 | [mended-graph-waits-for-a-close](bug-mended-graph-waits-for-a-close.md) | Under manual batches, a graph that had halted never published the batches that closed meanwhile |
@@ -237,6 +239,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [restarting-node-stops-betweenness](bug-restarting-node-stops-betweenness.md) | One worker that kept restarting stopped betweenness for as long as it did so |
 | [score-above-one](bug-score-above-one.md) | The hub of a star scored 1.0000017 |
 | [small-graphs-lost-their-samples](bug-small-graphs-lost-their-samples.md) | Grids and small graphs were ranked from up to half as many samples, for a wait that they had never caused. **Fixed in part** |
+| [three-jobs-after-a-restart](bug-three-jobs-after-a-restart.md) | After two restarts, betweenness had three long jobs to run before the cluster was healthy |
 | [two-long-jobs-hold-up-a-third](bug-two-long-jobs-hold-up-a-third.md) | Two long jobs on a node held up every other graph of betweenness or degree |
 
 | the gateway and keys | |
@@ -267,7 +270,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [absent-node-never-finds-new-leader](bug-absent-node-never-finds-new-leader.md) | A worker that was paused during a `replace` stayed silent for good |
 | [adopted-checkpoint-takes-unknown-room](bug-adopted-checkpoint-takes-unknown-room.md) | Right after a forced recovery, a full cluster took inserts for which it had no room. **Fixed in part** |
 | [adopted-graph-is-taken-for-empty](bug-adopted-graph-is-taken-for-empty.md) | After a forced recovery, a drain moved a full graph to cells that could not hold it |
-| [adoption-leaves-sources-behind](bug-adoption-leaves-sources-behind.md) | After a forced recovery, a connector applied records that its graph already had. **Fixed in part** |
+| [adoption-leaves-sources-behind](bug-adoption-leaves-sources-behind.md) | After a forced recovery, a connector applied records that its graph already had |
 | [adoption-panics-in-the-ledger](bug-adoption-panics-in-the-ledger.md) | A forced recovery could make every log node panic at every start |
 | [checkpoints-given-up-after-a-failed-read](bug-checkpoints-given-up-after-a-failed-read.md) | Sound checkpoints were given up for good after reads had failed |
 | [configuration-goes-back](bug-configuration-goes-back.md) | After a loss of power, the configuration was as before `force-recovery` |
@@ -278,6 +281,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [emptied-segment-unnoticed](bug-emptied-segment-unnoticed.md) | An emptied segment of the log went unnoticed for over a minute |
 | [export-adopted-as-checkpoint](bug-export-adopted-as-checkpoint.md) | A forced recovery took a fresh export for a checkpoint, and the graph never published again |
 | [failed-reads-cut-the-log](bug-failed-reads-cut-the-log.md) | Two failed reads at a start cut the log short for good |
+| [first-layout-is-forgotten](bug-first-layout-is-forgotten.md) | After a forced recovery, a graph that the cluster began with was stranded beside its whole checkpoint |
 | [folder-of-another-format](bug-folder-of-another-format.md) | A folder of another format could be taken over if one read of its `identity` failed |
 | [forced-recovery-feeds-old-numbers](bug-forced-recovery-feeds-old-numbers.md) | An ordinary forced recovery often ended in a cluster that published nothing |
 | [forced-recovery-older-than-checkpoints](bug-forced-recovery-older-than-checkpoints.md) | After a forced recovery from an old log, writes were acknowledged and never published |
@@ -294,19 +298,30 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [log-from-before-two-replacements](bug-log-from-before-two-replacements.md) | A log from before most of its nodes were replaced could not be recovered |
 | [log-stays-down-after-failed-reads](bug-log-stays-down-after-failed-reads.md) | After reads had failed for a while, the log stayed down and asked for a forced recovery |
 | [lone-node-on-an-old-copy](bug-lone-node-on-an-old-copy.md) | A cluster of one that was put back from an old copy gave one batch two results. **Fixed in part** |
+| [lost-addition-beside-a-replacement](bug-lost-addition-beside-a-replacement.md) | After a forced recovery, the log of a grown cluster stayed at two of its three replicas |
 | [lost-batch-answers-410](bug-lost-batch-answers-410.md) | A batch that a forced recovery had lost answered 410 after a minute, as if it had been published |
 | [old-cut-over-a-running-node](bug-old-cut-over-a-running-node.md) | An old copy written over one running node after another lost everything, while the cluster stayed healthy |
+| [old-log-counts-a-replaced-node](bug-old-log-counts-a-replaced-node.md) | A forced recovery waits for a node that is gone for good, although a majority runs. **Open** |
 | [old-majority-goes-back](bug-old-majority-goes-back.md) | With most of the log's disks put back from old copies, the cluster went back and used batch numbers again. **Fixed in part** |
+| [once-lost-node-is-not-waited-for](bug-once-lost-node-is-not-waited-for.md) | Long after a forced recovery, two emptied disks began a new cluster without the third |
+| [owed-job-hides-behind-an-adoption](bug-owed-job-hides-behind-an-adoption.md) | Under manual batches, a graph could adopt a checkpoint and never publish again |
 | [recovered-graph-never-publishes](bug-recovered-graph-never-publishes.md) | After a forced recovery, a graph that had been moved or dropped took writes and never published |
+| [recovery-forgets-a-later-log-node](bug-recovery-forgets-a-later-log-node.md) | A forced recovery lost everything if the surviving log node had come by `replace` and started last |
 | [recovery-forgets-a-new-graph](bug-recovery-forgets-a-new-graph.md) | A forced recovery deleted a graph that was newer than the surviving log |
 | [recovery-ignores-later-checkpoints](bug-recovery-ignores-later-checkpoints.md) | A forced recovery threw away whole checkpoints, and with them acknowledged updates |
 | [recovery-in-a-move-by-disk](bug-recovery-in-a-move-by-disk.md) | A forced recovery in the middle of a move by way of the disks lost the whole graph |
+| [recovery-in-the-middle-of-a-replacement](bug-recovery-in-the-middle-of-a-replacement.md) | A forced recovery from a log that ends in the middle of a replacement lost everything, or never became healthy |
 | [recovery-keeps-what-was-given-up](bug-recovery-keeps-what-was-given-up.md) | A forced recovery kept updates that only the nodes named as lost had saved |
+| [recovery-outruns-a-mend](bug-recovery-outruns-a-mend.md) | A forced recovery went on from a shorter log while the longest was being mended |
+| [recovery-prefers-a-damaged-checkpoint](bug-recovery-prefers-a-damaged-checkpoint.md) | A forced recovery took a damaged checkpoint although an intact one was there |
 | [recovery-waits-for-an-unreadable-note](bug-recovery-waits-for-an-unreadable-note.md) | A forced recovery waited for ever for a node that was running |
+| [redone-replacement-takes-the-wrong-node](bug-redone-replacement-takes-the-wrong-node.md) | After a forced recovery, a log node stayed "catching up" for ever, and `replace` never ended |
+| [replayed-request-loses-its-position](bug-replayed-request-loses-its-position.md) | After a forced recovery, a source went back before a request that the log then replayed. **Fixed in part** |
 | [retired-nodes-found-a-second-log](bug-retired-nodes-found-a-second-log.md) | Two replaced log nodes that booted again founded a second log with a wiped one |
 | [second-recovery-old-disk](bug-second-recovery-old-disk.md) | After a second forced recovery, one old disk aborted both sound nodes |
 | [second-recovery-shows-other-pairs](bug-second-recovery-shows-other-pairs.md) | After two forced recoveries, one batch had two results |
-| [uncommitted-entry-hides-a-checkpoint](bug-uncommitted-entry-hides-a-checkpoint.md) | A forced recovery can miss a graph's checkpoint if the log ends in a move or a creation that was never committed. **Open** |
+| [two-empty-disks-start-a-second-log](bug-two-empty-disks-start-a-second-log.md) | A cluster that had grown from one node began again, empty, when two of its three disks were lost |
+| [uncommitted-entry-hides-a-checkpoint](bug-uncommitted-entry-hides-a-checkpoint.md) | A forced recovery could miss a graph's checkpoint if the log ended in entries that were never committed. **Fixed in part** |
 | [uncommitted-move-adopts-another-graph](bug-uncommitted-move-adopts-another-graph.md) | After a forced recovery, a graph could get another graph's edges, or none |
 
 | moves, growth and room | |
@@ -317,6 +332,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [a-move-cuts-readers-off](bug-a-move-cuts-readers-off.md) | A move with no fault cut downloads off, and gave 503 for batches that were still to be readable |
 | [a-move-loses-edges](bug-a-move-loses-edges.md) | Saved edges vanished for good when a node paused while a graph moved |
 | [add-after-an-interrupted-add](bug-add-after-an-interrupted-add.md) | The workers of an interrupted `add` ran, were in `cluster.json`, and never joined |
+| [closes-put-off-a-checkpoint](bug-closes-put-off-a-checkpoint.md) | Behind a long queue of manual batches, a write got 429 for minutes. **No promise is broken, and it stays** |
 | [deletes-free-nothing](bug-deletes-free-nothing.md) | Deleting 50,000 edges of a full cluster freed nothing |
 | [disk-lost-just-after-growing-from-one-node](bug-disk-lost-just-after-growing-from-one-node.md) | Just after `add` had made three nodes of one, the loss of the first disk still took everything |
 | [drain-takes-a-rescues-room](bug-drain-takes-a-rescues-room.md) | A worker was lost during a drain, and neither the drain nor the results ever went on |
@@ -329,6 +345,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [first-node-waits-for-one-that-never-started](bug-first-node-waits-for-one-that-never-started.md) | After an `add` whose new node never started, a cluster of one did not come up again. **Fixed in part** |
 | [first-node-with-an-old-file](bug-first-node-with-an-old-file.md) | The first node of a grown cluster started a second log, with an old file and an old disk. **Fixed in part** |
 | [full-after-add-says-wait](bug-full-after-add-says-wait.md) | After `add`, a full cluster answered 429 for a minute, and blamed a fault that there was not |
+| [full-just-after-a-move](bug-full-just-after-a-move.md) | A cluster that had just grown said that it was full for two seconds, which ended a load |
 | [full-without-a-warning](bug-full-without-a-warning.md) | The status said that the cluster was full, and had no warning |
 | [graph-moved-onto-a-lost-node](bug-graph-moved-onto-a-lost-node.md) | With one worker or one zone lost, a growing graph stopped publishing for good |
 | [graphs-that-fit-are-refused](bug-graphs-that-fit-are-refused.md) | `up --memory` and `drain` refused graphs that fit, and a fourth node gave a full cluster no room |
@@ -339,6 +356,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [lone-cell-never-catches-up](bug-lone-cell-never-catches-up.md) | On a slow network, a graph of one cell never caught up after a restart |
 | [lost-twin-unreported](bug-lost-twin-unreported.md) | A cell that had lost a replica for good showed in neither `healthy` nor `warnings` |
 | [more-memory-kills-the-cluster](bug-more-memory-kills-the-cluster.md) | Giving a full cluster more memory made its nodes panic at every start |
+| [move-with-a-source-waits-for-a-close](bug-move-with-a-source-waits-for-a-close.md) | A graph that a connector overloads does not move to another grid until the load eases. **Open** |
 | [one-copy-after-growing-from-one-node](bug-one-copy-after-growing-from-one-node.md) | A cluster that had grown from one node said `healthy`, and lost everything with one disk |
 | [refused-memory-moves-graphs](bug-refused-memory-moves-graphs.md) | An `up --memory` that failed left graphs on other layouts |
 | [replace-after-replace-refused](bug-replace-after-replace-refused.md) | `replace` of a node that had just come by `replace` was refused: "does not hold the log" |
