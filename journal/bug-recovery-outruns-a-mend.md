@@ -4,8 +4,8 @@
 
 **Cause.** A damaged log reports only what precedes the hole. The others took that answer at once, and elected one of their own, which overwrote the rest.
 
-**Fix.** If a damaged log was once the longest, each of the two sweeps waits up to 3 s for it, from when enough nodes answer. A mend that takes longer than that is still outrun.
+**Fix.** If a damaged log was once the longest, the others wait until its node says that it has asked them all in vain. A first fix waited 6 s, which a slow disk outlasted.
 
-**Cost.** A forced recovery with such damage that cannot be mended begins 6 s later.
+**Cost.** One more field in a log node's report. A forced recovery waits for as long as such a node cannot reach the others, or cannot write what it fetches, unless it is named as lost.
 
-**Test.** `a_damaged_log_has_time_to_be_mended` in `sim/tests/survivors`.
+**Test.** `a_damaged_log_has_time_to_be_mended` and `however_long_that_takes` in `sim/tests/survivors`.

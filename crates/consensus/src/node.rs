@@ -33,6 +33,8 @@ pub(crate) struct Node {
     pub awaited: Mutex<BTreeSet<NodeId>>,
     /// The nodes that the configuration calls unstarted, until they answer.
     pub unstarted: Mutex<BTreeSet<NodeId>>,
+    /// Whether it has asked all that a forced recovery waits for, and none had what damage has taken from its log.
+    pub is_beyond_mending: Mutex<bool>,
     /// What has come of a leader's cut.
     pub incoming_cut: Mutex<Assembly>,
     pub applied: watch::Sender<u64>,
@@ -76,6 +78,7 @@ impl Node {
             acquaintances: Mutex::default(),
             awaited: Mutex::new(settings.later_nodes.iter().copied().collect()),
             unstarted: Mutex::new(settings.listing.unstarted.iter().copied().collect()),
+            is_beyond_mending: Mutex::default(),
             incoming_cut: Mutex::default(),
             applied: watch::Sender::new(0),
             applied_term: Mutex::new(ORIGIN.leader_id),

@@ -56,12 +56,14 @@ pub(crate) fn awaited(node: &Node, reports: &BTreeMap<NodeId, Report>) -> Vec<No
     }
     let silent = Vec::from_iter(listing.present.iter().copied().filter(|it| !reports.contains_key(it)));
     let is_excused = |it: &NodeId| excused(generation, reports).contains(it) || listing.unstarted.contains(it);
-    match listing.present.iter().find(|it| reports.get(it).is_some_and(|own| needs_a_vote(own, reports))) {
+    let awaited = match listing.present.iter().find(|it| reports.get(it).is_some_and(|own| needs_a_vote(own, reports)))
+    {
         Some(&survivor) if silent.is_empty() => vec![survivor],
         // It takes its vote as soon as enough of them run, so these are the ones to start.
         Some(_) => silent,
         None => silent.into_iter().filter(|it| !is_excused(it)).collect(),
-    }
+    };
+    if awaited.is_empty() { menders(generation, reports) } else { awaited }
 }
 
 /// The nodes that were named as lost, if there is a log to go on from without them.
@@ -72,11 +74,18 @@ fn excused<'a>(generation: &'a Generation, reports: &BTreeMap<NodeId, Report>) -
     if reports.values().any(|report| report.holds.entry > ORIGIN) { &generation.lost } else { &[] }
 }
 
-/// Whether a forced generation would begin without the end of a damaged log, which its node may yet mend from the others.
-pub(crate) fn may_be_mended(generation: &Generation, reports: &BTreeMap<NodeId, Report>) -> bool {
+/// The nodes whose logs were once the longest and may yet be mended, while a forced generation could begin without their ends.
+fn menders(generation: &Generation, reports: &BTreeMap<NodeId, Report>) -> Vec<NodeId> {
     let longest = reports.values().map(|report| report.holds.entry).max();
-    let was_longer = reports.values().any(|report| report.held_before_damage > longest);
-    was_longer && reports.len() > 1 && !generation.is_first() && !is_begun(generation, reports)
+    let menders = reports.iter().filter(|(_, report)| report.is_mending && report.held_before_damage > longest);
+    menders.map(|(&node, _)| node).filter(|_| !generation.is_first() && !is_begun(generation, reports)).collect()
+}
+
+/// Whether every log node has answered that may have kept its log.
+pub(crate) fn has_all_logs(node: &Node, reports: &BTreeMap<NodeId, Report>) -> bool {
+    let (generation, listing) = (&node.settings.generation, &node.settings.listing);
+    let has_none = |it| generation.lost.contains(it) || listing.unstarted.contains(it);
+    listing.present.iter().all(|it| reports.contains_key(it) || has_none(it))
 }
 
 fn is_begun(generation: &Generation, reports: &BTreeMap<NodeId, Report>) -> bool {
@@ -122,7 +131,7 @@ pub(crate) async fn replace_voters_that_left(
         2 * silent.len() < listing.present.len() && silent.iter().all(|it| excused(generation, reports).contains(it));
     let is_unbegun = !generation.is_first() && own.holds.entry.leader_id < first_term(generation);
     let is_stuck = own.voters.iter().chain([&own.members]).any(is_gone) || needs_a_vote(own, reports);
-    if !(is_unbegun && is_heard && is_stuck) {
+    if !(is_unbegun && is_heard && is_stuck && menders(generation, reports).is_empty()) {
         return Ok(());
     }
     // If both nodes of a replacement had votes, it could never be finished.

@@ -18,13 +18,13 @@ use crate::pieces::{Added, Assembly};
 use crate::timing::transfer_timeout;
 use crate::types::EntryId;
 
-/// Mends what `peers` have, and says whether that was anything. A peer that does not answer is not asked again.
-pub(super) async fn mend(host: &Host, copy: &Arc<LocalCopy>, mut peers: BTreeSet<NodeId>) -> io::Result<bool> {
+/// Mends what `peers` have, and says whether that was anything. A peer that does not answer is taken out of them.
+pub(super) async fn mend(host: &Host, copy: &Arc<LocalCopy>, peers: &mut BTreeSet<NodeId>) -> io::Result<bool> {
     let mut has_mended = false;
     for mut wanted in copy.damage().map(|damage| damage.holes).unwrap_or_default() {
         // Each record names the one before it, so a hole is filled from its end.
         while wanted.index > copy.outline(|outline| outline.last().index) && copy.find(wanted).await.is_none() {
-            match fetch(host, &mut peers, wanted).await.map_err(|error| copy.spoil(error))? {
+            match fetch(host, peers, wanted).await.map_err(|error| copy.spoil(error))? {
                 Some(Found::Entry(record)) => {
                     wanted = record.previous;
                     copy.patch(record).await?;

@@ -31,8 +31,6 @@ const PAUSE: Duration = Duration::from_millis(100);
 const WARNING_PERIOD: Duration = Duration::from_secs(10);
 /// How long a node that was alone asks those that may never have started.
 const UNSTARTED_PATIENCE: Duration = Duration::from_secs(5);
-/// How long each sweep of a forced recovery waits for the longest log to be mended, once enough nodes answer.
-const MEND_PATIENCE: Duration = Duration::from_secs(3);
 
 /// What this node tells one that asks.
 pub(crate) fn report(node: &Node, copy: &LocalCopy) -> Report {
@@ -50,7 +48,8 @@ pub(crate) fn report(node: &Node, copy: &LocalCopy) -> Report {
         (copy.damage().map(|damage| damage.reached), copy.unread() == Unread::End);
     let sets = copy.outline(|outline| outline.members().get_joint_config().clone());
     let voters = sets.into_iter().map(|set| set.into_iter().map(NodeId).collect()).collect();
-    Report { holds, held_before_damage, is_end_unread, members, can_lead, voters, history: copy.history() }
+    let is_mending = held_before_damage.is_some() && !*node.is_beyond_mending.lock();
+    Report { holds, held_before_damage, is_end_unread, is_mending, members, can_lead, voters, history: copy.history() }
 }
 
 /// One life's recovery.
@@ -140,7 +139,6 @@ impl<'a> Recovery<'a> {
     async fn sweep(&self, witnessed: Option<(EntryId, NodeId)>) -> Result<(Sweep, History), Ending> {
         let ([began_at, mut warned_at], mut last_objection) = ([Instant::now(); 2], None);
         let objection = |sweep: Sweep| witnessed.filter(|&(entry, _)| !sweep.covers(entry));
-        let mut heard_at = None;
         loop {
             let reports = self.gather(|sweep| objection(sweep).is_none()).await;
             self.excuse_unstarted(&reports, began_at.elapsed());
@@ -155,13 +153,7 @@ impl<'a> Recovery<'a> {
             }
             let vetted = vetted.and_then(|vetted| self.if_complete(vetted));
             let vetted = vetted.map(|vetted| forced::with_those_that_left(self.node, vetted));
-            let may_be_mended = vetted.as_ref().is_ok_and(|it| forced::may_be_mended(&self.node.generation(), it));
             let swept = vetted.and_then(|vetted| Sweep::in_generation(&vetted, &self.node.generation()));
-            heard_at = swept.is_ok().then(|| heard_at.unwrap_or_else(Instant::now));
-            if may_be_mended && heard_at.is_some_and(|at| at.elapsed() < MEND_PATIENCE) {
-                sleep(PAUSE).await;
-                continue;
-            }
             let (missing, objection) = match swept {
                 Ok(sweep) if objection(sweep).is_some() => (Vec::new(), witnessed),
                 Ok(sweep) => return Ok((sweep, history::of_group(&reports).unwrap_or_default())),
@@ -227,8 +219,15 @@ impl<'a> Recovery<'a> {
         let generation = |report: &Report| generation_of(report.held_before_damage.unwrap_or(report.holds.entry));
         let newest = reports.values().map(generation).max();
         let sources = reports.iter().filter(|(_, it)| !it.voters.is_empty() && Some(generation(it)) == newest);
-        let peers = sources.map(|(&peer, _)| peer).filter(|&peer| peer != self.node.host.id()).collect();
-        if mend::mend(&self.node.host, self.copy, peers).await? { Err(Ending::Mended) } else { Ok(()) }
+        let peers = BTreeSet::from_iter(sources.map(|(&peer, _)| peer).filter(|&peer| peer != self.node.host.id()));
+        let mut answering = peers.clone();
+        if mend::mend(&self.node.host, self.copy, &mut answering).await? {
+            return Err(Ending::Mended);
+        }
+        if self.copy.damage().is_some() && answering == peers && forced::has_all_logs(self.node, reports) {
+            *self.node.is_beyond_mending.lock() = true;
+        }
+        Ok(())
     }
 
     /// Every other node that is or may be a member.

@@ -238,8 +238,7 @@ fn so_is_a_lost_addition() {
 }
 
 /// Only node 0 has the later edges. They lie behind a hole, which node 1 can fill, and its disk is slow.
-#[test]
-fn a_damaged_log_has_time_to_be_mended() {
+fn mend_with_steps_of(slowness_ms: u64) {
     let (mut sim, _) = start(Cluster::of_size(3));
     sim.machines.world.cut_power(NodeId(1));
     publish(&mut sim, edges(10..20));
@@ -250,7 +249,21 @@ fn a_damaged_log_has_time_to_be_mended() {
     sim.machines.world.disk(NodeId(0)).restore(&files);
     sim.machines.force_recovery(&[NodeId(2)]);
     sim.machines.start_all();
-    sim.machines.world.set_slowness(NodeId(0), 300);
+    sim.machines.world.set_slowness(NodeId(0), slowness_ms);
+    if slowness_ms > 1_000 {
+        sim.run_for(MINUTE);
+        sim.machines.world.set_slowness(NodeId(0), 0);
+    }
     sim.change_producer();
     assert_eq!(publish(&mut sim, edges(100..105)).edges, 25);
+}
+
+#[test]
+fn a_damaged_log_has_time_to_be_mended() {
+    mend_with_steps_of(300);
+}
+
+#[test]
+fn however_long_that_takes() {
+    [5_000, 10_000].into_iter().for_each(mend_with_steps_of);
 }
