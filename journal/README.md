@@ -333,6 +333,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [a-move-loses-edges](bug-a-move-loses-edges.md) | Saved edges vanished for good when a node paused while a graph moved |
 | [add-after-an-interrupted-add](bug-add-after-an-interrupted-add.md) | The workers of an interrupted `add` ran, were in `cluster.json`, and never joined |
 | [closes-put-off-a-checkpoint](bug-closes-put-off-a-checkpoint.md) | Behind a long queue of manual batches, a write got 429 for minutes. **No promise is broken, and it stays** |
+| [deleted-sources-stay-in-memory](bug-deleted-sources-stay-in-memory.md) | Deleted sources stayed in the log nodes' memory, past any cap |
 | [deletes-free-nothing](bug-deletes-free-nothing.md) | Deleting 50,000 edges of a full cluster freed nothing |
 | [disk-lost-just-after-growing-from-one-node](bug-disk-lost-just-after-growing-from-one-node.md) | Just after `add` had made three nodes of one, the loss of the first disk still took everything |
 | [drain-takes-a-rescues-room](bug-drain-takes-a-rescues-room.md) | A worker was lost during a drain, and neither the drain nor the results ever went on |
@@ -365,6 +366,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [room-back-a-batch-late](bug-room-back-a-batch-late.md) | The room of deletes came back a batch late if the batch also had inserts |
 | [rough-warning-advises-nodes](bug-rough-warning-advises-nodes.md) | The warning of a rough betweenness advised more nodes, where they would not have helped |
 | [too-few-batches-amid-faults](bug-too-few-batches-amid-faults.md) | A test of to-kafka failed on a busy machine, though nothing was wrong |
+| [too-many-positions-to-load](bug-too-many-positions-to-load.md) | A checkpoint with very many long positions could be written, and never loaded |
 | [twins-full-early](bug-twins-full-early.md) | Three nodes with twins were full at 428,000 edges, and not 500,000 |
 | [twins-full-early-after-growing](bug-twins-full-early-after-growing.md) | Three nodes with twins did not hold 500,000 edges if the cluster had begun with another size |
 | [unreadable-pin-hides-a-copy](bug-unreadable-pin-hides-a-copy.md) | A damaged file of a stopped cell could keep its node from serving that batch's pairs |
