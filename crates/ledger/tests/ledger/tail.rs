@@ -138,3 +138,22 @@ fn and_to_one_that_was_created_in_its_place_however_far_the_logs_batches_have_ru
         assert_eq!(bench.status(delete(bench.ledger.find("late").unwrap())), 200);
     }
 }
+
+/// The next leader works out the remaining entries from a ledger in which the number no longer seems to be another's.
+///
+/// Expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "it does not come back"]
+fn also_if_the_recovery_is_cut_off_after_its_first_entry() {
+    let mut bench = checkpointed(false);
+    assert_eq!(create(&mut bench, "late"), NEW);
+    while bench.ledger.open_batch() <= LOST_BATCH {
+        bench.commit(Command::Close(Closing::default()));
+    }
+    let mut part = bench.ledger.board().measures[&NEW].clone();
+    Arc::make_mut(&mut part.graph).name = "lost".into();
+    let remains = remains_of(NEW, part);
+    assert_eq!(bench.ledger.lost_graphs(&remains).len(), 1);
+    bench.commit(bench.ledger.adoptions(&remains).remove(0));
+    assert_eq!(bench.ledger.lost_graphs(&remains).len(), 1, "it does not come back");
+}
