@@ -293,6 +293,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [healthy-just-after-a-disk-was-emptied](bug-healthy-just-after-a-disk-was-emptied.md) | Emptying one log disk after another, each as soon as the status said `healthy`, stopped the cluster for good |
 | [heartbeats-swamp-a-new-leader](bug-heartbeats-swamp-a-new-leader.md) | After an outage of the log, its next leader could be sent every node's heartbeat in full several times |
 | [hung-sync-stops-publishing](bug-hung-sync-stops-publishing.md) | One node whose syncs hung stopped all publishing |
+| [interrupted-recovery-forgets-a-graph](bug-interrupted-recovery-forgets-a-graph.md) | A forced recovery whose leader changed halfway did not bring back a new graph |
 | [late-workers-lose-a-graph](bug-late-workers-lose-a-graph.md) | A forced recovery lost a whole graph if the workers were started over a minute after the log |
 | [layout-numbers-run-out](bug-layout-numbers-run-out.md) | After 430 forced recoveries, creating a graph crashed the log's nodes |
 | [log-from-before-two-replacements](bug-log-from-before-two-replacements.md) | A log from before most of its nodes were replaced could not be recovered |

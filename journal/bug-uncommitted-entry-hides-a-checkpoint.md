@@ -18,10 +18,6 @@ after the log's open batch, and no graph of its name had a higher id.
 **Still open.** A layout that has a checkpoint in this log keeps its number, since its files are named by that. Another graph can have the same only by an earlier recovery which gave
 this log up, and then stays away. To have both, every worker would have to rename one's files. That has not been tried. `nor_one_whose_number_has_a_checkpoint_in_this_log` is expected to fail.
 
-And if uncommitted closes have run ahead of a new graph's checkpoint, only its number tells it from a graph that the log has dropped. A recovery's first entries may use up that number,
-so a leader that takes over before the last cannot tell, and the graph stays away. No fix was tried: it needs all of them to be one entry, or the ledger to remember its drops.
-`also_if_the_recovery_is_cut_off_after_its_first_entry` is expected to fail.
-
 **Cost.** One more kind of entry.
 
 **Test.** `ledger/tests/ledger/tail.rs`; `nor_one_whose_result_the_log_has_missed` and `nor_a_new_graph_that_was_given_its_number` in `adoption.rs` beside it;

@@ -248,6 +248,7 @@ impl Ledger {
         if !self.may_adopt(measure, batch) {
             return;
         }
+        self.keep_numbering();
         if let Some(handover) = self.board().handover_to(measure) {
             self.remove_track(handover.from);
         }
@@ -289,6 +290,7 @@ impl Ledger {
         if !is_after_all_jobs && !self.may_replay_on(from, to, noted, batch) {
             return;
         }
+        self.keep_numbering();
         let (index, now_ms, old) = (self.end.index, self.now_ms, self.board().measures[&from].graph.clone());
         let track = self.track(from);
         let policy = Policy { grid: noted.graph.layout.setup.grid, copies: noted.runners[0].len(), ..track.policy };

@@ -55,6 +55,7 @@ impl Ledger {
             }
         };
         self.lost_batches.push(proved.next()..Batch(0).in_generation(generation));
+        self.survived = None;
         renumber(&mut self.open_batch);
         self.tickets.begin(generation);
         // A position is also the version of a source, which a client may have kept from the lost history.

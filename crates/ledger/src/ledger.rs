@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cuts::{Cuts, Point};
 use crate::producers::Producers;
+use crate::revival::Numbering;
 use crate::seats::Seats;
 use crate::skips::Skips;
 use crate::tickets::Tickets;
@@ -37,6 +38,8 @@ pub struct Ledger {
     pub(crate) is_job_owed: bool,
     /// The numbers that each forced recovery has given up.
     pub(crate) lost_batches: Vec<Range<Batch>>,
+    /// How the layouts were numbered before the first entry of a forced recovery, until its generation begins.
+    pub(crate) survived: Option<Numbering>,
     /// The position of the last request that was applied.
     pub(crate) position: u64,
     pub(crate) producers: Producers,
@@ -79,6 +82,7 @@ impl Ledger {
             fences: Fences::default(),
             open_batch: Batch(1),
             lost_batches: Vec::new(),
+            survived: None,
             position: 0,
             producers: Producers::default(),
             tickets: Tickets::default(),
@@ -133,6 +137,7 @@ impl Ledger {
             producers: Producers::default(),
             tickets: self.tickets.clone(),
             lost_batches: Vec::new(),
+            survived: None,
             ..*self
         }
     }

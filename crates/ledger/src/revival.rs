@@ -29,16 +29,34 @@ pub struct Revival {
     pub empty: Outcome,
 }
 
+/// The numbers that a log has given to layouts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Numbering {
+    next: MeasureId,
+    /// Those that have no checkpoint, and so may never have been committed.
+    unproved: BTreeMap<MeasureId, Arc<GraphEntry>>,
+}
+
+impl Numbering {
+    /// Whether the log has not given out the first number of `graph`, or has given it to another.
+    fn has_never_had(&self, graph: &GraphEntry) -> bool {
+        let first = MeasureId(graph.id as u32);
+        // All graphs that the cluster began with have the id 0.
+        graph.id != 0 && (first >= self.next || self.unproved.get(&first).is_some_and(|it| !is_same_graph(it, graph)))
+    }
+}
+
 impl Ledger {
     /// For each name, the newest whole checkpoint among the `remains` of the last graph that the lost history has given it.
     pub fn lost_graphs(&self, remains: &Remains) -> Vec<(NotedLayout, Batch)> {
-        let mut found = Vec::from_iter(remains.noted_checkpoints());
+        let (mut found, numbering) = (Vec::from_iter(remains.noted_checkpoints()), self.numbering());
         let vacated = Vec::from_iter(self.vacancies(remains).into_iter().map(|(measure, _)| measure));
         found.retain(|&(batch, measure, part)| {
             let is_free = vacated.contains(&measure) || self.is_free_for_name(measure, &part.graph);
             // A graph that has a checkpoint from after this log's end is none that the log has dropped. But closes that were
             // never committed may have run ahead of it.
-            let is_later = batch >= self.open_batch || (self.has_never_had(&part.graph) && batch > self.last_proved());
+            let is_later =
+                batch >= self.open_batch || (numbering.has_never_had(&part.graph) && batch > self.last_proved());
             is_free && is_later && self.may_revive(&part.graph, batch)
         });
         found.sort_by_key(|&(batch, measure, part)| (part.graph.id, batch, measure));
@@ -49,13 +67,18 @@ impl Ledger {
             .collect()
     }
 
-    /// Whether this log has not given out the first number of `graph`, or has given it to another.
-    fn has_never_had(&self, graph: &GraphEntry) -> bool {
-        let first = MeasureId(graph.id as u32);
-        let is_anothers = |part: &MeasureBoard| !part.has_checkpoint() && !is_same_graph(&part.graph, graph);
-        // All graphs that the cluster began with have the id 0.
-        graph.id != 0
-            && (first >= self.board().next_measure || self.board().measures.get(&first).is_some_and(is_anothers))
+    /// That of the log which has survived.
+    fn numbering(&self) -> Numbering {
+        self.survived.clone().unwrap_or_else(|| {
+            let unproved = self.board().measures.iter().filter(|(_, part)| !part.has_checkpoint());
+            let unproved = unproved.map(|(&id, part)| (id, part.graph.clone())).collect();
+            Numbering { next: self.board().next_measure, unproved }
+        })
+    }
+
+    /// A recovery's entries use numbers up. A leader that takes over between two of them must still tell a new graph from a dropped one.
+    pub(crate) fn keep_numbering(&mut self) {
+        self.survived = Some(self.numbering());
     }
 
     fn is_free_for_name(&self, measure: MeasureId, graph: &GraphEntry) -> bool {
@@ -82,6 +105,7 @@ impl Ledger {
         if !self.is_free_for_name(*measure, &part.graph) || !self.may_revive(&part.graph, *batch) {
             return;
         }
+        self.keep_numbering();
         if let Some(namesake) = self.find(&part.graph.name) {
             self.remove_graph(namesake);
         }

@@ -30,6 +30,7 @@ impl Ledger {
     /// Gives a layout the number `to`, and has the graph forget the old one. An entry that comes late finds `to` used up.
     pub(crate) fn vacate(&mut self, measure: MeasureId, to: MeasureId) {
         if self.may_vacate(measure) && to >= self.board().next_measure {
+            self.keep_numbering();
             self.renumber_layout(measure, to, self.board().measures[&measure].graph.clone());
         }
     }
