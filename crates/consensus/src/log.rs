@@ -163,6 +163,11 @@ impl<M: StateMachine> Log<M> {
         Some(Sighting { history, entry: node.applied_id() })
     }
 
+    /// The entry through which this node's copy is cut.
+    pub fn cut_index(&self) -> u64 {
+        self.0.node.life().copy.map_or(0, |copy| copy.cut_index())
+    }
+
     /// The command of an applied entry, or `None` if the log wrote that entry for itself.
     pub async fn command(&self, index: u64) -> Result<Option<Arc<M::Command>>, Unreadable> {
         let is_applied = index <= *self.0.node.applied.borrow();

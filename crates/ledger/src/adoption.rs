@@ -118,20 +118,27 @@ impl Ledger {
     ///
     /// Those come first that free the numbers which the lost history has given to other graphs.
     pub fn adoptions(&self, remains: &Remains) -> Vec<Command> {
+        self.adoptions_after_cut(remains, self.cut())
+    }
+
+    /// The same for a log that is cut at the entry `cut`. If it has lost its end, that may be later than this ledger allows.
+    pub fn adoptions_after_cut(&self, remains: &Remains, cut: u64) -> Vec<Command> {
         let (vacancies, mut ledger) = (self.vacancies(remains), Cow::Borrowed(self));
         vacancies.iter().for_each(|&(measure, to)| ledger.to_mut().vacate(measure, to));
         let vacate = |(measure, to)| Command::Vacate(measure, to);
-        vacancies.into_iter().map(vacate).chain(ledger.adoptions_as_numbered(remains)).collect()
+        vacancies.into_iter().map(vacate).chain(ledger.adoptions_as_numbered(remains, cut)).collect()
     }
 
-    fn adoptions_as_numbered(&self, remains: &Remains) -> Vec<Command> {
+    fn adoptions_as_numbered(&self, remains: &Remains, cut: u64) -> Vec<Command> {
         let mut plans = Vec::from_iter(self.graphs().filter_map(|measure| {
             let (oldest, best) = (self.oldest_layout(measure), self.best_checkpoint(measure, remains));
             let part = &self.board().measures[&oldest];
             let own =
                 if part.has_checkpoint() { remains.grade(oldest, part, part.stable.batch) } else { Some(Grade::Sound) };
+            let is_cut = |id| self.track(id).trail.first_needed().is_some_and(|first| first <= cut);
+            let can_replay = !is_cut(measure) && !is_cut(oldest);
             let is_better = |(batch, layout, part)| {
-                let has_more = !self.has_job(measure, batch) && remains.is_sound(layout, part, batch);
+                let has_more = !(can_replay && self.has_job(measure, batch)) && remains.is_sound(layout, part, batch);
                 has_more || (own == Some(Grade::Damaged) && remains.grade(layout, part, batch) > own)
             };
             (own.is_none() || best.is_some_and(is_better)).then_some((best, measure))

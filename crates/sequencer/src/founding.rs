@@ -159,8 +159,9 @@ impl LogNode {
             self.inquiry.lock().obstacle = Some(words);
             return Vec::new();
         }
+        let cut = self.log.cut_index();
         let (mut adoptions, lost_graphs) =
-            self.read(|ledger| (ledger.adoptions(&remains), ledger.lost_graphs(&remains)));
+            self.read(|ledger| (ledger.adoptions_after_cut(&remains, cut), ledger.lost_graphs(&remains)));
         adoptions.extend(lost_graphs.into_iter().filter_map(|(noted, batch)| self.revival(&remains, noted, batch)));
         // To go on without them may cost a whole graph for good, so only the operator may decide that.
         let unsure_count = silent.len() + unread.len();

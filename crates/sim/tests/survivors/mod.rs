@@ -267,3 +267,18 @@ fn a_damaged_log_has_time_to_be_mended() {
 fn however_long_that_takes() {
     [5_000, 10_000].into_iter().for_each(mend_with_steps_of);
 }
+
+/// The state at a cut still needs the entries before it. Only a later entry says that a checkpoint has taken their place.
+#[test]
+fn a_log_that_ends_at_its_cut_goes_on_from_the_checkpoint() {
+    for size in [1, 3] {
+        let mut sim = Simulation::start(&Cluster { checkpoint_every_bytes: Some(200), ..Cluster::of_size(size) }, 1);
+        publish(&mut sim, edges(0..10));
+        sim.run_for(Duration::from_secs(2));
+        sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.cut_power(node));
+        let mut log = log_of(&mut sim, NodeId(0));
+        log.0.retain(|name, _| !name.starts_with("log-entries-"));
+        recover_from(&mut sim, NodeId(0), log);
+        carry_on(&mut sim, &[]);
+    }
+}

@@ -1,0 +1,12 @@
+# After a forced recovery from a log that was damaged just after its cut, a graph never published again
+
+**How it showed.** In a random search in the simulation. Writes were acknowledged, and the status said for ever that the graph was working on the generation's first batch.
+
+**Cause.** The ledger that is saved at a cut still needs the entries before it. Only a later entry says that a checkpoint has taken their place, and the damage had taken that.
+The recovery passed the checkpoint over, as the log seemed able to make it again.
+
+**Fix.** A graph that needs an entry at or before the cut adopts its newest sound checkpoint.
+
+**Cost.** None.
+
+**Test.** `a_log_that_ends_at_its_cut_goes_on_from_the_checkpoint` in `sim/tests/survivors`.
