@@ -282,3 +282,34 @@ fn a_log_that_ends_at_its_cut_goes_on_from_the_checkpoint() {
         carry_on(&mut sim, &[]);
     }
 }
+
+/// Forces a recovery of a lone node whose log `harm` has left without its beginning, saves some edges, and restarts the node.
+fn start_anew_and_restart(harm: impl FnOnce(&mut DiskCopy)) {
+    let mut sim = Simulation::start(&Cluster { checkpoint_every_bytes: Some(200), ..Cluster::of_size(1) }, 1);
+    publish(&mut sim, edges(0..10));
+    sim.run_for(Duration::from_secs(2));
+    sim.machines.world.cut_power(NodeId(0));
+    let mut log = log_of(&mut sim, NodeId(0));
+    harm(&mut log);
+    recover_from(&mut sim, NodeId(0), log);
+    let before = publish(&mut sim, edges(100..105)).edges;
+    sim.run_for(Duration::from_secs(2));
+    sim.machines.world.cut_power(NodeId(0));
+    sim.machines.start_all();
+    assert_eq!(publish(&mut sim, edges(200..205)).edges, before + 5);
+}
+
+#[test]
+fn a_cluster_that_starts_anew_without_a_log_survives_a_restart() {
+    start_anew_and_restart(|log| log.0.clear());
+}
+
+/// Expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "the updates are never saved"]
+fn so_does_one_that_starts_anew_on_a_damaged_log() {
+    start_anew_and_restart(|log| {
+        log.0.get_mut("log-cut").unwrap()[900] ^= 1;
+        log.0.iter_mut().filter(|(name, _)| name.starts_with("log-entries-")).for_each(|(_, bytes)| bytes[100] ^= 1);
+    });
+}
