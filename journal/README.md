@@ -296,11 +296,13 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [interrupted-recovery-forgets-a-graph](bug-interrupted-recovery-forgets-a-graph.md) | A forced recovery whose leader changed halfway did not bring back a new graph |
 | [late-workers-lose-a-graph](bug-late-workers-lose-a-graph.md) | A forced recovery lost a whole graph if the workers were started over a minute after the log |
 | [layout-numbers-run-out](bug-layout-numbers-run-out.md) | After 430 forced recoveries, creating a graph crashed the log's nodes |
+| [log-ends-at-its-cut](bug-log-ends-at-its-cut.md) | After a forced recovery from a log that was damaged just after its cut, a graph never published again |
 | [log-from-before-two-replacements](bug-log-from-before-two-replacements.md) | A log from before most of its nodes were replaced could not be recovered |
 | [log-stays-down-after-failed-reads](bug-log-stays-down-after-failed-reads.md) | After reads had failed for a while, the log stayed down and asked for a forced recovery |
 | [lone-node-on-an-old-copy](bug-lone-node-on-an-old-copy.md) | A cluster of one that was put back from an old copy gave one batch two results. **Fixed in part** |
 | [lost-addition-beside-a-replacement](bug-lost-addition-beside-a-replacement.md) | After a forced recovery, the log of a grown cluster stayed at two of its three replicas |
 | [lost-batch-answers-410](bug-lost-batch-answers-410.md) | A batch that a forced recovery had lost answered 410 after a minute, as if it had been published |
+| [new-history-on-a-damaged-log](bug-new-history-on-a-damaged-log.md) | After a forced recovery from a log that had lost its beginning, the cluster did not come up again. **Open** |
 | [old-cut-over-a-running-node](bug-old-cut-over-a-running-node.md) | An old copy written over one running node after another lost everything, while the cluster stayed healthy |
 | [old-log-counts-a-replaced-node](bug-old-log-counts-a-replaced-node.md) | A forced recovery waits for a node that is gone for good, although a majority runs. **Open** |
 | [old-majority-goes-back](bug-old-majority-goes-back.md) | With most of the log's disks put back from old copies, the cluster went back and used batch numbers again. **Fixed in part** |
