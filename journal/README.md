@@ -302,7 +302,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [lone-node-on-an-old-copy](bug-lone-node-on-an-old-copy.md) | A cluster of one that was put back from an old copy gave one batch two results. **Fixed in part** |
 | [lost-addition-beside-a-replacement](bug-lost-addition-beside-a-replacement.md) | After a forced recovery, the log of a grown cluster stayed at two of its three replicas |
 | [lost-batch-answers-410](bug-lost-batch-answers-410.md) | A batch that a forced recovery had lost answered 410 after a minute, as if it had been published |
-| [new-history-on-a-damaged-log](bug-new-history-on-a-damaged-log.md) | After a forced recovery from a log that had lost its beginning, the cluster did not come up again. **Open** |
+| [new-history-on-a-damaged-log](bug-new-history-on-a-damaged-log.md) | After a forced recovery from a log that had lost its beginning, the cluster did not come up again |
 | [old-cut-over-a-running-node](bug-old-cut-over-a-running-node.md) | An old copy written over one running node after another lost everything, while the cluster stayed healthy |
 | [old-log-counts-a-replaced-node](bug-old-log-counts-a-replaced-node.md) | A forced recovery waits for a node that is gone for good, although a majority runs. **Open** |
 | [old-majority-goes-back](bug-old-majority-goes-back.md) | With most of the log's disks put back from old copies, the cluster went back and used batch numbers again. **Fixed in part** |

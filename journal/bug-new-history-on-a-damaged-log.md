@@ -5,9 +5,9 @@ After a restart the nodes said for ever that their logs were of different cluste
 
 **Cause.** The damaged log still bears the old history's name, in its term's file and in the entries behind the damage. With the new one's too it counts as foreign.
 
-**Fix.** None yet. Setting a named log aside when no log has any entry did not mend the test's case, probably as an entry before the founding survives there.
-Such a log would have to be set aside whenever the one that is gone on from has no founding, which a node's report does not say.
+**Fix.** A node's report says whether its log has the first command. If none has, all log nodes must answer, and those whose logs still bear a name set them aside as `foreign-log-*`
+before any leader is elected. A log that cannot be read, and so may be sound, is left alone.
 
-**Cost.** None.
+**Cost.** One more field in a log node's report. Such a recovery needs the nodes that were named as lost to run too, as one with only empty logs does.
 
-**Test.** `so_does_one_that_starts_anew_on_a_damaged_log` in `sim/tests/survivors` is expected to fail. The one before it shows the way round.
+**Test.** `so_does_one_that_starts_anew_on_a_damaged_log` and `and_three_nodes_whose_cuts_are_all_damaged` in `sim/tests/survivors`.

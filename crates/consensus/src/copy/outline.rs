@@ -15,6 +15,8 @@ pub(crate) struct Outline {
     terms: BTreeMap<u64, Term>,
     /// Each membership by its entry's index. The first is in force at `purged`.
     members: BTreeMap<u64, Members>,
+    /// The index of the first command after the point.
+    first_command: Option<u64>,
 }
 
 impl Outline {
@@ -22,7 +24,8 @@ impl Outline {
     pub fn after(point: &Point) -> Self {
         let Point { id, members } = point;
         let terms = BTreeMap::from([(id.index, id.leader_id)]);
-        Self { purged: *id, last: *id, terms, members: BTreeMap::from([(id.index, members.membership().clone())]) }
+        let members = BTreeMap::from([(id.index, members.membership().clone())]);
+        Self { purged: *id, last: *id, terms, members, first_command: None }
     }
 
     pub fn purged(&self) -> EntryId {
@@ -31,6 +34,11 @@ impl Outline {
 
     pub fn last(&self) -> EntryId {
         self.last
+    }
+
+    /// Whether it has the command that began its history, or a cut in the place of that.
+    pub fn has_beginning(&self) -> bool {
+        self.purged.index > 0 || self.first_command.is_some()
     }
 
     /// The newest membership, committed or not.
@@ -65,6 +73,9 @@ impl Outline {
         if let Payload::Membership(members) = &entry.payload {
             self.members.insert(id.index, members.clone());
         }
+        if matches!(entry.payload, Payload::Normal(_)) {
+            self.first_command.get_or_insert(id.index);
+        }
         self.last = id;
     }
 
@@ -74,6 +85,7 @@ impl Outline {
             self.last = self.id(index).unwrap_or(self.purged);
             self.terms.split_off(&(self.last.index + 1));
             self.members.split_off(&(self.last.index + 1));
+            self.first_command.take_if(|first| *first > self.last.index);
         }
     }
 

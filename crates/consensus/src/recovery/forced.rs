@@ -8,7 +8,7 @@ use std::sync::Arc;
 use roundhouse_model::{Generation, NodeId};
 use tokio::sync::oneshot;
 
-use super::rule::{Floor, Report, first_term, generation_of};
+use super::rule::{Floor, History, Report, first_term, generation_of};
 use crate::copy::LocalCopy;
 use crate::life::Ending;
 use crate::node::Node;
@@ -46,6 +46,33 @@ pub(crate) async fn give_up_if_outlived(copy: &Arc<LocalCopy>, floor: Floor) -> 
     Err(Ending::GivenUp)
 }
 
+/// Ends this life without its log, if that is among the [`remnants`] and nobody can mend it.
+pub(crate) async fn set_aside_if_useless(
+    node: &Node,
+    copy: &Arc<LocalCopy>,
+    reports: &BTreeMap<NodeId, Report>,
+) -> Result<(), Ending> {
+    let (generation, listing) = (&node.settings.generation, &node.settings.listing);
+    let is_heard = listing.present.iter().all(|it| reports.contains_key(it) || listing.unstarted.contains(it));
+    let is_hopeless = is_heard && !generation.is_first() && menders(generation, reports).is_empty();
+    if is_hopeless && remnants(reports).contains(&node.host.id()) {
+        tracing::error!("no log has its beginning, so the cluster starts anew; this node's is kept as foreign-log-*");
+        copy.set_aside().await?;
+        return Err(Ending::GivenUp);
+    }
+    Ok(())
+}
+
+/// The nodes whose logs still bear the name of a history that no log has the beginning of.
+///
+/// A new history would be founded on them, and a log with the marks of two counts as foreign from its next start on.
+fn remnants(reports: &BTreeMap<NodeId, Report>) -> Vec<NodeId> {
+    let has_beginning = reports.values().any(|report| report.has_beginning);
+    // What cannot be read may yet be sound.
+    let named = reports.iter().filter(|(_, report)| report.history != History::Unnamed && !report.is_end_unread);
+    named.map(|(&node, _)| node).filter(|_| !has_beginning).collect()
+}
+
 /// The nodes without which a forced generation must not begin, although no log in `reports` may name them.
 ///
 /// Empty and old logs know nothing of a node that has joined since, and it may be the very one that has survived.
@@ -63,7 +90,7 @@ pub(crate) fn awaited(node: &Node, reports: &BTreeMap<NodeId, Report>) -> Vec<No
         Some(_) => silent,
         None => silent.into_iter().filter(|it| !is_excused(it)).collect(),
     };
-    if awaited.is_empty() { menders(generation, reports) } else { awaited }
+    if awaited.is_empty() { [menders(generation, reports), remnants(reports)].concat() } else { awaited }
 }
 
 /// The nodes that were named as lost, if there is a log to go on from without them.
@@ -71,7 +98,7 @@ pub(crate) fn awaited(node: &Node, reports: &BTreeMap<NodeId, Report>) -> Vec<No
 /// The configuration still names them long after they have returned. If the others' disks are then emptied, that looks just like
 /// the recovery's first start, and only they have the data.
 fn excused<'a>(generation: &'a Generation, reports: &BTreeMap<NodeId, Report>) -> &'a [NodeId] {
-    if reports.values().any(|report| report.holds.entry > ORIGIN) { &generation.lost } else { &[] }
+    if reports.values().any(|report| report.has_beginning) { &generation.lost } else { &[] }
 }
 
 /// The nodes whose logs were once the longest and may yet be mended, while a forced generation could begin without their ends.

@@ -49,7 +49,8 @@ pub(crate) fn report(node: &Node, copy: &LocalCopy) -> Report {
     let sets = copy.outline(|outline| outline.members().get_joint_config().clone());
     let voters = sets.into_iter().map(|set| set.into_iter().map(NodeId).collect()).collect();
     let is_mending = held_before_damage.is_some() && !*node.is_beyond_mending.lock();
-    Report { holds, held_before_damage, is_end_unread, is_mending, members, can_lead, voters, history: copy.history() }
+    let (has_beginning, history) = (copy.outline(|outline| outline.has_beginning()), copy.history());
+    Report { holds, held_before_damage, is_end_unread, is_mending, members, can_lead, voters, has_beginning, history }
 }
 
 /// One life's recovery.
@@ -148,6 +149,7 @@ impl<'a> Recovery<'a> {
                 self.mend(vetted).await?;
                 // Once it has a floor, openraft alone may append.
                 if self.node.life().raft.is_none() {
+                    forced::set_aside_if_useless(self.node, self.copy, vetted).await?;
                     forced::replace_voters_that_left(self.node, self.copy, vetted).await?;
                 }
             }

@@ -76,6 +76,8 @@ pub struct Report {
     pub can_lead: bool,
     /// The voters alone: one set, or two while they are being changed.
     pub voters: Vec<BTreeSet<NodeId>>,
+    /// Whether its log has the first command. If none has, a new history is founded.
+    pub has_beginning: bool,
     /// Whose its log is.
     pub history: History,
 }

@@ -304,12 +304,33 @@ fn a_cluster_that_starts_anew_without_a_log_survives_a_restart() {
     start_anew_and_restart(|log| log.0.clear());
 }
 
-/// Expected to fail: see the README's known issues.
 #[test]
-#[should_panic = "the updates are never saved"]
 fn so_does_one_that_starts_anew_on_a_damaged_log() {
     start_anew_and_restart(|log| {
         log.0.get_mut("log-cut").unwrap()[900] ^= 1;
         log.0.iter_mut().filter(|(name, _)| name.starts_with("log-entries-")).for_each(|(_, bytes)| bytes[100] ^= 1);
     });
+}
+
+#[test]
+fn and_three_nodes_whose_cuts_are_all_damaged() {
+    for lost in [&[][..], &[NodeId(0)]] {
+        let (mut sim, _) = start(Cluster { checkpoint_every_bytes: Some(200), ..Cluster::of_size(3) });
+        for node in sim.machines.nodes() {
+            sim.machines.world.cut_power(node);
+            let mut files = sim.machines.world.disk(node).copy();
+            files.0.get_mut("log-cut").unwrap()[900] ^= 1;
+            let entries = files.0.iter_mut().filter(|(name, _)| name.starts_with("log-entries-"));
+            entries.for_each(|(_, bytes)| bytes[100] ^= 1);
+            sim.machines.world.disk(node).restore(&files);
+        }
+        sim.machines.force_recovery(lost);
+        sim.machines.start_all();
+        sim.change_producer();
+        let before = publish(&mut sim, edges(100..105)).edges;
+        sim.await_health();
+        sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.cut_power(node));
+        sim.machines.start_all();
+        assert_eq!(publish(&mut sim, edges(200..205)).edges, before + 5);
+    }
 }
