@@ -268,8 +268,11 @@ async fn redo_additions(log_node: Arc<LogNode>) {
             let new = successors(plan.cluster(), old).find(|new| log_nodes.contains(new) && !log_nodes.contains(&old));
             new.unwrap_or(old)
         };
-        let is_settled = |it: &NodeId| settled.iter().any(|own| now(own.id) == *it);
-        ledger.replicas() < settled.len().min(REPLICAS) && is_settled(&node) && log_nodes.iter().all(is_settled)
+        // Or an addition.
+        let added = plan.cluster().present().filter(|it| it.pending == Some(Pending::Add)).map(|it| it.id);
+        let added = added.filter(|it| log_node.status.borrow().voters.contains(it));
+        let due = Vec::from_iter(settled.iter().map(|own| now(own.id)).chain(added));
+        ledger.replicas() < due.len().min(REPLICAS) && log_nodes.iter().chain([&node]).all(|it| due.contains(it))
     };
     for node in settled.iter().cycle() {
         tokio::time::sleep(REDO_PAUSE).await;

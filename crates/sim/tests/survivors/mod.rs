@@ -237,6 +237,24 @@ fn so_is_a_lost_addition() {
     sim.await_health();
 }
 
+/// The log is from before node 1 was added, and the leader's configuration has node 2 as joining.
+#[test]
+fn also_if_another_addition_is_finished_first() {
+    let mut sim = Simulation::start(&Cluster::of_size(1), 1);
+    publish(&mut sim, edges(0..10));
+    sim.run_for(Duration::from_secs(2));
+    let old_log = log_of(&mut sim, NodeId(0));
+    sim.make(Change::AddWorker);
+    sim.begin(Change::AddWorker);
+    let mut cluster = sim.machines.plan.cluster().clone();
+    cluster.nodes[2].pending = Some(Pending::Add);
+    sim.machines.plan = Arc::new(Plan::new(&cluster).unwrap());
+    recover_from(&mut sim, NodeId(0), old_log);
+    await_change(&mut sim);
+    carry_on(&mut sim, &[]);
+    sim.await_health();
+}
+
 /// Only node 0 has the later edges. They lie behind a hole, which node 1 can fill, and its disk is slow.
 fn mend_with_steps_of(slowness_ms: u64) {
     let (mut sim, _) = start(Cluster::of_size(3));
