@@ -7,7 +7,9 @@ After a restart the nodes said for ever that their logs were of different cluste
 
 **Fix.** A node's report says whether its log has the first command. If none has, all log nodes must answer, and those whose logs still bear a name set them aside as `foreign-log-*`
 before any leader is elected. A log that cannot be read, and so may be sound, is left alone.
+So is one that reaches into the generation: at first, reads that failed for half a minute long after a recovery had a sound log set aside, and the cluster stayed down.
 
 **Cost.** One more field in a log node's report. Such a recovery needs the nodes that were named as lost to run too, as one with only empty logs does.
 
-**Test.** `so_does_one_that_starts_anew_on_a_damaged_log` and `and_three_nodes_whose_cuts_are_all_damaged` in `sim/tests/survivors`.
+**Test.** `so_does_one_that_starts_anew_on_a_damaged_log`, `and_three_nodes_whose_cuts_are_all_damaged` and
+`a_log_whose_beginning_is_unreadable_for_a_while_long_after_a_recovery_is_kept` in `sim/tests/survivors`.

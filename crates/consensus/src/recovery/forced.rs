@@ -55,7 +55,7 @@ pub(crate) async fn set_aside_if_useless(
     let (generation, listing) = (&node.settings.generation, &node.settings.listing);
     let is_heard = listing.present.iter().all(|it| reports.contains_key(it) || listing.unstarted.contains(it));
     let is_hopeless = is_heard && !generation.is_first() && menders(generation, reports).is_empty();
-    if is_hopeless && remnants(reports).contains(&node.host.id()) {
+    if is_hopeless && remnants(generation, reports).contains(&node.host.id()) {
         tracing::error!("no log has its beginning, so the cluster starts anew; this node's is kept as foreign-log-*");
         copy.set_aside().await?;
         return Err(Ending::GivenUp);
@@ -66,11 +66,13 @@ pub(crate) async fn set_aside_if_useless(
 /// The nodes whose logs still bear the name of a history that no log has the beginning of.
 ///
 /// A new history would be founded on them, and a log with the marks of two counts as foreign from its next start on.
-fn remnants(reports: &BTreeMap<NodeId, Report>) -> Vec<NodeId> {
-    let has_beginning = reports.values().any(|report| report.has_beginning);
+fn remnants(generation: &Generation, reports: &BTreeMap<NodeId, Report>) -> Vec<NodeId> {
+    // Damage that has come since the generation began is nothing that the operator has given up, and it may pass.
+    let is_since = |report: &Report| report.held_before_damage.is_some_and(|it| it.leader_id >= first_term(generation));
+    let is_kept = reports.values().any(|report| report.has_beginning || is_since(report));
     // What cannot be read may yet be sound.
     let named = reports.iter().filter(|(_, report)| report.history != History::Unnamed && !report.is_end_unread);
-    named.map(|(&node, _)| node).filter(|_| !has_beginning).collect()
+    named.map(|(&node, _)| node).filter(|_| !is_kept).collect()
 }
 
 /// The nodes without which a forced generation must not begin, although no log in `reports` may name them.
@@ -90,7 +92,7 @@ pub(crate) fn awaited(node: &Node, reports: &BTreeMap<NodeId, Report>) -> Vec<No
         Some(_) => silent,
         None => silent.into_iter().filter(|it| !is_excused(it)).collect(),
     };
-    if awaited.is_empty() { [menders(generation, reports), remnants(reports)].concat() } else { awaited }
+    if awaited.is_empty() { [menders(generation, reports), remnants(generation, reports)].concat() } else { awaited }
 }
 
 /// The nodes that were named as lost, if there is a log to go on from without them.

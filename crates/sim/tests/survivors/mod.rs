@@ -352,3 +352,23 @@ fn and_three_nodes_whose_cuts_are_all_damaged() {
         assert_eq!(publish(&mut sim, edges(200..205)).edges, before + 5);
     }
 }
+
+/// The configuration keeps its generation for good, but the operator's word was for that one recovery.
+#[test]
+fn a_log_whose_beginning_is_unreadable_for_a_while_long_after_a_recovery_is_kept() {
+    for size in [1, 3] {
+        let mut sim = Simulation::start(&Cluster::of_size(size), 1);
+        publish(&mut sim, edges(0..10));
+        sim.machines.force_recovery(&[]);
+        carry_on(&mut sim, &[]);
+        sim.await_health();
+        for node in sim.machines.nodes() {
+            sim.machines.world.cut_power(node);
+            sim.machines.world.disk(node).fail_reads(|name, _| name.starts_with("log-entries-00000000-"));
+        }
+        sim.machines.start_all();
+        sim.run_for(MINUTE);
+        sim.machines.mend();
+        carry_on(&mut sim, &[]);
+    }
+}
