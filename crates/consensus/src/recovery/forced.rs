@@ -104,9 +104,14 @@ fn excused<'a>(generation: &'a Generation, reports: &BTreeMap<NodeId, Report>) -
 }
 
 /// The nodes whose logs were once the longest and may yet be mended, while a forced generation could begin without their ends.
+///
+/// If there is no log to go on from, so may any whose end cannot be read. A new history would be written over it.
 fn menders(generation: &Generation, reports: &BTreeMap<NodeId, Report>) -> Vec<NodeId> {
     let longest = reports.values().map(|report| report.holds.entry).max();
-    let menders = reports.iter().filter(|(_, report)| report.is_mending && report.held_before_damage > longest);
+    let has_beginning = reports.values().any(|report| report.has_beginning);
+    let menders = reports.iter().filter(|(_, report)| {
+        (report.is_mending && report.held_before_damage > longest) || (report.is_end_unread && !has_beginning)
+    });
     menders.map(|(&node, _)| node).filter(|_| !generation.is_first() && !is_begun(generation, reports)).collect()
 }
 

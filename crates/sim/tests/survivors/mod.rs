@@ -372,3 +372,26 @@ fn a_log_whose_beginning_is_unreadable_for_a_while_long_after_a_recovery_is_kept
         carry_on(&mut sim, &[]);
     }
 }
+
+/// Such a log does not even say whose it is, so no witness can be asked about it.
+#[test]
+fn so_is_one_that_cannot_be_read_at_all() {
+    for (size, is_forced_again) in [(1, false), (3, false), (1, true), (3, true)] {
+        let mut sim = Simulation::start(&Cluster::of_size(size), 1);
+        publish(&mut sim, edges(0..10));
+        sim.machines.force_recovery(&[]);
+        carry_on(&mut sim, &[]);
+        sim.await_health();
+        for node in sim.machines.nodes() {
+            sim.machines.world.cut_power(node);
+            sim.machines.world.disk(node).fail_reads(|name, _| name.starts_with("log-"));
+        }
+        if is_forced_again {
+            sim.machines.force_recovery(&[]);
+        }
+        sim.machines.start_all();
+        sim.run_for(MINUTE);
+        sim.machines.mend();
+        carry_on(&mut sim, &[]);
+    }
+}
