@@ -5,8 +5,8 @@
 **Cause.** The ledger that is saved at a cut still needs the entries before it. Only a later entry says that a checkpoint has taken their place, and the damage had taken that.
 The recovery passed the checkpoint over, as the log seemed able to make it again.
 
-**Fix.** A graph that needs an entry at or before the cut adopts its newest sound checkpoint.
+**Fix.** A graph that needs an entry at or before the cut counts as having lost its checkpoint. So it adopts the best that there is, also from nodes that were named as lost, or else is stranded.
 
 **Cost.** None.
 
-**Test.** `a_log_that_ends_at_its_cut_goes_on_from_the_checkpoint` in `sim/tests/survivors`.
+**Test.** `a_log_that_ends_at_its_cut_goes_on_from_the_checkpoint` and the one after it in `sim/tests/survivors`.

@@ -136,9 +136,10 @@ impl Ledger {
             let own =
                 if part.has_checkpoint() { remains.grade(oldest, part, part.stable.batch) } else { Some(Grade::Sound) };
             let is_cut = |id| self.track(id).trail.first_needed().is_some_and(|first| first <= cut);
-            let can_replay = !is_cut(measure) && !is_cut(oldest);
+            // Its own is of no use without the entries after it.
+            let own = own.filter(|_| !is_cut(measure) && !is_cut(oldest));
             let is_better = |(batch, layout, part)| {
-                let has_more = !(can_replay && self.has_job(measure, batch)) && remains.is_sound(layout, part, batch);
+                let has_more = !self.has_job(measure, batch) && remains.is_sound(layout, part, batch);
                 has_more || (own == Some(Grade::Damaged) && remains.grade(layout, part, batch) > own)
             };
             (own.is_none() || best.is_some_and(is_better)).then_some((best, measure))

@@ -301,6 +301,19 @@ fn a_log_that_ends_at_its_cut_goes_on_from_the_checkpoint() {
     }
 }
 
+#[test]
+fn so_it_does_if_only_nodes_that_were_named_as_lost_have_that() {
+    let mut sim = Simulation::start(&Cluster { checkpoint_every_bytes: Some(200), ..Cluster::of_size(3) }, 1);
+    publish(&mut sim, edges(0..10));
+    sim.run_for(Duration::from_secs(2));
+    sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.cut_power(node));
+    let mut log = log_of(&mut sim, NodeId(0));
+    log.0.retain(|name, _| !name.starts_with("log-entries-"));
+    sim.machines.world.disk(NodeId(0)).wipe();
+    recover_from(&mut sim, NodeId(0), log);
+    carry_on(&mut sim, &[]);
+}
+
 /// Forces a recovery of a lone node whose log `harm` has left without its beginning, saves some edges, and restarts the node.
 fn start_anew_and_restart(harm: impl FnOnce(&mut DiskCopy)) {
     let mut sim = Simulation::start(&Cluster { checkpoint_every_bytes: Some(200), ..Cluster::of_size(1) }, 1);
