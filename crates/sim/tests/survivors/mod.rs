@@ -408,3 +408,24 @@ fn so_is_one_that_cannot_be_read_at_all() {
         carry_on(&mut sim, &[]);
     }
 }
+
+/// Expected to fail: see the README's known issues.
+#[test]
+#[should_panic = "the later edges are lost"]
+fn and_one_whose_middle_is_unreadable_for_a_while_during_a_recovery() {
+    let mut sim = Simulation::start(&Cluster::of_size(1), 1);
+    publish(&mut sim, edges(0..10));
+    let sizes = log_of(&mut sim, NodeId(0)).0.into_values().map(|bytes| bytes.len() as u64);
+    let middle = sizes.max().unwrap() + 20;
+    [10..20, 20..30].into_iter().for_each(|ids| drop(publish(&mut sim, edges(ids))));
+    sim.machines.world.cut_power(NodeId(0));
+    sim.machines
+        .world
+        .disk(NodeId(0))
+        .fail_reads(move |name, at| name.starts_with("log-entries-") && at.contains(&middle));
+    sim.machines.force_recovery(&[]);
+    sim.run_for(MINUTE);
+    sim.machines.mend();
+    sim.change_producer();
+    assert_eq!(publish(&mut sim, edges(100..105)).edges, 35, "the later edges are lost");
+}
