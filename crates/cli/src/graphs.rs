@@ -47,6 +47,9 @@ pub struct CreateGraph {
     #[arg(long, default_value = "matching")]
     measure: String,
     /// Gives a matching's edges weights, whose total it then maximises.
+    // The matching then has the most weight, and not the most pairs: 0.994 of the optimum where greedy has 0.926
+    // (BENCHMARKS.md). It is off because every edge then needs a weight, and memory for it. Turn it on if some pairs are worth
+    // more than others. See journal/matching-priced.md.
     #[arg(long)]
     weighted: bool,
     /// Prints JSON.

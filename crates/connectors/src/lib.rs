@@ -67,6 +67,9 @@ struct With<T: clap::Args> {
     #[command(flatten)]
     own: T,
     /// Serves Prometheus metrics at /metrics on this address, such as 0.0.0.0:9400.
+    // They show a connector that lags or rejects records. It is off because it opens a port, which only the operator can
+    // choose. Turn it on wherever Prometheus runs. The gain was not measured. journal/connectors.md has the connectors' design,
+    // and docs/connectors.md these metrics.
     #[arg(long, value_name = "ADDRESS", help_heading = "Monitoring")]
     metrics: Option<SocketAddr>,
     #[command(flatten)]

@@ -28,8 +28,13 @@ pub struct Cluster {
     /// The cap on the resident memory of each node that has none of its own.
     pub memory_bytes: u64,
     /// How long every message between workers is held, to stand in for a slow network.
+    // It gains nothing in service, and is 0 because it only slows results: at 150 ms a matching was 2.5 to 2.7 s old, and not
+    // 0.25 (BENCHMARKS.md). Set it to rehearse a slow network on one machine. See journal/far-letters.md.
     pub round_delay_ms: u64,
     /// Whether a batch closes only when a client asks.
+    // With a fixed `seed`, it makes two runs give the same results. It is off because nothing is published until a client
+    // closes a batch. Turn it on for tests, and for replaying a history. It is not for speed, and no such gain was measured.
+    // See journal/open-batch.md.
     pub manual_batches: bool,
     /// The least time between two batches. A longer one saves CPU and costs freshness. Unset, it is 100.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -41,6 +46,9 @@ pub struct Cluster {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub checkpoint_replicas: Option<usize>,
     /// Another way to ask for 2 `replicas`, or for 1.
+    // With twins a failed worker left gaps of 0.3 to 1.4 s between results, and without them 1.9 to 3.3 s (128 nodes). They are
+    // off below eight nodes, as the same nodes then hold half as many cells, for a third more CPU. Turn them on in a small
+    // cluster that has the room, and must not go 2 s without a result. See journal/twins.md.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub twins: Option<bool>,
     /// The slack in the matching's guarantee, in thousandths: 100 is ε = 0.1.
@@ -64,21 +72,31 @@ pub struct Cluster {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub betweenness_grid: Option<Grid>,
     /// Whether `compat` has weights. It is for the simulation, and no file can set it.
+    // It lets the simulation's dispatchers try weights on the graph that its checkers follow. It is off because the contract
+    // gives `compat` none, and only those scenarios turn it on. There is no gain to measure. See journal/simulation.md.
     #[serde(skip)]
     pub is_compat_weighted: bool,
     /// How many files this process may have open. The node finds that out, and no file can set it.
     #[serde(skip)]
     pub open_files_max: Option<u64>,
     /// The folder of the cluster's keys, counted from that of this file. With it, all connections are authenticated.
+    // Keys keep strangers from reading or changing data. They are off so that a cluster on loopback needs no set-up, and they
+    // cost CPU: 19.0 s for 17.9 on nine nodes, and 123 for 95 on 120 (one run each). Set them once a node listens beyond
+    // loopback, or the machine has other users. See journal/security.md.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub keys: Option<String>,
     /// Lets nodes with no keys listen beyond loopback. Whoever can reach them can then read, change and destroy all data.
+    // It saves making keys, and the CPU that they cost (see `keys`). It is off so that no cluster is open by accident. Turn it
+    // on only in a network where you trust everyone. See journal/security.md.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub insecure: bool,
     /// Further names by which clients call the gateways, such as a load balancer's.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub gateway_names: Vec<String>,
     /// Whether nodes write their messages for the operator as lines of JSON.
+    // A collector can then read their fields without parsing text. It is off because people read plain lines more easily. Turn
+    // it on where a program collects them. The gain was not measured, and it has no entry in the journal: see
+    // docs/operating.md.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub json_messages: bool,
     /// The latest forced recovery, if there was one. Nodes that disagree on it refuse each other.

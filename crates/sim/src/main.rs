@@ -10,6 +10,9 @@ use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
 /// Runs a whole cluster under seeded load and faults, and checks every promise.
+// Each switch but `verbose` adds the faults or clients that it names, and so reaches code that plain seeds do not. They are off
+// because each gives every seed another scenario, and most exclude each other. Turn one on after changing that code. What each
+// gains was not measured by itself: journal/simulation.md lists the bugs that were found.
 #[derive(Parser)]
 struct Flags {
     /// The first seed.

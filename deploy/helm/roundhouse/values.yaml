@@ -19,6 +19,8 @@ volume:
 
 # The Secret with the files of `roundhouse keys`. Or set `insecure`, to let all who can reach a pod read and destroy all data.
 keysSecret: null
+# That saves making keys, and their CPU (19.0 s for 17.9 in one run on nine nodes). It is off so that no cluster is open by
+# accident. Turn it on only in a network where you trust everyone. See journal/security.md.
 insecure: false
 
 # Further fields of the configuration, from docs/machines.md.

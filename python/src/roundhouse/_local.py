@@ -50,6 +50,8 @@ def local(
     folder: str | os.PathLike[str] | None = None,
     memory: str | None = None,
     seed: int | None = None,
+    # It makes results repeatable, for tests. It is off because nothing is published until a batch is closed.
+    # It is not for speed, and no such gain was measured. See journal/open-batch.md.
     manual_batches: bool = False,
 ) -> LocalClient:
     """Starts a cluster, which ends when its client is closed, or when Python does.

@@ -136,6 +136,8 @@ pub struct ReaderArgs {
     #[arg(long, default_value = "2s", value_parser = parse_duration)]
     pub read_every: Duration,
     /// Has them read with min_batch, which allows a stale answer, instead of plainly.
+    // Such a read saves its gateway a call to the leader, by an amount that was not measured. It is off because plain reads are
+    // what clients send. Turn it on to time reads that a cut-off gateway can still answer. See journal/gateway-reads.md.
     #[arg(long)]
     pub stale_reads: bool,
     /// Reads the edges of so many vertices a second, loads and carriers by turns.

@@ -32,9 +32,13 @@ pub struct Load {
     #[arg(long, value_name = "REQUEST")]
     settle: Option<Doubt>,
     /// Returns only once a published result shows all the rows.
+    // A read straight after the load then has its rows. It is off because they are safe before that, and under manual batches
+    // the result waits for a close. Turn it on in a script that reads next. The gain was not measured. See journal/loading.md.
     #[arg(long)]
     wait: bool,
     /// Only reads the file and counts its rows, to find a bad one before any is saved. It needs no cluster.
+    // It keeps a bad row from leaving a file half loaded. It is not part of every load, as a pipe cannot be read twice. Use it
+    // first on a file that you do not trust. The gain was not measured. See journal/loading.md.
     #[arg(long, conflicts_with_all = ["settle", "wait"])]
     check: bool,
     /// Prints what was saved as JSON, also after a failure.

@@ -27,6 +27,7 @@ pub struct Source {
     #[arg(long, value_name = "MEASURE", requires = "graph")]
     create: Option<String>,
     /// Gives the matching that is created weights, as --weight does too.
+    // It is `create --weighted`, which graphs.rs explains, as does journal/matching-priced.md.
     #[arg(long, requires = "create")]
     weighted: bool,
     #[command(flatten)]
@@ -37,6 +38,8 @@ pub struct Source {
     #[arg(long, default_value_t = 0, value_name = "ROWS")]
     pub skip: u64,
     /// Leaves out the rows that are no valid update, and names them. Without it, the first such row ends the load.
+    // A file with a few bad rows then loads in one go. It is off because the graph would lack rows that the file has. Turn it
+    // on when you have seen the bad rows, and can do without them. The gain was not measured. See journal/loading.md.
     #[arg(long)]
     skip_bad_rows: bool,
 }

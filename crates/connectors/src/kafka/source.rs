@@ -53,6 +53,9 @@ pub struct FromKafka {
     #[arg(long, value_name = "NAME")]
     source: Option<String>,
     /// Begins at the oldest records even if a graph has claims already. A delete or a release among them may end one.
+    // It lets a topic feed a graph that has claims but no position in it, as after some restores. It is off because that can
+    // undo bookings. Turn it on if you will check the claims afterwards. There is no gain to measure. See
+    // journal/bug-replay-ends-restored-claims.md.
     #[arg(long)]
     replay: bool,
     #[command(flatten)]

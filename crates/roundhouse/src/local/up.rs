@@ -22,12 +22,16 @@ pub struct Up {
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=i64::from(NODES_MAX)))]
     pub nodes: Option<u32>,
     /// Deals the nodes out to this many zones. With three or more, the cluster goes on without any one of them.
+    // With zones, pausing the leader's third of 60 nodes left a gap of 1.3 s between results. They are off because one machine
+    // fails as a whole anyway. Give them to rehearse the loss of a zone. See journal/zones.md.
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
     pub zones: Option<u32>,
     /// The cluster's folder.
     #[arg(long, env = "ROUNDHOUSE_DIR")]
     pub dir: PathBuf,
     /// Fails if any of its nodes is running. It is for a program that will stop the cluster, and must not stop another's.
+    // It is off because a second `up` is how nodes that have ended are started again. `roundhouse.local()` turns it on. There
+    // is no gain to measure. See journal/bug-local-stops-another-cluster.md.
     #[arg(long, hide = true)]
     pub unless_running: bool,
     /// The rest of its configuration.

@@ -15,6 +15,8 @@ pub struct ForceRecovery {
     #[arg(long, value_delimiter = ',')]
     lost: Vec<u32>,
     /// Confirms that updates which were acknowledged may be lost.
+    // It gets a cluster going that has lost most of its log. It has to be given so that nobody gives up saved updates by a
+    // slip. Give it only once those disks cannot be brought back. There is no gain to measure. See journal/forced-recovery.md.
     #[arg(long, required = true)]
     accept_data_loss: bool,
 }

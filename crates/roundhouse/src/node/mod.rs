@@ -41,6 +41,9 @@ pub struct Run {
     #[arg(long, value_name = "FILE", requires = "id")]
     output: Option<PathBuf>,
     /// Starts a node again when it ends.
+    // A crashed node then returns without an operator. It is off so that whoever started the nodes sees them end. Turn it on in
+    // a service, as the unit and the image do. The gain was not measured, and it has no entry in the journal: see
+    // docs/machines.md.
     #[arg(long, conflicts_with = "id")]
     restart: bool,
 }
