@@ -224,7 +224,7 @@ The 13 newest stories, from `new-hub` on, each make the requests or faults behin
 except that `hubs-meet` was run only on `6ca32ba`, where it passed. `hubs-meet`, `two-moves` and `failed-reads` rest on luck, so they may miss their bugs.
 
 A last pass of 7 runs on `1ec8a00` and 16 on `462ebc6` broke no rule. It had three of the four runs that failed in the campaign before. The fourth, with
-seed 1643, was run besides, and still failed: the cluster was not healthy within P8's 90 s. It has [since been mended](bug-betweenness-slow-to-catch-up.md). The whole campaign has not been run on any one commit.
+seed 1643, was run besides, and still failed: the cluster was not healthy within P8's 90 s. It has [since been mended](bug-betweenness-slow-to-catch-up.md). Until then, the whole campaign had not been run on any one commit.
 
 The figures are of 122 runs: those 84, the last pass, and some more of the new stories and of the earlier failures.
 
