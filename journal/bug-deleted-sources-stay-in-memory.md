@@ -3,6 +3,8 @@
 **How it showed.** In a review. Each of 16 quiet graphs was given 128 sources with positions of 4 KiB, made a checkpoint, and had them deleted. Every log node grew by 0.6 MiB a graph,
 and by 1.6 MiB while positions had a file of their own. Nothing stopped that short of 256 graphs. A worker also sends them all in the one answer that a forced recovery asks of it.
 
+**Found by.** A reviewer who was trying to break an earlier fix.
+
 **Cause.** The ledger and the first cell's file keep the positions as of a graph's latest checkpoint. The cap of 128 counts only living sources, and a deletion alone called for no new checkpoint.
 
 **Fix.** A checkpoint is due once the latest has more than 4 KiB of deleted sources. With manual batches it comes with the graph's next job.

@@ -2,6 +2,8 @@
 
 **How it showed.** In a random search in the simulation. Writes were acknowledged, and the status said for ever that the graph was working on the generation's first batch.
 
+**Found by.** A reviewer who was trying to break an earlier fix.
+
 **Cause.** The ledger that is saved at a cut still needs the entries before it. Only a later entry says that a checkpoint has taken their place, and the damage had taken that.
 The recovery passed the checkpoint over, as the log seemed able to make it again.
 

@@ -3,6 +3,8 @@
 **How it showed.** In a random search in the simulation. No log had kept the entry that founds the cluster, so the recovery began a new, empty history, which took writes.
 After a restart the nodes said for ever that their logs were of different clusters.
 
+**Found by.** A reviewer who was trying to break an earlier fix.
+
 **Cause.** The damaged log still bears the old history's name, in its term's file and in the entries behind the damage. With the new one's too it counts as foreign.
 
 **Fix.** A node's report says whether its log has the first command. If none has, all log nodes must answer, and those whose logs still bear a name set them aside as `foreign-log-*`

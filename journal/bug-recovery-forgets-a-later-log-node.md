@@ -3,6 +3,8 @@
 **How it showed.** On real nodes: `replace` node 2 by 3, force a recovery without 0 and 1, and start those two seconds before 3. The cluster was healthy and had no edges,
 and node 3 then threw its log away as outdated. With old logs on 0 or 1, all was lost that had been saved since.
 
+**Found by.** A tester who wrote none of the engine.
+
 **Cause.** A node waited only for the members that the longest log among the answers named. An empty or old log does not know of a node that has joined since.
 
 **Fix.** Until the generation has begun, every log node of the configuration must answer, unless it was named as lost or is marked `unstarted`. The documents had always said so.

@@ -2,6 +2,8 @@
 
 **How it showed.** In the simulation, the longest log had a hole that a shorter one could fill. It was mended, and yet all that only it had was lost.
 
+**Found by.** A reviewer who was trying to break an earlier fix.
+
 **Cause.** A damaged log reports only what precedes the hole. The others took that answer at once, and elected one of their own, which overwrote the rest.
 
 **Fix.** If a damaged log was once the longest, the others wait until its node says that it has asked them all in vain. A first fix waited 6 s, which a slow disk outlasted.

@@ -2,6 +2,8 @@
 
 **How it showed.** On real nodes, the surviving log had missed the replacement of node 2 by 3, while that of 1 by 4 was still unfinished in the configuration. No data was lost.
 
+**Found by.** A tester who wrote none of the engine.
+
 **Cause.** The leader made the first replacement again with node 4, as that was the one which the board lacked. Node 3 never got a vote, and 4 could no longer replace 1.
 If the operator had finished the second first, it took node 1, which had been stopped, and waited for that for ever.
 

@@ -2,6 +2,8 @@
 
 **How it showed.** In the simulation, reads of all `log-*` files failed for a minute on all log nodes, long after a forced recovery or during one. When they worked again, the cluster stayed down or was empty.
 
+**Found by.** A reviewer who was trying to break an earlier fix.
+
 **Cause.** Such a log shows no entry of the generation, so the recovery seems not to have begun, and does without what damage took. Nor does it say whose it is, so no witness is asked.
 
 **Fix.** While no log has its beginning, a forced recovery waits for every log whose end cannot be read.
