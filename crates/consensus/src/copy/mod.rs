@@ -63,6 +63,7 @@ struct Memory {
     outline: Outline,
     recent: Recent,
     vote: Vote,
+    found_term: Option<Term>,
     cut: Point,
     history: History,
     /// Stays until an append overwrites what lies beyond it.
@@ -131,6 +132,11 @@ impl LocalCopy {
     /// The newest vote, even if it is not on the disk yet.
     pub fn vote(&self) -> Vote {
         self.memory.lock().vote
+    }
+
+    /// The term that the disk had promised when it was opened, if that could be read.
+    pub fn found_term(&self) -> Option<Term> {
+        self.memory.lock().found_term
     }
 
     pub fn damage(&self) -> Option<Damage> {
@@ -351,10 +357,11 @@ fn load(disk: Arc<dyn Disk>, seed: u64, origin: Point, cluster: u32) -> io::Resu
         damage.unread = Unread::End;
     }
     // A term that is lost is learned from the others, like one that an old disk never had.
-    let (term, owner) = files::read(&*disk, files::TERM).map_or((ORIGIN.leader_id, None), |(promise, _)| promise);
-    history.join(History::of(owner, cluster));
-    let vote = Vote { leader_id: outline.last().leader_id.max(term), committed: false };
-    Ok((store, Memory { outline, recent: Recent::default(), vote, cut, history, damage }))
+    let (found_term, owner) = files::read(&*disk, files::TERM).map(|(promise, _)| promise).ok().unzip();
+    history.join(History::of(owner.flatten(), cluster));
+    let term = outline.last().leader_id.max(found_term.unwrap_or(ORIGIN.leader_id));
+    let vote = Vote { leader_id: term, committed: false };
+    Ok((store, Memory { outline, recent: Recent::default(), vote, found_term, cut, history, damage }))
 }
 
 /// As many of `entries` as one read returns.

@@ -12,6 +12,7 @@ use super::rule::{Floor, History, Report, first_term, generation_of};
 use crate::copy::LocalCopy;
 use crate::life::Ending;
 use crate::node::Node;
+use crate::store::Unread;
 use crate::types::{Entry, EntryId, Members, ORIGIN, Payload, Term};
 
 /// Opens the node's copy of the log, or an empty one in its place if it holds the lost history.
@@ -23,8 +24,17 @@ pub(crate) async fn open(node: &Node) -> io::Result<Arc<LocalCopy>> {
     let (last, own_id) = (copy.reached(), node.host.id());
     // One that has left is listed as lost unasked, and nobody heeds its log.
     let is_given_up = generation.lost.contains(&own_id) && !node.settings.listing.left.contains(&own_id);
-    if !is_given_up || last == ORIGIN || last.leader_id >= first_term(generation) {
+    // The configuration names this node long after it has returned. Damage may hide all entries since then, but its term tells.
+    let is_kept = match copy.damage() {
+        Some(_) => copy.found_term() >= Some(first_term(generation)),
+        None => last == ORIGIN,
+    };
+    if !is_given_up || is_kept || last.leader_id >= first_term(generation) {
         return Ok(copy);
+    }
+    if copy.unread() != Unread::Nothing && copy.found_term().is_none() {
+        let why = "the log cannot be read, so it may be newer than the one that the forced recovery gave up";
+        return Err(copy.spoil(io::Error::other(why)));
     }
     tracing::warn!(generation.number, "a forced recovery has given this node's log up, so it starts with none");
     let removed = copy.destroy().await;

@@ -409,6 +409,30 @@ fn so_is_one_that_cannot_be_read_at_all() {
     }
 }
 
+/// The configuration still names those nodes as lost, and what can be read of their logs is from before the recovery.
+#[test]
+fn so_is_that_of_a_node_that_was_once_named_as_lost() {
+    let lost = [0, 1].map(NodeId);
+    for (unreadable, seconds) in [("log-", 2), ("log-", 60), ("log-entries-", 2), ("log-entries-", 60)] {
+        let (mut sim, _) = start(Cluster { checkpoint_every_bytes: Some(64), ..Cluster::of_size(3) });
+        sim.run_for(MINUTE);
+        sim.machines.force_recovery(&lost);
+        sim.machines.start_all();
+        sim.await_health();
+        sim.change_producer();
+        sim.machines.world.cut_power(NodeId(2));
+        sim.save(edges(10..20));
+        for node in lost {
+            sim.machines.world.cut_power(node);
+            sim.machines.world.disk(node).fail_reads(move |name, _| name.starts_with(unreadable));
+        }
+        sim.machines.start_all();
+        sim.run_for(Duration::from_secs(seconds));
+        sim.machines.mend();
+        assert_eq!(publish(&mut sim, edges(100..105)).edges, 25, "{unreadable} for {seconds} s");
+    }
+}
+
 /// Expected to fail: see the README's known issues.
 #[test]
 #[should_panic = "the later edges are lost"]
