@@ -328,6 +328,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [uncommitted-move-adopts-another-graph](bug-uncommitted-move-adopts-another-graph.md) | After a forced recovery, a graph could get another graph's edges, or none |
 | [unreadable-log-is-written-over](bug-unreadable-log-is-written-over.md) | A log that could not be read for half a minute was written over, once a recovery had ever been forced. **Fixed in part** |
 | [failed-read-deletes-a-returned-log](bug-failed-read-deletes-a-returned-log.md) | One failed read deleted the log of a node that a forced recovery had once named as lost |
+| [called-off-replacement-is-made](bug-called-off-replacement-is-made.md) | A `replace` that had been called off was made all the same, and two that overlapped undid each other |
 
 | moves, growth and room | |
 |---|---|

@@ -210,21 +210,23 @@ impl<M: StateMachine> Log<M> {
     /// Has the running node `new`, which has never voted, take the place of `old`. Only the leader can.
     ///
     /// It is safe to repeat, and must be repeated after a failure. It answers `false`, and replaces no one, if
-    /// both nodes are voters or neither is.
-    pub async fn replace_voter(&self, old: NodeId, new: NodeId) -> Result<bool, Failure> {
-        self.change_members(async |replacer| replacer.replace_voter(old, new).await).await
+    /// both nodes are voters or neither is. It fails, and gives `new` no vote, once `is_wanted` says no.
+    pub async fn replace_voter(&self, old: NodeId, new: NodeId, is_wanted: impl Fn() -> bool) -> Result<bool, Failure> {
+        self.change_members(async |replacer| replacer.replace_voter(old, new, is_wanted).await).await
     }
 
     /// Makes the running node `new` one more voter, and says how many there are then. Only the leader can.
     ///
-    /// It is safe to repeat, and must be repeated after a failure.
-    pub async fn add_voter(&self, new: NodeId) -> Result<usize, Failure> {
-        self.change_members(async |replacer| replacer.add_voter(new).await).await
+    /// It is safe to repeat, and must be repeated after a failure. It too gives up once `is_wanted` says no.
+    pub async fn add_voter(&self, new: NodeId, is_wanted: impl Fn() -> bool) -> Result<usize, Failure> {
+        self.change_members(async |replacer| replacer.add_voter(new, is_wanted).await).await
     }
 
-    /// Gives up on a node that was to become a voter. It answers `false`, and does nothing, if it is one by now.
-    pub async fn dismiss_learner(&self, node: NodeId) -> Result<bool, Failure> {
-        self.change_members(async |replacer| replacer.dismiss_learner(node).await).await
+    /// Gives up on a node that was to become a voter. It answers `None`, and does nothing, if it is one by now.
+    ///
+    /// `then` is to make it unwanted, and runs before a change that is under way can take it in again.
+    pub async fn dismiss_learner<T>(&self, node: NodeId, then: impl Future<Output = T>) -> Result<Option<T>, Failure> {
+        self.change_members(async |replacer| replacer.dismiss_learner(node, then).await).await
     }
 
     /// The nodes that vote by this node's newest entry. Those of its status may be a moment old.

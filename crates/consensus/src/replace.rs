@@ -5,6 +5,9 @@
 //! entry that the winner then overwrites. A voter therefore leaves in three entries, each after the one before has
 //! committed: it becomes a learner, the same members are stated again, and it is removed. With the second entry it may
 //! no longer campaign, and without it no majority supports it. `tests/model` shows that none of them can be left out.
+//!
+//! A change may wait minutes for its new node, long after whoever asked for it has gone. So each entry is decided under one lock, from
+//! the members as they are then, and only while the change is still wanted.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -32,37 +35,44 @@ pub(crate) struct Replacer<'a> {
 
 impl Replacer<'_> {
     /// Has `new` copy the log without a vote, and then changes the voters by joint consensus. It is safe to repeat.
-    pub async fn replace_voter(&self, old: NodeId, new: NodeId) -> Result<bool, Failure> {
-        let mut voters = self.voters();
-        if !voters.contains(&new.0) && voters.remove(&old.0) {
-            voters.insert(new.0);
+    pub async fn replace_voter(&self, old: NodeId, new: NodeId, is_wanted: impl Fn() -> bool) -> Result<bool, Failure> {
+        let is_due = || self.voters().contains(&old.0) && !self.voters().contains(&new.0);
+        if is_due() {
             // A node left over from a replacement that was given up would be waited for at every full restart.
-            self.dismiss(|learner| learner != new).await?;
-            self.teach(new).await?;
+            self.dismiss(|learner| learner != new && is_wanted()).await?;
+            self.teach(new, || is_due() && is_wanted()).await?;
         }
-        let is_replaced = voters.contains(&new.0) && !voters.contains(&old.0);
-        {
+        let is_replaced = {
             let _alone = self.node.changing_members.lock().await;
-            self.change(voters.into()).await?;
-        }
+            let mut voters = self.voters();
+            if is_due() {
+                self.check_taught(new, &is_wanted)?;
+                voters.remove(&old.0);
+                voters.insert(new.0);
+            }
+            let is_replaced = voters.contains(&new.0) && !voters.contains(&old.0);
+            self.change(voters.into()).await.map(|()| is_replaced)?
+        };
         self.dismiss(|learner| is_replaced && learner == old).await.map(|()| is_replaced)
     }
 
     /// The same for a node that takes no other's place. Returns the number of voters.
-    pub async fn add_voter(&self, new: NodeId) -> Result<usize, Failure> {
-        if !self.voters().contains(&new.0) {
-            self.teach(new).await?;
-        }
+    pub async fn add_voter(&self, new: NodeId, is_wanted: impl Fn() -> bool) -> Result<usize, Failure> {
+        self.teach(new, || !self.voters().contains(&new.0) && is_wanted()).await?;
         let _alone = self.node.changing_members.lock().await;
         let mut voters = self.voters();
-        voters.insert(new.0);
+        if voters.insert(new.0) {
+            self.check_taught(new, is_wanted)?;
+        }
         let count = voters.len();
         self.change(voters.into()).await.map(|()| count)
     }
 
-    /// Takes `node` out of the group if it has no vote, and says whether it is out.
-    pub async fn dismiss_learner(&self, node: NodeId) -> Result<bool, Failure> {
-        self.dismiss(|learner| learner == node).await.map(|()| self.members().get_node(&node.0).is_none())
+    /// Takes `node` out of the group if it has no vote, and if so waits for `then` before any other change is made.
+    pub async fn dismiss_learner<T>(&self, node: NodeId, then: impl Future<Output = T>) -> Result<Option<T>, Failure> {
+        let _alone = self.node.changing_members.lock().await;
+        self.remove_learners(|learner| learner == node).await?;
+        Ok(if self.is_member(node) { None } else { Some(then.await) })
     }
 
     /// Takes this node out of the group whenever it leads without a vote, as it does if its own replacement is
@@ -77,30 +87,49 @@ impl Replacer<'_> {
         }
     }
 
-    /// Makes a node a learner, and waits until it has recovered.
+    /// Makes a node a learner, and waits until it has recovered, or until that is no longer due.
     ///
     /// Its floor lies after all that was committed when it started, so by then it has nearly caught up.
-    async fn teach(&self, learner: NodeId) -> Result<(), Failure> {
+    async fn teach(&self, learner: NodeId, is_due: impl Fn() -> bool) -> Result<(), Failure> {
         // A full restart waits for every member, so a node that cannot even start must not become one.
-        while self.node.host.call(learner, &AskReport, CALL_TIMEOUT).await.is_err() {
-            if !self.raft.is_leader() {
-                return Err(Failure::Unsure);
-            }
-            sleep(POLL_PAUSE).await;
+        while is_due() && self.node.host.call(learner, &AskReport, CALL_TIMEOUT).await.is_err() {
+            self.pause().await?;
         }
-        self.raft.add_learner(learner.0, (), false).await.map_err(|_| Failure::Unsure)?;
-        while !self.node.contacts.lock().is_recovered(learner) {
-            if !self.raft.is_leader() {
-                return Err(Failure::Unsure);
+        {
+            let _alone = self.node.changing_members.lock().await;
+            if !is_due() {
+                return Ok(());
             }
-            sleep(POLL_PAUSE).await;
+            self.raft.add_learner(learner.0, (), false).await.map_err(|_| Failure::Unsure)?;
         }
+        while is_due() && !self.node.contacts.lock().is_recovered(learner) {
+            self.pause().await?;
+        }
+        Ok(())
+    }
+
+    /// Fails unless `learner` may have a vote. While it was taught, that may have been called off, or another may have dismissed it.
+    fn check_taught(&self, learner: NodeId, is_wanted: impl Fn() -> bool) -> Result<(), Failure> {
+        let is_taught = self.is_member(learner) && self.node.contacts.lock().is_recovered(learner);
+        if is_taught && is_wanted() { Ok(()) } else { Err(Failure::Unsure) }
+    }
+
+    async fn pause(&self) -> Result<(), Failure> {
+        if !self.raft.is_leader() {
+            return Err(Failure::Unsure);
+        }
+        sleep(POLL_PAUSE).await;
         Ok(())
     }
 
     /// Removes the learners that `is_unwanted` picks.
     async fn dismiss(&self, is_unwanted: impl Fn(NodeId) -> bool) -> Result<(), Failure> {
         let _alone = self.node.changing_members.lock().await;
+        self.remove_learners(is_unwanted).await
+    }
+
+    /// The same for a caller that holds the lock.
+    async fn remove_learners(&self, is_unwanted: impl Fn(NodeId) -> bool) -> Result<(), Failure> {
         let unwanted: BTreeSet<_> =
             self.members().non_write_voter_ids().filter(|&learner| is_unwanted(NodeId(learner))).collect();
         if unwanted.is_empty() {
@@ -118,6 +147,10 @@ impl Replacer<'_> {
 
     fn members(&self) -> Members {
         self.copy.outline(|outline| outline.members().clone())
+    }
+
+    fn is_member(&self, node: NodeId) -> bool {
+        self.members().get_node(&node.0).is_some()
     }
 
     /// The voters, or those that they are being changed to.

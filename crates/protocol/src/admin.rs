@@ -62,4 +62,7 @@ pub enum AdminError {
     /// The board has no space for another node.
     #[error("the cluster has as many nodes as it can")]
     TooManyNodes,
+    /// The new node was withdrawn while this change waited for it.
+    #[error("the joining of node {0} has been called off")]
+    CalledOff(NodeId),
 }

@@ -97,7 +97,11 @@ async fn add_voter(log_node: &LogNode, new: NodeEntry) -> Changed<Progress> {
         return Ok(Err(error));
     }
     log_node.host.net().learn(id, &address);
-    let voter_count = log_node.log.add_voter(id).await.map_err(not_served)?;
+    let added = log_node.log.add_voter(id, || log_node.read(|ledger| holds_log(ledger, id))).await;
+    if is_called_off(log_node, id)? {
+        return Ok(Err(AdminError::CalledOff(id)));
+    }
+    let voter_count = added.map_err(not_served)?;
     if let Err(error) = enrol(log_node, Membership::Replicate(voter_count.min(REPLICAS))).await? {
         return Ok(Err(error));
     }
@@ -112,18 +116,27 @@ async fn withdraw(log_node: &LogNode, NodeEntry { id, address, .. }: NodeEntry) 
     // A node that was refused for having a member's id must not take that member with it.
     let is_member =
         log_node.read(|ledger| ledger.board().nodes.iter().any(|it| (it.id, &it.address) == (id, &address)));
-    if log_node.log.voters().map_err(not_served)?.contains(&id)
-        || (is_member && !log_node.log.dismiss_learner(id).await.map_err(not_served)?)
-    {
+    if log_node.log.voters().map_err(not_served)?.contains(&id) {
         return Ok(Err(AdminError::Votes(id)));
     }
     if !is_member {
         return Ok(Ok(Progress::Done));
     }
-    match enrol(log_node, Membership::LeaveLog(id)).await? {
+    let left = log_node.log.dismiss_learner(id, enrol(log_node, Membership::LeaveLog(id))).await.map_err(not_served)?;
+    match left.unwrap_or(Ok(Err(AdminError::Votes(id))))? {
         Ok(()) => drain(log_node, id).await,
         Err(error) => Ok(Err(error)),
     }
+}
+
+/// Whether the board lists `id` as a log node, as it does from before that has a vote.
+fn holds_log(ledger: &Ledger, id: NodeId) -> bool {
+    ledger.board().nodes.iter().any(|node| node.id == id && node.roles.log)
+}
+
+/// Whether `new` has been withdrawn since it joined. Whoever waits for it must be told, as to ask again would list it again.
+fn is_called_off(log_node: &LogNode, new: NodeId) -> FromLeader<bool> {
+    log_node.lead(|ledger, _| !holds_log(ledger, new))
 }
 
 async fn drain(log_node: &LogNode, node: NodeId) -> Changed<Progress> {
@@ -156,8 +169,7 @@ async fn call_off_drain(log_node: &LogNode, node: NodeId) -> Changed<Progress> {
 
 /// Each step is skipped if it has been made, so a repeat picks up where a deposed leader left off.
 async fn replace(log_node: &LogNode, old: NodeId, new: NodeEntry) -> Changed<Progress> {
-    let holds_log =
-        |id| log_node.read(|ledger| ledger.board().nodes.iter().any(|node| node.id == id && node.roles.log));
+    let holds_log = |id| log_node.read(|ledger| holds_log(ledger, id));
     let new_id = new.id;
     // The log that a forced recovery has kept may be from before `old` had a vote to hand on.
     if old != new_id
@@ -183,7 +195,11 @@ async fn replace(log_node: &LogNode, old: NodeId, new: NodeEntry) -> Changed<Pro
         return Ok(Err(error));
     }
     log_node.host.net().learn(new_id, &address);
-    if !log_node.log.replace_voter(old, new_id).await.map_err(not_served)? {
+    let is_replaced = log_node.log.replace_voter(old, new_id, || holds_log(new_id)).await;
+    if is_called_off(log_node, new_id)? {
+        return Ok(Err(AdminError::CalledOff(new_id)));
+    }
+    if !is_replaced.map_err(not_served)? {
         return Ok(Err(AdminError::Taken(new_id)));
     }
     match enrol(log_node, Membership::LeaveLog(old)).await? {

@@ -47,12 +47,16 @@ impl Operation {
                 Admin::ReplaceLogNode { old, new: start_new(roles, zone, machines) }
             }
         };
+        Self::of(call)
+    }
+
+    pub(crate) fn of(call: Admin) -> Self {
         Self { call, asking: None, ask_at: Duration::ZERO }
     }
 
     pub(crate) fn succeed(lost: NodeId, machines: &mut Machines) -> Self {
         let NodeEntry { roles, zone, .. } = machines.plan.entry(lost).expect("it is a member");
-        Self { call: Admin::Add(start_new(roles, zone, machines)), asking: None, ask_at: Duration::ZERO }
+        Self::of(Admin::Add(start_new(roles, zone, machines)))
     }
 
     /// Says whether it is over. Panics if it is refused for a reason that does not hold.

@@ -6,6 +6,7 @@ use fastrand::Rng;
 use roundhouse_betweenness::Effort;
 use roundhouse_model::{NodeId, Update};
 use roundhouse_plan::Cluster;
+use roundhouse_protocol::Admin;
 
 use crate::clients::{Auditor, Clients, Closer, Watcher};
 use crate::operator::Operation;
@@ -29,8 +30,8 @@ pub struct Simulation {
     pub machines: Machines,
     pub(crate) clients: Clients,
     pub(crate) operation: Option<Operation>,
-    /// The workers that are being added in place of lost ones. A drain may be waiting for them.
-    successors: Vec<Operation>,
+    /// Such as the workers that are being added in place of lost ones, for which a drain may be waiting.
+    other_operations: Vec<Operation>,
     /// The producer that is led by hand, and how many requests it has had saved.
     producer: usize,
     saved_count: u64,
@@ -71,7 +72,7 @@ impl Simulation {
             machines: Machines::new(cluster, seed, effort),
             clients,
             operation: None,
-            successors: Vec::new(),
+            other_operations: Vec::new(),
             producer: 0,
             saved_count: 0,
         }
@@ -88,7 +89,7 @@ impl Simulation {
         self.machines.layouts.poll();
         self.clients.poll(&self.machines);
         self.operation.take_if(|operation| operation.poll(&mut self.machines));
-        self.successors.retain_mut(|operation| !operation.poll(&mut self.machines));
+        self.other_operations.retain_mut(|operation| !operation.poll(&mut self.machines));
     }
 
     /// Has an operator begin `change` and see it through, unless another is under way.
@@ -98,7 +99,7 @@ impl Simulation {
 
     /// Has an operator add a worker in the zone of the `lost` one, whatever else is under way.
     pub(crate) fn send_for_successor(&mut self, lost: NodeId) {
-        self.successors.push(Operation::succeed(lost, &mut self.machines));
+        self.other_operations.push(Operation::succeed(lost, &mut self.machines));
     }
 
     /// Has an operator make `change`, and waits until that is over. Panics if it never is.
@@ -109,6 +110,16 @@ impl Simulation {
             assert!(has_time(self), "{change:?} never ends");
             self.step();
         }
+    }
+
+    /// Has the operator walk away from the change that is under way, and returns what was being asked.
+    pub fn interrupt(&mut self) -> Admin {
+        self.operation.take().expect("a change is under way").call
+    }
+
+    /// Has an operator see `call` through, beside any other change.
+    pub fn resume(&mut self, call: Admin) {
+        self.other_operations.push(Operation::of(call));
     }
 
     /// Whether a change is under way.

@@ -141,7 +141,7 @@ fn run_replacement(seed: u64) {
     chaos.nodes.push(new);
     let spawn = |group: &Group, leader| {
         let log = group.log(leader);
-        group.world.spawn(leader, |_| async move { log.replace_voter(old, new).await })
+        group.world.spawn(leader, |_| async move { log.replace_voter(old, new, || true).await })
     };
     let mut attempts = Vec::new();
     for round in 0..15 {

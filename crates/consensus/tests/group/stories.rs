@@ -149,7 +149,7 @@ fn every_first_voter_can_be_replaced_dead_or_leading() {
         group.boot(new);
         let leader = group.wait_for_leader();
         let log = group.log(leader);
-        assert_eq!(group.world.run(leader, |_| async move { log.replace_voter(old, new).await }), Ok(true));
+        assert_eq!(group.world.run(leader, |_| async move { log.replace_voter(old, new, || true).await }), Ok(true));
         group.world.cut_power(old);
         group.assert_nothing_lost();
     }
@@ -171,7 +171,7 @@ fn a_leader_whose_own_replacement_is_interrupted_does_not_keep_the_lead_without_
         let log = group.log(old);
         let took = group.world.run(old, move |_| async move {
             let began = tokio::time::Instant::now();
-            let _ = tokio::time::timeout(limit, log.replace_voter(old, new)).await;
+            let _ = tokio::time::timeout(limit, log.replace_voter(old, new, || true)).await;
             began.elapsed()
         });
         group.run_for(3 * SECOND);
@@ -188,7 +188,7 @@ fn a_replacement_never_changes_the_size_of_the_group() {
     let leader = group.wait_for_health();
     for (old, new) in [(NodeId(0), NodeId(1)), (NodeId(7), NodeId(8))] {
         let log = group.log(leader);
-        assert_eq!(group.world.run(leader, |_| async move { log.replace_voter(old, new).await }), Ok(false));
+        assert_eq!(group.world.run(leader, |_| async move { log.replace_voter(old, new, || true).await }), Ok(false));
     }
     group.run_for(SECOND);
     assert_eq!(group.status(leader).voters, group.first_voters);

@@ -1,0 +1,88 @@
+//! A change of the log's nodes waits for its new machine. Much can happen meanwhile.
+
+use std::time::Duration;
+
+use roundhouse_model::{NodeId, Update};
+use roundhouse_plan::Cluster;
+use roundhouse_protocol::Admin;
+use roundhouse_sim::{Change, Simulation};
+
+const A_WHILE: Duration = Duration::from_secs(20);
+
+fn start(size: u32, seed: u64) -> Simulation {
+    let mut sim = Simulation::start(&Cluster::of_size(size), seed);
+    sim.save(vec![Update::insert(1, 1)]);
+    sim.await_health();
+    sim
+}
+
+/// Begins `change`, whose new node does not come up.
+fn begin_without_machine(sim: &mut Simulation, change: Change) -> NodeId {
+    sim.begin(change);
+    let new = sim.machines.nodes().pop().unwrap();
+    sim.step();
+    sim.machines.world.cut_power(new);
+    sim.run_for(A_WHILE);
+    new
+}
+
+fn call_off(sim: &mut Simulation, new: NodeId) {
+    sim.resume(Admin::Withdraw(sim.machines.plan.entry(new).unwrap()));
+    sim.run_for(A_WHILE);
+}
+
+fn start_late_and_destroy(sim: &mut Simulation, node: NodeId) {
+    sim.machines.start(node);
+    sim.run_for(A_WHILE);
+    sim.machines.destroy(node);
+}
+
+/// Fails if the log counts on any node that is gone.
+fn assert_whole_after_a_restart(mut sim: Simulation) {
+    sim.machines.mark_left();
+    sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.cut_power(node));
+    sim.machines.start_all();
+    let receipt = sim.save(vec![Update::insert(2, 2)]);
+    assert_eq!(sim.summary_through(receipt.batch).edges, 2);
+    sim.await_health();
+}
+
+#[test]
+fn a_node_whose_joining_was_called_off_gets_no_vote() {
+    let replace = Change::ReplaceLogNode(NodeId(0));
+    for (size, change) in [(3, replace), (1, replace), (1, Change::AddWorker)] {
+        let mut sim = start(size, 1);
+        let new = begin_without_machine(&mut sim, change);
+        sim.interrupt();
+        call_off(&mut sim, new);
+        start_late_and_destroy(&mut sim, new);
+        assert_whole_after_a_restart(sim);
+    }
+}
+
+#[test]
+fn nor_does_one_whose_place_another_has_taken() {
+    let mut sim = start(3, 1);
+    let follower = NodeId((sim.await_health().leader.unwrap().0 + 1) % 3);
+    let new = begin_without_machine(&mut sim, Change::ReplaceLogNode(follower));
+    sim.interrupt();
+    sim.make(Change::ReplaceLogNode(follower));
+    start_late_and_destroy(&mut sim, new);
+    call_off(&mut sim, new);
+    assert_whole_after_a_restart(sim);
+}
+
+#[test]
+fn two_replacements_that_overlap_are_both_made() {
+    for seed in 0..8 {
+        let mut sim = start(3, seed);
+        begin_without_machine(&mut sim, Change::ReplaceLogNode(NodeId(seed as u32 % 3)));
+        let first = sim.interrupt();
+        sim.resume(first);
+        begin_without_machine(&mut sim, Change::ReplaceLogNode(NodeId((seed as u32 + 1) % 3)));
+        sim.machines.start_all();
+        sim.run_for(3 * A_WHILE);
+        assert!(!sim.is_operating());
+        assert_whole_after_a_restart(sim);
+    }
+}
