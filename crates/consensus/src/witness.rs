@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::copy::{files, sound_end};
+use crate::copy::{files, lone_end};
 use crate::messages::AskSightings;
 use crate::node::Node;
 use crate::recovery::rule::generation_of;
@@ -58,8 +58,10 @@ impl Sighting {
     }
 
     /// Whether `disk` has a sound log of `cluster` and the same history, which ends before the entry. It reads all that log.
-    pub fn is_ahead_of(&self, disk: Arc<dyn Disk>, cluster: u32) -> bool {
-        sound_end(disk, cluster, self.history).is_some_and(|end| end < self.entry)
+    ///
+    /// Only a log whose one voter is `node` counts. Any other may be behind because the entry was committed without it.
+    pub fn is_ahead_of(&self, disk: Arc<dyn Disk>, cluster: u32, node: NodeId) -> bool {
+        lone_end(disk, cluster, self.history, node).is_some_and(|end| end < self.entry)
     }
 }
 

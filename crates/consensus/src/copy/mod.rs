@@ -18,6 +18,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use roundhouse_host::{Crew, Disk, Host, is_damage};
+use roundhouse_model::NodeId;
 use tokio::sync::{Notify, RwLock, Semaphore, mpsc, oneshot, watch};
 
 pub(crate) use inspect::Damage;
@@ -333,13 +334,14 @@ impl LocalCopy {
     }
 }
 
-/// Where the log on `disk` ends, if it is of `history` and has no damage.
-pub(crate) fn sound_end(disk: Arc<dyn Disk>, cluster: u32, history: u64) -> Option<EntryId> {
+/// Where the log on `disk` ends, if it is of `history`, has no damage, and has no voter but `node`.
+pub(crate) fn lone_end(disk: Arc<dyn Disk>, cluster: u32, history: u64, node: NodeId) -> Option<EntryId> {
     let (_, memory) = load(disk, 0, Point { id: ORIGIN, members: Default::default() }, cluster).ok()?;
     // With no entry after its cut, only the state could say whose it is.
     let is_own =
         memory.history == History::Named(history) || (memory.history == History::Unnamed && memory.cut.id != ORIGIN);
-    (is_own && memory.damage.is_none()).then(|| memory.outline.last())
+    let is_alone = memory.outline.members().voter_ids().all(|voter| voter == node.0);
+    (is_own && is_alone && memory.damage.is_none()).then(|| memory.outline.last())
 }
 
 fn load(disk: Arc<dyn Disk>, seed: u64, origin: Point, cluster: u32) -> io::Result<(Store, Memory)> {

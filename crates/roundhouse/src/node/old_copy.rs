@@ -1,7 +1,7 @@
 //! Noticing that a log node's folder has been put back from an old copy, although no other node knows better.
 //!
 //! Beside its folder, the node notes how far it has seen the log committed, and after a start it is a witness to that. A folder
-//! that is moved, with the note or without, is never behind it, and no crash leaves the log so.
+//! that is moved, with the note or without, is never behind it, and no crash leaves a log so while it is the only one.
 
 use std::fs::OpenOptions;
 use std::io;
@@ -12,7 +12,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use roundhouse_host::Host;
 use roundhouse_machine::Folder;
-use roundhouse_model::Generation;
+use roundhouse_model::{Generation, NodeId};
 use roundhouse_node::Sighting;
 use roundhouse_plan::{Cluster, Plan};
 use tokio::sync::watch;
@@ -24,12 +24,18 @@ const EXTENSION: &str = "witnessed";
 const NOTE_BYTES: usize = 256;
 
 /// Forces a recovery if the cluster has no node but this, and `folder`, which is at `path`, is behind its note.
-pub fn recover_if_alone(plan: Plan, config_path: &Path, path: &Path, folder: Folder) -> Result<(Plan, Folder)> {
+pub fn recover_if_alone(
+    plan: Plan,
+    id: NodeId,
+    config_path: &Path,
+    path: &Path,
+    folder: Folder,
+) -> Result<(Plan, Folder)> {
     let (cluster, disk) = (plan.cluster(), Arc::new(folder));
     let noted = read_note(path).filter(|noted| {
-        cluster.present().count() == 1
+        cluster.present().map(|node| node.id).eq([id])
             && noted.generation() >= cluster.generation.number
-            && noted.is_ahead_of(disk.clone(), plan.fingerprint() as u32)
+            && noted.is_ahead_of(disk.clone(), plan.fingerprint() as u32, id)
     });
     let folder = Arc::into_inner(disk).expect("the log is closed again");
     let Some(noted) = noted else { return Ok((plan, folder)) };

@@ -42,6 +42,29 @@ async fn the_first_two_nodes_that_join_a_lone_one_hold_the_log_and_serve_clients
     assert_eq!(insert(&up(&dir)[..1], 2).await, 2);
 }
 
+/// It is told how far the log has come for longer than it gets the entries, so its folder looks like an old copy.
+#[tokio::test]
+async fn a_lone_node_that_was_replaced_forces_no_recovery_when_it_starts_with_its_old_file() {
+    let dir = Dir::new();
+    let (path, first) = (|name| dir.0.path().join(name), dir.up("--nodes 1"));
+    assert_eq!(insert(&first, 1).await, 1);
+    let old_file = fs::read_to_string(path("config.json")).unwrap();
+    succeeds(&dir, "replace --id 0");
+    assert_eq!(insert(&up(&dir), 2).await, 2);
+    succeeds(&dir, "down");
+    fs::copy(path("node-1.witnessed"), path("node-0.witnessed")).unwrap();
+    fs::write(path("config.json"), &old_file).unwrap();
+    let mut node = crate::command(&first[0]).spawn().unwrap();
+    // It answers only after it has made up its mind.
+    let url = format!("{}/v1/status", first[0]["http"].as_str().unwrap());
+    while reqwest::get(&url).await.is_err() {
+        assert_eq!(node.try_wait().unwrap(), None);
+        tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+    }
+    node.kill().and_then(|()| node.wait()).unwrap();
+    assert_eq!(fs::read_to_string(path("config.json")).unwrap(), old_file);
+}
+
 #[tokio::test]
 async fn edited_addresses_outlast_restarts_and_serve_a_backup() {
     let dir = Dir::new();
