@@ -242,11 +242,21 @@ async fn redo_replacements(log_node: Arc<LogNode>) {
             // One that is being replaced may have lost its vote since this node read the configuration, and been stopped.
             let is_leaving = |new| !voters.contains(&new) && successors(cluster, new).next().is_some();
             let is_unfit = |new| is_joining(new) || is_leaving(new);
-            let new = fitting.min_by_key(|&new| (is_unfit(new), log_nodes().any(|listed| listed == new)))?;
-            Some((old, log_node.plan.entry(new)?))
+            let mut best = Vec::from_iter(fitting);
+            if !best.iter().all(|&new| is_unfit(new)) {
+                best.retain(|&new| !is_unfit(new));
+            }
+            best.sort_by_key(|&new| log_nodes().any(|listed| listed == new));
+            Some((old, best))
         });
-        if let Ok(Some((old, new))) = due {
-            let _tried_again_anyway = change(log_node.clone(), Admin::ReplaceLogNode { old, new }).await;
+        let Ok(Some((old, best))) = due else { continue };
+        for new in best.into_iter().filter_map(|new| log_node.plan.entry(new)) {
+            // One that has yet to get a vote and is gone would hold up the others.
+            let is_voter = log_node.status.borrow().voters.contains(&new.id);
+            if is_voter || log_node.host.call(new.id, &WhoLeads, REDO_PAUSE).await.is_ok() {
+                let _tried_again_anyway = change(log_node.clone(), Admin::ReplaceLogNode { old, new }).await;
+                break;
+            }
         }
     }
 }

@@ -24,23 +24,25 @@ pub(crate) async fn open(node: &Node) -> io::Result<Arc<LocalCopy>> {
     let (last, own_id) = (copy.reached(), node.host.id());
     // One that has left is listed as lost unasked, and nobody heeds its log.
     let is_given_up = generation.lost.contains(&own_id) && !node.settings.listing.left.contains(&own_id);
-    // The configuration names this node long after it has returned. Damage may hide all entries since then, but its term tells.
-    let is_kept = match copy.damage() {
-        Some(_) => copy.found_term() >= Some(first_term(generation)),
-        None => last == ORIGIN,
-    };
-    if !is_given_up || is_kept || last.leader_id >= first_term(generation) {
+    if !is_given_up || last.leader_id >= first_term(generation) || (last == ORIGIN && copy.damage().is_none()) {
         return Ok(copy);
     }
-    if copy.unread() != Unread::Nothing && copy.found_term().is_none() {
+    // The configuration names this node long after it has returned.
+    if may_hide(&copy, generation) {
         let why = "the log cannot be read, so it may be newer than the one that the forced recovery gave up";
-        return Err(copy.spoil(io::Error::other(why)));
+        return if copy.found_term().is_some() { Ok(copy) } else { Err(copy.spoil(io::Error::other(why))) };
     }
     tracing::warn!(generation.number, "a forced recovery has given this node's log up, so it starts with none");
     let removed = copy.destroy().await;
     copy.close().await;
     removed?;
     open().await
+}
+
+/// Whether damage may hide that this log has gone on in `generation`. Its term tells, if that can be read.
+fn may_hide(copy: &LocalCopy, generation: &Generation) -> bool {
+    copy.damage().is_some()
+        && copy.found_term().map_or(copy.unread() != Unread::Nothing, |term| term >= first_term(generation))
 }
 
 /// Ends this life without its log, if that has missed the beginning of a generation and may be cut in what was lost.
@@ -81,7 +83,7 @@ fn remnants(generation: &Generation, reports: &BTreeMap<NodeId, Report>) -> Vec<
     let is_since = |report: &Report| report.held_before_damage.is_some_and(|it| it.leader_id >= first_term(generation));
     let is_kept = reports.values().any(|report| report.has_beginning || is_since(report));
     // What cannot be read may yet be sound.
-    let named = reports.iter().filter(|(_, report)| report.history != History::Unnamed && !report.is_end_unread);
+    let named = reports.iter().filter(|(_, report)| report.history != History::Unnamed && !report.is_any_unread);
     named.map(|(&node, _)| node).filter(|_| !is_kept).collect()
 }
 
@@ -115,12 +117,12 @@ fn excused<'a>(generation: &'a Generation, reports: &BTreeMap<NodeId, Report>) -
 
 /// The nodes whose logs were once the longest and may yet be mended, while a forced generation could begin without their ends.
 ///
-/// If there is no log to go on from, so may any whose end cannot be read. A new history would be written over it.
+/// If there is no log to go on from, so may any that cannot all be read. A new history would be written over it.
 fn menders(generation: &Generation, reports: &BTreeMap<NodeId, Report>) -> Vec<NodeId> {
     let longest = reports.values().map(|report| report.holds.entry).max();
     let has_beginning = reports.values().any(|report| report.has_beginning);
     let menders = reports.iter().filter(|(_, report)| {
-        (report.is_mending && report.held_before_damage > longest) || (report.is_end_unread && !has_beginning)
+        (report.is_mending && report.held_before_damage > longest) || (report.is_any_unread && !has_beginning)
     });
     menders.map(|(&node, _)| node).filter(|_| !generation.is_first() && !is_begun(generation, reports)).collect()
 }
@@ -173,7 +175,8 @@ pub(crate) async fn replace_voters_that_left(
     let silent = Vec::from_iter(listing.present.iter().filter(|it| !reports.contains_key(it)));
     let is_heard =
         2 * silent.len() < listing.present.len() && silent.iter().all(|it| excused(generation, reports).contains(it));
-    let is_unbegun = !generation.is_first() && own.holds.entry.leader_id < first_term(generation);
+    let is_unbegun =
+        !generation.is_first() && own.holds.entry.leader_id < first_term(generation) && !may_hide(copy, generation);
     let is_stuck = own.voters.iter().chain([&own.members]).any(is_gone) || needs_a_vote(own, reports);
     if !(is_unbegun && is_heard && is_stuck && menders(generation, reports).is_empty()) {
         return Ok(());

@@ -44,13 +44,24 @@ pub(crate) fn report(node: &Node, copy: &LocalCopy) -> Report {
     let leads = vote.committed && vote.leader_id.node_id == own_id.0;
     let can_lead = leads || copy.outline(|outline| outline.can_lead(own_id));
     let holds = Floor { term: vote.leader_id, entry };
-    let (held_before_damage, is_end_unread) =
-        (copy.damage().map(|damage| damage.reached), copy.unread() == Unread::End);
+    let held_before_damage = copy.damage().map(|damage| damage.reached);
+    let (is_end_unread, is_any_unread) = (copy.unread() == Unread::End, copy.unread() != Unread::Nothing);
     let sets = copy.outline(|outline| outline.members().get_joint_config().clone());
     let voters = sets.into_iter().map(|set| set.into_iter().map(NodeId).collect()).collect();
     let is_mending = held_before_damage.is_some() && !*node.is_beyond_mending.lock();
     let (has_beginning, history) = (copy.outline(|outline| outline.has_beginning()), copy.history());
-    Report { holds, held_before_damage, is_end_unread, is_mending, members, can_lead, voters, has_beginning, history }
+    Report {
+        holds,
+        held_before_damage,
+        is_end_unread,
+        is_any_unread,
+        is_mending,
+        members,
+        can_lead,
+        voters,
+        has_beginning,
+        history,
+    }
 }
 
 /// One life's recovery.

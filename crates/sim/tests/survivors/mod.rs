@@ -189,20 +189,41 @@ fn a_voter_with_an_older_log_gives_way_to_a_node_that_has_no_vote_yet() {
     sim.await_health();
 }
 
-#[test]
-fn a_replacement_that_the_log_has_missed_does_not_take_the_new_node_of_the_next() {
+/// Replaces node 2 by 3, and lists node 4 to replace `old`, as a command does that is then interrupted. Returns a log from before.
+fn replace_and_list_the_next(old: u32) -> (Simulation, DiskCopy) {
     let (mut sim, _) = start(Cluster::of_size(3));
     let old_log = log_of(&mut sim, NodeId(0));
     replace(&mut sim, 2);
-    // The command has started the new node, and is interrupted before it has asked for anything.
     let mut cluster = sim.machines.plan.cluster().clone();
     cluster.nodes.push(NodeConfig { id: NodeId(4), address: "node4:7300".into(), ..cluster.nodes[3].clone() });
     sim.machines.plan = Arc::new(Plan::new(&cluster).unwrap());
-    mark_replacing(&mut sim, 1);
+    mark_replacing(&mut sim, old);
+    (sim, old_log)
+}
+
+#[test]
+fn a_replacement_that_the_log_has_missed_does_not_take_the_new_node_of_the_next() {
+    let (mut sim, old_log) = replace_and_list_the_next(1);
     recover_from(&mut sim, NodeId(0), old_log);
     sim.run_for(MINUTE);
     // The other two are a majority only if node 3 has its vote again.
     [1, 4].into_iter().for_each(|node| sim.machines.destroy(NodeId(node)));
+    carry_on(&mut sim, &[]);
+}
+
+#[test]
+fn nor_does_it_wait_for_one_that_was_to_replace_its_own_and_never_starts() {
+    let (mut sim, old_log) = replace_and_list_the_next(3);
+    sim.machines.destroy(NodeId(4));
+    sim.machines.world.cut_power(NodeId(0));
+    let mut files = sim.machines.world.disk(NodeId(0)).copy();
+    files.0.retain(|name, _| !name.starts_with("log-"));
+    files.0.extend(old_log.0);
+    sim.machines.world.disk(NodeId(0)).restore(&files);
+    sim.machines.force_recovery(&[1, 3, 4].map(NodeId));
+    sim.machines.start_all();
+    sim.run_for(MINUTE);
+    sim.machines.destroy(NodeId(1));
     carry_on(&mut sim, &[]);
 }
 
@@ -431,6 +452,46 @@ fn so_is_that_of_a_node_that_was_once_named_as_lost() {
         sim.machines.mend();
         assert_eq!(publish(&mut sim, edges(100..105)).edges, 25, "{unreadable} for {seconds} s");
     }
+}
+
+/// Its cut is from before the recovery, and names voters that have since been replaced.
+#[test]
+fn and_one_whose_cut_names_the_nodes_that_were_lost() {
+    let (mut sim, _) = start(Cluster { checkpoint_every_bytes: Some(64), ..Cluster::of_size(3) });
+    sim.run_for(MINUTE);
+    let old_cut = log_of(&mut sim, NodeId(2)).0["log-cut"].clone();
+    sim.machines.force_recovery(&[0, 1].map(NodeId));
+    sim.machines.start_all();
+    sim.await_health();
+    sim.change_producer();
+    [0, 1].into_iter().for_each(|node| replace(&mut sim, node));
+    for node in sim.machines.nodes() {
+        sim.machines.world.cut_power(node);
+        sim.machines.world.disk(node).fail_reads(|name, _| name.starts_with("log-entries-"));
+        // Whether the cut moves meanwhile is luck.
+        let mut files = sim.machines.world.disk(node).copy();
+        files.0.insert("log-cut".into(), old_cut.clone());
+        sim.machines.world.disk(node).restore(&files);
+    }
+    let before = log_of(&mut sim, NodeId(2));
+    sim.machines.start_all();
+    sim.run_for(MINUTE);
+    assert!(log_of(&mut sim, NodeId(2)).0 == before.0, "the log is written over");
+}
+
+#[test]
+fn and_one_whose_first_file_is_unreadable_for_a_while_during_a_recovery() {
+    let mut sim = Simulation::start(&Cluster::of_size(1), 1);
+    publish(&mut sim, edges(0..10));
+    sim.machines.world.cut_power(NodeId(0));
+    sim.machines.start_all();
+    sim.await_health();
+    sim.machines.world.cut_power(NodeId(0));
+    sim.machines.world.disk(NodeId(0)).fail_reads(|name, _| name.starts_with("log-entries-00000000-"));
+    sim.machines.force_recovery(&[]);
+    sim.run_for(MINUTE);
+    sim.machines.mend();
+    carry_on(&mut sim, &[]);
 }
 
 /// Expected to fail: see the README's known issues.
