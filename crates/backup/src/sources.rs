@@ -5,7 +5,7 @@
 
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
-use roundhouse_client::{Body, Client};
+use roundhouse_client::{Body, Client, Error};
 use roundhouse_model::{Batch, MeasureId};
 use roundhouse_protocol::{ListSources, Positions, PositionsAt};
 
@@ -52,8 +52,14 @@ pub(crate) async fn restore(archive: &Archive, contents: &Contents, client: &Cli
         let part = archive.read(Series::Sources(graph), number).await?;
         let (name, position): (String, String) =
             serde_json::from_slice(part.as_ref()).with_context(|| format!("a source of {graph} is damaged"))?;
-        let version = client.source(graph, &name).await?.map_or(0, |found| found.version);
-        let saved = client.advance_source(graph, &name, version, &position, Body::new(&[])).await;
+        let save = |version| client.advance_source(graph, &name, version, &position, Body::new(&[]));
+        // It is asked for only if need be, as no URL's path can hold the names `.` and `..`.
+        let saved = match save(0).await {
+            Err(Error::Refused { status: 409, .. }) => {
+                save(client.source(graph, &name).await?.map_or(0, |found| found.version)).await
+            }
+            saved => saved,
+        };
         saved.with_context(|| format!("cannot restore the source {name} of {graph}"))?;
     }
     Ok(())

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use roundhouse_backup::Archive;
-use roundhouse_client::{At, Batch, Claim, Client, Definition, Error, Graph, Op, Update};
+use roundhouse_client::{At, Batch, Body, Claim, Client, Definition, Error, Graph, Op, Update};
 use roundhouse_model::mix;
 use serde_json::Value;
 
@@ -198,4 +198,21 @@ async fn claims_come_back_even_where_a_lowered_capacity_has_no_room_for_them() {
             assert_eq!(contents(&restored, At::Latest).await, expected);
         }
     }
+}
+
+#[tokio::test]
+async fn sources_whose_names_are_dots_are_restored_and_so_are_those_after_them() {
+    let (source, target, folder) = (Dir::new(), Dir::new(), tempfile::tempdir().unwrap());
+    let (writer, place) = (client(&source.up("--nodes 1")), folder.path().join("backup"));
+    for name in [".", "..", "plain"] {
+        let receipt = writer.advance_source(Graph::Compat, name, 0, "far", Body::new(&[Update::insert(1, 1)])).await;
+        writer.matching(At::showing(receipt.unwrap())).await.unwrap();
+    }
+    succeeded(source.run(&format!("backup {}", place.display())));
+    let reader = client(&target.up("--nodes 1"));
+    succeeded(target.run(&format!("restore {}", place.display())));
+    succeeded(target.run(&format!("restore {} --again", place.display())));
+    assert_eq!(reader.source(Graph::Compat, "plain").await.unwrap().unwrap().position, "far");
+    let anew = reader.advance_source(Graph::Compat, ".", 0, "near", Body::new(&[])).await;
+    assert!(matches!(anew, Err(Error::Refused { status: 409, .. })), "{anew:?}");
 }
