@@ -324,7 +324,8 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [second-recovery-old-disk](bug-second-recovery-old-disk.md) | After a second forced recovery, one old disk aborted both sound nodes |
 | [second-recovery-shows-other-pairs](bug-second-recovery-shows-other-pairs.md) | After two forced recoveries, one batch had two results |
 | [two-empty-disks-start-a-second-log](bug-two-empty-disks-start-a-second-log.md) | A cluster that had grown from one node began again, empty, when two of its three disks were lost |
-| [uncommitted-entry-hides-a-checkpoint](bug-uncommitted-entry-hides-a-checkpoint.md) | A forced recovery could miss a graph's checkpoint if the log ended in entries that were never committed. **Fixed in part** |
+| [two-recoveries-share-a-number](bug-two-recoveries-share-a-number.md) | A second forced recovery lost a graph that had been filled since the first |
+| [uncommitted-entry-hides-a-checkpoint](bug-uncommitted-entry-hides-a-checkpoint.md) | A forced recovery could miss a graph's checkpoint if the log ended in entries that were never committed |
 | [uncommitted-move-adopts-another-graph](bug-uncommitted-move-adopts-another-graph.md) | After a forced recovery, a graph could get another graph's edges, or none |
 | [unreadable-log-is-written-over](bug-unreadable-log-is-written-over.md) | A log that could not be read for half a minute was written over, once a recovery had ever been forced. **Fixed in part** |
 

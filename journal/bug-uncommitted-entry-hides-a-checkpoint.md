@@ -15,8 +15,7 @@ after the log's open batch, and no graph of its name had a higher id.
 - A relay is fed, from each entry, only the requests of the number that its graph had then.
 - A graph that the log has never had comes back with any checkpoint after the last result, and in place of a namesake that has no result.
 
-**Still open.** A layout that has a checkpoint in this log keeps its number, since its files are named by that. Another graph can have the same only by an earlier recovery which gave
-this log up, and then stays away. To have both, every worker would have to rename one's files. That has not been tried. `nor_one_whose_number_has_a_checkpoint_in_this_log` is expected to fail.
+A layout that has a checkpoint in this log keeps its number, since its files are named by that. [No other graph can have the same](bug-two-recoveries-share-a-number.md).
 
 **Cost.** One more kind of entry.
 

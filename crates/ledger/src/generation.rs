@@ -34,6 +34,17 @@ impl Ledger {
         self.newest(measure) > self.board().measures[&measure].graph.created
     }
 
+    /// Whether the entry that gave a layout the number `measure` has surely been committed, as the close of `proved` has.
+    fn is_number_proved(&self, measure: MeasureId, proved: Batch) -> bool {
+        let (part, oldest) = (&self.board().measures[&measure], self.track(measure).in_flight.front());
+        let has_proved_job = self.has_reported(measure) || oldest.is_some_and(|it| it.job.batch <= proved);
+        !part.graph.needs_note()
+            || part.has_checkpoint()
+            || (part.graph.former_ids.is_empty() && part.graph.created < proved)
+            // A layout that is importing has taken those over from another.
+            || (has_proved_job && !self.is_importing(measure))
+    }
+
     /// The last batch whose close has surely been committed.
     pub(crate) fn last_proved(&self) -> Batch {
         self.measures().filter(|&id| self.has_reported(id)).map(|id| self.newest(id)).max().unwrap_or_default()
@@ -55,7 +66,6 @@ impl Ledger {
             }
         };
         self.lost_batches.push(proved.next()..Batch(0).in_generation(generation));
-        self.survived = None;
         renumber(&mut self.open_batch);
         self.tickets.begin(generation);
         // A position is also the version of a source, which a client may have kept from the lost history.
@@ -92,6 +102,15 @@ impl Ledger {
         // That goes for a move at this log's end too, as the lost history may have given its number to another.
         let unproved = board.handovers.iter().filter(|handover| board.runs_old_cells(**handover));
         unproved.for_each(|handover| self.reimport(handover.to));
+        // Any other number that nothing proves may be another graph's in the lost log, which a later recovery can keep.
+        for measure in self.graphs().filter(|&id| id < first_layout(generation)) {
+            if !self.is_number_proved(measure, proved) {
+                self.vacate(measure, self.board().next_measure);
+            }
+        }
+        self.survived = None;
+        // All nodes have started anew and run no cell yet, so none has room to give back.
+        self.seats.members.values_mut().for_each(|member| member.dropped.clear());
         // Plain reads wait for a result of this generation. The leader sees to that, unless batches are manual. Then only a
         // client may say where its updates' batch ends, but an empty one is nobody's.
         self.is_job_owed |= self.is_manual && self.tracks.values().all(|track| !track.has_updates);

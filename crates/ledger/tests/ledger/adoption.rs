@@ -11,7 +11,8 @@ use roundhouse_rounds::Need;
 
 use crate::bench::{Bench, delete, insert, report};
 use crate::crew::Crew;
-use crate::handover::{NEW, bench, regrid};
+use crate::handover::{NEW, bench, regrid, regrid_from};
+use crate::tail::create;
 
 pub const LOST_BATCH: Batch = Batch(5);
 
@@ -69,8 +70,12 @@ fn ending_in_a_move() -> Bench {
 }
 
 pub fn remains_of(measure: MeasureId, part: MeasureBoard) -> Remains {
+    remains_at(measure, part, LOST_BATCH)
+}
+
+fn remains_at(measure: MeasureId, part: MeasureBoard, batch: Batch) -> Remains {
     let cells = (0..).map(CellId).take(part.keepers.len());
-    let checkpoints = Vec::from_iter(cells.map(|cell| Holding { measure, cell, batch: LOST_BATCH }));
+    let checkpoints = Vec::from_iter(cells.map(|cell| Holding { measure, cell, batch }));
     let (mut remains, noted) = (Remains::default(), part.graph.needs_note().then_some(NotedLayout { measure, part }));
     remains.add(Inventory { checkpoints, layouts: Some(Vec::from_iter(noted)), ..Inventory::default() });
     remains
@@ -140,17 +145,63 @@ fn nor_a_new_graph_that_was_given_its_number() {
     assert_eq!(bench.ledger.lost_graphs(&remains_of(NEW, others)).len(), 1, "it does not come back");
 }
 
-/// Expected to fail: see the README's known issues.
+/// The first recovery keeps a log whose `end` gives a number to the graph "other". The second keeps the log that the first has
+/// given up, in which the matching has that number and a checkpoint.
+fn recover_twice(end: impl Fn(&mut Bench)) {
+    let (mut kept, mut given_up) = (checkpointed(false), ending_in_a_move());
+    end(&mut kept);
+    let number = kept.ledger.find("other").unwrap();
+    (NEW.0..number.0).for_each(|refused| drop(given_up.commit(Command::Reimport(MeasureId(refused)))));
+    given_up.commit(Command::Adopt(number, LOST_BATCH, None));
+    assert!(given_up.ledger.board().measures[&number].has_checkpoint());
+
+    kept.commit(Command::Begin(1));
+    let other = kept.ledger.find("other").unwrap();
+    let remains = remains_at(other, kept.ledger.board().measures[&other].clone(), kept.ledger.open_batch());
+    assert_eq!(given_up.ledger.lost_graphs(&remains).len(), 1, "it does not come back");
+}
+
 #[test]
-#[should_panic = "it does not come back"]
 fn nor_one_whose_number_has_a_checkpoint_in_this_log() {
-    let mut bench = ending_in_a_move();
-    let mut others = bench.ledger.board().measures[&NEW].clone();
-    bench.commit(Command::Adopt(NEW, LOST_BATCH, None));
-    assert!(bench.ledger.board().measures[&NEW].has_checkpoint());
-    Arc::make_mut(&mut others.graph).name = "other".into();
-    assert_eq!(bench.ledger.lost_graphs(&remains_of(NEW.next(), others.clone())).len(), 1);
-    assert_eq!(bench.ledger.lost_graphs(&remains_of(NEW, others)).len(), 1, "it does not come back");
+    recover_twice(|bench| _ = create(bench, "other"));
+}
+
+#[test]
+fn also_if_it_got_that_number_by_a_move_while_it_was_empty() {
+    recover_twice(|bench| {
+        let from = create(bench, "other");
+        assert_eq!(regrid_from(bench, from, 0), Answer::Noted);
+    });
+}
+
+#[test]
+fn or_by_a_second_import_of_a_stable_export() {
+    recover_twice(|bench| {
+        let from = create(bench, "other");
+        let batch = bench.save(delete(from)).unwrap().batch;
+        assert_eq!(regrid_from(bench, from, MIB), Answer::Noted);
+        bench.commit(Command::Publish(report(from, batch, MIB)));
+        bench.commit(Command::SaveExport(from, Vec::new()));
+        bench.commit(Command::Stabilize(from, bench.ledger.open_batch()));
+        assert!(bench.ledger.board().measures[&from].runners.is_empty());
+        bench.commit(Command::Reimport(from.next()));
+    });
+}
+
+/// A new number has the workers drop the files of the old one, which a second recovery from a longer log may need.
+#[test]
+fn a_layout_keeps_a_number_that_the_result_of_another_graph_proves() {
+    for has_moved in [false, true] {
+        let mut bench = checkpointed(false);
+        let first = create(&mut bench, "other");
+        has_moved.then(|| regrid_from(&mut bench, first, 0));
+        let number = bench.ledger.find("other").unwrap();
+        let (batch, joining) = (bench.ledger.open_batch(), [MATCHING].into_iter().chain(has_moved.then_some(number)));
+        bench.commit(Command::Close(Closing { joining: joining.collect(), ..Closing::default() }));
+        bench.commit(Command::Publish(report(MATCHING, batch, MIB)));
+        bench.commit(Command::Begin(1));
+        assert_eq!((bench.ledger.find("other"), number != first), (Some(number), has_moved));
+    }
 }
 
 /// The matching adopts a checkpoint that takes most of the room, and `measure` is sent as much before any result says so.

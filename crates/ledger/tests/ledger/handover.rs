@@ -22,11 +22,15 @@ pub fn bench(cell_bytes: u64, manual_batches: bool) -> Bench {
 
 /// Moves the matching to one cell on node 0, which needs `cell_bytes` for the first update and a MiB for each other.
 pub fn regrid(bench: &mut Bench, cell_bytes: u64) -> Answer {
+    regrid_from(bench, MATCHING, cell_bytes)
+}
+
+pub fn regrid_from(bench: &mut Bench, from: MeasureId, cell_bytes: u64) -> Answer {
     let (layout, policy) = bench.plan.shape(true, Grid::new(1, 1));
     let tasks = [(0, Task::Run), (0, Task::Relay), (1, Task::Keep), (2, Task::Keep)];
     let placement = tasks.map(|(node, task)| (NodeId(node), task, 0)).into();
     let need = Need { cell_bytes, ..Need::default() };
-    let regrid = Regrid { from: MATCHING, layout, policy, placement, need, saved_updates: 1, update_bytes: MIB };
+    let regrid = Regrid { from, layout, policy, placement, need, saved_updates: 1, update_bytes: MIB };
     bench.commit(Command::Regrid(Box::new(regrid)))
 }
 

@@ -37,7 +37,7 @@ fn feed(bench: &Bench, measure: MeasureId, all: &[Saved]) -> (Vec<Saved>, Vec<Ba
     (fed, jobs)
 }
 
-fn create(bench: &mut Bench, name: &str) -> MeasureId {
+pub fn create(bench: &mut Bench, name: &str) -> MeasureId {
     let ((layout, policy), definition) =
         (bench.plan.shape(true, Grid::new(1, 1)), bench.plan.first_graph(MATCHING).definition);
     let new =

@@ -214,6 +214,33 @@ fn a_graph_comes_back_although_the_log_has_given_its_number_to_another() {
     sim.await_health();
 }
 
+/// The first recovery keeps the log with that creation, and finds no file of the other graph. The second keeps the other's log,
+/// or the same again.
+#[test]
+fn also_if_it_was_filled_between_two_recoveries() {
+    for is_same_log in [false, true] {
+        let (mut sim, definition) = (start(Cluster::of_size(3)), r#"{"measure": "matching"}"#);
+        let early = Vec::from_iter(sim.machines.nodes().into_iter().map(|id| (id, sim.machines.world.disk(id).copy())));
+        let put_back = |sim: &mut Simulation| {
+            let log = log_of(sim, KEPT);
+            early.iter().for_each(|&(node, _)| sim.machines.world.cut_power(node));
+            early.iter().for_each(|(node, disk)| sim.machines.world.disk(*node).restore(disk));
+            log
+        };
+        insist(&mut sim, Method::PUT, "graphs/late", definition);
+        sim.run_for(SECOND);
+        let short_log = put_back(&mut sim);
+        sim.machines.start_all();
+        insist(&mut sim, Method::PUT, "graphs/new", definition);
+        load(&mut sim, "new", 0);
+        let long_log = put_back(&mut sim);
+        recover_from(&mut sim, KEPT, short_log.clone());
+        assert_eq!(load(&mut sim, "late", 0), 100);
+        recover_from(&mut sim, KEPT, if is_same_log { short_log } else { long_log });
+        assert_eq!(load(&mut sim, "late", 100), 200);
+    }
+}
+
 /// Has the leader take in the `requests` while it is cut off. Returns it, and its log, whose end the others then overwrite.
 fn log_with_uncommitted(sim: &mut Simulation, requests: &[(Method, &str, &str)]) -> (NodeId, DiskCopy) {
     let deposed = sim.await_health().leader.unwrap();
