@@ -319,7 +319,8 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [recovery-prefers-a-damaged-checkpoint](bug-recovery-prefers-a-damaged-checkpoint.md) | A forced recovery took a damaged checkpoint although an intact one was there |
 | [recovery-waits-for-an-unreadable-note](bug-recovery-waits-for-an-unreadable-note.md) | A forced recovery waited for ever for a node that was running |
 | [redone-replacement-takes-the-wrong-node](bug-redone-replacement-takes-the-wrong-node.md) | After a forced recovery, a log node stayed "catching up" for ever, and `replace` never ended |
-| [replayed-request-loses-its-position](bug-replayed-request-loses-its-position.md) | After a forced recovery, a source went back before a request that the log then replayed. **Fixed in part** |
+| [replayed-request-loses-its-position](bug-replayed-request-loses-its-position.md) | After a forced recovery, a source went back before a request that the log then replayed |
+| [request-replayed-on-a-checkpoint-that-has-it](bug-request-replayed-on-a-checkpoint-that-has-it.md) | A forced recovery replayed a request on a checkpoint that already had it |
 | [retired-nodes-found-a-second-log](bug-retired-nodes-found-a-second-log.md) | Two replaced log nodes that booted again founded a second log with a wiped one |
 | [second-recovery-old-disk](bug-second-recovery-old-disk.md) | After a second forced recovery, one old disk aborted both sound nodes |
 | [second-recovery-shows-other-pairs](bug-second-recovery-shows-other-pairs.md) | After two forced recoveries, one batch had two results |

@@ -8,12 +8,9 @@ If the checkpoint was further on than the replayed request, old records overwrot
 
 **Fix.** A source whose latest request is replayed keeps that request's position. Its earlier ones were all committed, as only a receipt tells the next version, so the position is never ahead of the graph.
 
-**Still open.** The close and the request may be a deposed leader's, while the next leader took that request again, and maybe more, before it closed the same batch. The request is then replayed on a
-checkpoint that has it, and the connector sends the rest again, in order. So the edges end up right, but records are applied twice.
-The one way out is to drop the log's end when its positions differ from the checkpoint's. That was worked through and not built, as they also differ or are unknown in logs whose end
-was acknowledged: a source may move without updates before a move of its graph, and an uncommitted close replaces the positions that were kept for the one before. It would lose saved updates there.
+The checkpoint itself may have that request, which is [another bug](bug-request-replayed-on-a-checkpoint-that-has-it.md).
 
 **Cost.** None.
 
-**Test.** `a_request_that_is_replayed_after_an_adopted_checkpoint_keeps_its_position` in `ledger/tests/ledger/sources.rs`. `a_request_that_the_adopted_checkpoint_has_is_not_replayed` is expected to fail.
+**Test.** `a_request_that_is_replayed_after_an_adopted_checkpoint_keeps_its_position` in `ledger/tests/ledger/sources.rs`.
 `a_position_that_was_never_committed_…` had a request follow one that was never committed, which no client can send. It now leaves that out.

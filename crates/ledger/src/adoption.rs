@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use roundhouse_model::{Batch, CellId, MeasureId, NodeId};
 use roundhouse_plan::Policy;
-use roundhouse_protocol::{Checkpoint, GraphEntry, Holding, Inventory, MeasureBoard, Positions};
+use roundhouse_protocol::{Checkpoint, GraphEntry, Holding, Inventory, MeasureBoard, Positions, Provenance};
 
 use crate::needs::Depth;
 use crate::{Command, Duty, Ledger, Task};
@@ -34,7 +34,7 @@ pub struct Remains {
     files: BTreeMap<Holding, Grade>,
     layouts: BTreeMap<MeasureId, MeasureBoard>,
     exports: BTreeSet<(MeasureId, Batch)>,
-    positions: BTreeMap<(MeasureId, Batch), Positions>,
+    provenances: BTreeMap<(MeasureId, Batch), Provenance>,
 }
 
 impl Remains {
@@ -51,9 +51,9 @@ impl Remains {
     fn add_as(
         &mut self,
         if_intact: Grade,
-        Inventory { checkpoints, exports, layouts, positions, damaged, .. }: Inventory,
+        Inventory { checkpoints, exports, layouts, provenances, damaged, .. }: Inventory,
     ) {
-        self.positions.extend(positions.into_iter().map(|(it, positions)| ((it.measure, it.batch), positions)));
+        self.provenances.extend(provenances.into_iter().map(|(it, provenance)| ((it.measure, it.batch), provenance)));
         for file in checkpoints {
             let grade = if damaged.contains(&file) { Grade::Damaged } else { if_intact };
             self.files.entry(file).and_modify(|best| *best = grade.max(*best)).or_insert(grade);
@@ -85,9 +85,9 @@ impl Remains {
         used.max().map_or(MeasureId(0), MeasureId::next)
     }
 
-    /// Where the sources stood at a checkpoint, if some node can read that in its file.
-    pub fn positions(&self, measure: MeasureId, batch: Batch) -> Option<Positions> {
-        self.positions.get(&(measure, batch)).cloned()
+    /// What a checkpoint says of its requests, if some node can read that in its file.
+    pub fn provenance(&self, measure: MeasureId, batch: Batch) -> Option<Provenance> {
+        self.provenances.get(&(measure, batch)).cloned()
     }
 
     /// That of a checkpoint's worst file, or none if one is missing.
@@ -151,10 +151,10 @@ impl Ledger {
             Some((batch, layout, part))
                 if self.is_present_layout(measure, layout, part) && self.may_adopt(measure, batch) =>
             {
-                Command::Adopt(measure, batch, remains.positions(layout, batch))
+                Command::Adopt(measure, batch, remains.provenance(layout, batch))
             }
             Some((batch, layout, part)) => {
-                Command::AdoptMoved(measure, layout, Box::new(part.clone()), batch, remains.positions(layout, batch))
+                Command::AdoptMoved(measure, layout, Box::new(part.clone()), batch, remains.provenance(layout, batch))
             }
         };
         plans.into_iter().map(command).collect()
@@ -252,7 +252,7 @@ impl Ledger {
     /// Makes the checkpoint at `batch` the stable one, in place of the jobs and updates that are in it.
     ///
     /// If the graph is moving, the move ends here.
-    pub(crate) fn adopt(&mut self, measure: MeasureId, batch: Batch, positions: Option<&Positions>) {
+    pub(crate) fn adopt(&mut self, measure: MeasureId, batch: Batch, provenance: Option<&Provenance>) {
         if !self.may_adopt(measure, batch) {
             return;
         }
@@ -260,10 +260,15 @@ impl Ledger {
         if let Some(handover) = self.board().handover_to(measure) {
             self.remove_track(handover.from);
         }
-        self.adopt_positions(measure, batch, positions);
+        // If this log's job has other requests, its close was never committed. Nor was anything after it, which the next leader
+        // may have taken again and put into the checkpoint.
+        let track = self.track(measure);
+        let is_contradicted = batch > track.results.newest()
+            && provenance.is_some_and(|saved| saved.fingerprint != track.fingerprint_at(batch));
+        let is_known = track.has_job(batch) && !is_contradicted;
+        self.adopt_positions(measure, batch, is_known, provenance.map(|saved| &saved.positions));
         let (open_batch, index, now_ms) = (self.open_batch, self.end.index, self.now_ms);
         let track = self.track_mut(measure);
-        let is_known = track.has_job(batch);
         // Otherwise it was made after all that this log has, or has rightly.
         let through = if is_known { batch } else { open_batch };
         if !is_known {
@@ -292,7 +297,7 @@ impl Ledger {
         to: MeasureId,
         noted: &MeasureBoard,
         batch: Batch,
-        positions: Option<&Positions>,
+        provenance: Option<&Provenance>,
     ) {
         let is_after_all_jobs = self.may_adopt_moved(from, to, batch);
         if !is_after_all_jobs && !self.may_replay_on(from, to, noted, batch) {
@@ -319,19 +324,19 @@ impl Ledger {
         let next_measure = self.board().next_measure;
         self.seats.add_graph(to, part, duties.into_iter());
         self.seats.skip_to(next_measure);
-        self.adopt(to, batch, positions);
+        self.adopt(to, batch, provenance);
         self.track_mut(to).needs.is_guess = true;
     }
 
     /// Takes the positions that are `saved` in the checkpoint at `batch`, unless this log leads up to just that.
     ///
     /// A position that is behind its graph repeats records, but one that is ahead loses them.
-    fn adopt_positions(&mut self, measure: MeasureId, batch: Batch, saved: Option<&Positions>) {
+    fn adopt_positions(&mut self, measure: MeasureId, batch: Batch, has_job: bool, saved: Option<&Positions>) {
         let (open_batch, none) = (self.open_batch, Positions::new());
         let saved = saved.unwrap_or(&none);
         // A close without a result may never have been committed, nor the requests before it.
-        let logged = self.checkpoint_positions(measure, batch).or_else(|| self.positions_at(measure, batch));
-        let has_job = self.track(measure).has_job(batch);
+        let ordered = self.checkpoint_positions(measure, batch).map(|it| it.positions);
+        let logged = ordered.or_else(|| self.positions_at(measure, batch));
         let is_alike = has_job && logged.as_ref() == Some(saved);
         if batch > self.newest(measure) && !is_alike {
             self.track_mut(measure).sources.adopt(saved, has_job.then_some(batch), open_batch);

@@ -2,7 +2,7 @@
 
 use roundhouse_model::{Batch, MeasureId};
 use roundhouse_protocol::{
-    AdminError, CreateError, Created, DropError, DropGraph, Finished, LogIndex, MeasureBoard, Positions, Receipt,
+    AdminError, CreateError, Created, DropError, DropGraph, Finished, LogIndex, MeasureBoard, Provenance, Receipt,
     Refusal, Request,
 };
 use roundhouse_rounds::Need;
@@ -51,10 +51,10 @@ pub enum Command {
     Begin(u16),
     /// Before that, has a graph go on from a checkpoint of the lost history, because its stable one is gone.
     ///
-    /// With it come the positions of its sources at that checkpoint. The leader commits no entry that lacks them.
-    Adopt(MeasureId, Batch, Option<Positions>),
+    /// With it comes what that checkpoint says of its requests. The leader commits no entry that lacks this.
+    Adopt(MeasureId, Batch, Option<Provenance>),
     /// The same for a checkpoint of the second layout, to which the lost history has moved the graph from the first.
-    AdoptMoved(MeasureId, MeasureId, Box<MeasureBoard>, Batch, Option<Positions>),
+    AdoptMoved(MeasureId, MeasureId, Box<MeasureBoard>, Batch, Option<Provenance>),
     /// Or has it take no updates until it has published again, because no checkpoint of it has been found.
     Strand(MeasureId),
     /// Has others leave room for a request that keeps being refused, unless one has waited longer.

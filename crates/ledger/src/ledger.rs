@@ -191,9 +191,9 @@ impl Ledger {
             Command::Checkpoint(measure) => self.checkpoint_late(*measure),
             Command::Place(moves) => moves.iter().for_each(|&step| self.make_move(step)),
             Command::Limit(limits) => self.limits = *limits,
-            Command::Adopt(measure, batch, positions) => self.adopt(*measure, *batch, positions.as_ref()),
-            Command::AdoptMoved(from, to, noted, batch, positions) => {
-                self.adopt_moved(*from, *to, noted, *batch, positions.as_ref())
+            Command::Adopt(measure, batch, provenance) => self.adopt(*measure, *batch, provenance.as_ref()),
+            Command::AdoptMoved(from, to, noted, batch, provenance) => {
+                self.adopt_moved(*from, *to, noted, *batch, provenance.as_ref())
             }
             Command::Revive(revival) => self.revive(revival),
             Command::Vacate(measure, to) => self.vacate(*measure, *to),

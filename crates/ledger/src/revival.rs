@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use roundhouse_model::{Batch, MeasureId};
 use roundhouse_plan::Policy;
-use roundhouse_protocol::{Checkpoint, GraphEntry, LogIndex, MeasureBoard, NotedLayout, Positions};
+use roundhouse_protocol::{Checkpoint, GraphEntry, LogIndex, MeasureBoard, NotedLayout, Provenance};
 use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
@@ -21,8 +21,8 @@ pub struct Revival {
     pub noted: NotedLayout,
     /// The batch of that.
     pub batch: Batch,
-    /// Where its sources stood then. The leader commits no entry that lacks this.
-    pub positions: Option<Positions>,
+    /// What it says of its requests. The leader commits no entry that lacks this.
+    pub provenance: Option<Provenance>,
     /// How a graph of its kind is run, on any grid.
     pub policy: Policy,
     /// Its measure's outcome for the empty graph.
@@ -101,7 +101,7 @@ impl Ledger {
 
     /// Adds a graph to the catalogue in the entry that has just been counted, and has it adopt its checkpoint.
     pub(crate) fn revive(&mut self, revival: &Revival) {
-        let Revival { noted: NotedLayout { measure, part }, batch, positions, policy, empty } = revival;
+        let Revival { noted: NotedLayout { measure, part }, batch, provenance, policy, empty } = revival;
         if !self.is_free_for_name(*measure, &part.graph) || !self.may_revive(&part.graph, *batch) {
             return;
         }
@@ -118,6 +118,6 @@ impl Ledger {
         let unplaced = MeasureBoard::unplaced(graph, Checkpoint { batch: created, closed_at: LogIndex(index) });
         self.seats.add_graph(*measure, unplaced, duties.into_iter());
         self.seats.skip_to(next_measure);
-        self.adopt(*measure, *batch, positions.as_ref());
+        self.adopt(*measure, *batch, provenance.as_ref());
     }
 }

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use roundhouse_model::{Batch, MeasureId};
-use roundhouse_protocol::{Positions, Receipt, SourceState, SourceStep};
+use roundhouse_protocol::{Positions, Provenance, Receipt, SourceState, SourceStep};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{DELETED_SOURCES_BYTES_MAX, SOURCES_MAX};
@@ -19,6 +19,8 @@ pub(crate) struct Sources {
     noted: Option<(Batch, Positions)>,
     /// The same for the latest checkpoint. Its first cell writes them into its file, for a recovery from a log that ends before it.
     checkpointed: Option<(Batch, Positions)>,
+    /// The fingerprint that goes with those.
+    checkpointed_fingerprint: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -89,7 +91,7 @@ impl Sources {
 
     /// What a layout keeps of them when its graph moves on.
     pub fn only_checkpointed(&self) -> Self {
-        Self { checkpointed: self.checkpointed.clone(), ..Self::default() }
+        Self { latest: BTreeMap::new(), noted: None, checkpointed: self.checkpointed.clone(), ..*self }
     }
 
     pub fn positions(&self) -> Positions {
@@ -118,9 +120,10 @@ impl Ledger {
     }
 
     /// The positions that belong in the checkpoint of the layout `measure` at `batch`. They are known while that is pending.
-    pub fn checkpoint_positions(&self, measure: MeasureId, batch: Batch) -> Option<Positions> {
-        let (ordered, positions) = self.tracks.get(&measure)?.sources.checkpointed.as_ref()?;
-        (*ordered == batch).then(|| positions.clone())
+    pub fn checkpoint_positions(&self, measure: MeasureId, batch: Batch) -> Option<Provenance> {
+        let sources = &self.tracks.get(&measure)?.sources;
+        let (_, positions) = sources.checkpointed.as_ref().filter(|(ordered, _)| *ordered == batch)?;
+        Some(Provenance { positions: positions.clone(), fingerprint: sources.checkpointed_fingerprint })
     }
 
     /// The positions that go with the graph as the job of `batch` has left it, if they are still known.
@@ -137,7 +140,9 @@ impl Ledger {
     /// Orders a checkpoint of `measure` after the job of `batch`, when its sources had these `positions`.
     pub(crate) fn order_checkpoint(&mut self, measure: MeasureId, batch: Batch, positions: Positions) {
         self.seats.edit(measure).pending = Some(batch);
-        self.track_mut(measure).sources.checkpointed = Some((batch, positions));
+        let track = self.track_mut(measure);
+        track.sources.checkpointed = Some((batch, positions));
+        track.sources.checkpointed_fingerprint = track.fingerprint_at(batch);
     }
 
     /// What the source's history alone says of a request.

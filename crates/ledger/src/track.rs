@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use roundhouse_model::{Batch, MeasureId};
+use roundhouse_model::{Batch, Coin, MeasureId};
 use roundhouse_plan::Policy;
 use roundhouse_protocol::{CheckpointOrder, Finished, Job, LogIndex, MeasureStatus, Published, Request};
 use roundhouse_rounds::{Need, Outcome};
@@ -51,6 +51,9 @@ pub(crate) struct Track {
     opened_ms: Option<u64>,
     /// How many of all its updates the newest result reflects.
     published_updates: u64,
+    /// A hash of all its requests in their order, and of those that the newest result reflects.
+    fingerprint: u32,
+    published_fingerprint: u32,
     /// These two are for operators to see.
     pub saved_updates: u64,
     freshness_ms: u64,
@@ -78,6 +81,8 @@ pub(crate) struct InFlight {
     opened_ms: Option<u64>,
     /// How many updates had been saved by its close.
     saved_updates: u64,
+    /// What [`Track::fingerprint`] was then.
+    fingerprint: u32,
 }
 
 /// How long one job took.
@@ -120,6 +125,8 @@ impl Track {
             touched: Batch(0),
             opened_ms: None,
             published_updates: 0,
+            fingerprint: 0,
+            published_fingerprint: 0,
             saved_updates: 0,
             freshness_ms: 0,
             timings: VecDeque::new(),
@@ -152,6 +159,12 @@ impl Track {
     /// Whether `batch` is published, or is that of a job in flight.
     pub fn has_job(&self, batch: Batch) -> bool {
         batch <= self.results.newest() || self.in_flight.iter().any(|it| it.job.batch == batch)
+    }
+
+    /// The hash of its requests through `batch`, which is that of its newest result or later.
+    pub fn fingerprint_at(&self, batch: Batch) -> u32 {
+        let job = self.in_flight.iter().rfind(|it| it.job.batch <= batch);
+        job.map_or(self.published_fingerprint, |it| it.fingerprint)
     }
 
     /// Since when the oldest unpublished job has had the cells to itself.
@@ -218,15 +231,22 @@ impl Track {
         }
         self.opened_ms.get_or_insert(now_ms);
         self.saved_updates += u64::from(request.update_count);
+        // A request that can be repeated counts the same in whichever entry a leader takes it.
+        let (number, content) = match (&request.source, &request.producer) {
+            (Some(step), _) => (step.version, step.fingerprint),
+            (None, Some(producer)) => (producer.seq, producer.fingerprint as u64),
+            (None, None) => (start.index, start.bytes),
+        };
+        self.fingerprint = Coin::new(self.fingerprint.into()).with(number).toss(content) as u32;
         self.needs.reserve(request);
         self.wear.first_update.get_or_insert(start);
     }
 
     /// Ends the updates of the job for `batch`.
     pub fn close(&mut self, batch: Batch, checkpoint: bool, index: u64, now_ms: u64) {
-        let job = Job { batch, checkpoint: checkpoint.then(|| self.checkpoint_order()) };
-        let (opened_ms, saved_updates) = (self.opened_ms.take(), self.saved_updates);
-        self.in_flight.push_back(InFlight { job, closed_ms: now_ms, opened_ms, saved_updates });
+        let (opened_ms, saved_updates, fingerprint) = (self.opened_ms.take(), self.saved_updates, self.fingerprint);
+        let job = Job { batch, checkpoint: checkpoint.then(|| self.checkpoint_order(fingerprint)) };
+        self.in_flight.push_back(InFlight { job, closed_ms: now_ms, opened_ms, saved_updates, fingerprint });
         self.trail.close(index, job);
         self.needs.close();
         self.open_updates.fill(0);
@@ -242,13 +262,13 @@ impl Track {
         }
     }
 
-    fn checkpoint_order(&self) -> CheckpointOrder {
-        CheckpointOrder { horizon: self.results.oldest(), has_sources: !self.sources.is_empty() }
+    fn checkpoint_order(&self, fingerprint: u32) -> CheckpointOrder {
+        CheckpointOrder { horizon: self.results.oldest(), has_sources: !self.sources.is_empty(), fingerprint }
     }
 
     /// Publishes the oldest job in flight, if that is the one reported, and returns its result.
     pub fn publish(&mut self, report: &Finished, index: u64, now_ms: u64) -> Option<Published> {
-        let InFlight { job, closed_ms, opened_ms, saved_updates } = self.take_reported(report)?;
+        let InFlight { job, closed_ms, opened_ms, saved_updates, .. } = self.take_reported(report)?;
         self.published_updates = saved_updates;
         self.freshness_ms = opened_ms.map_or(self.freshness_ms, |opened_ms| now_ms - opened_ms);
         let timing =
@@ -275,13 +295,14 @@ impl Track {
     /// Drops the jobs through `batch` without results. Their reservations stay until the next job says what is needed.
     pub fn skip_jobs_through(&mut self, batch: Batch) {
         for skipped in self.in_flight.drain(..self.in_flight.partition_point(|it| it.job.batch <= batch)) {
-            self.published_updates = skipped.saved_updates;
+            (self.published_updates, self.published_fingerprint) = (skipped.saved_updates, skipped.fingerprint);
             self.needs.skip_job();
         }
     }
 
     fn take_reported(&mut self, report: &Finished) -> Option<InFlight> {
-        self.in_flight.front().filter(|oldest| oldest.job.batch == report.batch)?;
+        let oldest = self.in_flight.front().filter(|oldest| oldest.job.batch == report.batch)?;
+        self.published_fingerprint = oldest.fingerprint;
         (self.is_halted, self.is_stranded) = (false, false);
         self.in_flight.pop_front()
     }
@@ -309,9 +330,11 @@ impl Track {
         former: (MeasureId, u64),
         now_ms: u64,
     ) -> (Self, LogIndex) {
-        let import = has_import.then(|| Job { batch: self.newest_job(), checkpoint: Some(self.checkpoint_order()) });
+        let (batch, fingerprint) = (self.newest_job(), self.fingerprint_at(self.newest_job()));
+        let import = has_import.then(|| Job { batch, checkpoint: Some(self.checkpoint_order(fingerprint)) });
         let saved_updates = self.in_flight.back().map_or(self.published_updates, |last| last.saved_updates);
-        let in_flight = import.map(|job| InFlight { job, closed_ms: now_ms, opened_ms: None, saved_updates });
+        let in_flight =
+            import.map(|job| InFlight { job, closed_ms: now_ms, opened_ms: None, saved_updates, fingerprint });
         let (trail, start) = self.trail.successor(import, former);
         let diagonal_count = policy.grid.diagonal_count();
         let open_updates = self.open_updates.iter().sum::<u32>().div_ceil(diagonal_count.into());
@@ -344,6 +367,7 @@ impl Track {
             policy,
             open_updates: vec![open_updates; diagonal_count.into()],
             published_updates: first.published_updates,
+            published_fingerprint: first.published_fingerprint,
             wear: Wear::default(),
             needs: first.needs.relaid(next.map(|it| &it.needs), policy.grid.cell_count(), in_flight.len()),
             in_flight,

@@ -75,6 +75,8 @@ pub struct CheckpointOrder {
     pub horizon: Batch,
     /// Whether the graph has sources, so that the first cell must ask for [their positions](crate::CheckpointPositions).
     pub has_sources: bool,
+    /// If not, it needs only this for its [`Provenance`](crate::Provenance).
+    pub fingerprint: u32,
 }
 
 /// Tells the leader what a job came to. It is sent again until the answer is `true`: the batch is published.

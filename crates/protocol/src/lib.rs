@@ -70,8 +70,8 @@ pub use pieces::{ExportPart, FetchExport, FetchPiece, HoldLog, Lease, PartStart,
 pub use read::{Lookup, Newest, Published, Publishing, ReadError, Scan, ScanPage, trim_results};
 pub use roundhouse_host::Vitals;
 pub use sources::{
-    CheckpointPositions, GetSource, ListSources, Positions, PositionsAt, SOURCE_POSITION_BYTES_MAX, SourceState,
-    SourceStep,
+    CheckpointPositions, GetSource, ListSources, Positions, PositionsAt, Provenance, SOURCE_POSITION_BYTES_MAX,
+    SourceState, SourceStep,
 };
 pub use status::{
     AskWitness, GetStatus, GetVitals, Inventory, ListCheckpoints, MeasureStatus, NotedLayout, Status, Testimony,

@@ -60,9 +60,18 @@ pub type Positions = BTreeMap<String, String>;
 pub struct PositionsAt(pub MeasureId, pub Batch);
 call!(73, PositionsAt => FromLeader<Option<Positions>>);
 
-/// Asks any log node for the positions that belong in a layout's checkpoint.
+/// What a checkpoint says of the requests that are in it. Only a forced recovery reads that.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Provenance {
+    /// Where the graph's sources stood.
+    pub positions: Positions,
+    /// A hash of all the graph's requests so far, in their order.
+    pub fingerprint: u32,
+}
+
+/// Asks any log node for the positions that belong in a layout's checkpoint, and the rest of its [`Provenance`].
 ///
 /// All that answer say the same. Each knows them from the entry that orders that checkpoint, until it is stable or needless.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckpointPositions(pub MeasureId, pub Batch);
-call!(74, CheckpointPositions => Option<Positions>);
+call!(74, CheckpointPositions => Option<Provenance>);

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use roundhouse_model::{Batch, MeasureId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{FromLeader, Holding, MeasureBoard, Positions, Vitals};
+use crate::{FromLeader, Holding, MeasureBoard, Provenance, Vitals};
 
 /// Asks the leader how the cluster is doing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -63,8 +63,8 @@ pub struct Inventory {
     pub is_checking: bool,
     /// What it has noted about some of them, unless that cannot be read.
     pub layouts: Option<Vec<NotedLayout>>,
-    /// Where the graph's sources stood, from each file of a first cell in which that can be read.
-    pub positions: Vec<(Holding, Positions)>,
+    /// From each file of a first cell in which that can be read.
+    pub provenances: Vec<(Holding, Provenance)>,
 }
 
 /// What it takes to use the checkpoints of a layout, should the log lose it.

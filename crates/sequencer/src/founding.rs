@@ -192,7 +192,7 @@ impl LogNode {
             Command::Adopt(layout, batch, None) | Command::AdoptMoved(_, layout, _, batch, None) => {
                 Some((*layout, *batch))
             }
-            Command::Revive(it) if it.positions.is_none() => Some((it.noted.measure, it.batch)),
+            Command::Revive(it) if it.provenance.is_none() => Some((it.noted.measure, it.batch)),
             _ => None,
         });
         self.inquiry.lock().obstacle = unread.map(|(layout, batch)| {
@@ -207,8 +207,8 @@ impl LogNode {
     fn revival(&self, remains: &Remains, noted: NotedLayout, batch: Batch) -> Option<Command> {
         let measure = noted.part.graph.measure(&self.kinds)?;
         let (_, policy) = self.plan.shape(measure.is_urgent(), Grid::new(1, 1));
-        let positions = remains.positions(noted.measure, batch);
-        Some(Command::Revive(Box::new(Revival { noted, batch, positions, policy, empty: measure.empty() })))
+        let provenance = remains.provenance(noted.measure, batch);
+        Some(Command::Revive(Box::new(Revival { noted, batch, provenance, policy, empty: measure.empty() })))
     }
 
     /// Whether a worker has checkpoints that are of no use without the notes that it cannot read.

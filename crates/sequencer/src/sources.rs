@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use roundhouse_ledger::Ledger;
-use roundhouse_protocol::{CheckpointPositions, FromLeader, GetSource, ListSources, Positions, PositionsAt};
+use roundhouse_protocol::{CheckpointPositions, FromLeader, GetSource, ListSources, PositionsAt, Provenance};
 
 use crate::log_node::{LogNode, ask_again};
 
@@ -27,7 +27,7 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
 async fn checkpoint_positions(
     log_node: Arc<LogNode>,
     CheckpointPositions(measure, batch): CheckpointPositions,
-) -> Option<Positions> {
+) -> Option<Provenance> {
     // Until it has recovered, this node's ledger may be of a history that was given up, or of another cluster.
     let is_recovered = log_node.status.borrow().is_recovered;
     log_node.read(|ledger| {

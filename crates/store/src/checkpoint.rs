@@ -1,10 +1,10 @@
 //! A cell and its history, between two jobs, in one file.
 //!
-//! The file is a label, the cell, the history, the positions of the graph's sources, a footer, and a CRC-32 of all that. It
+//! The file is a label, the cell, the history, the [`Provenance`], a footer, and a CRC-32 of all that. It
 //! has the history as well as the cell so that old results stay readable without keeping the log back to the oldest of them.
 //! Every copy of a cell writes the same bytes, so a checkpoint can be fetched from any node that has it.
 //!
-//! Only the first cell's file has any positions. They are for a forced recovery whose log ends before the checkpoint.
+//! Only the first cell's provenance says anything. It is for a forced recovery whose log ends before the checkpoint.
 
 use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::ops::Range;
@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use roundhouse_host::{Disk, File, FileReader, FileWriter};
 use roundhouse_model::{Batch, CellId, MeasureId};
-use roundhouse_protocol::{Holding, Positions};
+use roundhouse_protocol::{Holding, Provenance};
 use roundhouse_rounds::{Cell, Measure};
 use serde::{Deserialize, Serialize};
 
@@ -25,26 +25,26 @@ pub(crate) const CHECKSUM_BYTES: u64 = 4;
 const FOOTER_BYTES: u64 = 16;
 /// No more is read, so that a damaged length cannot take a node past its cap. The ledger holds about a quarter of this, and up
 /// to twice that after a forced recovery.
-const POSITIONS_BYTES_MAX: u32 = 2 << 20;
+const PROVENANCE_BYTES_MAX: u32 = 2 << 20;
 
 /// Where the parts of a file are. Its numbers are little-endian.
 #[derive(Serialize, Deserialize)]
 struct Footer {
-    positions_bytes: [u8; 4],
-    /// Of the label and the positions, so that they can be read without the rest.
-    positions_checksum: [u8; 4],
+    provenance_bytes: [u8; 4],
+    /// Of the label and the provenance, so that it can be read without the rest.
+    provenance_checksum: [u8; 4],
     /// It comes last, as that tells a checkpoint from an [export](crate::export::is_export).
     history_start: [u8; 8],
 }
 
 impl Footer {
-    /// The footer of `file`, and where the positions are.
+    /// The footer of `file`, and where the provenance is.
     fn read(file: &dyn File, which: Holding) -> io::Result<(Self, Range<u64>)> {
         let (mut bytes, error) = ([0; FOOTER_BYTES as usize], || damaged(&name(which)));
         let end = file.len_bytes()?.checked_sub(FOOTER_BYTES + CHECKSUM_BYTES).ok_or_else(error)?;
         file.read_at(end, &mut bytes)?;
         let footer: Self = postcard::from_bytes(&bytes).map_err(|_| error())?;
-        let len_bytes = Some(u32::from_le_bytes(footer.positions_bytes)).filter(|&it| it <= POSITIONS_BYTES_MAX);
+        let len_bytes = Some(u32::from_le_bytes(footer.provenance_bytes)).filter(|&it| it <= PROVENANCE_BYTES_MAX);
         let start = len_bytes.and_then(|len_bytes| end.checked_sub(len_bytes.into())).ok_or_else(error)?;
         Ok((footer, start..end))
     }
@@ -87,17 +87,17 @@ impl Draft {
     }
 
     /// Writes the rest, and returns the file, which is not synced.
-    pub fn finish(self, positions: &Positions) -> io::Result<Arc<dyn File>> {
+    pub fn finish(self, provenance: &Provenance) -> io::Result<Arc<dyn File>> {
         let history_start = self.out.len_bytes;
         let mut out = BufWriter::with_capacity(BUFFER_BYTES, self.out);
         self.results.save(&mut out)?;
-        let positions = postcard::to_stdvec(positions).map_err(io::Error::other)?;
+        let provenance = postcard::to_stdvec(provenance).map_err(io::Error::other)?;
         let footer = Footer {
-            positions_bytes: (positions.len() as u32).to_le_bytes(),
-            positions_checksum: positions_checksum(self.which, &positions),
+            provenance_bytes: (provenance.len() as u32).to_le_bytes(),
+            provenance_checksum: provenance_checksum(self.which, &provenance),
             history_start: history_start.to_le_bytes(),
         };
-        out.write_all(&positions)?;
+        out.write_all(&provenance)?;
         out.write_all(&postcard::to_stdvec(&footer).map_err(io::Error::other)?)?;
         out.into_inner()?.seal()
     }
@@ -131,9 +131,9 @@ pub fn read(
 ) -> io::Result<(Box<dyn Cell>, History)> {
     // First, because a damaged length could make the cell allocate past the node's cap.
     verify(file, which)?;
-    let (footer, positions) = Footer::read(&**file, which)?;
+    let (footer, provenance) = Footer::read(&**file, which)?;
     let (start, history_start, end) =
-        (label(which).len() as u64, u64::from_le_bytes(footer.history_start), positions.start);
+        (label(which).len() as u64, u64::from_le_bytes(footer.history_start), provenance.start);
     if !(start..end).contains(&history_start) {
         return Err(damaged(&name(which)));
     }
@@ -141,19 +141,19 @@ pub fn read(
     Ok((measure.load_cell(which.cell, &mut stretch(file, start..history_start))?, history))
 }
 
-/// Where the graph's sources stood at a checkpoint of its first cell. Damage to the rest of `file` does not matter.
-pub fn read_positions(file: &dyn File, which: Holding) -> io::Result<Positions> {
+/// What a checkpoint of a first cell says of its requests. Damage to the rest of `file` does not matter.
+pub fn read_provenance(file: &dyn File, which: Holding) -> io::Result<Provenance> {
     let (footer, place) = Footer::read(file, which)?;
     let mut bytes = vec![0; (place.end - place.start) as usize];
     file.read_at(place.start, &mut bytes)?;
-    let is_sound = positions_checksum(which, &bytes) == footer.positions_checksum;
+    let is_sound = provenance_checksum(which, &bytes) == footer.provenance_checksum;
     is_sound.then(|| postcard::from_bytes(&bytes).ok()).flatten().ok_or_else(|| damaged(&name(which)))
 }
 
-fn positions_checksum(which: Holding, positions: &[u8]) -> [u8; 4] {
+fn provenance_checksum(which: Holding, provenance: &[u8]) -> [u8; 4] {
     let mut sum = crc32fast::Hasher::new();
     sum.update(label(which).as_bytes());
-    sum.update(positions);
+    sum.update(provenance);
     sum.finalize().to_le_bytes()
 }
 

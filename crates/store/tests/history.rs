@@ -8,7 +8,7 @@ use roundhouse_host::{Disk, File};
 use roundhouse_machine::{Folder, Identity};
 use roundhouse_matching::Matching;
 use roundhouse_model::{Batch, CellId, Coin, Grid, MeasureId, NodeId};
-use roundhouse_protocol::{Holding, Positions, SOURCE_POSITION_BYTES_MAX};
+use roundhouse_protocol::{Holding, Positions, Provenance, SOURCE_POSITION_BYTES_MAX};
 use roundhouse_rounds::{Change, Key, Measure, Setup, View};
 use roundhouse_sim_machine::SimDisk;
 use roundhouse_store::{History, Results, checkpoint};
@@ -71,7 +71,11 @@ fn saved(disk: &Arc<dyn Disk>, history: &History, batch: usize) -> (Arc<dyn File
     (file, bytes)
 }
 
-fn saved_with(disk: &Arc<dyn Disk>, positions: &Positions) -> Arc<dyn File> {
+fn provenance(positions: Positions) -> Provenance {
+    Provenance { positions, fingerprint: u32::MAX }
+}
+
+fn saved_with(disk: &Arc<dyn Disk>, positions: &Provenance) -> Arc<dyn File> {
     let (cell, history) = (measure().new_cell(CellId(0)), History::new(disk.clone()));
     checkpoint::Draft::begin(disk.scratch().unwrap(), at(0), &*cell, &history).unwrap().finish(positions).unwrap()
 }
@@ -80,22 +84,22 @@ fn saved_with(disk: &Arc<dyn Disk>, positions: &Positions) -> Arc<dyn File> {
 #[test]
 fn a_checkpoint_with_the_most_positions_that_a_graph_can_have_is_read_back() {
     let positions = (0..256).map(|number| (format!("{number:064}"), "p".repeat(SOURCE_POSITION_BYTES_MAX))).collect();
-    let disk = SimDisk::new(0).mount();
+    let (disk, positions) = (SimDisk::new(0).mount(), provenance(positions));
     let file = saved_with(&disk, &positions);
     assert!(checkpoint::read(&file, at(0), &measure(), disk).is_ok());
-    assert!(checkpoint::read_positions(&*file, at(0)).unwrap() == positions);
+    assert!(checkpoint::read_provenance(&*file, at(0)).unwrap() == positions);
 }
 
 #[test]
 fn positions_are_read_rightly_or_not_at_all_whatever_is_flipped_or_cut_off() {
-    let (disk, positions) = (SimDisk::new(0).mount(), Positions::from([("source".into(), "17".into())]));
+    let (disk, positions) = (SimDisk::new(0).mount(), provenance([("source".into(), "17".into())].into()));
     let file = saved_with(&disk, &positions);
     let mut bytes = vec![0; file.len_bytes().unwrap() as usize];
     file.read_at(0, &mut bytes).unwrap();
     let read = |bytes: &[u8]| {
         let file = disk.scratch().unwrap();
         file.append(bytes).unwrap();
-        checkpoint::read_positions(&*file, at(0)).ok()
+        checkpoint::read_provenance(&*file, at(0)).ok()
     };
     assert_eq!(read(&bytes).as_ref(), Some(&positions));
     for bit in 0..8 * bytes.len() {

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use roundhouse_host::{Crew, contain_panic};
 use roundhouse_model::{Batch, CellId, Round, Update};
-use roundhouse_protocol::{CheckpointOrder, Finished, Holding, Job, Letter, Page, Sender, Stage, Stamp};
+use roundhouse_protocol::{CheckpointOrder, Finished, Holding, Job, Letter, Page, Provenance, Sender, Stage, Stamp};
 use roundhouse_rounds::{Cell, EdgeSource, Moment, Outcome, Step};
 use roundhouse_store::{DiskScratch, History, UndoLog, checkpoint, record_edge};
 use tokio::time::Instant;
@@ -255,15 +255,21 @@ impl RunningCell<'_> {
     /// Writes the cell to the page cache now, and the rest later. A failure is mended by [`checkpoints::keep`].
     async fn write_checkpoint(&self, job: Job) {
         let which = Holding { measure: self.handle.measure, cell: self.id, batch: job.batch };
-        // The job says nothing of a checkpoint that was ordered after it.
-        let has_positions = self.id == CellId(0) && job.checkpoint.is_none_or(|order| order.has_sources);
+        let known = match job.checkpoint {
+            _ if self.id != CellId(0) => Some(Provenance::default()),
+            Some(CheckpointOrder { has_sources: false, fingerprint, .. }) => {
+                Some(Provenance { fingerprint, ..Provenance::default() })
+            }
+            // The job says nothing of a checkpoint that was ordered after it.
+            Some(_) | None => None,
+        };
         let Some(claim) = self.shared.checkpoint_files.claim(which) else { return };
         let written = self.compute(move |state| {
             checkpoint::Draft::begin(claim.create()?, which, &*state.cell, &state.history).map(|draft| (claim, draft))
         });
         match written.await {
             Ok((claim, draft)) => {
-                drop(tokio::spawn(checkpoints::finish_in_turn(self.shared.clone(), claim, draft, has_positions)))
+                drop(tokio::spawn(checkpoints::finish_in_turn(self.shared.clone(), claim, draft, known)))
             }
             Err(error) => self.shared.ailments.note_disk_error("writing a checkpoint", &error),
         }

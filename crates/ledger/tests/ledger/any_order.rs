@@ -31,6 +31,8 @@ struct Story {
     past: Vec<Command>,
     /// For each graph's name and id, the batch of each applied request and what it adds. One that adds nothing deletes all.
     applied: BTreeMap<(String, u64), Vec<(Batch, u64)>>,
+    /// The fingerprints of each graph's checkpoints, by how many of those requests they have.
+    fingerprints: BTreeMap<((String, u64), usize), u32>,
     last_receipt: Option<Receipt>,
     /// A graph goes on from a checkpoint whether or not that fits, so too much room may be given out from then on.
     has_adopted: bool,
@@ -48,6 +50,7 @@ impl Story {
             reloaded,
             past,
             applied,
+            fingerprints: BTreeMap::new(),
             last_receipt: None,
             has_adopted: false,
         }
@@ -83,6 +86,7 @@ impl Story {
         if let (Command::Save(requests), Answer::Saved(fates)) = (&command, &answer) {
             requests.iter().zip(fates).for_each(|(request, fate)| self.note(request, fate.as_ref().ok()));
         }
+        self.ledger().measures().for_each(|measure| self.check_fingerprint(measure));
         // These count something twice for a while that no node holds twice: its overheads, or the cells that import again.
         let counts_twice = matches!(command, Command::Regrid(_) | Command::Reimport(_))
             || (matches!(command, Command::Begin(_)) && !self.ledger().board().handovers.is_empty());
@@ -103,6 +107,19 @@ impl Story {
             let bytes = request.reserve_bytes.first().map_or(0, |&(_, bytes)| bytes);
             self.applied.entry(self.id(request.measure)).or_default().push((receipt.batch, bytes));
         }
+    }
+
+    /// A forced recovery drops saved updates if a checkpoint's differs from its job's, so only the requests may decide it.
+    fn check_fingerprint(&mut self, measure: MeasureId) {
+        let Some(batch) = self.ledger().board().measures[&measure].pending else { return };
+        let Some(saved) = self.ledger().checkpoint_positions(measure, batch) else { return };
+        let id = self.id(measure);
+        let count = self.applied.get(&id).into_iter().flatten().filter(|&&(at, _)| at <= batch).count();
+        let is_alike = |((other, other_count), &it): (&(_, _), _)| {
+            *other != id || (*other_count == count) == (it == saved.fingerprint)
+        };
+        assert!(self.fingerprints.iter().all(is_alike), "{id:?} at {batch}");
+        self.fingerprints.insert((id, count), saved.fingerprint);
     }
 
     /// Follows a forced recovery, which gives new numbers to the batches that no result proves.
@@ -160,7 +177,9 @@ impl Story {
                 let Mark::Closed(job) = mark else { continue };
                 let export = ledger.board().handover_from(measure).and_then(|it| it.saved_as);
                 let is_pending = ledger.board().measures[&measure].pending == Some(job.batch) && export.is_none();
-                let has_positions = ledger.checkpoint_positions(measure, job.batch).is_some();
+                let saved = ledger.checkpoint_positions(measure, job.batch);
+                let has_positions = saved.is_some();
+                assert!(job.checkpoint.zip(saved).is_none_or(|(order, saved)| order.fingerprint == saved.fingerprint));
                 assert!(has_positions || !(is_pending || job.checkpoint.is_some()), "a checkpoint could never be made");
                 let report = report(measure, job.batch, self.bytes(measure, job.batch)[0]);
                 if ledger.standing(&report) == Standing::Next {

@@ -187,7 +187,7 @@ fn a_quiet_graph_does_not_keep_the_long_positions_of_deleted_sources() {
         step_all(&mut bench, None);
         settle(&mut bench);
         let stable = bench.ledger.board().measures[&MATCHING].stable.batch;
-        assert_eq!(bench.ledger.checkpoint_positions(MATCHING, stable).unwrap().len(), kept_count);
+        assert_eq!(bench.ledger.checkpoint_positions(MATCHING, stable).unwrap().positions.len(), kept_count);
     }
 }
 

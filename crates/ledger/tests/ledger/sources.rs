@@ -1,10 +1,10 @@
 //! A source's position moves with its updates, once, and is never forgotten by itself.
 
 use roundhouse_ledger::{Answer, Closing, Command};
-use roundhouse_model::MeasureId;
+use roundhouse_model::{Batch, MeasureId};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
-use roundhouse_protocol::{Positions, Refusal, Request, SourceStep};
+use roundhouse_protocol::{Provenance, Refusal, Request, SourceStep};
 
 use crate::bench::{Bench, delete, insert, report};
 use crate::handover::{NEW, bench, regrid};
@@ -120,6 +120,20 @@ fn advance(bench: &mut Bench, position: &str) {
     bench.save(read(step("s", version, position))).unwrap();
 }
 
+/// What the lost history's checkpoint says, if the source `s` had been at these `positions` by then.
+fn lost_checkpoint(positions: &[&str]) -> Provenance {
+    let mut lost = bench(MIB, false);
+    positions.iter().for_each(|position| advance(&mut lost, position));
+    let batch = close_with_checkpoint(&mut lost);
+    lost.ledger.checkpoint_positions(MATCHING, batch).unwrap()
+}
+
+fn close_with_checkpoint(bench: &mut Bench) -> Batch {
+    let closing = Closing { saving: vec![MATCHING], is_for_backup: true, ..Closing::default() };
+    let Answer::Closed(Ok(batch)) = bench.commit(Command::Close(closing)) else { panic!() };
+    batch
+}
+
 /// The log ends in a deposed leader's request and close. The others have given that batch a checkpoint without the request.
 #[test]
 fn a_position_that_was_never_committed_does_not_get_ahead_of_an_adopted_checkpoint() {
@@ -128,12 +142,12 @@ fn a_position_that_was_never_committed_does_not_get_ahead_of_an_adopted_checkpoi
         advance(&mut bench, "1");
         bench.run(false, [MIB, 0]);
         advance(&mut bench, "2");
-        let closing = Closing { saving: vec![MATCHING], is_for_backup: true, ..Closing::default() };
-        let Answer::Closed(Ok(batch)) = bench.commit(Command::Close(closing)) else { panic!() };
+        let batch = close_with_checkpoint(&mut bench);
         assert_eq!(bench.ledger.board().measures[&MATCHING].pending, Some(batch));
         // Only the receipt of a committed request lets its client send the next.
         (noted == "2").then(|| advance(&mut bench, "3"));
-        bench.commit(Command::Adopt(MATCHING, batch, Some(Positions::from([("s".into(), noted.into())]))));
+        let saved = lost_checkpoint(&["1", "2"][..noted.parse().unwrap()]);
+        bench.commit(Command::Adopt(MATCHING, batch, Some(saved)));
         bench.commit(Command::Begin(1));
         assert_eq!(position(&bench, MATCHING), Some(expected));
     }
@@ -165,26 +179,26 @@ fn a_graph_can_move_in_an_open_manual_batch_although_a_recovery_has_renumbered_t
 fn both_layouts_of_a_move_know_the_positions_for_their_pending_checkpoints() {
     let mut bench = bench(MIB, false);
     advance(&mut bench, "1");
-    let closing = Closing { saving: vec![MATCHING], is_for_backup: true, ..Closing::default() };
-    let Answer::Closed(Ok(batch)) = bench.commit(Command::Close(closing)) else { panic!() };
+    let batch = close_with_checkpoint(&mut bench);
     advance(&mut bench, "2");
     assert_eq!(regrid(&mut bench, MIB), Answer::Noted);
     let version = bench.ledger.source(NEW, "s").unwrap().version();
     bench.save(Request { source: Some(step("s", version, "3")), ..delete(NEW) }).unwrap();
-    let at = |measure, batch| bench.ledger.checkpoint_positions(measure, batch).map(|it| it["s"].clone());
+    let at = |measure, batch| bench.ledger.checkpoint_positions(measure, batch).map(|it| it.positions["s"].clone());
     assert_eq!([at(MATCHING, batch), at(NEW, batch.next())], ["1", "2"].map(|it| Some(it.into())));
 }
 
-/// The log ends in a close and the request "2". The lost history's checkpoint of that batch has the source at `saved`.
-fn adopt_before_a_request(is_ordered: bool, saved: &str) -> Bench {
+/// The log ends in a close and the request "2". The lost history's checkpoint of that batch has the requests `saved`.
+fn adopt_before_a_request(is_ordered: bool, saved: &[&str]) -> Bench {
     let mut bench = bench(MIB, false);
     advance(&mut bench, "1");
     let saving = Vec::from_iter(is_ordered.then_some(MATCHING));
     let batch = bench.ledger.open_batch();
     bench.commit(Command::Close(Closing { saving, is_for_backup: is_ordered, ..Closing::default() }));
     advance(&mut bench, "2");
-    let saved = [("s", saved), ("other", "7")].map(|(name, position)| (name.into(), position.into()));
-    bench.commit(Command::Adopt(MATCHING, batch, Some(saved.into())));
+    let mut saved = lost_checkpoint(saved);
+    saved.positions.insert("other".into(), "7".into());
+    bench.commit(Command::Adopt(MATCHING, batch, Some(saved)));
     bench.commit(Command::Begin(1));
     bench
 }
@@ -192,21 +206,50 @@ fn adopt_before_a_request(is_ordered: bool, saved: &str) -> Bench {
 #[test]
 fn a_request_that_is_replayed_after_an_adopted_checkpoint_keeps_its_position() {
     for is_ordered in [false, true] {
-        let bench = adopt_before_a_request(is_ordered, "1");
+        let bench = adopt_before_a_request(is_ordered, &["1"]);
         assert_eq!(position(&bench, MATCHING), Some("2"));
         assert_eq!(bench.ledger.source(MATCHING, "other").unwrap().position, "7");
     }
 }
 
 /// The close and the request are a deposed leader's. The next one took the request again, and another, before it closed.
-///
-/// Expected to fail: see the README's known issues.
 #[test]
-#[should_panic = "records would be applied twice"]
 fn a_request_that_the_adopted_checkpoint_has_is_not_replayed() {
-    let bench = adopt_before_a_request(true, "3");
-    let unpublished = bench.ledger.graph_state(bench.ledger.name(MATCHING)).unwrap().unpublished_updates;
-    assert_eq!((position(&bench, MATCHING), unpublished), (Some("3"), 0), "records would be applied twice");
+    for is_ordered in [false, true] {
+        let bench = adopt_before_a_request(is_ordered, &["1", "2", "3"]);
+        assert_eq!((position(&bench, MATCHING), unpublished(&bench)), (Some("3"), 0), "records would be applied twice");
+    }
+}
+
+fn unpublished(bench: &Bench) -> u64 {
+    bench.ledger.graph_state("compat").unwrap().unpublished_updates
+}
+
+/// The log ends in a committed close and request. The lost history goes on from there, and orders the checkpoint only then.
+#[test]
+fn but_one_that_was_acknowledged_is_however_late_that_was_ordered() {
+    for (is_move, is_published) in [(false, true), (true, false), (true, true)] {
+        let [mut kept, mut lost] = [(); 2].map(|()| bench(2 * MIB, true));
+        let [batch, _] = [&mut kept, &mut lost].map(|bench| {
+            advance(bench, "1");
+            let batch = bench.try_close(false).unwrap();
+            advance(bench, "2");
+            batch
+        });
+        is_published.then(|| lost.commit(Command::Publish(report(MATCHING, batch, MIB))));
+        let (layout, _) = match is_move {
+            true => (NEW, regrid(&mut lost, MIB)),
+            false => (MATCHING, lost.commit(Command::Checkpoint(MATCHING))),
+        };
+        let saved = lost.ledger.checkpoint_positions(layout, batch).unwrap();
+        let part = Box::new(lost.ledger.board().measures[&layout].clone());
+        kept.commit(match is_move {
+            true => Command::AdoptMoved(MATCHING, NEW, part, batch, Some(saved)),
+            false => Command::Adopt(MATCHING, batch, Some(saved)),
+        });
+        assert_eq!(kept.ledger.board().measures[&layout].stable.batch, batch);
+        assert_eq!((position(&kept, layout), unpublished(&kept)), (Some("2"), 1));
+    }
 }
 
 /// The leader closes a full batch as soon as a result makes room, so under overload it always finds the ledger like this.

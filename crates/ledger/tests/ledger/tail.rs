@@ -126,7 +126,7 @@ fn and_to_one_that_was_created_in_its_place_however_far_the_logs_batches_have_ru
         part.graph = Arc::new(GraphEntry { name: "lost".into(), ..GraphEntry::clone(&part.graph) });
         let (remains, (_, policy)) = (remains_of(NEW, part), bench.plan.shape(true, Grid::new(1, 1)));
         let revive = |(noted, batch)| {
-            Command::Revive(Box::new(Revival { noted, batch, positions: None, policy, empty: outcome(0) }))
+            Command::Revive(Box::new(Revival { noted, batch, provenance: None, policy, empty: outcome(0) }))
         };
         let mut commands = bench.ledger.adoptions(&remains);
         commands.extend(bench.ledger.lost_graphs(&remains).into_iter().map(revive).chain([Command::Begin(1)]));

@@ -276,6 +276,34 @@ fn a_close_that_was_never_committed_does_not_hide_a_move_from_before_it() {
     sim.await_health();
 }
 
+/// The log ends in a close and a write. The others have taken that write again, and one that undoes it, before they closed.
+#[test]
+fn a_write_that_was_never_committed_is_not_replayed_on_a_checkpoint_that_has_it() {
+    for has_source in [false, true] {
+        let mut sim = start(Cluster { manual_batches: true, ..Cluster::of_size(3) });
+        load(&mut sim, "compat", 0);
+        sim.hold_batch_open();
+        let route = |seq: u64, version: &str| match has_source {
+            true => format!("graphs/compat/updates?source=s&source_version={version}&source_position={seq}"),
+            false => format!("graphs/compat/updates?producer=p&seq={seq}"),
+        };
+        let (first, source) = (format!("/v1/{}", route(1, "0")), "graphs/compat/sources/s");
+        let end = [(Method::POST, "/v1/batches", ""), (Method::POST, &first, "insert,500,500\n")];
+        let (deposed, log) = log_with_uncommitted(&mut sim, &end);
+        insist(&mut sim, Method::POST, &route(1, "0"), "insert,500,500\n");
+        let version = has_source.then(|| insist(&mut sim, Method::GET, source, "")["version"].to_string());
+        let body = String::from_iter((100..200).map(|id| format!("insert,{id},{id}\n"))) + "delete,500,500\n";
+        insist(&mut sim, Method::POST, &route(2, &version.unwrap_or_default()), &body);
+        insist(&mut sim, Method::POST, "batches", "");
+        sim.run_for(5 * SECOND);
+        recover_from(&mut sim, deposed, log);
+        insist(&mut sim, Method::POST, "batches", "");
+        sim.run_for(5 * SECOND);
+        assert_eq!(insist(&mut sim, Method::GET, "graphs/compat/matching", "")["edges"], 200, "{has_source}");
+        has_source.then(|| assert_eq!(insist(&mut sim, Method::GET, source, "")["position"], "2"));
+    }
+}
+
 /// The first recovery has kept a short log, and the second keeps the long one that the first had given up.
 #[test]
 fn no_result_is_read_from_the_checkpoint_of_a_history_that_never_had_it() {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roundhouse_host::File;
-use roundhouse_protocol::{CheckpointPositions, Holding, Positions};
+use roundhouse_protocol::{CheckpointPositions, Holding, Provenance};
 use roundhouse_store::checkpoint::Draft;
 use tokio::time::{Instant, sleep};
 
@@ -21,17 +21,17 @@ const POSITIONS_PATIENCE: Duration = Duration::from_secs(30);
 
 /// Finishes and syncs a checkpoint that a copy has just begun, when this node's turn comes.
 ///
-/// If it `has_positions` it is never made without them, since a forced recovery may adopt it as soon as it has its name.
-pub(crate) async fn finish_in_turn(shared: Arc<Shared>, claim: Claim, draft: Draft, has_positions: bool) {
+/// Unless its provenance is `known`, the log is asked. It is never made without, since a forced recovery may adopt it as soon as it has its name.
+pub(crate) async fn finish_in_turn(shared: Arc<Shared>, claim: Claim, draft: Draft, known: Option<Provenance>) {
     let cell_count = shared.with_board(claim.which.measure, |board| board.runners.len() as u64);
     let spread_ms = (draft.expected_bytes() * cell_count / SYNC_BYTES_PER_MS).min(SYNC_SPREAD_MS_MAX);
     // Multiples of the golden ratio fall more evenly than random turns do.
     let turn = shared.host.id().0.wrapping_mul(0x9e37_79b9);
     sleep(Duration::from_millis((spread_ms * u64::from(turn)) >> u32::BITS)).await;
-    let positions = if has_positions { ask_for_positions(&shared, claim.which).await } else { Some(Positions::new()) };
+    let provenance = if known.is_some() { known } else { ask_for_positions(&shared, claim.which).await };
     // As after a fault of the disk, the keeper fetches the file, or has a replay make it.
-    let Some(positions) = positions else { return };
-    match shared.host.blocking(move || draft.finish(&positions)).await {
+    let Some(provenance) = provenance else { return };
+    match shared.host.blocking(move || draft.finish(&provenance)).await {
         Ok(file) => commit_gently(shared, claim, file).await,
         Err(error) => shared.ailments.note_disk_error("finishing a checkpoint", &error),
     }
@@ -40,15 +40,15 @@ pub(crate) async fn finish_in_turn(shared: Arc<Shared>, claim: Claim, draft: Dra
 /// Where the sources stood at a checkpoint. This needs no leader, and the log is never cut while no log node can say.
 ///
 /// Nothing if none answers for long, or if they have forgotten it because enough other nodes have the file.
-async fn ask_for_positions(shared: &Shared, which: Holding) -> Option<Positions> {
+async fn ask_for_positions(shared: &Shared, which: Holding) -> Option<Provenance> {
     let (call, deadline) = (CheckpointPositions(which.measure, which.batch), Instant::now() + POSITIONS_PATIENCE);
     loop {
         let (mut nodes, leader) = (shared.log.log_nodes(), shared.log.leader());
         // It is the likeliest to be up.
         nodes.sort_by_key(|&node| Some(node) != leader);
         for node in nodes {
-            if let Ok(Some(positions)) = shared.host.call(node, &call, POSITIONS_TIMEOUT).await {
-                return Some(positions);
+            if let Ok(Some(provenance)) = shared.host.call(node, &call, POSITIONS_TIMEOUT).await {
+                return Some(provenance);
             }
         }
         if Instant::now() >= deadline || !shared.with_board(which.measure, |part| part.stable.batch < which.batch) {

@@ -12,7 +12,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use roundhouse_host::{Disk, File};
-use roundhouse_protocol::{Holding, Piece, Positions};
+use roundhouse_protocol::{Holding, Piece, Provenance};
 use roundhouse_store::{checkpoint, export};
 
 use super::leases::Leases;
@@ -225,9 +225,9 @@ pub(crate) fn is_sound(disk: &dyn Disk, history: u64, which: Holding) -> bool {
     open(disk, history, which).and_then(|file| checkpoint::verify(&file, which)).is_ok()
 }
 
-/// Where the sources stood, according to the file of `which`.
-pub(crate) fn positions(disk: &dyn Disk, history: u64, which: Holding) -> io::Result<Positions> {
-    checkpoint::read_positions(&*open(disk, history, which)?, which)
+/// What the file of `which` says of its requests.
+pub(crate) fn provenance(disk: &dyn Disk, history: u64, which: Holding) -> io::Result<Provenance> {
+    checkpoint::read_provenance(&*open(disk, history, which)?, which)
 }
 
 fn open(disk: &dyn Disk, history: u64, which: Holding) -> io::Result<Arc<dyn File>> {

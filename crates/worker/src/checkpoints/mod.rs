@@ -43,7 +43,8 @@ pub(crate) fn serve_lists(host: &Host) {
             let checkpoints = files::list(&*disk, history).ok()?;
             let exports = checkpoints.iter().copied().filter(|&it| files::is_export(&*disk, history, it)).collect();
             let firsts = checkpoints.iter().filter(|it| it.cell == CellId(0));
-            let positions = firsts.filter_map(|&it| Some((it, files::positions(&*disk, history, it).ok()?))).collect();
+            let provenances =
+                firsts.filter_map(|&it| Some((it, files::provenance(&*disk, history, it).ok()?))).collect();
             let (layouts, is_checking) = (layouts::read(&*disk, history).ok(), damaged.is_none());
             Some(Inventory {
                 checkpoints,
@@ -51,7 +52,7 @@ pub(crate) fn serve_lists(host: &Host) {
                 damaged: damaged.unwrap_or_default(),
                 is_checking,
                 layouts,
-                positions,
+                provenances,
             })
         };
         async move { host.blocking(list).await }
