@@ -320,12 +320,14 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [recovery-prefers-a-damaged-checkpoint](bug-recovery-prefers-a-damaged-checkpoint.md) | A forced recovery took a damaged checkpoint although an intact one was there |
 | [recovery-waits-for-an-unreadable-note](bug-recovery-waits-for-an-unreadable-note.md) | A forced recovery waited for ever for a node that was running |
 | [redone-replacement-takes-the-wrong-node](bug-redone-replacement-takes-the-wrong-node.md) | After a forced recovery, a log node stayed "catching up" for ever, and `replace` never ended |
-| [replayed-request-loses-its-position](bug-replayed-request-loses-its-position.md) | After a forced recovery, a source went back before a request that the log then replayed. **Fixed in part** |
+| [replayed-request-loses-its-position](bug-replayed-request-loses-its-position.md) | After a forced recovery, a source went back before a request that the log then replayed |
+| [request-replayed-on-a-checkpoint-that-has-it](bug-request-replayed-on-a-checkpoint-that-has-it.md) | A forced recovery replayed a request on a checkpoint that already had it |
 | [retired-nodes-found-a-second-log](bug-retired-nodes-found-a-second-log.md) | Two replaced log nodes that booted again founded a second log with a wiped one |
 | [second-recovery-old-disk](bug-second-recovery-old-disk.md) | After a second forced recovery, one old disk aborted both sound nodes |
 | [second-recovery-shows-other-pairs](bug-second-recovery-shows-other-pairs.md) | After two forced recoveries, one batch had two results |
 | [two-empty-disks-start-a-second-log](bug-two-empty-disks-start-a-second-log.md) | A cluster that had grown from one node began again, empty, when two of its three disks were lost |
-| [uncommitted-entry-hides-a-checkpoint](bug-uncommitted-entry-hides-a-checkpoint.md) | A forced recovery could miss a graph's checkpoint if the log ended in entries that were never committed. **Fixed in part** |
+| [two-recoveries-share-a-number](bug-two-recoveries-share-a-number.md) | A second forced recovery lost a graph that had been filled since the first |
+| [uncommitted-entry-hides-a-checkpoint](bug-uncommitted-entry-hides-a-checkpoint.md) | A forced recovery could miss a graph's checkpoint if the log ended in entries that were never committed |
 | [uncommitted-move-adopts-another-graph](bug-uncommitted-move-adopts-another-graph.md) | After a forced recovery, a graph could get another graph's edges, or none |
 | [unreadable-log-is-written-over](bug-unreadable-log-is-written-over.md) | A log that could not be read for half a minute was written over, once a recovery had ever been forced. **Fixed in part** |
 | [failed-read-deletes-a-returned-log](bug-failed-read-deletes-a-returned-log.md) | One failed read deleted the log of a node that a forced recovery had once named as lost |

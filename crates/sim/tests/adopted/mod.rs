@@ -214,6 +214,33 @@ fn a_graph_comes_back_although_the_log_has_given_its_number_to_another() {
     sim.await_health();
 }
 
+/// The first recovery keeps the log with that creation, and finds no file of the other graph. The second keeps the other's log,
+/// or the same again.
+#[test]
+fn also_if_it_was_filled_between_two_recoveries() {
+    for is_same_log in [false, true] {
+        let (mut sim, definition) = (start(Cluster::of_size(3)), r#"{"measure": "matching"}"#);
+        let early = Vec::from_iter(sim.machines.nodes().into_iter().map(|id| (id, sim.machines.world.disk(id).copy())));
+        let put_back = |sim: &mut Simulation| {
+            let log = log_of(sim, KEPT);
+            early.iter().for_each(|&(node, _)| sim.machines.world.cut_power(node));
+            early.iter().for_each(|(node, disk)| sim.machines.world.disk(*node).restore(disk));
+            log
+        };
+        insist(&mut sim, Method::PUT, "graphs/late", definition);
+        sim.run_for(SECOND);
+        let short_log = put_back(&mut sim);
+        sim.machines.start_all();
+        insist(&mut sim, Method::PUT, "graphs/new", definition);
+        load(&mut sim, "new", 0);
+        let long_log = put_back(&mut sim);
+        recover_from(&mut sim, KEPT, short_log.clone());
+        assert_eq!(load(&mut sim, "late", 0), 100);
+        recover_from(&mut sim, KEPT, if is_same_log { short_log } else { long_log });
+        assert_eq!(load(&mut sim, "late", 100), 200);
+    }
+}
+
 /// Has the leader take in the `requests` while it is cut off. Returns it, and its log, whose end the others then overwrite.
 fn log_with_uncommitted(sim: &mut Simulation, requests: &[(Method, &str, &str)]) -> (NodeId, DiskCopy) {
     let deposed = sim.await_health().leader.unwrap();
@@ -247,6 +274,34 @@ fn a_close_that_was_never_committed_does_not_hide_a_move_from_before_it() {
     let summary = insist(&mut sim, Method::GET, "graphs/compat/matching", "");
     assert_eq!([&summary["edges"], &summary["size"]], [101, 101]);
     sim.await_health();
+}
+
+/// The log ends in a close and a write. The others have taken that write again, and one that undoes it, before they closed.
+#[test]
+fn a_write_that_was_never_committed_is_not_replayed_on_a_checkpoint_that_has_it() {
+    for has_source in [false, true] {
+        let mut sim = start(Cluster { manual_batches: true, ..Cluster::of_size(3) });
+        load(&mut sim, "compat", 0);
+        sim.hold_batch_open();
+        let route = |seq: u64, version: &str| match has_source {
+            true => format!("graphs/compat/updates?source=s&source_version={version}&source_position={seq}"),
+            false => format!("graphs/compat/updates?producer=p&seq={seq}"),
+        };
+        let (first, source) = (format!("/v1/{}", route(1, "0")), "graphs/compat/sources/s");
+        let end = [(Method::POST, "/v1/batches", ""), (Method::POST, &first, "insert,500,500\n")];
+        let (deposed, log) = log_with_uncommitted(&mut sim, &end);
+        insist(&mut sim, Method::POST, &route(1, "0"), "insert,500,500\n");
+        let version = has_source.then(|| insist(&mut sim, Method::GET, source, "")["version"].to_string());
+        let body = String::from_iter((100..200).map(|id| format!("insert,{id},{id}\n"))) + "delete,500,500\n";
+        insist(&mut sim, Method::POST, &route(2, &version.unwrap_or_default()), &body);
+        insist(&mut sim, Method::POST, "batches", "");
+        sim.run_for(5 * SECOND);
+        recover_from(&mut sim, deposed, log);
+        insist(&mut sim, Method::POST, "batches", "");
+        sim.run_for(5 * SECOND);
+        assert_eq!(insist(&mut sim, Method::GET, "graphs/compat/matching", "")["edges"], 200, "{has_source}");
+        has_source.then(|| assert_eq!(insist(&mut sim, Method::GET, source, "")["position"], "2"));
+    }
 }
 
 /// The first recovery has kept a short log, and the second keeps the long one that the first had given up.
