@@ -111,7 +111,10 @@ impl Story {
         let (lost, generation) = (news.lost_batches.last().unwrap(), self.ledger().generation());
         let unproved = self.applied.values_mut().flatten().filter(|(batch, _)| lost.contains(batch));
         unproved.for_each(|(batch, _)| *batch = batch.in_generation(generation));
-        self.last_receipt = Some(Receipt { batch: Batch(0), position: self.last_receipt.map_or(0, |it| it.position) });
+        // A source's last request may get a new position too. Its repeat is answered with that, and is not applied again.
+        let versions = self.ledger().graphs().filter_map(|id| Some(self.ledger().source(id, "s")?.version()));
+        let position = versions.fold(self.last_receipt.map_or(0, |it| it.position), u64::max);
+        self.last_receipt = Some(Receipt { batch: Batch(0), position });
     }
 
     fn id(&self, measure: MeasureId) -> (String, u64) {
