@@ -402,6 +402,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | requests and claims | |
 |---|---|
 | [claim-judged-late](bug-claim-judged-late.md) | A release that was sent after a claim had been saved did not end it |
+| [claims-batch-skipped](bug-claims-batch-skipped.md) | A claim's batch was never published, and it was answered for a later one |
 | [doubt-on-full-cluster](bug-doubt-on-full-cluster.md) | A write that was in doubt on a full cluster blocked its client for good |
 | [killed-load](bug-killed-load.md) | Loading a file again after a killed load brought a deleted edge back |
 | [killed-program-lands-late](bug-killed-program-lands-late.md) | The last request of a killed `claim` or Python program could land behind what was done after it |

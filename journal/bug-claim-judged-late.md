@@ -7,7 +7,7 @@ claimed for good. Likewise a claim outlived the deletion of its edge, and one on
 requests of several batches.
 
 **Fix.** A graph with claims gets a job whenever their batch ends. If it has too many jobs waiting to take one, it takes no more requests
-until it can.
+until it can. ([Since then](bug-claims-batch-skipped.md) it gets that job at once, and only further claims wait.)
 
 **Cost.** A close waits up to 1.2 s for a busy graph that has claims, so other graphs' results can be that much older. Such a graph answers
 429 while it has four jobs waiting and claims in a closed batch. The ledger's format changed.

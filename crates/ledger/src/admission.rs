@@ -231,7 +231,7 @@ impl Ledger {
             self.room_obstacle(request, now_ms),
             ahead.is_some_and(|first| self.is_in_the_way(request, first)).then_some(Obstacle::Reservations),
             (overfills && track.has_updates).then_some(Obstacle::OpenBatch),
-            (track.is_overtaken && !request.only_moves_source()).then_some(Obstacle::Jobs),
+            (request.job_share > 0 && !self.has_place_for_claims(track)).then_some(Obstacle::Jobs),
             ((is_long && can_wait) || is_out_of_memory).then_some(Obstacle::Log),
         ]
         .into_iter()

@@ -41,7 +41,6 @@ impl Ledger {
     /// What keeps `measure` from taking another job, if anything does.
     pub fn job_obstacle(&self, measure: MeasureId) -> Option<Obstacle> {
         let track = self.track(measure);
-        let in_flight_max = if self.is_manual { MANUAL_JOBS_IN_FLIGHT_MAX } else { JOBS_IN_FLIGHT_MAX };
         let is_long = self.has_too_many_jobs(track);
         // Saved updates always get their job. Requests are refused by now, so there are no more after those.
         if is_long && !track.has_updates && self.pending(measure).is_some() {
@@ -49,8 +48,19 @@ impl Ledger {
         } else if track.results.count() + track.in_flight.len() >= RESULTS_MAX {
             Some(Obstacle::Results)
         } else {
-            (track.in_flight.len() >= in_flight_max).then_some(Obstacle::Jobs)
+            (track.in_flight.len() >= self.jobs_in_flight_max()).then_some(Obstacle::Jobs)
         }
+    }
+
+    /// Whether `track` may be given claims. Their job cannot wait, as any graph may end their batch at any time.
+    /// So it may go one beyond the caps on jobs and results, and it is the next claims that wait.
+    pub(crate) fn has_place_for_claims(&self, track: &Track) -> bool {
+        let job_count = track.in_flight.len();
+        job_count <= self.jobs_in_flight_max() && track.results.count() + job_count <= RESULTS_MAX
+    }
+
+    fn jobs_in_flight_max(&self) -> usize {
+        if self.is_manual { MANUAL_JOBS_IN_FLIGHT_MAX } else { JOBS_IN_FLIGHT_MAX }
     }
 
     /// The batch of the newest job of `measure`, published or not.
@@ -73,8 +83,8 @@ impl Ledger {
         Ok(self.end_batch(&self.bound(), closing))
     }
 
-    /// Opens the next batch, and returns the one that has ended. Those measures get a job for it that are `bound` to,
-    /// and if they can take one, those that are joining or have claims.
+    /// Opens the next batch, and returns the one that has ended. Those measures get a job for it that are `bound` to or
+    /// have claims, and if they can take one, those that are joining.
     pub(crate) fn end_batch(&mut self, bound: &[MeasureId], closing: &Closing) -> Batch {
         let (batch, index, now_ms) = (self.open_batch, self.end.index, self.now_ms);
         self.open_batch = batch.next();
@@ -83,10 +93,8 @@ impl Ledger {
                 self.track_mut(measure).sources.note(batch);
             }
             let track = self.track(measure);
-            let has_claims = track.has_claims();
-            let is_joining = (has_claims || closing.joining.contains(&measure)) && self.job_obstacle(measure).is_none();
-            if !bound.contains(&measure) && !is_joining {
-                self.track_mut(measure).is_overtaken = has_claims;
+            let is_joining = closing.joining.contains(&measure) && self.job_obstacle(measure).is_none();
+            if !bound.contains(&measure) && !track.has_claims() && !is_joining {
                 continue;
             }
             let expected_ms = if track.has_updates { track.typical(|timing| timing.ran_ms) } else { 0 };

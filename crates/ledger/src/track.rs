@@ -27,9 +27,6 @@ pub(crate) struct Track {
     pub open_updates: Vec<u32>,
     /// The sum of its requests' [`Request::job_share`]s.
     pub open_share: u32,
-    /// Whether the next job has claims of a batch that has closed without it. It then takes no more requests, since its
-    /// cells would apply those first.
-    pub is_overtaken: bool,
     /// Whether the next job has any request.
     pub has_updates: bool,
     /// The jobs that are closed and not published, oldest first.
@@ -108,7 +105,6 @@ impl Track {
             created_ms: None,
             open_updates: vec![0; policy.grid.diagonal_count().into()],
             open_share: 0,
-            is_overtaken: false,
             has_updates: false,
             in_flight: VecDeque::new(),
             is_unfinished: false,
@@ -230,7 +226,7 @@ impl Track {
         self.trail.close(index, job);
         self.needs.close();
         self.open_updates.fill(0);
-        (self.open_share, self.is_overtaken) = (0, false);
+        self.open_share = 0;
         self.closed_ms = Some(now_ms);
         if std::mem::take(&mut self.has_updates) {
             (self.closed_updates_ms, self.touched) = (Some(now_ms), batch);

@@ -118,7 +118,7 @@ impl Pace<'_> {
         free_ms(track, pause_ms.max(slack_ms.min(SLACK_PAUSE_MS_MAX)))
     }
 
-    /// From when the graphs that would join a close for the sake of their claims are all ready for it.
+    /// From when the graphs that would join a close for the sake of their claims are ready for it, unless they are far behind.
     fn claims_free_ms(self, ledger: &Ledger, pause_ms: u64) -> u64 {
         let joining = ledger.graphs().filter(|&id| ledger.track(id).has_claims() && ledger.job_obstacle(id).is_none());
         joining.map(|measure| self.free_ms(ledger.track(measure), pause_ms)).max().unwrap_or(0)

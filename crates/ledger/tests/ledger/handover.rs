@@ -211,7 +211,7 @@ fn a_graph_that_is_moving_counts_once_against_the_most_graphs() {
 }
 
 #[test]
-fn a_graphs_id_its_void_tickets_and_its_overtaken_claims_outlast_a_move_and_a_reload() {
+fn a_graphs_id_its_void_tickets_and_the_job_of_its_claims_outlast_a_move_and_a_reload() {
     let mut bench = bench(MIB, false);
     let showing = |ticket, measure| Request { ticket: Some(ticket), ..delete(measure) };
     let mut renew = || match bench.save(showing(Ticket::Renewal, MATCHING)) {
@@ -219,9 +219,9 @@ fn a_graphs_id_its_void_tickets_and_its_overtaken_claims_outlast_a_move_and_a_re
         other => panic!("{other:?}"),
     };
     let (void, good) = (renew(), renew());
-    // A creation ends the batch of a claim, while its graph can take no job.
+    // A creation ends the batch of a claim, while its graph is as far behind as it may be.
     let stuck = [(); 4].map(|()| bench.try_close(false).unwrap());
-    bench.save(Request { job_share: 1, ..delete(MATCHING) }).unwrap();
+    let claimed = bench.save(Request { job_share: 1, ..delete(MATCHING) }).unwrap();
     let (layout, policy) = bench.ledger.first_shape(&bench.plan, false);
     let state = bench.ledger.graph_state("compat").unwrap();
     let new = NewGraph {
@@ -239,7 +239,8 @@ fn a_graphs_id_its_void_tickets_and_its_overtaken_claims_outlast_a_move_and_a_re
     bench.ledger = postcard::from_bytes(&postcard::to_stdvec(&bench.ledger).unwrap()).unwrap();
     let heir = bench.ledger.heir(MATCHING).unwrap();
     assert_eq!(bench.ledger.graph_state("compat").unwrap().id, state.id);
-    assert_eq!([void, good].map(|ticket| bench.status(showing(ticket, heir))), [412, 429]);
+    assert_eq!([MATCHING, heir].map(|layout| bench.ledger.newest_job(layout)), [claimed.batch; 2]);
+    assert_eq!([void, good].map(|ticket| bench.status(showing(ticket, heir))), [412, 200]);
     assert!(matches!(bench.commit(Command::Close(Closing::default())), Answer::Closed(Ok(batch)) if batch > stuck[3]));
     assert_eq!([void, good].map(|ticket| bench.status(showing(ticket, heir))), [412, 200]);
 }
