@@ -262,6 +262,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [status-copies-memory](bug-status-copies-memory.md) | 2,000 readers of the status took a gateway over its cap |
 | [tls-cut-stream](bug-tls-cut-stream.md) | Over TLS and HTTP/1.0, a stream that was cut off looked whole |
 | [up-with-keys](bug-up-with-keys.md) | `up` did not return on a cluster that had been given keys |
+| [wait-cut-short](bug-wait-cut-short.md) | A read with `min_batch` got its 503 long before its `wait_ms` |
 | [waiting-heads-memory](bug-waiting-heads-memory.md) | Waiting reads with large heads took a gateway over its cap |
 
 | the log, disks and recovery | |

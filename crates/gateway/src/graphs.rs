@@ -13,7 +13,7 @@ use roundhouse_matching::Matching;
 use roundhouse_model::{MeasureId, NodeId};
 use roundhouse_protocol::{GraphEntry, LogClient, LogIndex, Watch, Watched};
 use roundhouse_rounds::{Kind, Kinds, Measure};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::error::Error;
 use crate::lender::Lender;
@@ -167,14 +167,20 @@ impl Graphs {
     }
 
     /// The same for a request that only some definitions suit. If the graph's does not, it is surely the present one.
-    pub async fn get_suiting(&self, name: &str, suits: impl Fn(&Graph) -> bool) -> Result<Arc<Graph>, Error> {
-        let graph = self.get(name).await?;
-        if suits(&graph) {
+    ///
+    /// A reader who has given a `deadline` waits that long for the leader.
+    pub async fn get_suiting(
+        &self,
+        name: &str,
+        deadline: Option<Instant>,
+        suits: impl Fn(&Graph) -> bool,
+    ) -> Result<Arc<Graph>, Error> {
+        if let Some(graph) = self.known(name).filter(|graph| suits(graph)) {
             return Ok(graph);
         }
-        // This gateway may have missed both a drop and a new graph of the same name.
-        self.confirm().await?;
-        self.get(name).await
+        // This gateway may have missed a new graph, and the drop of another of the same name.
+        self.confirmer.confirm_by(deadline, &self.long_polls).await?;
+        self.known(name).ok_or_else(|| Error::no_graph(name))
     }
 
     /// The newest layout of the graph that has had the layout `id`, if it has another by now.

@@ -125,8 +125,14 @@ impl Stage {
         Self::with_grid(published, Grid::new(1, 1))
     }
 
-    /// The gateway has the memory of one that shares its node, and the same two nodes run every cell of `grid`.
     fn with_grid(published: &[u64], grid: Grid) -> Self {
+        let mut stage = Self::starting(published, grid);
+        stage.world.run_for(Duration::from_secs(1));
+        stage
+    }
+
+    /// The gateway has the memory of one that shares its node, and the same two nodes run every cell of `grid`.
+    fn starting(published: &[u64], grid: Grid) -> Self {
         let cell_count = grid.cells().count();
         let script = Arc::new(Mutex::new(Script { published: published.to_vec(), ..Script::default() }));
         let mut world = World::new(1);
@@ -150,7 +156,6 @@ impl Stage {
                 plan,
             })
         });
-        world.run_for(Duration::from_secs(1));
         Self { world, router, script }
     }
 
@@ -268,6 +273,66 @@ fn a_long_poll_is_answered_when_its_batch_comes() {
     stage.script.lock().published.push(3);
     assert_eq!(label(stage.finish(waiting)), 3);
     assert!(stage.world.now() < Duration::from_secs(7));
+}
+
+/// A gateway that has never heard from the leader, which is paused.
+fn stage_without_catalogue() -> Stage {
+    let mut stage = Stage::starting(&[0, 2], Grid::new(1, 1));
+    stage.world.set_paused(LEADER, true);
+    stage
+}
+
+#[test]
+fn a_long_poll_waits_for_the_leader_if_its_graph_is_not_known_yet() {
+    let mut stage = stage_without_catalogue();
+    let tails = ["?", "/left/1?", "/pairs?", "/changes?from=0&"];
+    let readers = tails.map(|tail| stage.begin_get(&format!("{tail}min_batch=2&wait_ms=20000")));
+    let others = ["compat/edges?left=1&limit=60000&", "compat/betweenness?", "none/matching?"].map(|path| {
+        stage.begin(Request::get(format!("/v1/graphs/{path}min_batch=2&wait_ms=20000")).body(Body::empty()).unwrap())
+    });
+    stage.world.run_for(Duration::from_secs(10));
+    stage.world.set_paused(LEADER, false);
+    assert_eq!(readers.map(|reader| stage.finish(reader).0), [200; 4]);
+    // Only the graph's definition, or the leader's word that there is none, leads to these.
+    assert_eq!(others.map(|reader| stage.finish(reader).0), [400, 404, 404]);
+    assert!(stage.world.now() < Duration::from_secs(13));
+}
+
+#[test]
+fn a_long_poll_has_one_wait_for_its_graph_and_its_batch_and_other_reads_have_none() {
+    for is_leader_back in [false, true] {
+        let mut stage = stage_without_catalogue();
+        let waiting = stage.begin_get("?min_batch=3&wait_ms=20000");
+        assert_eq!(["", "?batch=2", "?min_batch=2"].map(|tail| stage.get(tail).0), [503; 3]);
+        assert!(stage.world.now() < Duration::from_secs(6));
+        stage.world.set_paused(LEADER, !is_leader_back);
+        let (status, body) = stage.finish(waiting);
+        assert_eq!((status, stage.world.now().as_secs()), (503, 20));
+        assert!(!body.unwrap().contains("min_batch allows"));
+    }
+}
+
+#[test]
+fn p7_a_long_poll_that_waits_for_its_graph_does_not_keep_its_head() {
+    let mut stage = stage_without_catalogue();
+    let head = Arc::new(());
+    let _readers = ["matching?", "matching/pairs?", "matching/subscribe?", "edges?left=1&"].map(|path| {
+        let request = Request::get(format!("/v1/graphs/compat/{path}min_batch=2&wait_ms=20000"));
+        stage.begin(request.extension(head.clone()).body(Body::empty()).unwrap())
+    });
+    stage.world.run_for(Duration::from_secs(1));
+    assert_eq!(Arc::strong_count(&head), 1);
+}
+
+#[test]
+fn a_long_poll_for_changes_waits_for_the_leader_if_it_starts_from_a_batch_that_is_not_known_yet() {
+    let mut stage = Stage::new(&[0]);
+    stage.world.set_paused(LEADER, true);
+    stage.script.lock().published.extend([1, 2]);
+    let waiting = stage.begin_get("/changes?from=1&min_batch=2&wait_ms=20000");
+    stage.world.run_for(Duration::from_secs(10));
+    stage.world.set_paused(LEADER, false);
+    assert_eq!(stage.finish(waiting), (200, Some("-,0,1\n+,0,2\n+,1,2\n".into())));
 }
 
 #[test]

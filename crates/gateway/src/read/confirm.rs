@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::coalesce::Coalesced;
 use crate::error::Error;
+use crate::places::Places;
 
 /// Readers wait for the leader until it has been silent this long, which sees them through an election.
 const SILENCE_MAX: Duration = Duration::from_secs(4);
@@ -38,10 +39,26 @@ impl Confirmer {
     /// Returns once this gateway has all that any had heard of before now.
     pub async fn confirm(&self) -> Result<(), Error> {
         let patience = SILENCE_MAX.saturating_sub(self.heard_at.lock().elapsed()).max(BRIEF_WAIT);
-        timeout(patience, async { while !self.try_once().await {} }).await.map_err(|_| {
+        timeout(patience, self.insist()).await.map_err(|_| {
             Error::unavailable(
                 "this node cannot reach a quorum to learn the newest batch; min_batch allows a stale one",
             )
         })
+    }
+
+    /// The same for a reader who may have given a `deadline`. Any further wait for that takes one of the `long_polls`.
+    pub async fn confirm_by(&self, deadline: Option<Instant>, long_polls: &Places) -> Result<(), Error> {
+        let confirmed = self.confirm().await;
+        let Some(deadline) = deadline.filter(|_| confirmed.is_err()) else { return confirmed };
+        if Instant::now() < deadline
+            && let Some(Ok(())) = long_polls.take().during(timeout_at(deadline, self.insist())).await
+        {
+            return Ok(());
+        }
+        Err(Error::unavailable("this node has not heard of that graph or batch, and cannot reach a quorum"))
+    }
+
+    async fn insist(&self) {
+        while !self.try_once().await {}
     }
 }

@@ -5,7 +5,6 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use roundhouse_model::Batch;
@@ -23,10 +22,17 @@ use crate::places::Places;
 pub(crate) enum Wanted {
     /// One at least as new as any that has been shown.
     Newest,
-    /// The newest at hand, if it is this one or later within the wait.
-    AtLeast(Batch, Duration),
+    /// The newest at hand, if it is this one or later by the deadline.
+    AtLeast(Batch, Instant),
     /// This one.
     Exactly(Batch),
+}
+
+impl Wanted {
+    /// Until when the client has said that it will wait. That goes for all that its read needs to hear of.
+    pub fn deadline(self) -> Option<Instant> {
+        if let Self::AtLeast(_, deadline) = self { Some(deadline) } else { None }
+    }
 }
 
 /// One measure's results.
@@ -110,9 +116,15 @@ impl Results {
                     false => Err(Error::unavailable("no batch has been published since the forced recovery")),
                 })
             }
-            Wanted::AtLeast(batch, wait) => self.at_least(batch, wait).await,
-            Wanted::Exactly(batch) => self.exactly(batch).await,
+            Wanted::AtLeast(batch, deadline) => self.at_least(batch, deadline).await,
+            Wanted::Exactly(batch) => self.exactly(batch, None).await,
         };
+        self.ending().map_or(chosen, Err)
+    }
+
+    /// The result of `batch`, for a client who asks what has changed between that and `wanted`.
+    pub async fn origin(&self, batch: Batch, wanted: Wanted) -> Result<Published, Error> {
+        let chosen = self.exactly(batch, wanted.deadline()).await;
         self.ending().map_or(chosen, Err)
     }
 
@@ -131,12 +143,13 @@ impl Results {
         self.long_polls.take().during(timeout_at(deadline, event)).await;
     }
 
-    async fn at_least(&self, batch: Batch, wait: Duration) -> Result<Published, Error> {
+    async fn at_least(&self, batch: Batch, deadline: Instant) -> Result<Published, Error> {
+        let wait = deadline.saturating_duration_since(Instant::now());
         let suitable = || self.at_hand().filter(|result| result.batch >= batch);
         if suitable().is_none() && !wait.is_zero() {
             let mut news = self.catalog.subscribe();
             let arrival = news.wait_for(|catalog| self.has_reached(catalog, batch));
-            self.long_poll(Instant::now() + wait, arrival).await;
+            self.long_poll(deadline, arrival).await;
         }
         if suitable().is_none() && wait < BRIEF_WAIT {
             // The client may have just seen that batch on a gateway that heard of it a moment sooner.
@@ -145,10 +158,10 @@ impl Results {
         suitable().ok_or_else(|| Error::unavailable(format!("this node has no result of batch {batch} or later yet")))
     }
 
-    async fn exactly(&self, batch: Batch) -> Result<Published, Error> {
+    async fn exactly(&self, batch: Batch, deadline: Option<Instant>) -> Result<Published, Error> {
         let standing = || self.catalog.borrow().standing(batch);
         if standing() == Standing::Unheard {
-            self.confirmer.confirm().await?;
+            self.confirmer.confirm_by(deadline, &self.long_polls).await?;
         }
         match standing() {
             Standing::Readable(result) => Ok(result),

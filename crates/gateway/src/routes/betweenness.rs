@@ -13,7 +13,7 @@ use roundhouse_rounds::Key;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::extract::{GraphName, OfMeasure, Params, ReadErrors, Which};
+use super::extract::{GraphName, Params, ReadErrors, Sought, Which};
 use super::{hex, labelled};
 use crate::error::Error;
 use crate::graphs::Graph;
@@ -79,11 +79,8 @@ struct Scored {
     get, path = "/v1/graphs/{graph}/betweenness", tag = "betweenness", operation_id = "betweenness",
     params(GraphName, HowMany, Which), responses((status = 200, description = "The result.", body = Betweenness), ReadErrors),
 )]
-pub(super) async fn top(
-    OfMeasure(graph): OfMeasure,
-    Params(how_many): Params<HowMany>,
-    wanted: Wanted,
-) -> Result<Response, Error> {
+pub(super) async fn top(sought: Sought, Params(how_many): Params<HowMany>, wanted: Wanted) -> Result<Response, Error> {
+    let graph = sought.graph(wanted).await?;
     let ranks = how_many.checked()?;
     let result = graph.results.choose(wanted).await?;
     let summary = Summary::decode(&result.summary);

@@ -21,7 +21,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 use utoipa::ToSchema;
 
-use super::extract::{GraphName, OfMatching, Params, Segment, Shown};
+use super::extract::{GraphName, OfMeasure, Params, Segment, Shown};
 use super::partners::first_entries;
 use super::updates::{Declared, Receipt, Sender, explain};
 use super::{Shared, labelled};
@@ -116,7 +116,7 @@ const JUDGED_REASONS: [Reason; 4] = [Reason::NoEdge, Reason::LeftTaken, Reason::
 #[expect(clippy::too_many_arguments, reason = "each is a part of the request")]
 pub(super) async fn claim(
     State(gateway): Shared,
-    graph: Result<OfMatching, Error>,
+    graph: Result<OfMeasure, Error>,
     Segment(name): Segment,
     Params(sender): Params<Sender>,
     Shown(ticket): Shown,
@@ -129,7 +129,7 @@ pub(super) async fn claim(
     let unread = |cause| Error::larger_than(CLAIM_BYTES_MAX).or_unreadable(cause);
     let claim = parse_claim(&to_bytes(body, CLAIM_BYTES_MAX).await.map_err(unread)?)?;
     let graph = match graph {
-        Ok(OfMatching(graph)) => graph,
+        Ok(OfMeasure(graph)) => graph,
         Err(absence) => {
             let receipt = recall(&gateway, &name, sender, &[claim], absence).await?;
             return Ok(respond(
@@ -253,7 +253,7 @@ async fn outcome(
 )]
 pub(super) async fn import(
     State(gateway): Shared,
-    graph: Result<OfMatching, Error>,
+    graph: Result<OfMeasure, Error>,
     Segment(name): Segment,
     Params(sender): Params<Sender>,
     Shown(ticket): Shown,
@@ -267,7 +267,7 @@ pub(super) async fn import(
     let claims = parse_lines(&body)?;
     drop(body);
     let receipt = match graph {
-        Ok(OfMatching(graph)) => save(&gateway, &graph, sender, ticket, &claims).await?,
+        Ok(OfMeasure(graph)) => save(&gateway, &graph, sender, ticket, &claims).await?,
         Err(absence) => recall(&gateway, &name, sender, &claims, absence).await?,
     };
     Ok(Json(receipt.into()))

@@ -70,7 +70,7 @@ pub(super) async fn edges(
     wanted: Wanted,
 ) -> Result<Response, Error> {
     let suits = |graph: &Graph| graph.kind.is_bipartite() == vertex.is_none() && graph.measure.edge_source().is_some();
-    let graph = gateway.graphs.get_suiting(&name, suits).await?;
+    let graph = gateway.graphs.get_suiting(&name, wanted.deadline(), suits).await?;
     let (side, vertex) = match (graph.kind.is_bipartite(), left, right, vertex) {
         (true, Some(id), None, None) | (false, None, None, Some(id)) => (Side::Left, id),
         (true, None, Some(id), None) => (Side::Right, id),

@@ -10,6 +10,7 @@ use roundhouse_model::Batch;
 use roundhouse_protocol::Ticket;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use tokio::time::Instant;
 use utoipa::{IntoParams, IntoResponses};
 
 use crate::Gateway;
@@ -76,14 +77,52 @@ impl FromRequestParts<Arc<Gateway>> for OfMeasure {
 
     async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Self, Error> {
         let name = segments(parts).await?.swap_remove(0);
-        let is_asked = |graph: &Graph| parts.uri.path().split('/').nth(MEASURE_SEGMENT) == Some(graph.kind.name());
-        let graph = gateway.graphs.get_suiting(&name, is_asked).await?;
-        if is_asked(&graph) { Ok(Self(graph)) } else { Err(graph.has_other_measure()) }
+        of_measure(gateway, &name, measure_segment(parts), None).await.map(Self)
     }
 }
 
-/// The same, for the routes of the matching.
-pub(super) use OfMeasure as OfMatching;
+fn measure_segment(parts: &Parts) -> &str {
+    parts.uri.path().split('/').nth(MEASURE_SEGMENT).unwrap_or_default()
+}
+
+async fn of_measure(
+    gateway: &Gateway,
+    name: &str,
+    measure: &str,
+    deadline: Option<Instant>,
+) -> Result<Arc<Graph>, Error> {
+    let is_asked = |graph: &Graph| graph.kind.name() == measure;
+    let graph = gateway.graphs.get_suiting(name, deadline, is_asked).await?;
+    if is_asked(&graph) { Ok(graph) } else { Err(graph.has_other_measure()) }
+}
+
+/// The same for a read. One with `min_batch` may wait long for its graph, so it does that in its route: an extractor
+/// holds the request's head, and a few of those would hold up all reads.
+pub(super) enum Sought {
+    Found(Arc<Graph>),
+    Awaited { gateway: Arc<Gateway>, name: String, measure: String },
+}
+
+impl FromRequestParts<Arc<Gateway>> for Sought {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Self, Error> {
+        let Ok(Wanted::AtLeast(..)) = Wanted::from_request_parts(parts, gateway).await else {
+            return Ok(Self::Found(OfMeasure::from_request_parts(parts, gateway).await?.0));
+        };
+        let name = segments(parts).await?.swap_remove(0);
+        Ok(Self::Awaited { gateway: gateway.clone(), name, measure: measure_segment(parts).into() })
+    }
+}
+
+impl Sought {
+    pub async fn graph(self, wanted: Wanted) -> Result<Arc<Graph>, Error> {
+        match self {
+            Self::Found(graph) => Ok(graph),
+            Self::Awaited { gateway, name, measure } => of_measure(&gateway, &name, &measure, wanted.deadline()).await,
+        }
+    }
+}
 
 /// The graph in the path of a route.
 #[derive(IntoParams)]
@@ -160,7 +199,9 @@ impl<S: Sync> FromRequestParts<S> for Wanted {
             }
             (Some(_), Some(_), _) => Err(Error::bad_request("give batch or min_batch, not both")),
             (Some(batch), None, _) => Ok(Self::Exactly(Batch(batch))),
-            (None, Some(batch), wait_ms) => Ok(Self::AtLeast(Batch(batch), Duration::from_millis(wait_ms))),
+            (None, Some(batch), wait_ms) => {
+                Ok(Self::AtLeast(Batch(batch), Instant::now() + Duration::from_millis(wait_ms)))
+            }
             (None, None, _) => Ok(Self::Newest),
         }
     }

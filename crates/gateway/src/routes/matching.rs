@@ -12,7 +12,7 @@ use serde::Serialize;
 use utoipa::ToSchema;
 
 use super::explain::{Explain, explained};
-use super::extract::{GraphName, OfMatching, Params, ReadErrors, Segment, Which};
+use super::extract::{GraphName, Params, ReadErrors, Segment, Sought, Which};
 use super::partners::{LeftVertex, RightVertex, pair_in};
 use super::{Shared, hex, labelled};
 use crate::Gateway;
@@ -74,7 +74,8 @@ pub(super) fn figures(result: &Published) -> Result<Summary, Error> {
     get, path = "/v1/graphs/{graph}/matching", tag = "matching", operation_id = "matching", params(GraphName, Which),
     responses((status = 200, description = "The result.", body = MatchingSummary), ReadErrors),
 )]
-pub(super) async fn summary(OfMatching(graph): OfMatching, wanted: Wanted) -> Result<Response, Error> {
+pub(super) async fn summary(sought: Sought, wanted: Wanted) -> Result<Response, Error> {
+    let graph = sought.graph(wanted).await?;
     let result = graph.results.choose(wanted).await?;
     Ok(labelled(result.batch, Json(MatchingSummary::of(&result)?)))
 }
@@ -86,11 +87,12 @@ pub(super) async fn summary(OfMatching(graph): OfMatching, wanted: Wanted) -> Re
 )]
 pub(super) async fn left(
     State(gateway): Shared,
-    OfMatching(graph): OfMatching,
+    sought: Sought,
     Segment(id): Segment,
     Params(Explain { explain }): Params<Explain>,
     wanted: Wanted,
 ) -> Result<Response, Error> {
+    let graph = sought.graph(wanted).await?;
     pair(&gateway, &graph, Side::Left, &id, explain, wanted).await
 }
 
@@ -101,11 +103,12 @@ pub(super) async fn left(
 )]
 pub(super) async fn right(
     State(gateway): Shared,
-    OfMatching(graph): OfMatching,
+    sought: Sought,
     Segment(id): Segment,
     Params(Explain { explain }): Params<Explain>,
     wanted: Wanted,
 ) -> Result<Response, Error> {
+    let graph = sought.graph(wanted).await?;
     pair(&gateway, &graph, Side::Right, &id, explain, wanted).await
 }
 

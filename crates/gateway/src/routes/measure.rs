@@ -9,7 +9,7 @@ use serde::Serialize;
 use utoipa::ToSchema;
 
 use super::betweenness::{HowMany, with_ranking};
-use super::extract::{GraphName, OfMeasure, Params, ReadErrors, Which};
+use super::extract::{GraphName, Params, ReadErrors, Sought, Which};
 use super::{hex, labelled};
 use crate::error::Error;
 use crate::read::Wanted;
@@ -40,10 +40,11 @@ struct Headline {
     responses((status = 200, description = "The result.", body = Headline), ReadErrors),
 )]
 pub(super) async fn result(
-    OfMeasure(graph): OfMeasure,
+    sought: Sought,
     Params(how_many): Params<HowMany>,
     wanted: Wanted,
 ) -> Result<Response, Error> {
+    let graph = sought.graph(wanted).await?;
     let (ranks, result) = (how_many.checked()?, graph.results.choose(wanted).await?);
     let Figures { edges, graph_digest, others } =
         graph.kind.figures(&result.summary).ok_or_else(|| Error::unavailable("this result is in an unknown format"))?;

@@ -13,7 +13,7 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::diff::{Diff, Subject};
-use super::extract::{GraphName, OfMatching, Params, ReadErrors, Which};
+use super::extract::{GraphName, Params, ReadErrors, Sought, Which};
 use super::{Shared, labelled};
 use crate::error::Error;
 use crate::graphs::Graph;
@@ -53,10 +53,11 @@ impl<S: Sync> FromRequestParts<S> for Style {
 )]
 pub(super) async fn pairs(
     State(gateway): Shared,
-    OfMatching(graph): OfMatching,
+    sought: Sought,
     wanted: Wanted,
     style: Style,
 ) -> Result<Response, Error> {
+    let graph = sought.graph(wanted).await?;
     whole(&gateway, &graph, Subject::Pairs, wanted, style).await
 }
 
@@ -68,11 +69,8 @@ pub(super) async fn pairs(
         ReadErrors,
     ),
 )]
-pub(super) async fn claims(
-    State(gateway): Shared,
-    OfMatching(graph): OfMatching,
-    wanted: Wanted,
-) -> Result<Response, Error> {
+pub(super) async fn claims(State(gateway): Shared, sought: Sought, wanted: Wanted) -> Result<Response, Error> {
+    let graph = sought.graph(wanted).await?;
     whole(&gateway, &graph, Subject::Claims, wanted, Style::Lines(["", ""])).await
 }
 
@@ -109,10 +107,11 @@ pub(super) struct Origin {
 )]
 pub(super) async fn changes(
     State(gateway): Shared,
-    OfMatching(graph): OfMatching,
+    sought: Sought,
     Params(Origin { from }): Params<Origin>,
     wanted: Wanted,
 ) -> Result<Response, Error> {
+    let graph = sought.graph(wanted).await?;
     since(&gateway, &graph, Subject::Pairs, from, wanted).await
 }
 
@@ -129,10 +128,11 @@ pub(super) async fn changes(
 )]
 pub(super) async fn claim_changes(
     State(gateway): Shared,
-    OfMatching(graph): OfMatching,
+    sought: Sought,
     Params(Origin { from }): Params<Origin>,
     wanted: Wanted,
 ) -> Result<Response, Error> {
+    let graph = sought.graph(wanted).await?;
     since(&gateway, &graph, Subject::Claims, from, wanted).await
 }
 
@@ -145,7 +145,7 @@ async fn since(
 ) -> Result<Response, Error> {
     let results = &graph.results;
     // In this order, only `batch=` can give a result that is older than `from`.
-    let from = results.choose(Wanted::Exactly(Batch(from))).await?;
+    let from = results.origin(Batch(from), wanted).await?;
     let to = results.choose(wanted).await?;
     let (older, newer, marks) =
         if from.batch <= to.batch { (&from, &to, ["-,", "+,"]) } else { (&to, &from, ["+,", "-,"]) };

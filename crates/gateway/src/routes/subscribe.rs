@@ -20,7 +20,7 @@ use tokio::time::timeout;
 use utoipa::IntoParams;
 
 use super::diff::{Diff, Subject};
-use super::extract::{GraphName, OfMatching, Params, ReadErrors, Which};
+use super::extract::{GraphName, Params, ReadErrors, Sought, Which};
 use super::matching::MatchingSummary;
 use super::{Shared, labelled};
 use crate::Gateway;
@@ -56,7 +56,7 @@ pub(super) struct Resume {
 )]
 pub(super) async fn subscribe(
     State(gateway): Shared,
-    OfMatching(graph): OfMatching,
+    sought: Sought,
     Params(Resume { from, claims }): Params<Resume>,
     wanted: Wanted,
     headers: HeaderMap,
@@ -64,6 +64,7 @@ pub(super) async fn subscribe(
     let last_id = headers.get("last-event-id").map(|id| decimal(id.as_bytes()));
     let from = last_id.map(|id| id.ok_or_else(|| Error::bad_request("Last-Event-ID is a batch"))).transpose()?.or(from);
     drop(headers);
+    let graph = sought.graph(wanted).await?;
     let wanted = from.map_or(wanted, |from| Wanted::Exactly(Batch(from)));
     let result = graph.results.choose(wanted).await?;
     // Under manual batches, the batch at which a graph is created may also be the last of an earlier one of its name.
