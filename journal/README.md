@@ -263,6 +263,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [status-copies-memory](bug-status-copies-memory.md) | 2,000 readers of the status took a gateway over its cap |
 | [tls-cut-stream](bug-tls-cut-stream.md) | Over TLS and HTTP/1.0, a stream that was cut off looked whole |
 | [up-with-keys](bug-up-with-keys.md) | `up` did not return on a cluster that had been given keys |
+| [wait-cut-short](bug-wait-cut-short.md) | A read with `min_batch` got its 503 long before its `wait_ms` |
 | [waiting-heads-memory](bug-waiting-heads-memory.md) | Waiting reads with large heads took a gateway over its cap |
 
 | the log, disks and recovery | |
@@ -410,6 +411,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | requests and claims | |
 |---|---|
 | [claim-judged-late](bug-claim-judged-late.md) | A release that was sent after a claim had been saved did not end it |
+| [claims-batch-skipped](bug-claims-batch-skipped.md) | A claim's batch was never published, and it was answered for a later one |
 | [doubt-on-full-cluster](bug-doubt-on-full-cluster.md) | A write that was in doubt on a full cluster blocked its client for good |
 | [killed-load](bug-killed-load.md) | Loading a file again after a killed load brought a deleted edge back |
 | [killed-program-lands-late](bug-killed-program-lands-late.md) | The last request of a killed `claim` or Python program could land behind what was done after it |
