@@ -56,8 +56,8 @@ async fn a_lone_node_that_was_replaced_forces_no_recovery_when_it_starts_with_it
     fs::write(path("config.json"), &old_file).unwrap();
     let mut node = crate::command(&first[0]).spawn().unwrap();
     // It answers only after it has made up its mind.
-    let url = format!("{}/v1/status", first[0]["http"].as_str().unwrap());
-    while matches!(ureq::get(&url).call(), Err(ureq::Error::Io(_))) {
+    let url = format!("http://{}/v1/status", first[0]["http"].as_str().unwrap());
+    while !matches!(ureq::get(&url).call(), Ok(_) | Err(ureq::Error::StatusCode(_))) {
         assert_eq!(node.try_wait().unwrap(), None);
         tokio::time::sleep(std::time::Duration::from_millis(20)).await;
     }
