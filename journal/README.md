@@ -299,6 +299,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [late-workers-lose-a-graph](bug-late-workers-lose-a-graph.md) | A forced recovery lost a whole graph if the workers were started over a minute after the log |
 | [layout-numbers-run-out](bug-layout-numbers-run-out.md) | After 430 forced recoveries, creating a graph crashed the log's nodes |
 | [log-ends-at-its-cut](bug-log-ends-at-its-cut.md) | After a forced recovery from a log that was damaged just after its cut, a graph never published again |
+| [pending-checkpoint-needs-cut-entries](bug-pending-checkpoint-needs-cut-entries.md) | After a forced recovery from a log that ended at its cut, a graph took writes and never published |
 | [log-from-before-two-replacements](bug-log-from-before-two-replacements.md) | A log from before most of its nodes were replaced could not be recovered |
 | [log-stays-down-after-failed-reads](bug-log-stays-down-after-failed-reads.md) | After reads had failed for a while, the log stayed down and asked for a forced recovery |
 | [lone-node-on-an-old-copy](bug-lone-node-on-an-old-copy.md) | A cluster of one that was put back from an old copy gave one batch two results. **Fixed in part** |

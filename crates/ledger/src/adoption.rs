@@ -131,7 +131,7 @@ impl Ledger {
 
     fn adoptions_as_numbered(&self, remains: &Remains, cut: u64) -> Vec<Command> {
         let mut plans = Vec::from_iter(self.graphs().filter_map(|measure| {
-            let (oldest, best) = (self.oldest_layout(measure), self.best_checkpoint(measure, remains));
+            let (oldest, best) = (self.oldest_layout(measure), self.best_checkpoint(measure, remains, cut));
             let part = &self.board().measures[&oldest];
             let own =
                 if part.has_checkpoint() { remains.grade(oldest, part, part.stable.batch) } else { Some(Grade::Sound) };
@@ -147,7 +147,7 @@ impl Ledger {
         // Layouts enter the catalogue in the order of their numbers.
         plans.sort_by_key(|&(best, _)| best.map(|(_, layout, _)| layout));
         let command = |(best, measure): (Option<(_, _, &MeasureBoard)>, _)| match best {
-            None => self.late_stabilize(measure, remains).unwrap_or(Command::Strand(measure)),
+            None => self.late_stabilize(measure, remains, cut).unwrap_or(Command::Strand(measure)),
             Some((batch, layout, part))
                 if self.is_present_layout(measure, layout, part) && self.may_adopt(measure, batch) =>
             {
@@ -162,9 +162,9 @@ impl Ledger {
 
     /// The entry that makes stable what the layout that a graph is leaving has pending, if that is whole. A lost history that
     /// never made the move has dropped the checkpoint before it.
-    fn late_stabilize(&self, measure: MeasureId, remains: &Remains) -> Option<Command> {
+    fn late_stabilize(&self, measure: MeasureId, remains: &Remains, cut: u64) -> Option<Command> {
         let from = self.board().handover_to(measure).filter(|handover| handover.saved_as.is_none())?.from;
-        let batch = self.reported_checkpoint(from)?;
+        let batch = self.reported_checkpoint(from).filter(|&batch| !self.replays_through(cut, measure, batch))?;
         remains.is_whole(from, &self.board().measures[&from], batch).then_some(Command::Stabilize(from, batch))
     }
 
@@ -197,6 +197,7 @@ impl Ledger {
         &'a self,
         measure: MeasureId,
         remains: &'a Remains,
+        cut: u64,
     ) -> Option<(Batch, MeasureId, &'a MeasureBoard)> {
         let (parts, own) = (&self.board().measures, [measure, self.oldest_layout(measure)]);
         let unnoted = parts.iter().filter(move |&(id, _)| own.contains(id) && !remains.layouts.contains_key(id));
@@ -212,13 +213,24 @@ impl Ledger {
                 true => self.may_adopt(measure, batch),
                 false => self.may_adopt_moved(measure, layout, batch),
             };
+            // One that this log has never made takes the place of all its updates.
+            let is_replayed_on = !may_adopt || self.has_job(measure, batch);
             (may_adopt || self.may_replay_on(measure, layout, part, batch))
+                && !(is_replayed_on && self.replays_through(cut, measure, batch))
                 && remains.is_whole(layout, part, batch)
                 && !remains.exports.contains(&(layout, batch))
         };
         checkpoints
             .filter(is_usable)
             .max_by_key(|&(batch, layout, part)| (remains.grade(layout, part, batch), batch, layout))
+    }
+
+    /// Whether the graph under `measure` has updates after `batch` that are in the entry `cut` or an earlier one.
+    fn replays_through(&self, cut: u64, measure: MeasureId, batch: Batch) -> bool {
+        let left = Some(self.oldest_layout(measure)).filter(|&left| batch < self.newest_job(left));
+        let mut firsts =
+            left.into_iter().chain([measure]).filter_map(|id| self.track(id).trail.first_needed_after(batch));
+        firsts.any(|first| first <= cut)
     }
 
     /// The test for a lost batch also turns an entry away that comes late, after the generation has begun.

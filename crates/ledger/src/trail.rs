@@ -223,6 +223,12 @@ impl Trail {
         self.first_needed
     }
 
+    /// The same for a replay from the checkpoint of `batch`.
+    pub fn first_needed_after(&self, batch: Batch) -> Option<u64> {
+        let closed_at = self.closes().take_while(|(_, job)| job.batch <= batch).last().map_or(self.start, |it| it.0);
+        self.spans_after(closed_at).find(|span| matches!(span.kind, Kind::Run(_))).map(|span| span.first)
+    }
+
     /// Whether it has the job of `batch`, or an earlier one.
     pub fn reaches_back_to(&self, batch: Batch) -> bool {
         self.closes().next().is_some_and(|(_, job)| job.batch <= batch)

@@ -301,3 +301,26 @@ fn every_generation_has_numbers_of_its_own_for_its_layouts() {
         last = first;
     }
 }
+
+/// The log ends at its cut. A later checkpoint had let that pass an update, and only a node that was given up has that one.
+#[test]
+fn a_checkpoint_that_was_pending_at_the_cut_is_not_taken_without_the_updates_after_it() {
+    let mut bench = checkpointed(false);
+    let pending = bench.run(false, [MIB, 0]);
+    bench.commit(Command::Checkpoint(MATCHING));
+    let update = bench.save(delete(MATCHING)).unwrap();
+    let inventory = |batch| {
+        let cells = (0..).map(CellId).take(bench.ledger.board().measures[&MATCHING].keepers.len());
+        let checkpoints = Vec::from_iter(cells.map(|cell| Holding { measure: MATCHING, cell, batch }));
+        Inventory { checkpoints, layouts: Some(Vec::new()), ..Inventory::default() }
+    };
+    let adopted = |remains: &Remains, cut| {
+        let commands = bench.ledger.adoptions_after_cut(remains, cut);
+        commands.iter().find_map(|it| if let Command::Adopt(MATCHING, batch, _) = it { Some(*batch) } else { None })
+    };
+    let mut remains = Remains::default();
+    remains.add(inventory(pending));
+    assert_eq!([0, u64::MAX].map(|cut| adopted(&remains, cut)), [Some(pending), None]);
+    remains.add_given_up(inventory(update.batch));
+    assert_eq!([0, u64::MAX].map(|cut| adopted(&remains, cut)), [Some(pending), Some(update.batch)]);
+}
