@@ -194,6 +194,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [local-stops-another-cluster](bug-local-stops-another-cluster.md) | `roundhouse.local(folder=)` stopped a running cluster that was not its own |
 | [long-placing-is-refused](bug-long-placing-is-refused.md) | From about 600 cells up, a restore never put a full cluster's graphs where they were |
 | [manual-restore-is-refused](bug-manual-restore-is-refused.md) | Under manual batches, a full cluster's backup did not fit its equal |
+| [smallest-nodes-keep-no-room](bug-smallest-nodes-keep-no-room.md) | On nodes of 24 MiB, a full cluster's backup often did not fit its equal |
 | [source-named-dot](bug-source-named-dot.md) | A backup with a source named `.` or `..` did not restore |
 | [python-drops-weights](bug-python-drops-weights.md) | Python saved weights of 1 in a graph that had just been made again with weights |
 | [python-fork](bug-python-fork.md) | A forked Python process was told that its write was saved, and it was not |

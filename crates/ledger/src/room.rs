@@ -34,9 +34,11 @@ pub(crate) fn is_restore(request: &Request) -> bool {
 /// Whether `request` must be refused, however small it is, once `member` has given out `claimed_bytes`.
 ///
 /// A graph's need depends a little on the seed and on the order of its updates. So the last 3% is kept for restores, or
-/// a full cluster's backup might not fit its equal. None is kept of the first mebibytes, which empty cells need.
+/// a full cluster's backup might not fit its equal. None is kept of the first mebibytes, which empty cells need,
+/// but the smallest nodes have little more than those, so they count for half of the room at most.
 fn is_kept_from(request: &Request, member: &Member, claimed_bytes: u64) -> bool {
-    !is_restore(request) && claimed_bytes > member.room_bytes() - member.room_bytes().saturating_sub(4 << 20) / 32
+    let room_bytes = member.room_bytes();
+    !is_restore(request) && claimed_bytes > room_bytes - (room_bytes - (room_bytes / 2).min(4 << 20)) / 32
 }
 
 impl Ledger {

@@ -5,7 +5,7 @@ use roundhouse_model::{CellId, Grid, NodeId};
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 use roundhouse_protocol::Request;
 
-use crate::bench::{Bench, delete, insert, report};
+use crate::bench::{Bench, delete, from, insert, report};
 
 fn bench(node_count: u32, manual_batches: bool) -> Bench {
     Bench::new(Cluster { room_bytes_max: Some(1000), manual_batches, ..Cluster::of_size(node_count) })
@@ -119,4 +119,13 @@ fn a_cell_moves_only_into_room_and_its_old_room_is_free_only_once_the_node_knows
     assert_eq!(bench.status(both(600)), 507);
     bench.commit(Command::Place(vec![Move::Release(stand_in, version + 1)]));
     assert_eq!(bench.status(both(600)), 200);
+}
+
+/// That is about the room of a node of 24 MiB.
+#[test]
+fn the_smallest_nodes_keep_room_for_a_restore_too() {
+    let mut bench = Bench::new(Cluster { room_bytes_max: Some(4 << 20), ..Cluster::of_size(1) });
+    let nearly_all = || insert(MATCHING, (4 << 20) - (32 << 10));
+    assert_eq!(bench.status(nearly_all()), 507);
+    assert_eq!(bench.status(from("restore.it", 1, 0, nearly_all())), 200);
 }
