@@ -125,7 +125,8 @@ fn a_cell_moves_only_into_room_and_its_old_room_is_free_only_once_the_node_knows
 #[test]
 fn the_smallest_nodes_keep_room_for_a_restore_too() {
     let mut bench = Bench::new(Cluster { room_bytes_max: Some(4 << 20), ..Cluster::of_size(1) });
-    let nearly_all = || insert(MATCHING, (4 << 20) - (32 << 10));
-    assert_eq!(bench.status(nearly_all()), 507);
-    assert_eq!(bench.status(from("restore.it", 1, 0, nearly_all())), 200);
+    bench.save(insert(MATCHING, 1)).unwrap();
+    bench.run(false, [(4 << 20) - (32 << 10), 0]);
+    assert_eq!(bench.status(insert(MATCHING, 1)), 507);
+    assert_eq!(bench.status(from("restore.it", 1, 0, insert(MATCHING, 1))), 200);
 }
