@@ -134,4 +134,6 @@ pub(crate) enum Fetched {
     Entry(Record),
     /// The entry has been cut, and this is a piece of what has taken its place.
     Cut(Piece),
+    /// It does not have the entry. One that cannot tell just now gives no answer.
+    Nothing,
 }

@@ -13,6 +13,7 @@ use crate::messages::{
 use crate::node::Node;
 use crate::pieces::{Added, Assembly};
 use crate::recovery;
+use crate::store::Unread;
 use crate::timing::PROPOSAL_TIMEOUT;
 use crate::types::{EntryId, ORIGIN, Types};
 
@@ -101,5 +102,13 @@ async fn fetch(node: Arc<Node>, Fetch { id, offset }: Fetch) -> Option<Fetched> 
     if id.index <= copy.cut_index() {
         return copy.read_piece(&copy.open_cut().await.ok()?, offset).await.ok().map(Fetched::Cut);
     }
-    copy.find(id).await.map(Fetched::Entry)
+    match copy.find(id).await {
+        Ok(record) => Some(record.map_or(Fetched::Nothing, Fetched::Entry)),
+        // Reads have failed for so long that it counts as damage.
+        Err(_) if copy.unread() != Unread::Nothing && copy.check().is_ok() => Some(Fetched::Nothing),
+        Err(error) => {
+            copy.spoil(error);
+            None
+        }
+    }
 }

@@ -255,11 +255,14 @@ impl LocalCopy {
         }
     }
 
-    /// The record of the entry `id`, even if it lies beyond damage.
-    pub async fn find(self: &Arc<Self>, id: EntryId) -> Option<Record> {
+    /// The record of the entry `id`, even if it lies beyond damage. It fails if a read does.
+    pub async fn find(self: &Arc<Self>, id: EntryId) -> io::Result<Option<Record>> {
         let _turn = self.reading.acquire().await;
         let record = self.try_on_disk(move |disk, store| read_record(disk, store, id.index)).await;
-        record.ok().filter(|record| record.entry.log_id == id)
+        match record {
+            Err(error) if !is_damage(&error) => Err(error),
+            record => Ok(record.ok().filter(|record| record.entry.log_id == id)),
+        }
     }
 
     /// Keeps `record` in place of a damaged one. It takes effect when the copy is next opened.

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
-use roundhouse_host::{Host, NoAnswer};
+use roundhouse_host::Host;
 use roundhouse_model::NodeId;
 
 use crate::COMMAND_BYTES_MAX;
@@ -23,7 +23,9 @@ pub(super) async fn mend(host: &Host, copy: &Arc<LocalCopy>, peers: &mut BTreeSe
     let mut has_mended = false;
     for mut wanted in copy.damage().map(|damage| damage.holes).unwrap_or_default() {
         // Each record names the one before it, so a hole is filled from its end.
-        while wanted.index > copy.outline(|outline| outline.last().index) && copy.find(wanted).await.is_none() {
+        while wanted.index > copy.outline(|outline| outline.last().index)
+            && !matches!(copy.find(wanted).await, Ok(Some(_)))
+        {
             match fetch(host, peers, wanted).await.map_err(|error| copy.spoil(error))? {
                 Some(Found::Entry(record)) => {
                     wanted = record.previous;
@@ -47,28 +49,29 @@ enum Found {
 async fn fetch(host: &Host, peers: &mut BTreeSet<NodeId>, id: EntryId) -> io::Result<Option<Found>> {
     for peer in peers.clone() {
         match fetch_from(host, peer, id).await {
-            Ok(Some(found)) => return found.map(Some),
-            Ok(None) => {}
-            Err(_) => drop(peers.remove(&peer)),
+            Some(Ok(None)) => {}
+            Some(found) => return found,
+            None => drop(peers.remove(&peer)),
         }
     }
     Ok(None)
 }
 
-/// The inner error is of this node's own disk.
-async fn fetch_from(host: &Host, peer: NodeId, id: EntryId) -> Result<Option<io::Result<Found>>, NoAnswer> {
+/// It is `None` if the peer has not said whether it has the entry. The error is of this node's own disk.
+async fn fetch_from(host: &Host, peer: NodeId, id: EntryId) -> Option<io::Result<Option<Found>>> {
     let mut cut = Assembly::default();
     loop {
         let fetch = Fetch { id, offset: cut.len_bytes() };
-        match host.call(peer, &fetch, transfer_timeout(COMMAND_BYTES_MAX)).await? {
-            Some(Fetched::Entry(record)) => return Ok(Some(Ok(Found::Entry(record)))),
-            Some(Fetched::Cut(piece)) => match cut.add(&**host.disk(), piece) {
-                Ok(Added::Done(point, state)) => return Ok(Some(Ok(Found::Cut(point, state)))),
+        match host.call(peer, &fetch, transfer_timeout(COMMAND_BYTES_MAX)).await.ok()?? {
+            Fetched::Entry(record) => return Some(Ok(Some(Found::Entry(record)))),
+            Fetched::Cut(piece) => match cut.add(&**host.disk(), piece) {
+                Ok(Added::Done(point, state)) => return Some(Ok(Some(Found::Cut(point, state)))),
                 Ok(Added::WantsMore) => {}
-                Ok(Added::Stray) => return Ok(None),
-                Err(error) => return Ok(Some(Err(error))),
+                // Its cut has moved, so it is asked again.
+                Ok(Added::Stray) => return None,
+                Err(error) => return Some(Err(error)),
             },
-            None => return Ok(None),
+            Fetched::Nothing => return Some(Ok(None)),
         }
     }
 }

@@ -276,8 +276,8 @@ fn also_if_another_addition_is_finished_first() {
     sim.await_health();
 }
 
-/// Only node 0 has the later edges. They lie behind a hole, which node 1 can fill, and its disk is slow.
-fn mend_with_steps_of(slowness_ms: u64) {
+/// Only node 0 has the later edges. They lie behind a hole, which node 1 can fill.
+fn recovery_with_a_hole() -> Simulation {
     let (mut sim, _) = start(Cluster::of_size(3));
     sim.machines.world.cut_power(NodeId(1));
     publish(&mut sim, edges(10..20));
@@ -288,6 +288,11 @@ fn mend_with_steps_of(slowness_ms: u64) {
     sim.machines.world.disk(NodeId(0)).restore(&files);
     sim.machines.force_recovery(&[NodeId(2)]);
     sim.machines.start_all();
+    sim
+}
+
+fn mend_with_steps_of(slowness_ms: u64) {
+    let mut sim = recovery_with_a_hole();
     sim.machines.world.set_slowness(NodeId(0), slowness_ms);
     if slowness_ms > 1_000 {
         sim.run_for(MINUTE);
@@ -305,6 +310,19 @@ fn a_damaged_log_has_time_to_be_mended() {
 #[test]
 fn however_long_that_takes() {
     [5_000, 10_000].into_iter().for_each(mend_with_steps_of);
+}
+
+#[test]
+fn also_if_the_reads_of_the_node_that_can_mend_it_fail_for_a_moment() {
+    let mut sim = recovery_with_a_hole();
+    sim.machines.world.kill(NodeId(0));
+    sim.run_for(Duration::from_secs(1));
+    sim.machines.world.disk(NodeId(1)).fail_reads(|name, _| name.starts_with("log-entries-"));
+    sim.machines.start_all();
+    sim.run_for(Duration::from_secs(5));
+    sim.machines.mend();
+    sim.change_producer();
+    assert_eq!(publish(&mut sim, edges(100..105)).edges, 25);
 }
 
 /// The state at a cut still needs the entries before it. Only a later entry says that a checkpoint has taken their place.
