@@ -334,6 +334,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [uncommitted-move-adopts-another-graph](bug-uncommitted-move-adopts-another-graph.md) | After a forced recovery, a graph could get another graph's edges, or none |
 | [unreadable-log-is-written-over](bug-unreadable-log-is-written-over.md) | A log that could not be read for half a minute was written over, once a recovery had ever been forced. **Fixed in part** |
 | [failed-read-deletes-a-returned-log](bug-failed-read-deletes-a-returned-log.md) | One failed read deleted the log of a node that a forced recovery had once named as lost |
+| [waiting-replace-undoes-its-call-off](bug-waiting-replace-undoes-its-call-off.md) | A `replace` that was still waiting undid its own call-off, and one that was repeated took a rival's success for its own |
 | [failed-read-ends-a-mend](bug-failed-read-ends-a-mend.md) | A forced recovery dropped saved updates if a peer's read failed while the longest log was mended |
 | [replaced-lone-node-forces-a-recovery](bug-replaced-lone-node-forces-a-recovery.md) | A lone node that restarted during its own `replace` became a second cluster, and what it acknowledged was lost |
 | [redone-replacement-waits-for-the-gone](bug-redone-replacement-waits-for-the-gone.md) | After a forced recovery, the log stayed at two copies while it waited for a new node that never started |

@@ -1,6 +1,6 @@
 //! The members, and who does which work: the board, and the same again by node.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use roundhouse_model::{CellId, MeasureId, NodeId};
@@ -71,6 +71,8 @@ pub(crate) struct Seats {
     pub members: BTreeMap<NodeId, Member>,
     /// On how many nodes a checkpoint must be.
     pub replicas: usize,
+    /// The nodes that have left the log, or were withdrawn before they came. A late request must not bring them back.
+    retired: BTreeSet<NodeId>,
 }
 
 /// One node's part of the board.
@@ -206,7 +208,7 @@ impl Seats {
     pub fn new(plan: &Plan, measure_count: usize) -> Self {
         let board = Arc::new(plan.first_board(measure_count));
         let members = board.nodes.iter().map(|node| (node.id, Member::new(plan.budget_for(node)))).collect();
-        let mut seats = Self { board, members, replicas: plan.replicas() };
+        let mut seats = Self { board, members, replicas: plan.replicas(), retired: BTreeSet::new() };
         for duty in seats.duties().collect::<Vec<_>>() {
             for node in seats.holders(duty).to_vec() {
                 let member = seats.members.get_mut(&node).expect("the plan seats only members");
@@ -382,6 +384,7 @@ impl Seats {
             Membership::Join(new, _) => {
                 let rival = self.board.nodes.iter().find(|node| node.id == new.id);
                 match rival {
+                    _ if new.roles.log && self.retired.contains(&new.id) => Err(AdminError::CalledOff(new.id)),
                     Some(rival) if rival != new => Err(AdminError::Taken(new.id)),
                     None if new.roles == Roles::default() => Err(AdminError::Roles),
                     None if self.members.len() >= NODES_MAX => Err(AdminError::TooManyNodes),
@@ -415,6 +418,7 @@ impl Seats {
             Membership::Drain(_) => {}
             &Membership::Replicate(count) => self.replicas = self.replicas.max(count),
             &Membership::LeaveLog(node) => {
+                self.retired.insert(node);
                 self.drop_role(node, |roles| (roles.log, roles.gateway) = (false, false));
                 // With too few workers it stays one, and the cluster is unhealthy until it returns or one is added.
                 self.enrol(&Membership::Drain(node)).ok();

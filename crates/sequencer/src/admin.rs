@@ -114,16 +114,17 @@ async fn add_voter(log_node: &LogNode, new: NodeEntry) -> Changed<Progress> {
 
 async fn withdraw(log_node: &LogNode, NodeEntry { id, address, .. }: NodeEntry) -> Changed<Progress> {
     // A node that was refused for having a member's id must not take that member with it.
-    let is_member =
-        log_node.read(|ledger| ledger.board().nodes.iter().any(|it| (it.id, &it.address) == (id, &address)));
+    let is_same =
+        log_node.read(|ledger| ledger.board().nodes.iter().find(|it| it.id == id).map(|it| it.address == address));
     if log_node.log.voters().map_err(not_served)?.contains(&id) {
         return Ok(Err(AdminError::Votes(id)));
     }
-    if !is_member {
+    if is_same == Some(false) {
         return Ok(Ok(Progress::Done));
     }
     let left = log_node.log.dismiss_learner(id, enrol(log_node, Membership::LeaveLog(id))).await.map_err(not_served)?;
     match left.unwrap_or(Ok(Err(AdminError::Votes(id))))? {
+        Ok(()) if is_same.is_none() => progress(log_node, id),
         Ok(()) => drain(log_node, id).await,
         Err(error) => Ok(Err(error)),
     }
@@ -134,7 +135,7 @@ fn holds_log(ledger: &Ledger, id: NodeId) -> bool {
     ledger.board().nodes.iter().any(|node| node.id == id && node.roles.log)
 }
 
-/// Whether `new` has been withdrawn since it joined. Whoever waits for it must be told, as to ask again would list it again.
+/// Whether `new` has been withdrawn since it joined.
 fn is_called_off(log_node: &LogNode, new: NodeId) -> FromLeader<bool> {
     log_node.lead(|ledger, _| !holds_log(ledger, new))
 }
@@ -181,7 +182,9 @@ async fn replace(log_node: &LogNode, old: NodeId, new: NodeEntry) -> Changed<Pro
         return Ok(Err(error));
     }
     if !holds_log(old) {
-        return if holds_log(new_id) { progress(log_node, old) } else { Ok(Err(AdminError::NotLogNode(old))) };
+        // Another node may have taken the place while `new` was listed for it.
+        let is_made = holds_log(new_id) && log_node.log.voters().map_err(not_served)?.contains(&new_id);
+        return if is_made { progress(log_node, old) } else { Ok(Err(AdminError::NotLogNode(old))) };
     }
     if old == new_id {
         return Ok(Err(AdminError::Taken(new_id)));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use roundhouse_model::{NodeId, Update};
 use roundhouse_plan::Cluster;
-use roundhouse_protocol::Admin;
+use roundhouse_protocol::{Admin, AdminError, LogClient, Progress};
 use roundhouse_sim::{Change, Simulation};
 
 const A_WHILE: Duration = Duration::from_secs(20);
@@ -29,6 +29,14 @@ fn begin_without_machine(sim: &mut Simulation, change: Change) -> NodeId {
 fn call_off(sim: &mut Simulation, new: NodeId) {
     sim.resume(Admin::Withdraw(sim.machines.plan.entry(new).unwrap()));
     sim.run_for(A_WHILE);
+}
+
+fn answer(sim: &mut Simulation, call: Admin) -> Option<Result<Progress, AdminError>> {
+    let (from, log_nodes) = (sim.machines.nodes()[0], sim.machines.log_nodes());
+    let ask = |host| async move { LogClient::start(host, log_nodes).ask(&call, A_WHILE).await.ok() };
+    let mut asking = sim.machines.world.spawn(from, ask);
+    sim.run_for(2 * A_WHILE);
+    asking.poll().flatten().flatten()
 }
 
 fn start_late_and_destroy(sim: &mut Simulation, node: NodeId) {
@@ -70,6 +78,27 @@ fn nor_does_one_whose_place_another_has_taken() {
     start_late_and_destroy(&mut sim, new);
     call_off(&mut sim, new);
     assert_whole_after_a_restart(sim);
+}
+
+/// Its command had been stopped, and asks again.
+#[test]
+fn a_change_that_was_called_off_is_refused_from_then_on() {
+    let mut sim = start(3, 1);
+    let new = begin_without_machine(&mut sim, Change::ReplaceLogNode(NodeId(0)));
+    let call = sim.interrupt();
+    call_off(&mut sim, new);
+    sim.machines.start(new);
+    assert_eq!(answer(&mut sim, call), Some(Err(AdminError::CalledOff(new))));
+}
+
+#[test]
+fn and_so_is_one_that_a_rival_has_made() {
+    let mut sim = start(3, 1);
+    let follower = NodeId((sim.await_health().leader.unwrap().0 + 1) % 3);
+    begin_without_machine(&mut sim, Change::ReplaceLogNode(follower));
+    let call = sim.interrupt();
+    sim.make(Change::ReplaceLogNode(follower));
+    assert_eq!(answer(&mut sim, call), Some(Err(AdminError::NotLogNode(follower))));
 }
 
 #[test]
