@@ -197,6 +197,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [python-drops-weights](bug-python-drops-weights.md) | Python saved weights of 1 in a graph that had just been made again with weights |
 | [python-fork](bug-python-fork.md) | A forked Python process was told that its write was saved, and it was not |
 | [python-generators](bug-python-generators.md) | Python's `insert` returned a receipt and saved nothing |
+| [python-misreads-fields](bug-python-misreads-fields.md) | Python dropped the weights of named tuples, and took a capacity for its vertex |
 | [python-name-reaches-another-graph](bug-python-name-reaches-another-graph.md) | In Python, the name `acme-x/../compat` read and dropped `compat` |
 | [python-named-rows](bug-python-named-rows.md) | Python saved a price as a load, and a table's index as its loads |
 | [python-one-name-two-ids](bug-python-one-name-two-ids.md) | Two Python processes gave one name two ids, and booked one load twice |

@@ -1,7 +1,8 @@
 """Tables in and out."""
 
+import sqlite3
 import sys
-from contextlib import suppress
+from contextlib import closing, suppress
 from types import ModuleType
 from typing import Any
 
@@ -191,3 +192,49 @@ def test_a_write_does_not_mind_that_another_thread_is_importing_pandas(
     client.insert("compat", [(1, 2)])
     monkeypatch.setitem(sys.modules, "pandas", ModuleType("pandas"))
     assert client.matching(after=client.insert("compat", [(3, 4)])).edges == 2
+
+
+def selected(query: str) -> list[Any]:
+    with closing(sqlite3.connect(":memory:")) as database:
+        database.row_factory = sqlite3.Row
+        return database.execute(query).fetchall()
+
+
+TRIP = pd.DataFrame({"src": [1], "dst": [2], "minutes": [30]})
+
+
+@pytest.mark.parametrize(
+    ("edges", "columns", "weight"),
+    [
+        (list(TRIP.itertuples(index=False)), {}, 30),
+        (list(TRIP.itertuples(index=False)), {"weight": "minutes"}, 30),
+        (TRIP[["dst", "src", "minutes"]].to_records(index=False), {}, 30),
+        (selected("SELECT 30 weight, 1 src, 2 dst"), {}, 30),
+        (selected("SELECT 1 id, 2 id, 30 price"), {}, 30),
+        (selected("SELECT 1 src, 2 dst, 30 owner"), {}, 1),
+        (TRIP.set_index("src"), {}, 1),
+    ],
+)
+def test_each_field_is_saved_as_what_it_is(client: Client, edges: Any, columns: dict[str, str], weight: int) -> None:
+    assert list(client.edges("routes", 1, after=client.insert("routes", edges, **columns))) == [(1, 2, weight)]
+
+
+def test_an_index_that_is_an_end_is_not_passed_over(client: Client) -> None:
+    with pytest.raises(ValueError, match="choose src and dst"):
+        client.insert("compat", pd.DataFrame({"src": [1], "carrier": [2], "price": [900]}).set_index("src"))
+
+
+def test_capacities_in_the_other_order_are_refused(client: Client) -> None:
+    for names in (["trucks", "right"], ["trucks", "DST"], ["left", "trucks"]):
+        with pytest.raises(ValueError, match="order"):
+            client.set_capacities("compat", pd.DataFrame([(2, 40)], columns=names))
+
+
+def test_narrow_floats_are_refused_also_once_names_are_known(client: Client) -> None:
+    client.learn_names("compat", ["steel", ("grain", 2)])
+    rounded = pd.DataFrame({"src": [2**24 + 1], "dst": [2]}).astype("float32")
+    for edges in (rounded, pa.table(rounded), {"src": pl.Series(rounded["src"]), "dst": [2]}):
+        with pytest.raises(ValueError, match="too large to be exact"):
+            client.insert("compat", edges)
+    mixed = pd.DataFrame({"src": ["steel", ("grain", 2), TOP], "dst": [1, 2, 3]})
+    assert set(client.pairs(after=client.insert("compat", mixed))) == {("steel", 1), (("grain", 2), 2), (TOP, 3)}

@@ -5,6 +5,7 @@ from __future__ import annotations
 import os
 import sys
 from collections.abc import Callable, Iterable, Mapping, Sequence, Set, Sized
+from contextlib import suppress
 from typing import TYPE_CHECKING, Any, Protocol, TypeAlias, cast
 
 import pyarrow as pa
@@ -42,6 +43,7 @@ _ARRAY_METHODS = ("__array__", "__arrow_array__", "__arrow_c_array__")
 _NAMED_TWICE = object()
 """Stands for the columns that share a name, which matters only if that one is chosen."""
 
+_ENDS = {"src", "dst", "left", "right"}
 _NO_END = {"op", "weight", "capacity", "owner"}
 
 
@@ -103,6 +105,10 @@ def capacity_updates(names: Names, capacities: Capacities) -> pa.Table:
     if len(columns) != 2:
         raise ValueError(f"capacities have two columns, the vertex and its capacity, not {list(columns)}")
     vertex, capacity = sorted(columns, key=lambda name: name.lower() == "capacity")
+    # Plain tuples come as (src, dst).
+    is_misplaced = vertex.lower() in {"left", *_NO_END} or capacity.lower() in {"vertex", *_ENDS}
+    if is_misplaced and (vertex, capacity) != ("src", "dst"):
+        raise ValueError(f"the columns {list(columns)} do not seem to be in the order (right vertex, capacity)")
     columns = _without_names(columns, names, {vertex: "right"})
     return _with_op("capacity", pa.table({"src": _ids(columns, vertex), "capacity": _ids(columns, capacity)}))
 
@@ -127,6 +133,10 @@ def _without_names(columns: dict[str, Any], names: Names, sides: Mapping[str | N
     """`columns`, with ids for the known names in those that have `sides`."""
     for name in columns.keys() & sides.keys() if names else ():
         values = _sequence(columns, name)
+        # Python's floats would no longer show how narrow the column was. One of mixed names has no type in Arrow.
+        if hasattr(values, "dtype") or hasattr(values, "to_pylist"):
+            with suppress(pa.ArrowException, TypeError):
+                _ensure_exact(_column(columns, name), name)
         listed = values.to_pylist() if hasattr(values, "to_pylist") else values
         columns = columns | {name: names.ids(sides[name], listed)}
     return columns
@@ -150,7 +160,9 @@ def _is_a(value: object, module: str, kind: str) -> bool:
 def _columns(data: Any, may_have_weights: Callable[[], bool] = lambda: True) -> dict[str, Any]:
     """Columns by name. They are converted only if they are chosen."""
     if _is_a(data, "pandas", "DataFrame"):
-        return _by_name(data.items())
+        # An index that is named as an end must not be passed over for the two columns beside it.
+        ends = [name for name in data.index.names if str(name).lower() in _ENDS and name not in data.columns]
+        return _by_name([*((name, data.index.get_level_values(name)) for name in ends), *data.items()])
     if hasattr(data, "__arrow_c_stream__"):
         table = pa.table(data)
         return _by_name(zip(table.column_names, table.columns, strict=True))
@@ -177,11 +189,16 @@ def _columns_of_rows(rows: list[Any], may_have_weights: Callable[[], bool]) -> d
     if any(issubclass(kind, str | bytes) or not issubclass(kind, Sized) for kind in kinds):
         raise TypeError("each edge must be a tuple: (src, dst), or (src, dst, weight)")
     labels = {()} if kinds <= {tuple, list} else set(map(_field_names, rows))
-    is_pair = len(labels) == 1 and all(len(set(fields)) == 2 for fields in labels)
+    is_pair = len(labels) == 1 and all(len(fields) == len(set(fields)) == 2 for fields in labels)
     if telling := [fields for fields in labels if is_pair or {"src", "dst", "capacity"} & set(fields)]:
         if len(labels) > 1:
             raise ValueError(f"some rows have the fields {telling[0]}, and others do not")
-        return {name: [row[at] for row in rows] for at, name in enumerate(telling[0])}
+        columns = _by_name((name, [row[at] for row in rows]) for at, name in enumerate(telling[0]))
+        *ends, last = telling[0]
+        # The third of a tuple is its weight, unless its name says that it is something else.
+        if sorted(ends) == ["dst", "src"] and last.lower() not in {"index", *_ENDS, *_NO_END} - {"weight"}:
+            columns["weight"] = columns[last]
+        return columns
     widths = {len(row) for row in rows} or {2}
     if widths not in ({2}, {3}):
         raise ValueError("the edges must all be (src, dst), or all be (src, dst, weight)")
@@ -197,7 +214,10 @@ def _columns_of_rows(rows: list[Any], may_have_weights: Callable[[], bool]) -> d
 
 def _field_names(row: Any) -> tuple[str, ...]:
     """Those of a named tuple, a database's row or a record of NumPy."""
-    return tuple(getattr(row, "_fields", None) or getattr(getattr(row, "dtype", None), "names", None) or ())
+    names = getattr(row, "_fields", None) or getattr(getattr(row, "dtype", None), "names", None)
+    if not names and hasattr(row, "keys") and not isinstance(row, Mapping):
+        names = map(str, row.keys())
+    return tuple(names or ())
 
 
 def _belie_their_order(src: str, dst: str, weight: str = "weight", *_: str) -> bool:
@@ -224,6 +244,9 @@ def _sequence(columns: Mapping[str, Any], name: str) -> Any:
 
 def _column(columns: Mapping[str, Any], name: str) -> Any:
     values = _sequence(columns, name)
+    # Arrow would go through it, and take its floats for Python's, however narrow they are.
+    if _is_a(values, "polars", "Series") and values.dtype.is_float():
+        return values.to_arrow()
     if not isinstance(values, pa.ChunkedArray):
         # It may be gone through twice below, and a generator would be empty the second time.
         values = values if any(hasattr(values, method) for method in _ARRAY_METHODS) else list(values)
@@ -242,9 +265,7 @@ def _ids(columns: Mapping[str, Any], name: str, may_be_null: bool = False) -> An
         raise ValueError(f"{name!r} is missing at position {pc.index(pc.is_null(values), True).as_py()}")
     if pa.types.is_boolean(values.type) or pa.types.is_temporal(values.type):
         raise TypeError(f"{name!r} holds {values.type}, not whole numbers")
-    # pandas makes floats of integers as soon as one is missing, and rounds the large ones to other valid ids.
-    if values.type in _EXACT_BITS and (pc.max(values).as_py() or 0) >= 2 ** _EXACT_BITS[values.type]:
-        raise ValueError(f"{name!r} holds floats that are too large to be exact; use an integer type")
+    _ensure_exact(values, name)
     try:
         if values.type in _TEXTS:
             # Arrow would read "0x10" as 16, which is not the id that it has as a name.
@@ -254,6 +275,12 @@ def _ids(columns: Mapping[str, Any], name: str, may_be_null: bool = False) -> An
         return values.cast(pa.uint64())
     except pa.ArrowException as error:
         raise ValueError(f"{name!r} must hold whole numbers from 0 to 2**64 - 1: {error}") from None
+
+
+def _ensure_exact(values: Any, name: str) -> None:
+    # pandas makes floats of integers as soon as one is missing, and rounds the large ones to other valid ids.
+    if values.type in _EXACT_BITS and (pc.max(values).as_py() or 0) >= 2 ** _EXACT_BITS[values.type]:
+        raise ValueError(f"{name!r} holds floats that are too large to be exact; use an integer type")
 
 
 def _graph_columns(network: Any, definition: Definition, names: Names, op: str, weight: str | None) -> dict[str, Any]:
