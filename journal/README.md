@@ -202,6 +202,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [python-named-rows](bug-python-named-rows.md) | Python saved a price as a load, and a table's index as its loads |
 | [python-one-name-two-ids](bug-python-one-name-two-ids.md) | Two Python processes gave one name two ids, and booked one load twice |
 | [python-saves-other-edges](bug-python-saves-other-edges.md) | Python saved other edges than it was given |
+| [python-versions-spell-names-apart](bug-python-versions-spell-names-apart.md) | Python 3.11 and 3.12 gave one name two ids, and a load was booked twice |
 | [racing-up-memory](bug-racing-up-memory.md) | Two `up --memory` at once both failed, and left the cluster stopped |
 | [restore-begun-with-a-node-down](bug-restore-begun-with-a-node-down.md) | A restore that had found a node down did not fit once the node was back. **Fixed in part** |
 | [restore-deletes-an-edge](bug-restore-deletes-an-edge.md) | A restore into an equal cluster lost an edge, and said that all was well |

@@ -4,6 +4,7 @@ import hashlib
 import os
 import subprocess
 import sys
+import unicodedata
 from dataclasses import dataclass, field
 from datetime import UTC, date, datetime, timedelta, timezone
 from decimal import Decimal
@@ -20,7 +21,7 @@ import pandas as pd
 import pytest
 from conftest import Cluster
 
-from roundhouse import Client
+from roundhouse import Client, _spelling
 from roundhouse._names import Names
 
 DISPATCHER = """
@@ -41,6 +42,7 @@ class Port(Enum):
     OSLO = (59.9, 10.0)
     RIGA = [{"quays": 4}]  # noqa: RUF012
     LIMA = object()
+    BARI = ("\U0001fa77",)
 
 
 @dataclass(frozen=True)
@@ -107,6 +109,31 @@ def test_the_usual_names_keep_the_ids_that_backups_have(name: Any) -> None:
 def test_a_name_without_a_stable_spelling_is_refused(name: Any) -> None:
     with pytest.raises((TypeError, ValueError)):
         id_of(name)
+
+
+@pytest.mark.parametrize(
+    ("name", "in_python_3_11"),
+    [
+        ("é \U0001f69a \U0001fa77", "'é \U0001f69a \\U0001fa77'"),
+        (Load(("\u0cf3",)), "Load(cargo=('\\u0cf3',))"),
+        (Path("\U0001fa77"), "PosixPath('\\U0001fa77')"),
+        (Port.BARI, "<Port.BARI: ('\\U0001fa77',)>"),
+        (ip_interface("::ffff:1.2.3.4/120"), "IPv6Interface('::ffff:102:304/120')"),
+    ],
+)
+def test_a_later_python_gives_the_same_ids(name: Any, in_python_3_11: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    def later_repr(value: Any) -> str:
+        text = repr(value).replace("\\U0001fa77", "\U0001fa77").replace("\\u0cf3", "\u0cf3")
+        return text.replace("102:304", "1.2.3.4")
+
+    monkeypatch.setattr(_spelling, "repr", later_repr, raising=False)
+    assert _spelling.spelling(name) == in_python_3_11
+
+
+@pytest.mark.skipif(unicodedata.unidata_version != "14.0.0", reason="only Python 3.11 has the table to compare with")
+def test_every_character_is_spelt_as_python_3_11_does() -> None:
+    text = "".join(map(chr, range(sys.maxunicode + 1)))
+    assert [_spelling.spelling(text)] == [repr(text)]
 
 
 def test_whole_numbers_stay_ids_once_floats_have_been_seen(cluster: Cluster, client: Client) -> None:

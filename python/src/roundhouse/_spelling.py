@@ -7,6 +7,7 @@ are refused.
 """
 
 import numbers
+import re
 from dataclasses import fields, is_dataclass
 from datetime import UTC, date, datetime, time, timedelta
 from decimal import Decimal
@@ -17,6 +18,8 @@ from math import inf
 from pathlib import Path, PosixPath, PurePosixPath
 from typing import Any
 from uuid import UUID
+
+from ._printable import is_printable
 
 _SPELT_BY_REPR = {type(None), int, float, Fraction, complex, str, bytes, date, datetime, timedelta, UUID, PosixPath}
 _SPELT_BY_REPR |= {IPv4Address, IPv6Address, IPv4Network, IPv6Network, IPv4Interface, IPv6Interface}
@@ -76,13 +79,25 @@ def _is_literal(value: Any) -> bool:
     )
 
 
+def _repr(value: Any) -> str:
+    """The `repr` of Python 3.11. Later ones escape fewer characters, and write some IPv6 addresses with dots."""
+    text = repr(value)
+    if isinstance(value, IPv6Address | IPv6Network):
+        return re.sub(r"(?<=\('::ffff:)\d+(\.\d+){3}", lambda quad: _hextets(IPv4Address(quad[0])), text)
+    return text if text.isascii() else "".join(each if is_printable(each) else ascii(each)[1:-1] for each in text)
+
+
+def _hextets(address: IPv4Address) -> str:
+    return "{:x}:{:x}".format(*divmod(int(address), 2**16))
+
+
 def spelling(name: Any, *, is_field: bool = False) -> str:
     """The text that stands for `name`, and for all that equals it. In a field, a tuple has the spaces of its `repr`."""
     name = plain(name)
     kind = type(name)
     origin = (kind.__module__.partition(".")[0], kind.__name__)
     if kind in _SPELT_BY_REPR or (kind is time and name.tzinfo is None) or origin == ("pandas", "Period"):
-        return repr(name)
+        return _repr(name)
     if origin == ("pandas", "Interval"):
         return f"Interval({spelling(name.left)}, {spelling(name.right)}, closed={name.closed!r})"
     if isinstance(name, tuple):
@@ -92,7 +107,7 @@ def spelling(name: Any, *, is_field: bool = False) -> str:
         return f"frozenset({{{', '.join(sorted(spelling(part, is_field=True) for part in name))}}})"
     if isinstance(name, Enum):
         # A member equals only itself, so its name would do.
-        return f"<{kind.__name__}.{name.name}: {repr(name.value) if _is_literal(name.value) else ''}>"
+        return f"<{kind.__name__}.{name.name}: {_repr(name.value) if _is_literal(name.value) else ''}>"
     # A subclass that does not compare in a way of its own is compared by the same fields.
     comparer = next(base for base in kind.__mro__ if "__eq__" in vars(base))
     if is_dataclass(comparer) and getattr(vars(comparer).get("__dataclass_params__"), "eq", False):
