@@ -363,3 +363,23 @@ def test_it_fills_a_table_again_that_was_emptied_or_restored_from_a_dump(
     for statement in ["TRUNCATE pairs", f"{restore}; ALTER TABLE old RENAME TO pairs", split, "TRUNCATE pairs"]:
         postgres.sql(statement)
         eventually("the pair again", is_whole)
+
+
+@pytest.mark.parametrize("is_busy", [False, True])
+def test_it_leaves_a_table_alone_until_its_restore_has_ended(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, is_busy: bool
+) -> None:
+    def held() -> list[object]:
+        return list(postgres.sql("SELECT left_id, right_id FROM pairs ORDER BY 1"))
+
+    client.matching(after=client.insert("compat", [(2, 20), (3, 10)]))
+    connector = connect(cluster, "to-postgres", "--postgres", postgres.url, "--table", "pairs")
+    eventually("the first result", lambda: "changes away" in connector.output and held())
+    # These are the steps of a dump, between which other tables are loaded.
+    postgres.sql("DROP TABLE pairs; CREATE TABLE pairs (left_id bigint, right_id bigint, batch bigint)")
+    pairs = sorted(client.pairs(after=client.insert("compat", [(4, 40)] if is_busy else [])))
+    eventually("it to notice", lambda: "lacks its PRIMARY KEY" in connector.output or held())
+    assert held() == []
+    postgres.sql("INSERT INTO pairs VALUES (1, 10, 1), (2, 20, 1)")
+    postgres.sql("ALTER TABLE pairs ADD PRIMARY KEY (left_id)")
+    eventually("the newest result", lambda: held() == pairs)

@@ -11,7 +11,7 @@ use futures::TryStreamExt;
 use roundhouse_client::{Batch, Betweenness, Change, Matching, Pair};
 use tokio::time::sleep;
 use tokio_postgres::types::Type;
-use tokio_postgres::{Client, Transaction};
+use tokio_postgres::{Client, GenericClient, Transaction};
 
 use super::server::ServerFlags;
 use super::table::TREE;
@@ -24,6 +24,14 @@ const TOP: &str =
     "rank integer PRIMARY KEY, vertex bigint NOT NULL, score double precision NOT NULL, batch bigint NOT NULL";
 const LABELS: &str =
     "table_name text PRIMARY KEY, graph text NOT NULL, batch bigint NOT NULL, written_at timestamptz NOT NULL";
+/// The files of the table `$1` and of its partitions, and whether one of those lacks a unique index on no columns but `$2`.
+const FILES: &str = "
+    SELECT string_agg(concat(oid, ' ', pg_relation_filenode(oid)), ',' ORDER BY oid),
+        bool_or(relkind = 'r' AND NOT EXISTS (SELECT FROM pg_index
+            WHERE indrelid = c.oid AND indisunique AND indisvalid AND indpred IS NULL
+                AND (indkey::int2[])[0:indnkeyatts - 1] <@
+                    ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = c.oid AND attname::text = ANY ($2)))) IS TRUE
+    FROM tree LEFT JOIN pg_class c USING (oid)";
 /// The most rows in one statement.
 const ROWS_MAX: usize = 50_000;
 /// How often a connector that stands by asks for the lock.
@@ -43,10 +51,16 @@ pub struct ToPostgres {
 
 struct TableSink {
     sql: Client,
+    target: Target,
+}
+
+struct Target {
     /// Its name, ready for SQL.
     table: String,
+    /// The columns that its key may have. The first is the usual one.
+    key: [&'static str; 2],
     graph: String,
-    /// What [`TableSink::file`] was when its turn came.
+    /// What [`Target::file`] was when its turn came.
     file: String,
 }
 
@@ -59,8 +73,10 @@ impl ToPostgres {
         let mut sql = self.server.connect().await?;
         let quoting = "SELECT string_agg(quote_ident(part), '.') FROM unnest(parse_ident($1)) part";
         let table: String = sql.query_one(quoting, &[&self.table]).await?.get(0);
-        let (columns, ids) =
-            if graph.definition.is_matching() { (PAIRS, "left_id, right_id") } else { (TOP, "vertex") };
+        let (columns, ids, key) = match graph.definition.is_matching() {
+            true => (PAIRS, "left_id, right_id", ["left_id", "right_id"]),
+            false => (TOP, "vertex", ["rank", "vertex"]),
+        };
 
         // Two connectors that created a table at once would fail each other.
         let creating = sql.transaction().await?;
@@ -85,16 +101,41 @@ impl ToPostgres {
             "SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 4",
         )
         .await?;
-        Ok(TableSink { sql, table, graph: graph.name().into(), file: String::new() })
+        let mut target = Target { table, key, graph: graph.name().into(), file: String::new() };
+        target.file = target.file(&sql).await?;
+        Ok(TableSink { sql, target })
     }
 }
 
-impl TableSink {
+impl Target {
     /// It changes if the table, or a partition of it, is emptied, dropped or replaced.
-    async fn file(&self) -> Result<String> {
-        let oid: Option<u32> = self.sql.query_one("SELECT to_regclass($1)::oid", &[&self.table]).await?.get(0);
-        let files = "SELECT string_agg(concat(oid, ' ', pg_relation_filenode(oid)), ',' ORDER BY oid) FROM tree";
-        Ok(self.sql.query_one(&format!("{TREE} {files}"), &[&oid]).await?.get(0))
+    ///
+    /// It fails while the table has no key. A restore makes the table, copies the dump's rows into it, and adds the key last.
+    /// No file shows that copy, so in a table that had been filled before it, those rows would stay.
+    async fn file(&self, sql: &impl GenericClient) -> Result<String> {
+        let Self { table, key, .. } = self;
+        let oid: Option<u32> = sql.query_one("SELECT to_regclass($1)::oid", &[table]).await?.get(0);
+        let found = sql.query_one(&format!("{TREE} {FILES}"), &[&oid, &&key[..]]).await?;
+        ensure!(
+            !found.get::<_, bool>(1),
+            "{table} lacks its PRIMARY KEY ({}). Unless a restore is under way, add that, or drop the table",
+            key[0]
+        );
+        Ok(found.get(0))
+    }
+
+    async fn check(&self, sql: &impl GenericClient) -> Result<()> {
+        ensure!(self.file(sql).await? == self.file, "{} has been emptied, replaced or rewritten", self.table);
+        Ok(())
+    }
+
+    /// Labels the table with its batch, and commits, unless the rows have gone to a table that has taken its place.
+    async fn commit(&self, writing: Transaction<'_>, batch: Batch) -> Result<()> {
+        self.check(&writing).await?;
+        let label = "INSERT INTO roundhouse_results (table_name, graph, batch, written_at) VALUES ($1, $2, $3, now()) \
+            ON CONFLICT (table_name) DO UPDATE SET graph = $2, batch = $3, written_at = now()";
+        writing.execute(label, &[&self.table, &self.graph, &(batch.0 as i64)]).await?;
+        Ok(writing.commit().await?)
     }
 }
 
@@ -102,32 +143,31 @@ impl Sink for TableSink {
     /// It asks again and again. A statement that waited for the lock would keep VACUUM from working in the whole database.
     async fn await_turn(&mut self) -> Result<()> {
         let lock = "SELECT pg_try_advisory_lock(hashtext('roundhouse'), $1::text::regclass::oid::int4)";
-        let is_ours = async || anyhow::Ok(self.sql.query_one(lock, &[&self.table]).await?.get::<_, bool>(0));
+        let is_ours = async || anyhow::Ok(self.sql.query_one(lock, &[&self.target.table]).await?.get::<_, bool>(0));
         if !is_ours().await? {
-            tracing::info!("another connector writes {}; standing by until it ends", self.table);
+            tracing::info!("another connector writes {}; standing by until it ends", self.target.table);
             while !is_ours().await? {
                 sleep(STANDBY_TICK).await;
             }
         }
-        self.file = self.file().await?;
+        self.target.file = self.target.file(&self.sql).await?;
         Ok(())
     }
 
     /// A server that was restored, or has failed over, has lost this connection. A table that is restored from a dump has not.
     async fn check(&mut self) -> Result<()> {
-        ensure!(self.file().await? == self.file, "{} has been emptied, replaced or rewritten", self.table);
-        Ok(())
+        self.target.check(&self.sql).await
     }
 
     async fn pairs(&mut self) -> Result<HashSet<Pair>> {
-        let rows = self.sql.query_raw(&format!("SELECT left_id, right_id FROM {}", self.table), [0; 0]).await?;
+        let rows = self.sql.query_raw(&format!("SELECT left_id, right_id FROM {}", self.target.table), [0; 0]).await?;
         let pair =
             async |row: tokio_postgres::Row| Ok((row.try_get::<_, i64>(0)? as u64, row.try_get::<_, i64>(1)? as u64));
         Ok(rows.and_then(pair).try_collect().await?)
     }
 
     async fn write_changes(&mut self, matching: &Matching, changes: &[Change]) -> Result<()> {
-        let (table, rows) = (&self.table, "unnest($1::int8[], $2::int8[]) AS roundhouse_changes (l, r)");
+        let (table, rows) = (&self.target.table, "unnest($1::int8[], $2::int8[]) AS roundhouse_changes (l, r)");
         let delete = format!("DELETE FROM {table} USING {rows} WHERE left_id = l AND right_id = r");
         let insert =
             format!("INSERT INTO {table} (left_id, right_id, batch) SELECT l, r, {} FROM {rows}", matching.batch);
@@ -142,11 +182,11 @@ impl Sink for TableSink {
                 ensure!(count == chunk.len() as u64, "somebody else has changed {table}");
             }
         }
-        commit(writing, table, &self.graph, matching.batch).await
+        self.target.commit(writing, matching.batch).await
     }
 
     async fn write_top(&mut self, top: &Betweenness) -> Result<()> {
-        let (table, batch) = (&self.table, top.batch);
+        let (table, batch) = (&self.target.table, top.batch);
         let insert = format!(
             "INSERT INTO {table} (rank, vertex, score, batch) SELECT rank, vertex, score, {batch} \
              FROM unnest($1::int8[], $2::float8[]) WITH ORDINALITY AS ranked (vertex, score, rank)"
@@ -155,14 +195,6 @@ impl Sink for TableSink {
         let writing = self.sql.transaction().await?;
         writing.batch_execute(&format!("DELETE FROM {table}")).await?;
         writing.execute(&insert, &[&vertices, &scores]).await?;
-        commit(writing, table, &self.graph, batch).await
+        self.target.commit(writing, batch).await
     }
-}
-
-/// Labels `table` with its batch, and commits.
-async fn commit(writing: Transaction<'_>, table: &str, graph: &str, batch: Batch) -> Result<()> {
-    let label = "INSERT INTO roundhouse_results (table_name, graph, batch, written_at) VALUES ($1, $2, $3, now()) \
-        ON CONFLICT (table_name) DO UPDATE SET graph = $2, batch = $3, written_at = now()";
-    writing.execute(label, &[&table, &graph, &(batch.0 as i64)]).await?;
-    Ok(writing.commit().await?)
 }
