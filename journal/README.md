@@ -185,6 +185,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [closed-pipe](bug-closed-pipe.md) | `demo | head` left five nodes running, and a refused claim could exit with 0 |
 | [columns-in-capitals](bug-columns-in-capitals.md) | Columns that were named in capitals were saved in the wrong places |
 | [copied-folder](bug-copied-folder.md) | `load --dir A` saved its rows in a copy of that folder |
+| [ctrl-c-saves-half-a-line](bug-ctrl-c-saves-half-a-line.md) | Ctrl-C on a pipe into `load` could save half a line as an edge |
 | [down-after-a-move](bug-down-after-a-move.md) | `down` ended with 0, and the nodes went on running |
 | [full-backup-without-its-layouts](bug-full-backup-without-its-layouts.md) | A nearly full backup does not fit an equal cluster if its graphs cannot be put where they were. **Open** |
 | [full-cluster-does-not-fit-its-equal](bug-full-cluster-does-not-fit-its-equal.md) | The backup of a nearly full cluster with several graphs did not fit an equal one. **Fixed in part** |

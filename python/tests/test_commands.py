@@ -57,6 +57,21 @@ def test_a_bad_row_ends_the_load_exactly_there(cluster: Cluster) -> None:
     assert cluster.json("matching")["edges"] == cluster.saved_updates() == ROWS
 
 
+def test_half_a_line_is_not_saved_if_the_signal_comes_just_after_the_end_of_the_pipe(cluster: Cluster) -> None:
+    pipe = subprocess.PIPE
+    with subprocess.Popen(cluster.words("load", "-", "--json"), stdin=pipe, stdout=pipe, stderr=pipe) as load:
+        assert load.stdin and load.stdout and load.stderr
+        load.stdin.write(b"1,1234\n2,12")
+        load.stdin.flush()
+        eventually("the whole row", cluster.saved_updates)
+        load.stdin.close()
+        # This waits until the load has met the end of the pipe.
+        any(b"no newline" in line for line in load.stderr)
+        load.send_signal(signal.SIGINT)
+        report = json.load(load.stdout)
+    assert (report["saved_rows"], report["error"], cluster.saved_updates()) == (1, "interrupted", 1)
+
+
 def test_bad_rows_that_are_left_out_still_count_as_rows(cluster: Cluster) -> None:
     lines = b"".join(b"%d,1\n" % load if load % 4 else b"0,oops\n" for load in range(ROWS))
     done = cluster.run("load", "-", "--skip-bad-rows", stdin=lines + b'"never closed', fails=True)

@@ -4,6 +4,7 @@ use std::fs::File;
 use std::io::{self, Cursor, Read};
 use std::os::fd::AsFd;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::Result;
 use flate2::read::MultiGzDecoder;
@@ -15,6 +16,8 @@ use super::parquet::ParquetTable;
 
 const GZIP_MAGIC: &[u8] = b"\x1f\x8b";
 const PARQUET_MAGIC: &[u8] = b"PAR1";
+/// How long a pipe's last line is held back, if it has no newline.
+const SIGNAL_WAIT: Duration = Duration::from_secs(2);
 
 /// Rows, read one at a time.
 pub trait Table {
@@ -84,7 +87,32 @@ pub fn open(path: &Path, dialect: &Dialect, progress: &ProgressBar) -> Result<Bo
         Box::new(ParquetTable::open(copy, progress.clone())?)
     } else if magic.starts_with(GZIP_MAGIC) {
         Box::new(CsvTable::open(MultiGzDecoder::new(bytes), dialect)?)
-    } else {
+    } else if metadata.is_file() {
         Box::new(CsvTable::open(bytes, dialect)?)
+    } else {
+        Box::new(CsvTable::open(Pipe { bytes, is_within_line: false, progress: progress.clone() }, dialect)?)
     })
+}
+
+/// Text from another program, whose end comes late if it is within a line.
+///
+/// Ctrl-C kills that program too, which leaves half a line. The end of the pipe may get here before the signal, all the more
+/// if `sudo` or `docker` passes that on, and `7,12` would be saved for `7,1234`.
+struct Pipe<R> {
+    bytes: R,
+    is_within_line: bool,
+    progress: ProgressBar,
+}
+
+impl<R: Read> Read for Pipe<R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let count = self.bytes.read(buffer)?;
+        if count == 0 && self.is_within_line {
+            let doubt = "the last line has no newline: if the program that wrote it was cut off, it is half a row";
+            self.progress.suspend(|| remark!("{doubt}"));
+            std::thread::sleep(SIGNAL_WAIT);
+        }
+        self.is_within_line = buffer[..count].last().is_some_and(|&byte| byte != b'\n');
+        Ok(count)
+    }
 }
