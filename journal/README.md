@@ -125,6 +125,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [altered-table-starves-the-feed](bug-altered-table-starves-the-feed.md) | From-postgres applied nothing for as long as its table was altered more often than it could be audited. **Fixed in part** |
 | [audit-waits-for-strangers](bug-audit-waits-for-strangers.md) | From-postgres stood still, and said nothing, while a transaction on another table was open |
 | [change-older-than-publication](bug-change-older-than-publication.md) | From-postgres never began if it made its publication during a transaction, and the slot was there already |
+| [changes-published-as-a-parents](bug-changes-published-as-a-parents.md) | From-postgres lost the changes of a partition while its parent was in the publication |
 | [changes-that-keep-the-checksum](bug-changes-that-keep-the-checksum.md) | From-postgres had wrong edges or weights after changes that leave the checksum as it was |
 | [chart-loses-rejects](bug-chart-loses-rejects.md) | Under the chart, a connector's file of rejects went with its pod |
 | [chart-zones-change](bug-chart-zones-change.md) | A change of the chart's zones gave every pod a new volume |

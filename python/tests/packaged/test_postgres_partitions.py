@@ -88,3 +88,38 @@ def test_it_outlasts_the_upkeep_of_partitions_under_load(
     second = connect(cluster, *feeding(postgres))
     eventually("its sum", lambda: census_count(second))
     await_table(client, postgres)
+
+
+@pytest.mark.parametrize(
+    ("before", "meanwhile"),
+    [
+        ("{attach}", "INSERT INTO edges VALUES (2, 2)"),
+        ("{attach}", "TRUNCATE parent"),
+        ("{attach}", "TRUNCATE edges"),
+        ("", "{attach}; DELETE FROM edges; ALTER TABLE parent DETACH PARTITION edges"),
+    ],
+)
+def test_changes_that_were_published_as_a_parents_stop_it(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, before: str, meanwhile: str
+) -> None:
+    attach = "ALTER TABLE parent ATTACH PARTITION edges DEFAULT"
+    postgres.sql(
+        f"{EDGES}; {EDGES.replace('edges', 'parent')} PARTITION BY RANGE (src); {before.format(attach=attach)}"
+    )
+    postgres.sql("INSERT INTO edges VALUES (1, 1)")
+    first = connect(cluster, *feeding(postgres))
+    await_table(client, postgres)
+    stop(first, postgres)
+    alter = "ALTER PUBLICATION roundhouse_compat {} TABLE parent"
+    for statement in [alter.format("ADD"), meanwhile.format(attach=attach), alter.format("DROP")]:
+        postgres.sql(statement)
+    postgres.sql("INSERT INTO edges VALUES (3, 3)")
+    for _ in range(2):
+        assert "Drop the graph" in connect(cluster, *feeding(postgres)).failure()
+
+    client.drop_graph("compat")
+    client.create_graph("compat")
+    connect(cluster, *feeding(postgres))
+    await_table(client, postgres)
+    postgres.sql("INSERT INTO edges VALUES (4, 4)")
+    await_table(cluster.client(), postgres)

@@ -252,7 +252,7 @@ impl<'a> Changes<'a> {
     }
 
     fn take_message(&mut self, message: Message, rejects: &mut Rejects) -> Result<()> {
-        let Table { oid, name, .. } = self.table;
+        let Table { oid, ancestors, name, .. } = self.table;
         let is_partition = !matches!(message, Message::Type { .. }) && take(&mut self.is_partition_next);
         match message {
             Message::Relation { relation_id, columns, replica_identity, .. } if relation_id == *oid || is_partition => {
@@ -269,6 +269,17 @@ impl<'a> Changes<'a> {
             }
             Message::Truncate { relation_ids, .. } if relation_ids.contains(oid) => {
                 fatal!("{name} was truncated, which does not say which edges went. {START_AFRESH}")
+            }
+            // If the table has just been described, this is a change of its own, even if it is no partition any more.
+            Message::Insert { relation_id, .. }
+            | Message::Update { relation_id, .. }
+            | Message::Delete { relation_id, .. }
+                if is_partition || ancestors.contains(&relation_id) =>
+            {
+                published_as_parent(name)
+            }
+            Message::Truncate { relation_ids, .. } if relation_ids.iter().any(|id| ancestors.contains(id)) => {
+                published_as_parent(name)
             }
             _ => Ok(()),
         }
@@ -390,6 +401,10 @@ impl<'a> Changes<'a> {
             self.ready.push_back((Groups::of(part), self.position.clone()));
         }
     }
+}
+
+fn published_as_parent(name: &str) -> Result<()> {
+    fatal!("the publication has had a parent of {name}, and has sent the changes as that one's. {START_AFRESH}")
 }
 
 /// Whether an update has left a value out, as it does if that is unchanged and stored outside its row.

@@ -39,6 +39,11 @@ const SOUNDNESS: &str = "
 pub const TREE: &str =
     "WITH RECURSIVE tree (oid) AS (SELECT $1::oid UNION SELECT inhrelid FROM pg_inherits JOIN tree ON inhparent = oid)";
 
+/// The tables that the table `$1` is a partition of, at any depth.
+const ANCESTORS: &str = "
+    WITH RECURSIVE lineage (oid) AS (SELECT $1::oid UNION SELECT inhparent FROM pg_inherits JOIN lineage ON inhrelid = oid)
+    SELECT ARRAY(SELECT oid FROM lineage JOIN pg_class USING (oid) WHERE relkind = 'p' AND oid <> $1)";
+
 /// The statements without which the log would not name the columns `$2` of a row that is deleted; null if none is needed.
 ///
 /// Each partition logs by a replica identity of its own, and numbers its columns in its own way.
@@ -112,6 +117,8 @@ pub struct Form(i16, String);
 #[derive(Clone)]
 pub struct Table {
     pub oid: u32,
+    /// The tables that it is a partition of. While the publication has one of them, the changes come as that one's.
+    pub ancestors: Vec<u32>,
     /// Its name, ready for SQL.
     pub name: String,
     /// The two ends, and the weight if it has one.
@@ -149,7 +156,8 @@ impl TableFlags {
                 "{column} of {name} is a generated column, which Postgres does not replicate. Have a trigger set it"
             );
         }
-        Ok(Table { oid, name, columns, forms, graph: graph.clone() })
+        let ancestors = sql.query_one(ANCESTORS, &[&oid]).await?.get(0);
+        Ok(Table { oid, ancestors, name, columns, forms, graph: graph.clone() })
     }
 }
 

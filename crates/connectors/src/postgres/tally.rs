@@ -23,10 +23,11 @@ use super::table::{Row, TREE, Table};
 use crate::inward::IDLE_TICK;
 use crate::sessions::lost;
 
-/// It changes with the partitions of the table `$1`, and with their files. There is no row unless the table is partitioned.
+/// It changes with the partitions of the table `$1`, and with their files. There is no row unless the table is partitioned, or is a
+/// partition itself: while the publication has its parent, its own `TRUNCATE` is not sent either.
 const LAYOUT: &str = "
     SELECT sum(hashtextextended(concat_ws(' ', oid, relfilenode, i.xmin), 0))::text
-    FROM pg_class JOIN tree USING (oid) LEFT JOIN pg_inherits i ON inhrelid = oid HAVING bool_or(relkind = 'p')";
+    FROM pg_class JOIN tree USING (oid) LEFT JOIN pg_inherits i ON inhrelid = oid HAVING bool_or(relkind = 'p' OR relispartition)";
 
 /// What the stream and the census of one session share.
 #[derive(Default)]

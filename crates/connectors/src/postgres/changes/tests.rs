@@ -50,7 +50,14 @@ fn stream(start: u64) -> Vec<ReplicationEvent> {
 fn requests(position: &Position, flush_every: usize) -> Vec<Request> {
     let graph = Graph { id: roundhouse_client::Graph::Compat, definition: Definition::matching(false) };
     let forms = serde_json::from_str(r#"[[1, "integer"], [2, "integer"]]"#).unwrap();
-    let table = Table { oid: OID, name: "edges".into(), columns: vec!["src".into(), "dst".into()], forms, graph };
+    let table = Table {
+        oid: OID,
+        ancestors: Vec::new(),
+        name: "edges".into(),
+        columns: vec!["src".into(), "dst".into()],
+        forms,
+        graph,
+    };
     let mut rejects = RejectFlags::default().open(&Metrics::default()).unwrap();
     let tally = Tally::default();
     let mut changes = Changes::new(&table, &tally, position.clone(), position.lsn);
