@@ -428,6 +428,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [resumed-too-late](bug-resumed-too-late.md) | A write that was resumed after more than an hour could be applied twice, or be called refused |
 | [rust-read-before-a-claim](bug-rust-read-before-a-claim.md) | In Rust, a read could be older than the outcome of a claim that the client had just been given |
 | [slow-release-ends-a-later-claim](bug-slow-release-ends-a-later-claim.md) | One release ended two claims, and another owner was granted a pair that was booked |
+| [slow-uplink-never-gets-through](bug-slow-uplink-never-gets-through.md) | On an uplink of 2 Mbit/s, `load` never got a full request to a healthy cluster |
 | [source-denied](bug-source-denied.md) | A gateway that had been paused denied a source that was acknowledged |
 | [source-fills-manual-batch](bug-source-fills-manual-batch.md) | A source that only moved its position could leave a manual batch no room for its updates |
 | [source-manual-batch](bug-source-manual-batch.md) | A manual batch was full at 32,768 updates when a source moved between them |

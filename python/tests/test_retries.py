@@ -3,8 +3,8 @@
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
-from http.server import BaseHTTPRequestHandler, HTTPServer
+from contextlib import contextmanager, suppress
+from http.server import BaseHTTPRequestHandler, HTTPServer, ThreadingHTTPServer
 
 import pytest
 
@@ -62,6 +62,24 @@ def test_a_full_cluster_refuses_without_using_up_the_number() -> None:
     with scripted(answer(429), answer(507)) as (client, _), pytest.raises(Refused):
         client.insert("compat", [(1, 2)])
     assert client.next_seq == 1 and client.resume() is None
+
+
+def test_a_body_that_is_slow_to_send_is_given_more_time() -> None:
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            time.sleep(1)
+            with suppress(OSError):
+                self.rfile.read(int(self.headers["Content-Length"]))
+                self.wfile.write(RECEIPT)
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        try:
+            gateways = Client(f"127.0.0.1:{server.server_port}")._gateways
+            # It is more than the sockets' buffers hold.
+            assert gateways.call("/", lambda response: response.status, body=bytes(32 << 20), timeout_s=0.2) == 200
+        finally:
+            server.shutdown()
 
 
 def test_closing_a_batch_is_not_repeated() -> None:

@@ -25,6 +25,9 @@ use crate::{Client, Error};
 
 /// To start one more, the oldest is dropped, and its outcome stays unknown.
 const ATTEMPTS_IN_FLIGHT_MAX: usize = 3;
+/// The copies of a large body share the uplink, and on a slow one each would be dropped before it has arrived. So each drop
+/// doubles the time between attempts, up to what the body takes at this rate.
+const SLOW_UPLINK_BYTES_PER_S: f64 = 125_000.;
 /// Each failure after the first adds this to the time between the starts of two attempts.
 const BACKOFF_STEP: Duration = Duration::from_millis(10);
 const BACKOFF_MAX: Duration = Duration::from_millis(200);
@@ -65,6 +68,10 @@ impl Call {
 
     pub fn post(target: String, body: Bytes, repeat: Repeat) -> Self {
         Self { method: Method::POST, target, body: Some(body), repeat, numbered: None }
+    }
+
+    fn slow_upload_time(&self) -> Duration {
+        Duration::from_secs_f64(self.body.as_ref().map_or(0, Bytes::len) as f64 / SLOW_UPLINK_BYTES_PER_S)
     }
 
     /// Whether the log may have applied it, and forgotten that. This is by the wall clock, which goes on while a machine sleeps.
@@ -157,7 +164,7 @@ impl Client {
         let (began, deadline) = (Instant::now(), Instant::now() + self.options.patience);
         let (mut attempts, mut next_start) = (VecDeque::<Attempt<T>>::new(), Instant::now());
         let mut standing = Standing::at_first(call, self.shared.ticket.load(Relaxed));
-        let (hedge_after, mut failures, mut last_word) = (self.options.hedge_after, 0, "silence".to_owned());
+        let (mut hedge_after, mut failures, mut last_word) = (self.options.hedge_after, 0, "silence".to_owned());
         loop {
             let now = Instant::now();
             if now >= deadline {
@@ -166,7 +173,10 @@ impl Client {
             if now >= next_start {
                 let mut rotation = self.shared.rotation.lock();
                 attempts.iter().for_each(|slow| rotation.failed(slow.gateway, now));
-                standing.in_doubt |= attempts.len() == ATTEMPTS_IN_FLIGHT_MAX;
+                if attempts.len() == ATTEMPTS_IN_FLIGHT_MAX {
+                    standing.in_doubt = true;
+                    hedge_after = call.slow_upload_time().clamp(hedge_after, 2 * hedge_after);
+                }
                 let gateway = rotation.pick(now, self.options.sticky);
                 attempts.truncate(ATTEMPTS_IN_FLIGHT_MAX - 1);
                 let outcome = self.attempt(gateway, call, standing.header(), finish).boxed();

@@ -21,6 +21,8 @@ enum Reply {
     Status(u16),
     /// The status, but only once another request has come.
     Overtaken(u16),
+    /// A receipt, after as long as a slow uplink would take over the body.
+    SavedAfter(Duration),
     Silence,
 }
 
@@ -55,6 +57,10 @@ impl Script {
         }
         match reply {
             Reply::Silence => std::future::pending().await,
+            Reply::SavedAfter(wait) => {
+                tokio::time::sleep(wait).await;
+                response.body(r#"{"batch": 41, "position": 7}"#.into())
+            }
             Reply::Status(status) | Reply::Overtaken(status) => {
                 response.status(status).body(r#"{"error": {"code": "c", "message": "m"}}"#.into())
             }
@@ -105,6 +111,14 @@ async fn a_silent_gateway_is_passed_over() {
     let requests = script.requests.lock();
     assert_ne!(requests[0].0, requests[1].0);
     assert_eq!(requests[0].1, requests[1].1);
+}
+
+#[tokio::test]
+async fn a_large_write_is_given_the_time_that_a_slow_uplink_needs() {
+    let options = Options { hedge_after: Duration::from_millis(50), ..Options::default() };
+    let (_, client) = Script::serve(&[Reply::SavedAfter(Duration::from_secs(2)); 1_000], options).await;
+    let updates = vec![Update::insert(u64::MAX, u64::MAX); Body::UPDATES_MAX];
+    assert_eq!(client.producer().send(Graph::Compat, &updates).await.unwrap(), RECEIPT);
 }
 
 #[tokio::test]

@@ -131,7 +131,7 @@ class Gateways:
                 if self._gives_up_early and failures > len(self._urls) and time.monotonic() > early_deadline:
                     message = f"the cluster is not running, or not at these addresses, and nothing was sent: {error}"
                     raise Unreachable(message) from None
-                timeout_s *= 2 if isinstance(error, ReadTimeoutError) else 1
+                timeout_s *= 2 if _has_run_out(error) else 1
                 self.move_on()
             else:
                 last_word = str(refusal)
@@ -165,6 +165,11 @@ def graph_path(graph: str) -> str:
         raise ValueError(f"a graph's name is 1 to 64 of a-z0-9_-, not {graph!r}")
     # Not by formatting, which gives the member's name for an enumeration of texts.
     return "/v1/graphs/" + graph
+
+
+def _has_run_out(error: HTTPError) -> bool:
+    """Whether an attempt needed more time for its answer, or for its body, which urllib3 calls a broken connection."""
+    return isinstance(error, ReadTimeoutError) or any(isinstance(cause, TimeoutError) for cause in error.args)
 
 
 def _is_overdue(numbered: tuple[int, float] | None) -> bool:

@@ -1,0 +1,18 @@
+# On an uplink of 2 Mbit/s, `load` never got a full request to a healthy cluster
+
+**How it showed.** It gave up after a minute, where `curl` sent the same rows in four seconds. Python did so at 0.5 Mbit/s. A tester found it, on real
+processes.
+
+**Cause.** The Rust client began a new copy every 1.5 s and dropped the oldest of three, so each had a third of the link for 4.5 s. Python doubled its
+timeout only if that ran out while it read, not while it sent.
+
+**Fix.** In Rust, each dropped attempt doubles the time between attempts, up to what the body takes at 1 Mbit/s. Python doubles on both kinds of
+timeout.
+
+**What is left.** A call still gives up after a minute, and three copies still share the link. Well below 1 Mbit/s, that is too little for a full
+request in Rust.
+
+**Cost.** After three silent attempts, a write of over 62 kB tries further gateways more slowly. Smaller ones are as before.
+
+**Test.** `a_large_write_is_given_the_time_that_a_slow_uplink_needs` in `crates/client/tests/scripted.rs`, and
+`test_a_body_that_is_slow_to_send_is_given_more_time` in `python/tests/test_retries.py`.
