@@ -90,30 +90,22 @@ def test_it_outlasts_the_upkeep_of_partitions_under_load(
     await_table(client, postgres)
 
 
-@pytest.mark.parametrize(
-    ("before", "meanwhile"),
-    [
-        ("{attach}", "INSERT INTO edges VALUES (2, 2)"),
-        ("{attach}", "TRUNCATE parent"),
-        ("{attach}", "TRUNCATE edges"),
-        ("", "{attach}; DELETE FROM edges; ALTER TABLE parent DETACH PARTITION edges"),
-    ],
+PARENT = (
+    f"{EDGES.replace('edges', 'parent')} PARTITION BY RANGE (src); ALTER TABLE parent ATTACH PARTITION edges DEFAULT"
 )
+JOIN, LEAVE = (f"ALTER PUBLICATION roundhouse_compat {verb} TABLE parent" for verb in ("ADD", "DROP"))
+
+
+@pytest.mark.parametrize("meanwhile", ["INSERT INTO edges VALUES (2, 2)", "TRUNCATE parent", "TRUNCATE edges"])
 def test_changes_that_were_published_as_a_parents_stop_it(
-    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, before: str, meanwhile: str
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, meanwhile: str
 ) -> None:
-    attach = "ALTER TABLE parent ATTACH PARTITION edges DEFAULT"
-    postgres.sql(
-        f"{EDGES}; {EDGES.replace('edges', 'parent')} PARTITION BY RANGE (src); {before.format(attach=attach)}"
-    )
-    postgres.sql("INSERT INTO edges VALUES (1, 1)")
+    postgres.sql(f"{EDGES}; {PARENT}; INSERT INTO edges VALUES (1, 1)")
     first = connect(cluster, *feeding(postgres))
     await_table(client, postgres)
     stop(first, postgres)
-    alter = "ALTER PUBLICATION roundhouse_compat {} TABLE parent"
-    for statement in [alter.format("ADD"), meanwhile.format(attach=attach), alter.format("DROP")]:
+    for statement in [JOIN, meanwhile, LEAVE, "INSERT INTO edges VALUES (3, 3)"]:
         postgres.sql(statement)
-    postgres.sql("INSERT INTO edges VALUES (3, 3)")
     for _ in range(2):
         assert "Drop the graph" in connect(cluster, *feeding(postgres)).failure()
 
@@ -122,4 +114,16 @@ def test_changes_that_were_published_as_a_parents_stop_it(
     connect(cluster, *feeding(postgres))
     await_table(client, postgres)
     postgres.sql("INSERT INTO edges VALUES (4, 4)")
-    await_table(cluster.client(), postgres)
+    await_table(client, postgres)
+
+
+def test_so_do_those_of_a_parent_that_came_after_its_start(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    postgres.sql(f"{EDGES}; INSERT INTO edges VALUES (1, 1)")
+    connector = connect(cluster, *feeding(postgres))
+    await_table(client, postgres)
+    postgres.sql(f"{PARENT}; INSERT INTO edges VALUES (2, 2)")
+    await_table(client, postgres)
+    postgres.sql(f"{JOIN}; INSERT INTO edges VALUES (3, 3); {LEAVE}")
+    assert "Drop the graph" in connector.failure()
