@@ -5,7 +5,11 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, HTTPServer, ThreadingHTTPServer
+from typing import Any
 
+import networkx as nx
+import pandas as pd
+import pyarrow as pa
 import pytest
 
 from roundhouse import Client, Forgotten, Refused, RoundhouseError, Unavailable
@@ -131,6 +135,50 @@ def test_a_release_never_overtakes_a_claim_of_unknown_outcome() -> None:
             client.claim(13, 40, 7)
         client.release(12, 40, 7)
     assert routes(requests) == [("claims", "1"), ("updates", "2")]
+
+
+@contextmanager
+def outage(client: Client) -> Iterator[None]:
+    client._gateways.patience_s = 0
+    with pytest.raises(Unavailable):
+        yield
+    client._gateways.patience_s = 60
+
+
+@pytest.mark.parametrize("is_resumed", [True, False])
+def test_a_release_that_could_not_settle_its_claim_is_still_made(is_resumed: bool) -> None:
+    with scripted(GRANTED, RECEIPT) as (client, requests):
+        with outage(client):
+            client.claim(12, 40, 7)
+        with outage(client):
+            client.release(12, 40, 7)
+        with outage(client):
+            client.resume()
+        assert client.resume() if is_resumed else client.release(12, 40, 7)
+        assert client.resume() is None
+    assert routes(requests) == [("claims", "1"), ("updates", "2")]
+
+
+def test_a_resumed_release_still_looks_whether_a_claim_has_outlasted_it() -> None:
+    with scripted(RECEIPT) as (client, _):
+        with outage(client):
+            client.release(12, 40, 7)
+        assert client.resume()
+
+
+def test_a_write_that_had_yet_to_learn_its_graphs_definition_is_resumed(client: Client) -> None:
+    frame = pd.DataFrame({"src": [1], "dst": [2], "weight": [30]})
+    inputs: list[Any] = [iter([(1, 2, 30)]), nx.Graph([(1, 2, {"weight": 30})]), pa.table(frame).to_reader(), frame]
+    for edges in inputs:
+        frame["weight"] = 30
+        with outage(client):
+            client.insert("routes", edges)
+        frame["weight"] = 5
+        with pytest.raises(RoundhouseError, match="resume"):
+            client.insert("routes", [(3, 4)])
+        assert (receipt := client.resume())
+        assert list(client.edges("routes", 1, after=receipt)) == [(1, 2, 30)]
+        client.delete("routes", [(1, 2)])
 
 
 def test_a_booking_is_released_only_if_its_block_fails() -> None:

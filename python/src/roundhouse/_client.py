@@ -11,6 +11,7 @@ import warnings
 from collections import defaultdict
 from collections.abc import Generator, Iterable, Iterator, Mapping
 from contextlib import closing, contextmanager, suppress
+from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Self, TypedDict, Unpack
 from urllib.parse import urlencode
@@ -20,7 +21,7 @@ from urllib3 import BaseHTTPResponse
 from urllib3.exceptions import HTTPError
 
 from ._edges import Explanation, VertexEdges
-from ._errors import Refused, RoundhouseError, Unavailable
+from ._errors import Refused, RoundhouseError
 from ._events import changes_of, claims_of, whole_batches
 from ._folders import gateways_in
 from ._gateways import ARROW, FIRST_TIMEOUT_S, Gateways, graph_path
@@ -33,7 +34,9 @@ from ._tables import (
     Edges,
     Graph,
     capacity_updates,
+    copied,
     edge_updates,
+    held,
     mixed_updates,
     release_update,
     vertex_updates,
@@ -211,16 +214,20 @@ class Client:
         It also includes one of another process that was killed, whether that claim is on its way or already saved.
         If the release's batch may have claims, this returns only once that batch is published.
         """
-        claim = self._claim(graph, left, right, owner)
-        self._producer.settle(claim)
+        return self._release(self._claim(graph, left, right, owner))
+
+    def _release(self, claim: Claim, saved: Receipt | None = None) -> Receipt:
+        """Makes a release, or goes on after one that is `saved`."""
+        update = release_update(claim.left, claim.right, claim.owner)
         while True:
-            receipt = self._producer.send(graph, release_update(claim.left, claim.right, claim.owner), takes_over=True)
-            try:
-                if not self._outlasts(claim, receipt):
-                    return receipt
-            except Unavailable as error:
-                error.add_note("The release is saved, but a claim in its batch would outlast it. Release again.")
-                raise
+            if saved is None:
+                with self._producer.owing(partial(self._release, claim), claim):
+                    self._producer.settle(claim)
+                saved = self._producer.send(claim.graph, update, takes_over=True, then=partial(self._release, claim))
+            with self._producer.owing(partial(self._release, claim, saved), claim):
+                if not self._outlasts(claim, saved):
+                    return saved
+            saved = None
 
     @contextmanager
     def booking(self, left: Vertex, right: Vertex, owner: int, *, graph: Graph = "compat") -> Iterator[ClaimOutcome]:
@@ -414,13 +421,19 @@ class Client:
     def _send_edges(self, op: str, graph: Graph, edges: Edges, *columns: str | None) -> Receipt:
         """If the graph's definition decides how the edges are read, they go to no other graph of its name."""
         state: dict[str, Any] = {}
+        edges = held(edges)
 
         def definition() -> Definition:
-            try:
-                state.update(state or self._state(graph))
-            except Unavailable as error:
-                error.add_note("No row was sent, so there is nothing to resume: make the call again.")
-                raise
+            nonlocal edges
+            if not state:
+                self._producer.ensure_settled()
+                with self._producer.owing(lambda: self._send_edges(op, graph, edges, *columns)):
+                    try:
+                        state.update(self._state(graph))
+                    except BaseException:
+                        # The caller may change its own before it resumes.
+                        edges = copied(edges)
+                        raise
             return Definition._of(state)
 
         updates = edge_updates(op, definition, self._names[graph], edges, *columns)

@@ -5,13 +5,14 @@ import os
 import secrets
 import threading
 import time
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, replace
 from urllib.parse import quote
 
 import pyarrow as pa
 
-from ._errors import Forgotten, Refused, RoundhouseError, Unreachable
+from ._errors import Forgotten, Refused, RoundhouseError, Unavailable, Unreachable
 from ._gateways import ARROW, Gateways, graph_path
 from ._results import ClaimOutcome, Receipt
 
@@ -37,6 +38,14 @@ class Claim:
 
 
 @dataclass(frozen=True)
+class _Owed:
+    """A call that was broken off while no request of its own was under way."""
+
+    go_on: Callable[[], Receipt]
+    releases: Claim | None
+
+
+@dataclass(frozen=True)
 class _Place:
     """It is replaced whole, so that a KeyboardInterrupt cannot part a `seq` from its rows."""
 
@@ -47,6 +56,8 @@ class _Place:
     graph: str = ""
     unsaved: pa.Table | None = None
     saved_rows: int = 0
+    # What the call has left to do once `unsaved` is saved.
+    then: Callable[[Receipt], Receipt] | None = None
     unanswered: Claim | None = None
     graph_id: int | None = None
     # No attempt of the request with `next_seq` is older.
@@ -65,12 +76,21 @@ class Producer:
         self._is_anonymous = name is None
         self._process = os.getpid()
         self._lock = threading.Lock()
+        self._owed: list[_Owed] = []
         self.place = _fresh() if name is None else _Place(name, next_seq, time.time())
 
-    def send(self, graph: str, updates: pa.Table, graph_id: int | None = None, takes_over: bool = False) -> Receipt:
+    def send(
+        self,
+        graph: str,
+        updates: pa.Table,
+        graph_id: int | None = None,
+        takes_over: bool = False,
+        then: Callable[[Receipt], Receipt] | None = None,
+    ) -> Receipt:
         """Saves the updates in order, and returns the last request's receipt. `graph_id` rules out a namesake.
 
         If it `takes_over`, no request that a killed process has on its way to the graph is applied after these.
+        If it is broken off, `resume` hands the receipt to `then`.
         """
         graph_path(graph)  # A bad name must not leave a write to be resumed.
         with self._lock:
@@ -79,7 +99,7 @@ class Producer:
                 return Receipt(0, 0)
             if takes_over:
                 self._gateways.take_over(graph)
-            self.place = replace(self.place, graph=graph, graph_id=graph_id, unsaved=updates, saved_rows=0)
+            self.place = replace(self.place, graph=graph, graph_id=graph_id, unsaved=updates, saved_rows=0, then=then)
             return self._finish(in_doubt=False)
 
     def claim(self, claim: Claim) -> ClaimOutcome:
@@ -87,7 +107,7 @@ class Producer:
         graph_path(claim.graph)
         with self._lock:
             for _ in range(_JUDGEMENTS_MAX):
-                if not (in_doubt := self.place.unanswered == claim):
+                if not (in_doubt := self.place.unanswered == claim and not self._owed):
                     self._begin()
                     self.place = replace(self.place, unanswered=claim)
                 outcome = self._post_claim(in_doubt)
@@ -98,20 +118,54 @@ class Producer:
     def settle(self, claim: Claim) -> None:
         """Makes sure that `claim` is not still on its way. A release that overtook it would release nothing."""
         with self._lock:
+            # This release takes the place of one that was broken off.
+            self._owed = [owed for owed in self._owed if owed.releases != claim]
             if self.place.unanswered == claim:
                 with suppress(Forgotten):
                     self._post_claim(in_doubt=True)
 
+    @contextmanager
+    def owing(self, go_on: Callable[[], Receipt], releases: Claim | None = None) -> Iterator[None]:
+        """For a step before or after a write's requests. If that is broken off, `resume` calls `go_on`."""
+        try:
+            yield
+        except BaseException as error:
+            is_broken_off = isinstance(error, Unavailable) or not isinstance(error, Exception)
+            if is_broken_off and not isinstance(error, Unreachable):
+                self._owed.append(_Owed(go_on, releases))
+                error.add_note("Call resume() to finish the write.")
+            raise
+
     def resume(self) -> Receipt | None:
         """Finishes a write or a claim that was broken off, if there is one."""
         with self._lock:
-            if self.place.unanswered is not None:
+            # A release settles its claim itself.
+            if self.place.unanswered not in (None, *(owed.releases for owed in self._owed)):
                 self._post_claim(in_doubt=True)
-            return None if self.place.unsaved is None else self._finish(in_doubt=True)
+            then = self.place.then
+            receipt = None if self.place.unsaved is None else self._finish(in_doubt=True)
+            waiting, self._owed = self._owed, []
+        try:
+            if receipt is not None and then is not None:
+                receipt = then(receipt)
+            # There are several only if threads share the client.
+            while waiting:
+                receipt = waiting.pop(0).go_on()
+        finally:
+            self._owed += waiting
+        return receipt
+
+    def ensure_settled(self) -> None:
+        """Waits for its turn, and raises if a write is still to be resumed."""
+        with self._lock:
+            self._ensure_settled()
+
+    def _ensure_settled(self) -> None:
+        if self.place.unsaved is not None or self.place.unanswered is not None or self._owed:
+            raise RoundhouseError("the outcome of the last write is unknown; call resume() first")
 
     def _begin(self) -> None:
-        if self.place.unsaved is not None or self.place.unanswered is not None:
-            raise RoundhouseError("the outcome of the last write is unknown; call resume() first")
+        self._ensure_settled()
         # A fork is a new run, perhaps in place of a killed one. The name and its numbers stay the parent's.
         if is_forked := self._process != os.getpid():
             self._process = os.getpid()

@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import os
 import sys
-from collections.abc import Callable, Iterable, Mapping, Sequence, Set, Sized
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Set, Sized
 from contextlib import suppress
 from typing import TYPE_CHECKING, Any, Protocol, TypeAlias, cast
 
@@ -80,6 +80,24 @@ def edge_updates(
     chosen = {"src": src, "dst": dst, "weight": weight}
     table = pa.table({role: _ids(columns, name) for role, name in chosen.items() if name is not None})
     return table if op == "insert" else _with_op(op, table)
+
+
+def held(edges: Any) -> Any:
+    """The same edges, in a form that can be read twice."""
+    if _is_a(edges, "networkx", "Graph") or _is_a(edges, "pandas", "DataFrame") or isinstance(edges, str | os.PathLike):
+        return edges
+    if hasattr(edges, "__arrow_c_stream__"):
+        return pa.table(edges)
+    if isinstance(edges, Mapping) and not isinstance(edges, Set):
+        return {name: list(column) if isinstance(column, Iterator) else column for name, column in edges.items()}
+    return list(edges)
+
+
+def copied(edges: Any) -> Any:
+    """A copy of edges that are `held`."""
+    if isinstance(edges, dict):
+        return {name: copied(column) for name, column in edges.items()}
+    return edges.copy() if hasattr(edges, "copy") else edges
 
 
 def vertex_updates(op: str, names: Names, vertices: Iterable[Vertex]) -> pa.Table:
