@@ -219,6 +219,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [stable-names-refused](bug-stable-names-refused.md) | Python refused some names that every process spells alike, and gave others a new id |
 | [two-backups-in-one-folder](bug-two-backups-in-one-folder.md) | Two backups into one folder both succeeded, and it did not restore |
 | [two-columns-of-one-name](bug-two-columns-of-one-name.md) | `load` saved the first of two columns that had the same name |
+| [weight-taken-for-an-end](bug-weight-taken-for-an-end.md) | `load --weight` took that column for a vertex too |
 | [write-while-pandas-is-imported](bug-write-while-pandas-is-imported.md) | A Python write failed with "module 'pandas' has no attribute 'DataFrame'" |
 
 | betweenness, and graphs that fail | |

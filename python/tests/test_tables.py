@@ -238,3 +238,10 @@ def test_narrow_floats_are_refused_also_once_names_are_known(client: Client) -> 
             client.insert("compat", edges)
     mixed = pd.DataFrame({"src": ["steel", ("grain", 2), TOP], "dst": [1, 2, 3]})
     assert set(client.pairs(after=client.insert("compat", mixed))) == {("steel", 1), (("grain", 2), 2), (TOP, 3)}
+
+
+def test_no_guess_makes_one_column_both_an_end_and_the_weight(client: Client) -> None:
+    with pytest.raises(ValueError, match="choose src and dst"):
+        client.insert("routes", {"load": [1], "price": [900]}, weight="price")
+    receipt = client.insert("routes", {"load": [1], "weight": [40]}, src="load", dst="weight")
+    assert list(client.edges("routes", 1, after=receipt)) == [(1, 40, 1)]

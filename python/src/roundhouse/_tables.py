@@ -69,12 +69,12 @@ def edge_updates(
         if len(columns) != 2 and not {"src", "dst"} <= columns.keys():
             raise ValueError(f"choose src and dst among the columns {list(columns)}")
         src, dst = ("src", "dst") if {"src", "dst"} <= columns.keys() else columns
-        if _belie_their_order(src, dst):
+        if _belie_their_order(src, dst) or weight in (src, dst):
             raise ValueError(f"choose src and dst: the columns {list(columns)} do not seem to be those, in that order")
     for name in columns if op == "insert" else ():
         if name not in (src, dst, weight) and name.lower() == "op" and _has_other_ops(columns, name):
             raise ValueError(f"the column {name!r} says that not all rows are inserts: give the table to `apply`")
-    if weight is None and op == "insert" and "weight" in columns and definition().weighted:
+    if weight is None and op == "insert" and "weight" in columns.keys() - {src, dst} and definition().weighted:
         weight = "weight"
     columns = _without_names(columns, names, {src: "left", dst: "right"})
     chosen = {"src": src, "dst": dst, "weight": weight}

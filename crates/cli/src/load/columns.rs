@@ -104,7 +104,11 @@ impl Choice {
                 let ends = ends.unwrap_or((1, 2));
                 (ends, Some(0), Some(3).filter(|&last| last != ends.0 && last != ends.1))
             }
-            (_, Some(ends)) => (ends, named("op"), named("weight").filter(|_| is_weighted)),
+            (_, Some(ends)) => (
+                ends,
+                named("op"),
+                named("weight").filter(|&weight| is_weighted && weight != ends.0 && weight != ends.1),
+            ),
             (Heading::Bare(3), None) if is_weighted => ((0, 1), None, Some(2)),
             _ if heading.width() == 2 && !belies_its_order(heading) => ((0, 1), None, None),
             _ => bail!("choose columns with --src and --dst: {}", offer(heading)),
@@ -118,6 +122,8 @@ impl Choice {
             return Ok(Layout { shape, usual_op: Op::Claim, op, src, dst: Some(dst), weight, capacity, owner });
         }
         let op = chosen(&self.op)?.or(op);
+        let is_taken = [op, chosen(&self.weight)?].iter().flatten().any(|column| [src, dst].contains(column));
+        ensure!(self.src.is_some() || !is_taken, "choose columns with --src and --dst: {}", offer(heading));
         Ok(Layout {
             shape,
             usual_op: if self.delete { Op::Delete } else { Op::Insert },

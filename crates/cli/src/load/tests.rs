@@ -107,6 +107,18 @@ fn nor_are_they_if_those_are_in_capitals() {
 }
 
 #[test]
+fn no_guess_makes_one_column_both_an_end_and_the_weight() {
+    for (weight, text) in [("1", "900,1,40\n"), ("2", "1,900,40\n"), ("price", "load,price\n1,900\n")] {
+        let words = read(&format!("--graph routes --weight {weight}"), text.as_bytes());
+        assert!(words.starts_with("! choose columns with --src and --dst"), "{text}: {words}");
+    }
+    check(&[
+        ("--graph routes --weight 1 --src 2 --dst 3", "900,1,40\n", "insert,1,40,900"),
+        ("--graph routes --src 1 --dst 2", "load,weight\n1,40\n", "insert,1,40"),
+    ]);
+}
+
+#[test]
 fn a_name_that_two_columns_have_chooses_neither() {
     for (flags, header, name) in [
         ("", "src,dst,src,note", "src"),
