@@ -124,6 +124,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [alteration-streamed-before-it-shows](bug-alteration-streamed-before-it-shows.md) | From-postgres saved edges that the table never had, if one transaction altered it and wrote to it |
 | [altered-table-starves-the-feed](bug-altered-table-starves-the-feed.md) | From-postgres applied nothing for as long as its table was altered more often than it could be audited. **Fixed in part** |
 | [audit-waits-for-strangers](bug-audit-waits-for-strangers.md) | From-postgres stood still, and said nothing, while a transaction on another table was open |
+| [bad-text-holds-up-the-stream](bug-bad-text-holds-up-the-stream.md) | From-postgres stood still for ever at a byte that is no UTF-8, in a column that it does not use |
 | [change-older-than-publication](bug-change-older-than-publication.md) | From-postgres never began if it made its publication during a transaction, and the slot was there already |
 | [changes-published-as-a-parents](bug-changes-published-as-a-parents.md) | From-postgres lost the changes of a partition while its parent was in the publication |
 | [changes-that-keep-the-checksum](bug-changes-that-keep-the-checksum.md) | From-postgres had wrong edges or weights after changes that leave the checksum as it was |

@@ -346,6 +346,21 @@ def test_it_mends_a_table_that_went_back_while_the_graph_is_quiet(
     eventually("the pair again", lambda: postgres.sql("SELECT 1 FROM pairs"))
 
 
+@pytest.mark.parametrize("encoding", ["SQL_ASCII", "WIN1252"])
+def test_text_that_is_no_utf_8_in_another_column_holds_nothing_up(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, encoding: str
+) -> None:
+    create = f"CREATE DATABASE freight OWNER feed ENCODING '{encoding}' LOCALE 'C' TEMPLATE template0"
+    postgres.administer("DROP DATABASE freight", create)
+    postgres.sql(f"{EDGES}; ALTER TABLE edges ADD city text; INSERT INTO edges VALUES (1, 1)")
+    for load in (2, 3):
+        connector = connect(cluster, *feeding(postgres))
+        await_table(client, postgres)
+        postgres.sql(rf"INSERT INTO edges VALUES ({load}, 1, E'M\x81nchen')")
+        await_table(client, postgres)
+        connector.kill()
+
+
 def test_it_fills_a_table_again_that_was_emptied_or_restored_from_a_dump(
     cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
 ) -> None:

@@ -68,9 +68,10 @@ impl ServerFlags {
         slot: &str,
         publication: &str,
         start: Lsn,
+        is_raw: bool,
     ) -> Result<ReplicationClient> {
         let starting = async {
-            let mut client = self.replication(slot, publication, start, has_messages(sql).await?).await?;
+            let mut client = self.replication(slot, publication, start, has_messages(sql).await?, is_raw).await?;
             client.start().await?;
             client.wait_started().await?;
             Ok(client)
@@ -81,7 +82,7 @@ impl ServerFlags {
     /// The file that says where the server left each of the timelines before `timeline`.
     pub async fn history_file(&self, timeline: u32) -> Result<Vec<u8>> {
         let asking = async {
-            let mut client = self.replication("unused", "unused", Lsn::from_u64(0), true).await?;
+            let mut client = self.replication("unused", "unused", Lsn::from_u64(0), true, false).await?;
             Ok(client.timeline_history(timeline).await?.content.to_vec())
         };
         in_time(asking).await.with_context(|| format!("cannot read the history of timeline {timeline}"))
@@ -94,6 +95,7 @@ impl ServerFlags {
         publication: &str,
         start: Lsn,
         has_messages: bool,
+        is_raw: bool,
     ) -> Result<ReplicationClient> {
         let config = self.config()?;
         let user = config.get_user().expect("it was checked");
@@ -111,7 +113,7 @@ impl ServerFlags {
         let server = self.dial(&config).await?;
         let client = ReplicationClient::connect_gated(settings).await?;
         let (library, _) = listener.accept().await?;
-        tokio::spawn(relay(library, server, has_messages));
+        tokio::spawn(relay(library, server, has_messages, is_raw));
         Ok(client)
     }
 

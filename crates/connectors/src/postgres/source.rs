@@ -26,6 +26,7 @@ use super::server::{ServerFlags, await_transactions, leave_mark, wal_end};
 use super::stamp::Stamp;
 use super::table::{Row, Signs, Table, TableFlags};
 use super::tally::Tally;
+use super::tunnel::is_bad_text;
 use crate::graphs::Graph;
 use crate::inward::{Feed, Groups, IDLE_TICK, RejectFlags, Rejects};
 use crate::sessions::{Retries, fatal, lost};
@@ -68,6 +69,8 @@ pub(super) struct Reader {
     pub metrics: Metrics,
     /// Whether the stream has had a change of a partition that is gone, and no audit has followed.
     pub has_lost_part: bool,
+    /// Whether to stream text as it is stored. That is not the rule, since names are then unreadable unless they are ASCII or UTF-8.
+    is_raw: bool,
 }
 
 impl FromPostgres {
@@ -81,7 +84,8 @@ impl FromPostgres {
         let table = self.table.find(&sql, &graph).await?;
         let publication = self.publication.unwrap_or_else(|| slot.clone());
         let (server, flags) = (self.server, self.table);
-        let mut reader = Reader { server, flags, table, slot, publication, rejects, metrics, has_lost_part: false };
+        let mut reader =
+            Reader { server, flags, table, slot, publication, rejects, metrics, has_lost_part: false, is_raw: false };
 
         // The edges are counted first, so that none is from a second connector that has begun meanwhile.
         let may_have_edges = graph.may_have_edges(&context.client).await?;
@@ -97,6 +101,7 @@ impl FromPostgres {
         let mut retries = Retries::new(&context.metrics);
         loop {
             let outcome = session(&mut reader, &mut feed).await;
+            reader.is_raw = outcome.as_ref().err().map_or(reader.is_raw, is_bad_text);
             feed.conclude(&outcome).await?;
             retries.outlast(outcome).await?;
         }
@@ -237,7 +242,7 @@ impl Reader {
             sleep(IDLE_TICK / 50).await;
         }
         let start = Lsn::from_u64(position.history.last.lsn);
-        let stream = self.server.replicate(sql, &self.slot, &self.publication, start).await?;
+        let stream = self.server.replicate(sql, &self.slot, &self.publication, start, self.is_raw).await?;
         // Postgres begins at the slot's own position, if that is later. It stands still only now that it is held.
         Ok((stream, self.check_slot(sql, position).await?))
     }
