@@ -166,6 +166,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [standby-stops-vacuum](bug-standby-stops-vacuum.md) | A to-postgres that stood by stopped VACUUM in the whole database, and ended when Postgres restarted |
 | [table-replaced-unnoticed](bug-table-replaced-unnoticed.md) | A table that was swapped, made again or taken out of its publication went unnoticed |
 | [tests-share-a-port](bug-tests-share-a-port.md) | A connector's test failed now and then with "Address already in use" |
+| [top-moves-to-a-new-partition](bug-top-moves-to-a-new-partition.md) | To-kafka moved `top` when its topic gained partitions, and a stale ranking stayed |
 | [topic-made-again](bug-topic-made-again.md) | After its topic was made again, from-kafka stopped, was started again, and skipped records |
 | [traded-names](bug-traded-names.md) | From-postgres kept wrong edges and weights after two columns, or two tables, had traded names for a while |
 | [two-phase-slot](bug-two-phase-slot.md) | From-postgres stood still at a prepared transaction, if its slot had been made for two phases |

@@ -397,6 +397,24 @@ def test_so_it_does_if_the_next_result_makes_the_new_topic_as_long_as_the_old(
     eventually("the whole result", lambda: pairs(broker) == pairs(broker, "read_uncommitted") == {1: 40, 2: 41})
 
 
+@pytest.mark.parametrize("first_count", [1, 4])
+def test_the_top_stays_in_its_partition(
+    cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect, first_count: int
+) -> None:
+    def write_a_result(vertex: int) -> None:
+        client.betweenness(after=client.insert("routes", [(vertex, vertex + 1)]))
+        connector = connect(cluster, "to-kafka", *on(broker, "top"), "--graph", "routes")
+        eventually("a result", lambda: connector.metric("batch"))
+        connector.kill()
+
+    broker.create("top", first_count)
+    write_a_result(1)
+    for vertex in (2, 3):
+        broker.topics["top"] += [Partition(), Partition(), Partition()]
+        write_a_result(vertex)
+    assert sum(bool(broker.read("top", at)) for at in range(len(broker.topics["top"]))) == 1
+
+
 def test_no_key_moves_when_the_topic_gains_partitions(
     cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect
 ) -> None:

@@ -158,6 +158,10 @@ impl Sink for TopicSink {
 
     async fn write_top(&mut self, top: &Betweenness) -> Result<()> {
         let (batch, value) = (top.batch, json!(top).to_string());
+        if !self.has_written {
+            let sink = self.clone();
+            self.keyed_count = spawn_blocking(move || sink.keyed_count_of_top()).await??;
+        }
         self.transact(move |sink| sink.send(batch, "top", Some(&value), None)).await
     }
 }
@@ -180,6 +184,17 @@ impl TopicSink {
         self.keyed_count = keyed_count;
         self.strays = committed.symmetric_difference(&all).map(|&(left, _)| left).collect();
         Ok(committed.into_iter().filter(|pair| all.contains(pair)).collect())
+    }
+
+    /// A number of partitions among which `top` goes to the one that has it already, if any has.
+    fn keyed_count_of_top(&self) -> Result<usize> {
+        for count in (1..=self.partition_count).rev() {
+            let partition = partition_of("top", count);
+            if insist(|| self.consumer.fetch_watermarks(&self.brokers.topic, partition, TIMEOUT))?.1 > 0 {
+                return Ok(count);
+            }
+        }
+        Ok(self.partition_count)
     }
 
     /// Waits until consumers can see the last commit, which Kafka answers before it has marked it in the partitions.
