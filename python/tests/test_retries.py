@@ -169,6 +169,7 @@ def test_a_resumed_release_still_looks_whether_a_claim_has_outlasted_it() -> Non
 def test_a_write_that_had_yet_to_learn_its_graphs_definition_is_resumed(client: Client) -> None:
     frame = pd.DataFrame({"src": [1], "dst": [2], "weight": [30]})
     inputs: list[Any] = [iter([(1, 2, 30)]), nx.Graph([(1, 2, {"weight": 30})]), pa.table(frame).to_reader(), frame]
+    inputs.append({"src": iter([1]), "dst": [2], "weight": frame["weight"].tolist()})
     for edges in inputs:
         frame["weight"] = 30
         with outage(client):

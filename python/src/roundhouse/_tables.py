@@ -83,13 +83,13 @@ def edge_updates(
 
 
 def held(edges: Any) -> Any:
-    """The same edges, in a form that can be read twice."""
+    """The same edges, in a form that is still whole when the graph's definition is asked for."""
     if _is_a(edges, "networkx", "Graph") or _is_a(edges, "pandas", "DataFrame") or isinstance(edges, str | os.PathLike):
         return edges
     if hasattr(edges, "__arrow_c_stream__"):
         return pa.table(edges)
     if isinstance(edges, Mapping) and not isinstance(edges, Set):
-        return {name: list(column) if isinstance(column, Iterator) else column for name, column in edges.items()}
+        return dict(edges)
     return list(edges)
 
 
@@ -97,6 +97,8 @@ def copied(edges: Any) -> Any:
     """A copy of edges that are `held`."""
     if isinstance(edges, dict):
         return {name: copied(column) for name, column in edges.items()}
+    if isinstance(edges, Iterator):
+        return list(edges)
     return edges.copy() if hasattr(edges, "copy") else edges
 
 
