@@ -124,7 +124,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [alteration-streamed-before-it-shows](bug-alteration-streamed-before-it-shows.md) | From-postgres saved edges that the table never had, if one transaction altered it and wrote to it |
 | [altered-table-starves-the-feed](bug-altered-table-starves-the-feed.md) | From-postgres applied nothing for as long as its table was altered more often than it could be audited. **Fixed in part** |
 | [audit-waits-for-strangers](bug-audit-waits-for-strangers.md) | From-postgres stood still, and said nothing, while a transaction on another table was open |
-| [bad-text-holds-up-the-stream](bug-bad-text-holds-up-the-stream.md) | From-postgres stood still for ever at a byte that is no UTF-8, in a column that it does not use |
+| [bad-text-holds-up-the-stream](bug-bad-text-holds-up-the-stream.md) | From-postgres stood still for ever at a byte that is no UTF-8, in a column that it does not use. **Fixed in part** |
 | [change-older-than-publication](bug-change-older-than-publication.md) | From-postgres never began if it made its publication during a transaction, and the slot was there already |
 | [changes-published-as-a-parents](bug-changes-published-as-a-parents.md) | From-postgres lost the changes of a partition while its parent was in the publication |
 | [changes-that-keep-the-checksum](bug-changes-that-keep-the-checksum.md) | From-postgres had wrong edges or weights after changes that leave the checksum as it was |
@@ -188,7 +188,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [closed-pipe](bug-closed-pipe.md) | `demo | head` left five nodes running, and a refused claim could exit with 0 |
 | [columns-in-capitals](bug-columns-in-capitals.md) | Columns that were named in capitals were saved in the wrong places |
 | [copied-folder](bug-copied-folder.md) | `load --dir A` saved its rows in a copy of that folder |
-| [ctrl-c-saves-half-a-line](bug-ctrl-c-saves-half-a-line.md) | Ctrl-C on a pipe into `load` could save half a line as an edge |
+| [ctrl-c-saves-half-a-line](bug-ctrl-c-saves-half-a-line.md) | Ctrl-C on a pipe into `load` could save half a line as an edge. **Fixed in part** |
 | [down-after-a-move](bug-down-after-a-move.md) | `down` ended with 0, and the nodes went on running |
 | [full-backup-without-its-layouts](bug-full-backup-without-its-layouts.md) | A nearly full backup does not fit an equal cluster if its graphs cannot be put where they were. **Open** |
 | [full-cluster-does-not-fit-its-equal](bug-full-cluster-does-not-fit-its-equal.md) | The backup of a nearly full cluster with several graphs did not fit an equal one. **Fixed in part** |

@@ -8,7 +8,7 @@ The slot held the WAL back. A tester found it, on real processes.
 **Fix.** After that error, the connector asks for text as it is stored, until a session fails in another way. Ids and weights are ASCII in any
 encoding.
 
-**What is left.** By reading, not tried: the parser takes names only in UTF-8. So such a value still holds the stream up in a WIN1252 table that also
+**What is left.** The library's parser takes names only in UTF-8. So such a value still holds the stream up in a WIN1252 table that also
 has a name that is not ASCII. That is why the connector does not always ask for text as it is stored.
 
 **Cost.** One failed session at the first such value after each start.

@@ -18,6 +18,7 @@ import pandas as pd
 import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
+import pytest
 from conftest import PATIENCE_S, ROOT, Cluster, Start, eventually
 
 from roundhouse import Client
@@ -70,6 +71,12 @@ def test_half_a_line_is_not_saved_if_the_signal_comes_just_after_the_end_of_the_
         load.send_signal(signal.SIGINT)
         report = json.load(load.stdout)
     assert (report["saved_rows"], report["error"], cluster.saved_updates()) == (1, "interrupted", 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="See the README's known issues.")
+def test_nor_is_it_if_only_the_other_program_dies(cluster: Cluster) -> None:
+    cluster.attempt("load", "-", stdin=b"1,1234\n2,1234\n"[:-3])
+    assert cluster.saved_updates() == 1
 
 
 def test_bad_rows_that_are_left_out_still_count_as_rows(cluster: Cluster) -> None:

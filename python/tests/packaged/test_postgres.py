@@ -361,6 +361,20 @@ def test_text_that_is_no_utf_8_in_another_column_holds_nothing_up(
         connector.kill()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="See the README's known issues.")
+def test_nor_does_it_beside_a_name_that_is_not_ascii(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    create = "CREATE DATABASE freight OWNER feed ENCODING 'WIN1252' LOCALE 'C' TEMPLATE template0"
+    postgres.administer("DROP DATABASE freight", create)
+    postgres.sql(f"{EDGES}; ALTER TABLE edges ADD straße text; INSERT INTO edges VALUES (1, 1)")
+    connector = connect(cluster, *feeding(postgres))
+    await_table(client, postgres)
+    postgres.sql(r"INSERT INTO edges VALUES (2, 1, E'M\x81nchen')")
+    eventually("an outcome", lambda: client.matching().edges == 2 or connector.output.count("trying again") > 4)
+    assert client.matching().edges == 2
+
+
 def test_it_fills_a_table_again_that_was_emptied_or_restored_from_a_dump(
     cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
 ) -> None:
