@@ -11,6 +11,8 @@ import networkx as nx
 import pandas as pd
 import pyarrow as pa
 import pytest
+from urllib3 import PoolManager
+from urllib3.exceptions import ProtocolError, SSLError
 
 from roundhouse import Client, Forgotten, Refused, RoundhouseError, Unavailable
 
@@ -84,6 +86,19 @@ def test_a_body_that_is_slow_to_send_is_given_more_time() -> None:
             assert gateways.call("/", lambda response: response.status, body=bytes(32 << 20), timeout_s=0.2) == 200
         finally:
             server.shutdown()
+
+
+def test_an_attempt_that_the_deadline_cuts_short_does_not_hide_the_reason(monkeypatch: pytest.MonkeyPatch) -> None:
+    clock, errors = [0.0], [SSLError("an unknown issuer"), ProtocolError("timed out")]
+
+    def request(*_: object, **__: object) -> None:
+        clock[0] += 59.99
+        raise errors.pop(0)
+
+    monkeypatch.setattr(PoolManager, "request", request)
+    monkeypatch.setattr(time, "monotonic", lambda: clock[0])
+    with pytest.raises(Unavailable, match="an unknown issuer"):
+        Client("127.0.0.1:1").status()
 
 
 def test_closing_a_batch_is_not_repeated() -> None:

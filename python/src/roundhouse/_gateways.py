@@ -125,7 +125,9 @@ class Gateways:
                     return finish(response)
                 refusal = _refusal(response.status, response.data)
             except HTTPError as error:
-                last_word = str(error)
+                # An attempt that had only a remnant of the time says less than the one before it.
+                is_cut_short = failures > 1 and left_s < timeout_s and time.monotonic() >= deadline
+                last_word = last_word if is_cut_short else str(error)
                 in_doubt |= not isinstance(error, ConnectTimeoutError)  # A refused connection is one too.
                 self._gives_up_early &= not in_doubt
                 if self._gives_up_early and failures > len(self._urls) and time.monotonic() > early_deadline:
