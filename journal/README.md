@@ -124,7 +124,9 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [alteration-streamed-before-it-shows](bug-alteration-streamed-before-it-shows.md) | From-postgres saved edges that the table never had, if one transaction altered it and wrote to it |
 | [altered-table-starves-the-feed](bug-altered-table-starves-the-feed.md) | From-postgres applied nothing for as long as its table was altered more often than it could be audited. **Fixed in part** |
 | [audit-waits-for-strangers](bug-audit-waits-for-strangers.md) | From-postgres stood still, and said nothing, while a transaction on another table was open |
+| [bad-text-holds-up-the-stream](bug-bad-text-holds-up-the-stream.md) | From-postgres stood still for ever at a byte that is no UTF-8, in a column that it does not use. **Fixed in part** |
 | [change-older-than-publication](bug-change-older-than-publication.md) | From-postgres never began if it made its publication during a transaction, and the slot was there already |
+| [changes-published-as-a-parents](bug-changes-published-as-a-parents.md) | From-postgres lost the changes of a partition while its parent was in the publication |
 | [changes-that-keep-the-checksum](bug-changes-that-keep-the-checksum.md) | From-postgres had wrong edges or weights after changes that leave the checksum as it was |
 | [chart-loses-rejects](bug-chart-loses-rejects.md) | Under the chart, a connector's file of rejects went with its pod |
 | [chart-zones-change](bug-chart-zones-change.md) | A change of the chart's zones gave every pod a new volume |
@@ -157,12 +159,14 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [replay-ends-restored-claims](bug-replay-ends-restored-claims.md) | After a restore, from-kafka ended the restored claims, and a load was booked twice |
 | [restore-with-slot-made-by-hand](bug-restore-with-slot-made-by-hand.md) | From-postgres kept rows that a restored server had lost, if the slot was then made by hand |
 | [restore-without-positions-starts-afresh](bug-restore-without-positions-starts-afresh.md) | After the restore of a named batch, from-kafka ran on with an edge that had been deleted |
+| [result-table-filled-during-a-restore](bug-result-table-filled-during-a-restore.md) | To-postgres kept stale and doubled pairs after a dump was restored, and then stood still |
 | [result-table-replaced](bug-result-table-replaced.md) | To-postgres left its table without most pairs after that was truncated, or restored from a dump |
 | [result-topic-made-again-while-busy](bug-result-topic-made-again-while-busy.md) | To-kafka left a topic without its older pairs if that was made again while results were written |
 | [rewritten-column](bug-rewritten-column.md) | From-postgres kept the old edges and weights after `ALTER COLUMN … USING` |
 | [standby-stops-vacuum](bug-standby-stops-vacuum.md) | A to-postgres that stood by stopped VACUUM in the whole database, and ended when Postgres restarted |
 | [table-replaced-unnoticed](bug-table-replaced-unnoticed.md) | A table that was swapped, made again or taken out of its publication went unnoticed |
 | [tests-share-a-port](bug-tests-share-a-port.md) | A connector's test failed now and then with "Address already in use" |
+| [top-moves-to-a-new-partition](bug-top-moves-to-a-new-partition.md) | To-kafka moved `top` when its topic gained partitions, and a stale ranking stayed |
 | [topic-made-again](bug-topic-made-again.md) | After its topic was made again, from-kafka stopped, was started again, and skipped records |
 | [traded-names](bug-traded-names.md) | From-postgres kept wrong edges and weights after two columns, or two tables, had traded names for a while |
 | [two-phase-slot](bug-two-phase-slot.md) | From-postgres stood still at a prepared transaction, if its slot had been made for two phases |
@@ -184,11 +188,13 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [closed-pipe](bug-closed-pipe.md) | `demo | head` left five nodes running, and a refused claim could exit with 0 |
 | [columns-in-capitals](bug-columns-in-capitals.md) | Columns that were named in capitals were saved in the wrong places |
 | [copied-folder](bug-copied-folder.md) | `load --dir A` saved its rows in a copy of that folder |
+| [ctrl-c-saves-half-a-line](bug-ctrl-c-saves-half-a-line.md) | Ctrl-C on a pipe into `load` could save half a line as an edge. **Fixed in part** |
 | [down-after-a-move](bug-down-after-a-move.md) | `down` ended with 0, and the nodes went on running |
 | [full-backup-without-its-layouts](bug-full-backup-without-its-layouts.md) | A nearly full backup does not fit an equal cluster if its graphs cannot be put where they were. **Open** |
 | [full-cluster-does-not-fit-its-equal](bug-full-cluster-does-not-fit-its-equal.md) | The backup of a nearly full cluster with several graphs did not fit an equal one. **Fixed in part** |
 | [given-up-restore-keeps-the-room](bug-given-up-restore-keeps-the-room.md) | After a restore that was given up, an empty cluster said that it was full |
 | [hubs-do-not-restore](bug-hubs-do-not-restore.md) | A backup with large hubs did not restore into an equal cluster |
+| [last-attempt-hides-the-reason](bug-last-attempt-hides-the-reason.md) | Python's `Unavailable` could name a timeout of milliseconds in place of an unknown issuer |
 | [load-changes-updates](bug-load-changes-updates.md) | `load` dropped the weights of lines of updates, and made claims of releases |
 | [load-swapped-columns](bug-load-swapped-columns.md) | `load` saved carriers as loads from a file headed `right,left` |
 | [local-stops-another-cluster](bug-local-stops-another-cluster.md) | `roundhouse.local(folder=)` stopped a running cluster that was not its own |
@@ -199,10 +205,12 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [python-drops-weights](bug-python-drops-weights.md) | Python saved weights of 1 in a graph that had just been made again with weights |
 | [python-fork](bug-python-fork.md) | A forked Python process was told that its write was saved, and it was not |
 | [python-generators](bug-python-generators.md) | Python's `insert` returned a receipt and saved nothing |
+| [python-misreads-fields](bug-python-misreads-fields.md) | Python dropped the weights of named tuples, and took a capacity for its vertex |
 | [python-name-reaches-another-graph](bug-python-name-reaches-another-graph.md) | In Python, the name `acme-x/../compat` read and dropped `compat` |
 | [python-named-rows](bug-python-named-rows.md) | Python saved a price as a load, and a table's index as its loads |
 | [python-one-name-two-ids](bug-python-one-name-two-ids.md) | Two Python processes gave one name two ids, and booked one load twice |
 | [python-saves-other-edges](bug-python-saves-other-edges.md) | Python saved other edges than it was given |
+| [python-versions-spell-names-apart](bug-python-versions-spell-names-apart.md) | Python 3.11 and 3.12 gave one name two ids, and a load was booked twice |
 | [racing-up-memory](bug-racing-up-memory.md) | Two `up --memory` at once both failed, and left the cluster stopped |
 | [restore-begun-with-a-node-down](bug-restore-begun-with-a-node-down.md) | A restore that had found a node down did not fit once the node was back. **Fixed in part** |
 | [restore-deletes-an-edge](bug-restore-deletes-an-edge.md) | A restore into an equal cluster lost an edge, and said that all was well |
@@ -210,11 +218,13 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [restore-drops-the-first-graphs](bug-restore-drops-the-first-graphs.md) | Restoring one graph dropped `compat` and `routes` |
 | [restore-ignores-zones](bug-restore-ignores-zones.md) | A restore could put both twins of a cell into one zone |
 | [restore-of-many-graphs](bug-restore-of-many-graphs.md) | A backup of 256 graphs did not restore, and `--again` failed on a graph that was whole |
+| [resume-forgets-a-call](bug-resume-forgets-a-call.md) | Python's `resume()` returned as if done, with an insert not sent or a pair not released |
 | [slow-backup-never-ends](bug-slow-backup-never-ends.md) | A cluster that was written to gave no backup if the copy took over half a minute |
 | [small-hubs-do-not-restore](bug-small-hubs-do-not-restore.md) | A full cluster's backup did not fit its equal if small hubs met under the new hash |
 | [stable-names-refused](bug-stable-names-refused.md) | Python refused some names that every process spells alike, and gave others a new id |
 | [two-backups-in-one-folder](bug-two-backups-in-one-folder.md) | Two backups into one folder both succeeded, and it did not restore |
 | [two-columns-of-one-name](bug-two-columns-of-one-name.md) | `load` saved the first of two columns that had the same name |
+| [weight-taken-for-an-end](bug-weight-taken-for-an-end.md) | `load --weight` took that column for a vertex too |
 | [write-while-pandas-is-imported](bug-write-while-pandas-is-imported.md) | A Python write failed with "module 'pandas' has no attribute 'DataFrame'" |
 
 | betweenness, and graphs that fail | |
@@ -436,6 +446,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [resumed-too-late](bug-resumed-too-late.md) | A write that was resumed after more than an hour could be applied twice, or be called refused |
 | [rust-read-before-a-claim](bug-rust-read-before-a-claim.md) | In Rust, a read could be older than the outcome of a claim that the client had just been given |
 | [slow-release-ends-a-later-claim](bug-slow-release-ends-a-later-claim.md) | One release ended two claims, and another owner was granted a pair that was booked |
+| [slow-uplink-never-gets-through](bug-slow-uplink-never-gets-through.md) | On an uplink of 2 Mbit/s, `load` never got a full request to a healthy cluster |
 | [source-denied](bug-source-denied.md) | A gateway that had been paused denied a source that was acknowledged |
 | [source-fills-manual-batch](bug-source-fills-manual-batch.md) | A source that only moved its position could leave a manual batch no room for its updates |
 | [source-manual-batch](bug-source-manual-batch.md) | A manual batch was full at 32,768 updates when a source moved between them |

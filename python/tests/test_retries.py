@@ -3,10 +3,16 @@
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
-from http.server import BaseHTTPRequestHandler, HTTPServer
+from contextlib import contextmanager, suppress
+from http.server import BaseHTTPRequestHandler, HTTPServer, ThreadingHTTPServer
+from typing import Any
 
+import networkx as nx
+import pandas as pd
+import pyarrow as pa
 import pytest
+from urllib3 import PoolManager
+from urllib3.exceptions import ProtocolError, SSLError
 
 from roundhouse import Client, Forgotten, Refused, RoundhouseError, Unavailable
 
@@ -64,6 +70,37 @@ def test_a_full_cluster_refuses_without_using_up_the_number() -> None:
     assert client.next_seq == 1 and client.resume() is None
 
 
+def test_a_body_that_is_slow_to_send_is_given_more_time() -> None:
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            time.sleep(1)
+            with suppress(OSError):
+                self.rfile.read(int(self.headers["Content-Length"]))
+                self.wfile.write(RECEIPT)
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        try:
+            gateways = Client(f"127.0.0.1:{server.server_port}")._gateways
+            # It is more than the sockets' buffers hold.
+            assert gateways.call("/", lambda response: response.status, body=bytes(32 << 20), timeout_s=0.2) == 200
+        finally:
+            server.shutdown()
+
+
+def test_an_attempt_that_the_deadline_cuts_short_does_not_hide_the_reason(monkeypatch: pytest.MonkeyPatch) -> None:
+    clock, errors = [0.0], [SSLError("an unknown issuer"), ProtocolError("timed out")]
+
+    def request(*_: object, **__: object) -> None:
+        clock[0] += 59.99
+        raise errors.pop(0)
+
+    monkeypatch.setattr(PoolManager, "request", request)
+    monkeypatch.setattr(time, "monotonic", lambda: clock[0])
+    with pytest.raises(Unavailable, match="an unknown issuer"):
+        Client("127.0.0.1:1").status()
+
+
 def test_closing_a_batch_is_not_repeated() -> None:
     with scripted(HANG_UP) as (client, _), pytest.raises(Unavailable):
         client.close_batch()
@@ -113,6 +150,51 @@ def test_a_release_never_overtakes_a_claim_of_unknown_outcome() -> None:
             client.claim(13, 40, 7)
         client.release(12, 40, 7)
     assert routes(requests) == [("claims", "1"), ("updates", "2")]
+
+
+@contextmanager
+def outage(client: Client) -> Iterator[None]:
+    client._gateways.patience_s = 0
+    with pytest.raises(Unavailable):
+        yield
+    client._gateways.patience_s = 60
+
+
+@pytest.mark.parametrize("is_resumed", [True, False])
+def test_a_release_that_could_not_settle_its_claim_is_still_made(is_resumed: bool) -> None:
+    with scripted(GRANTED, RECEIPT) as (client, requests):
+        with outage(client):
+            client.claim(12, 40, 7)
+        with outage(client):
+            client.release(12, 40, 7)
+        with outage(client):
+            client.resume()
+        assert client.resume() if is_resumed else client.release(12, 40, 7)
+        assert client.resume() is None
+    assert routes(requests) == [("claims", "1"), ("updates", "2")]
+
+
+def test_a_resumed_release_still_looks_whether_a_claim_has_outlasted_it() -> None:
+    with scripted(RECEIPT) as (client, _):
+        with outage(client):
+            client.release(12, 40, 7)
+        assert client.resume()
+
+
+def test_a_write_that_had_yet_to_learn_its_graphs_definition_is_resumed(client: Client) -> None:
+    frame = pd.DataFrame({"src": [1], "dst": [2], "weight": [30]})
+    inputs: list[Any] = [iter([(1, 2, 30)]), nx.Graph([(1, 2, {"weight": 30})]), pa.table(frame).to_reader(), frame]
+    inputs.append({"src": iter([1]), "dst": [2], "weight": frame["weight"].tolist()})
+    for edges in inputs:
+        frame["weight"] = 30
+        with outage(client):
+            client.insert("routes", edges)
+        frame["weight"] = 5
+        with pytest.raises(RoundhouseError, match="resume"):
+            client.insert("routes", [(3, 4)])
+        assert (receipt := client.resume())
+        assert list(client.edges("routes", 1, after=receipt)) == [(1, 2, 30)]
+        client.delete("routes", [(1, 2)])
 
 
 def test_a_booking_is_released_only_if_its_block_fails() -> None:

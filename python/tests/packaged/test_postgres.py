@@ -346,6 +346,35 @@ def test_it_mends_a_table_that_went_back_while_the_graph_is_quiet(
     eventually("the pair again", lambda: postgres.sql("SELECT 1 FROM pairs"))
 
 
+@pytest.mark.parametrize("encoding", ["SQL_ASCII", "WIN1252"])
+def test_text_that_is_no_utf_8_in_another_column_holds_nothing_up(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, encoding: str
+) -> None:
+    create = f"CREATE DATABASE freight OWNER feed ENCODING '{encoding}' LOCALE 'C' TEMPLATE template0"
+    postgres.administer("DROP DATABASE freight", create)
+    postgres.sql(f"{EDGES}; ALTER TABLE edges ADD city text; INSERT INTO edges VALUES (1, 1)")
+    for load in (2, 3):
+        connector = connect(cluster, *feeding(postgres))
+        await_table(client, postgres)
+        postgres.sql(rf"INSERT INTO edges VALUES ({load}, 1, E'M\x81nchen')")
+        await_table(client, postgres)
+        connector.kill()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="See the README's known issues.")
+def test_nor_does_it_beside_a_name_that_is_not_ascii(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    create = "CREATE DATABASE freight OWNER feed ENCODING 'WIN1252' LOCALE 'C' TEMPLATE template0"
+    postgres.administer("DROP DATABASE freight", create)
+    postgres.sql(f"{EDGES}; ALTER TABLE edges ADD straße text; INSERT INTO edges VALUES (1, 1)")
+    connector = connect(cluster, *feeding(postgres))
+    await_table(client, postgres)
+    postgres.sql(r"INSERT INTO edges VALUES (2, 1, E'M\x81nchen')")
+    eventually("an outcome", lambda: client.matching().edges == 2 or connector.output.count("trying again") > 4)
+    assert client.matching().edges == 2
+
+
 def test_it_fills_a_table_again_that_was_emptied_or_restored_from_a_dump(
     cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
 ) -> None:
@@ -363,3 +392,23 @@ def test_it_fills_a_table_again_that_was_emptied_or_restored_from_a_dump(
     for statement in ["TRUNCATE pairs", f"{restore}; ALTER TABLE old RENAME TO pairs", split, "TRUNCATE pairs"]:
         postgres.sql(statement)
         eventually("the pair again", is_whole)
+
+
+@pytest.mark.parametrize("is_busy", [False, True])
+def test_it_leaves_a_table_alone_until_its_restore_has_ended(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, is_busy: bool
+) -> None:
+    def held() -> list[object]:
+        return list(postgres.sql("SELECT left_id, right_id FROM pairs ORDER BY 1"))
+
+    client.matching(after=client.insert("compat", [(2, 20), (3, 10)]))
+    connector = connect(cluster, "to-postgres", "--postgres", postgres.url, "--table", "pairs")
+    eventually("the first result", lambda: "changes away" in connector.output and held())
+    # These are the steps of a dump, between which other tables are loaded.
+    postgres.sql("DROP TABLE pairs; CREATE TABLE pairs (left_id bigint, right_id bigint, batch bigint)")
+    pairs = sorted(client.pairs(after=client.insert("compat", [(4, 40)] if is_busy else [])))
+    eventually("it to notice", lambda: "lacks its PRIMARY KEY" in connector.output or held())
+    assert held() == []
+    postgres.sql("INSERT INTO pairs VALUES (1, 10, 1), (2, 20, 1)")
+    postgres.sql("ALTER TABLE pairs ADD PRIMARY KEY (left_id)")
+    eventually("the newest result", lambda: held() == pairs)

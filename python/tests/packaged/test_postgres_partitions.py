@@ -88,3 +88,42 @@ def test_it_outlasts_the_upkeep_of_partitions_under_load(
     second = connect(cluster, *feeding(postgres))
     eventually("its sum", lambda: census_count(second))
     await_table(client, postgres)
+
+
+PARENT = (
+    f"{EDGES.replace('edges', 'parent')} PARTITION BY RANGE (src); ALTER TABLE parent ATTACH PARTITION edges DEFAULT"
+)
+JOIN, LEAVE = (f"ALTER PUBLICATION roundhouse_compat {verb} TABLE parent" for verb in ("ADD", "DROP"))
+
+
+@pytest.mark.parametrize("meanwhile", ["INSERT INTO edges VALUES (2, 2)", "TRUNCATE parent", "TRUNCATE edges"])
+def test_changes_that_were_published_as_a_parents_stop_it(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, meanwhile: str
+) -> None:
+    postgres.sql(f"{EDGES}; {PARENT}; INSERT INTO edges VALUES (1, 1)")
+    first = connect(cluster, *feeding(postgres))
+    await_table(client, postgres)
+    stop(first, postgres)
+    for statement in [JOIN, meanwhile, LEAVE, "INSERT INTO edges VALUES (3, 3)"]:
+        postgres.sql(statement)
+    for _ in range(2):
+        assert "Drop the graph" in connect(cluster, *feeding(postgres)).failure()
+
+    client.drop_graph("compat")
+    client.create_graph("compat")
+    connect(cluster, *feeding(postgres))
+    await_table(client, postgres)
+    postgres.sql("INSERT INTO edges VALUES (4, 4)")
+    await_table(client, postgres)
+
+
+def test_so_do_those_of_a_parent_that_came_after_its_start(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    postgres.sql(f"{EDGES}; INSERT INTO edges VALUES (1, 1)")
+    connector = connect(cluster, *feeding(postgres))
+    await_table(client, postgres)
+    postgres.sql(f"{PARENT}; INSERT INTO edges VALUES (2, 2)")
+    await_table(client, postgres)
+    postgres.sql(f"{JOIN}; INSERT INTO edges VALUES (3, 3); {LEAVE}")
+    assert "Drop the graph" in connector.failure()
