@@ -314,15 +314,17 @@ fn however_long_that_takes() {
 
 #[test]
 fn also_if_the_reads_of_the_node_that_can_mend_it_fail_for_a_moment() {
-    let mut sim = recovery_with_a_hole();
-    sim.machines.world.kill(NodeId(0));
-    sim.run_for(Duration::from_secs(1));
-    sim.machines.world.disk(NodeId(1)).fail_reads(|name, _| name.starts_with("log-entries-"));
-    sim.machines.start_all();
-    sim.run_for(Duration::from_secs(5));
-    sim.machines.mend();
-    sim.change_producer();
-    assert_eq!(publish(&mut sim, edges(100..105)).edges, 25);
+    for failing_ms in [20, 50, 100, 200, 500, 2_000] {
+        let mut sim = recovery_with_a_hole();
+        sim.machines.world.kill(NodeId(0));
+        sim.run_for(Duration::from_secs(1));
+        sim.machines.world.disk(NodeId(1)).fail_reads(|name, _| name.starts_with("log-entries-"));
+        sim.machines.start_all();
+        sim.run_for(Duration::from_millis(failing_ms));
+        sim.machines.mend();
+        sim.change_producer();
+        assert_eq!(publish(&mut sim, edges(100..105)).edges, 25, "after {failing_ms} ms");
+    }
 }
 
 /// The state at a cut still needs the entries before it. Only a later entry says that a checkpoint has taken their place.
