@@ -7,13 +7,13 @@ fault at a round delay of 500 ms, for 17 of 63 claims beside two other busy grap
 **Cause.** It is what [claim-judged-late](bug-claim-judged-late.md) left. If another graph ended the batch while this one had four jobs in flight, its claims got no job.
 The graph took no requests until it could have one, and that job had the number of whatever batch was closing by then.
 
-**Fix.** The end of a batch always gives a job to a graph that has claims in it, even if that is one beyond the cap on jobs or on results. While a graph is beyond
-a cap, it is new claims that wait. So the ledger no longer has claims of a closed batch without a job, and the flag for that is gone.
+**Fix.** A graph takes claims only while it has a place for one more job and result, and the end of their batch always gives it that job.
+So the ledger no longer has claims of a closed batch without a job, and the flag for that is gone.
 
-Giving the old number to a job that begins later was the other way. But moves, backups and forced recovery all count on a job being closed by the entry that ends its batch.
+Giving the old number to a job that begins later was another way. But moves, backups and forced recovery all count on a job being closed by the entry that ends its batch.
+At first we let the claims' job go one beyond the cap. A tester then showed that a graph with steady claims never came back under it: claims took 5.4 s and not 1.7, and a backup never ended.
 
-**Cost.** A graph can have five jobs in flight in place of four, and one more readable result. The fifth holds the requests and the reservations that used to wait
-without a job, and cells already cope with 256 under manual batches. Plain updates are no longer refused behind it. The ledger's format changed.
+**Cost.** Claims get 429 as soon as their graph has four jobs in flight, and not only once another graph has ended their batch. Plain updates are no longer refused behind them. The ledger's format changed.
 
-**Test.** The two tests of `claims` in the ledger that end in `still_judges_its_claims_in_their_own_batch`, and
+**Test.** `a_graph_that_is_far_behind_holds_up_no_other_…` and the one after it in `ledger/tests/ledger/claims.rs`, and
 `a_graphs_id_its_void_tickets_and_the_job_of_its_claims_outlast_a_move_and_a_reload`. Two of them used to ask for a 429 on an update behind such claims. They now ask that the claims' job has ended before it.

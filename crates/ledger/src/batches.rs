@@ -53,10 +53,10 @@ impl Ledger {
     }
 
     /// Whether `track` may be given claims. Their job cannot wait, as any graph may end their batch at any time.
-    /// So it may go one beyond the caps on jobs and results, and it is the next claims that wait.
+    /// So they are taken only while the caps on jobs and results have a place for it.
     pub(crate) fn has_place_for_claims(&self, track: &Track) -> bool {
         let job_count = track.in_flight.len();
-        job_count <= self.jobs_in_flight_max() && track.results.count() + job_count <= RESULTS_MAX
+        job_count < self.jobs_in_flight_max() && track.results.count() + job_count < RESULTS_MAX
     }
 
     fn jobs_in_flight_max(&self) -> usize {

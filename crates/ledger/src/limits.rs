@@ -22,11 +22,11 @@ pub(crate) const PRODUCERS_MAX: usize = 110_000;
 pub(crate) const SOURCES_MAX: usize = 128;
 /// What the names and positions of deleted sources may take in a graph's latest checkpoint. Another is then due.
 pub(crate) const DELETED_SOURCES_BYTES_MAX: usize = 4 << 10;
-/// The most unpublished jobs of a measure. The open batch stays open, and then fills. A job with claims may be one more.
+/// The most unpublished jobs of a measure. The open batch stays open, and then fills.
 pub(crate) const JOBS_IN_FLIGHT_MAX: usize = 4;
 /// The same when clients close batches, and may close many in a row. They are told to wait.
 pub(crate) const MANUAL_JOBS_IN_FLIGHT_MAX: usize = 256;
-/// The most readable results of a measure. No batch closes until some expire. A job with claims may make one more.
+/// The most readable results of a measure. No batch closes until some expire.
 pub(crate) const RESULTS_MAX: usize = 4_096;
 /// The most jobs that a new copy of a cell may have to replay. Requests are told to wait for a checkpoint.
 pub(crate) const JOBS_SINCE_STABLE_MAX: usize = 16_384;

@@ -60,37 +60,35 @@ fn a_batch_with_claims_ends_their_job_whatever_ends_the_batch() {
 #[test]
 fn a_graph_that_is_far_behind_holds_up_no_other_and_still_judges_its_claims_in_their_own_batch() {
     let mut bench = two_matchings();
-    let stuck = [(); 4].map(|()| close(&mut bench, MATCHING));
+    let stuck = [(); 3].map(|()| close(&mut bench, MATCHING));
     let receipt = bench.save(claim()).unwrap();
     assert_eq!(bench.status(delete(MATCHING)), 200);
     bench.save(delete(OTHER)).unwrap();
-    assert!(matches!(Pace::default().turn(&bench.ledger, 100), Turn::Close(_)));
+    assert!(matches!(Pace::default().turn(&bench.ledger, 1_200), Turn::Close(_)));
     close(&mut bench, OTHER);
     assert_eq!(last_job(&bench), Some(receipt.batch));
 
     // That was its last place. Later updates wait for another job, and a claim would have none.
     assert_eq!([delete(MATCHING), claim(), delete(OTHER)].map(|request| bench.status(request)), [200, 429, 200]);
+    bench.commit(Command::Publish(report(OTHER, receipt.batch, 0)));
+    assert!(matches!(Pace::default().turn(&bench.ledger, 100), Turn::Close(_)));
     close(&mut bench, MATCHING);
     assert_eq!(last_job(&bench), Some(receipt.batch));
     bench.commit(Command::Publish(report(MATCHING, stuck[0], 0)));
-    close(&mut bench, MATCHING);
-    assert_eq!(last_job(&bench), Some(receipt.batch), "only claims may take that place");
+    assert_eq!(bench.ledger.job_obstacle(MATCHING), None, "claims keep a backup from ever getting a job");
     let receipt = bench.save(claim()).unwrap();
     create(&mut bench, "third");
     assert_eq!(last_job(&bench), Some(receipt.batch));
 }
 
 #[test]
-fn a_graph_that_has_all_the_results_it_may_keep_still_judges_its_claims_in_their_own_batch() {
+fn a_graph_that_has_all_the_results_it_may_keep_takes_no_claim_that_would_miss_its_batch() {
     let mut bench = two_matchings();
     while bench.ledger.job_obstacle(MATCHING).is_none() {
         let batch = close(&mut bench, MATCHING);
         bench.commit(Command::Publish(report(MATCHING, batch, 0)));
     }
-    let receipt = bench.save(claim()).unwrap();
-    close(&mut bench, OTHER);
-    assert_eq!(bench.ledger.newest_job(MATCHING), receipt.batch);
-    assert_eq!(bench.status(claim()), 429);
+    assert_eq!([claim(), delete(MATCHING)].map(|request| bench.status(request)), [429, 200]);
 }
 
 #[test]

@@ -224,7 +224,7 @@ fn a_graphs_id_its_void_tickets_and_the_job_of_its_claims_outlast_a_move_and_a_r
     };
     let (void, good) = (renew(), renew());
     // A creation ends the batch of a claim, while its graph is as far behind as it may be.
-    let stuck = [(); 4].map(|()| bench.try_close(false).unwrap());
+    let stuck = [(); 3].map(|()| bench.try_close(false).unwrap());
     let claimed = bench.save(Request { job_share: 1, ..delete(MATCHING) }).unwrap();
     let (layout, policy) = bench.ledger.first_shape(&bench.plan, false);
     let state = bench.ledger.graph_state("compat").unwrap();
@@ -245,7 +245,7 @@ fn a_graphs_id_its_void_tickets_and_the_job_of_its_claims_outlast_a_move_and_a_r
     assert_eq!(bench.ledger.graph_state("compat").unwrap().id, state.id);
     assert_eq!([MATCHING, heir].map(|layout| bench.ledger.newest_job(layout)), [claimed.batch; 2]);
     assert_eq!([void, good].map(|ticket| bench.status(showing(ticket, heir))), [412, 200]);
-    assert!(matches!(bench.commit(Command::Close(Closing::default())), Answer::Closed(Ok(batch)) if batch > stuck[3]));
+    assert!(matches!(bench.commit(Command::Close(Closing::default())), Answer::Closed(Ok(batch)) if batch > stuck[2]));
     assert_eq!([void, good].map(|ticket| bench.status(showing(ticket, heir))), [412, 200]);
 }
 
