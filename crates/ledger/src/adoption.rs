@@ -139,7 +139,8 @@ impl Ledger {
             // Its own is of no use without the entries after it.
             let own = own.filter(|_| !is_cut(measure) && !is_cut(oldest));
             let is_better = |(batch, layout, part)| {
-                let has_more = !self.has_job(measure, batch) && remains.is_sound(layout, part, batch);
+                let has_more =
+                    !self.makes_again(measure, batch, layout, remains) && remains.is_sound(layout, part, batch);
                 has_more || (own == Some(Grade::Damaged) && remains.grade(layout, part, batch) > own)
             };
             (own.is_none() || best.is_some_and(is_better)).then_some((best, measure))
@@ -183,6 +184,12 @@ impl Ledger {
         [measure, self.oldest_layout(measure)].into_iter().any(|id| self.track(id).has_job(batch))
     }
 
+    /// Whether that job also has the requests of the checkpoint that `layout` has at `batch`.
+    fn makes_again(&self, measure: MeasureId, batch: Batch, layout: MeasureId, remains: &Remains) -> bool {
+        let saved = remains.provenances.get(&(layout, batch));
+        [measure, self.oldest_layout(measure)].into_iter().any(|id| self.track(id).has_job_of(batch, saved))
+    }
+
     /// Whether no other graph than that under `measure` has the number `layout`.
     pub(crate) fn is_free_for(&self, measure: MeasureId, layout: MeasureId) -> bool {
         !self.has(layout) || [measure, self.oldest_layout(measure)].contains(&layout)
@@ -214,7 +221,7 @@ impl Ledger {
                 false => self.may_adopt_moved(measure, layout, batch),
             };
             // One that this log has never made takes the place of all its updates.
-            let is_replayed_on = !may_adopt || self.has_job(measure, batch);
+            let is_replayed_on = !may_adopt || self.makes_again(measure, batch, layout, remains);
             (may_adopt || self.may_replay_on(measure, layout, part, batch))
                 && !(is_replayed_on && self.replays_through(cut, measure, batch))
                 && remains.is_whole(layout, part, batch)
@@ -272,12 +279,7 @@ impl Ledger {
         if let Some(handover) = self.board().handover_to(measure) {
             self.remove_track(handover.from);
         }
-        // If this log's job has other requests, its close was never committed. Nor was anything after it, which the next leader
-        // may have taken again and put into the checkpoint.
-        let track = self.track(measure);
-        let is_contradicted = batch > track.results.newest()
-            && provenance.is_some_and(|saved| saved.fingerprint != track.fingerprint_at(batch));
-        let is_known = track.has_job(batch) && !is_contradicted;
+        let is_known = self.track(measure).has_job_of(batch, provenance);
         self.adopt_positions(measure, batch, is_known, provenance.map(|saved| &saved.positions));
         let (open_batch, index, now_ms) = (self.open_batch, self.end.index, self.now_ms);
         let track = self.track_mut(measure);

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use roundhouse_model::{Batch, Coin, MeasureId};
 use roundhouse_plan::Policy;
-use roundhouse_protocol::{CheckpointOrder, Finished, Job, LogIndex, MeasureStatus, Published, Request};
+use roundhouse_protocol::{CheckpointOrder, Finished, Job, LogIndex, MeasureStatus, Provenance, Published, Request};
 use roundhouse_rounds::{Need, Outcome};
 use serde::{Deserialize, Serialize};
 
@@ -161,6 +161,15 @@ impl Track {
     pub fn fingerprint_at(&self, batch: Batch) -> u32 {
         let job = self.in_flight.iter().rfind(|it| it.job.batch <= batch);
         job.map_or(self.published_fingerprint, |it| it.fingerprint)
+    }
+
+    /// Whether it has the job of `batch`, with the requests that a checkpoint of that batch has `saved`.
+    ///
+    /// If its job has others, that close was never committed. Nor was anything after it, which the next leader may have taken
+    /// again and put into the checkpoint.
+    pub fn has_job_of(&self, batch: Batch, saved: Option<&Provenance>) -> bool {
+        let is_alike = |saved: &Provenance| saved.fingerprint == self.fingerprint_at(batch);
+        self.has_job(batch) && (batch <= self.results.newest() || saved.is_none_or(is_alike))
     }
 
     /// Since when the oldest unpublished job has had the cells to itself.

@@ -1,10 +1,10 @@
 //! A source's position moves with its updates, once, and is never forgotten by itself.
 
-use roundhouse_ledger::{Answer, Closing, Command};
-use roundhouse_model::{Batch, MeasureId};
+use roundhouse_ledger::{Answer, Closing, Command, Remains};
+use roundhouse_model::{Batch, CellId, MeasureId};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
-use roundhouse_protocol::{Provenance, Refusal, Request, SourceStep};
+use roundhouse_protocol::{Holding, Inventory, Provenance, Refusal, Request, SourceStep};
 
 use crate::bench::{Bench, delete, insert, report};
 use crate::handover::{NEW, bench, regrid};
@@ -269,5 +269,22 @@ fn a_graph_with_a_source_can_move_while_its_jobs_queue() {
             is_closed = matches!(bench.commit(Command::Close(Closing::default())), Answer::Closed(Ok(_)));
         }
         assert_eq!(regrid(&mut bench, MIB), Answer::Noted, "the move waits, with a source: {has_source}");
+    }
+}
+
+/// The log ends in a deposed leader's close. The next leader took a request before it closed the same batch.
+#[test]
+fn a_checkpoint_that_has_more_than_the_logs_job_of_its_batch_is_adopted() {
+    for (saved, is_adopted) in [(&["1"][..], false), (&["1", "2"], true)] {
+        let mut bench = bench(MIB, false);
+        advance(&mut bench, "1");
+        let batch = bench.try_close(false).unwrap();
+        let cells = (0..).map(CellId).take(bench.ledger.board().measures[&MATCHING].keepers.len());
+        let checkpoints = Vec::from_iter(cells.map(|cell| Holding { measure: MATCHING, cell, batch }));
+        let provenances = vec![(checkpoints[0], lost_checkpoint(saved))];
+        let mut remains = Remains::default();
+        remains.add(Inventory { checkpoints, provenances, layouts: Some(Vec::new()), ..Inventory::default() });
+        let commands = bench.ledger.adoptions(&remains);
+        assert_eq!(commands.iter().any(|it| matches!(it, Command::Adopt(MATCHING, ..))), is_adopted);
     }
 }
