@@ -10,8 +10,8 @@ was acknowledged, as a source may move without updates before a late checkpoint 
 **Fix.** The ledger keeps a running hash of each graph's requests, and notes it with each job. The first cell writes it into the checkpoint. If that differs from the job's, the close was never
 committed, and so nothing after it was. The graph then takes the checkpoint and its positions in place of all that the log has, as it does for a batch that the log has never closed.
 
-**Cost.** Four bytes in a job, in an order for a checkpoint and in its file, which changes the wire and the data folder. A request that is dropped was never acknowledged, but its
-producer's repeat still gets a receipt of the lost history. Like all those, it proves nothing. Two different histories have the same hash once in four billion times, and the request is then replayed as before.
+**Cost.** Four bytes in a job, in an order for a checkpoint and in its file, which changes the wire and the data folder. A request that is dropped was never acknowledged, and [its
+repeat is applied](bug-repeat-of-a-dropped-request.md). Two different histories have the same hash once in four billion times, and the request is then replayed as before.
 
 **Test.** `a_request_that_the_adopted_checkpoint_has_is_not_replayed` and `but_one_that_was_acknowledged_is_…` in `ledger/tests/ledger/sources.rs`, which now take what a checkpoint says from a second ledger.
 `any_order.rs` checks that only the requests decide the hash. `a_write_that_was_never_committed_is_not_replayed_…` in `sim/tests/adopted`.

@@ -83,7 +83,11 @@ impl Ledger {
         let by_history = match (&request.source, &request.producer) {
             (Some(_), _) if !self.is_graph(request.measure) => Verdict::Refuse(Obstacle::NoGraph),
             (Some(step), _) => self.judge_source(request.measure, step),
-            (None, Some(producer)) => self.producers.judge(producer),
+            (None, Some(producer)) => match self.producers.judge(producer) {
+                // A second copy is the smaller harm, and is what writers are told to send after a forced recovery.
+                Verdict::Repeat(receipt) if self.may_be_dropped(request.measure, receipt) => Verdict::Accept,
+                verdict => verdict,
+            },
             (None, None) => Verdict::Accept,
         };
         match by_history {
@@ -96,6 +100,11 @@ impl Ledger {
             }
             verdict => verdict,
         }
+    }
+
+    /// Whether the request that has `receipt` was perhaps never committed, and so is not in the checkpoint that has taken its place.
+    fn may_be_dropped(&self, measure: MeasureId, receipt: Receipt) -> bool {
+        self.is_lost(receipt.batch) && self.tracks.get(&measure).is_some_and(|it| receipt.batch <= it.dropped_through)
     }
 
     /// What a client is told of `obstacle`. One that should pass may not while a graph has halted, so that is named.

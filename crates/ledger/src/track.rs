@@ -51,6 +51,8 @@ pub(crate) struct Track {
     /// A hash of all its requests in their order, and of those that the newest result reflects.
     fingerprint: u32,
     published_fingerprint: u32,
+    /// The open batch when a forced recovery last put a checkpoint in the place of all its requests.
+    pub dropped_through: Batch,
     /// These two are for operators to see.
     pub saved_updates: u64,
     freshness_ms: u64,
@@ -123,6 +125,7 @@ impl Track {
             published_updates: 0,
             fingerprint: 0,
             published_fingerprint: 0,
+            dropped_through: Batch(0),
             saved_updates: 0,
             freshness_ms: 0,
             timings: VecDeque::new(),

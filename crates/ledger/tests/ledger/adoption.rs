@@ -9,7 +9,7 @@ use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 use roundhouse_protocol::{Holding, Inventory, MeasureBoard, NotedLayout};
 use roundhouse_rounds::Need;
 
-use crate::bench::{Bench, delete, insert, report};
+use crate::bench::{Bench, delete, from, insert, report};
 use crate::crew::Crew;
 use crate::handover::{NEW, bench, regrid, regrid_from};
 use crate::tail::create;
@@ -323,4 +323,23 @@ fn a_checkpoint_that_was_pending_at_the_cut_is_not_taken_without_the_updates_aft
     assert_eq!([0, u64::MAX].map(|cut| adopted(&remains, cut)), [Some(pending), None]);
     remains.add_given_up(inventory(update.batch));
     assert_eq!([0, u64::MAX].map(|cut| adopted(&remains, cut)), [Some(pending), Some(update.batch)]);
+}
+
+#[test]
+fn a_repeat_is_applied_if_an_adopted_checkpoint_may_lack_the_request_and_only_then() {
+    let mut bench = checkpointed(false);
+    let request = |name, measure| from(name, 1, 0, delete(measure));
+    let proved = bench.save(request("proved", MATCHING)).unwrap();
+    bench.run(false, [MIB, 0]);
+    let [dropped, kept] =
+        [request("dropped", MATCHING), request("kept", BETWEENNESS)].map(|it| bench.save(it).unwrap());
+    bench.commit(Command::Adopt(MATCHING, LOST_BATCH, None));
+    bench.commit(Command::Begin(1));
+    assert_eq!(
+        [request("proved", MATCHING), request("kept", BETWEENNESS)].map(|it| bench.save(it)),
+        [Ok(proved), Ok(kept)]
+    );
+    let anew = bench.save(request("dropped", MATCHING)).unwrap();
+    assert_ne!(anew, dropped, "it is acknowledged, and in no result");
+    assert_eq!(bench.save(request("dropped", MATCHING)), Ok(anew));
 }
