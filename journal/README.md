@@ -344,6 +344,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [uncommitted-move-adopts-another-graph](bug-uncommitted-move-adopts-another-graph.md) | After a forced recovery, a graph could get another graph's edges, or none |
 | [unreadable-log-is-written-over](bug-unreadable-log-is-written-over.md) | A log that could not be read for half a minute was written over, once a recovery had ever been forced. **Fixed in part** |
 | [failed-read-deletes-a-returned-log](bug-failed-read-deletes-a-returned-log.md) | One failed read deleted the log of a node that a forced recovery had once named as lost |
+| [two-additions-get-one-place](bug-two-additions-get-one-place.md) | Two additions that waited side by side gave the log a fourth voter |
 | [repeat-of-a-dropped-request](bug-repeat-of-a-dropped-request.md) | After a forced recovery, a repeated write was acknowledged although it was in no result |
 | [uncommitted-close-hides-a-checkpoint](bug-uncommitted-close-hides-a-checkpoint.md) | A forced recovery passed over a newer checkpoint if the log ended in an uncommitted close of the same batch |
 | [waiting-replace-undoes-its-call-off](bug-waiting-replace-undoes-its-call-off.md) | A `replace` that was still waiting undid its own call-off, and one that was repeated took a rival's success for its own |

@@ -72,7 +72,7 @@ async fn status(log_node: Arc<LogNode>) -> FromLeader<Status> {
 async fn change(log_node: Arc<LogNode>, call: Admin) -> Changed<Progress> {
     log_node.confirm().await?;
     match call {
-        Admin::Add(new) if new.roles.log => add_voter(&log_node, new).await,
+        Admin::Add(new) if new.roles.log => add_voter(&log_node, new, None).await,
         Admin::Add(new) => Ok(join(&log_node, new).await?.map(|()| Progress::Done)),
         Admin::Withdraw(node) => withdraw(&log_node, node).await,
         Admin::Resize(nodes) => growth::resize(&log_node, &nodes).await,
@@ -88,7 +88,9 @@ async fn join(log_node: &LogNode, new: NodeEntry) -> Changed<()> {
 }
 
 /// Gives the log of a cluster that began with one node another copy, and then its checkpoints too.
-async fn add_voter(log_node: &LogNode, new: NodeEntry) -> Changed<Progress> {
+///
+/// If it is to stand in for the node `old`, only one of the two may get a vote.
+async fn add_voter(log_node: &LogNode, new: NodeEntry, old: Option<NodeId>) -> Changed<Progress> {
     let (id, address, voters) = (new.id, new.address.clone(), log_node.log.voters().map_err(not_served)?);
     if voters.len() >= REPLICAS && !voters.contains(&id) {
         return Ok(Err(AdminError::Roles));
@@ -97,7 +99,13 @@ async fn add_voter(log_node: &LogNode, new: NodeEntry) -> Changed<Progress> {
         return Ok(Err(error));
     }
     log_node.host.net().learn(id, &address);
-    let added = log_node.log.add_voter(id, || log_node.read(|ledger| holds_log(ledger, id))).await;
+    // Others may get votes while this one is waited for.
+    let is_wanted = || {
+        let mut rivals = successors(log_node.plan.cluster(), id).chain(old);
+        let has_place = |voters: Vec<_>| voters.len() < REPLICAS && !rivals.any(|rival| voters.contains(&rival));
+        log_node.log.voters().is_ok_and(has_place) && log_node.read(|ledger| holds_log(ledger, id))
+    };
+    let added = log_node.log.add_voter(id, is_wanted).await;
     if is_called_off(log_node, id)? {
         return Ok(Err(AdminError::CalledOff(id)));
     }
@@ -177,7 +185,7 @@ async fn replace(log_node: &LogNode, old: NodeId, new: NodeEntry) -> Changed<Pro
         && log_node.plan.cluster().generation.lost.contains(&old)
         && log_node.read(Ledger::replicas) < REPLICAS
         && !log_node.log.voters().map_err(not_served)?.contains(&old)
-        && let Err(error) = add_voter(log_node, new.clone()).await?
+        && let Err(error) = add_voter(log_node, new.clone(), Some(old)).await?
     {
         return Ok(Err(error));
     }

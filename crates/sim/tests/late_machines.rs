@@ -1,9 +1,10 @@
 //! A change of the log's nodes waits for its new machine. Much can happen meanwhile.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use roundhouse_model::{NodeId, Update};
-use roundhouse_plan::Cluster;
+use roundhouse_plan::{Cluster, NodeConfig, Plan};
 use roundhouse_protocol::{Admin, AdminError, LogClient, Progress};
 use roundhouse_sim::{Change, Simulation};
 
@@ -114,4 +115,24 @@ fn two_replacements_that_overlap_are_both_made() {
         assert!(!sim.is_operating());
         assert_whole_after_a_restart(sim);
     }
+}
+
+#[test]
+fn two_additions_that_wait_for_the_last_place_do_not_both_get_it() {
+    let mut sim = start(1, 1);
+    sim.make(Change::AddWorker);
+    let third = begin_without_machine(&mut sim, Change::AddWorker);
+    let first_call = sim.interrupt();
+    let (mut cluster, fourth) = (sim.machines.plan.cluster().clone(), NodeId(3));
+    cluster.nodes.push(NodeConfig { id: fourth, address: "node3:7300".into(), ..cluster.nodes[third.index()].clone() });
+    sim.machines.plan = Arc::new(Plan::new(&cluster).unwrap());
+    let second_call = Admin::Add(sim.machines.plan.entry(fourth).unwrap());
+    assert_eq!(answer(&mut sim, second_call.clone()), None);
+    sim.machines.start_all();
+    sim.run_for(A_WHILE);
+    let answers = [first_call, second_call].map(|call| answer(&mut sim, call));
+    assert!(
+        answers.contains(&Some(Err(AdminError::Roles))) && answers.contains(&Some(Ok(Progress::Done))),
+        "{answers:?}"
+    );
 }
