@@ -235,6 +235,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [long-job-fills-the-log](bug-long-job-fills-the-log.md) | While a job of betweenness runs for many minutes, other graphs' writes get 429. **Open** |
 | [mended-graph-waits-for-a-close](bug-mended-graph-waits-for-a-close.md) | Under manual batches, a graph that had halted never published the batches that closed meanwhile |
 | [nearly-full-routes-429](bug-nearly-full-routes-429.md) | Near the end of a load of routes on three nodes, a large insert got 429 for over 90 s |
+| [neighbour-does-not-make-way](bug-neighbour-does-not-make-way.md) | A graph got 507 until another graph on its nodes was given more edges, and moved |
 | [ordering-loses-a-hub](bug-ordering-loses-a-hub.md) | A legal route graph ended every node that was given one of its cells |
 | [owed-close-is-not-tried-again](bug-owed-close-is-not-tried-again.md) | A mended graph's manual batches stayed unpublished if too many results were readable just then |
 | [restarting-node-stops-betweenness](bug-restarting-node-stops-betweenness.md) | One worker that kept restarting stopped betweenness for as long as it did so |

@@ -47,7 +47,7 @@ impl From<Miss> for Hindrance {
 /// needs, further ones are held back until the cells have caught up. The caller lets them in again.
 pub(crate) async fn weigh(log_node: &LogNode, prospect: &Prospect) -> FromLeader<Result<Candidate, Hindrance>> {
     let counted = count(log_node, prospect).await?;
-    if !matches!(counted, Err(Miss::Outrun)) || prospect.reason == Reason::Large {
+    if !matches!(counted, Err(Miss::Outrun)) || !prospect.reason.is_pressing() {
         return Ok(counted.map_err(Into::into));
     }
     let held_ms = log_node.lead(|_, tenure| {

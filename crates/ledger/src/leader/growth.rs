@@ -18,9 +18,9 @@ use roundhouse_rounds::{Kind, Kinds, Layout, Measure};
 
 use super::{Prospect, Survey};
 use crate::needs::Depth;
-use crate::room::is_restore;
+use crate::room::{Claims, is_restore};
 use crate::seats::Member;
-use crate::{Duty, Regrid, Resized, Task};
+use crate::{Duty, Ledger, Regrid, Resized, Task};
 
 /// A graph is large once each cell stores this much, or a sixth of a node if that is less.
 const LARGE_BYTES: u64 = 8 * MIB;
@@ -62,6 +62,8 @@ pub enum Reason {
     Oversized,
     /// A restore has been refused. Its graphs fitted the cluster that they came from, with another hash and on other nodes.
     Unlucky,
+    /// Another graph has had an insert refused, and would have more room if this one left its nodes.
+    MakesWayFor(MeasureId),
 }
 
 impl Reason {
@@ -70,7 +72,21 @@ impl Reason {
         match self {
             Self::Large => 150,
             Self::Full | Self::Unlucky => 105,
+            Self::MakesWayFor(_) => 100,
             Self::Oversized => 0,
+        }
+    }
+
+    /// Whether the graph needs the move so much that it is worth a long wait for its cells, and holding up its writers.
+    pub fn is_pressing(self) -> bool {
+        !matches!(self, Self::Large | Self::MakesWayFor(_))
+    }
+
+    /// The claims by which the new cells are placed. The nodes of a graph that they make way for have no room.
+    fn claims(self, ledger: &Ledger) -> Claims {
+        match self {
+            Self::MakesWayFor(full) => ledger.claims().with(full, u64::MAX),
+            _ => ledger.claims(),
         }
     }
 }
@@ -90,6 +106,7 @@ pub struct Layouts<'a> {
 #[derive(Clone)]
 pub struct Candidate {
     pub(super) regrid: Regrid,
+    pub(super) reason: Reason,
     /// The memory that each of its cells could come to have.
     pub(super) allowance_bytes: u64,
     /// What workers are about to have in place of their present memory.
@@ -130,7 +147,35 @@ impl<'a> Layouts<'a> {
         let full = refused.map(|it| it.measure);
         let subjects = self.survey.ledger.graphs().filter_map(|id| self.subject(id));
         let due = subjects.filter_map(|graph| Some(self.worthwhile(&graph, self.reason(&graph, full)?)));
-        due.flatten().chain(refused.filter(|it| it.is_restore).and_then(|it| self.afresh(it.measure))).collect()
+        let last_resorts = refused.into_iter().flat_map(|it| match it.is_restore {
+            true => Vec::from_iter(self.afresh(it.measure)),
+            false => self.making_way_for(it.measure),
+        });
+        due.flatten().chain(last_resorts).collect()
+    }
+
+    /// The smaller grids on which another graph would leave the nodes of `full`, if that gives `full` more room.
+    ///
+    /// The other must lose no capacity by it. So it gains none by coming back, and graphs cannot take turns for ever.
+    fn making_way_for(&self, full: MeasureId) -> Vec<Prospect> {
+        let ledger = self.survey.ledger;
+        if !ledger.is_graph(full) || ledger.has_promises() {
+            return Vec::new();
+        }
+        let (claims, setup) = (ledger.claims().with(full, 0), |id| ledger.board().measures[&id].graph.layout.setup);
+        // What the tightest cell of `full` could have.
+        let allowance_bytes = |members: &BTreeMap<NodeId, Member>| {
+            let shares = members.values().filter_map(|member| {
+                let count = member.tenants(Task::Run).filter(|duty| duty.measure == full).count();
+                member.room_bytes().saturating_sub(claims.on(member)).checked_div(count as u64)
+            });
+            shares.fold(setup(full).cell_bytes_max, u64::min)
+        };
+        let (reason, present_bytes) = (Reason::MakesWayFor(full), allowance_bytes(&ledger.seats.members));
+        let is_in_the_way =
+            |id| 100 * allowance_bytes(&ledger.members_without(id)) > Reason::Full.gain_percent_min() * present_bytes;
+        let others = ledger.graphs().filter(|&id| id != full && setup(id).grid.cell_count() > 1 && is_in_the_way(id));
+        others.filter_map(|id| self.subject(id)).flat_map(|graph| self.worthwhile(&graph, reason)).collect()
     }
 
     /// A graph's own grid again: on roomier nodes if there are any, and otherwise only for a better hash.
@@ -141,7 +186,7 @@ impl<'a> Layouts<'a> {
         let graph =
             (ledger.is_graph(id) && !ledger.track(id).needs.is_short_of_promise()).then(|| self.subject(id))??;
         let (track, part) = (ledger.track(id), &ledger.board().measures[&id]);
-        let (shape, free_bytes) = (self.shape(&graph, graph.layout.setup.grid), self.free_bytes(id));
+        let (shape, free_bytes) = (self.shape(&graph, graph.layout.setup.grid), self.free_bytes(id, Reason::Unlucky));
         let count = shape.1.grid.cell_count() * shape.1.copies;
         let &(best_bytes, _) = free_bytes.get(count - 1).filter(|_| track.touched > part.graph.since)?;
         let is_runner = |node| part.runners.iter().flatten().any(|&runner| runner == node);
@@ -209,28 +254,36 @@ impl<'a> Layouts<'a> {
     /// The layouts that gain enough. The one of most capacity comes first.
     fn worthwhile(&self, graph: &Subject, reason: Reason) -> Vec<Prospect> {
         let (widest, policy) = self.plan.widest_shape(graph.kind.is_urgent());
-        let (setup, free_bytes) = (graph.layout.setup, self.free_bytes(graph.id));
+        let (setup, free_bytes) = (graph.layout.setup, self.free_bytes(graph.id, reason));
         // With more replicas than workers, the tightest node runs several.
-        let allowance_bytes = |grid: Grid, copies: usize| {
+        let allowance_bytes = |free_bytes: &[(u64, NodeId)], grid: Grid, copies: usize| {
             let count = grid.cell_count() * copies;
             let tightest_bytes = free_bytes[..count.min(free_bytes.len())].last();
             tightest_bytes.map_or(0, |(bytes, _)| bytes / count.div_ceil(free_bytes.len()) as u64)
         };
-        let present_bytes = allowance_bytes(setup.grid, self.survey.ledger.track(graph.id).policy.copies);
+        // Where it is, it may use any node.
+        let copies = self.survey.ledger.track(graph.id).policy.copies;
+        let present_bytes = allowance_bytes(&self.free_bytes(graph.id, Reason::Full), setup.grid, copies);
         let present = setup.grid.cell_count() as u64 * present_bytes.min(setup.cell_bytes_max);
         let step_max = GROWTH_MAX * setup.grid.cell_count();
-        let cells_max = if widest.setup.grid.cell_count() <= 2 * step_max { usize::MAX } else { step_max };
+        let cells_max = match reason {
+            Reason::MakesWayFor(_) => setup.grid.cell_count() - 1,
+            _ if widest.setup.grid.cell_count() <= 2 * step_max => usize::MAX,
+            _ => step_max,
+        };
         // Fewer cells seem to have more room whenever a worker is missing, which is no reason to pause a graph's results.
         let cells_min = if reason == Reason::Large { setup.grid.cell_count() + 1 } else { 1 };
-        let capacity = |grid: Grid| grid.cell_count() as u64 * allowance_bytes(grid, policy.copies);
+        let capacity = |grid: Grid| grid.cell_count() as u64 * allowance_bytes(&free_bytes, grid, policy.copies);
         let mut grids = self.plan.grids(graph.kind.is_urgent());
         grids.retain(|&grid| {
             (cells_min..=cells_max).contains(&grid.cell_count())
+                && (capacity(grid) > 0 || !matches!(reason, Reason::MakesWayFor(_)))
                 && 100 * capacity(grid) >= reason.gain_percent_min() * present
         });
         grids.sort_by_key(|&grid| capacity(grid));
         let prospects = grids.into_iter().rev().flat_map(|grid| {
-            let ((layout, policy), allowance_bytes) = (self.shape(graph, grid), allowance_bytes(grid, policy.copies));
+            let ((layout, policy), allowance_bytes) =
+                (self.shape(graph, grid), allowance_bytes(&free_bytes, grid, policy.copies));
             // A graph that fills its nodes may not be able to afford the working memory of a larger grid as well.
             let frugal = Layout { working_room_bytes: graph.layout.working_room_bytes, ..layout };
             let layouts =
@@ -241,8 +294,8 @@ impl<'a> Layouts<'a> {
     }
 
     /// What each worker could give one cell of a graph, were it rid of the present ones. The most comes first.
-    fn free_bytes(&self, id: MeasureId) -> Vec<(u64, NodeId)> {
-        let (survey, claims) = (self.survey, self.survey.ledger.claims().with(id, 0));
+    fn free_bytes(&self, id: MeasureId, reason: Reason) -> Vec<(u64, NodeId)> {
+        let (survey, claims) = (self.survey, reason.claims(self.survey.ledger).with(id, 0));
         let free = |mut member: Member| {
             member.forget(id);
             member.dropped.clear();
@@ -280,7 +333,7 @@ impl Survey<'_> {
         let need_bytes = ledger.need_by_now(&candidate.regrid).claim_bytes(0);
         let wanted_bytes = need_bytes.max(candidate.allowance_bytes / 5 * 4);
         let place = |members: &BTreeMap<NodeId, Member>, old_bytes, new_bytes| {
-            let claims = ledger.claims().with(from, old_bytes).with(to, new_bytes);
+            let claims = candidate.reason.claims(ledger).with(from, old_bytes).with(to, new_bytes);
             self.place_among(members.clone(), claims, candidate.regrid.policy, None)
         };
         let without_old = ledger.members_without(from);

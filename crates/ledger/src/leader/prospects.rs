@@ -104,7 +104,7 @@ impl Prospect {
         let after = Holding { measure: self.from, cell: CellId(0), batch: track.results.newest() };
         let layout = self.with_seed(Coin::new(self.layout.setup.seed).toss(attempt));
         // Jobs may follow each other without a pause. No other graph moves meanwhile, so only a need is worth the wait.
-        let wait_ms = if self.reason == Reason::Large { JOB_WAIT_MS.start() } else { JOB_WAIT_MS.end() };
+        let wait_ms = if self.reason.is_pressing() { JOB_WAIT_MS.end() } else { JOB_WAIT_MS.start() };
         Some(Question {
             call: CountFor { after, layout, wait_ms: *wait_ms as u32 },
             runners: ledger.board().measures[&self.from].runners.clone(),
@@ -158,7 +158,7 @@ impl Prospect {
         let regrid = Regrid { from, layout, policy, placement: Vec::new(), need, saved_updates, update_bytes };
         // Nodes that are about to shrink have nothing to spare.
         let allowance_bytes = if self.budgets.is_empty() { self.allowance_bytes } else { 0 };
-        Candidate { regrid, allowance_bytes, budgets: self.budgets.clone() }
+        Candidate { regrid, reason: self.reason, allowance_bytes, budgets: self.budgets.clone() }
     }
 
     fn published_edges(&self, ledger: &Ledger) -> u64 {

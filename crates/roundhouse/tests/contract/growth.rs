@@ -201,3 +201,30 @@ fn graphs_go_back_to_fewer_cells_if_that_lets_memory_be_lowered() {
     let batch = gateway.close_batch();
     assert!(graphs.iter().all(|name| read(gateway, &format!("{name}/matching"), batch).number("edges") == 40_000));
 }
+
+/// The two graphs start with eight cells on five nodes, and hold more if each has nodes of its own.
+#[test]
+fn a_graph_is_not_full_while_its_neighbour_can_make_way() {
+    let (mut cluster, mut model) = (Cluster::new(5, ""), Model::default());
+    let gateway = cluster.gateway(0).clone();
+    let cell_counts = || ["compat", "routes"].map(|graph| cell_count(&gateway, graph));
+    (0..30).for_each(|request| model.save(&gateway, &lone_edges(request)));
+    assert_eq!(cell_counts(), [4, 4]);
+
+    let offer = |edges: Vec<Update>| write(&gateway, "routes", "", &lines(&edges)).status;
+    let refused = (0..).find(|&request| offer(lone_edges(request)) != 200).unwrap();
+    let rest = Vec::from_iter((refused..refused + 10).flat_map(lone_edges));
+    assert!(rest.chunks(500).any(|edges| offer(edges.to_vec()) == 507));
+    assert_eq!(cell_counts(), [2, 3], "`routes` is full at {refused} requests");
+
+    // Once both are full they say so, and stay where they are.
+    let also_refused = (30..).find(|&request| model.offer(&gateway, &lone_edges(request)).status != 200).unwrap();
+    let more = |first: u64| Vec::from_iter((first..first + 2).flat_map(lone_edges));
+    for _ in 0..3 {
+        assert_eq!([offer(more(refused + 10)), model.offer(&gateway, &more(also_refused)).status], [507; 2]);
+    }
+    assert_eq!(cell_counts(), [2, 3]);
+    model.check(&gateway);
+    cluster.check_memory();
+    cluster.down();
+}
