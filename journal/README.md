@@ -170,6 +170,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [topic-made-again](bug-topic-made-again.md) | After its topic was made again, from-kafka stopped, was started again, and skipped records |
 | [traded-names](bug-traded-names.md) | From-postgres kept wrong edges and weights after two columns, or two tables, had traded names for a while |
 | [two-phase-slot](bug-two-phase-slot.md) | From-postgres stood still at a prepared transaction, if its slot had been made for two phases |
+| [two-writers-of-a-replaced-table](bug-two-writers-of-a-replaced-table.md) | After a table was dropped, two to-postgres connectors wrote it, and a wrong pair stayed |
 | [unchanged-value-taken-for-null](bug-unchanged-value-taken-for-null.md) | From-postgres deleted an edge when another column of a wide row was updated |
 | [unique-index-remade](bug-unique-index-remade.md) | From-postgres lost an edge that had two rows while its unique index was away |
 | [unpublished-edges-pass-for-empty](bug-unpublished-edges-pass-for-empty.md) | From-postgres took a graph for empty whose edges were not published yet |

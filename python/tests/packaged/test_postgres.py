@@ -412,3 +412,62 @@ def test_it_leaves_a_table_alone_until_its_restore_has_ended(
     postgres.sql("INSERT INTO pairs VALUES (1, 10, 1), (2, 20, 1)")
     postgres.sql("ALTER TABLE pairs ADD PRIMARY KEY (left_id)")
     eventually("the newest result", lambda: held() == pairs)
+
+
+def waits_for_a_lock(postgres: Postgres) -> bool:
+    return bool(postgres.sql("SELECT 1 FROM pg_locks WHERE NOT granted"))
+
+
+def test_no_change_goes_to_a_table_that_has_replaced_its_own(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    """That may be a standby's, which would never find the pair."""
+    connector = connect(cluster, "to-postgres", "--postgres", postgres.url, "--table", "pairs")
+    client.insert("compat", [(1, 1)])
+    eventually("a result", lambda: connector.metric("updates_total"))
+    with postgres.connect() as standby:
+        with standby.transaction():
+            standby.execute("LOCK pairs")
+            client.insert("compat", [(7, 7)])
+            eventually("its write", lambda: waits_for_a_lock(postgres))
+            standby.execute("CREATE TABLE new (LIKE pairs INCLUDING ALL); DROP TABLE pairs")
+            standby.execute("ALTER TABLE new RENAME TO pairs")
+            standby.execute("SELECT pg_advisory_lock(hashtext('roundhouse'), 'pairs'::regclass::oid::int4)")
+        eventually("it to notice", lambda: "standing by" in connector.output)
+        assert postgres.sql("SELECT left_id FROM pairs") == []
+
+
+def test_nor_does_it_take_that_table_with_the_lock_of_the_old_one(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    # This stands in for the server's function, and has the connector wait once it has its lock.
+    postgres.sql(
+        "CREATE FUNCTION public.pg_try_advisory_lock(int, int) RETURNS bool LANGUAGE plpgsql AS 'DECLARE got bool; "
+        "BEGIN got = pg_catalog.pg_try_advisory_lock($1, $2); PERFORM pg_advisory_xact_lock(1); RETURN got; END'; "
+        "ALTER ROLE feed SET search_path = public, pg_catalog"
+    )
+    client.matching(after=client.insert("compat", [(1, 1)]))
+    with postgres.connect() as standby:
+        standby.execute("SELECT pg_advisory_lock(1)")
+        connector = connect(cluster, "to-postgres", "--postgres", postgres.url, "--table", "pairs")
+        eventually("its lock", lambda: waits_for_a_lock(postgres))
+        standby.execute("CREATE TABLE new (LIKE pairs INCLUDING ALL); DROP TABLE pairs")
+        standby.execute("ALTER TABLE new RENAME TO pairs")
+        standby.execute("SELECT pg_advisory_lock(hashtext('roundhouse'), 'pairs'::regclass::oid::int4)")
+        standby.execute("SELECT pg_advisory_unlock(1)")
+        eventually("its next step", lambda: "standing by" in connector.output or connector.metric("batch"))
+        assert postgres.sql("SELECT left_id FROM pairs") == []
+
+
+def test_nor_can_the_table_be_replaced_while_a_result_without_changes_labels_it(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    batch = client.matching(after=client.insert("compat", [(1, 1), (2, 2)])).batch
+    connector = connect(cluster, "to-postgres", "--postgres", postgres.url, "--table", "pairs")
+    eventually("a result", lambda: (connector.metric("batch") or 0) >= batch)
+    with postgres.connect() as other, other.transaction():
+        other.execute("LOCK roundhouse_results")
+        client.insert("compat", [(1, 2)])
+        eventually("its label", lambda: waits_for_a_lock(postgres))
+        with pytest.raises(Exception, match="lock timeout"):
+            postgres.sql("SET lock_timeout = 100; DROP TABLE pairs")

@@ -131,6 +131,8 @@ impl Target {
 
     /// Labels the table with its batch, and commits, unless the rows have gone to a table that has taken its place.
     async fn commit(&self, writing: Transaction<'_>, batch: Batch) -> Result<()> {
+        // A result without changes has locked nothing yet, and the table could be replaced between the check and the label.
+        writing.batch_execute(&format!("LOCK {} IN ROW EXCLUSIVE MODE", self.table)).await?;
         self.check(&writing).await?;
         let label = "INSERT INTO roundhouse_results (table_name, graph, batch, written_at) VALUES ($1, $2, $3, now()) \
             ON CONFLICT (table_name) DO UPDATE SET graph = $2, batch = $3, written_at = now()";
@@ -150,7 +152,10 @@ impl Sink for TableSink {
                 sleep(STANDBY_TICK).await;
             }
         }
-        self.target.file = self.target.file(&self.sql).await?;
+        let file = self.target.file(&self.sql).await?;
+        // The lock may be that of a table which has been replaced since, by one that another connector writes.
+        ensure!(is_ours().await?, "{} has been replaced", self.target.table);
+        self.target.file = file;
         Ok(())
     }
 
