@@ -200,6 +200,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [local-stops-another-cluster](bug-local-stops-another-cluster.md) | `roundhouse.local(folder=)` stopped a running cluster that was not its own |
 | [long-placing-is-refused](bug-long-placing-is-refused.md) | From about 600 cells up, a restore never put a full cluster's graphs where they were |
 | [manual-restore-is-refused](bug-manual-restore-is-refused.md) | Under manual batches, a full cluster's backup did not fit its equal |
+| [proxys-refusal-taken-for-the-clusters](bug-proxys-refusal-taken-for-the-clusters.md) | A proxy's own 404 made the clients call a saved write refused, and a graph dropped that was not |
 | [python-drops-weights](bug-python-drops-weights.md) | Python saved weights of 1 in a graph that had just been made again with weights |
 | [python-fork](bug-python-fork.md) | A forked Python process was told that its write was saved, and it was not |
 | [python-generators](bug-python-generators.md) | Python's `insert` returned a receipt and saved nothing |

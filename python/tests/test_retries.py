@@ -15,7 +15,7 @@ import pytest
 from roundhouse import Client, Forgotten, Refused, RoundhouseError, Unavailable
 
 
-def answer(status: int, body: bytes = b"{}", more: str = "") -> bytes:
+def answer(status: int, body: bytes = b'{"error": {"code": "c", "message": "m"}}', more: str = "") -> bytes:
     head = f"HTTP/1.1 {status} -\r\n{more}Connection: close\r\nRetry-After: 0\r\nRoundhouse-Batch: 7\r\n"
     return f"{head}Content-Length: {len(body)}\r\n\r\n".encode() + body
 
@@ -309,3 +309,22 @@ def test_a_release_goes_through_after_a_write_in_doubt_has_been_refused() -> Non
             client.insert("compat", [(1, 2)])
         assert client.release(3, 4, 7).batch == 7
     assert routes(requests) == [("updates", "1")] * 7
+
+
+@pytest.mark.parametrize("status", [400, 404, 409, 410, 413])
+@pytest.mark.parametrize("body", [b"no route", b'{"error": {"code": 404, "message": "no route"}}'])
+def test_a_proxys_own_refusal_ends_no_doubt(status: int, body: bytes) -> None:
+    with scripted(answer(502, b""), answer(status, body), RECEIPT) as (client, requests):
+        assert client.insert("compat", [(1, 2)]).batch == 7
+    assert len(set(requests)) == 1
+
+
+def test_nor_does_it_say_that_a_graph_is_gone() -> None:
+    no_route = answer(404, b"no route")
+    with scripted(no_route, answer(200, b'{"id": 5}'), no_route, answer(200, b"{}")) as (client, _):
+        client.drop_graph("berlin")
+
+
+def test_but_it_ends_a_write_that_it_has_never_let_through() -> None:
+    with scripted(answer(413, b"too large")) as (client, _), pytest.raises(Refused):
+        client.insert("compat", [(1, 2)])

@@ -36,6 +36,8 @@ const TURN: Duration = Duration::from_secs(10);
 /// A cluster remembers a producer for at least this long.
 const REMEMBERED: Duration = Duration::from_secs(3600);
 const TICKET: &str = "roundhouse-ticket";
+/// The code of a refusal that is not in a gateway's form, and so is that of a proxy in between.
+const FOREIGN: &str = "unknown";
 
 /// Whether a request may be sent again after an attempt whose outcome is unknown.
 #[derive(Clone, Copy, PartialEq)]
@@ -130,8 +132,8 @@ enum Setback {
         wait: Duration,
         error: Error,
     },
-    /// A write was refused for want of room or of a token. Unlike other refusals, these say nothing of an earlier
-    /// attempt, which may be applied or still on its way.
+    /// A write was refused for want of room or of a token, or by a proxy. Unlike other refusals, these say nothing of an
+    /// earlier attempt, which may be applied or still on its way.
     TurnedAway(Error),
     /// Its ticket is void, and this one is not.
     Void(u64),
@@ -282,15 +284,20 @@ impl Client {
         }
         let wait_s = number("retry-after");
         let error = refusal(status, &response.bytes().await?);
+        let is_foreign = matches!(&error, Error::Refused { code, .. } if code == FOREIGN);
+        let is_write = call.method != Method::GET;
         Err(match status {
             StatusCode::TOO_MANY_REQUESTS => {
                 Setback::Behind { wait: Duration::from_secs(wait_s.unwrap_or(1)).max(BACKOFF_STEP), error }
             }
             StatusCode::INSUFFICIENT_STORAGE => Setback::TurnedAway(error),
-            StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN if call.body.is_some() => Setback::TurnedAway(error),
+            StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN if is_write => Setback::TurnedAway(error),
             _ if status.is_server_error() || status == StatusCode::REQUEST_TIMEOUT => {
                 Setback::Unknown(error.to_string())
             }
+            // A proxy has lost its route. Callers would take that to mean that a graph or a batch is gone.
+            StatusCode::NOT_FOUND | StatusCode::GONE if is_foreign => Setback::Unknown(error.to_string()),
+            _ if is_foreign && is_write => Setback::TurnedAway(error),
             _ => Setback::Refused(error),
         })
     }
@@ -324,8 +331,7 @@ fn refusal(status: StatusCode, body: &[u8]) -> Error {
         code: String,
         message: String,
     }
-    // A proxy in between may answer in a form of its own.
-    let plain = |_| Details { code: "unknown".into(), message: String::from_utf8_lossy(body).into_owned() };
+    let plain = |_| Details { code: FOREIGN.into(), message: String::from_utf8_lossy(body).into_owned() };
     let Details { code, message } = serde_json::from_slice(body).map_or_else(plain, |body: Envelope| body.error);
     Error::Refused { status: status.as_u16(), code, message }
 }

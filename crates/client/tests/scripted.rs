@@ -19,6 +19,8 @@ enum Reply {
     /// A 200 of batch 41. The chunk `!` cuts the connection.
     Chunks(&'static [&'static str]),
     Status(u16),
+    /// The status, from a proxy and in its words.
+    Foreign(u16),
     /// The status, but only once another request has come.
     Overtaken(u16),
     /// A receipt, after as long as a slow uplink would take over the body.
@@ -64,6 +66,7 @@ impl Script {
             Reply::Status(status) | Reply::Overtaken(status) => {
                 response.status(status).body(r#"{"error": {"code": "c", "message": "m"}}"#.into())
             }
+            Reply::Foreign(status) => response.status(status).body("no route".into()),
             Reply::Chunks(chunks) => {
                 let send = |&chunk| async move {
                     tokio::task::yield_now().await;
@@ -230,4 +233,21 @@ async fn no_read_goes_back_before_the_outcome_of_a_claim() {
     client.all_claims(At::CACHED).await.unwrap();
     let (_, target, _) = &script.requests.lock()[1];
     assert!(target.contains("min_batch=41&"), "{target}");
+}
+
+#[tokio::test]
+async fn a_proxys_own_refusal_ends_a_write_only_if_no_attempt_is_in_doubt() {
+    for status in [400, 404, 409, 410, 413] {
+        let (_, client) = Script::serve(&[Reply::Foreign(502), Reply::Foreign(status), SAVED], unhurried()).await;
+        assert_eq!(client.producer().send(Graph::Compat, ONE_EDGE).await.unwrap(), RECEIPT);
+    }
+    let (_, client) = Script::serve(&[Reply::Foreign(413)], unhurried()).await;
+    assert!(matches!(client.producer().send(Graph::Compat, ONE_EDGE).await, Err(Error::Refused { status: 413, .. })));
+}
+
+#[tokio::test]
+async fn only_a_gateway_can_say_that_there_is_no_such_graph() {
+    let replies = [Reply::Foreign(404), Reply::Chunks(&[r#"{"measure": "matching", "weighted": false}"#])];
+    let (_, client) = Script::serve(&replies, unhurried()).await;
+    assert!(client.definition(Graph::Compat).await.unwrap().is_some());
 }

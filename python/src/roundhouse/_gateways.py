@@ -13,6 +13,7 @@ import random
 import re
 import time
 from collections.abc import Callable, Iterable, Mapping
+from contextlib import suppress
 from typing import TypeVar
 
 import urllib3
@@ -27,6 +28,8 @@ _PATIENCE_S = 60.0
 _FIRST_CONTACT_PATIENCE_S = 2.0
 """If no gateway has taken a connection by then, the cluster is probably not running."""
 _TICKET = "Roundhouse-Ticket"
+_FOREIGN = "unknown"
+"""The code of a refusal that is not in a gateway's form, and so is that of a proxy in between."""
 _REMEMBERED_S = 3600
 """A cluster remembers a producer for at least this long."""
 _BACKOFF_STEP_S = 0.01
@@ -145,7 +148,7 @@ class Gateways:
                 elif refusal.status == 429:
                     wait_s = response.headers.get("Retry-After", "")
                     pause_s = max(pause_s, int(wait_s) if wait_s.isdecimal() else 1)
-                elif _is_final(refusal.status, in_doubt and body is not None):
+                elif _is_final(refusal, in_doubt and (body is not None or method is not None)):
                     raise refusal
                 else:
                     if refusal.status == 507 and method is None:
@@ -182,18 +185,23 @@ def _may_be_forgotten(numbered: tuple[int, float] | None, status: int) -> bool:
     return numbered is not None and _is_overdue(numbered) and (status == 409 or (status, numbered[0]) == (412, 1))
 
 
-def _is_final(status: int, is_write_in_doubt: bool) -> bool:
-    if status in (401, 403, 507):
+def _is_final(refusal: Refused, is_write_in_doubt: bool) -> bool:
+    status, is_foreign = refusal.status, refusal.code == _FOREIGN
+    if status == 408 or (status >= 500 and status != 507):
+        return False
+    if is_foreign and status in (404, 410):
+        # A proxy has lost its route. Callers would take that to mean that a graph or a batch is gone.
+        return False
+    if is_foreign or status in (401, 403, 507):
         # Unlike other refusals, these say nothing of an earlier attempt, which may be applied or still on its way.
         return not is_write_in_doubt
-    return status < 500 and status != 408
+    return True
 
 
 def _refusal(status: int, body: bytes) -> Refused:
     """The error in an answer's body."""
-    try:
+    with suppress(ValueError, LookupError, TypeError):
         error = json.loads(body)["error"]
-        return Refused(status, error["code"], error["message"])
-    except (ValueError, LookupError, TypeError):
-        # A proxy in between may answer in a form of its own.
-        return Refused(status, "unknown", body.decode(errors="replace"))
+        if isinstance(error["code"], str):
+            return Refused(status, error["code"], error["message"])
+    return Refused(status, _FOREIGN, body.decode(errors="replace"))

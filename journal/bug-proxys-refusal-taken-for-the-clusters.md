@@ -1,0 +1,17 @@
+# A proxy's own 404 made the clients call a saved write refused, and a graph dropped that was not
+
+**How it showed.** A proxy passed a write on, answered 502, and then had no route for a second. Python and `load` said that no row was
+saved, and a claim that was held counted as refused. `drop_graph` returned although the graph was still there. A tester found it, on real
+processes.
+
+**Cause.** Both clients went by an answer's status, even if its body was not a gateway's.
+
+**Fix.** Such a 404 or 410 counts as no answer, so no caller takes it for a missing graph or batch. Any other such refusal is treated like a
+401: it ends a write only if no attempt is in doubt. In Rust a 401 or 403 no longer ends a drop that is in doubt either, nor does it in
+Python.
+
+**Cost.** A client that is given the address of some other web server now reports its 404 only when its patience ends, after a minute.
+
+**Test.** `test_a_proxys_own_refusal_ends_no_doubt` and the two after it in `python/tests/test_retries.py`.
+`a_proxys_own_refusal_ends_a_write_only_if_no_attempt_is_in_doubt` and `only_a_gateway_can_say_that_there_is_no_such_graph` in
+`crates/client/tests/scripted.rs`.
