@@ -1,6 +1,7 @@
 """What a new user meets: `local`, named vertices, and the messages for the usual slips."""
 
 import json
+import multiprocessing
 import os
 import signal
 import subprocess
@@ -36,6 +37,18 @@ def test_nor_does_it_when_python_is_killed() -> None:
         pids = pids_in(folder := Path(python.stdout.readline().decode().strip()))
         python.send_signal(signal.SIGKILL)
     eventually("its end", lambda: all(map(is_still, pids)) and not folder.exists())
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_a_forked_process_that_closes_its_client_leaves_the_cluster_to_its_parent() -> None:
+    with roundhouse.local() as client:
+        child = multiprocessing.get_context("fork").Process(target=client.close)
+        child.start()
+        child.join()
+        with pytest.raises(subprocess.TimeoutExpired):
+            client._cleaner.wait(3)
+        assert child.exitcode == 0 and client.matching(after=client.insert("compat", [(1, 2)])).size == 1
+    assert not client.folder.exists()
 
 
 def test_a_folder_of_the_callers_keeps_the_data(tmp_path: Path) -> None:

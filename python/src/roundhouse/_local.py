@@ -36,11 +36,12 @@ class LocalClient(Client):
     """What the `roundhouse` command takes as `--dir`."""
 
     _cleaner: subprocess.Popen[bytes]
+    _owner_pid: int
 
     def close(self) -> None:
-        """Stops the cluster, and removes its folder unless that was the caller's."""
+        """Stops the cluster, and removes its folder unless that was the caller's. A forked process does neither."""
         super().close()
-        if self._cleaner.returncode is None:
+        if os.getpid() == self._owner_pid and self._cleaner.returncode is None:
             self._cleaner.communicate(b"\n")
 
 
@@ -96,7 +97,7 @@ def local(
     except BaseException:
         cleaner.communicate(b"\n")
         raise
-    client.folder, client._cleaner = path, cleaner
+    client.folder, client._cleaner, client._owner_pid = path, cleaner, os.getpid()
     return client
 
 
