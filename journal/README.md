@@ -163,6 +163,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [result-table-replaced](bug-result-table-replaced.md) | To-postgres left its table without most pairs after that was truncated, or restored from a dump |
 | [result-topic-made-again-while-busy](bug-result-topic-made-again-while-busy.md) | To-kafka left a topic without its older pairs if that was made again while results were written |
 | [rewritten-column](bug-rewritten-column.md) | From-postgres kept the old edges and weights after `ALTER COLUMN … USING` |
+| [right-vertex-taken-from-the-left-end](bug-right-vertex-taken-from-the-left-end.md) | From-kafka deleted another vertex's edges for a `delete_right` that had both ends |
 | [standby-stops-vacuum](bug-standby-stops-vacuum.md) | A to-postgres that stood by stopped VACUUM in the whole database, and ended when Postgres restarted |
 | [table-replaced-unnoticed](bug-table-replaced-unnoticed.md) | A table that was swapped, made again or taken out of its publication went unnoticed |
 | [tests-share-a-port](bug-tests-share-a-port.md) | A connector's test failed now and then with "Address already in use" |

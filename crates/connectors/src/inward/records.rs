@@ -239,6 +239,12 @@ impl Decoder {
         if matches!(op, Op::Insert | Op::Delete | Op::Release) {
             fields.dst = Some(id(&mapping.dst, required(&mapping.dst)?)?);
         }
+        // In a record with both ends, the right vertex is dst, and the op would hit another that has the left one's id.
+        let is_on_right = op == Op::DeleteRight || (op == Op::Capacity && field("capacity").is_some());
+        if is_on_right && field(&mapping.dst).is_some() {
+            let Mapping { src, dst, .. } = mapping;
+            return Err(format!("this op takes its right vertex from {src}, so it must have no {dst}"));
+        }
         // In the lines of the HTTP API, a capacity has the place of dst, and an owner that of the weight.
         let number = |name, place: &str| {
             let in_place = || field(place).filter(|_| mapping.format == Format::Csv);

@@ -80,6 +80,23 @@ fn a_change_of_debezium_says_which_edge_went_or_is_refused() {
     }
 }
 
+#[test]
+fn an_op_on_a_right_vertex_is_refused_if_the_record_has_both_ends() {
+    let (json, csv) = ("--src load --dst carrier", "--format csv --columns op,src,dst,capacity");
+    let refusal = |src, dst| format!("! this op takes its right vertex from {src}, so it must have no {dst}");
+    for (flags, value, expected) in [
+        (json, r#"{"op": "delete_right", "load": 12, "carrier": 40}"#, refusal("load", "carrier")),
+        (json, r#"{"op": "capacity", "load": 12, "carrier": 40, "capacity": 3}"#, refusal("load", "carrier")),
+        (json, r#"{"op": "delete_right", "load": 40, "carrier": null}"#, "delete_right,40".into()),
+        (json, r#"{"op": "delete_left", "load": 12, "carrier": 40}"#, "delete_left,12".into()),
+        (csv, "delete_right,12,40", refusal("src", "dst")),
+        (csv, "capacity,12,40,3", refusal("src", "dst")),
+        (csv, "capacity,40,3\ncapacity,41,,3\ndelete_right,40,,", "capacity,40,3 capacity,41,3 delete_right,40".into()),
+    ] {
+        assert_eq!(decode(flags, None, value), expected, "{value}");
+    }
+}
+
 proptest! {
     #[test]
     fn a_damaged_record_causes_no_panic_and_spoils_no_later_one(
