@@ -79,6 +79,15 @@ def test_nor_is_it_if_only_the_other_program_dies(cluster: Cluster) -> None:
     assert cluster.saved_updates() == 1
 
 
+@pytest.mark.parametrize("is_piped", [False, True])
+def test_no_row_of_a_damaged_gzip_is_saved(cluster: Cluster, tmp_path: Path, is_piped: bool) -> None:
+    whole = gzip.compress(b"1,1234\n2,1234\n", compresslevel=0)
+    (tmp_path / "damaged").write_bytes(damaged := whole.replace(b"1,1234", b"1,1235"))
+    done = cluster.run("load", "-" if is_piped else tmp_path / "damaged", stdin=damaged, fails=True)
+    assert cluster.saved_updates() == 0 and b"damaged or cut off" in done.stderr
+    assert cluster.json("load", "-", stdin=whole)["saved_rows"] == 2
+
+
 def test_bad_rows_that_are_left_out_still_count_as_rows(cluster: Cluster) -> None:
     lines = b"".join(b"%d,1\n" % load if load % 4 else b"0,oops\n" for load in range(ROWS))
     done = cluster.run("load", "-", "--skip-bad-rows", stdin=lines + b'"never closed', fails=True)

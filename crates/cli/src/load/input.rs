@@ -1,12 +1,12 @@
 //! What a file of any format looks like to a load.
 
 use std::fs::File;
-use std::io::{self, Cursor, Read};
+use std::io::{self, Cursor, Read, Seek, SeekFrom};
 use std::os::fd::AsFd;
 use std::path::Path;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use flate2::read::MultiGzDecoder;
 use indicatif::{ProgressBar, ProgressStyle};
 
@@ -76,22 +76,36 @@ pub fn open(path: &Path, dialect: &Dialect, progress: &ProgressBar) -> Result<Bo
     }
     let mut magic = Vec::new();
     file.by_ref().take(PARQUET_MAGIC.len() as u64).read_to_end(&mut magic)?;
-    if magic == PARQUET_MAGIC && metadata.is_file() {
-        return Ok(Box::new(ParquetTable::open(file, progress.clone())?));
+    if magic == PARQUET_MAGIC {
+        // Its index is at its end.
+        return Ok(Box::new(ParquetTable::open(rewound(file, &magic)?, progress.clone())?));
     }
-    let mut bytes = progress.wrap_read(Cursor::new(magic.clone()).chain(file));
-    Ok(if magic == PARQUET_MAGIC {
-        // Its index is at its end, and a pipe cannot go back.
-        let mut copy = tempfile::tempfile()?;
-        io::copy(&mut bytes, &mut copy)?;
-        Box::new(ParquetTable::open(copy, progress.clone())?)
-    } else if magic.starts_with(GZIP_MAGIC) {
-        Box::new(CsvTable::open(MultiGzDecoder::new(bytes), dialect)?)
-    } else if metadata.is_file() {
+    if magic.starts_with(GZIP_MAGIC) {
+        // Its checksum is at its end. Up to there, damage may yield rows that look right.
+        let mut file = rewound(file, &magic)?;
+        let start = file.stream_position()?;
+        io::copy(&mut MultiGzDecoder::new(&file), &mut io::sink()).context("it is damaged or cut off")?;
+        file.seek(SeekFrom::Start(start))?;
+        return Ok(Box::new(CsvTable::open(MultiGzDecoder::new(progress.wrap_read(file)), dialect)?));
+    }
+    let bytes = progress.wrap_read(Cursor::new(magic).chain(file));
+    Ok(if metadata.is_file() {
         Box::new(CsvTable::open(bytes, dialect)?)
     } else {
         Box::new(CsvTable::open(Pipe { bytes, is_within_line: false, progress: progress.clone() }, dialect)?)
     })
+}
+
+/// `file` as it was before `magic` was read from it. A pipe cannot go back, so it is copied.
+fn rewound(mut file: File, magic: &[u8]) -> Result<File> {
+    if file.metadata()?.is_file() {
+        file.seek_relative(-(magic.len() as i64))?;
+        return Ok(file);
+    }
+    let mut copy = tempfile::tempfile().context("cannot make a temporary file")?;
+    io::copy(&mut magic.chain(file), &mut copy).context("cannot copy it to a temporary file")?;
+    copy.rewind()?;
+    Ok(copy)
 }
 
 /// Text from another program, whose end comes late if it is within a line.
