@@ -164,6 +164,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [result-topic-made-again-while-busy](bug-result-topic-made-again-while-busy.md) | To-kafka left a topic without its older pairs if that was made again while results were written |
 | [rewritten-column](bug-rewritten-column.md) | From-postgres kept the old edges and weights after `ALTER COLUMN … USING` |
 | [right-vertex-taken-from-the-left-end](bug-right-vertex-taken-from-the-left-end.md) | From-kafka deleted another vertex's edges for a `delete_right` that had both ends |
+| [slow-commit-takes-the-topic-back](bug-slow-commit-takes-the-topic-back.md) | A to-kafka whose commit timed out took the topic back from its successor. **Fixed in part** |
 | [standby-stops-vacuum](bug-standby-stops-vacuum.md) | A to-postgres that stood by stopped VACUUM in the whole database, and ended when Postgres restarted |
 | [table-replaced-unnoticed](bug-table-replaced-unnoticed.md) | A table that was swapped, made again or taken out of its publication went unnoticed |
 | [tests-share-a-port](bug-tests-share-a-port.md) | A connector's test failed now and then with "Address already in use" |

@@ -21,7 +21,7 @@ from typing import Any
 from services import Kafka
 
 _OUT_OF_RANGE, _UNKNOWN_TOPIC, _UNSUPPORTED_VERSION, _FENCED, _CONCURRENT_TRANSACTIONS = 1, 3, 35, 47, 51
-_PRODUCE, _FETCH, _VERSIONS, _PRODUCER_ID = 0, 1, 18, 1
+_PRODUCE, _FETCH, _VERSIONS, _END_TRANSACTION, _PRODUCER_ID = 0, 1, 18, 26, 1
 _TRANSACTIONAL, _CONTROL = 16, 32
 
 
@@ -81,6 +81,8 @@ class ModelBroker(Kafka):
         self.lock = threading.RLock()
         self.loses_commits = False
         """While it is set, a request to commit breaks its connection."""
+        self.next_commit_delay_s = 0
+        """The next request to end a transaction sets it back to 0, and waits that long."""
         self.holds_markers = False
         """While it is set, only `write_markers` ends a transaction."""
         self.holds_records, self.held_count = False, 0
@@ -132,7 +134,7 @@ class ModelBroker(Kafka):
             10: (1, lambda _: _pack("ih", 0, 0) + _text(None) + self._node()),
             22: (0, self._init_producer),
             24: (0, self._add_partitions),
-            26: (0, self._end_transaction),
+            _END_TRANSACTION: (0, self._end_transaction),
             32: (0, self._describe_topic),
         }
         key, version, number = request.get("hhi")
@@ -142,6 +144,9 @@ class ModelBroker(Kafka):
             return _pack("ih", number, _UNSUPPORTED_VERSION if version else 0) + _array(listed)
         if key == _FETCH:
             time.sleep(0.02)  # In place of a long poll.
+        if key == _END_TRANSACTION:
+            delay_s, self.next_commit_delay_s = self.next_commit_delay_s, 0
+            time.sleep(delay_s)
         self.held_count += key == _PRODUCE and self.holds_records
         while key == _PRODUCE and self.holds_records:
             time.sleep(0.02)

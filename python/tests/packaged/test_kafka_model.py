@@ -439,3 +439,23 @@ def test_no_key_moves_when_the_topic_gains_partitions(
         wanted = {record.key() for record in broker.read("java", partition)} if partition < 3 else set()
         assert {record.key() for record in broker.read("pairs", partition)} == wanted | {b"summary"}
     assert pairs(broker) == {left: 2 * left for left in lefts[::2]}
+
+
+@pytest.mark.parametrize("timeout_ms", ["300000", pytest.param("30000", marks=KNOWN_ISSUE)])
+def test_a_connector_whose_commit_is_slow_does_not_take_the_topic_back(
+    cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect, timeout_ms: str
+) -> None:
+    def has_one_ended() -> bool:
+        client.insert("compat", [(3, 40)])
+        return not (old.is_running and new.is_running)
+
+    broker.create("pairs")
+    client.matching(after=client.insert("compat", [(1, 40)]))
+    old = connect(cluster, "to-kafka", *on(broker, "pairs"), ROUNDHOUSE_KAFKA_TRANSACTION_TIMEOUT_MS=timeout_ms)
+    eventually("a result", lambda: old.metric("batch"))
+    broker.next_commit_delay_s = 25
+    client.insert("compat", [(2, 41)])
+    eventually("its commit", lambda: not broker.next_commit_delay_s)
+    new = connect(cluster, "to-kafka", *on(broker, "pairs"))
+    eventually("one to end", has_one_ended)
+    assert new.is_running and "taken over" in old.failure()

@@ -111,6 +111,11 @@ impl BrokerFlags {
         })
     }
 
+    /// The user's value for a setting, or else the usual one.
+    pub fn setting(&self, (name, usual): (&str, &str)) -> Result<String> {
+        Ok(self.settings()?.into_iter().rfind(|(set, _)| set == name).map_or(usual.into(), |(_, value)| value))
+    }
+
     fn settings(&self) -> Result<Vec<(String, String)>> {
         let mut settings = Vec::new();
         if let Some(path) = &self.kafka_config {

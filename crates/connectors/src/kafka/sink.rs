@@ -32,7 +32,8 @@ use crate::outward::{ResultFlags, Sink};
 use crate::sessions::fatal;
 
 /// The first result may have millions of pairs. Brokers allow a transaction 15 minutes, unless they are told otherwise.
-const USUAL_FOR_WRITING: &[(&str, &str)] = &[("transaction.timeout.ms", "300000"), ("compression.type", "lz4")];
+const TRANSACTION_TIMEOUT_MS: (&str, &str) = ("transaction.timeout.ms", "300000");
+const USUAL_FOR_WRITING: &[(&str, &str)] = &[TRANSACTION_TIMEOUT_MS, ("compression.type", "lz4")];
 /// The header of a summary that says how many of the partitions have pairs.
 const KEYED_HEADER: &str = "partitions";
 
@@ -49,6 +50,7 @@ pub struct ToKafka {
 struct TopicSink {
     brokers: BrokerFlags,
     producer: ThreadedProducer<Listener>,
+    transaction_timeout: Duration,
     partition_count: usize,
     /// How many it had at its first result. A key that moved to a later one would have two histories, in no order.
     keyed_count: usize,
@@ -79,6 +81,7 @@ impl ToKafka {
             let partition_count =
                 first_contact(&consumer, topic)?.with_context(|| format!("there is no topic {topic}"))?;
             Ok(TopicSink {
+                transaction_timeout: Duration::from_millis(brokers.setting(TRANSACTION_TIMEOUT_MS)?.trim().parse()?),
                 brokers,
                 producer,
                 partition_count,
@@ -103,6 +106,22 @@ fn create_topic(brokers: &BrokerFlags) -> Result<()> {
             bail!("cannot create {name}: {code}")
         }
         _ => Ok(()),
+    }
+}
+
+/// Repeats a request to `end` a transaction. Only its answer tells whether another connector has taken over, from which a new
+/// session would take the topic back.
+///
+/// It gives up before `expiry`. From then on the broker fences this one in any case, and a mere outage would end it.
+fn until_answered(expiry: Instant, end: impl Fn() -> Result<(), KafkaError>) -> Result<(), KafkaError> {
+    loop {
+        match end() {
+            Err(KafkaError::Transaction(error)) if error.is_retriable() && Instant::now() + 3 * TIMEOUT < expiry => {
+                tracing::warn!("cannot end a transaction: {error}; trying again");
+                std::thread::sleep(TIMEOUT / 100);
+            }
+            outcome => return outcome,
+        }
     }
 }
 
@@ -243,14 +262,14 @@ impl TopicSink {
         self.has_written = true;
         let sink = self.clone();
         let outcome = spawn_blocking(move || {
-            let producer = &sink.producer;
+            let (producer, expiry) = (&sink.producer, Instant::now() + sink.transaction_timeout);
             let outcome =
                 producer.begin_transaction().and_then(|()| send(&sink)).and_then(|()| producer.flush(6 * TIMEOUT));
             // Only an attempt to abort makes the library sure that it is fenced.
             outcome
                 .and_then(|()| if sink.listener().has_gone_back() { Err(KafkaError::Canceled) } else { Ok(()) })
-                .and_then(|()| producer.commit_transaction(TIMEOUT))
-                .inspect_err(|_| drop(producer.abort_transaction(TIMEOUT)))
+                .and_then(|()| until_answered(expiry, || producer.commit_transaction(TIMEOUT)))
+                .inspect_err(|_| drop(until_answered(expiry, || producer.abort_transaction(TIMEOUT))))
         });
         match (outcome.await?, self.producer.client().fatal_error()) {
             (Ok(()), _) => Ok(()),

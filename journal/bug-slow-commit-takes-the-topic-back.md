@@ -1,0 +1,18 @@
+# A to-kafka whose commit timed out took the topic back from its successor
+
+**How it showed.** A commit got no answer for over ten seconds, and a second connector started meanwhile. The first opened a new session,
+and the second ended with an error. No record was wrong. The broker was the project's model. A tester found it, on real processes.
+
+**Cause.** Any failed transaction led to a new session, which fences every other producer. Only the answer to a commit or an abort says who
+was fenced first.
+
+**Fix.** Both are repeated until they are answered, for up to 30 s less than `transaction.timeout.ms`.
+
+**What is left.** After that timeout a broker fences the producer by itself, with the error of a takeover. To wait longer would have a long
+outage end a lone connector, which is worse. So it then opens a new session, as before. Kafka has no way to open one only if nobody else
+has.
+
+**Cost.** The repeats are logged, but do not count in the metric `retries`.
+
+**Test.** `test_a_connector_whose_commit_is_slow_does_not_take_the_topic_back` in `python/tests/packaged/test_kafka_model.py`. Its case with
+a short timeout is expected to fail.
