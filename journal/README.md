@@ -203,6 +203,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [load-swapped-columns](bug-load-swapped-columns.md) | `load` saved carriers as loads from a file headed `right,left` |
 | [local-stops-another-cluster](bug-local-stops-another-cluster.md) | `roundhouse.local(folder=)` stopped a running cluster that was not its own |
 | [long-placing-is-refused](bug-long-placing-is-refused.md) | From about 600 cells up, a restore never put a full cluster's graphs where they were |
+| [lookup-json-lacks-empty-fields](bug-lookup-json-lacks-empty-fields.md) | `matching --left --json` and `--right --json` left out the fields that were empty |
 | [manual-restore-is-refused](bug-manual-restore-is-refused.md) | Under manual batches, a full cluster's backup did not fit its equal |
 | [proxys-refusal-taken-for-the-clusters](bug-proxys-refusal-taken-for-the-clusters.md) | A proxy's own 404 made the clients call a saved write refused, and a graph dropped that was not |
 | [python-drops-weights](bug-python-drops-weights.md) | Python saved weights of 1 in a graph that had just been made again with weights |

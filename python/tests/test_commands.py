@@ -19,6 +19,7 @@ import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+import urllib3
 from conftest import PATIENCE_S, ROOT, Cluster, Start, eventually
 
 from roundhouse import Client
@@ -238,3 +239,15 @@ def test_of_two_ups_that_found_one_cluster_with_other_caps_one_fails(tmp_path: P
             assert granted == [json.loads((cluster.folder / "config.json").read_text())["memory_bytes"]]
         finally:
             cluster.run("down")
+
+
+def test_json_has_all_the_fields_of_the_apis_answer(cluster: Cluster, client: Client) -> None:
+    client.matching(after=client.insert("compat", [(1, 1)]))
+    client.betweenness(after=client.insert("routes", [(1, 2), (2, 3)]))
+    routes: dict[tuple[str, ...], str] = {("matching",): "compat/matching", ("top",): "routes/betweenness"}
+    for side in ("left", "right"):
+        routes |= {("matching", f"--{side}={vertex}"): f"compat/matching/{side}/{vertex}" for vertex in (1, 2)}
+    for words, route in routes.items():
+        printed = cluster.json(*words)
+        url = f"http://{cluster.nodes[0]['http']}/v1/graphs/{route}?batch={printed['batch']}"
+        assert printed == urllib3.request("GET", url, timeout=PATIENCE_S).json()

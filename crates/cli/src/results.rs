@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use anyhow::Result;
 use indicatif::HumanCount;
 use roundhouse_client::{At, Batch, Betweenness, Claim, Explanation, Graph, Lookup, Matching, Pair, Rows};
+use serde_json::json;
 
 use crate::connect::Connect;
 use crate::edges::describe_options;
@@ -74,7 +75,16 @@ impl ShowMatching {
             _ if self.claims => return self.list_claims(out, client.claims(at).await?).await,
             _ => return Ok(write_summary(out, &client.matching(at).await?, self.json)?),
         };
-        Ok(if self.json { write_json(out, &lookup) } else { describe_lookup(out, lookup) }?)
+        if !self.json {
+            return Ok(describe_lookup(out, lookup)?);
+        }
+        // The API has other fields for each side, and has them even if they are empty.
+        let Lookup { batch, left, right, weight, owner, lefts } = lookup;
+        let answer = match self.left {
+            Some(_) => json!({ "batch": batch, "left": left, "right": right, "weight": weight, "owner": owner }),
+            None => json!({ "batch": batch, "left": left, "right": right, "lefts": lefts }),
+        };
+        Ok(write_json(out, &answer)?)
     }
 
     fn explain(&self, out: &mut impl Write, explanation: Explanation) -> Result<()> {
