@@ -163,6 +163,8 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [result-table-replaced](bug-result-table-replaced.md) | To-postgres left its table without most pairs after that was truncated, or restored from a dump |
 | [result-topic-made-again-while-busy](bug-result-topic-made-again-while-busy.md) | To-kafka left a topic without its older pairs if that was made again while results were written |
 | [rewritten-column](bug-rewritten-column.md) | From-postgres kept the old edges and weights after `ALTER COLUMN … USING` |
+| [right-vertex-taken-from-the-left-end](bug-right-vertex-taken-from-the-left-end.md) | From-kafka deleted another vertex's edges for a `delete_right` that had both ends |
+| [slow-commit-takes-the-topic-back](bug-slow-commit-takes-the-topic-back.md) | A to-kafka whose commit timed out took the topic back from its successor. **Fixed in part** |
 | [standby-stops-vacuum](bug-standby-stops-vacuum.md) | A to-postgres that stood by stopped VACUUM in the whole database, and ended when Postgres restarted |
 | [table-replaced-unnoticed](bug-table-replaced-unnoticed.md) | A table that was swapped, made again or taken out of its publication went unnoticed |
 | [tests-share-a-port](bug-tests-share-a-port.md) | A connector's test failed now and then with "Address already in use" |
@@ -170,6 +172,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [topic-made-again](bug-topic-made-again.md) | After its topic was made again, from-kafka stopped, was started again, and skipped records |
 | [traded-names](bug-traded-names.md) | From-postgres kept wrong edges and weights after two columns, or two tables, had traded names for a while |
 | [two-phase-slot](bug-two-phase-slot.md) | From-postgres stood still at a prepared transaction, if its slot had been made for two phases |
+| [two-writers-of-a-replaced-table](bug-two-writers-of-a-replaced-table.md) | After a table was dropped, two to-postgres connectors wrote it, and a wrong pair stayed |
 | [unchanged-value-taken-for-null](bug-unchanged-value-taken-for-null.md) | From-postgres deleted an edge when another column of a wide row was updated |
 | [unique-index-remade](bug-unique-index-remade.md) | From-postgres lost an edge that had two rows while its unique index was away |
 | [unpublished-edges-pass-for-empty](bug-unpublished-edges-pass-for-empty.md) | From-postgres took a graph for empty whose edges were not published yet |
@@ -189,7 +192,9 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [columns-in-capitals](bug-columns-in-capitals.md) | Columns that were named in capitals were saved in the wrong places |
 | [copied-folder](bug-copied-folder.md) | `load --dir A` saved its rows in a copy of that folder |
 | [ctrl-c-saves-half-a-line](bug-ctrl-c-saves-half-a-line.md) | Ctrl-C on a pipe into `load` could save half a line as an edge. **Fixed in part** |
+| [damaged-gzip-saves-wrong-rows](bug-damaged-gzip-saves-wrong-rows.md) | `load` saved rows from a damaged gzip that the file never had |
 | [down-after-a-move](bug-down-after-a-move.md) | `down` ended with 0, and the nodes went on running |
+| [forked-child-stops-local](bug-forked-child-stops-local.md) | A forked process stopped its parent's `local()` cluster, and removed its data |
 | [full-backup-without-its-layouts](bug-full-backup-without-its-layouts.md) | A nearly full backup does not fit an equal cluster if its graphs cannot be put where they were. **Open** |
 | [full-cluster-does-not-fit-its-equal](bug-full-cluster-does-not-fit-its-equal.md) | The backup of a nearly full cluster with several graphs did not fit an equal one. **Fixed in part** |
 | [given-up-restore-keeps-the-room](bug-given-up-restore-keeps-the-room.md) | After a restore that was given up, an empty cluster said that it was full |
@@ -199,9 +204,11 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [load-swapped-columns](bug-load-swapped-columns.md) | `load` saved carriers as loads from a file headed `right,left` |
 | [local-stops-another-cluster](bug-local-stops-another-cluster.md) | `roundhouse.local(folder=)` stopped a running cluster that was not its own |
 | [long-placing-is-refused](bug-long-placing-is-refused.md) | From about 600 cells up, a restore never put a full cluster's graphs where they were |
+| [lookup-json-lacks-empty-fields](bug-lookup-json-lacks-empty-fields.md) | `matching --left --json` and `--right --json` left out the fields that were empty |
 | [manual-restore-is-refused](bug-manual-restore-is-refused.md) | Under manual batches, a full cluster's backup did not fit its equal |
 | [smallest-nodes-keep-no-room](bug-smallest-nodes-keep-no-room.md) | On nodes of 24 MiB, a full cluster's backup often did not fit its equal |
 | [source-named-dot](bug-source-named-dot.md) | A backup with a source named `.` or `..` did not restore |
+| [proxys-refusal-taken-for-the-clusters](bug-proxys-refusal-taken-for-the-clusters.md) | A proxy's own 404 made the clients call a saved write refused, and a graph dropped that was not |
 | [python-drops-weights](bug-python-drops-weights.md) | Python saved weights of 1 in a graph that had just been made again with weights |
 | [python-fork](bug-python-fork.md) | A forked Python process was told that its write was saved, and it was not |
 | [python-generators](bug-python-generators.md) | Python's `insert` returned a receipt and saved nothing |

@@ -19,6 +19,7 @@ import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+import urllib3
 from conftest import PATIENCE_S, ROOT, Cluster, Start, eventually
 
 from roundhouse import Client
@@ -77,6 +78,15 @@ def test_half_a_line_is_not_saved_if_the_signal_comes_just_after_the_end_of_the_
 def test_nor_is_it_if_only_the_other_program_dies(cluster: Cluster) -> None:
     cluster.attempt("load", "-", stdin=b"1,1234\n2,1234\n"[:-3])
     assert cluster.saved_updates() == 1
+
+
+@pytest.mark.parametrize("is_piped", [False, True])
+def test_no_row_of_a_damaged_gzip_is_saved(cluster: Cluster, tmp_path: Path, is_piped: bool) -> None:
+    whole = gzip.compress(b"1,1234\n2,1234\n", compresslevel=0)
+    (tmp_path / "damaged").write_bytes(damaged := whole.replace(b"1,1234", b"1,1235"))
+    done = cluster.run("load", "-" if is_piped else tmp_path / "damaged", stdin=damaged, fails=True)
+    assert cluster.saved_updates() == 0 and b"damaged or cut off" in done.stderr
+    assert cluster.json("load", "-", stdin=whole)["saved_rows"] == 2
 
 
 def test_bad_rows_that_are_left_out_still_count_as_rows(cluster: Cluster) -> None:
@@ -229,3 +239,15 @@ def test_of_two_ups_that_found_one_cluster_with_other_caps_one_fails(tmp_path: P
             assert granted == [json.loads((cluster.folder / "config.json").read_text())["memory_bytes"]]
         finally:
             cluster.run("down")
+
+
+def test_json_has_all_the_fields_of_the_apis_answer(cluster: Cluster, client: Client) -> None:
+    client.matching(after=client.insert("compat", [(1, 1)]))
+    client.betweenness(after=client.insert("routes", [(1, 2), (2, 3)]))
+    routes: dict[tuple[str, ...], str] = {("matching",): "compat/matching", ("top",): "routes/betweenness"}
+    for side in ("left", "right"):
+        routes |= {("matching", f"--{side}={vertex}"): f"compat/matching/{side}/{vertex}" for vertex in (1, 2)}
+    for words, route in routes.items():
+        printed = cluster.json(*words)
+        url = f"http://{cluster.nodes[0]['http']}/v1/graphs/{route}?batch={printed['batch']}"
+        assert printed == urllib3.request("GET", url, timeout=PATIENCE_S).json()
