@@ -6,8 +6,8 @@
 
 **Cause.** The checkpoint takes the place of all the graph's requests, but the ledger still remembered them as applied.
 
-**Fix.** If such a request's batch has no result in the log, its repeat is applied.
+**Fix.** If such a request's batch has no result in the log, its repeat is applied. So it is whatever its batch, if the checkpoint is from after an earlier recovery, as a second tester showed.
 
 **Cost.** Nothing tells whether the checkpoint has that request, so it may be applied twice. So may one that only the lost log knew of, and any that is sent again under a new name, as the manual asks.
 
-**Test.** `a_repeat_is_applied_if_an_adopted_checkpoint_may_lack_the_request_and_only_then` in `ledger/tests/ledger/adoption.rs`.
+**Test.** `a_repeat_is_applied_if_an_adopted_checkpoint_may_lack_the_request_and_only_then` and the one after it in `ledger/tests/ledger/adoption.rs`.

@@ -102,9 +102,10 @@ impl Ledger {
         }
     }
 
-    /// Whether the request that has `receipt` was perhaps never committed, and so is not in the checkpoint that has taken its place.
+    /// Whether the request that has `receipt` may be missing from the checkpoint that has taken its place.
     fn may_be_dropped(&self, measure: MeasureId, receipt: Receipt) -> bool {
-        self.is_lost(receipt.batch) && self.tracks.get(&measure).is_some_and(|it| receipt.batch <= it.dropped_through)
+        let track = self.tracks.get(&measure).filter(|track| receipt.batch <= track.dropped_through);
+        track.is_some_and(|track| track.is_past_dropped || self.is_lost(receipt.batch))
     }
 
     /// What a client is told of `obstacle`. One that should pass may not while a graph has halted, so that is named.

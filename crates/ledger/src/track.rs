@@ -53,6 +53,8 @@ pub(crate) struct Track {
     published_fingerprint: u32,
     /// The open batch when a forced recovery last put a checkpoint in the place of all its requests.
     pub dropped_through: Batch,
+    /// Whether that was of a later generation, which may have begun from a shorter log and so lack even what was published here.
+    pub is_past_dropped: bool,
     /// These two are for operators to see.
     pub saved_updates: u64,
     freshness_ms: u64,
@@ -126,6 +128,7 @@ impl Track {
             fingerprint: 0,
             published_fingerprint: 0,
             dropped_through: Batch(0),
+            is_past_dropped: false,
             saved_updates: 0,
             freshness_ms: 0,
             timings: VecDeque::new(),

@@ -343,3 +343,14 @@ fn a_repeat_is_applied_if_an_adopted_checkpoint_may_lack_the_request_and_only_th
     assert_ne!(anew, dropped, "it is acknowledged, and in no result");
     assert_eq!(bench.save(request("dropped", MATCHING)), Ok(anew));
 }
+
+#[test]
+fn one_of_a_later_generation_may_lack_even_a_request_that_was_published() {
+    let mut bench = checkpointed(false);
+    let request = || from("p", 1, 0, delete(MATCHING));
+    let first = bench.save(request()).unwrap();
+    bench.run(false, [MIB, 0]);
+    bench.commit(Command::Adopt(MATCHING, LOST_BATCH.in_generation(1), None));
+    bench.commit(Command::Begin(2));
+    assert_ne!(bench.save(request()).unwrap(), first, "it is acknowledged, and in no result");
+}
