@@ -83,11 +83,15 @@ async fn live(
     node: &Arc<Node>,
     rest: Duration,
     saved: EntryId,
-    unread_since: &mut Option<Instant>,
+    unread_since: &mut Option<(Instant, u64)>,
 ) -> Result<Infallible, Ending> {
     let copy = forced::open(node).await?;
-    *unread_since = (copy.unread() != Unread::Nothing).then(|| unread_since.unwrap_or_else(Instant::now));
-    if unread_since.is_some_and(|since| since.elapsed() < UNREAD_PATIENCE) {
+    // The wait begins again whenever less can be read. One old bad sector says nothing of a fault that has just begun.
+    *unread_since = copy.damage().filter(|damage| damage.unread != Unread::Nothing).map(|damage| {
+        let is_no_worse = |&(_, read_count): &(Instant, u64)| damage.read_count >= read_count;
+        unread_since.filter(is_no_worse).unwrap_or_else(|| (Instant::now(), damage.read_count))
+    });
+    if unread_since.is_some_and(|(since, _)| since.elapsed() < UNREAD_PATIENCE) {
         return Err(copy.spoil(unreadable()).into());
     }
     copy.recall(saved);

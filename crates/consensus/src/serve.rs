@@ -13,7 +13,6 @@ use crate::messages::{
 use crate::node::Node;
 use crate::pieces::{Added, Assembly};
 use crate::recovery;
-use crate::store::Unread;
 use crate::timing::PROPOSAL_TIMEOUT;
 use crate::types::{EntryId, ORIGIN, Types};
 
@@ -102,10 +101,11 @@ async fn fetch(node: Arc<Node>, Fetch { id, offset }: Fetch) -> Option<Fetched> 
     if id.index <= copy.cut_index() {
         return copy.read_piece(&copy.open_cut().await.ok()?, offset).await.ok().map(Fetched::Cut);
     }
+    let was_unread = || copy.damage().is_some_and(|it| it.unread_entries.iter().any(|ids| ids.contains(&id.index)));
     match copy.find(id).await {
         Ok(record) => Some(record.map_or(Fetched::Nothing, Fetched::Entry)),
-        // Reads have failed for so long that it counts as damage.
-        Err(_) if copy.unread() != Unread::Nothing && copy.check().is_ok() => Some(Fetched::Nothing),
+        // Its reads have failed for so long that it counts as damage.
+        Err(_) if was_unread() && copy.check().is_ok() => Some(Fetched::Nothing),
         Err(error) => {
             copy.spoil(error);
             None

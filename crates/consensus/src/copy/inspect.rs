@@ -7,6 +7,7 @@
 //! A read that fails shows neither. What it hides counts as damage, but is marked, so that the node looks again.
 
 use std::io;
+use std::ops::Range;
 
 use roundhouse_host::{Disk, is_damage};
 
@@ -27,12 +28,16 @@ pub(crate) struct Damage {
     pub holes: Vec<EntryId>,
     /// What could not be read, and may be sound. If that is the end, the log may have gone any way beyond `reached`.
     pub unread: Unread,
+    /// The entries whose reads have failed. If they lie in very many stretches, the last has some others too.
+    pub unread_entries: Vec<Range<u64>>,
+    /// How many could be read.
+    pub read_count: u64,
 }
 
 impl Damage {
     /// The loss of everything up to `reached`, and nothing more is known.
     pub fn through(reached: EntryId) -> Self {
-        Self { reached, holes: Vec::new(), unread: Unread::Nothing }
+        Self { reached, holes: Vec::new(), unread: Unread::Nothing, unread_entries: Vec::new(), read_count: 0 }
     }
 }
 
@@ -54,13 +59,19 @@ pub(super) fn inspect(
     let extent = store.extent();
     let (mut outline, mut reached, mut holes) = (Outline::after(cut), cut.id, Vec::new());
     let mut first = (cut.id.index + 1).max(extent.held.start);
-    let mut unread = extent.unread;
+    let (mut unread, mut unread_entries, mut read_count) = (extent.unread, Vec::<Range<u64>>::new(), 0);
     let mut read = |index| {
         let place = if index < extent.synced_end { Unread::Part } else { Unread::End };
         let record = read_record(disk, store, index);
         if record.as_ref().is_err_and(|error| !is_damage(error)) {
             unread = unread.max(place);
+            let is_full = unread_entries.len() == HOLES_MAX;
+            match unread_entries.last_mut() {
+                Some(last) if last.end == index || is_full => last.end = index + 1,
+                _ => unread_entries.push(index..index + 1),
+            }
         }
+        read_count += u64::from(record.is_ok());
         history.join(History::of(record.as_ref().ok().and_then(|record| record.owner), cluster));
         record.ok()
     };
@@ -86,5 +97,5 @@ pub(super) fn inspect(
     }
     let is_damaged = outline.last().index + 1 < extent.synced_end || unread == Unread::End;
     let reached = EntryId::new(reached.leader_id, extent.synced_end.saturating_sub(1)).max(outline.last());
-    (outline, is_damaged.then_some(Damage { reached, holes, unread }))
+    (outline, is_damaged.then_some(Damage { reached, holes, unread, unread_entries, read_count }))
 }

@@ -1,5 +1,6 @@
 //! Recoveries whose only good log is on a node that the other logs have never heard of, or that has no vote in its own.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -312,19 +313,32 @@ fn however_long_that_takes() {
     [5_000, 10_000].into_iter().for_each(mend_with_steps_of);
 }
 
-#[test]
-fn also_if_the_reads_of_the_node_that_can_mend_it_fail_for_a_moment() {
-    for failing_ms in [20, 50, 100, 200, 500, 2_000] {
+/// Node 1 can never read what lies at `bad_at`. As node 0 starts, it can read nothing for a moment.
+fn mend_while_reads_fail(bad_at: u64) {
+    for failing_ms in [20, 50, 100, 200, 500, 2_000, 8_000] {
         let mut sim = recovery_with_a_hole();
+        let is_bad = move |name: &str, at: Range<u64>| name.starts_with("log-entries-") && at.contains(&bad_at);
         sim.machines.world.kill(NodeId(0));
-        sim.run_for(Duration::from_secs(1));
+        sim.machines.world.disk(NodeId(1)).fail_reads(is_bad);
+        sim.run_for(MINUTE);
         sim.machines.world.disk(NodeId(1)).fail_reads(|name, _| name.starts_with("log-entries-"));
         sim.machines.start_all();
         sim.run_for(Duration::from_millis(failing_ms));
-        sim.machines.mend();
+        sim.machines.world.disk(NodeId(1)).fail_reads(is_bad);
+        sim.run_for(MINUTE);
         sim.change_producer();
         assert_eq!(publish(&mut sim, edges(100..105)).edges, 25, "after {failing_ms} ms");
     }
+}
+
+#[test]
+fn also_if_the_reads_of_the_node_that_can_mend_it_fail_for_a_moment() {
+    mend_while_reads_fail(u64::MAX);
+}
+
+#[test]
+fn and_if_that_has_long_had_a_bad_sector_in_another_entry() {
+    [1_050, 1_350, 1_950].into_iter().for_each(mend_while_reads_fail);
 }
 
 /// The state at a cut still needs the entries before it. Only a later entry says that a checkpoint has taken their place.
