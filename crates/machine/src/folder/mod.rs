@@ -26,7 +26,7 @@ use self::share::Share;
 use crate::Identity;
 
 /// The version of everything under a data folder.
-const FORMAT: u32 = 13;
+const FORMAT: u32 = 14;
 /// The most files that are kept open in case they have to be put back. Only a log with thousands of patches has more.
 const IN_USE_MAX: usize = 2_048;
 
