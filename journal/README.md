@@ -208,6 +208,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [manual-restore-is-refused](bug-manual-restore-is-refused.md) | Under manual batches, a full cluster's backup did not fit its equal |
 | [smallest-nodes-keep-no-room](bug-smallest-nodes-keep-no-room.md) | On nodes of 24 MiB, a full cluster's backup often did not fit its equal |
 | [source-named-dot](bug-source-named-dot.md) | A backup with a source named `.` or `..` did not restore |
+| [first-graphs-are-not-laid-out](bug-first-graphs-are-not-laid-out.md) | `restore` ignored the layouts in a backup of only `compat` and `routes` |
 | [proxys-refusal-taken-for-the-clusters](bug-proxys-refusal-taken-for-the-clusters.md) | A proxy's own 404 made the clients call a saved write refused, and a graph dropped that was not |
 | [python-drops-weights](bug-python-drops-weights.md) | Python saved weights of 1 in a graph that had just been made again with weights |
 | [python-fork](bug-python-fork.md) | A forked Python process was told that its write was saved, and it was not |

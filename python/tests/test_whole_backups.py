@@ -300,28 +300,32 @@ def test_a_second_restore_sends_no_edge_of_a_graph_that_is_whole(
     assert cluster.saved_updates() == 101
 
 
-def test_the_graphs_of_a_full_cluster_are_put_where_they_were(start: Start, tmp_path: Path) -> None:
+@pytest.mark.parametrize("graph", ["berlin", "compat"])
+def test_the_graphs_of_a_full_cluster_are_put_where_they_were(start: Start, tmp_path: Path, graph: str) -> None:
     cluster = start(1, "--manual-batches", "--memory", "32MiB")
     client, count = cluster.client(), 0
     client.drop_graph("routes")
-    client.create_graph("berlin")
+    client.create_graph(graph)
     while cluster.status()["fullness"] < 0.6:
         edges, count = range(count, count + 10_000), count + 10_000
-        client.insert("berlin", {"src": edges, "dst": edges})
-        client.matching(graph="berlin", min_batch=client.close_batch())
+        client.insert(graph, {"src": edges, "dst": edges})
+        client.matching(graph=graph, min_batch=client.close_batch())
     fullness = cluster.status()["fullness"]
     cluster.run("backup", tmp_path / "full")
-    client.drop_graph("berlin")
+    client.drop_graph(graph)
+    if graph == "compat":
+        # As in a new cluster, none of the backup's graphs is missing then.
+        client.create_graph(graph)
     eventually("its room to come back", lambda: cluster.status()["fullness"] < 0.3)
 
     # A restore that is broken off shows that the room was taken before any edge was sent.
-    part = tmp_path / "full/berlin-00000000.csv.gz"
+    part = tmp_path / f"full/{graph}-00000000.csv.gz"
     part.rename(tmp_path / "aside")
     cluster.run("restore", tmp_path / "full", fails=True)
-    assert client.matching(graph="berlin").edges == 0 and cluster.status()["fullness"] > 0.9 * fullness
+    assert client.matching(graph=graph).edges == 0 and cluster.status()["fullness"] > 0.9 * fullness
     (tmp_path / "aside").rename(part)
     cluster.run("restore", tmp_path / "full", "--again")
-    assert client.matching(graph="berlin").edges == count
+    assert client.matching(graph=graph).edges == count
 
 
 def test_a_cluster_that_was_filled_in_small_manual_batches_fits_its_equal(start: Start, tmp_path: Path) -> None:

@@ -61,20 +61,28 @@ impl Restore {
         Ok(manifest)
     }
 
-    /// In an equal cluster, creates the missing graphs where they were, with their room kept for them. Says whether it is one.
+    /// In an equal cluster, creates the graphs where they were, with their room kept for them. Says whether it is one.
     async fn lay_out(&self, archive: &Archive, manifest: &Manifest, client: &Client) -> Result<bool> {
         let Some(placings) = Layouts::placings_in(archive, client).await? else { return Ok(false) };
         let mut is_any_missing = false;
         for contents in &manifest.graphs {
             is_any_missing |= client.definition(contents.graph).await?.is_none();
         }
-        // A new cluster's first graphs may lie otherwise, and so may those of a run that found a node down.
-        // If no graph has to be created, the token need not allow a drop.
-        let firsts = Graph::FIRST.into_iter().filter(|_| !self.is_repeat);
-        for graph in firsts.chain(manifest.graphs.iter().map(|it| it.graph)).filter(|_| is_any_missing) {
-            drop_if_empty(client, graph).await?;
+        if self.is_repeat && !is_any_missing {
+            return Ok(true);
         }
-        for (contents, placing) in manifest.graphs.iter().zip(placings).filter(|_| is_any_missing) {
+        // A new cluster's first graphs may lie otherwise, and so may those of a run that found a node down.
+        let firsts = Graph::FIRST.into_iter().filter(|_| !self.is_repeat);
+        for graph in firsts.chain(manifest.graphs.iter().map(|it| it.graph)) {
+            let dropped = drop_if_empty(client, graph).await;
+            // If no graph has to be created, the token need not allow a drop.
+            let error = dropped.as_ref().err().and_then(|error| error.downcast_ref());
+            if !is_any_missing && matches!(error, Some(Error::Refused { status: 403, .. })) {
+                return Ok(true);
+            }
+            dropped?;
+        }
+        for (contents, placing) in manifest.graphs.iter().zip(placings) {
             let Definition { measure, weighted } = definition(contents)?;
             let body = json!({ "measure": measure, "weighted": weighted, "placing": placing });
             match client.create_graph_by(contents.graph, &body).await {

@@ -1,0 +1,13 @@
+# `restore` ignored the layouts in a backup of only `compat` and `routes`
+
+**How it showed.** On five real nodes of 24 MiB, a full cluster's backup never fitted its equal: 507 at 168,300 of 169,400 edges. The backup was unharmed.
+
+**Found by.** A tester who was trying to break [an earlier fix](bug-smallest-nodes-keep-no-room.md), which brought it out.
+
+**Cause.** The graphs were put where they had been only if one of them was missing, so that a write token would do. A new cluster has those two.
+
+**Fix.** They are dropped and laid out then too, if the token allows it.
+
+**Cost.** The two get new ids in such a restore.
+
+**Test.** `test_the_graphs_of_a_full_cluster_are_put_where_they_were[compat]` in `python/tests/test_whole_backups.py`.
