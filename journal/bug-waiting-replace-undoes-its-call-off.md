@@ -7,8 +7,8 @@ And of two interrupted replacements of one node, the one that had lost ended by 
 
 **Cause.** The ledger forgot a withdrawn node, so the next question listed it again. A replacement counted as made if the new node was on the board and the old was not.
 
-**Fix.** The ledger remembers which nodes have left the log or were withdrawn, and refuses them as log nodes. A replacement is made only if its new node votes.
+**Fix.** The ledger remembers which nodes have left the log or were withdrawn, and refuses them. At first that held only for log nodes, and another tester showed the same for the `add` of a worker. A replacement is made only if its new node votes.
 
 **Cost.** A few bytes in the ledger for each such node.
 
-**Test.** `a_change_that_was_called_off_is_refused_from_then_on` and the one after it in `sim/tests/late_machines.rs`.
+**Test.** `a_change_that_was_called_off_is_refused_from_then_on` and the two after it in `sim/tests/late_machines.rs`.

@@ -384,7 +384,10 @@ impl Seats {
             Membership::Join(new, _) => {
                 let rival = self.board.nodes.iter().find(|node| node.id == new.id);
                 match rival {
-                    _ if new.roles.log && self.retired.contains(&new.id) => Err(AdminError::CalledOff(new.id)),
+                    // One that is still being drained may stay as a worker.
+                    _ if self.retired.contains(&new.id) && (new.roles.log || rival.is_none()) => {
+                        Err(AdminError::CalledOff(new.id))
+                    }
                     Some(rival) if rival != new => Err(AdminError::Taken(new.id)),
                     None if new.roles == Roles::default() => Err(AdminError::Roles),
                     None if self.members.len() >= NODES_MAX => Err(AdminError::TooManyNodes),

@@ -93,6 +93,15 @@ fn a_change_that_was_called_off_is_refused_from_then_on() {
 }
 
 #[test]
+fn also_if_it_was_to_add_only_a_worker() {
+    let mut sim = start(3, 1);
+    sim.begin(Change::AddWorker);
+    let (call, new) = (sim.interrupt(), NodeId(3));
+    call_off(&mut sim, new);
+    assert_eq!(answer(&mut sim, call), Some(Err(AdminError::CalledOff(new))));
+}
+
+#[test]
 fn and_so_is_one_that_a_rival_has_made() {
     let mut sim = start(3, 1);
     let follower = NodeId((sim.await_health().leader.unwrap().0 + 1) % 3);

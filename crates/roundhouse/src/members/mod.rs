@@ -107,7 +107,7 @@ impl Drain {
     pub fn run(self) -> Result<()> {
         let (mut members, id) = (Membership::open(self.target)?, NodeId(self.id));
         let roles = members.roles(id)?;
-        if let Some((node, _)) = members.pending().into_iter().find(|(node, _)| node.id == id && roles.log) {
+        if let Some((node, _)) = members.pending().into_iter().find(|(node, _)| node.id == id) {
             members.withdraw(&node)?;
             say!("node {id} has left");
             return Ok(());
