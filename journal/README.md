@@ -209,6 +209,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [python-name-reaches-another-graph](bug-python-name-reaches-another-graph.md) | In Python, the name `acme-x/../compat` read and dropped `compat` |
 | [python-named-rows](bug-python-named-rows.md) | Python saved a price as a load, and a table's index as its loads |
 | [python-one-name-two-ids](bug-python-one-name-two-ids.md) | Two Python processes gave one name two ids, and booked one load twice |
+| [python-saves-a-count-as-an-end](bug-python-saves-a-count-as-an-end.md) | Python saved a frame that was grouped by `src` and `dest` as the edges (src, count) |
 | [python-saves-other-edges](bug-python-saves-other-edges.md) | Python saved other edges than it was given |
 | [python-versions-spell-names-apart](bug-python-versions-spell-names-apart.md) | Python 3.11 and 3.12 gave one name two ids, and a load was booked twice |
 | [racing-up-memory](bug-racing-up-memory.md) | Two `up --memory` at once both failed, and left the cluster stopped |

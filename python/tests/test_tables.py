@@ -245,3 +245,17 @@ def test_no_guess_makes_one_column_both_an_end_and_the_weight(client: Client) ->
         client.insert("routes", {"load": [1], "price": [900]}, weight="price")
     receipt = client.insert("routes", {"load": [1], "weight": [40]}, src="load", dst="weight")
     assert list(client.edges("routes", 1, after=receipt)) == [(1, 40, 1)]
+
+
+def test_no_level_of_an_index_is_passed_over_if_one_is_an_end(client: Client) -> None:
+    trips = pd.DataFrame({"src": [1] * 9, "dest": [2] * 9}).groupby(["src", "dest"]).size().to_frame("trips")
+    for edges in (trips, trips.rename_axis(["left", None])):
+        with pytest.raises(ValueError, match="choose src and dst"):
+            client.insert("routes", edges)
+    receipt = client.insert("routes", trips, src="src", dst="dest", weight="trips")
+    assert list(client.edges("routes", 1, after=receipt)) == [(1, 2, 9)]
+
+
+def test_a_third_field_that_is_chosen_as_an_end_is_no_weight(client: Client) -> None:
+    receipt = client.insert("routes", selected("SELECT 1 src, 5 dst, 40 carrier"), src="src", dst="carrier")
+    assert list(client.edges("routes", 1, after=receipt)) == [(1, 40, 1)]

@@ -61,7 +61,7 @@ def edge_updates(
         columns = _graph_columns(edges, definition(), names, op, weight)
         table = pa.table({role: _ids(columns, role) for role in columns})
         return table if op == "insert" else _with_op(op, table)
-    columns = _columns(edges, may_have_weights=lambda: definition().weighted)
+    columns = _columns(edges, may_have_weights=lambda: definition().weighted, ends=(src, dst))
     if (src is None) != (dst is None):
         raise ValueError("give both src and dst, or neither")
     if src is None:
@@ -177,12 +177,15 @@ def _is_a(value: object, module: str, kind: str) -> bool:
     return isinstance(value, getattr(sys.modules.get(module), kind, ()))
 
 
-def _columns(data: Any, may_have_weights: Callable[[], bool] = lambda: True) -> dict[str, Any]:
-    """Columns by name. They are converted only if they are chosen."""
+def _columns(
+    data: Any, may_have_weights: Callable[[], bool] = lambda: True, ends: Sequence[str | None] = ()
+) -> dict[str, Any]:
+    """Columns by name. They are converted only if they are chosen. One that is chosen among the `ends` is no weight."""
     if _is_a(data, "pandas", "DataFrame"):
         # An index that is named as an end must not be passed over for the two columns beside it.
-        ends = [name for name in data.index.names if str(name).lower() in _ENDS and name not in data.columns]
-        return _by_name([*((name, data.index.get_level_values(name)) for name in ends), *data.items()])
+        levels = [(at, name) for at, name in enumerate(data.index.names) if name not in data.columns]
+        levels = levels if any(str(name).lower() in _ENDS for _, name in levels) else []
+        return _by_name([*((name, data.index.get_level_values(at)) for at, name in levels), *data.items()])
     if hasattr(data, "__arrow_c_stream__"):
         table = pa.table(data)
         return _by_name(zip(table.column_names, table.columns, strict=True))
@@ -193,7 +196,7 @@ def _columns(data: Any, may_have_weights: Callable[[], bool] = lambda: True) -> 
     # Its values would be lost. NetworkX's view of edges is a set of them as well.
     if isinstance(data, Mapping) and not isinstance(data, Set):
         raise TypeError("a dict holds columns by their names: give other edges as tuples, (src, dst, weight)")
-    return _columns_of_rows(list(data), may_have_weights)
+    return _columns_of_rows(list(data), may_have_weights, ends)
 
 
 def _by_name(columns: Iterable[tuple[object, Any]]) -> dict[str, Any]:
@@ -203,7 +206,9 @@ def _by_name(columns: Iterable[tuple[object, Any]]) -> dict[str, Any]:
     return found
 
 
-def _columns_of_rows(rows: list[Any], may_have_weights: Callable[[], bool]) -> dict[str, Any]:
+def _columns_of_rows(
+    rows: list[Any], may_have_weights: Callable[[], bool], ends: Sequence[str | None]
+) -> dict[str, Any]:
     kinds = set(map(type, rows))
     # Text has a length and items too, so that "12" would pass for the edge (1, 2).
     if any(issubclass(kind, str | bytes) or not issubclass(kind, Sized) for kind in kinds):
@@ -214,9 +219,10 @@ def _columns_of_rows(rows: list[Any], may_have_weights: Callable[[], bool]) -> d
         if len(labels) > 1:
             raise ValueError(f"some rows have the fields {telling[0]}, and others do not")
         columns = _by_name((name, [row[at] for row in rows]) for at, name in enumerate(telling[0]))
-        *ends, last = telling[0]
+        *first, last = telling[0]
         # The third of a tuple is its weight, unless its name says that it is something else.
-        if sorted(ends) == ["dst", "src"] and last.lower() not in {"index", *_ENDS, *_NO_END} - {"weight"}:
+        is_other = last in ends or last.lower() in {"index", *_ENDS, *_NO_END} - {"weight"}
+        if sorted(first) == ["dst", "src"] and not is_other:
             columns["weight"] = columns[last]
         return columns
     widths = {len(row) for row in rows} or {2}
