@@ -3,9 +3,11 @@
 import threading
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, HTTPServer, ThreadingHTTPServer
 from typing import Any
+from unittest.mock import Mock
 
 import networkx as nx
 import pandas as pd
@@ -14,7 +16,7 @@ import pytest
 from urllib3 import PoolManager
 from urllib3.exceptions import ProtocolError, SSLError
 
-from roundhouse import Client, Forgotten, Refused, RoundhouseError, Unavailable
+from roundhouse import Client, Forgotten, Receipt, Refused, RoundhouseError, Unavailable
 
 
 def answer(status: int, body: bytes = b"{}", more: str = "") -> bytes:
@@ -195,6 +197,37 @@ def test_a_write_that_had_yet_to_learn_its_graphs_definition_is_resumed(client: 
         assert (receipt := client.resume())
         assert list(client.edges("routes", 1, after=receipt)) == [(1, 2, 30)]
         client.delete("routes", [(1, 2)])
+
+
+def test_a_thread_waits_while_another_resumes_a_call(client: Client, monkeypatch: pytest.MonkeyPatch) -> None:
+    with outage(client):
+        client.insert("routes", [(1, 2, 30)])
+    state, others = client._state, []
+
+    def resume_and_delete() -> Receipt:
+        client.resume()
+        return client.delete("routes", [(1, 2)])
+
+    def slow_state(graph: str) -> Any:
+        others.append(pool.submit(resume_and_delete))
+        wait(others, timeout=0.5)
+        return state(graph)
+
+    with ThreadPoolExecutor() as pool:
+        monkeypatch.setattr(client, "_state", slow_state)
+        client.resume()
+    monkeypatch.undo()
+    assert others[0].result() and not client.edges("routes", 1, after=client.insert("routes", [(8, 9)])).degree
+
+
+def test_a_call_outlasts_a_ctrl_c_while_it_is_resumed(client: Client, monkeypatch: pytest.MonkeyPatch) -> None:
+    with outage(client):
+        client.insert("routes", [(1, 2, 30)])
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr("roundhouse._client.edge_updates", Mock(side_effect=KeyboardInterrupt))
+        client.resume()
+    assert (receipt := client.resume())
+    assert list(client.edges("routes", 1, after=receipt)) == [(1, 2, 30)]
 
 
 def test_a_booking_is_released_only_if_its_block_fails() -> None:

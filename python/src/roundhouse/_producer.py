@@ -75,7 +75,8 @@ class Producer:
         self._gateways = gateways
         self._is_anonymous = name is None
         self._process = os.getpid()
-        self._lock = threading.Lock()
+        # `resume` holds it while it makes calls that take it too.
+        self.turn = threading.RLock()
         self._owed: list[_Owed] = []
         self.place = _fresh() if name is None else _Place(name, next_seq, time.time())
 
@@ -93,7 +94,7 @@ class Producer:
         If it is broken off, `resume` hands the receipt to `then`.
         """
         graph_path(graph)  # A bad name must not leave a write to be resumed.
-        with self._lock:
+        with self.turn:
             self._begin()
             if len(updates) == 0:
                 return Receipt(0, 0)
@@ -105,7 +106,7 @@ class Producer:
     def claim(self, claim: Claim) -> ClaimOutcome:
         """Has a claim judged until it is not contended. If its outcome was left unknown, this learns that first."""
         graph_path(claim.graph)
-        with self._lock:
+        with self.turn:
             for _ in range(_JUDGEMENTS_MAX):
                 if not (in_doubt := self.place.unanswered == claim and not self._owed):
                     self._begin()
@@ -117,12 +118,17 @@ class Producer:
 
     def settle(self, claim: Claim) -> None:
         """Makes sure that `claim` is not still on its way. A release that overtook it would release nothing."""
-        with self._lock:
+        with self.turn:
             # This release takes the place of one that was broken off.
             self._owed = [owed for owed in self._owed if owed.releases != claim]
             if self.place.unanswered == claim:
                 with suppress(Forgotten):
                     self._post_claim(in_doubt=True)
+
+    def owe(self, go_on: Callable[[], Receipt], releases: Claim | None = None) -> None:
+        """Has `resume` call `go_on`, after all that it has to do already."""
+        with self.turn:
+            self._owed.append(_Owed(go_on, releases))
 
     @contextmanager
     def owing(self, go_on: Callable[[], Receipt], releases: Claim | None = None) -> Iterator[None]:
@@ -132,40 +138,51 @@ class Producer:
         except BaseException as error:
             is_broken_off = isinstance(error, Unavailable) or not isinstance(error, Exception)
             if is_broken_off and not isinstance(error, Unreachable):
-                self._owed.append(_Owed(go_on, releases))
+                self.owe(go_on, releases)
                 error.add_note("Call resume() to finish the write.")
             raise
 
     def resume(self) -> Receipt | None:
-        """Finishes a write or a claim that was broken off, if there is one."""
-        with self._lock:
-            # A release settles its claim itself.
-            if self.place.unanswered not in (None, *(owed.releases for owed in self._owed)):
-                self._post_claim(in_doubt=True)
-            then = self.place.then
-            receipt = None if self.place.unsaved is None else self._finish(in_doubt=True)
-            waiting, self._owed = self._owed, []
+        """Finishes all that was broken off, in order, and returns the last receipt."""
+        with self.turn:
+            receipt = self._resume_first()
+            return self.resume() if self._owed else receipt
+
+    def _resume_first(self) -> Receipt | None:
+        # What comes later must not stand in its way. No other thread sees the list until it is put back.
+        place, waiting, self._owed = self.place, self._owed, []
         try:
-            if receipt is not None and then is not None:
-                receipt = then(receipt)
-            # There are several only if threads share the client.
-            while waiting:
-                receipt = waiting.pop(0).go_on()
+            if place.unanswered is not None:
+                if any(owed.releases == place.unanswered for owed in waiting):
+                    self.settle(place.unanswered)
+                else:
+                    self._post_claim(in_doubt=True)
+            if place.unsaved is not None:
+                receipt = self._finish(in_doubt=True)
+                return receipt if place.then is None else place.then(receipt)
+            if not waiting:
+                return None
+            first = waiting.pop(0)
+            try:
+                return first.go_on()
+            except KeyboardInterrupt:
+                if not self._is_unsettled():
+                    self._owed.append(first)
+                raise
         finally:
             self._owed += waiting
-        return receipt
 
     def ensure_settled(self) -> None:
         """Waits for its turn, and raises if a write is still to be resumed."""
-        with self._lock:
-            self._ensure_settled()
+        with self.turn:
+            if self._is_unsettled():
+                raise RoundhouseError("the outcome of the last write is unknown; call resume() first")
 
-    def _ensure_settled(self) -> None:
-        if self.place.unsaved is not None or self.place.unanswered is not None or self._owed:
-            raise RoundhouseError("the outcome of the last write is unknown; call resume() first")
+    def _is_unsettled(self) -> bool:
+        return self.place.unsaved is not None or self.place.unanswered is not None or bool(self._owed)
 
     def _begin(self) -> None:
-        self._ensure_settled()
+        self.ensure_settled()
         # A fork is a new run, perhaps in place of a killed one. The name and its numbers stay the parent's.
         if is_forked := self._process != os.getpid():
             self._process = os.getpid()
