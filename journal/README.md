@@ -184,6 +184,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [backup-is-silent-about-lost-positions](bug-backup-is-silent-about-lost-positions.md) | A backup of a named batch left out its sources' positions without a word |
 | [backup-lacks-a-new-graph](bug-backup-lacks-a-new-graph.md) | A backup of all graphs lacked one that existed at its batch |
 | [backup-lacks-acknowledged-updates](bug-backup-lacks-acknowledged-updates.md) | A backup that was taken straight after a load lacked most of it, and said that all was well |
+| [booking-forgets-its-release](bug-booking-forgets-its-release.md) | A `booking` whose block met an outage kept its pair, also after `resume()` |
 | [booking-not-released](bug-booking-not-released.md) | A `booking` block that failed could leave its pair held |
 | [closed-pipe](bug-closed-pipe.md) | `demo | head` left five nodes running, and a refused claim could exit with 0 |
 | [columns-in-capitals](bug-columns-in-capitals.md) | Columns that were named in capitals were saved in the wrong places |

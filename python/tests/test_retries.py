@@ -4,7 +4,7 @@ import threading
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from http.server import BaseHTTPRequestHandler, HTTPServer, ThreadingHTTPServer
 from typing import Any
 from unittest.mock import Mock
@@ -237,6 +237,21 @@ def test_a_booking_is_released_only_if_its_block_fails() -> None:
         with pytest.raises(KeyError), client.booking(13, 41, 7):
             raise KeyError
     assert routes(requests) == [("claims", "1"), ("claims", "2"), ("updates", "3")]
+
+
+@pytest.mark.parametrize("edge", [(5, 6), (5, 6, 30), (5, 5), (5, 5, 30)])
+def test_a_booking_whose_block_meets_an_outage_is_released_by_resume(client: Client, edge: Any) -> None:
+    client.insert("compat", [(12, 40)])
+    with pytest.raises(Unavailable), client.booking(12, 40, 7):
+        client._gateways.patience_s = 0
+        client.insert("routes", [edge])
+    client._gateways.patience_s = 60
+    # A release that is not taken must not take the place of the booking's.
+    with pytest.raises(RoundhouseError, match="resume"):
+        client.release(12, 40, 7)
+    with pytest.raises(Refused, match="self-loops") if edge[0] == edge[1] else nullcontext():
+        client.resume()
+    assert client.claim(12, 40, 8)
 
 
 def test_every_attempt_of_a_drop_names_the_graph_that_it_found() -> None:

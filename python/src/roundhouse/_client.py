@@ -221,9 +221,11 @@ class Client:
         update = release_update(claim.left, claim.right, claim.owner)
         while True:
             if saved is None:
-                with self._producer.owing(partial(self._release, claim), claim):
-                    self._producer.settle(claim)
-                saved = self._producer.send(claim.graph, update, takes_over=True, then=partial(self._release, claim))
+                go_on = partial(self._release, claim)
+                with self._producer.turn:
+                    with self._producer.owing(go_on, claim):
+                        self._producer.settle(claim)
+                    saved = self._producer.send(claim.graph, update, takes_over=True, then=go_on)
             with self._producer.owing(partial(self._release, claim, saved), claim):
                 if not self._outlasts(claim, saved):
                     return saved
@@ -231,16 +233,19 @@ class Client:
 
     @contextmanager
     def booking(self, left: Vertex, right: Vertex, owner: int, *, graph: Graph = "compat") -> Iterator[ClaimOutcome]:
-        """Claims a pair for a `with` block. If the block raises, a granted pair is released. If not, it stays held."""
+        """Claims a pair for a `with` block. If the block raises, a granted pair is released. If not, it stays held.
+
+        If an outage breaks off that release, or a write before it, this raises `Unavailable`: `resume` finishes both.
+        """
         outcome = self.claim(left, right, owner, graph=graph)
         try:
             yield outcome
         except BaseException:
             if outcome:
-                try:
+                claim = self._claim(graph, left, right, owner)
+                with self._producer.turn:
+                    self._producer.owe(partial(self._release, claim), claim)
                     self.resume()
-                finally:
-                    self.release(left, right, owner, graph=graph)
             raise
 
     def resume(self) -> Receipt | None:

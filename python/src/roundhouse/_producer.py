@@ -119,8 +119,10 @@ class Producer:
     def settle(self, claim: Claim) -> None:
         """Makes sure that `claim` is not still on its way. A release that overtook it would release nothing."""
         with self.turn:
-            # This release takes the place of one that was broken off.
-            self._owed = [owed for owed in self._owed if owed.releases != claim]
+            # This release takes the place of one that was broken off, unless it will be turned away.
+            is_next = self.place.unsaved is None and self.place.unanswered in (None, claim)
+            if is_next and all(owed.releases == claim for owed in self._owed):
+                self._owed = []
             if self.place.unanswered == claim:
                 with suppress(Forgotten):
                     self._post_claim(in_doubt=True)
@@ -145,7 +147,17 @@ class Producer:
     def resume(self) -> Receipt | None:
         """Finishes all that was broken off, in order, and returns the last receipt."""
         with self.turn:
-            receipt = self._resume_first()
+            try:
+                receipt = self._resume_first()
+            except Exception as error:
+                # A write that has failed for good must not leave a pair booked whose release waits behind it.
+                is_over = self.place.unsaved is None and self.place.unanswered is None
+                if is_over and self._owed and not isinstance(error, Unavailable):
+                    try:
+                        self.resume()
+                    except Exception as later:
+                        error.add_note(f"The call after it failed too, so call resume() again: {later!r}")
+                raise
             return self.resume() if self._owed else receipt
 
     def _resume_first(self) -> Receipt | None:
