@@ -10,6 +10,7 @@ from typing import Any
 from unittest.mock import Mock
 
 import networkx as nx
+import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pytest
@@ -196,6 +197,20 @@ def test_a_write_that_had_yet_to_learn_its_graphs_definition_is_resumed(client: 
             client.insert("routes", [(3, 4)])
         assert (receipt := client.resume())
         assert list(client.edges("routes", 1, after=receipt)) == [(1, 2, 30)]
+        client.delete("routes", [(1, 2)])
+
+
+def test_a_buffer_that_is_refilled_before_resume_changes_nothing(client: Client) -> None:
+    matrix, rows, column = np.array([[1, 2, 30]]), [[1, 2, 30]], np.array([1], "uint64")
+    table = pa.table({"src": column, "dst": [2], "weight": [30]})
+    cases: list[Any] = [(matrix, matrix[0]), (rows, rows[0]), ({"src": column, "dst": [2]}, column), (table, column)]
+    for edges, cells in [*cases, ({name: table[name] for name in table.column_names}, column)]:
+        cells[0] = 1
+        with outage(client):
+            client.insert("routes", edges)
+        cells[0] = 7
+        assert (receipt := client.resume())
+        assert client.edges("routes", 1, after=receipt).degree == 1
         client.delete("routes", [(1, 2)])
 
 

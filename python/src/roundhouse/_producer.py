@@ -1,5 +1,6 @@
 """Writing: each request is applied exactly once, however often it has to be sent."""
 
+import copy
 import json
 import os
 import secrets
@@ -247,6 +248,9 @@ class Producer:
                 self.place = replace(self.place, unsaved=None)
                 error.add_note(f"The first {saved_rows} rows are saved, and no others. The message counts from there.")
             else:
+                if not in_doubt:
+                    # The rows may share the memory of an array that the caller refills before it resumes.
+                    self.place = replace(self.place, unsaved=copy.deepcopy(self.place.unsaved))
                 error.add_note(f"At least the first {saved_rows} rows are saved. Call resume() to finish the write.")
             raise
 

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import copy
 import os
 import sys
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Set, Sized
@@ -97,8 +98,11 @@ def copied(edges: Any) -> Any:
     """A copy of edges that are `held`."""
     if isinstance(edges, dict):
         return {name: copied(column) for name, column in edges.items()}
-    if isinstance(edges, Iterator):
-        return list(edges)
+    if isinstance(edges, list | Iterator):
+        return [row.copy() if hasattr(row, "copy") else row for row in edges]
+    # Arrow shares the memory of a NumPy array that it was made from.
+    if isinstance(edges, pa.Table | pa.ChunkedArray | pa.Array):
+        return copy.deepcopy(edges)
     return edges.copy() if hasattr(edges, "copy") else edges
 
 

@@ -1,0 +1,12 @@
+# Python's `resume()` saved what the caller's buffer held by then
+
+**How it showed.** An insert raised `Unavailable`, the caller refilled its matrix, and `resume()` saved the new rows in place of the old.
+A tester found it, on real processes.
+
+**Cause.** Of rows that were kept to be resumed, only the outer list was copied. And Arrow shares the memory of a NumPy column of `uint64`.
+
+**Fix.** When a write is broken off, each row that can change is copied, and so is what Arrow holds.
+
+**Cost.** One copy of the table, only then.
+
+**Test.** `test_a_buffer_that_is_refilled_before_resume_changes_nothing` in `python/tests/test_retries.py`.
