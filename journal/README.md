@@ -157,6 +157,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [quiet-sink-misses-restore](bug-quiet-sink-misses-restore.md) | While the graph was quiet, to-postgres missed that Postgres had gone back |
 | [read-back-before-markers](bug-read-back-before-markers.md) | After a slow write, to-kafka left a withdrawn pair in the committed topic |
 | [replay-ends-restored-claims](bug-replay-ends-restored-claims.md) | After a restore, from-kafka ended the restored claims, and a load was booked twice |
+| [restore-adds-rows-to-the-result-table](bug-restore-adds-rows-to-the-result-table.md) | To-postgres kept the stale pairs that a restore had copied into the table that it had just made again |
 | [restore-with-slot-made-by-hand](bug-restore-with-slot-made-by-hand.md) | From-postgres kept rows that a restored server had lost, if the slot was then made by hand |
 | [restore-without-positions-starts-afresh](bug-restore-without-positions-starts-afresh.md) | After the restore of a named batch, from-kafka ran on with an edge that had been deleted |
 | [result-table-filled-during-a-restore](bug-result-table-filled-during-a-restore.md) | To-postgres kept stale and doubled pairs after a dump was restored, and then stood still |

@@ -10,8 +10,8 @@ copy.
 **Fix.** The connector writes only while the table, or each of its partitions, has a unique index on its ids. It looks at that and at the files within
 each write's transaction too, so no write goes to a table that has just taken the place of its own.
 
-**What is left.** Rows that others copy into a table that has its key, as `pg_restore --data-only` does, are still noticed only at the next
-connection, or when a write meets them.
+**What is left.** Rows that others copy into a table that has its key, as `pg_restore --data-only` does, needed
+[another fix](bug-restore-adds-rows-to-the-result-table.md).
 
 **Cost.** Two more queries for each write. A table without a key, be it made by hand or left by this bug, is refused at the start, with the remedy.
 

@@ -414,6 +414,21 @@ def test_it_leaves_a_table_alone_until_its_restore_has_ended(
     eventually("the newest result", lambda: held() == pairs)
 
 
+@pytest.mark.parametrize("is_busy", [False, True])
+def test_it_removes_rows_that_a_restore_has_copied_into_its_table(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect, is_busy: bool
+) -> None:
+    def held() -> list[object]:
+        return list(postgres.sql("SELECT left_id, right_id FROM pairs ORDER BY 1"))
+
+    client.matching(after=client.insert("compat", [(3, 10)]))
+    connector = connect(cluster, "to-postgres", "--postgres", postgres.url, "--table", "pairs")
+    eventually("the first result", lambda: "changes away" in connector.output and held())
+    postgres.sql("INSERT INTO pairs VALUES (1, 10, 1), (2, 20, 1)")
+    pairs = sorted(client.pairs(after=client.insert("compat", [(4, 40)] if is_busy else [])))
+    eventually("the newest result", lambda: held() == pairs)
+
+
 def waits_for_a_lock(postgres: Postgres) -> bool:
     return bool(postgres.sql("SELECT 1 FROM pg_locks WHERE NOT granted"))
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context as _, Result, ensure};
 use futures::TryStreamExt;
 use roundhouse_client::{Batch, Betweenness, Change, Matching, Pair};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tokio_postgres::types::Type;
 use tokio_postgres::{Client, GenericClient, Transaction};
 
@@ -36,6 +36,8 @@ const FILES: &str = "
 const ROWS_MAX: usize = 50_000;
 /// How often a connector that stands by asks for the lock.
 const STANDBY_TICK: Duration = Duration::from_millis(200);
+/// Counting reads the whole table, so the next count waits this many times as long as the last took.
+const COUNT_REST: u32 = 10;
 
 /// The flags of `roundhouse connect to-postgres`.
 #[derive(clap::Args)]
@@ -62,6 +64,9 @@ struct Target {
     graph: String,
     /// What [`Target::file`] was when its turn came.
     file: String,
+    /// How many rows it should have, once it has been read or written.
+    row_count: Option<usize>,
+    count_due: Instant,
 }
 
 impl ToPostgres {
@@ -101,7 +106,8 @@ impl ToPostgres {
             "SET tcp_keepalives_idle = 10; SET tcp_keepalives_interval = 5; SET tcp_keepalives_count = 4",
         )
         .await?;
-        let mut target = Target { table, key, graph: graph.name().into(), file: String::new() };
+        let graph = graph.name().into();
+        let mut target = Target { table, key, graph, file: String::new(), row_count: None, count_due: Instant::now() };
         target.file = target.file(&sql).await?;
         Ok(TableSink { sql, target })
     }
@@ -124,13 +130,20 @@ impl Target {
         Ok(found.get(0))
     }
 
-    async fn check(&self, sql: &impl GenericClient) -> Result<()> {
+    async fn check(&mut self, sql: &impl GenericClient) -> Result<()> {
         ensure!(self.file(sql).await? == self.file, "{} has been emptied, replaced or rewritten", self.table);
+        // A restore also copies its rows into a table that is there already, as one is that the connector has just made again.
+        let start = Instant::now();
+        if let Some(expected) = self.row_count.filter(|_| start >= self.count_due) {
+            let found: i64 = sql.query_one(&format!("SELECT count(*) FROM {}", self.table), &[]).await?.get(0);
+            ensure!(found as usize == expected, "somebody else has changed {}", self.table);
+            self.count_due = Instant::now() + start.elapsed() * COUNT_REST;
+        }
         Ok(())
     }
 
     /// Labels the table with its batch, and commits, unless the rows have gone to a table that has taken its place.
-    async fn commit(&self, writing: Transaction<'_>, batch: Batch) -> Result<()> {
+    async fn commit(&mut self, writing: Transaction<'_>, batch: Batch) -> Result<()> {
         // A result without changes has locked nothing yet, and the table could be replaced between the check and the label.
         writing.batch_execute(&format!("LOCK {} IN ROW EXCLUSIVE MODE", self.table)).await?;
         self.check(&writing).await?;
@@ -168,7 +181,9 @@ impl Sink for TableSink {
         let rows = self.sql.query_raw(&format!("SELECT left_id, right_id FROM {}", self.target.table), [0; 0]).await?;
         let pair =
             async |row: tokio_postgres::Row| Ok((row.try_get::<_, i64>(0)? as u64, row.try_get::<_, i64>(1)? as u64));
-        Ok(rows.and_then(pair).try_collect().await?)
+        let pairs: HashSet<Pair> = rows.and_then(pair).try_collect().await?;
+        self.target.row_count = Some(pairs.len());
+        Ok(pairs)
     }
 
     async fn write_changes(&mut self, matching: &Matching, changes: &[Change]) -> Result<()> {
@@ -187,6 +202,7 @@ impl Sink for TableSink {
                 ensure!(count == chunk.len() as u64, "somebody else has changed {table}");
             }
         }
+        self.target.row_count = self.target.row_count.map(|count| (count + added.len()).saturating_sub(removed.len()));
         self.target.commit(writing, matching.batch).await
     }
 
@@ -200,6 +216,7 @@ impl Sink for TableSink {
         let writing = self.sql.transaction().await?;
         writing.batch_execute(&format!("DELETE FROM {table}")).await?;
         writing.execute(&insert, &[&vertices, &scores]).await?;
+        self.target.row_count = Some(vertices.len());
         self.target.commit(writing, batch).await
     }
 }
