@@ -138,6 +138,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [exchanged-or-unlogged-rows](bug-exchanged-or-unlogged-rows.md) | From-postgres missed what a table did while it was unlogged, and the weights of a partition that was exchanged |
 | [expired-tombstone-before-marker](bug-expired-tombstone-before-marker.md) | From-kafka missed an expired delete if only a transaction's marker came after it |
 | [expired-tombstones](bug-expired-tombstones.md) | From-kafka missed the deletes that a compacted topic had forgotten |
+| [former-parent-stops-the-feed](bug-former-parent-stops-the-feed.md) | From-postgres stopped, and said to drop the graph, when a former parent of its table was written |
 | [full-cluster-blocks-deletes](bug-full-cluster-blocks-deletes.md) | Once the cluster was full, a connector was stuck even after its table was emptied |
 | [generated-weight-ignored](bug-generated-weight-ignored.md) | From-postgres gave every edge the weight 1 if the column `weight` was generated |
 | [ids-written-in-two-ways](bug-ids-written-in-two-ways.md) | With ids in char(n), deletes were dropped, and the texts 7 and 007 were one edge |

@@ -127,3 +127,18 @@ def test_so_do_those_of_a_parent_that_came_after_its_start(
     await_table(client, postgres)
     postgres.sql(f"{JOIN}; INSERT INTO edges VALUES (3, 3); {LEAVE}")
     assert "Drop the graph" in connector.failure()
+
+
+def test_a_former_parent_may_join_the_publication(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    postgres.sql(f"{EDGES}; {EDGES.replace('edges', 'parent')} PARTITION BY RANGE (src)")
+    postgres.sql("ALTER TABLE parent ATTACH PARTITION edges DEFAULT; INSERT INTO edges VALUES (1, 1)")
+    connector = connect(cluster, *feeding(postgres))
+    await_table(client, postgres)
+    postgres.sql("ALTER TABLE parent DETACH PARTITION edges; CREATE TABLE other PARTITION OF parent DEFAULT")
+    eventually("it to notice", lambda: "attached or detached" in connector.output)
+    postgres.sql("ALTER PUBLICATION roundhouse_compat ADD TABLE parent")
+    postgres.sql("INSERT INTO parent VALUES (5, 5); TRUNCATE parent; INSERT INTO edges VALUES (3, 3)")
+    await_table(client, postgres)
+    assert connector.is_running, connector.output

@@ -247,7 +247,7 @@ impl Reader {
         Ok((stream, self.check_slot(sql, position).await?))
     }
 
-    /// Reads until something fails, or a new session must audit or copy the table.
+    /// Reads until something fails, or a new session must audit or copy the table, or go by other ancestors.
     async fn read(&mut self, requests: mpsc::Sender<Request>, saved: watch::Receiver<Position>) -> Result<()> {
         let (sql, mut position) = (self.server.connect().await?, saved.borrow().clone());
         let check_table = self.table_check(&sql, &position);
@@ -270,6 +270,19 @@ impl Reader {
             audited.notified().await;
             tally.keep(&server, &sql, &table, &slot).await
         };
+        let mut progress = saved.clone();
+        let moving = async {
+            let ancestors = table.await_other_ancestors(&sql).await?;
+            // Until the stream is here, a change of a former parent may still be one of this table.
+            let end = wal_end(&sql).await?;
+            progress.wait_for(|saved| saved.lsn >= end).await?;
+            // The next session would take no census of a table that is no partition any more.
+            while tally.is_counting() {
+                sleep(IDLE_TICK / 10).await;
+            }
+            tracing::info!("{} or a parent of it has been attached or detached", table.name);
+            anyhow::Ok(ancestors)
+        };
         let reading = async {
             let stamped_lsn = self.audit(&sql, &mut position).await?;
             self.has_lost_part = false;
@@ -287,6 +300,7 @@ impl Reader {
             outcome = reading => outcome,
             outcome = measuring => outcome,
             outcome = tallying => outcome,
+            outcome = moving => outcome.map(|ancestors| self.table.ancestors = ancestors),
         }
     }
 

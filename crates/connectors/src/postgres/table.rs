@@ -42,7 +42,7 @@ pub const TREE: &str =
 /// The tables that the table `$1` is a partition of, at any depth.
 const ANCESTORS: &str = "
     WITH RECURSIVE lineage (oid) AS (SELECT $1::oid UNION SELECT inhparent FROM pg_inherits JOIN lineage ON inhrelid = oid)
-    SELECT ARRAY(SELECT oid FROM lineage JOIN pg_class USING (oid) WHERE relkind = 'p' AND oid <> $1)";
+    SELECT ARRAY(SELECT oid FROM lineage JOIN pg_class USING (oid) WHERE relkind = 'p' AND oid <> $1 ORDER BY oid)";
 
 /// The statements without which the log would not name the columns `$2` of a row that is deleted; null if none is needed.
 ///
@@ -193,6 +193,17 @@ impl Table {
     pub async fn has_parts(&self, sql: &Client, oids: &[u32]) -> Result<bool> {
         let query = format!("{TREE} SELECT array_agg(oid) @> $2 FROM tree");
         Ok(oids.is_empty() || sql.query_one(&query, &[&self.oid, &oids]).await?.get(0))
+    }
+
+    /// Waits until it, or an ancestor, has been attached or detached, and returns its ancestors then.
+    pub async fn await_other_ancestors(&self, sql: &Client) -> Result<Vec<u32>> {
+        loop {
+            let ancestors = sql.query_one(ANCESTORS, &[&self.oid]).await?.get(0);
+            if ancestors != self.ancestors {
+                return Ok(ancestors);
+            }
+            sleep(IDLE_TICK).await;
+        }
     }
 
     /// Waits until the transactions that are writing to it now have ended. Those of other tables may take hours.

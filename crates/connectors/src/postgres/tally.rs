@@ -72,6 +72,11 @@ impl Tally {
         self.0.lock().expect("nobody panics with it")
     }
 
+    /// Whether a census has begun, and has not been compared yet.
+    pub fn is_counting(&self) -> bool {
+        self.lock().commits.is_some()
+    }
+
     /// Adds a transaction's terms to `sum`.
     pub fn commit(&self, sum: &mut Option<u32>, xid: u32, terms: u32) {
         *sum = sum.map(|sum| sum.wrapping_add(terms));
@@ -102,7 +107,7 @@ impl Tally {
         loop {
             let Some(row) = control.query_opt(&query, &[&table.oid]).await? else { return pending().await };
             let layout: Option<String> = row.get(0);
-            if layout != counted && self.lock().commits.is_none() {
+            if layout != counted && !self.is_counting() {
                 self.lock().commits = Some(Vec::new());
                 // A commit is streamed a moment before others see it. The census must see those that were not noted.
                 await_transactions(control).await?;
