@@ -138,6 +138,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [exchanged-or-unlogged-rows](bug-exchanged-or-unlogged-rows.md) | From-postgres missed what a table did while it was unlogged, and the weights of a partition that was exchanged |
 | [expired-tombstone-before-marker](bug-expired-tombstone-before-marker.md) | From-kafka missed an expired delete if only a transaction's marker came after it |
 | [expired-tombstones](bug-expired-tombstones.md) | From-kafka missed the deletes that a compacted topic had forgotten |
+| [former-parent-stops-the-feed](bug-former-parent-stops-the-feed.md) | From-postgres stopped, and said to drop the graph, when a former parent of its table was written |
 | [full-cluster-blocks-deletes](bug-full-cluster-blocks-deletes.md) | Once the cluster was full, a connector was stuck even after its table was emptied |
 | [generated-weight-ignored](bug-generated-weight-ignored.md) | From-postgres gave every edge the weight 1 if the column `weight` was generated |
 | [ids-written-in-two-ways](bug-ids-written-in-two-ways.md) | With ids in char(n), deletes were dropped, and the texts 7 and 007 were one edge |
@@ -157,6 +158,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [quiet-sink-misses-restore](bug-quiet-sink-misses-restore.md) | While the graph was quiet, to-postgres missed that Postgres had gone back |
 | [read-back-before-markers](bug-read-back-before-markers.md) | After a slow write, to-kafka left a withdrawn pair in the committed topic |
 | [replay-ends-restored-claims](bug-replay-ends-restored-claims.md) | After a restore, from-kafka ended the restored claims, and a load was booked twice |
+| [restore-adds-rows-to-the-result-table](bug-restore-adds-rows-to-the-result-table.md) | To-postgres kept the stale pairs that a restore had copied into the table that it had just made again |
 | [restore-with-slot-made-by-hand](bug-restore-with-slot-made-by-hand.md) | From-postgres kept rows that a restored server had lost, if the slot was then made by hand |
 | [restore-without-positions-starts-afresh](bug-restore-without-positions-starts-afresh.md) | After the restore of a named batch, from-kafka ran on with an edge that had been deleted |
 | [result-table-filled-during-a-restore](bug-result-table-filled-during-a-restore.md) | To-postgres kept stale and doubled pairs after a dump was restored, and then stood still |
@@ -187,6 +189,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [backup-is-silent-about-lost-positions](bug-backup-is-silent-about-lost-positions.md) | A backup of a named batch left out its sources' positions without a word |
 | [backup-lacks-a-new-graph](bug-backup-lacks-a-new-graph.md) | A backup of all graphs lacked one that existed at its batch |
 | [backup-lacks-acknowledged-updates](bug-backup-lacks-acknowledged-updates.md) | A backup that was taken straight after a load lacked most of it, and said that all was well |
+| [booking-forgets-its-release](bug-booking-forgets-its-release.md) | A `booking` whose block met an outage kept its pair, also after `resume()` |
 | [booking-not-released](bug-booking-not-released.md) | A `booking` block that failed could leave its pair held |
 | [closed-pipe](bug-closed-pipe.md) | `demo | head` left five nodes running, and a refused claim could exit with 0 |
 | [columns-in-capitals](bug-columns-in-capitals.md) | Columns that were named in capitals were saved in the wrong places |
@@ -217,6 +220,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [python-name-reaches-another-graph](bug-python-name-reaches-another-graph.md) | In Python, the name `acme-x/../compat` read and dropped `compat` |
 | [python-named-rows](bug-python-named-rows.md) | Python saved a price as a load, and a table's index as its loads |
 | [python-one-name-two-ids](bug-python-one-name-two-ids.md) | Two Python processes gave one name two ids, and booked one load twice |
+| [python-saves-a-count-as-an-end](bug-python-saves-a-count-as-an-end.md) | Python saved a frame that was grouped by `src` and `dest` as the edges (src, count) |
 | [python-saves-other-edges](bug-python-saves-other-edges.md) | Python saved other edges than it was given |
 | [python-versions-spell-names-apart](bug-python-versions-spell-names-apart.md) | Python 3.11 and 3.12 gave one name two ids, and a load was booked twice |
 | [racing-up-memory](bug-racing-up-memory.md) | Two `up --memory` at once both failed, and left the cluster stopped |
@@ -227,6 +231,8 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [restore-ignores-zones](bug-restore-ignores-zones.md) | A restore could put both twins of a cell into one zone |
 | [restore-of-many-graphs](bug-restore-of-many-graphs.md) | A backup of 256 graphs did not restore, and `--again` failed on a graph that was whole |
 | [resume-forgets-a-call](bug-resume-forgets-a-call.md) | Python's `resume()` returned as if done, with an insert not sent or a pair not released |
+| [resume-overtaken-by-a-thread](bug-resume-overtaken-by-a-thread.md) | Python's `resume()` returned while another thread was still resuming the write, and a deleted edge stayed |
+| [resume-saves-a-refilled-buffer](bug-resume-saves-a-refilled-buffer.md) | Python's `resume()` saved what the caller's buffer held by then |
 | [slow-backup-never-ends](bug-slow-backup-never-ends.md) | A cluster that was written to gave no backup if the copy took over half a minute |
 | [small-hubs-do-not-restore](bug-small-hubs-do-not-restore.md) | A full cluster's backup did not fit its equal if small hubs met under the new hash |
 | [stable-names-refused](bug-stable-names-refused.md) | Python refused some names that every process spells alike, and gave others a new id |

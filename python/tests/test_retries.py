@@ -3,18 +3,21 @@
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import contextmanager, nullcontext, suppress
 from http.server import BaseHTTPRequestHandler, HTTPServer, ThreadingHTTPServer
 from typing import Any
+from unittest.mock import Mock
 
 import networkx as nx
+import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pytest
 from urllib3 import PoolManager
 from urllib3.exceptions import ProtocolError, SSLError
 
-from roundhouse import Client, Forgotten, Refused, RoundhouseError, Unavailable
+from roundhouse import Client, Forgotten, Receipt, Refused, RoundhouseError, Unavailable
 
 
 def answer(status: int, body: bytes = b'{"error": {"code": "c", "message": "m"}}', more: str = "") -> bytes:
@@ -197,6 +200,51 @@ def test_a_write_that_had_yet_to_learn_its_graphs_definition_is_resumed(client: 
         client.delete("routes", [(1, 2)])
 
 
+def test_a_buffer_that_is_refilled_before_resume_changes_nothing(client: Client) -> None:
+    matrix, rows, column = np.array([[1, 2, 30]]), [[1, 2, 30]], np.array([1], "uint64")
+    table = pa.table({"src": column, "dst": [2], "weight": [30]})
+    cases: list[Any] = [(matrix, matrix[0]), (rows, rows[0]), ({"src": column, "dst": [2]}, column), (table, column)]
+    for edges, cells in [*cases, ({name: table[name] for name in table.column_names}, column)]:
+        cells[0] = 1
+        with outage(client):
+            client.insert("routes", edges)
+        cells[0] = 7
+        assert (receipt := client.resume())
+        assert client.edges("routes", 1, after=receipt).degree == 1
+        client.delete("routes", [(1, 2)])
+
+
+def test_a_thread_waits_while_another_resumes_a_call(client: Client, monkeypatch: pytest.MonkeyPatch) -> None:
+    with outage(client):
+        client.insert("routes", [(1, 2, 30)])
+    state, others = client._state, []
+
+    def resume_and_delete() -> Receipt:
+        client.resume()
+        return client.delete("routes", [(1, 2)])
+
+    def slow_state(graph: str) -> Any:
+        others.append(pool.submit(resume_and_delete))
+        wait(others, timeout=0.5)
+        return state(graph)
+
+    with ThreadPoolExecutor() as pool:
+        monkeypatch.setattr(client, "_state", slow_state)
+        client.resume()
+    monkeypatch.undo()
+    assert others[0].result() and not client.edges("routes", 1, after=client.insert("routes", [(8, 9)])).degree
+
+
+def test_a_call_outlasts_a_ctrl_c_while_it_is_resumed(client: Client, monkeypatch: pytest.MonkeyPatch) -> None:
+    with outage(client):
+        client.insert("routes", [(1, 2, 30)])
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr("roundhouse._client.edge_updates", Mock(side_effect=KeyboardInterrupt))
+        client.resume()
+    assert (receipt := client.resume())
+    assert list(client.edges("routes", 1, after=receipt)) == [(1, 2, 30)]
+
+
 def test_a_booking_is_released_only_if_its_block_fails() -> None:
     with scripted(GRANTED, GRANTED, RECEIPT) as (client, requests):
         with client.booking(12, 40, 7) as outcome:
@@ -204,6 +252,21 @@ def test_a_booking_is_released_only_if_its_block_fails() -> None:
         with pytest.raises(KeyError), client.booking(13, 41, 7):
             raise KeyError
     assert routes(requests) == [("claims", "1"), ("claims", "2"), ("updates", "3")]
+
+
+@pytest.mark.parametrize("edge", [(5, 6), (5, 6, 30), (5, 5), (5, 5, 30)])
+def test_a_booking_whose_block_meets_an_outage_is_released_by_resume(client: Client, edge: Any) -> None:
+    client.insert("compat", [(12, 40)])
+    with pytest.raises(Unavailable), client.booking(12, 40, 7):
+        client._gateways.patience_s = 0
+        client.insert("routes", [edge])
+    client._gateways.patience_s = 60
+    # A release that is not taken must not take the place of the booking's.
+    with pytest.raises(RoundhouseError, match="resume"):
+        client.release(12, 40, 7)
+    with pytest.raises(Refused, match="self-loops") if edge[0] == edge[1] else nullcontext():
+        client.resume()
+    assert client.claim(12, 40, 8)
 
 
 def test_every_attempt_of_a_drop_names_the_graph_that_it_found() -> None:
