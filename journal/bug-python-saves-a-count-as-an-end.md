@@ -8,6 +8,9 @@ left "just two columns" to guess from. And it took a third field for the weight 
 
 **Fix.** If one level is named as an end, all count as columns, so the caller has to choose. A field that is chosen as an end is no weight.
 
-**Cost.** None.
+A tester then found that this fix saved another level as an end if one was named by a number, as in `set_index(["src", 0])`: pandas looks
+for a name before a place. The levels are now read from an index without names.
 
-**Test.** `test_no_level_of_an_index_is_passed_over_if_one_is_an_end` and the one after it, in `python/tests/test_tables.py`.
+**Cost.** A level without a name counts too. So a frame such as `set_index("left", append=True)` makes now raises until `src` and `dst` are chosen.
+
+**Test.** `test_no_level_of_an_index_is_passed_over_if_one_is_an_end` and the two after it, in `python/tests/test_tables.py`.

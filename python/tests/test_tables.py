@@ -259,3 +259,12 @@ def test_no_level_of_an_index_is_passed_over_if_one_is_an_end(client: Client) ->
 def test_a_third_field_that_is_chosen_as_an_end_is_no_weight(client: Client) -> None:
     receipt = client.insert("routes", selected("SELECT 1 src, 5 dst, 40 carrier"), src="src", dst="carrier")
     assert list(client.edges("routes", 1, after=receipt)) == [(1, 40, 1)]
+
+
+def test_a_level_that_is_named_by_a_number_is_not_taken_for_the_one_in_that_place(client: Client) -> None:
+    frame = pd.DataFrame({0: [30], 1: [40], "src": [1], "dst": [2]})
+    cases: list[Any] = [["src", 0], [1, "src"], ["src", "dst", 1]]
+    for levels in cases:
+        receipt = client.insert("routes", frame.set_index(levels))
+        assert list(client.edges("routes", 1, after=receipt)) == [(1, 2, 1)]
+        client.delete("routes", [(1, 2)])

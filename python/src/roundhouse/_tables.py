@@ -189,7 +189,9 @@ def _columns(
         # An index that is named as an end must not be passed over for the two columns beside it.
         levels = [(at, name) for at, name in enumerate(data.index.names) if name not in data.columns]
         levels = levels if any(str(name).lower() in _ENDS for _, name in levels) else []
-        return _by_name([*((name, data.index.get_level_values(at)) for at, name in levels), *data.items()])
+        # pandas takes a number for a level's name first, and only then for its place.
+        index = data.index.set_names([None] * data.index.nlevels)
+        return _by_name([*((name, index.get_level_values(at)) for at, name in levels), *data.items()])
     if hasattr(data, "__arrow_c_stream__"):
         table = pa.table(data)
         return _by_name(zip(table.column_names, table.columns, strict=True))
