@@ -7,6 +7,9 @@ A tester found it, on real processes.
 
 **Fix.** When a write is broken off, each row that can change is copied, and so is what Arrow holds.
 
+A tester found that this fix at first copied a table's whole buffer for each of its chunks, so that 30 MiB became over 5 GiB. It now copies
+only a chunk's own rows.
+
 **Cost.** One copy of the table, only then.
 
-**Test.** `test_a_buffer_that_is_refilled_before_resume_changes_nothing` in `python/tests/test_retries.py`.
+**Test.** `test_a_buffer_that_is_refilled_before_resume_changes_nothing` and the tests after it, in `python/tests/test_retries.py`.

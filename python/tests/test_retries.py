@@ -2,6 +2,7 @@
 
 import threading
 import time
+import tracemalloc
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager, nullcontext, suppress
@@ -212,6 +213,20 @@ def test_a_buffer_that_is_refilled_before_resume_changes_nothing(client: Client)
         assert (receipt := client.resume())
         assert client.edges("routes", 1, after=receipt).degree == 1
         client.delete("routes", [(1, 2)])
+
+
+@pytest.mark.parametrize("graph", ["compat", "routes"])
+def test_an_outage_copies_only_the_rows_of_each_chunk(client: Client, graph: str) -> None:
+    ids = np.arange(10_000, dtype="uint64")
+    table = pa.table({"src": ids, "dst": ids + 1} | ({"weight": ids + 1} if graph == "routes" else {}))
+    tracemalloc.start()
+    try:
+        before = pa.total_allocated_bytes()
+        with outage(client):
+            client.insert(graph, table.to_reader(max_chunksize=50))
+        assert tracemalloc.get_traced_memory()[0] + pa.total_allocated_bytes() - before < 20 * table.nbytes
+    finally:
+        tracemalloc.stop()
 
 
 def test_a_thread_waits_while_another_resumes_a_call(client: Client, monkeypatch: pytest.MonkeyPatch) -> None:

@@ -1,6 +1,5 @@
 """Writing: each request is applied exactly once, however often it has to be sent."""
 
-import copy
 import json
 import os
 import secrets
@@ -16,6 +15,7 @@ import pyarrow as pa
 from ._errors import Forgotten, Refused, RoundhouseError, Unavailable, Unreachable
 from ._gateways import ARROW, Gateways, graph_path
 from ._results import ClaimOutcome, Receipt
+from ._tables import copied
 
 REQUEST_ROWS_MAX = 20_000
 """With the longest op and every column, this many rows fit the 1 MiB that a request may have."""
@@ -250,7 +250,7 @@ class Producer:
             else:
                 if not in_doubt:
                     # The rows may share the memory of an array that the caller refills before it resumes.
-                    self.place = replace(self.place, unsaved=copy.deepcopy(self.place.unsaved))
+                    self.place = replace(self.place, unsaved=copied(self.place.unsaved))
                 error.add_note(f"At least the first {saved_rows} rows are saved. Call resume() to finish the write.")
             raise
 

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import copy
 import os
 import sys
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Set, Sized
@@ -101,8 +100,15 @@ def copied(edges: Any) -> Any:
     if isinstance(edges, list | Iterator):
         return [row.copy() if hasattr(row, "copy") else row for row in edges]
     # Arrow shares the memory of a NumPy array that it was made from.
-    if isinstance(edges, pa.Table | pa.ChunkedArray | pa.Array):
-        return copy.deepcopy(edges)
+    if isinstance(edges, pa.Table):
+        return pa.table([copied(column) for column in edges.columns], names=edges.column_names)
+    if isinstance(edges, pa.ChunkedArray):
+        return pa.chunked_array([copied(chunk) for chunk in edges.chunks]) if edges.num_chunks else edges
+    if isinstance(edges, pa.Array):
+        if pa.types.is_dictionary(edges.type) and pa.types.is_integer(edges.type.value_type):
+            return edges.dictionary_decode()
+        # A deep copy would take the whole buffer that a chunk is a slice of.
+        return pa.concat_arrays([edges])
     return edges.copy() if hasattr(edges, "copy") else edges
 
 
