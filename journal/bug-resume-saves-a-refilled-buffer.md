@@ -8,7 +8,8 @@ A tester found it, on real processes.
 **Fix.** When a write is broken off, each row that can change is copied, and so is what Arrow holds.
 
 A tester found that this fix at first copied a table's whole buffer for each of its chunks, so that 30 MiB became over 5 GiB. It now copies
-only a chunk's own rows.
+only a chunk's own rows. The tester also found what it had left shared, and is now copied: a Polars series, an `array.array`, a view of a
+dict, and a pandas index.
 
 **Cost.** One copy of the table, only then.
 

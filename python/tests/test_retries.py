@@ -3,6 +3,7 @@
 import threading
 import time
 import tracemalloc
+from array import array
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager, nullcontext, suppress
@@ -13,6 +14,7 @@ from unittest.mock import Mock
 import networkx as nx
 import numpy as np
 import pandas as pd
+import polars as pl
 import pyarrow as pa
 import pytest
 from urllib3 import PoolManager
@@ -213,6 +215,21 @@ def test_a_buffer_that_is_refilled_before_resume_changes_nothing(client: Client)
         assert (receipt := client.resume())
         assert client.edges("routes", 1, after=receipt).degree == 1
         client.delete("routes", [(1, 2)])
+
+
+@pytest.mark.parametrize("kind", ["polars", "array", "row", "view", "index", "level", "dictionary"])
+def test_nor_does_one_behind_another_kind_of_column(client: Client, kind: str) -> None:
+    cells, values, rest = array("q", [1, 2, 30]), {0: 1}, {"dst": [2], "weight": [30]}
+    shared = np.frombuffer(cells, "int64")[:1]
+    index = pd.Index(shared, name="src", copy=False)
+    columns: dict[str, Any] = {"polars": pl.Series(shared), "array": cells[:1], "view": values.values(), "index": index}
+    columns["dictionary"] = pa.DictionaryArray.from_arrays([0], shared)
+    others: dict[str, Any] = {"row": [cells], "level": pd.DataFrame(rest, index=index)}
+    with outage(client):
+        client.insert("routes", others[kind] if kind in others else {"src": columns[kind], **rest})
+    cells[0] = values[0] = columns["array"][0] = 7
+    assert (receipt := client.resume())
+    assert list(client.edges("routes", 1, after=receipt)) == [(1, 2, 30)]
 
 
 @pytest.mark.parametrize("graph", ["compat", "routes"])

@@ -4,7 +4,8 @@ from __future__ import annotations
 
 import os
 import sys
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Set, Sized
+from array import array
+from collections.abc import Callable, Iterable, Iterator, Mapping, MappingView, Sequence, Set, Sized
 from contextlib import suppress
 from typing import TYPE_CHECKING, Any, Protocol, TypeAlias, cast
 
@@ -97,8 +98,15 @@ def copied(edges: Any) -> Any:
     """A copy of edges that are `held`."""
     if isinstance(edges, dict):
         return {name: copied(column) for name, column in edges.items()}
-    if isinstance(edges, list | Iterator):
-        return [row.copy() if hasattr(row, "copy") else row for row in edges]
+    if isinstance(edges, list | Iterator | MappingView | array):
+        return [row.copy() if hasattr(row, "copy") else row[:] if isinstance(row, array) else row for row in edges]
+    # A plain copy of these three would share memory still.
+    if _is_a(edges, "pandas", "DataFrame"):
+        return edges.copy().set_axis(copied(edges.index))
+    if _is_a(edges, "pandas", "Index"):
+        return edges.copy(deep=True)
+    if _is_a(edges, "polars", "Series"):
+        return edges.gather(range(len(edges)))
     # Arrow shares the memory of a NumPy array that it was made from.
     if isinstance(edges, pa.Table):
         return pa.table([copied(column) for column in edges.columns], names=edges.column_names)
