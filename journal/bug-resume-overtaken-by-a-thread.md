@@ -7,6 +7,10 @@ node was still paused. Its delete was saved, and its insert came after that. A t
 
 **Fix.** `resume()` keeps its turn until it ends, and the list changes only under the lock. A call that Ctrl-C breaks off again stays on the list.
 
+A tester found that the lock, which a thread may now take twice, let a signal's handler resume and write in the middle of a write. That one
+then put its older `seq` back, and later writes got 409. Such a call now raises.
+
 **Cost.** Other threads' writes wait while a resumed release waits for its batch, as they do for a claim.
 
-**Test.** `test_a_thread_waits_while_another_resumes_a_call` and the one after it, in `python/tests/test_retries.py`.
+**Test.** `test_a_thread_waits_while_another_resumes_a_call` and the one after it, and
+`test_a_signals_handler_cannot_resume_the_write_that_it_interrupts`, in `python/tests/test_retries.py`.

@@ -277,6 +277,23 @@ def test_a_call_outlasts_a_ctrl_c_while_it_is_resumed(client: Client, monkeypatc
     assert list(client.edges("routes", 1, after=receipt)) == [(1, 2, 30)]
 
 
+def test_a_signals_handler_cannot_resume_the_write_that_it_interrupts(
+    client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    call = client._gateways.call
+
+    def interrupted(*arguments: Any, **options: Any) -> Any:
+        monkeypatch.undo()
+        with pytest.raises(RoundhouseError, match="under way"):
+            client.resume()
+        return call(*arguments, **options)
+
+    client.insert("compat", [(1, 1)])
+    monkeypatch.setattr(client._gateways, "call", interrupted)
+    client.insert("compat", [(2, 2)])
+    assert client.matching(after=client.insert("compat", [(3, 3)])).size == 3
+
+
 def test_a_booking_is_released_only_if_its_block_fails() -> None:
     with scripted(GRANTED, GRANTED, RECEIPT) as (client, requests):
         with client.booking(12, 40, 7) as outcome:

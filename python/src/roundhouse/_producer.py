@@ -6,7 +6,7 @@ import secrets
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, suppress
 from dataclasses import dataclass, replace
 from urllib.parse import quote
 
@@ -78,6 +78,7 @@ class Producer:
         self._process = os.getpid()
         # `resume` holds it while it makes calls that take it too.
         self.turn = threading.RLock()
+        self._sending = threading.Lock()
         self._owed: list[_Owed] = []
         self.place = _fresh() if name is None else _Place(name, next_seq, time.time())
 
@@ -95,7 +96,7 @@ class Producer:
         If it is broken off, `resume` hands the receipt to `then`.
         """
         graph_path(graph)  # A bad name must not leave a write to be resumed.
-        with self.turn:
+        with self.turn, self._alone():
             self._begin()
             if len(updates) == 0:
                 return Receipt(0, 0)
@@ -107,7 +108,7 @@ class Producer:
     def claim(self, claim: Claim) -> ClaimOutcome:
         """Has a claim judged until it is not contended. If its outcome was left unknown, this learns that first."""
         graph_path(claim.graph)
-        with self.turn:
+        with self.turn, self._alone():
             for _ in range(_JUDGEMENTS_MAX):
                 if not (in_doubt := self.place.unanswered == claim and not self._owed):
                     self._begin()
@@ -119,7 +120,7 @@ class Producer:
 
     def settle(self, claim: Claim) -> None:
         """Makes sure that `claim` is not still on its way. A release that overtook it would release nothing."""
-        with self.turn:
+        with self.turn, self._alone():
             # This release takes the place of one that was broken off, unless it will be turned away.
             is_next = self.place.unsaved is None and self.place.unanswered in (None, claim)
             if is_next and all(owed.releases == claim for owed in self._owed):
@@ -148,6 +149,7 @@ class Producer:
     def resume(self) -> Receipt | None:
         """Finishes all that was broken off, in order, and returns the last receipt."""
         with self.turn:
+            self._alone()
             try:
                 receipt = self._resume_first()
             except Exception as error:
@@ -169,9 +171,11 @@ class Producer:
                 if any(owed.releases == place.unanswered for owed in waiting):
                     self.settle(place.unanswered)
                 else:
-                    self._post_claim(in_doubt=True)
+                    with self._alone():
+                        self._post_claim(in_doubt=True)
             if place.unsaved is not None:
-                receipt = self._finish(in_doubt=True)
+                with self._alone():
+                    receipt = self._finish(in_doubt=True)
                 return receipt if place.then is None else place.then(receipt)
             if not waiting:
                 return None
@@ -190,6 +194,12 @@ class Producer:
         with self.turn:
             if self._is_unsettled():
                 raise RoundhouseError("the outcome of the last write is unknown; call resume() first")
+
+    def _alone(self) -> AbstractContextManager[bool]:
+        """The lock to hold while sending. It raises in a signal's handler, which has the turn of the call under it."""
+        if self._sending.locked():
+            raise RoundhouseError("a write of this thread is under way; a signal's handler needs a client of its own")
+        return self._sending
 
     def _is_unsettled(self) -> bool:
         return self.place.unsaved is not None or self.place.unanswered is not None or bool(self._owed)
