@@ -240,7 +240,8 @@ impl Decoder {
             fields.dst = Some(id(&mapping.dst, required(&mapping.dst)?)?);
         }
         // In a record with both ends, the right vertex is dst, and the op would hit another that has the left one's id.
-        let is_on_right = op == Op::DeleteRight || (op == Op::Capacity && field("capacity").is_some());
+        let has_capacity_apart = mapping.dst != "capacity" && field("capacity").is_some();
+        let is_on_right = op == Op::DeleteRight || (op == Op::Capacity && has_capacity_apart);
         if is_on_right && field(&mapping.dst).is_some() {
             let Mapping { src, dst, .. } = mapping;
             return Err(format!("this op takes its right vertex from {src}, so it must have no {dst}"));

@@ -89,6 +89,7 @@ fn an_op_on_a_right_vertex_is_refused_if_the_record_has_both_ends() {
         (json, r#"{"op": "capacity", "load": 12, "carrier": 40, "capacity": 3}"#, refusal("load", "carrier")),
         (json, r#"{"op": "delete_right", "load": 40, "carrier": null}"#, "delete_right,40".into()),
         (json, r#"{"op": "delete_left", "load": 12, "carrier": 40}"#, "delete_left,12".into()),
+        ("--format csv --columns op,src,capacity --dst capacity", "capacity,40,3", "capacity,40,3".into()),
         (csv, "delete_right,12,40", refusal("src", "dst")),
         (csv, "capacity,12,40,3", refusal("src", "dst")),
         (csv, "capacity,40,3\ncapacity,41,,3\ndelete_right,40,,", "capacity,40,3 capacity,41,3 delete_right,40".into()),
