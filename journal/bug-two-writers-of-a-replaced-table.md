@@ -10,6 +10,8 @@ narrower ones were left, and were found by reading. A table that was replaced ju
 locked: the connector now asks for the lock again once it has noted the table's files. And a result without changes held no lock on the
 table, so its label could land on a successor: each write now locks the table before it compares.
 
+A tester found that `LOCK` fails on a foreign table, which so got no more results. The lock is now that of a `SELECT` of no rows.
+
 **Cost.** One more statement for each write.
 
-**Test.** `test_no_change_goes_to_a_table_that_has_replaced_its_own` and the two after it, in `python/tests/packaged/test_postgres.py`.
+**Test.** `test_no_change_goes_to_a_table_that_has_replaced_its_own` and the three after it, in `python/tests/packaged/test_postgres.py`.

@@ -486,3 +486,18 @@ def test_nor_can_the_table_be_replaced_while_a_result_without_changes_labels_it(
         eventually("its label", lambda: waits_for_a_lock(postgres))
         with pytest.raises(Exception, match="lock timeout"):
             postgres.sql("SET lock_timeout = 100; DROP TABLE pairs")
+
+
+def test_it_keeps_a_foreign_table(cluster: Cluster, client: Client, postgres: Postgres, connect: Connect) -> None:
+    columns = "left_id bigint, right_id bigint, batch bigint"
+    postgres.sql(f"CREATE TABLE kept ({columns}, PRIMARY KEY (left_id))")
+    with psycopg.connect(host=str(postgres.folder), port=postgres.port, user="postgres", dbname="freight") as admin:
+        admin.execute(
+            "CREATE EXTENSION postgres_fdw; CREATE SERVER far FOREIGN DATA WRAPPER postgres_fdw "
+            f"OPTIONS (host 'localhost', port '{postgres.port}', dbname 'freight'); "
+            f"CREATE USER MAPPING FOR feed SERVER far OPTIONS (user 'feed', password '{PASSWORD}'); "
+            f"CREATE FOREIGN TABLE pairs ({columns}) SERVER far OPTIONS (table_name 'kept'); GRANT ALL ON pairs TO feed"
+        )
+    connect(cluster, "to-postgres", "--postgres", postgres.url, "--table", "pairs")
+    client.insert("compat", [(1, 2)])
+    eventually("its pair", lambda: postgres.sql("SELECT left_id, right_id FROM kept") == [(1, 2)])

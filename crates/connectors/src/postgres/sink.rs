@@ -145,7 +145,8 @@ impl Target {
     /// Labels the table with its batch, and commits, unless the rows have gone to a table that has taken its place.
     async fn commit(&mut self, writing: Transaction<'_>, batch: Batch) -> Result<()> {
         // A result without changes has locked nothing yet, and the table could be replaced between the check and the label.
-        writing.batch_execute(&format!("LOCK {} IN ROW EXCLUSIVE MODE", self.table)).await?;
+        // A read's lock prevents that too, and unlike LOCK it works on a foreign table.
+        writing.batch_execute(&format!("SELECT FROM {} LIMIT 0", self.table)).await?;
         self.check(&writing).await?;
         let label = "INSERT INTO roundhouse_results (table_name, graph, batch, written_at) VALUES ($1, $2, $3, now()) \
             ON CONFLICT (table_name) DO UPDATE SET graph = $2, batch = $3, written_at = now()";
