@@ -10,6 +10,9 @@ processes.
 401: it ends a write only if no attempt is in doubt. In Rust a 401 or 403 no longer ends a drop that is in doubt either, nor does it in
 Python.
 
+A tester found that this left out proxies whose errors have a gateway's form, such as `{"error": {"code": "404", "message": "…"}}`. A refusal
+now counts as a gateway's only if its code is one that a gateway gives. A proxy that uses those very codes still passes for one.
+
 **Cost.** A client that is given the address of some other web server now reports its 404 only when its patience ends, after a minute.
 
 **Test.** `test_a_proxys_own_refusal_ends_no_doubt` and the two after it in `python/tests/test_retries.py`.

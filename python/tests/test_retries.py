@@ -23,7 +23,7 @@ from urllib3.exceptions import ProtocolError, SSLError
 from roundhouse import Client, Forgotten, Receipt, Refused, RoundhouseError, Unavailable
 
 
-def answer(status: int, body: bytes = b'{"error": {"code": "c", "message": "m"}}', more: str = "") -> bytes:
+def answer(status: int, body: bytes = b'{"error": {"code": "conflict", "message": "m"}}', more: str = "") -> bytes:
     head = f"HTTP/1.1 {status} -\r\n{more}Connection: close\r\nRetry-After: 0\r\nRoundhouse-Batch: 7\r\n"
     return f"{head}Content-Length: {len(body)}\r\n\r\n".encode() + body
 
@@ -439,7 +439,9 @@ def test_a_release_goes_through_after_a_write_in_doubt_has_been_refused() -> Non
 
 
 @pytest.mark.parametrize("status", [400, 404, 409, 410, 413])
-@pytest.mark.parametrize("body", [b"no route", b'{"error": {"code": 404, "message": "no route"}}'])
+@pytest.mark.parametrize(
+    "body", [b"no route", *(b'{"error": {"code": %s, "message": "m"}}' % code for code in (b"404", b'"404"'))]
+)
 def test_a_proxys_own_refusal_ends_no_doubt(status: int, body: bytes) -> None:
     with scripted(answer(502, b""), answer(status, body), RECEIPT) as (client, requests):
         assert client.insert("compat", [(1, 2)]).batch == 7

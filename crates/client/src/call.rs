@@ -36,6 +36,24 @@ const TURN: Duration = Duration::from_secs(10);
 /// A cluster remembers a producer for at least this long.
 const REMEMBERED: Duration = Duration::from_secs(3600);
 const TICKET: &str = "roundhouse-ticket";
+/// The codes that a gateway refuses with. Some proxies' errors have the same form, and other codes.
+const CODES: &[&str] = &[
+    "bad_request",
+    "unauthorized",
+    "forbidden",
+    "not_found",
+    "no_source",
+    "method_not_allowed",
+    "conflict",
+    "gone",
+    "void_ticket",
+    "too_large",
+    "unsupported_type",
+    "behind",
+    "unavailable",
+    "full",
+    "too_many_sources",
+];
 /// The code of a refusal that is not in a gateway's form, and so is that of a proxy in between.
 const FOREIGN: &str = "unknown";
 
@@ -331,7 +349,8 @@ fn refusal(status: StatusCode, body: &[u8]) -> Error {
         code: String,
         message: String,
     }
-    let plain = |_| Details { code: FOREIGN.into(), message: String::from_utf8_lossy(body).into_owned() };
-    let Details { code, message } = serde_json::from_slice(body).map_or_else(plain, |body: Envelope| body.error);
+    let plain = || Details { code: FOREIGN.into(), message: String::from_utf8_lossy(body).into_owned() };
+    let details = serde_json::from_slice(body).ok().map(|body: Envelope| body.error);
+    let Details { code, message } = details.filter(|it| CODES.contains(&it.code.as_str())).unwrap_or_else(plain);
     Error::Refused { status: status.as_u16(), code, message }
 }

@@ -21,6 +21,8 @@ enum Reply {
     Status(u16),
     /// The status, from a proxy and in its words.
     Foreign(u16),
+    /// The same in the form of a gateway's error, with a code that no gateway has.
+    Lookalike(u16),
     /// The status, but only once another request has come.
     Overtaken(u16),
     /// A receipt, after as long as a slow uplink would take over the body.
@@ -64,9 +66,12 @@ impl Script {
                 response.body(r#"{"batch": 41, "position": 7}"#.into())
             }
             Reply::Status(status) | Reply::Overtaken(status) => {
-                response.status(status).body(r#"{"error": {"code": "c", "message": "m"}}"#.into())
+                response.status(status).body(r#"{"error": {"code": "conflict", "message": "m"}}"#.into())
             }
             Reply::Foreign(status) => response.status(status).body("no route".into()),
+            Reply::Lookalike(status) => {
+                response.status(status).body(r#"{"error": {"code": "404", "message": "no route"}}"#.into())
+            }
             Reply::Chunks(chunks) => {
                 let send = |&chunk| async move {
                     tokio::task::yield_now().await;
@@ -238,7 +243,8 @@ async fn no_read_goes_back_before_the_outcome_of_a_claim() {
 #[tokio::test]
 async fn a_proxys_own_refusal_ends_a_write_only_if_no_attempt_is_in_doubt() {
     for status in [400, 404, 409, 410, 413] {
-        let (_, client) = Script::serve(&[Reply::Foreign(502), Reply::Foreign(status), SAVED], unhurried()).await;
+        let replies = [Reply::Foreign(502), Reply::Foreign(status), Reply::Lookalike(status), SAVED];
+        let (_, client) = Script::serve(&replies, unhurried()).await;
         assert_eq!(client.producer().send(Graph::Compat, ONE_EDGE).await.unwrap(), RECEIPT);
     }
     let (_, client) = Script::serve(&[Reply::Foreign(413)], unhurried()).await;

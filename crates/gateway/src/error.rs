@@ -37,6 +37,7 @@ pub(crate) struct ErrorBody {
 }
 
 impl Error {
+    /// Both clients list every `code`, and take any other for a proxy's.
     pub fn new(status: StatusCode, code: &'static str, message: impl AsRef<str>) -> Self {
         Self { status, code, message: message.as_ref().chars().take(MESSAGE_CHARS_MAX).collect(), ticket: None }
     }

@@ -28,6 +28,24 @@ _PATIENCE_S = 60.0
 _FIRST_CONTACT_PATIENCE_S = 2.0
 """If no gateway has taken a connection by then, the cluster is probably not running."""
 _TICKET = "Roundhouse-Ticket"
+_CODES = {
+    "bad_request",
+    "unauthorized",
+    "forbidden",
+    "not_found",
+    "no_source",
+    "method_not_allowed",
+    "conflict",
+    "gone",
+    "void_ticket",
+    "too_large",
+    "unsupported_type",
+    "behind",
+    "unavailable",
+    "full",
+    "too_many_sources",
+}
+"""The codes that a gateway refuses with. Some proxies' errors have the same form, and other codes."""
 _FOREIGN = "unknown"
 """The code of a refusal that is not in a gateway's form, and so is that of a proxy in between."""
 _REMEMBERED_S = 3600
@@ -204,6 +222,6 @@ def _refusal(status: int, body: bytes) -> Refused:
     """The error in an answer's body."""
     with suppress(ValueError, LookupError, TypeError):
         error = json.loads(body)["error"]
-        if isinstance(error["code"], str):
+        if error["code"] in _CODES:
             return Refused(status, error["code"], error["message"])
     return Refused(status, _FOREIGN, body.decode(errors="replace"))
