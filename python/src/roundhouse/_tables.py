@@ -5,7 +5,7 @@ from __future__ import annotations
 import os
 import sys
 from array import array
-from collections.abc import Callable, Iterable, Iterator, Mapping, MappingView, Sequence, Set, Sized
+from collections.abc import Callable, Iterable, Iterator, KeysView, Mapping, Sequence, Set, Sized, ValuesView
 from contextlib import suppress
 from typing import TYPE_CHECKING, Any, Protocol, TypeAlias, cast
 
@@ -98,7 +98,7 @@ def copied(edges: Any) -> Any:
     """A copy of edges that are `held`."""
     if isinstance(edges, dict):
         return {name: copied(column) for name, column in edges.items()}
-    if isinstance(edges, list | Iterator | MappingView | array):
+    if isinstance(edges, list | Iterator | KeysView | ValuesView | array):
         return [row.copy() if hasattr(row, "copy") else row[:] if isinstance(row, array) else row for row in edges]
     # A plain copy of these three would share memory still.
     if _is_a(edges, "pandas", "DataFrame"):
