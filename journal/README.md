@@ -197,6 +197,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [ctrl-c-saves-half-a-line](bug-ctrl-c-saves-half-a-line.md) | Ctrl-C on a pipe into `load` could save half a line as an edge. **Fixed in part** |
 | [damaged-gzip-saves-wrong-rows](bug-damaged-gzip-saves-wrong-rows.md) | `load` saved rows from a damaged gzip that the file never had |
 | [down-after-a-move](bug-down-after-a-move.md) | `down` ended with 0, and the nodes went on running |
+| [forked-child-releases-a-booking](bug-forked-child-releases-a-booking.md) | A forked process released its parent's booking, and the pair was booked twice |
 | [forked-child-stops-local](bug-forked-child-stops-local.md) | A forked process stopped its parent's `local()` cluster, and removed its data |
 | [full-backup-without-its-layouts](bug-full-backup-without-its-layouts.md) | A nearly full backup does not fit an equal cluster if its graphs cannot be put where they were. **Open** |
 | [full-cluster-does-not-fit-its-equal](bug-full-cluster-does-not-fit-its-equal.md) | The backup of a nearly full cluster with several graphs did not fit an equal one. **Fixed in part** |

@@ -51,6 +51,18 @@ def test_a_forked_process_that_closes_its_client_leaves_the_cluster_to_its_paren
     assert not client.folder.exists()
 
 
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_nor_does_one_that_exits_within_a_booking_release_its_parents_pair() -> None:
+    with roundhouse.local() as client:
+        client.insert("compat", [(1, 2)])
+        with (booking := client.booking(1, 2, 7)) as outcome:
+            exiting = (SystemExit, SystemExit(0), None)
+            child = multiprocessing.get_context("fork").Process(target=booking.__exit__, args=exiting)
+            child.start()
+            child.join()
+        assert outcome and child.exitcode == 0 and not client.claim(1, 2, 8)
+
+
 def test_a_folder_of_the_callers_keeps_the_data(tmp_path: Path) -> None:
     with roundhouse.local(folder=tmp_path) as client:
         receipt = client.insert("compat", [(1, 2)])

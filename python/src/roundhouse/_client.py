@@ -238,10 +238,12 @@ class Client:
         If an outage breaks off that release, or a write before it, this raises `Unavailable`: `resume` finishes both.
         """
         outcome = self.claim(left, right, owner, graph=graph)
+        process = os.getpid()
         try:
             yield outcome
         except BaseException:
-            if outcome:
+            # A process that was forked within the block leaves it too when it exits, while its parent goes on.
+            if outcome and process == os.getpid():
                 claim = self._claim(graph, left, right, owner)
                 with self._producer.turn:
                     self._producer.owe(partial(self._release, claim), claim)
