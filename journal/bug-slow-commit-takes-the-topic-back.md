@@ -12,7 +12,8 @@ was fenced first.
 outage end a lone connector, which is worse. So it then opens a new session, as before. Kafka has no way to open one only if nobody else
 has.
 
-**Cost.** The repeats are logged, but do not count in the metric `retries`.
+**Cost.** The repeats are logged, but do not count in the metric `retries`. And `transaction.timeout.ms` must now be a plain number, although
+the library takes `60000ms`. A tester found that the error did not name the setting, which it now does.
 
 **Test.** `test_a_connector_whose_commit_is_slow_does_not_take_the_topic_back` in `python/tests/packaged/test_kafka_model.py`. Its case with
-a short timeout is expected to fail.
+a short timeout is expected to fail. `test_a_timeout_that_is_no_plain_number_is_named` comes after it.

@@ -459,3 +459,9 @@ def test_a_connector_whose_commit_is_slow_does_not_take_the_topic_back(
     new = connect(cluster, "to-kafka", *on(broker, "pairs"))
     eventually("one to end", has_one_ended)
     assert new.is_running and "taken over" in old.failure()
+
+
+def test_a_timeout_that_is_no_plain_number_is_named(cluster: Cluster, broker: ModelBroker, connect: Connect) -> None:
+    broker.create("pairs")
+    connector = connect(cluster, "to-kafka", *on(broker, "pairs"), ROUNDHOUSE_KAFKA_TRANSACTION_TIMEOUT_MS="60000ms")
+    assert "transaction.timeout.ms must be a plain number" in connector.failure()

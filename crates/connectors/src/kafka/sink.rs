@@ -80,8 +80,10 @@ impl ToKafka {
             producer.init_transactions(3 * TIMEOUT).context("cannot begin to write transactions")?;
             let partition_count =
                 first_contact(&consumer, topic)?.with_context(|| format!("there is no topic {topic}"))?;
+            let timeout = brokers.setting(TRANSACTION_TIMEOUT_MS)?;
+            let needs = || format!("{} must be a plain number, not {timeout:?}", TRANSACTION_TIMEOUT_MS.0);
             Ok(TopicSink {
-                transaction_timeout: Duration::from_millis(brokers.setting(TRANSACTION_TIMEOUT_MS)?.trim().parse()?),
+                transaction_timeout: Duration::from_millis(timeout.trim().parse().with_context(needs)?),
                 brokers,
                 producer,
                 partition_count,
