@@ -2,21 +2,26 @@
 
 **How it showed.** A tester found it, on real processes. Five nodes of 64 MiB, and no fault. With 300,000 lone edges in `compat`, `routes` got 507 at 440,000, and kept
 getting it. After 20,000 more edges for `compat`, that graph moved from four cells to two, and `routes` took another 40,000. Nothing was lost.
+After a first fix, a tester met it again on eight nodes: `routes` got 507 at 840,000 edges, and took 1,280,000 once `compat` had moved.
 
 **Cause.** Only the graph that was refused looked for another grid. The two had seven cells on five nodes, and it was the other one that could leave the nodes which they shared.
+The first fix kept the other graph off all nodes of the refused one. That left it nowhere to go if the refused one had a cell on every worker, though only the tightest mattered.
 
 **Fix.** A refusal also offers moves to the other graphs (`Reason::MakesWayFor`), after those of the refused one. All of this must hold:
 
 - Without the other graph, the tightest cell of the refused one has a twentieth more room.
-- The new grid has fewer cells, and is placed only on workers that run no cell of the refused graph. So the gain is real, and the same move is not offered twice.
+- The new grid has fewer cells, and is placed as if every cell of the refused graph claimed that twentieth already. So the gain is real, and the same move is not offered twice.
 - The other graph loses no capacity. Moving back would have to gain it a twentieth, so it stays.
 - No restore is under way, as that puts graphs where they were.
 
 The move is counted, placed and admitted like any other, so no node gets more than its room. If the count shows that it does not fit, or shows nothing, the insert gets 507.
 
 **What is left.** The leader looks one move ahead. It finds no room that takes two moves, or that the other graph would lose by. Nor does it hold up the other graph's writers
-to count it, so under a heavy load on that graph the 507 may still come early.
+to count it, so under a heavy load on that graph the 507 may still come early. Letting a graph lose room for another was not tried: it would gain by moving back, and the two
+could take turns for ever. So a small graph that has spread keeps its nodes, and what fits can depend on which graph is written first.
+`two_graphs_fit_whichever_is_written_first` (`sim/tests/moves/neighbours.rs`) shows that, and is expected to fail.
 
 **Cost.** A graph's results may pause for a count and a move because another graph is full. The refused insert gets 429 for that long. No format has changed.
 
 **Test.** `a_graph_is_not_full_while_its_neighbour_can_make_way` (`roundhouse/tests/contract/growth.rs`). Without the fix `compat` keeps its four cells.
+`a_graph_on_every_node_is_not_full_while_its_neighbour_can_leave_the_tightest` (`sim/tests/moves/neighbours.rs`) is the case of eight nodes.

@@ -62,8 +62,8 @@ pub enum Reason {
     Oversized,
     /// A restore has been refused. Its graphs fitted the cluster that they came from, with another hash and on other nodes.
     Unlucky,
-    /// Another graph has had an insert refused, and would have more room if this one left its nodes.
-    MakesWayFor(MeasureId),
+    /// Another graph has had an insert refused, and each of its cells could have this many bytes if this one moved.
+    MakesWayFor(MeasureId, u64),
 }
 
 impl Reason {
@@ -72,20 +72,20 @@ impl Reason {
         match self {
             Self::Large => 150,
             Self::Full | Self::Unlucky => 105,
-            Self::MakesWayFor(_) => 100,
+            Self::MakesWayFor(..) => 100,
             Self::Oversized => 0,
         }
     }
 
     /// Whether the graph needs the move so much that it is worth a long wait for its cells, and holding up its writers.
     pub fn is_pressing(self) -> bool {
-        !matches!(self, Self::Large | Self::MakesWayFor(_))
+        !matches!(self, Self::Large | Self::MakesWayFor(..))
     }
 
-    /// The claims by which the new cells are placed. The nodes of a graph that they make way for have no room.
+    /// The claims by which the new cells are placed. A graph that they make way for claims what it is to gain.
     fn claims(self, ledger: &Ledger) -> Claims {
         match self {
-            Self::MakesWayFor(full) => ledger.claims().with(full, u64::MAX),
+            Self::MakesWayFor(full, bytes) => ledger.claims().with(full, bytes),
             _ => ledger.claims(),
         }
     }
@@ -154,7 +154,7 @@ impl<'a> Layouts<'a> {
         due.flatten().chain(last_resorts).collect()
     }
 
-    /// The smaller grids on which another graph would leave the nodes of `full`, if that gives `full` more room.
+    /// The smaller grids on which another graph would leave the tightest nodes of `full`, if that gives `full` more room.
     ///
     /// The other must lose no capacity by it. So it gains none by coming back, and graphs cannot take turns for ever.
     fn making_way_for(&self, full: MeasureId) -> Vec<Prospect> {
@@ -171,9 +171,9 @@ impl<'a> Layouts<'a> {
             });
             shares.fold(setup(full).cell_bytes_max, u64::min)
         };
-        let (reason, present_bytes) = (Reason::MakesWayFor(full), allowance_bytes(&ledger.seats.members));
-        let is_in_the_way =
-            |id| 100 * allowance_bytes(&ledger.members_without(id)) > Reason::Full.gain_percent_min() * present_bytes;
+        let wanted_bytes = allowance_bytes(&ledger.seats.members) * Reason::Full.gain_percent_min() / 100 + 1;
+        let reason = Reason::MakesWayFor(full, wanted_bytes.max(ledger.claims().of(full)));
+        let is_in_the_way = |id| allowance_bytes(&ledger.members_without(id)) >= wanted_bytes;
         let others = ledger.graphs().filter(|&id| id != full && setup(id).grid.cell_count() > 1 && is_in_the_way(id));
         others.filter_map(|id| self.subject(id)).flat_map(|graph| self.worthwhile(&graph, reason)).collect()
     }
@@ -267,7 +267,7 @@ impl<'a> Layouts<'a> {
         let present = setup.grid.cell_count() as u64 * present_bytes.min(setup.cell_bytes_max);
         let step_max = GROWTH_MAX * setup.grid.cell_count();
         let cells_max = match reason {
-            Reason::MakesWayFor(_) => setup.grid.cell_count() - 1,
+            Reason::MakesWayFor(..) => setup.grid.cell_count() - 1,
             _ if widest.setup.grid.cell_count() <= 2 * step_max => usize::MAX,
             _ => step_max,
         };
@@ -277,7 +277,7 @@ impl<'a> Layouts<'a> {
         let mut grids = self.plan.grids(graph.kind.is_urgent());
         grids.retain(|&grid| {
             (cells_min..=cells_max).contains(&grid.cell_count())
-                && (capacity(grid) > 0 || !matches!(reason, Reason::MakesWayFor(_)))
+                && (capacity(grid) > 0 || !matches!(reason, Reason::MakesWayFor(..)))
                 && 100 * capacity(grid) >= reason.gain_percent_min() * present
         });
         grids.sort_by_key(|&grid| capacity(grid));

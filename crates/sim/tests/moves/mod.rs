@@ -2,6 +2,7 @@
 
 mod exports;
 mod flawed;
+mod neighbours;
 mod readers;
 mod recovery;
 mod room;
