@@ -138,7 +138,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [exchanged-or-unlogged-rows](bug-exchanged-or-unlogged-rows.md) | From-postgres missed what a table did while it was unlogged, and the weights of a partition that was exchanged |
 | [expired-tombstone-before-marker](bug-expired-tombstone-before-marker.md) | From-kafka missed an expired delete if only a transaction's marker came after it |
 | [expired-tombstones](bug-expired-tombstones.md) | From-kafka missed the deletes that a compacted topic had forgotten |
-| [former-parent-stops-the-feed](bug-former-parent-stops-the-feed.md) | From-postgres stopped, and said to drop the graph, when a former parent of its table was written |
+| [former-parent-stops-the-feed](bug-former-parent-stops-the-feed.md) | From-postgres stopped, and said to drop the graph, when a former parent of its table was written. **Fixed in part** |
 | [full-cluster-blocks-deletes](bug-full-cluster-blocks-deletes.md) | Once the cluster was full, a connector was stuck even after its table was emptied |
 | [generated-weight-ignored](bug-generated-weight-ignored.md) | From-postgres gave every edge the weight 1 if the column `weight` was generated |
 | [ids-written-in-two-ways](bug-ids-written-in-two-ways.md) | With ids in char(n), deletes were dropped, and the texts 7 and 007 were one edge |
@@ -213,7 +213,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [smallest-nodes-keep-no-room](bug-smallest-nodes-keep-no-room.md) | On nodes of 24 MiB, a full cluster's backup often did not fit its equal |
 | [source-named-dot](bug-source-named-dot.md) | A backup with a source named `.` or `..` did not restore |
 | [first-graphs-are-not-laid-out](bug-first-graphs-are-not-laid-out.md) | `restore` ignored the layouts in a backup of only `compat` and `routes` |
-| [proxys-refusal-taken-for-the-clusters](bug-proxys-refusal-taken-for-the-clusters.md) | A proxy's own 404 made the clients call a saved write refused, and a graph dropped that was not |
+| [proxys-refusal-taken-for-the-clusters](bug-proxys-refusal-taken-for-the-clusters.md) | A proxy's own 404 made the clients call a saved write refused, and a graph dropped that was not. **Fixed in part** |
 | [python-drops-weights](bug-python-drops-weights.md) | Python saved weights of 1 in a graph that had just been made again with weights |
 | [python-fork](bug-python-fork.md) | A forked Python process was told that its write was saved, and it was not |
 | [python-generators](bug-python-generators.md) | Python's `insert` returned a receipt and saved nothing |
@@ -261,7 +261,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [long-job-fills-the-log](bug-long-job-fills-the-log.md) | While a job of betweenness runs for many minutes, other graphs' writes get 429. **Open** |
 | [mended-graph-waits-for-a-close](bug-mended-graph-waits-for-a-close.md) | Under manual batches, a graph that had halted never published the batches that closed meanwhile |
 | [nearly-full-routes-429](bug-nearly-full-routes-429.md) | Near the end of a load of routes on three nodes, a large insert got 429 for over 90 s |
-| [neighbour-does-not-make-way](bug-neighbour-does-not-make-way.md) | A graph got 507 until another graph on its nodes was given more edges, and moved |
+| [neighbour-does-not-make-way](bug-neighbour-does-not-make-way.md) | A graph got 507 until another graph on its nodes was given more edges, and moved. **Fixed in part** |
 | [ordering-loses-a-hub](bug-ordering-loses-a-hub.md) | A legal route graph ended every node that was given one of its cells |
 | [owed-close-is-not-tried-again](bug-owed-close-is-not-tried-again.md) | A mended graph's manual batches stayed unpublished if too many results were readable just then |
 | [restarting-node-stops-betweenness](bug-restarting-node-stops-betweenness.md) | One worker that kept restarting stopped betweenness for as long as it did so |

@@ -9,7 +9,7 @@ was lost. A tester found it, on real processes.
 moment, since a former parent's earlier changes may still be the table's, and lets a census end.
 
 **What is left.** A former parent that is published and written before that, which takes about two seconds and the stream's lag, still stops it.
-Started again, it runs on.
+Started again, it runs on. `test_also_in_the_transaction_that_detaches_the_table` is expected to fail.
 
 **Cost.** One more query a second, and a new session when the table is attached or detached.
 

@@ -457,3 +457,10 @@ def test_nor_does_it_say_that_a_graph_is_gone() -> None:
 def test_but_it_ends_a_write_that_it_has_never_let_through() -> None:
     with scripted(answer(413, b"too large")) as (client, _), pytest.raises(Refused):
         client.insert("compat", [(1, 2)])
+
+
+@pytest.mark.xfail(strict=True, raises=Unavailable, reason="See the README's known issues.")
+def test_a_write_to_a_missing_graph_ends_although_a_proxy_has_a_page_of_its_own_for_that() -> None:
+    with scripted(answer(404, b"<h1>Not here</h1>")) as (client, _), pytest.raises(Refused):
+        client._gateways.patience_s = 0
+        client.insert("compta", [(1, 2)])

@@ -142,3 +142,20 @@ def test_a_former_parent_may_join_the_publication(
     postgres.sql("INSERT INTO parent VALUES (5, 5); TRUNCATE parent; INSERT INTO edges VALUES (3, 3)")
     await_table(client, postgres)
     assert connector.is_running, connector.output
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="See the README's known issues.")
+def test_also_in_the_transaction_that_detaches_the_table(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    postgres.sql(f"{EDGES}; {EDGES.replace('edges', 'parent')} PARTITION BY RANGE (src)")
+    postgres.sql("ALTER TABLE parent ATTACH PARTITION edges DEFAULT; INSERT INTO edges VALUES (1, 1)")
+    connector = connect(cluster, *feeding(postgres))
+    await_table(client, postgres)
+    postgres.sql(
+        "ALTER TABLE parent DETACH PARTITION edges; CREATE TABLE other PARTITION OF parent DEFAULT;"
+        "ALTER PUBLICATION roundhouse_compat ADD TABLE parent; INSERT INTO parent VALUES (5, 5)"
+    )
+    postgres.sql("INSERT INTO edges VALUES (3, 3)")
+    eventually("it to stop or go on", lambda: not connector.is_running or client.matching().edges == 2)
+    assert client.matching().edges == 2, connector.output
