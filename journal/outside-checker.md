@@ -116,6 +116,15 @@ with no result in their last 10 s.
 
 ## What the campaigns found
 
+### Seed 137
+
+On `6a427799`, 107 of the 108 runs passed. In `great-batches` on five nodes a graph got 507 [until its neighbour had moved](bug-neighbour-does-not-make-way.md).
+The second recorder made 43 runs, with stricter rules than before. In 19 [a claim's own batch was not published](bug-claims-batch-skipped.md), and in one
+[a read gave up before its `wait_ms`](bug-wait-cut-short.md). Two raised alarms that were its own errors. None showed a lost update or a wrong result.
+
+Testers who read the code and aimed their faults found far more, above all in forced recovery, in changes of the log's nodes, and in the clients and connectors.
+Each fix was then given to a new tester. Many turned out to be incomplete or to have caused another bug, as their files say.
+
 ### Seed 91
 
 On `95db7b2d`, 24 runs of the campaign were made, and passed. They had all five of `great-batches`, both with 800,000 routes, and the three of forced recovery.
