@@ -8,7 +8,8 @@
 
 **Fix.** It says that it lacks an entry only if it does, or if reads of that entry have failed for the 30 s after which that counts as damage. Otherwise it is asked again.
 At first those 30 s were counted for the whole log, so one old bad sector used them up, as a third tester showed. They now begin again whenever less can be read.
+A fourth showed that this was compared with the worst that had ever been, and not with the last time.
 
-**Cost.** One more answer on the wire. The recovery may wait those 30 s.
+**Cost.** One more answer on the wire. The recovery may wait those 30 s. A disk that keeps getting worse and better again never counts as damaged.
 
-**Test.** `also_if_the_reads_of_the_node_that_can_mend_it_fail_for_a_moment` and the one after it in `sim/tests/survivors`.
+**Test.** `also_if_the_reads_of_the_node_that_can_mend_it_fail_for_a_moment` and the one after it in `sim/tests/survivors`, and the one in `consensus/src/life.rs`.

@@ -86,11 +86,8 @@ async fn live(
     unread_since: &mut Option<(Instant, u64)>,
 ) -> Result<Infallible, Ending> {
     let copy = forced::open(node).await?;
-    // The wait begins again whenever less can be read. One old bad sector says nothing of a fault that has just begun.
-    *unread_since = copy.damage().filter(|damage| damage.unread != Unread::Nothing).map(|damage| {
-        let is_no_worse = |&(_, read_count): &(Instant, u64)| damage.read_count >= read_count;
-        unread_since.filter(is_no_worse).unwrap_or_else(|| (Instant::now(), damage.read_count))
-    });
+    let unread = copy.damage().filter(|damage| damage.unread != Unread::Nothing);
+    *unread_since = unread.map(|damage| still_unread(*unread_since, damage.read_count, Instant::now()));
     if unread_since.is_some_and(|(since, _)| since.elapsed() < UNREAD_PATIENCE) {
         return Err(copy.spoil(unreadable()).into());
     }
@@ -110,6 +107,13 @@ async fn live(
         ending = take_part(node, &copy) => ending,
         () = stays_unread(node, &copy) => Err(unreadable().into()),
     }
+}
+
+/// Since when reads have been failing, and how many entries can be read `now`.
+///
+/// The wait begins again whenever less can be read than last time. One old bad sector says nothing of a fault that has just begun.
+fn still_unread(before: Option<(Instant, u64)>, read_count: u64, now: Instant) -> (Instant, u64) {
+    (before.filter(|&(_, count)| read_count >= count).map_or(now, |(since, _)| since), read_count)
 }
 
 fn unreadable() -> io::Error {
@@ -170,4 +174,17 @@ async fn stopped(raft: &Raft) -> io::Error {
     while votes.changed().await.is_ok() {}
     let why = raft.metrics().borrow_watched().running_state.clone().err();
     why.map_or_else(|| io::Error::other("consensus has stopped"), io::Error::other)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_second_fault_is_waited_for_although_the_first_was_as_bad() {
+        let (first, second) = (Instant::now(), Instant::now() + 2 * UNREAD_PATIENCE);
+        let with_one_bad_sector = still_unread(Some(still_unread(None, 0, first)), 9, first + HELP_WAIT);
+        assert_eq!(still_unread(Some(with_one_bad_sector), 9, second).0, first);
+        assert_eq!(still_unread(Some(with_one_bad_sector), 0, second).0, second);
+    }
 }
