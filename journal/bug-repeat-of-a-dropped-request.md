@@ -7,6 +7,7 @@
 **Cause.** The checkpoint takes the place of all the graph's requests, but the ledger still remembered them as applied.
 
 **Fix.** If such a request's batch has no result in the log, its repeat is applied. So it is whatever its batch, if the checkpoint is from after an earlier recovery, as a second tester showed.
+A third showed that this must then stay so through later recoveries.
 
 **Cost.** Nothing tells whether the checkpoint has that request, so it may be applied twice. So may one that only the lost log knew of, and any that is sent again under a new name, as the manual asks.
 

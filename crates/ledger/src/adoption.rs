@@ -289,7 +289,8 @@ impl Ledger {
             // How many updates it has is lost. With none at all, a move would take it for empty.
             track.saved_updates = track.saved_updates.max(1);
             track.close(through, false, index, now_ms);
-            (track.dropped_through, track.is_past_dropped) = (through, batch.generation() > open_batch.generation());
+            track.dropped_through = through;
+            track.is_past_dropped |= batch.generation() > open_batch.generation();
         }
         track.skip_jobs_through(through);
         track.needs.is_guess |= batch > track.results.newest();

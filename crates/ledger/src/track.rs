@@ -53,7 +53,7 @@ pub(crate) struct Track {
     published_fingerprint: u32,
     /// The open batch when a forced recovery last put a checkpoint in the place of all its requests.
     pub dropped_through: Batch,
-    /// Whether that was of a later generation, which may have begun from a shorter log and so lack even what was published here.
+    /// Whether any such was of a later generation, which may have begun from a shorter log and so lack even what was published here.
     pub is_past_dropped: bool,
     /// These two are for operators to see.
     pub saved_updates: u64,

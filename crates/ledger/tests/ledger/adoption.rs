@@ -352,5 +352,8 @@ fn one_of_a_later_generation_may_lack_even_a_request_that_was_published() {
     bench.run(false, [MIB, 0]);
     bench.commit(Command::Adopt(MATCHING, LOST_BATCH.in_generation(1), None));
     bench.commit(Command::Begin(2));
+    // A further recovery does not end the doubt.
+    bench.commit(Command::Adopt(MATCHING, Batch(LOST_BATCH.0 + 9).in_generation(2), None));
+    bench.commit(Command::Begin(3));
     assert_ne!(bench.save(request()).unwrap(), first, "it is acknowledged, and in no result");
 }
