@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
-from conftest import PATIENCE_S, PROGRAM, eventually
+from conftest import PATIENCE_S, PROGRAM, Start, eventually
 
 from roundhouse import Client, Refused, Unavailable
 
@@ -28,6 +28,8 @@ def gateway(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[str]:
     monkeypatch.chdir(tmp_path)
     Path("config.json").write_text(json.dumps({"keys": "keys", "hosts": [HOST]}))
     subprocess.run([PROGRAM, "keys", "--config", "config.json"], check=True)
+    words = [str(PROGRAM), "keys", "--config", "config.json", "--token", "write", "--graphs", "compat,routes"]
+    Path("first-graphs.token").write_bytes(subprocess.check_output(words))
     with subprocess.Popen([PROGRAM, "node", "--config", "config.json", "--dir", ".", "--id", "0"]) as node:
         eventually("its port", is_listening)
         yield f"{HOST}:7400"
@@ -78,3 +80,16 @@ def test_clients_accept_a_gateway_that_was_added_on_a_new_host(tmp_path: Path, m
                 trust.wrap_socket(plain, server_hostname=HOST).close()
         finally:
             node.kill()
+
+
+def test_a_token_for_just_its_graphs_restores_a_backup_that_has_layouts(gateway: str, start: Start) -> None:
+    source, count = start(1, "--memory", "32MiB"), 0
+    client = source.client()
+    while source.status()["fullness"] < 0.6:
+        receipt = client.insert("compat", [(load, load) for load in range(count, count + 2_000)])
+        count = client.matching(after=receipt).edges
+    source.run("backup", Path("full").absolute())
+    token = Path("first-graphs.token").read_text().split()[0]
+    access = {"ROUNDHOUSE_TOKEN": token, "ROUNDHOUSE_CA_FILE": "keys/ca.pem"}
+    subprocess.run([PROGRAM, "restore", "full", "--config", "config.json"], env=os.environ | access, check=True)
+    assert Client(gateway, token=token, ca_file="keys/ca.pem").matching().edges == count

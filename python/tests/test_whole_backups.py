@@ -380,6 +380,23 @@ def test_a_graph_that_an_earlier_restore_has_left_empty_is_laid_out_anew(start: 
     assert cluster.status()["fullness"] > 0.4, "no room is kept for it"
 
 
+def test_the_first_graphs_are_left_where_they_are_while_a_worker_is_down(start: Start, tmp_path: Path) -> None:
+    source, count = start(5, "--memory", "32MiB"), 0
+    client = source.client()
+    while source.status()["fullness"] < 0.55:
+        receipt = client.insert("compat", [(load, load) for load in range(count, count + 2_000)])
+        count = client.matching(after=receipt).edges
+    source.run("backup", tmp_path / "full")
+    source.run("down")
+    shutil.rmtree(source.folder)
+    target = start(5, "--memory", "32MiB")
+    target.signal(signal.SIGKILL, 4)
+    eventually("it to be missed", lambda: target.status()["silent"])
+    target.run("restore", tmp_path / "full")
+    restored = target.client()
+    assert (restored.matching().edges, restored._state("compat")["id"]) == (count, 0)
+
+
 def mix(x: int) -> int:
     x = (x + 0x9E3779B97F4A7C15) % 2**64
     x = (x ^ x >> 30) * 0xBF58476D1CE4E5B9 % 2**64

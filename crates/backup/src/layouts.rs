@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use roundhouse_client::Client;
+use roundhouse_client::{Client, Error};
 use roundhouse_model::NodeId;
 use roundhouse_protocol::{Board, Placing, Status};
 use serde::{Deserialize, Serialize};
@@ -60,7 +60,12 @@ impl Layouts {
         let Some(layouts) = part.and_then(|it| serde_json::from_slice::<Self>(it.as_ref()).ok()) else {
             return Ok(None);
         };
-        let members = client.members().await?.into_iter().filter(|it| it.roles.iter().any(|role| role == "worker"));
+        let members = match client.members().await {
+            // A token for only some graphs may not ask.
+            Err(Error::Refused { status: 403, .. }) => return Ok(None),
+            members => members?,
+        };
+        let members = members.into_iter().filter(|it| it.roles.iter().any(|role| role == "worker"));
         let workers =
             members.map(|it| Worker { roles: it.roles, memory_bytes: it.memory_bytes_max, zone: it.zone, id: it.id });
         Ok(layouts.among(workers.collect()))

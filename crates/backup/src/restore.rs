@@ -68,7 +68,9 @@ impl Restore {
         for contents in &manifest.graphs {
             is_any_missing |= client.definition(contents.graph).await?.is_none();
         }
-        if self.is_repeat && !is_any_missing {
+        // Graphs that are there are not worth giving up for places that a silent worker would have to fill.
+        let is_any_silent = client.status().await?.details.get("silent").is_some_and(|nodes| !nodes[0].is_null());
+        if !is_any_missing && (self.is_repeat || is_any_silent) {
             return Ok(true);
         }
         // A new cluster's first graphs may lie otherwise, and so may those of a run that found a node down.
