@@ -11,6 +11,7 @@ a new session compares the table with the result. That covers `pg_restore --data
 **What is left.** The rows are there from their commit until the next count. A change that keeps their number, such as an `UPDATE`, is noticed only at
 the next connection, or when a write meets it.
 
-**Cost.** A count reads the whole table. So the next one waits ten times as long as it took, which keeps counting under a tenth of the connector's time.
+**Cost.** A count reads the whole table. So the next one waits ten times as long as it took, but 20 s at most: a tester showed that a wait for a lock otherwise put it off for long.
+The connector's role must now see every row that it writes, also of a ranking.
 
-**Test.** `test_it_removes_rows_that_a_restore_has_copied_into_its_table` in `python/tests/packaged/test_postgres.py`.
+**Test.** `test_it_removes_rows_that_a_restore_has_copied_into_its_table` in `python/tests/packaged/test_postgres.py`, and the one after it.

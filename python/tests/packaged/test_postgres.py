@@ -429,6 +429,25 @@ def test_it_removes_rows_that_a_restore_has_copied_into_its_table(
     eventually("the newest result", lambda: held() == pairs)
 
 
+def test_a_wait_for_a_lock_does_not_put_the_next_count_off(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    client.matching(after=client.insert("compat", [(3, 10)]))
+    connector = connect(cluster, "to-postgres", "--postgres", postgres.url, "--table", "pairs")
+    eventually("the first result", lambda: connector.metric("updates_total"))
+    # It is to be a count that waits, and not a write.
+    time.sleep(2)
+    with postgres.connect() as migration, migration.transaction():
+        migration.execute("LOCK pairs")
+        eventually("a count to wait", lambda: waits_for_a_lock(postgres))
+        time.sleep(8)
+    time.sleep(1)
+    postgres.sql("INSERT INTO pairs VALUES (1, 10, 1)")
+    began = time.monotonic()
+    eventually("the row to go", lambda: not postgres.sql("SELECT 1 FROM pairs WHERE left_id = 1"))
+    assert time.monotonic() - began < 60
+
+
 def waits_for_a_lock(postgres: Postgres) -> bool:
     return bool(postgres.sql("SELECT 1 FROM pg_locks WHERE NOT granted"))
 

@@ -159,3 +159,21 @@ def test_also_in_the_transaction_that_detaches_the_table(
     postgres.sql("INSERT INTO edges VALUES (3, 3)")
     eventually("it to stop or go on", lambda: not connector.is_running or client.matching().edges == 2)
     assert client.matching().edges == 2, connector.output
+
+
+def test_it_may_be_attached_to_a_table_that_has_just_left_the_publication(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    postgres.sql(f"{EDGES}; {EDGES.replace('edges', 'parent')} PARTITION BY RANGE (src)")
+    postgres.sql("CREATE TABLE other PARTITION OF parent FOR VALUES FROM (100) TO (200)")
+    postgres.sql("INSERT INTO edges VALUES (1, 1)")
+    connector = connect(cluster, *feeding(postgres))
+    await_table(client, postgres)
+    postgres.sql("ALTER PUBLICATION roundhouse_compat ADD TABLE parent")
+    postgres.sql("INSERT INTO parent VALUES (100, 100)")
+    postgres.sql("ALTER PUBLICATION roundhouse_compat DROP TABLE parent")
+    postgres.sql("ALTER TABLE parent ATTACH PARTITION edges DEFAULT")
+    eventually("it to notice", lambda: "attached or detached" in connector.output)
+    postgres.sql("INSERT INTO edges VALUES (3, 3)")
+    eventually("it to stop or go on", lambda: not connector.is_running or client.matching().edges == 2)
+    assert connector.is_running, connector.output

@@ -253,6 +253,9 @@ impl<'a> Changes<'a> {
 
     fn take_message(&mut self, message: Message, rejects: &mut Rejects) -> Result<()> {
         let Table { oid, ancestors, name, .. } = self.table;
+        // A commit that is sent again has been judged already, by the ancestors of its time.
+        let is_new = self.open.as_ref().is_none_or(|open| open.commit.lsn >= self.position.lsn);
+        let is_ancestor = |id: &u32| is_new && ancestors.contains(id);
         let is_partition = !matches!(message, Message::Type { .. }) && take(&mut self.is_partition_next);
         match message {
             Message::Relation { relation_id, columns, replica_identity, .. } if relation_id == *oid || is_partition => {
@@ -274,13 +277,11 @@ impl<'a> Changes<'a> {
             Message::Insert { relation_id, .. }
             | Message::Update { relation_id, .. }
             | Message::Delete { relation_id, .. }
-                if is_partition || ancestors.contains(&relation_id) =>
+                if is_partition || is_ancestor(&relation_id) =>
             {
                 published_as_parent(name)
             }
-            Message::Truncate { relation_ids, .. } if relation_ids.iter().any(|id| ancestors.contains(id)) => {
-                published_as_parent(name)
-            }
+            Message::Truncate { relation_ids, .. } if relation_ids.iter().any(is_ancestor) => published_as_parent(name),
             _ => Ok(()),
         }
     }

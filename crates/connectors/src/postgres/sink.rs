@@ -38,6 +38,8 @@ const ROWS_MAX: usize = 50_000;
 const STANDBY_TICK: Duration = Duration::from_millis(200);
 /// Counting reads the whole table, so the next count waits this many times as long as the last took.
 const COUNT_REST: u32 = 10;
+/// But no longer than this, as a count may also have been waiting for a lock.
+const COUNT_REST_MAX: Duration = Duration::from_secs(20);
 
 /// The flags of `roundhouse connect to-postgres`.
 #[derive(clap::Args)]
@@ -137,7 +139,7 @@ impl Target {
         if let Some(expected) = self.row_count.filter(|_| start >= self.count_due) {
             let found: i64 = sql.query_one(&format!("SELECT count(*) FROM {}", self.table), &[]).await?.get(0);
             ensure!(found as usize == expected, "somebody else has changed {}", self.table);
-            self.count_due = Instant::now() + start.elapsed() * COUNT_REST;
+            self.count_due = Instant::now() + (start.elapsed() * COUNT_REST).min(COUNT_REST_MAX);
         }
         Ok(())
     }
