@@ -204,6 +204,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [given-up-restore-keeps-the-room](bug-given-up-restore-keeps-the-room.md) | After a restore that was given up, an empty cluster said that it was full |
 | [hubs-do-not-restore](bug-hubs-do-not-restore.md) | A backup with large hubs did not restore into an equal cluster |
 | [last-attempt-hides-the-reason](bug-last-attempt-hides-the-reason.md) | Python's `Unavailable` could name a timeout of milliseconds in place of an unknown issuer |
+| [interrupt-leaves-the-pool-locked](bug-interrupt-leaves-the-pool-locked.md) | After a Ctrl-C at a rare moment, Python's `resume()` hung |
 | [load-changes-updates](bug-load-changes-updates.md) | `load` dropped the weights of lines of updates, and made claims of releases |
 | [load-swapped-columns](bug-load-swapped-columns.md) | `load` saved carriers as loads from a file headed `right,left` |
 | [local-stops-another-cluster](bug-local-stops-another-cluster.md) | `roundhouse.local(folder=)` stopped a running cluster that was not its own |

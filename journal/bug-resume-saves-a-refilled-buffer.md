@@ -9,7 +9,7 @@ A tester found it, on real processes.
 
 A tester found that this fix at first copied a table's whole buffer for each of its chunks, so that 30 MiB became over 5 GiB. It now copies
 only a chunk's own rows. The tester also found what it had left shared, and is now copied: a Polars series, an `array.array`, a view of a
-dict, and a pandas index.
+dict, and a pandas index. Another added a `memoryview`, an array of `ctypes`, and pandas columns that Arrow holds.
 
 **Cost.** One copy of the table, only then.
 

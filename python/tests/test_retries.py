@@ -217,19 +217,31 @@ def test_a_buffer_that_is_refilled_before_resume_changes_nothing(client: Client)
         client.delete("routes", [(1, 2)])
 
 
-@pytest.mark.parametrize("kind", ["polars", "array", "row", "view", "index", "level", "dictionary"])
+@pytest.mark.parametrize(
+    "kind", ["polars", "array", "row", "view", "index", "level", "dictionary", "memory", "series", "frame"]
+)
 def test_nor_does_one_behind_another_kind_of_column(client: Client, kind: str) -> None:
     cells, values, rest = array("q", [1, 2, 30]), {0: 1}, {"dst": [2], "weight": [30]}
     shared = np.frombuffer(cells, "int64")[:1]
     index = pd.Index(shared, name="src", copy=False)
     columns: dict[str, Any] = {"polars": pl.Series(shared), "array": cells[:1], "view": values.values(), "index": index}
     columns["dictionary"] = pa.DictionaryArray.from_arrays([0], shared)
-    others: dict[str, Any] = {"row": [cells], "level": pd.DataFrame(rest, index=index)}
+    frame = pa.table({"src": shared, **rest}).to_pandas(types_mapper=pd.ArrowDtype)
+    columns |= {"memory": memoryview(cells)[:1], "series": frame["src"]}
+    others: dict[str, Any] = {"row": [cells], "level": pd.DataFrame(rest, index=index), "frame": frame}
     with outage(client):
         client.insert("routes", others[kind] if kind in others else {"src": columns[kind], **rest})
     cells[0] = values[0] = columns["array"][0] = 7
     assert (receipt := client.resume())
     assert list(client.edges("routes", 1, after=receipt)) == [(1, 2, 30)]
+
+
+def test_a_pool_whose_lock_an_interrupt_may_have_left_held_is_not_used_again(client: Client) -> None:
+    client.graphs()
+    client._gateways._pool.request = Mock(side_effect=KeyboardInterrupt)  # type: ignore[method-assign]
+    with pytest.raises(KeyboardInterrupt):
+        client.insert("compat", [(1, 2)])
+    assert not isinstance(client._gateways._pool.request, Mock) and client.resume()
 
 
 @pytest.mark.parametrize("graph", ["compat", "routes"])

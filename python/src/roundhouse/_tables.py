@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import ctypes
 import os
 import sys
 from array import array
@@ -98,11 +99,16 @@ def copied(edges: Any) -> Any:
     """A copy of edges that are `held`."""
     if isinstance(edges, dict):
         return {name: copied(column) for name, column in edges.items()}
-    if isinstance(edges, list | Iterator | KeysView | ValuesView | array):
+    if isinstance(edges, list | Iterator | KeysView | ValuesView | array | memoryview | ctypes.Array):
         return [row.copy() if hasattr(row, "copy") else row[:] if isinstance(row, array) else row for row in edges]
-    # A plain copy of these three would share memory still.
+    # A plain copy of these four would share memory still.
     if _is_a(edges, "pandas", "DataFrame"):
-        return edges.copy().set_axis(copied(edges.index))
+        frame = edges.copy().set_axis(copied(edges.index))
+        for at in range(frame.shape[1]):
+            frame.isetitem(at, copied(frame.iloc[:, at]).array)
+        return frame
+    if _is_a(edges, "pandas", "Series") and hasattr(edges.dtype, "pyarrow_dtype"):
+        return type(edges)(edges.array.take(range(len(edges))))
     if _is_a(edges, "pandas", "Index"):
         return edges.copy(deep=True)
     if _is_a(edges, "polars", "Series"):
