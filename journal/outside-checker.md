@@ -116,6 +116,10 @@ with no result in their last 10 s.
 
 ## What the campaigns found
 
+### Seed 141
+
+On `5181ef6e`, all 108 runs passed, and so did 15 of the second recorder, with its stricter rules.
+
 ### Seed 137
 
 On `6a427799`, 107 of the 108 runs passed. In `great-batches` on five nodes a graph got 507 [until its neighbour had moved](bug-neighbour-does-not-make-way.md).
