@@ -380,9 +380,14 @@ def test_a_graph_that_an_earlier_restore_has_left_empty_is_laid_out_anew(start: 
     assert cluster.status()["fullness"] > 0.4, "no room is kept for it"
 
 
-def test_the_first_graphs_are_left_where_they_are_while_a_worker_is_down(start: Start, tmp_path: Path) -> None:
+@pytest.mark.parametrize("is_one_missing", [False, True])
+def test_the_first_graphs_are_left_where_they_are_while_a_worker_is_down(
+    start: Start, tmp_path: Path, is_one_missing: bool
+) -> None:
     source, count = start(5, "--memory", "32MiB"), 0
     client = source.client()
+    if is_one_missing:
+        client.create_graph("berlin")
     while source.status()["fullness"] < 0.55:
         receipt = client.insert("compat", [(load, load) for load in range(count, count + 2_000)])
         count = client.matching(after=receipt).edges

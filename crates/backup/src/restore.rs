@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use roundhouse_client::{At, Body, Client, Definition, Error, Graph, GraphState, Producer};
+use roundhouse_client::{At, Body, Client, Definition, Error, Graph, GraphState, Member, Producer, Status};
 use roundhouse_model::{Update, mix};
 use roundhouse_protocol::RESTORE_PREFIX;
 use serde_json::json;
@@ -68,9 +68,8 @@ impl Restore {
         for contents in &manifest.graphs {
             is_any_missing |= client.definition(contents.graph).await?.is_none();
         }
-        // Graphs that are there are not worth giving up for places that a silent worker would have to fill.
-        let is_any_silent = client.status().await?.details.get("silent").is_some_and(|nodes| !nodes[0].is_null());
-        if !is_any_missing && (self.is_repeat || is_any_silent) {
+        // No graph is worth giving up for a place that a silent worker would have to fill.
+        if (self.is_repeat && !is_any_missing) || is_worker_silent(&client.members().await?, &client.status().await?) {
             return Ok(true);
         }
         // A new cluster's first graphs may lie otherwise, and so may those of a run that found a node down.
@@ -197,6 +196,12 @@ impl Restore {
     }
 }
 
+fn is_worker_silent(members: &[Member], status: &Status) -> bool {
+    let silent = status.details.get("silent").and_then(|ids| ids.as_array());
+    let mut workers = members.iter().filter(|it| it.roles.iter().any(|role| role == "worker"));
+    workers.any(|worker| silent.is_some_and(|ids| ids.contains(&json!(worker.id.0))))
+}
+
 /// The number of edges and the digest that a graph had.
 fn expected(contents: &Contents) -> (u64, String) {
     (contents.edges, contents.graph_digest.clone())
@@ -287,5 +292,13 @@ mod tests {
             order.sort_unstable();
             assert!(order.into_iter().eq(0..part_count));
         }
+    }
+
+    #[test]
+    fn a_silent_node_keeps_the_graphs_from_their_places_only_if_it_is_a_worker() {
+        let members = json!([{ "id": 0, "roles": ["gateway"] }, { "id": 1, "roles": ["log", "worker"] }]);
+        let members: Vec<Member> = serde_json::from_value(members).unwrap();
+        let status = |id| serde_json::from_value(json!({ "healthy": false, "silent": [id] })).unwrap();
+        assert_eq!([0, 1].map(|id| is_worker_silent(&members, &status(id))), [false, true]);
     }
 }
