@@ -204,7 +204,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [given-up-restore-keeps-the-room](bug-given-up-restore-keeps-the-room.md) | After a restore that was given up, an empty cluster said that it was full |
 | [hubs-do-not-restore](bug-hubs-do-not-restore.md) | A backup with large hubs did not restore into an equal cluster |
 | [last-attempt-hides-the-reason](bug-last-attempt-hides-the-reason.md) | Python's `Unavailable` could name a timeout of milliseconds in place of an unknown issuer |
-| [interrupt-leaves-the-pool-locked](bug-interrupt-leaves-the-pool-locked.md) | After a Ctrl-C at a rare moment, Python's `resume()` hung |
+| [interrupt-leaves-the-pool-locked](bug-interrupt-leaves-the-pool-locked.md) | After a Ctrl-C at a rare moment, Python's `resume()` hangs. **Open** |
 | [load-changes-updates](bug-load-changes-updates.md) | `load` dropped the weights of lines of updates, and made claims of releases |
 | [load-swapped-columns](bug-load-swapped-columns.md) | `load` saved carriers as loads from a file headed `right,left` |
 | [local-stops-another-cluster](bug-local-stops-another-cluster.md) | `roundhouse.local(folder=)` stopped a running cluster that was not its own |
@@ -234,7 +234,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [restore-of-many-graphs](bug-restore-of-many-graphs.md) | A backup of 256 graphs did not restore, and `--again` failed on a graph that was whole |
 | [resume-forgets-a-call](bug-resume-forgets-a-call.md) | Python's `resume()` returned as if done, with an insert not sent or a pair not released |
 | [resume-overtaken-by-a-thread](bug-resume-overtaken-by-a-thread.md) | Python's `resume()` returned while another thread was still resuming the write, and a deleted edge stayed |
-| [resume-saves-a-refilled-buffer](bug-resume-saves-a-refilled-buffer.md) | Python's `resume()` saved what the caller's buffer held by then |
+| [resume-saves-a-refilled-buffer](bug-resume-saves-a-refilled-buffer.md) | Python's `resume()` saved what the caller's buffer held by then. **Fixed in part** |
 | [slow-backup-never-ends](bug-slow-backup-never-ends.md) | A cluster that was written to gave no backup if the copy took over half a minute |
 | [small-hubs-do-not-restore](bug-small-hubs-do-not-restore.md) | A full cluster's backup did not fit its equal if small hubs met under the new hash |
 | [stable-names-refused](bug-stable-names-refused.md) | Python refused some names that every process spells alike, and gave others a new id |

@@ -1,4 +1,4 @@
-# After a Ctrl-C at a rare moment, Python's `resume()` hung
+# After a Ctrl-C at a rare moment, Python's `resume()` hangs
 
 **How it showed.** Under thousands of timed interrupts, the client hung on the lock of urllib3's pool. No data was wrong.
 
@@ -6,8 +6,7 @@
 
 **Cause.** An interrupt within `threading.Condition` leaves its lock held.
 
-**Fix.** A request that is interrupted gives up the pool, and the next makes a new one.
+**Still open.** We had an interrupted request give up the pool. Another tester showed that it then hangs in urllib3's own clean-up, so that was undone.
+A pool whose queue has no lock might do, and was not tried.
 
-**Cost.** New connections after a Ctrl-C.
-
-**Test.** `test_a_pool_whose_lock_an_interrupt_may_have_left_held_is_not_used_again` in `python/tests/test_retries.py`.
+**Test.** `test_it_goes_on_after_an_interrupt_within_the_lock_of_its_pool` in `python/tests/test_retries.py` is expected to fail.

@@ -10,6 +10,10 @@ A tester found it, on real processes.
 A tester found that this fix at first copied a table's whole buffer for each of its chunks, so that 30 MiB became over 5 GiB. It now copies
 only a chunk's own rows. The tester also found what it had left shared, and is now copied: a Polars series, an `array.array`, a view of a
 dict, and a pandas index. Another added a `memoryview`, an array of `ctypes`, and pandas columns that Arrow holds.
+The first copy of those failed on a column of `string_view`, as a further tester found.
+
+**What is left.** It goes by a list of types. A pandas index that Arrow holds, for one, still shares the caller's memory.
+`test_nor_does_one_behind_another_kind_of_column[arrow level]` is expected to fail.
 
 **Cost.** One copy of the table, only then.
 

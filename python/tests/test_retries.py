@@ -29,6 +29,7 @@ def answer(status: int, body: bytes = b'{"error": {"code": "conflict", "message"
 
 
 HANG_UP = b""
+KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="See the README's known issues.")
 RECEIPT = answer(200, b'{"batch": 7, "position": 1}')
 
 
@@ -218,7 +219,20 @@ def test_a_buffer_that_is_refilled_before_resume_changes_nothing(client: Client)
 
 
 @pytest.mark.parametrize(
-    "kind", ["polars", "array", "row", "view", "index", "level", "dictionary", "memory", "series", "frame"]
+    "kind",
+    [
+        "polars",
+        "array",
+        "row",
+        "view",
+        "index",
+        "level",
+        "dictionary",
+        "memory",
+        "series",
+        "frame",
+        pytest.param("arrow level", marks=KNOWN_ISSUE),
+    ],
 )
 def test_nor_does_one_behind_another_kind_of_column(client: Client, kind: str) -> None:
     cells, values, rest = array("q", [1, 2, 30]), {0: 1}, {"dst": [2], "weight": [30]}
@@ -226,9 +240,12 @@ def test_nor_does_one_behind_another_kind_of_column(client: Client, kind: str) -
     index = pd.Index(shared, name="src", copy=False)
     columns: dict[str, Any] = {"polars": pl.Series(shared), "array": cells[:1], "view": values.values(), "index": index}
     columns["dictionary"] = pa.DictionaryArray.from_arrays([0], shared)
-    frame = pa.table({"src": shared, **rest}).to_pandas(types_mapper=pd.ArrowDtype)
+    frame = pa.table({"src": shared, **rest, "note": pa.array(["a"], pa.string_view())}).to_pandas(
+        types_mapper=pd.ArrowDtype
+    )
     columns |= {"memory": memoryview(cells)[:1], "series": frame["src"]}
     others: dict[str, Any] = {"row": [cells], "level": pd.DataFrame(rest, index=index), "frame": frame}
+    others["arrow level"] = pd.DataFrame(rest, index=pd.Index(frame["src"]))
     with outage(client):
         client.insert("routes", others[kind] if kind in others else {"src": columns[kind], **rest})
     cells[0] = values[0] = columns["array"][0] = 7
@@ -236,12 +253,17 @@ def test_nor_does_one_behind_another_kind_of_column(client: Client, kind: str) -
     assert list(client.edges("routes", 1, after=receipt)) == [(1, 2, 30)]
 
 
-def test_a_pool_whose_lock_an_interrupt_may_have_left_held_is_not_used_again(client: Client) -> None:
-    client.graphs()
-    client._gateways._pool.request = Mock(side_effect=KeyboardInterrupt)  # type: ignore[method-assign]
-    with pytest.raises(KeyboardInterrupt):
-        client.insert("compat", [(1, 2)])
-    assert not isinstance(client._gateways._pool.request, Mock) and client.resume()
+@KNOWN_ISSUE
+def test_it_goes_on_after_an_interrupt_within_the_lock_of_its_pool(client: Client) -> None:
+    pool: Any = client._gateways._pool.connection_from_url(client._gateways._urls[0])
+    caller = threading.Thread(target=client.graphs, daemon=True)
+    # Such an interrupt leaves the lock held.
+    with pool.pool.mutex:
+        caller.start()
+        caller.join(2)
+        is_stuck = caller.is_alive()
+    caller.join()
+    assert not is_stuck
 
 
 @pytest.mark.parametrize("graph", ["compat", "routes"])

@@ -156,10 +156,6 @@ class Gateways:
                     raise Unreachable(message) from None
                 timeout_s *= 2 if _has_run_out(error) else 1
                 self.move_on()
-            except KeyboardInterrupt:
-                # It may have come while urllib3 held the pool's lock, which nobody would then release.
-                self._pools = {}
-                raise
             else:
                 last_word = str(refusal)
                 if in_doubt and _may_be_forgotten(numbered, refusal.status):

@@ -108,7 +108,7 @@ def copied(edges: Any) -> Any:
             frame.isetitem(at, copied(frame.iloc[:, at]).array)
         return frame
     if _is_a(edges, "pandas", "Series") and hasattr(edges.dtype, "pyarrow_dtype"):
-        return type(edges)(edges.array.take(range(len(edges))))
+        return type(edges)(type(edges.array)(copied(edges.array.__arrow_array__())))
     if _is_a(edges, "pandas", "Index"):
         return edges.copy(deep=True)
     if _is_a(edges, "polars", "Series"):
