@@ -9,11 +9,11 @@
 **Fix.** They are dropped and laid out then too, if the token allows it.
 No graph is laid out while a worker is silent: a tester showed that the restore then dropped both, and waited for their places until it failed.
 The same tester found that a token for only some graphs could restore no backup that has layouts. It now does without them.
-A third found that this at first held for any silent node, and not if a graph was missing.
+A third found that this at first held for any silent node, and not if a graph was missing. A fourth found that it then no longer waited for a worker that was about to return. It waits 15 s.
 
 **What is left.** A worker that dies just as the restore begins is not silent yet. The restore may then fail as described, and `--again` finishes it.
 
 **Cost.** The two get new ids in such a restore.
 
 **Test.** `test_the_graphs_of_a_full_cluster_are_put_where_they_were[compat]` in `python/tests/test_whole_backups.py`,
-`test_the_first_graphs_are_left_where_they_are_while_a_worker_is_down` beside it, the last in `test_keys.py`, and the last in `backup/src/restore.rs`.
+`test_the_first_graphs_are_left_where_they_are_while_a_worker_is_down` and the one after it, the last in `test_keys.py`, and the last in `backup/src/restore.rs`.

@@ -10,7 +10,7 @@ With the worker back, `--again` failed too, in both of two clusters.
 leaves them where they are, as it must drop nothing that holds edges, and they may not fit although the worker is back.
 
 **Cost.** None.
-[Since then](bug-first-graphs-are-not-laid-out.md), a restore that finds a worker silent does not wait for it.
+[Since then](bug-first-graphs-are-not-laid-out.md), a restore that finds a worker silent waits those 15 s before it drops anything.
 
 **Test.** `test_a_graph_that_an_earlier_restore_has_left_empty_is_laid_out_anew` in `python/tests/test_whole_backups.py`.
 `so_they_do_if_they_cannot_be_put_where_they_were` in `crates/sim/tests/moves/room.rs` is expected to fail.

@@ -402,6 +402,22 @@ def test_the_first_graphs_are_left_where_they_are_while_a_worker_is_down(
     assert (restored.matching().edges, restored._state("compat")["id"]) == (count, 0)
 
 
+def test_but_one_that_is_about_to_return_is_waited_for(start: Start, tmp_path: Path) -> None:
+    cluster, count = start(5, "--memory", "32MiB"), 0
+    client = cluster.client()
+    while cluster.status()["fullness"] < 0.55:
+        receipt = client.insert("compat", [(load, load) for load in range(count, count + 2_000)])
+        count = client.matching(after=receipt).edges
+    cluster.run("backup", tmp_path / "full")
+    cluster.run("down")
+    shutil.rmtree(cluster.folder)
+    start(5, "--memory", "32MiB").signal(signal.SIGSTOP, 4)
+    eventually("it to be missed", lambda: cluster.status()["silent"])
+    threading.Timer(3, cluster.signal, [signal.SIGCONT, 4]).start()
+    cluster.run("restore", tmp_path / "full")
+    assert cluster.client()._state("compat")["id"] != 0, "it is not laid out"
+
+
 def mix(x: int) -> int:
     x = (x + 0x9E3779B97F4A7C15) % 2**64
     x = (x ^ x >> 30) * 0xBF58476D1CE4E5B9 % 2**64

@@ -1,16 +1,21 @@
 //! Restoring a backup, as any client could.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use roundhouse_client::{At, Body, Client, Definition, Error, Graph, GraphState, Member, Producer, Status};
 use roundhouse_model::{Update, mix};
 use roundhouse_protocol::RESTORE_PREFIX;
 use serde_json::json;
+use tokio::time::{Instant, sleep};
 
 use crate::claims::Reclaim;
 use crate::layouts::Layouts;
 use crate::{Archive, Contents, Manifest, sources};
 
+/// How long a silent worker is waited for. The graphs of a full cluster may not fit without it.
+const WORKER_WAIT: Duration = Duration::from_secs(15);
 const PARTS_AHEAD: usize = 8;
 /// This many parts always fit the open batch.
 const PARTS_PER_BATCH: u64 = 10;
@@ -69,7 +74,7 @@ impl Restore {
             is_any_missing |= client.definition(contents.graph).await?.is_none();
         }
         // No graph is worth giving up for a place that a silent worker would have to fill.
-        if (self.is_repeat && !is_any_missing) || is_worker_silent(&client.members().await?, &client.status().await?) {
+        if (self.is_repeat && !is_any_missing) || does_worker_stay_silent(client).await? {
             return Ok(true);
         }
         // A new cluster's first graphs may lie otherwise, and so may those of a run that found a node down.
@@ -194,6 +199,17 @@ impl Restore {
         }
         Ok(())
     }
+}
+
+async fn does_worker_stay_silent(client: &Client) -> Result<bool> {
+    let (members, deadline) = (client.members().await?, Instant::now() + WORKER_WAIT);
+    while is_worker_silent(&members, &client.status().await?) {
+        if Instant::now() >= deadline {
+            return Ok(true);
+        }
+        sleep(WORKER_WAIT / 30).await;
+    }
+    Ok(false)
 }
 
 fn is_worker_silent(members: &[Member], status: &Status) -> bool {
