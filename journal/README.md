@@ -169,6 +169,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [slow-commit-takes-the-topic-back](bug-slow-commit-takes-the-topic-back.md) | A to-kafka whose commit timed out took the topic back from its successor. **Fixed in part** |
 | [standby-stops-vacuum](bug-standby-stops-vacuum.md) | A to-postgres that stood by stopped VACUUM in the whole database, and ended when Postgres restarted |
 | [table-replaced-unnoticed](bug-table-replaced-unnoticed.md) | A table that was swapped, made again or taken out of its publication went unnoticed |
+| [snapshot-test-outrun](bug-snapshot-test-outrun.md) | The test of a snapshot that goes on after kills failed by chance |
 | [tests-share-a-port](bug-tests-share-a-port.md) | A connector's test failed now and then with "Address already in use" |
 | [top-moves-to-a-new-partition](bug-top-moves-to-a-new-partition.md) | To-kafka moved `top` when its topic gained partitions, and a stale ranking stayed |
 | [topic-made-again](bug-topic-made-again.md) | After its topic was made again, from-kafka stopped, was started again, and skipped records |

@@ -83,11 +83,23 @@ def test_a_snapshot_goes_on_after_kills_while_rows_change(
         dst = chance.randrange(row_count)
         postgres.sql(f"UPDATE edges SET src = -src, dst = -dst WHERE src = {dst // 7 - 20000} AND dst = {dst}")
 
+    def kill_after_some_rows(connector: Connector) -> None:
+        """It runs only in short steps. The whole copy takes under a second, and could end before a kill."""
+
+        def step() -> bool:
+            connector.process.send_signal(signal.SIGCONT)
+            time.sleep(0.01)
+            connector.process.send_signal(signal.SIGSTOP)
+            return True
+
+        eventually("it to begin", lambda: step() and "feeding compat" in connector.output)
+        before = cluster.saved_updates()
+        eventually("some rows", lambda: cluster.saved_updates() > before or not step())
+        connector.kill()
+
     def kill_thrice() -> None:
         for _ in range(3):
-            connector = connect(cluster, *feeding(postgres))
-            eventually("some rows", lambda: connector.metric("updates_total"))  # noqa: B023
-            connector.kill()
+            kill_after_some_rows(connect(cluster, *feeding(postgres)))
         last = connect(cluster, *feeding(postgres))
         eventually("a connector that resumes", lambda: '"after":["' in last.output)
 
