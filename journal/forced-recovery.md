@@ -4,7 +4,7 @@ The first override was a flag, `node --force-recovery` (last in fd4eae9): the no
 pointed out that the log then hands out batch numbers and indexes a second time, while cells, relays, checkpoints and gateways
 still hold what was lost under those numbers.
 
-We wrote three stories before the fix (`cargo test -p roundhouse-sim --test forced`), and ran them against the flag. All
+We wrote three stories before the fix (`cargo test -p roundhouse-sim --test main forced::`), and ran them against the flag. All
 failed. On three nodes batch 3 got a second result. On nine, twice, nothing was ever published again.
 
 ## The options

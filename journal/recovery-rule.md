@@ -7,7 +7,7 @@ is in `crates/consensus/src/recovery/rule.rs`; this is how it came about.
 
 ## The options
 
-The model (`cargo test -p roundhouse-consensus --test model -- --nocapture`) runs Raft with restarts, lost disks on a
+The model (`cargo test -p roundhouse-consensus --test main model:: -- --nocapture`) runs Raft with restarts, lost disks on a
 minority, and leaders and candidates that remember what a node said in an earlier life. It prints the shortest way to
 lose a committed entry under each rule.
 
@@ -64,7 +64,7 @@ first model let nodes answer a sweep one by one and kept each sweep apart; it ne
 the weakest rule for five, and did not finish on ours.
 
 The model has no damage. The real code ran that, and changes of membership, on simulated machines
-(`SEEDS=0..5000 cargo test -p roundhouse-consensus --test group chaos`): 6,000 seeds of faults at f882179 and 5,000 with a
+(`SEEDS=0..5000 cargo test -p roundhouse-consensus --test main group::chaos`): 6,000 seeds of faults at f882179 and 5,000 with a
 voter being replaced at 249f995, with no failure. Of the planted bugs, a vote from an empty disk is caught by the third
 seed and an acknowledgement before the sync by the fourth.
 

@@ -1,13 +1,11 @@
 //! Small graphs equal an independent Brandes after every batch, whatever their weights, ties and density.
 
-mod support;
-
 use roundhouse_betweenness::Effort;
 use roundhouse_model::{Coin, Op, Update};
 use roundhouse_workload::reference::Network;
 use roundhouse_workload::routes::{self, Route};
 
-use self::support::{HASTY, Published, Rig, complete, cramped, inserts, measure, tail};
+use crate::support::{HASTY, Published, Rig, complete, cramped, inserts, measure, tail};
 
 fn assert_exact(result: &Published, network: &Network) {
     let (truth, summary) = (network.betweenness(), result.summary);

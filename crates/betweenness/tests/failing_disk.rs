@@ -1,7 +1,5 @@
 //! At any moment of a job its disk may fail, or its cell be stopped. The step must then end, and not in a panic.
 
-mod support;
-
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
@@ -10,7 +8,7 @@ use roundhouse_model::{Batch, CellId, Round, Update};
 use roundhouse_rounds::{Measure, MemoryScratch, Moment, Scratch, ScratchFailed, ScratchFile, Step};
 use roundhouse_workload::routes;
 
-use self::support::{HASTY, cramped, inserts, measure};
+use crate::support::{HASTY, cramped, inserts, measure};
 
 /// How many more reads and writes will succeed. It goes on counting below zero.
 #[derive(Clone)]

@@ -1,11 +1,9 @@
 //! How often the error bound is missed, on graphs that show it little variance and so test its other terms.
 
-mod support;
-
 use roundhouse_betweenness::{Effort, Method};
 use roundhouse_workload::routes::Route;
 
-use self::support::{Rig, complete, inserts, measure, side_by_side, tail, true_scores};
+use crate::support::{Rig, complete, inserts, measure, side_by_side, tail, true_scores};
 
 const SEEDS: u64 = 100;
 const PLAIN: Effort = Effort { samples: 0, visits_per_cell: 750_000, ..Effort::USUAL };

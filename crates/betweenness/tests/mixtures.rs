@@ -3,8 +3,6 @@
 //! Each job must keep its room, count the graph right, and come out the same on cells that were reloaded. The last one
 //! must also have the right scores.
 
-mod support;
-
 use proptest::prelude::*;
 use proptest::sample::select;
 use roundhouse_betweenness::{Betweenness, Effort};
@@ -12,7 +10,7 @@ use roundhouse_model::{Op, Update, mix};
 use roundhouse_workload::reference::Network;
 use roundhouse_workload::routes::{self, Route};
 
-use self::support::{HASTY, Rig, complete, cramped, inserts, measure};
+use crate::support::{HASTY, Rig, complete, cramped, inserts, measure};
 
 #[derive(Clone, Copy, Debug)]
 enum Shape {

@@ -1,13 +1,11 @@
 //! Graphs that do not contract: pairs and sources are unbiased and honest, in few rounds, with or without the disk.
 
-mod support;
-
 use roundhouse_betweenness::{Betweenness, Effort, Method};
 use roundhouse_model::mix;
 use roundhouse_workload::reference::recall;
 use roundhouse_workload::routes::{self, Route, Tiers};
 
-use self::support::{Rig, assert_covered, cramped, inserts, measure, side_by_side, tail, true_scores};
+use crate::support::{Rig, assert_covered, cramped, inserts, measure, side_by_side, tail, true_scores};
 
 /// So few samples are not worth a contraction, however well the graph would take it.
 const USUAL: Effort = Effort { samples: 0, visits_per_cell: 750_000, ..Effort::USUAL };

@@ -1,14 +1,12 @@
 //! P7: no shape makes a cell pass its room. The rig counts every byte at every step, here and in all other tests.
 
-mod support;
-
 use roundhouse_betweenness::Effort;
 use roundhouse_model::{Coin, Lane, Op, Update};
 use roundhouse_rounds::Measure;
 use roundhouse_workload::reference::Network;
 use roundhouse_workload::routes::{self, Route, Traffic};
 
-use self::support::{HASTY, Rig, complete, cramped, inserts, measure, side_by_side};
+use crate::support::{HASTY, Rig, complete, cramped, inserts, measure, side_by_side};
 
 /// Loads the graph in two jobs, changes it, and deletes it in two: where room is tightest, and where it ramps up.
 fn survive(routes: Vec<Route>) {

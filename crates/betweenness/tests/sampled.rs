@@ -1,12 +1,10 @@
 //! Graphs that contract: the error bound is honest, changes are followed, and a replay is the same to the bit.
 
-mod support;
-
 use roundhouse_betweenness::{Effort, Method};
 use roundhouse_workload::reference::{Network, recall};
 use roundhouse_workload::routes::{self, Tiers, Traffic};
 
-use self::support::{HASTY, Published, Rig, assert_covered, cramped, inserts, measure, side_by_side, true_scores};
+use crate::support::{HASTY, Published, Rig, assert_covered, cramped, inserts, measure, side_by_side, true_scores};
 
 #[test]
 fn roads_stay_within_the_bound_as_they_change() {

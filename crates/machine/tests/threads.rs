@@ -77,7 +77,7 @@ fn long_steps_in_the_background_hold_up_no_other() {
 fn work_waits_while_the_system_has_no_thread_to_give() {
     if std::env::var_os("IS_ALONE").is_none() {
         let mut alone = Command::new(std::env::current_exe().unwrap());
-        alone.args(["--exact", "work_waits_while_the_system_has_no_thread_to_give"]).env("IS_ALONE", "");
+        alone.args(["--exact", "threads::work_waits_while_the_system_has_no_thread_to_give"]).env("IS_ALONE", "");
         let output = alone.output().unwrap();
         let words = String::from_utf8_lossy(&output.stdout);
         return assert!(output.status.success() && words.contains("1 passed"), "{words}");

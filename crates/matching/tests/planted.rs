@@ -1,13 +1,9 @@
 //! The matching under switches that only tests have: lines that decide at random, and known bugs.
-#![cfg(feature = "planted-bugs")]
-
-#[allow(dead_code, reason = "the other tests use the rest")]
-mod common;
 
 use std::hash::Hasher;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use common::{Checked, ROOMY, TINY, inserts, lighter_bidders, setup};
+use crate::common::{Checked, ROOMY, TINY, inserts, lighter_bidders, setup};
 use rayon::prelude::*;
 use roundhouse_matching::Matching;
 use roundhouse_matching::planted::{Bug, fill_all_gaps, plant, scramble_lines};

@@ -1,16 +1,11 @@
 //! What the contract promises, on any updates. `Checked` consults the plain sequential model after every batch.
 
-#[path = "../../sim/tests/cases/mod.rs"]
-mod cases;
-#[allow(dead_code, reason = "the other tests use the rest")]
-mod common;
-
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
-use cases::side_by_side;
-use common::{Checked, ROOMY, TINY, inserts, setup};
+use crate::cases::side_by_side;
+use crate::common::{Checked, ROOMY, TINY, inserts, setup};
 use roundhouse_matching::{Matching, Summary, Table};
 use roundhouse_model::{Batch, CellId, Coin, Op, Update, mix};
 use roundhouse_rounds::{Lockstep, Measure, Setup};

@@ -1,12 +1,7 @@
 //! How near the optimum the matching comes. `Checked` compares every result with the sequential model.
 
-#[path = "../../sim/tests/cases/mod.rs"]
-mod cases;
-#[allow(dead_code, reason = "the other tests use the rest")]
-mod common;
-
-use cases::side_by_side;
-use common::{Checked, ROOMY, inserts, setup};
+use crate::cases::side_by_side;
+use crate::common::{Checked, ROOMY, inserts, setup};
 use roundhouse_model::Update;
 use roundhouse_workload::{Workload, adversarial};
 

@@ -1,11 +1,8 @@
 //! The Room promise, which P7 rests on, checked with a counting allocator on the nastiest shapes we know.
 
-#[path = "../../sim/tests/cases/mod.rs"]
-mod cases;
-
+use crate::cases::side_by_side;
 use allocation_counter::{measure, opt_out};
 use bytes::Bytes;
-use cases::side_by_side;
 use roundhouse_matching::{Matching, Side};
 use roundhouse_model::{Batch, CellId, Grid, Op, Round, Update, mix};
 use roundhouse_rounds::{Cell, Change, Forecast, Measure, Moment, Outcome, Setup, Step, View};

@@ -48,3 +48,16 @@ fn every_file_says_what_it_is_for_and_is_short() {
     };
     assert_eq!(sources(crates()).into_iter().filter(is_untidy).collect::<Vec<_>>(), [] as [PathBuf; 0]);
 }
+
+/// Where there is a `tests/main.rs`, Cargo builds nothing else, so a file that it does not name would never run.
+#[test]
+fn every_file_of_tests_is_a_module_of_its_crates_test_program() {
+    for main in sources(crates()).into_iter().filter(|file| file.ends_with("tests/main.rs")) {
+        let (folder, modules) = (main.parent().unwrap(), fs::read_to_string(&main).unwrap());
+        for file in sources(folder).into_iter().filter(|file| *file != main) {
+            let top = Path::new(file.strip_prefix(folder).unwrap().iter().next().unwrap());
+            let line = format!("mod {};", top.file_stem().unwrap().display());
+            assert!(modules.contains(&line), "{} lacks `{line}`", main.display());
+        }
+    }
+}

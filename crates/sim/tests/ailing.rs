@@ -2,11 +2,9 @@
 //!
 //! The fault lasts to the end of each story, and the cluster must publish and be healthy in spite of it.
 
-mod cases;
-
 use std::time::Duration;
 
-use cases::side_by_side;
+use crate::cases::side_by_side;
 use roundhouse_model::{NodeId, Update};
 use roundhouse_plan::{Cluster, MATCHING};
 use roundhouse_sim::{Answer, Ask, Simulation};

@@ -1,5 +1,4 @@
 //! Known bugs are switched on, to show that the seeds and the checkers would notice them.
-#![cfg(feature = "planted-bugs")]
 
 use roundhouse_consensus::planted::{Bug, plant};
 use roundhouse_matching::planted as matching;

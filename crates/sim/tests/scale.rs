@@ -1,7 +1,7 @@
 //! No node's peers, messages or bytes grow faster than the root of the number of nodes, whatever the cluster is doing.
 //!
 //! Clusters of two sizes live through the same story, and their busiest nodes are compared, chapter by chapter and
-//! role by role. `cargo test -p roundhouse-sim --test scale -- --include-ignored --nocapture` prints the counts.
+//! role by role. `cargo test -p roundhouse-sim --test main scale:: -- --include-ignored --nocapture` prints the counts.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -1,14 +1,12 @@
 //! Machines that fail together: a whole zone, or a tenth of them all.
 //!
 //! The simulated cells compute in next to no time, so these gaps are what it takes to notice a fault and act on it.
-//! `cargo test -p roundhouse-sim --test zones -- --include-ignored --nocapture` prints them.
-
-mod cases;
+//! `cargo test -p roundhouse-sim --test main zones:: -- --include-ignored --nocapture` prints them.
 
 use std::time::Duration;
 
+use crate::cases::side_by_side;
 use axum::http::Method;
-use cases::side_by_side;
 use roundhouse_model::{Grid, NodeId, Update, mix};
 use roundhouse_plan::{Cluster, MATCHING};
 use roundhouse_sim::{Answer, Ask, Change, Simulation, What, When};

@@ -9,9 +9,9 @@ use roundhouse_consensus::Failure;
 use roundhouse_model::NodeId;
 use roundhouse_sim_machine::{DiskCopy, Task, Trouble, Weather};
 
+use super::rig::{Group, SECOND};
+use super::tally::{Command, Tally};
 use crate::cases::side_by_side;
-use crate::group::{Group, SECOND};
-use crate::tally::{Command, Tally};
 
 const TASKS_MAX: usize = 12;
 

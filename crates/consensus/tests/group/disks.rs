@@ -8,8 +8,8 @@ use roundhouse_host::FRAME_BYTES_MAX;
 use roundhouse_model::{Generation, NodeId};
 use roundhouse_sim_machine::{DiskCopy, Trouble};
 
-use crate::group::{A, Group, SECOND};
-use crate::tally::Command;
+use super::rig::{A, Group, SECOND};
+use super::tally::Command;
 
 /// A and B save commands that C lacks, and die. B returns with an older disk. Returns A, B and C.
 fn old_disk_beside_a_stale_one(group: &mut Group) -> [NodeId; 3] {

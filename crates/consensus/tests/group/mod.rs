@@ -1,10 +1,8 @@
 //! Groups of log nodes on simulated machines.
 
-#[path = "../../../sim/tests/cases/mod.rs"]
-mod cases;
 mod chaos;
 mod disks;
-mod group;
 mod reads;
+mod rig;
 mod stories;
 mod tally;

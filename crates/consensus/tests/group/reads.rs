@@ -2,7 +2,7 @@
 
 use roundhouse_model::NodeId;
 
-use crate::group::{Group, SECOND};
+use super::rig::{Group, SECOND};
 
 /// A group that has saved some commands, with or without a cut, and has stopped.
 fn stopped(size: u32, is_cut: bool) -> Group {

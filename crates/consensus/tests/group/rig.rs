@@ -7,7 +7,7 @@ use roundhouse_consensus::{Failure, Log, Settings, Status};
 use roundhouse_model::{Generation, NodeId};
 use roundhouse_sim_machine::{DiskCopy, Task, World};
 
-use crate::tally::{Command, Tally};
+use super::tally::{Command, Tally};
 
 pub const A: NodeId = NodeId(0);
 pub const SECOND: Duration = Duration::from_secs(1);

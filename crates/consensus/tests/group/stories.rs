@@ -6,8 +6,8 @@ use roundhouse_consensus::{Failure, Unreadable};
 use roundhouse_model::NodeId;
 use roundhouse_sim_machine::{DiskCopy, Weather};
 
-use crate::group::{Group, SECOND};
-use crate::tally::{Command, Tally};
+use super::rig::{Group, SECOND};
+use super::tally::{Command, Tally};
 
 const FAR: Weather = Weather { delay_ms: 70..=75, ..Weather::CALM };
 

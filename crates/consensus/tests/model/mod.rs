@@ -2,13 +2,11 @@
 //!
 //! The model calls the rule's own code. It has no damage: `tests/group` covers that.
 
-#[path = "../../../sim/tests/cases/mod.rs"]
-mod cases;
 mod members;
 mod state;
 mod steps;
 
-use cases::side_by_side;
+use crate::cases::side_by_side;
 use members::{Members, Replacement};
 use state::Budget;
 use stateright::{Checker, Model};

@@ -6,8 +6,8 @@ use roundhouse_consensus::rule::{Floor, Report, Sweep};
 use roundhouse_model::NodeId;
 use stateright::{Model, Property};
 
-use crate::members::Members;
-use crate::state::{Ballot, Bound, Budget, Disk, Inquiry, NODES_MAX, Node, Role, Standing, State};
+use super::members::Members;
+use super::state::{Ballot, Bound, Budget, Disk, Inquiry, NODES_MAX, Node, Role, Standing, State};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {

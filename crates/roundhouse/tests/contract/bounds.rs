@@ -8,9 +8,9 @@ use roundhouse_client::{Op, Update};
 use roundhouse_workload::Workload;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use crate::cluster::Cluster;
-use crate::http::{MATCHING, UPDATES, eventually};
-use crate::model::{Model, lines};
+use super::cluster::Cluster;
+use super::http::{MATCHING, UPDATES, eventually};
+use super::model::{Model, lines};
 
 /// Edges that share no vertex, which cost a matching the most.
 pub fn lone_edges(request: u64) -> Vec<Update> {
@@ -185,7 +185,7 @@ fn a_full_cluster_stays_within_its_cap_under_a_flood_of_claims() {
     setrlimit(Resource::Nofile, Rlimit { current: files.maximum, ..files }).unwrap();
     println!("the peak was {} KiB before", cluster.check_memory());
     for request in 0..5 {
-        let send = |edge: &Update| crate::claims::send_claim(&gateway, "", [edge.src, edge.dst, 7]);
+        let send = |edge: &Update| super::claims::send_claim(&gateway, "", [edge.src, edge.dst, 7]);
         let crowd = Vec::from_iter(lone_edges(request)[..4_000].iter().map(send));
         for answer in crowd.into_iter().map(|socket| std::io::read_to_string(socket).unwrap()) {
             let is_put_off = ["429", "503"].contains(&answer.split(' ').nth(1).unwrap());

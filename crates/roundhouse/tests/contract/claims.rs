@@ -9,10 +9,10 @@ use roundhouse_client::Update;
 use roundhouse_workload::reference::Graph;
 use serde_json::{Value, json};
 
-use crate::cluster::Cluster;
-use crate::graphs::{BETWEENNESS, create};
-use crate::http::{Answer, Gateway, MATCHING, eventually};
-use crate::model::lines;
+use super::cluster::Cluster;
+use super::graphs::{BETWEENNESS, create};
+use super::http::{Answer, Gateway, MATCHING, eventually};
+use super::model::lines;
 
 const JSON: &str = "application/json";
 

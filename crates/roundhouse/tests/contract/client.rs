@@ -3,7 +3,7 @@
 use roundhouse_client::{At, Batch, Change, Client, Error, Graph, Op, Update};
 use rustix::process::Signal;
 
-use crate::cluster::Cluster;
+use super::cluster::Cluster;
 
 fn client(cluster: &Cluster) -> Client {
     Client::new(cluster.nodes.iter().filter_map(|node| node.http.as_ref())).unwrap()

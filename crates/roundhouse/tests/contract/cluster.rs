@@ -11,7 +11,7 @@ use roundhouse_client::{ClusterFile, NodeEntry};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
-use crate::http::{Gateway, eventually};
+use super::http::{Gateway, eventually};
 
 const MEMORY_KIB_MAX: u64 = 64 << 10;
 

@@ -4,9 +4,9 @@ use roundhouse_client::{Op, Update};
 use roundhouse_model::mix;
 use serde_json::{Value, json};
 
-use crate::cluster::Cluster;
-use crate::http::{Gateway, eventually};
-use crate::model::{Model, lines};
+use super::cluster::Cluster;
+use super::http::{Gateway, eventually};
+use super::model::{Model, lines};
 
 /// The answer to `query` once it includes `batch`.
 fn edges(gateway: &Gateway, query: &str, batch: u64) -> Value {

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 
-use crate::cluster::Cluster;
-use crate::http::{Gateway, MATCHING, PATIENCE, UPDATES, eventually};
+use super::cluster::Cluster;
+use super::http::{Gateway, MATCHING, PATIENCE, UPDATES, eventually};
 
 /// A few more than a gateway that is no worker works on at once.
 const CROWD: usize = 2_100;

@@ -4,8 +4,8 @@ use std::fmt::Write;
 
 use serde_json::{Value, json};
 
-use crate::cluster::Cluster;
-use crate::http::{Answer, Gateway, eventually};
+use super::cluster::Cluster;
+use super::http::{Answer, Gateway, eventually};
 
 pub const MATCHING: &str = r#"{"measure": "matching"}"#;
 pub const BETWEENNESS: &str = r#"{"measure": "betweenness"}"#;

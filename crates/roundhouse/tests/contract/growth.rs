@@ -6,11 +6,11 @@ use roundhouse_client::Update;
 use roundhouse_workload::Workload;
 use roundhouse_workload::reference::Graph;
 
-use crate::bounds::{fill, lone_edges};
-use crate::cluster::{Cluster, roundhouse};
-use crate::graphs::{BETWEENNESS, MATCHING, create, read, write};
-use crate::http::{Gateway, eventually};
-use crate::model::{Model, lines};
+use super::bounds::{fill, lone_edges};
+use super::cluster::{Cluster, roundhouse};
+use super::graphs::{BETWEENNESS, MATCHING, create, read, write};
+use super::http::{Gateway, eventually};
+use super::model::{Model, lines};
 
 fn cell_count(gateway: &Gateway, graph: &str) -> usize {
     let rows = gateway.get("/v1/nodes").json()["grids"][graph].take();

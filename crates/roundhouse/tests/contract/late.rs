@@ -11,8 +11,8 @@ use roundhouse_client::{Body, Client, Definition, Error, Graph, Update};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::cluster::{Cluster, roundhouse};
-use crate::http::{PATIENCE, eventually};
+use super::cluster::{Cluster, roundhouse};
+use super::http::{PATIENCE, eventually};
 
 /// Stands before a gateway, and keeps a copy of every request, as a paused gateway would have one of each attempt.
 struct Tap {
@@ -127,7 +127,7 @@ async fn so_does_a_plain_one_that_a_proxy_has_held_back() {
     let client = tap.client();
     client.create_graph(berlin(), &Definition::matching(false)).await.unwrap();
     tap.take();
-    crate::http::Gateway::new(&tap.address).delete("/v1/graphs/berlin");
+    super::http::Gateway::new(&tap.address).delete("/v1/graphs/berlin");
     let late = tap.take();
     client.create_graph(berlin(), &Definition::matching(false)).await.unwrap();
     // A gateway that has just stood still refuses such a request for a moment.

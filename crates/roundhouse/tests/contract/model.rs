@@ -4,7 +4,7 @@ use roundhouse_client::Update;
 use roundhouse_workload::Edge;
 use roundhouse_workload::reference::{Graph, Indexed, Pairs};
 
-use crate::http::{Answer, Gateway};
+use super::http::{Answer, Gateway};
 
 /// The longest lines of this many updates fit one body.
 const REQUEST_UPDATES_MAX: usize = 20_000;

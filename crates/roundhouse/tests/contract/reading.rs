@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 use roundhouse_workload::{Edge, Workload};
 use serde_json::json;
 
-use crate::cluster::Cluster;
-use crate::http::{Answer, Gateway, eventually};
-use crate::model::{Model, edge};
+use super::cluster::Cluster;
+use super::http::{Answer, Gateway, eventually};
+use super::model::{Model, edge};
 
 const ROUTES: [&str; 5] = ["?", "/pairs?", "/changes?from=0&", "/left/1?", "/right/1?"];
 

@@ -5,9 +5,9 @@ use roundhouse_workload::reference::Network;
 use roundhouse_workload::routes::{self, Traffic};
 use serde_json::{Value, json};
 
-use crate::cluster::Cluster;
-use crate::http::{Gateway, eventually};
-use crate::model::Model;
+use super::cluster::Cluster;
+use super::http::{Gateway, eventually};
+use super::model::Model;
 
 const BETWEENNESS: &str = "/v1/graphs/routes/betweenness";
 

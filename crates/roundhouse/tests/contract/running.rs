@@ -9,9 +9,9 @@ use roundhouse_client::{ClusterFile, NodeEntry, Update};
 use roundhouse_model::mix;
 use roundhouse_workload::Workload;
 
-use crate::cluster::{Cluster, roundhouse};
-use crate::http::eventually;
-use crate::model::Model;
+use super::cluster::{Cluster, roundhouse};
+use super::http::eventually;
+use super::model::Model;
 
 #[test]
 fn cluster_json_describes_the_nodes() {
@@ -67,7 +67,7 @@ fn all_that_was_acknowledged_survives_a_stop_and_the_death_of_every_node() {
             assert_eq!(old(&cluster), result);
             model.check(cluster.gateway(turn + 1));
             assert_eq!(
-                cluster.gateway(turn).insist("model", model.seq, &crate::model::lines(&updates)).receipt(),
+                cluster.gateway(turn).insist("model", model.seq, &super::model::lines(&updates)).receipt(),
                 receipt
             );
         }

@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use crate::cluster::Cluster;
+use super::cluster::Cluster;
 
 #[test]
 fn a_position_is_saved_with_its_updates_and_outlives_a_restart() {

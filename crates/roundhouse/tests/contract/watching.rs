@@ -10,9 +10,9 @@ use roundhouse_workload::Workload;
 use roundhouse_workload::reference::Pairs;
 use serde_json::Value;
 
-use crate::cluster::Cluster;
-use crate::http::{Answer, Gateway, MATCHING, eventually};
-use crate::model::{Model, edge};
+use super::cluster::Cluster;
+use super::http::{Answer, Gateway, MATCHING, eventually};
+use super::model::{Model, edge};
 
 /// Follows the events through the batch `last`, checking each batch's digest, and returns the batches that it saw.
 fn follow(gateway: &Gateway, header: (&str, &str), pairs: &mut Pairs, last: u64, mut then: impl FnMut()) -> Vec<u64> {

@@ -9,9 +9,9 @@ use roundhouse_workload::reference::digest;
 use rustix::process::Signal;
 use serde_json::json;
 
-use crate::cluster::Cluster;
-use crate::http::{Gateway, UPDATES, eventually};
-use crate::model::lines;
+use super::cluster::Cluster;
+use super::http::{Gateway, UPDATES, eventually};
+use super::model::lines;
 
 const MIB: usize = 1 << 20;
 

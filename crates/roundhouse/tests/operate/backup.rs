@@ -13,7 +13,7 @@ use roundhouse_client::{At, Batch, Body, Claim, Client, Definition, Error, Graph
 use roundhouse_model::mix;
 use serde_json::Value;
 
-use crate::{Dir, kill};
+use super::{Dir, kill};
 
 fn client(nodes: &[Value]) -> Client {
     Client::new(nodes.iter().filter_map(|node| node["http"].as_str())).unwrap()

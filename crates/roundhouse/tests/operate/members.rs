@@ -8,7 +8,7 @@ use std::process::{Command, Stdio};
 use roundhouse_client::{At, Client, Graph, Update};
 use serde_json::Value;
 
-use crate::{Dir, kill};
+use super::{Dir, kill};
 
 fn succeeds(dir: &Dir, words: &str) {
     let output = dir.run(words);
@@ -54,7 +54,7 @@ async fn a_lone_node_that_was_replaced_forces_no_recovery_when_it_starts_with_it
     succeeds(&dir, "down");
     fs::copy(path("node-1.witnessed"), path("node-0.witnessed")).unwrap();
     fs::write(path("config.json"), &old_file).unwrap();
-    let mut node = crate::command(&first[0]).spawn().unwrap();
+    let mut node = super::command(&first[0]).spawn().unwrap();
     // It answers only after it has made up its mind.
     let url = format!("http://{}/v1/status", first[0]["http"].as_str().unwrap());
     while !matches!(ureq::get(&url).call(), Ok(_) | Err(ureq::Error::StatusCode(_))) {
@@ -166,7 +166,7 @@ async fn the_workers_of_an_interrupted_add_join_with_those_of_the_next() {
     succeeds(&dir, "down");
     interrupt(&dir, "add");
     // Not by `up`, which would finish it.
-    let running = Vec::from_iter(nodes.iter().map(|node| crate::command(node).stderr(Stdio::null()).spawn().unwrap()));
+    let running = Vec::from_iter(nodes.iter().map(|node| super::command(node).stderr(Stdio::null()).spawn().unwrap()));
     let output = dir.run("add");
     let words = String::from_utf8_lossy(&output.stdout);
     assert!(output.status.success() && words.contains("node 4 is a worker"), "{output:?}");

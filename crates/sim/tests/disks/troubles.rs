@@ -5,8 +5,8 @@ use roundhouse_plan::Cluster;
 use roundhouse_sim::{Answer, Ask, Simulation};
 use roundhouse_sim_machine::Trouble;
 
+use super::histories::{SECOND, cutting, publish, stop_all};
 use crate::cases::side_by_side;
-use crate::histories::{SECOND, cutting, publish, stop_all};
 
 /// They are ten times what the log may hold.
 #[test]

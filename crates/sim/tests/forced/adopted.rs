@@ -9,7 +9,7 @@ use roundhouse_sim::{Answer, Ask, Change, Content, Simulation, What, When};
 use roundhouse_sim_machine::DiskCopy;
 use serde_json::Value;
 
-use crate::{edges, isolate, log_of, publish, recover_from, send};
+use super::{edges, isolate, log_of, publish, recover_from, send};
 
 const KEPT: NodeId = NodeId(0);
 const SECOND: Duration = Duration::from_secs(1);

@@ -9,7 +9,7 @@ use roundhouse_plan::{Cluster, NodeConfig, Pending, Plan};
 use roundhouse_sim::{Answer, Change, Simulation};
 use roundhouse_sim_machine::DiskCopy;
 
-use crate::{carry_on, edges, log_of, publish, recover_from, start};
+use super::{carry_on, edges, log_of, publish, recover_from, start};
 
 const MINUTE: Duration = Duration::from_secs(60);
 

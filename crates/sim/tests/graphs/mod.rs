@@ -1,6 +1,5 @@
 //! Many graphs in one cluster: what an idle one costs, what a stuck one does to the others, and what a drop gives back.
 
-mod cases;
 mod moves;
 mod requests;
 mod troubled;

@@ -11,8 +11,8 @@ use roundhouse_sim::{Change, Simulation};
 
 use super::flawed::{Flaw, with_flaw};
 use super::{PATIENCE, Story, clique};
-use crate::SECOND;
 use crate::cases::side_by_side;
+use crate::graphs::SECOND;
 
 const MEASURES: [&str; 3] = ["betweenness", "matching", "degree"];
 

@@ -19,7 +19,7 @@ use roundhouse_sim::{Change, Simulation};
 use roundhouse_sim_machine::DiskCopy;
 use serde_json::{Value, json};
 
-use crate::SECOND;
+use super::SECOND;
 
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -56,7 +56,7 @@ impl Story {
     fn insist(&mut self, method: Method, path: &str, body: &str) -> (u16, Value) {
         let deadline = self.sim.machines.world.now() + PATIENCE;
         loop {
-            let answer = crate::ask(&mut self.sim, 0, method.clone(), path, body);
+            let answer = super::ask(&mut self.sim, 0, method.clone(), path, body);
             if !matches!(answer.0, 429 | 503) {
                 return answer;
             }
@@ -112,7 +112,7 @@ impl Story {
         let (body, deadline) = (String::from_iter(lines), self.sim.machines.world.now() + PATIENCE);
         while self.handover().is_none() {
             assert!(self.sim.machines.world.now() < deadline, "the full graph of {} never moves", self.measure);
-            crate::ask(&mut self.sim, 0, Method::POST, "graphs/g/updates", &body);
+            super::ask(&mut self.sim, 0, Method::POST, "graphs/g/updates", &body);
             self.sim.run_for(SECOND / 10);
         }
     }

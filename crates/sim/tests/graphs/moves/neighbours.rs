@@ -8,7 +8,7 @@ use roundhouse_plan::budget::MIB;
 use roundhouse_sim::Simulation;
 
 use super::Story;
-use crate::SECOND;
+use crate::graphs::SECOND;
 
 /// Inserts so many lone edges into one graph after another, `step` at a time. Says whether all were taken.
 fn fits(story: &mut Story, counts: [(&str, u64); 2], step: u64) -> bool {

@@ -15,7 +15,7 @@ use roundhouse_plan::budget::MIB;
 use tower::ServiceExt;
 
 use super::Story;
-use crate::SECOND;
+use crate::graphs::SECOND;
 
 /// Many more than a gateway fetches ahead of its client.
 const PAIR_COUNT: u64 = 300_000;
@@ -62,7 +62,7 @@ fn pairs_can_be_read_all_the_way_through_a_slow_move_by_way_of_the_disks() {
     story.await_that("it moves", |story| story.handover().is_some());
     assert!(story.handover().unwrap().saved_as.is_some());
     while story.handover().is_some() {
-        let (status, pair) = crate::ask(&mut story.sim, 0, Method::GET, &path, "");
+        let (status, pair) = crate::graphs::ask(&mut story.sim, 0, Method::GET, &path, "");
         assert_eq!((status, pair["right"].as_u64()), (200, Some(mix(!0))), "{pair}");
         story.sim.run_for(SECOND / 10);
     }
@@ -77,7 +77,7 @@ fn read_edges_through_a_move(round_delay_ms: u64) -> Duration {
     assert!(story.handover().unwrap().saved_as.is_some());
     while story.handover().is_some() {
         let began = story.sim.machines.world.now();
-        let (status, edges) = crate::ask(&mut story.sim, 0, Method::GET, &path, "");
+        let (status, edges) = crate::graphs::ask(&mut story.sim, 0, Method::GET, &path, "");
         assert!(status != 503, "edges are out of reach during a move: {edges}");
         assert_eq!((status, edges["edges"][0]["dst"].as_u64()), (200, Some(mix(!0))), "{edges}");
         longest = longest.max(story.sim.machines.world.now() - began);

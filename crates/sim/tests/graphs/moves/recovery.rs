@@ -6,7 +6,7 @@ use roundhouse_plan::budget::MIB;
 use roundhouse_protocol::Handover;
 
 use super::Story;
-use crate::SECOND;
+use crate::graphs::SECOND;
 
 const KEPT: NodeId = NodeId(0);
 

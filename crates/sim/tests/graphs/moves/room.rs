@@ -12,8 +12,8 @@ use roundhouse_sim::Change;
 use serde_json::json;
 
 use super::{PATIENCE, Story};
-use crate::SECOND;
 use crate::cases::side_by_side;
+use crate::graphs::SECOND;
 
 type Edge = ((u64, u64), u32);
 

@@ -7,7 +7,7 @@ use roundhouse_sim::Simulation;
 use roundhouse_sim_machine::DiskCopy;
 
 use super::Story;
-use crate::SECOND;
+use crate::graphs::SECOND;
 
 const KEPT: NodeId = NodeId(0);
 const EDGES_PER_RECORD: u64 = 200;
@@ -203,7 +203,7 @@ fn a_recovery_waits_while_no_node_can_read_the_positions_in_the_only_checkpoint(
     stop_and_harm(&mut story, flip);
     story.lose_all_logs_but(KEPT, old_log);
     story.sim.run_for(20 * SECOND);
-    let (_, status) = crate::ask(&mut story.sim, 0, Method::GET, "status", "");
+    let (_, status) = crate::graphs::ask(&mut story.sim, 0, Method::GET, "status", "");
     assert!(status.to_string().contains("no node can read the end of its file"), "{status}");
     stop_and_harm(&mut story, flip);
     story.sim.machines.start_all();

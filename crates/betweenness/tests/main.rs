@@ -1,0 +1,10 @@
+//! The measure on metered cells, against exact scores.
+
+mod exact;
+mod failing_disk;
+mod misses;
+mod mixtures;
+mod plain;
+mod room;
+mod sampled;
+mod support;

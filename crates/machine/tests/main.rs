@@ -1,0 +1,4 @@
+//! Real sockets and threads.
+
+mod tcp;
+mod threads;

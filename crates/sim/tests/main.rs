@@ -1,0 +1,21 @@
+//! Whole clusters on simulated machines.
+
+mod ailing;
+mod cases;
+mod closes;
+mod disks;
+mod feed_memory;
+mod forced;
+mod graphs;
+mod growth;
+mod large;
+mod late_machines;
+mod majority;
+mod open_batch;
+#[cfg(feature = "planted-bugs")]
+mod planted;
+mod rest;
+mod scale;
+mod seeds;
+mod stories;
+mod zones;

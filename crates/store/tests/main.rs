@@ -1,0 +1,5 @@
+//! The files that a worker keeps.
+
+mod export;
+mod history;
+mod outbox;
