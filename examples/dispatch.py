@@ -80,9 +80,8 @@ def dispatch(client: Client, owner: int, board: Board, road: Road, posted: int) 
         client.delete_vertices("left", [load], graph=GRAPH)
 
     # Claims do not expire, so a dispatcher that starts again first sees to those that it still holds.
-    for load, carrier, holder in client.claims(graph=GRAPH):
-        if holder == owner:
-            deliver(load, carrier)
+    for load, carrier, _ in client.claims(owner=owner, graph=GRAPH):
+        deliver(load, carrier)
 
     outcomes: Counter[str] = Counter()
     while client.matching(graph=GRAPH, min_batch=posted).edges > 0:

@@ -35,6 +35,8 @@ def test_of_many_who_want_two_trucks_exactly_two_get_them(cluster: Cluster, clie
     winners = [load for load, reason in enumerate(reasons) if reason is None]
     assert len(winners) == 2 and reasons.count("right_full") == 10
     assert sorted(client.claims()) == [(load, 40, TOP - load) for load in winners]
+    assert list(client.claims(owner=TOP - winners[0])) == [(winners[0], 40, TOP - winners[0])]
+    assert list(client.claims(owner=0)) == []
     assert client.partner("right", 40).lefts == winners
     assert client.partner("left", winners[0]).owner == TOP - winners[0]
 
@@ -90,6 +92,9 @@ def test_the_commands_load_prices_and_fleets_and_book_a_pair(cluster: Cluster, c
     assert cluster.json("claim", 1, 40, "--owner", 7, *graph)["granted"]
     assert b"another claim" in cluster.run("claim", 1, 40, "--owner", 8, *graph, fails=True).stderr
     assert cluster.run("matching", "--claims", *graph).stdout == b"left,right,owner\n1,40,7\n"
+    assert cluster.run("matching", "--claims", "--owner", 7, *graph).stdout == b"left,right,owner\n1,40,7\n"
+    assert cluster.run("matching", "--claims", "--owner", 8, *graph).stdout == b"left,right,owner\n"
+    assert b"--owner" in cluster.run("matching", "--pairs", "--owner", 8, *graph, fails=True).stderr
     assert b"at weight 10. Owner 7" in cluster.run("matching", "--left", 1, *graph).stdout
     assert b"lefts 1, 2" in cluster.run("matching", "--right", 40, *graph).stdout
     cluster.run("release", 1, 40, "--owner", 7, *graph)

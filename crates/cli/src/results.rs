@@ -54,6 +54,9 @@ pub struct ShowMatching {
     /// Prints all the claims, likewise.
     #[arg(long, group = "part")]
     claims: bool,
+    /// Prints only this owner's claims.
+    #[arg(long, requires = "claims", conflicts_with_all = ["vertex", "pairs"])]
+    owner: Option<u64>,
     #[command(flatten)]
     which: Which,
     /// Prints JSON.
@@ -72,7 +75,13 @@ impl ShowMatching {
             (Some(left), _) => client.left(left, at).await?,
             (_, Some(right)) => client.right(right, at).await?,
             _ if self.pairs => return self.list(out, client.pairs(at).await?).await,
-            _ if self.claims => return self.list_claims(out, client.claims(at).await?).await,
+            _ if self.claims => {
+                let claims = match self.owner {
+                    Some(owner) => client.claims_of(owner, at).await?,
+                    None => client.claims(at).await?,
+                };
+                return self.list_claims(out, claims).await;
+            }
             _ => return Ok(write_summary(out, &client.matching(at).await?, self.json)?),
         };
         if !self.json {

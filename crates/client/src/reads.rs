@@ -80,6 +80,16 @@ impl Client {
         self.rows("matching/claims?", at).await
     }
 
+    /// The claims of one owner, as a stream.
+    pub async fn claims_of(&self, owner: u64, at: At) -> Result<Rows<Claim>, Error> {
+        self.rows(&format!("matching/claims?owner={owner}&"), at).await
+    }
+
+    /// As [`Self::all_pairs`], for the claims of one owner.
+    pub async fn all_claims_of(&self, owner: u64, at: At) -> Result<(Batch, Vec<Claim>), Error> {
+        whole(|| self.claims_of(owner, at)).await
+    }
+
     /// As [`Self::all_pairs`], for claims.
     pub async fn all_claims(&self, at: At) -> Result<(Batch, Vec<Claim>), Error> {
         whole(|| self.claims(at)).await

@@ -328,9 +328,10 @@ class Client:
         """The net change from the published batch `since`, which stays readable for a minute after a newer one."""
         return self._names[graph].restore(changes_of(*self._read(graph, "matching/changes", at, {"from": since})))
 
-    def claims(self, *, graph: Graph = "compat", **at: Unpack[At]) -> Claims:
-        """All claims. A program that starts again finds its own here."""
-        return self._names[graph].restore(claims_of(*self._read(graph, "matching/claims", at)))
+    def claims(self, *, owner: int | None = None, graph: Graph = "compat", **at: Unpack[At]) -> Claims:
+        """All claims, or those of one `owner`. A program that starts again finds its own here."""
+        query = {} if owner is None else {"owner": _owner(owner)}
+        return self._names[graph].restore(claims_of(*self._read(graph, "matching/claims", at, query)))
 
     def betweenness(self, k: int = 1000, *, graph: Graph = "routes", **at: Unpack[At]) -> Betweenness:
         """The `k` most central vertices, except for any with a score of zero. It warns if the result is `rough`."""
@@ -472,6 +473,10 @@ class Client:
         return batch
 
     def _claim(self, graph: Graph, left: Vertex, right: Vertex, owner: int) -> Claim:
-        if not 0 <= operator.index(owner) < 2**64:
-            raise ValueError("an owner is a whole number from 0 to 2**64 - 1")
-        return Claim(graph, self._names[graph].id("left", left), self._names[graph].id("right", right), int(owner))
+        return Claim(graph, self._names[graph].id("left", left), self._names[graph].id("right", right), _owner(owner))
+
+
+def _owner(owner: int) -> int:
+    if not 0 <= operator.index(owner) < 2**64:
+        raise ValueError("an owner is a whole number from 0 to 2**64 - 1")
+    return int(owner)

@@ -43,6 +43,8 @@ pub(super) enum Only {
 /// The differences that are still to come.
 pub(super) struct Diff {
     subject: Subject,
+    /// If given, the claims of other owners count for the total, but are not handed out.
+    owner: Option<u64>,
     pages: Pages,
     is_finished: bool,
     /// What they must add to the [total](Subject::total). Checking it means that no fault of a cell's disk, and no bug,
@@ -66,7 +68,12 @@ impl Diff {
         let may_differ = subject == Subject::Pairs || before.claimed > 0 || after.claimed > 0;
         let span = Span { table: table as u8, since: if may_differ { since } else { newer.batch }, batch: newer.batch };
         let pages = Pages::start(graph.clone(), gateway.backlogs.clone(), span);
-        Ok(Self { subject, pages, is_finished: false, total_owed })
+        Ok(Self { subject, owner: None, pages, is_finished: false, total_owed })
+    }
+
+    /// Leaves out all claims but those of `owner`, if there is one.
+    pub fn owned_by(self, owner: Option<u64>) -> Self {
+        Self { owner, ..self }
     }
 
     pub fn subject(&self) -> Subject {
@@ -80,17 +87,22 @@ impl Diff {
     /// Hands the next rows to `sink`. After an error they must not be sent.
     pub async fn fetch(&mut self, patience: Patience, mut sink: impl FnMut(Only, &[u64])) -> Result<(), Error> {
         let width = if self.subject == Subject::Pairs { 2 } else { 3 };
+        let mut hand_out = |only, key: Key, value| {
+            if self.owner.is_none_or(|owner| owner == value) {
+                sink(only, &[key.id, key.second, value][..width]);
+            }
+        };
         let taken = self.pages.take(patience, |Change { key, old, new }| {
             // A pair that has stayed, with another weight, is the same row.
             if self.subject == Subject::Pairs && old.is_some() && new.is_some() {
                 return;
             }
             if let Some(value) = old {
-                sink(Only::Older, &[key.id, key.second, value][..width]);
+                hand_out(Only::Older, key, value);
                 self.total_owed = self.total_owed.wrapping_add(self.subject.term(key));
             }
             if let Some(value) = new {
-                sink(Only::Newer, &[key.id, key.second, value][..width]);
+                hand_out(Only::Newer, key, value);
                 self.total_owed = self.total_owed.wrapping_sub(self.subject.term(key));
             }
         });

@@ -25,7 +25,7 @@ const SEGMENT_BYTES_MAX: usize = 256;
 /// Where the measure stands in `/v1/graphs/{graph}/{measure}`.
 const MEASURE_SEGMENT: usize = 4;
 
-/// The parameters of the query that `T` names. Others are ignored.
+/// The parameters of the query that `T` names. The route's description must list them: see [`super::parameters`].
 pub(super) struct Params<T>(pub T);
 
 impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Params<T> {

@@ -13,6 +13,7 @@ mod measure;
 mod metrics;
 mod nodes;
 mod operate;
+mod parameters;
 mod partners;
 mod sources;
 mod streams;
@@ -24,7 +25,7 @@ use std::sync::Arc;
 use axum::Router;
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderName, Method, StatusCode, Uri};
-use axum::middleware::from_fn_with_state;
+use axum::middleware::{from_fn_with_state, map_request_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use bytes::Bytes;
@@ -33,6 +34,7 @@ use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use self::parameters::{KnownParameters, refuse_unknown};
 use crate::Gateway;
 use crate::error::{Error, ErrorBody};
 
@@ -75,10 +77,13 @@ pub(crate) fn all(gateway: Arc<Gateway>) -> Router {
         .routes(routes!(operate::status))
         .split_for_parts();
     let document = Bytes::from(api.to_json().expect("the description is plain data"));
+    let known = KnownParameters::described_in(&api);
+    let check_parameters = map_request_with_state(Arc::new(known), refuse_unknown);
+    let files = console::files().route("/openapi.json", get(([(CONTENT_TYPE, "application/json")], document)));
     router
+        .route_layer(check_parameters.clone())
         .route_layer(from_fn_with_state(gateway.clone(), metrics::observe))
-        .merge(console::files())
-        .route("/openapi.json", get(([(CONTENT_TYPE, "application/json")], document)))
+        .merge(files.route_layer(check_parameters))
         .fallback(|uri: Uri| async move { Error::not_found(format!("there is no route {}", uri.path())) })
         .method_not_allowed_fallback(|method: Method| async move {
             Error::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", format!("this route takes no {method}"))

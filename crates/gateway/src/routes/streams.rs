@@ -58,33 +58,46 @@ pub(super) async fn pairs(
     style: Style,
 ) -> Result<Response, Error> {
     let graph = sought.graph(wanted).await?;
-    whole(&gateway, &graph, Subject::Pairs, wanted, style).await
+    whole(&gateway, &graph, Subject::Pairs, None, wanted, style).await
 }
 
-/// All claims.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Owner {
+    /// List only this owner's claims.
+    owner: Option<u64>,
+}
+
+/// All claims, or one owner's.
 #[utoipa::path(
-    get, path = "/v1/graphs/{graph}/matching/claims", tag = "matching", params(GraphName, Which),
+    get, path = "/v1/graphs/{graph}/matching/claims", tag = "matching", params(GraphName, Owner, Which),
     responses(
         (status = 200, description = "Lines `left,right,owner`, in any order.", content_type = "text/csv", body = String),
         ReadErrors,
     ),
 )]
-pub(super) async fn claims(State(gateway): Shared, sought: Sought, wanted: Wanted) -> Result<Response, Error> {
+pub(super) async fn claims(
+    State(gateway): Shared,
+    sought: Sought,
+    Params(Owner { owner }): Params<Owner>,
+    wanted: Wanted,
+) -> Result<Response, Error> {
     let graph = sought.graph(wanted).await?;
-    whole(&gateway, &graph, Subject::Claims, wanted, Style::Lines(["", ""])).await
+    whole(&gateway, &graph, Subject::Claims, owner, wanted, Style::Lines(["", ""])).await
 }
 
 async fn whole(
     gateway: &Gateway,
     graph: &Arc<Graph>,
     subject: Subject,
+    owner: Option<u64>,
     wanted: Wanted,
     style: Style,
 ) -> Result<Response, Error> {
     let results = &graph.results;
     let result = results.choose(wanted).await?;
-    let answer = style.respond(result.batch, Diff::between(gateway, graph, subject, None, &result)?).await;
-    answer.map_err(|error| results.explain(result.batch, error))
+    let diff = Diff::between(gateway, graph, subject, None, &result)?.owned_by(owner);
+    style.respond(result.batch, diff).await.map_err(|error| results.explain(result.batch, error))
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -57,6 +57,18 @@ fn saved_count(gateway: &Gateway) -> u64 {
 }
 
 #[test]
+fn the_claims_of_one_owner_are_listed_without_the_others() {
+    let cluster = Cluster::new(3, "");
+    let gateway = cluster.gateway(0);
+    gateway.csv("", "insert,1,41\ninsert,2,42\ninsert,3,43").text();
+    assert_eq!([[1, 41, 0], [2, 42, u64::MAX], [3, 43, 0]].map(|each| claim(gateway, each)), ["granted"; 3]);
+    let of =
+        |owner: u64| gateway.matching(&format!("/claims?owner={owner}")).text().lines().map(String::from).collect();
+    assert_eq!([set(["1,41,0", "3,43,0"]), set(["2,42,18446744073709551615"]), set([])], [0, u64::MAX, 99].map(of));
+    assert_eq!(gateway.matching("/claims?owner=me").status, 400);
+}
+
+#[test]
 fn weights_and_capacities_show_in_every_answer() {
     let cluster = Cluster::new(3, "");
     let gateway = cluster.gateway(0);

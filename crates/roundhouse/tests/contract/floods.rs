@@ -5,6 +5,7 @@ use std::net::TcpStream;
 use std::time::Duration;
 
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
+use serde_json::Value;
 
 use super::cluster::Cluster;
 use super::http::{Gateway, MATCHING, PATIENCE, UPDATES, eventually};
@@ -20,8 +21,8 @@ fn name(number: usize) -> String {
     format!("{number:0>64}")
 }
 
-/// A request for the route, with as many headers and bytes as a head may have.
-fn largest_request(method: &str, route: &str, graph: &str) -> String {
+/// A request for the route, with as many headers and bytes as a head may have. `operation` is its description.
+fn largest_request(method: &str, route: &str, operation: &Value, graph: &str) -> String {
     let graph = if route.ends_with("/betweenness") && graph == name(0) { "routes" } else { graph };
     let path = route.replace("{graph}", graph).replace("{measure}", "degree").replace("{id}", "5");
     let (kind, body) = match (method, route.rsplit('/').next()) {
@@ -33,7 +34,12 @@ fn largest_request(method: &str, route: &str, graph: &str) -> String {
     };
     let padding = String::from_iter((0..60).map(|number| format!("X-{number}: {}\r\n", "x".repeat(40))));
     let headers = format!("Content-Type: {kind}\r\nContent-Length: {}\r\n{padding}", body.len());
-    let query = format!("left=1&from=0&padding={}", "x".repeat(8_100 - headers.len() - path.len()));
+    let needed = operation["parameters"].as_array().into_iter().flatten().map(|it| match it["name"].as_str() {
+        Some("left") => "left=1&",
+        Some("from") => "from=0&",
+        _ => "",
+    });
+    let query = format!("{:x<1$}", String::from_iter(needed) + "_padding=", 8_122 - headers.len() - path.len());
     let path = path.replace(['{', '}'], "");
     format!("{} {path}?{query} HTTP/1.1\r\n{headers}\r\n{body}", method.to_uppercase())
 }
@@ -74,17 +80,17 @@ fn no_route_takes_a_node_over_its_cap_while_its_requests_wait_for_the_leader() {
     let routes = api["paths"].as_object().unwrap();
     assert!(routes.len() > 20);
     for (route, methods) in routes {
-        for method in methods.as_object().unwrap().keys() {
+        for (method, operation) in methods.as_object().unwrap() {
             // A request waits in one place if its graph is known, and in another if the leader must be asked about it.
             let known = name(usize::from(method == "delete"));
-            flood(&cluster, [&known, "unknown"].map(|graph| largest_request(method, route, graph)));
+            flood(&cluster, [&known, "unknown"].map(|graph| largest_request(method, route, operation, graph)));
             println!("{method} {route}: {} KiB", cluster.check_memory());
         }
     }
     flood(
         &cluster,
         ["/v1/graphs/{graph}/sources", "/v1/graphs/{graph}"]
-            .map(|route| largest_request("get", route, &"x".repeat(4_900))),
+            .map(|route| largest_request("get", route, &Value::Null, &"x".repeat(4_900))),
     );
     cluster.check_memory();
     cluster.down();

@@ -131,6 +131,39 @@ fn the_query_chooses_the_batch() {
     assert!(gateway.get("/openapi.json").json()["paths"]["/v1/graphs/{graph}/matching/pairs"]["get"].is_object());
 }
 
+/// The routes come from the gateway's own description, so a new one cannot be left out.
+#[test]
+fn every_route_refuses_a_parameter_that_it_does_not_know_and_does_nothing() {
+    let cluster = Cluster::new(1, "--manual-batches");
+    let gateway = cluster.gateway(0);
+    gateway.csv("?_trace=1&%5Fother&", "insert,1,2").text();
+    for (route, methods) in gateway.get("/openapi.json?_=1").json()["paths"].as_object().unwrap() {
+        for method in methods.as_object().unwrap().keys() {
+            let graph = if method == "put" { "new" } else { "compat" };
+            let path = route.replace("{graph}", graph).replace("{id}", "1").replace(['{', '}'], "") + "?dry_run=true";
+            let answer = match method.as_str() {
+                "put" => gateway.put(&path, r#"{"measure": "matching"}"#),
+                "post" => gateway.post(&path, "text/csv", "delete_left,1"),
+                "delete" => gateway.delete(&path),
+                _ => gateway.get(&path),
+            };
+            assert!(answer.status == 400 && answer.body.contains("dry_run"), "{method} {path}: {answer:?}");
+        }
+    }
+    // Other routes, or other methods of the same, know these.
+    for tail in ["?k=1", "?Batch=0", "/pairs?owner=7", "/claims?producer=p&seq=1", "/claims/changes?from=0&owner=7"] {
+        assert_eq!(gateway.matching(tail).status, 400, "{tail}");
+    }
+    assert_eq!(["/?x", "/openapi.json?x", "/nowhere?x"].map(|path| gateway.get(path).status), [400, 400, 404]);
+    assert_eq!(gateway.delete("/v1/graphs/compat/matching?batch=0").status, 405);
+    assert!(gateway.matching("?minbatch=0").body.contains("it takes batch, min_batch, wait_ms"));
+    assert_eq!(gateway.matching("?min%5Fbatch=0").status, 200);
+    ureq::head(format!("http://{}/v1/graphs/compat/matching?batch=0", gateway.address)).call().unwrap();
+
+    assert_eq!(gateway.close_batch(), 1);
+    assert_eq!((gateway.await_batch(1).number("edges"), gateway.get("/v1/graphs/new").status), (1, 404));
+}
+
 #[test]
 fn a_batch_stays_readable_for_a_minute_across_checkpoints_and_a_restart_and_is_then_gone() {
     let mut cluster = Cluster::new(3, "--manual-batches --checkpoint-every 1KiB");
