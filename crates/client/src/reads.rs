@@ -110,7 +110,8 @@ impl Client {
 
     /// The result of any `measure`, with up to `k` of its best vertices if it ranks them.
     pub async fn result<T: DeserializeOwned>(&self, measure: &str, k: usize, at: At) -> Result<T, Error> {
-        self.read(Graph::Compat, &format!("{measure}?k={k}&"), at).await
+        let route = if measure == "matching" { "matching?".into() } else { format!("{measure}?k={k}&") };
+        self.read(Graph::Compat, &route, at).await
     }
 
     /// Reads the client's graph, or if it has none the `usual` one.

@@ -385,7 +385,8 @@ class Client:
 
     def result(self, graph: Graph, k: int = 1000, **at: Unpack[At]) -> dict[str, Any]:
         """The result of any graph's measure, as the cluster gives it, with up to `k` vertices if it ranks them."""
-        return dict(json.loads(self._read(graph, self._state(graph)["measure"], at, {"k": k})[1]))
+        measure = self._state(graph)["measure"]
+        return dict(json.loads(self._read(graph, measure, at, {} if measure == "matching" else {"k": k})[1]))
 
     def _change_catalogue(self, method: str, graph: Graph, body: bytes | None, query: str = "") -> Any:
         target = graph_path(graph) + query
