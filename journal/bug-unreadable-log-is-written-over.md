@@ -8,8 +8,7 @@
 
 **Fix.** While no log has its beginning, a forced recovery waits for every log [that cannot all be read](bug-unreadable-first-file-starts-anew.md).
 
-**Still open.** A log whose beginning can be read is gone on from, without what follows a part that has been unreadable for 30 s. No node can tell a fault that will pass from a bad
-sector, and to get past one of those is what a recovery is forced for. `and_one_whose_middle_is_unreadable_for_a_while_during_a_recovery` is expected to fail.
+A log whose beginning could be read was still gone on from. [That was mended later](bugs/recovery-gives-data-up-unasked.md).
 
 **Cost.** If the reads never work again, the operator must move that node's `log-*` files away.
 

@@ -66,5 +66,5 @@ pub use log::{COMMAND_BYTES_MAX, Listing, Log, Settings};
 pub use messages::decoders;
 pub use recovery::rule;
 pub use state_machine::StateMachine;
-pub use status::{Failure, Status, Unreadable};
+pub use status::{Failure, Obstacle, Status, Unreadable};
 pub use witness::{Sighting, keep_sightings};

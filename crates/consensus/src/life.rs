@@ -89,7 +89,7 @@ async fn live(
     let unread = copy.damage().filter(|damage| damage.unread != Unread::Nothing);
     *unread_since = unread.map(|damage| still_unread(*unread_since, damage.read_count, Instant::now()));
     if unread_since.is_some_and(|(since, _)| since.elapsed() < UNREAD_PATIENCE) {
-        return Err(copy.spoil(unreadable()).into());
+        return Err(copy.spoil(unreadable(&copy)).into());
     }
     copy.recall(saved);
     // The state goes back first: what it has applied says nothing about this copy's entries.
@@ -105,7 +105,7 @@ async fn live(
         biased;
         error = copy.spoiled() => Err(error.into()),
         ending = take_part(node, &copy) => ending,
-        () = stays_unread(node, &copy) => Err(unreadable().into()),
+        () = stays_unread(node, &copy) => Err(unreadable(&copy).into()),
     }
 }
 
@@ -116,8 +116,8 @@ fn still_unread(before: Option<(Instant, u64)>, read_count: u64, now: Instant) -
     (before.filter(|&(_, count)| read_count >= count).map_or(now, |(since, _)| since), read_count)
 }
 
-fn unreadable() -> io::Error {
-    io::Error::other("a part of the log cannot be read")
+fn unreadable(copy: &LocalCopy) -> io::Error {
+    io::Error::other(copy.unread_part().unwrap_or_default())
 }
 
 /// Returns if the node is still short of what it could not read, after time enough to fetch it.
@@ -131,6 +131,7 @@ async fn stays_unread(node: &Node, copy: &LocalCopy) {
 async fn take_part(node: &Arc<Node>, copy: &Arc<LocalCopy>) -> Result<Infallible, Ending> {
     let recovery = Recovery::new(node, copy);
     let floor = recovery.learn_floor().await?;
+    *node.obstacle.lock() = None;
     forced::give_up_if_outlived(copy, floor).await?;
     copy.settle(floor.term).await?;
     let raft = crate::raft::start(node, copy).await?;

@@ -18,7 +18,7 @@ use crate::proofs::Proofs;
 use crate::replace::Replacer;
 use crate::timing::{CALL_TIMEOUT, PROPOSAL_TIMEOUT, ROLL_CALL};
 use crate::types::{Command, Payload, Raft, Term, Types, encode};
-use crate::{Failure, Sighting, StateMachine, Status, Unreadable};
+use crate::{Failure, Obstacle, Sighting, StateMachine, Status, Unreadable};
 
 /// The largest encoded command. Proposing a larger one is a bug.
 pub const COMMAND_BYTES_MAX: usize = 3 << 20;
@@ -154,6 +154,11 @@ impl<M: StateMachine> Log<M> {
     /// Follows the index of the last entry applied.
     pub fn applied(&self) -> watch::Receiver<u64> {
         self.0.node.applied.subscribe()
+    }
+
+    /// Why this node has not recovered since it started, once it has asked the others in vain.
+    pub fn obstacle(&self) -> Option<Obstacle> {
+        self.0.node.obstacle.lock().clone()
     }
 
     /// What to tell the witnesses, if this node leads.

@@ -16,7 +16,7 @@ use crate::pieces::Assembly;
 use crate::recovery::rule::Floor;
 use crate::state_machine::AnyStateMachine;
 use crate::types::{EntryId, Members, ORIGIN, Raft, StoredMembers, Term};
-use crate::{Settings, Status};
+use crate::{Obstacle, Settings, Status};
 
 pub(crate) struct Node {
     pub host: Host,
@@ -35,6 +35,8 @@ pub(crate) struct Node {
     pub unstarted: Mutex<BTreeSet<NodeId>>,
     /// Whether it has asked all that a forced recovery waits for, and none had what damage has taken from its log.
     pub is_beyond_mending: Mutex<bool>,
+    /// Why its latest sweep could not end.
+    pub obstacle: Mutex<Option<Obstacle>>,
     /// What has come of a leader's cut.
     pub incoming_cut: Mutex<Assembly>,
     pub applied: watch::Sender<u64>,
@@ -79,6 +81,7 @@ impl Node {
             awaited: Mutex::new(settings.later_nodes.iter().copied().collect()),
             unstarted: Mutex::new(settings.listing.unstarted.iter().copied().collect()),
             is_beyond_mending: Mutex::default(),
+            obstacle: Mutex::default(),
             incoming_cut: Mutex::default(),
             applied: watch::Sender::new(0),
             applied_term: Mutex::new(ORIGIN.leader_id),

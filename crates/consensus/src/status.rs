@@ -23,6 +23,44 @@ pub struct Status {
     pub disk_error: Option<String>,
 }
 
+/// Why a node that has started cannot take part yet.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Obstacle {
+    /// There is no leader, and these members have not answered, or are not ready.
+    #[error("it cannot recover without a leader or nodes {0:?}: start them, even with empty folders")]
+    Missing(Vec<u32>),
+    /// A forced recovery would lose this part of the node's own log.
+    #[error(
+        "the forced recovery is waiting, as {0}. Mend the disk. To give that part up instead, name this node as lost, or \
+         replace the file by a copy from `dd conv=noerror,sync`"
+    )]
+    Unread(String),
+    /// No log has an entry that is known to have been committed.
+    #[error(
+        "most of the log's disks are old copies, as node {witness} has seen it reach entry {index}: put the newer ones \
+         back, or give up what only they have with `roundhouse force-recovery`"
+    )]
+    OldCopies {
+        /// The node that knows.
+        witness: NodeId,
+        /// The entry.
+        index: u64,
+    },
+    /// No history has a majority. With it comes which node has which.
+    #[error("the logs are of different clusters or starts: take the foreign files away. They are {0}")]
+    Foreign(String),
+    /// More than a minority of the logs are gone.
+    #[error("most of the log's disks are empty or unreadable: put them back, or force a recovery")]
+    Lost,
+}
+
+impl Obstacle {
+    /// Whether it will stay even when all nodes run.
+    pub fn needs_operator(&self) -> bool {
+        !matches!(self, Self::Missing(_) | Self::Foreign(_))
+    }
+}
+
 /// Why a proposal, or another call that needs the leader, came to nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Failure {

@@ -8,18 +8,17 @@
 //! the witnesses, they never stop a log that has lost nothing.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use roundhouse_host::{Crew, Disk, Host, Notice, is_damage};
+use roundhouse_host::{Crew, Host, Notice, is_damage};
 use roundhouse_model::NodeId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use crate::copy::{files, lone_end};
+use crate::copy::files;
 use crate::messages::AskSightings;
 use crate::node::Node;
 use crate::recovery::rule::generation_of;
@@ -48,20 +47,13 @@ impl Notice for Sighting {
 
 impl Sighting {
     /// The generation in which it was made. A forced recovery gives up all that was seen in earlier ones.
-    pub fn generation(&self) -> u16 {
+    fn generation(&self) -> u16 {
         generation_of(self.entry) as u16
     }
 
     /// To be kept with it. One flipped bit could otherwise stop the log.
     pub fn checksum(&self) -> u32 {
         crc32fast::hash(&encode(self))
-    }
-
-    /// Whether `disk` has a sound log of `cluster` and the same history, which ends before the entry. It reads all that log.
-    ///
-    /// Only a log whose one voter is `node` counts. Any other may be behind because the entry was committed without it.
-    pub fn is_ahead_of(&self, disk: Arc<dyn Disk>, cluster: u32, node: NodeId) -> bool {
-        lone_end(disk, cluster, self.history, node).is_some_and(|end| end < self.entry)
     }
 }
 

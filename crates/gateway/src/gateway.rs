@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use roundhouse_host::Call;
+use futures::future::join_all;
+use roundhouse_host::{Call, Host};
 use roundhouse_model::NodeId;
 use roundhouse_plan::Plan;
-use roundhouse_protocol::{FromLeader, GetStatus, GetVitals, LogClient, Status, Vitals};
+use roundhouse_protocol::{FromLeader, GetLogObstacle, GetStatus, GetVitals, LogClient, LogObstacle, Status, Vitals};
 
 use crate::coalesce::Coalesced;
 use crate::graphs::Graphs;
@@ -18,6 +19,8 @@ use crate::{Limits, Parts};
 
 /// A request may wait for the call before its own too, and still gets its answer within the contract's 2 s.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(900);
+/// So it does if the log's nodes are then asked why there is no leader.
+const OBSTACLE_TIMEOUT: Duration = Duration::from_millis(80);
 
 pub(crate) struct Gateway {
     pub plan: Arc<Plan>,
@@ -32,6 +35,7 @@ pub(crate) struct Gateway {
     /// `None` while the leader is out of reach, as is `vitals`.
     pub status: Coalesced<Option<Arc<Status>>>,
     pub vitals: Coalesced<Option<Arc<BTreeMap<NodeId, Vitals>>>>,
+    pub log_obstacles: Coalesced<Vec<LogObstacle>>,
     pub traffic: Traffic,
 }
 
@@ -42,6 +46,7 @@ impl Gateway {
         let graphs = Graphs::follow(host.id(), log.clone(), kinds, &cells, limits);
         let status = ask_leader(&log, GetStatus);
         Self {
+            log_obstacles: ask_for_obstacles(&host, &log),
             vitals: ask_leader(&log, GetVitals),
             edges: EdgeReader::new(cells.clone(), status.clone(), limits.edges_bytes),
             status,
@@ -73,5 +78,17 @@ where
     Coalesced::start(move || {
         let (log, question) = (log.clone(), question.clone());
         async move { log.ask(&question, STATUS_TIMEOUT).await.ok().map(Arc::new) }
+    })
+}
+
+/// Asks each log node what keeps it from taking part.
+fn ask_for_obstacles(host: &Host, log: &LogClient) -> Coalesced<Vec<LogObstacle>> {
+    let (host, log) = (host.clone(), log.clone());
+    Coalesced::start(move || {
+        let (host, nodes) = (host.clone(), log.log_nodes());
+        async move {
+            let answers = join_all(nodes.into_iter().map(|node| host.call(node, &GetLogObstacle, OBSTACLE_TIMEOUT)));
+            answers.await.into_iter().flatten().flatten().collect()
+        }
     })
 }

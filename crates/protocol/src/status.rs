@@ -33,6 +33,20 @@ pub struct Status {
     pub log_bytes: u64,
 }
 
+/// Asks any log node why it takes no part in the log, if it has not since it started.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetLogObstacle;
+call!(86, GetLogObstacle => Option<LogObstacle>);
+
+/// The answer to [`GetLogObstacle`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LogObstacle {
+    /// What is wrong and what would help.
+    pub words: String,
+    /// Whether it will stay even when all nodes run.
+    pub needs_operator: bool,
+}
+
 /// Asks the leader for the vitals of each member that has been heard from lately.
 ///
 /// The answer grows with the cluster, which is why it is no part of the [`Status`] that clients and nodes poll.

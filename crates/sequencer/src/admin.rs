@@ -9,7 +9,8 @@ use roundhouse_ledger::{Answer, Command, Ledger, Membership};
 use roundhouse_model::NodeId;
 use roundhouse_plan::{Cluster, Pending, REPLICAS};
 use roundhouse_protocol::{
-    Admin, AdminError, FromLeader, GetStatus, GetVitals, Leadership, NodeEntry, Progress, Status, WhoLeads,
+    Admin, AdminError, FromLeader, GetLogObstacle, GetStatus, GetVitals, Leadership, LogObstacle, NodeEntry, Progress,
+    Status, WhoLeads,
 };
 
 use crate::growth;
@@ -29,6 +30,12 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
     log_node.host.serve(move |_, WhoLeads| {
         let status = log_status.borrow();
         std::future::ready(status.leader.map(|node| Leadership { term: status.term, node }))
+    });
+    let server = log_node.clone();
+    log_node.host.serve(move |_, GetLogObstacle| {
+        let words = |obstacle| format!("log node {}: {obstacle}", server.host.id());
+        let obstacle = server.log.obstacle();
+        std::future::ready(obstacle.map(|it| LogObstacle { needs_operator: it.needs_operator(), words: words(it) }))
     });
     let server = log_node.clone();
     log_node.serve(ask_again, move |GetStatus| status(server.clone()));

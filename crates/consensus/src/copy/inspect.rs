@@ -30,14 +30,23 @@ pub(crate) struct Damage {
     pub unread: Unread,
     /// The entries whose reads have failed. If they lie in very many stretches, the last has some others too.
     pub unread_entries: Vec<Range<u64>>,
-    /// How many could be read.
+    /// The name of a file in which a read has failed.
+    pub unread_file: Option<String>,
+    /// How many entries could be read.
     pub read_count: u64,
 }
 
 impl Damage {
     /// The loss of everything up to `reached`, and nothing more is known.
     pub fn through(reached: EntryId) -> Self {
-        Self { reached, holes: Vec::new(), unread: Unread::Nothing, unread_entries: Vec::new(), read_count: 0 }
+        Self {
+            reached,
+            holes: Vec::new(),
+            unread: Unread::Nothing,
+            unread_entries: Vec::new(),
+            unread_file: None,
+            read_count: 0,
+        }
     }
 }
 
@@ -97,5 +106,6 @@ pub(super) fn inspect(
     }
     let is_damaged = outline.last().index + 1 < extent.synced_end || unread == Unread::End;
     let reached = EntryId::new(reached.leader_id, extent.synced_end.saturating_sub(1)).max(outline.last());
-    (outline, is_damaged.then_some(Damage { reached, holes, unread, unread_entries, read_count }))
+    let unread_file = store.unread_file(unread_entries.first().map(|entries| entries.start));
+    (outline, is_damaged.then_some(Damage { reached, holes, unread, unread_entries, unread_file, read_count }))
 }

@@ -18,7 +18,6 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use roundhouse_host::{Crew, Disk, Host, is_damage};
-use roundhouse_model::NodeId;
 use tokio::sync::{Notify, RwLock, Semaphore, mpsc, oneshot, watch};
 
 pub(crate) use inspect::Damage;
@@ -163,6 +162,19 @@ impl LocalCopy {
     /// What of the damage is only that reads have failed.
     pub fn unread(&self) -> Unread {
         self.memory.lock().damage.as_ref().map_or(Unread::Nothing, |damage| damage.unread)
+    }
+
+    /// Whether the file of the cut is among that.
+    pub fn is_cut_unread(&self) -> bool {
+        self.damage().is_some_and(|damage| damage.unread_file.as_deref() == Some(files::CUT))
+    }
+
+    /// Which part cannot be read, if any, in words for an operator.
+    pub fn unread_part(&self) -> Option<String> {
+        let damage = self.damage().filter(|damage| damage.unread != Unread::Nothing)?;
+        let (file, first) = (damage.unread_file.as_deref().unwrap_or("log-*"), self.outline(Outline::last).index + 1);
+        let end = if damage.unread == Unread::End { "on".into() } else { format!("to {}", damage.reached.index) };
+        Some(format!("the file `{file}` cannot all be read, so the log's entries from {first} {end} are out of reach"))
     }
 
     /// Notes that the disk once held the committed entry `id`. If it does not now, that is damage, whatever it looks like.
@@ -337,16 +349,6 @@ impl LocalCopy {
     }
 }
 
-/// Where the log on `disk` ends, if it is of `history`, has no damage, and has no voter but `node`.
-pub(crate) fn lone_end(disk: Arc<dyn Disk>, cluster: u32, history: u64, node: NodeId) -> Option<EntryId> {
-    let (_, memory) = load(disk, 0, Point { id: ORIGIN, members: Default::default() }, cluster).ok()?;
-    // With no entry after its cut, only the state could say whose it is.
-    let is_own =
-        memory.history == History::Named(history) || (memory.history == History::Unnamed && memory.cut.id != ORIGIN);
-    let is_alone = memory.outline.members().voter_ids().all(|voter| voter == node.0);
-    (is_own && is_alone && memory.damage.is_none()).then(|| memory.outline.last())
-}
-
 fn load(disk: Arc<dyn Disk>, seed: u64, origin: Point, cluster: u32) -> io::Result<(Store, Memory)> {
     let cut = files::open::<Point>(&*disk, files::CUT).map(|(point, _)| point);
     let is_cut_lost = cut.as_ref().is_err_and(|error| error.kind() != io::ErrorKind::NotFound);
@@ -359,7 +361,7 @@ fn load(disk: Arc<dyn Disk>, seed: u64, origin: Point, cluster: u32) -> io::Resu
         damage.get_or_insert(Damage::through(EntryId { index: 1, ..ORIGIN }));
     }
     if let Some(damage) = damage.as_mut().filter(|_| is_cut_unread) {
-        damage.unread = Unread::End;
+        (damage.unread, damage.unread_file) = (Unread::End, Some(files::CUT.into()));
     }
     // A term that is lost is learned from the others, like one that an old disk never had.
     let (found_term, owner) = files::read(&*disk, files::TERM).map(|(promise, _)| promise).ok().unzip();

@@ -83,7 +83,8 @@ fn remnants(generation: &Generation, reports: &BTreeMap<NodeId, Report>) -> Vec<
     let is_since = |report: &Report| report.held_before_damage.is_some_and(|it| it.leader_id >= first_term(generation));
     let is_kept = reports.values().any(|report| report.has_beginning || is_since(report));
     // What cannot be read may yet be sound.
-    let named = reports.iter().filter(|(_, report)| report.history != History::Unnamed && !report.is_any_unread);
+    let named =
+        reports.iter().filter(|(_, report)| report.history != History::Unnamed && report.unread_through.is_none());
     named.map(|(&node, _)| node).filter(|_| !is_kept).collect()
 }
 
@@ -92,7 +93,7 @@ fn remnants(generation: &Generation, reports: &BTreeMap<NodeId, Report>) -> Vec<
 /// Empty and old logs know nothing of a node that has joined since, and it may be the very one that has survived.
 pub(crate) fn awaited(node: &Node, reports: &BTreeMap<NodeId, Report>) -> Vec<NodeId> {
     let (generation, listing) = (&node.settings.generation, &node.settings.listing);
-    if generation.is_first() || is_begun(generation, reports) {
+    if !is_due(generation, reports) {
         return Vec::new();
     }
     let silent = Vec::from_iter(listing.present.iter().copied().filter(|it| !reports.contains_key(it)));
@@ -117,14 +118,20 @@ fn excused<'a>(generation: &'a Generation, reports: &BTreeMap<NodeId, Report>) -
 
 /// The nodes whose logs were once the longest and may yet be mended, while a forced generation could begin without their ends.
 ///
-/// If there is no log to go on from, so may any that cannot all be read. A new history would be written over it.
+/// So may any that cannot all be read, however long that has lasted. A cable that is loose for a minute looks like a bad sector,
+/// and the new generation would be written over acknowledged entries. Only the operator may give those up.
+/// Only a log that is surely behind another is not waited for, as that other has all its committed entries.
 fn menders(generation: &Generation, reports: &BTreeMap<NodeId, Report>) -> Vec<NodeId> {
     let longest = reports.values().map(|report| report.holds.entry).max();
-    let has_beginning = reports.values().any(|report| report.has_beginning);
-    let menders = reports.iter().filter(|(_, report)| {
-        (report.is_mending && report.held_before_damage > longest) || (report.is_any_unread && !has_beginning)
-    });
-    menders.map(|(&node, _)| node).filter(|_| !generation.is_first() && !is_begun(generation, reports)).collect()
+    let menders = reports
+        .iter()
+        .filter(|(_, it)| it.unread_through > longest || (it.is_mending && it.held_before_damage > longest));
+    menders.map(|(&node, _)| node).filter(|_| is_due(generation, reports)).collect()
+}
+
+/// Whether a recovery has been forced, and no log in `reports` shows that its generation has begun.
+pub(crate) fn is_due(generation: &Generation, reports: &BTreeMap<NodeId, Report>) -> bool {
+    !generation.is_first() && !is_begun(generation, reports)
 }
 
 /// Whether every log node has answered that may have kept its log.

@@ -16,14 +16,14 @@ use futures::stream::FuturesUnordered;
 use roundhouse_model::NodeId;
 use tokio::time::{Instant, sleep};
 
-use self::rule::{EntryId, Floor, History, Report, Sweep, generation_of};
+use self::rule::{EntryId, Floor, History, Report, Sweep, Term, generation_of};
 use crate::copy::LocalCopy;
 use crate::life::Ending;
 use crate::messages::{AskBarrier, AskReport};
 use crate::node::Node;
 use crate::store::Unread;
 use crate::timing::{CALL_TIMEOUT, PROPOSAL_TIMEOUT};
-use crate::witness;
+use crate::{Obstacle, witness};
 
 /// The pause between two rounds of questions.
 const PAUSE: Duration = Duration::from_millis(100);
@@ -45,7 +45,12 @@ pub(crate) fn report(node: &Node, copy: &LocalCopy) -> Report {
     let can_lead = leads || copy.outline(|outline| outline.can_lead(own_id));
     let holds = Floor { term: vote.leader_id, entry };
     let held_before_damage = copy.damage().map(|damage| damage.reached);
-    let (is_end_unread, is_any_unread) = (copy.unread() == Unread::End, copy.unread() != Unread::Nothing);
+    let is_end_unread = copy.unread() == Unread::End;
+    // No entry is of a later term than the node has promised.
+    let last_term = copy.found_term().map_or(Term { term: u64::MAX, node_id: 0 }, |_| vote.leader_id);
+    let unread_through = held_before_damage
+        .filter(|_| copy.unread() != Unread::Nothing)
+        .map(|reached| EntryId::new(last_term, if is_end_unread { u64::MAX } else { reached.index }));
     let sets = copy.outline(|outline| outline.members().get_joint_config().clone());
     let voters = sets.into_iter().map(|set| set.into_iter().map(NodeId).collect()).collect();
     let is_mending = held_before_damage.is_some() && !*node.is_beyond_mending.lock();
@@ -54,7 +59,7 @@ pub(crate) fn report(node: &Node, copy: &LocalCopy) -> Report {
         holds,
         held_before_damage,
         is_end_unread,
-        is_any_unread,
+        unread_through,
         is_mending,
         members,
         can_lead,
@@ -113,6 +118,7 @@ impl<'a> Recovery<'a> {
             self.node.life.lock().floor = Some(floor);
         }
         self.node.life.lock().floor = None;
+        *self.node.obstacle.lock() = None;
         self.node.news.notify_one();
         tracing::info!(floor = %floor.entry, "this log node has recovered");
         Ok(())
@@ -149,7 +155,7 @@ impl<'a> Recovery<'a> {
 
     /// Asks until all members answer in one round, and one of them has the entry that some node has `witnessed`.
     async fn sweep(&self, witnessed: Option<(EntryId, NodeId)>) -> Result<(Sweep, History), Ending> {
-        let ([began_at, mut warned_at], mut last_objection) = ([Instant::now(); 2], None);
+        let [began_at, mut warned_at] = [Instant::now(); 2];
         let objection = |sweep: Sweep| witnessed.filter(|&(entry, _)| !sweep.covers(entry));
         loop {
             let reports = self.gather(|sweep| objection(sweep).is_none()).await;
@@ -172,13 +178,44 @@ impl<'a> Recovery<'a> {
                 Ok(sweep) => return Ok((sweep, history::of_group(&reports).unwrap_or_default())),
                 Err(missing) => (missing, None),
             };
-            if warned_at.elapsed() >= WARNING_PERIOD || objection > last_objection {
-                explain(&reports, &missing, objection);
-                (warned_at, last_objection) = (Instant::now(), last_objection.max(objection));
-            }
+            self.explain(self.obstacle(&reports, &missing, objection), &mut warned_at);
             self.node.acquaintances.lock().extend(missing);
             sleep(PAUSE).await;
         }
+    }
+
+    /// Why `reports` do not end a sweep.
+    fn obstacle(
+        &self,
+        reports: &BTreeMap<NodeId, Report>,
+        missing: &[NodeId],
+        objection: Option<(EntryId, NodeId)>,
+    ) -> Obstacle {
+        if let Some(part) = self.copy.unread_part().filter(|_| forced::is_due(&self.node.settings.generation, reports))
+        {
+            Obstacle::Unread(part)
+        } else if let Some((entry, witness)) = objection {
+            Obstacle::OldCopies { witness, index: entry.index }
+        } else if history::of_group(reports).is_err() {
+            let histories = BTreeMap::from_iter(reports.iter().map(|(node, report)| (node.0, report.history)));
+            Obstacle::Foreign(format!("{histories:?}"))
+        } else if missing.is_empty() {
+            Obstacle::Lost
+        } else {
+            Obstacle::Missing(missing.iter().map(|node| node.0).collect())
+        }
+    }
+
+    /// Keeps `obstacle` for the status, and puts it in this node's messages now and then.
+    fn explain(&self, obstacle: Obstacle, warned_at: &mut Instant) {
+        let is_new = self.node.obstacle.lock().replace(obstacle.clone()).as_ref() != Some(&obstacle);
+        let is_due = warned_at.elapsed() >= WARNING_PERIOD;
+        match obstacle.needs_operator() {
+            true if is_new || is_due => tracing::error!("this log node is stopped: {obstacle}"),
+            false if is_due => tracing::warn!("this log node is waiting: {obstacle}"),
+            _ => return,
+        }
+        *warned_at = Instant::now();
     }
 
     /// One round of questions. It ends once all have answered or timed out, or sooner if the rest have left the group.
@@ -228,6 +265,10 @@ impl<'a> Recovery<'a> {
 
     /// Mends what can be had from those who have just answered. That ends this life.
     async fn mend(&self, reports: &BTreeMap<NodeId, Report>) -> Result<(), Ending> {
+        // Another node's cut would be written over this one, which may be the later of the two and have no other copy.
+        if self.copy.is_cut_unread() && forced::is_due(&self.node.settings.generation, reports) {
+            return Ok(());
+        }
         // A log that has missed a forced recovery may be cut in what was lost.
         let generation = |report: &Report| generation_of(report.held_before_damage.unwrap_or(report.holds.entry));
         let newest = reports.values().map(generation).max();
@@ -251,26 +292,5 @@ impl<'a> Recovery<'a> {
         peers.extend(&listing.present);
         peers.retain(|peer| *peer != self.node.host.id() && !listing.left.contains(peer));
         peers
-    }
-}
-
-/// Tells the operator why a sweep does not end.
-fn explain(reports: &BTreeMap<NodeId, Report>, missing: &[NodeId], objection: Option<(EntryId, NodeId)>) {
-    if let Some((entry, witness)) = objection {
-        tracing::error!(
-            "most of the log's disks are old copies, as node {witness} has seen it reach entry {entry}: put the newer ones \
-             back, or force a recovery"
-        );
-    } else if history::of_group(reports).is_err() {
-        let histories = Vec::from_iter(reports.iter().map(|(node, report)| (node.0, report.history)));
-        tracing::error!(
-            ?histories,
-            ?missing,
-            "the logs are of different clusters or starts: take the foreign files away"
-        );
-    } else if missing.is_empty() {
-        tracing::error!("most of the log's disks are empty or unreadable: put them back, or force a recovery");
-    } else {
-        tracing::warn!(?missing, "this log node cannot recover without a leader or these nodes");
     }
 }

@@ -67,8 +67,8 @@ pub struct Report {
     pub held_before_damage: Option<EntryId>,
     /// Whether it may have gone further still, as its end cannot be read.
     pub is_end_unread: bool,
-    /// Whether any part of it cannot be read.
-    pub is_any_unread: bool,
+    /// If any part of it cannot be read, the latest entry that it may end in.
+    pub unread_through: Option<EntryId>,
     /// Whether its log is damaged, and it has yet to find that the others cannot mend it.
     pub is_mending: bool,
     /// The voters at the end of its log, any node that is about to become one, and any that has just been one.

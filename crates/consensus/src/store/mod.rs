@@ -61,6 +61,8 @@ struct State {
     synced_end: u64,
     first_needed: u64,
     unread: Unread,
+    /// The last file that could not all be scanned.
+    unread_file: Option<Name>,
 }
 
 struct Segment {
@@ -139,6 +141,7 @@ impl Store {
                     offsets.push(offset as u32);
                 }
             })?;
+            state.unread_file = Some(name).filter(|_| unread != Unread::Nothing).or(state.unread_file);
             // This segment's name says where the one before it ends.
             state.unread = state.unread.min(Unread::Part).max(unread);
             state.push(Segment { name, len_bytes: file.len_bytes()?, file, offsets });
@@ -151,6 +154,13 @@ impl Store {
         let state = self.state.lock();
         let first = state.segments.first().map_or(0, |segment| segment.name.first);
         Extent { held: first..state.end(), synced_end: state.synced_end, unread: state.unread }
+    }
+
+    /// The name of the file with the record `failed_index`, whose read has failed, or else of one whose scan has.
+    pub fn unread_file(&self, failed_index: Option<u64>) -> Option<String> {
+        let state = self.state.lock();
+        let holder = failed_index.and_then(|index| state.segments.iter().rfind(|it| it.name.first <= index));
+        holder.map(|segment| segment.name).or(state.unread_file).map(Name::text)
     }
 
     /// One record, with its checksum verified.

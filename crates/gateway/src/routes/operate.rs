@@ -24,13 +24,15 @@ pub(super) async fn healthz(State(gateway): Shared) -> Result<&'static str, Erro
     if gateway.has_caught_up() { Ok("ok\n") } else { Err(Error::unavailable("this node is catching up")) }
 }
 
-/// How the cluster is doing. Only `healthy` and `problems` are known while the log's leader is out of reach.
+/// How the cluster is doing. Only `healthy`, `problems` and `needs_operator` are known while the log's leader is out of reach.
 #[derive(Default, Serialize, ToSchema)]
 pub(super) struct ClusterStatus {
     /// All saved data has its full number of replicas, and results are being published.
     healthy: bool,
     /// Why not, if not.
     problems: Vec<String>,
+    /// The log has stopped rather than lose saved updates. `problems` says which disks to put back, or how to give them up.
+    needs_operator: bool,
     /// What an operator should see to, although the cluster may be healthy. Each says what would help.
     warnings: Vec<String>,
     /// The node that leads the log.
@@ -64,8 +66,11 @@ pub(super) async fn status(State(gateway): Shared) -> Json<ClusterStatus> {
     let Some(Status { mut problems, mut warnings, leader, open_batch, measures, silent, fullness, log_bytes, .. }) =
         gateway.status.ask().await.map(Arc::unwrap_or_clone)
     else {
-        let problems = vec!["this node cannot reach a leader of the log".to_owned()];
-        return Json(ClusterStatus { problems, ..ClusterStatus::default() });
+        let obstacles = gateway.log_obstacles.ask().await;
+        let needs_operator = obstacles.iter().any(|obstacle| obstacle.needs_operator);
+        let mut problems = vec!["this node cannot reach a leader of the log".to_owned()];
+        problems.extend(obstacles.into_iter().map(|obstacle| obstacle.words));
+        return Json(ClusterStatus { problems, needs_operator, ..ClusterStatus::default() });
     };
     if !gateway.has_caught_up() {
         problems.push("this node is catching up".to_owned());
@@ -76,6 +81,7 @@ pub(super) async fn status(State(gateway): Shared) -> Json<ClusterStatus> {
     };
     Json(ClusterStatus {
         healthy: problems.is_empty(),
+        needs_operator: false,
         problems,
         warnings,
         leader: Some(leader.0),

@@ -15,6 +15,8 @@ const ASK_EVERY: Duration = Duration::from_millis(25);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 /// A cluster that takes updates is given this long to become healthy as well.
 const HEALTH_PATIENCE: Duration = Duration::from_secs(20);
+/// A log that has asked for an operator for this long will not start. A node that starts late may still have what it lacks.
+const OPERATOR_PATIENCE: Duration = Duration::from_secs(3);
 const PATIENCE: Duration = Duration::from_secs(300);
 
 /// Returns once every gateway takes updates. Gives up as soon as `check` fails.
@@ -25,7 +27,7 @@ pub(super) fn wait(
     mut check: impl FnMut() -> Result<()>,
 ) -> Result<()> {
     let places = places(manifest, cluster);
-    let (began, mut serving_since) = (Instant::now(), None);
+    let (began, mut serving_since, mut stopped_since) = (Instant::now(), None, None);
     loop {
         check()?;
         let all = |ask: fn(&Asker, &str) -> Result<()>| {
@@ -45,8 +47,17 @@ pub(super) fn wait(
                 return Ok(());
             }
             Err(why) if began.elapsed() > PATIENCE => return Err(why.context("the nodes run, but take no updates")),
-            _ => std::thread::sleep(ASK_EVERY),
+            // Not at once, as the status is slow to come without a leader, and most starts are over by then.
+            Err(_) if began.elapsed() > OPERATOR_PATIENCE => match asker.why_stopped(places[0][0]) {
+                Some(why) if stopped_since.get_or_insert_with(Instant::now).elapsed() > OPERATOR_PATIENCE => {
+                    bail!("the nodes run, but take no updates: {why}")
+                }
+                Some(_) => {}
+                None => stopped_since = None,
+            },
+            _ => {}
         }
+        std::thread::sleep(ASK_EVERY);
     }
 }
 
@@ -78,6 +89,13 @@ impl Asker {
     fn check_health(&self, gateway: &str) -> Result<()> {
         let status: serde_json::Value = serde_json::from_str(&self.get(gateway, "/v1/status")?)?;
         if status["healthy"] == true { Ok(()) } else { bail!("{status}") }
+    }
+
+    /// The problems of a log that has stopped until an operator acts.
+    fn why_stopped(&self, gateway: &str) -> Option<String> {
+        let status: serde_json::Value = serde_json::from_str(&self.get(gateway, "/v1/status").ok()?).ok()?;
+        let problems = Vec::from_iter(status["problems"].as_array()?.iter().filter_map(|problem| problem.as_str()));
+        (status["needs_operator"] == true).then(|| problems.join("; "))
     }
 
     /// The body of an answer of 200.

@@ -112,7 +112,6 @@ impl Run {
         let folder = folder.shared_by(neighbours.count() as u32);
         tracing::info!(address = port.address(), ?roles, "starting {identity}");
 
-        let (plan, folder) = old_copy::recover_if_alone(plan, id, &self.config, &path, folder)?;
         let identity = config::identity_on_the_network(&plan, id);
         let host = roundhouse_machine::start(identity, folder, port, plan.budget(id).network_bytes as usize, thrift);
         let (kinds, disk) = (kinds(plan.cluster()), host.disk().clone());

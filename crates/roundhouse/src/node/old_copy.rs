@@ -2,6 +2,7 @@
 //!
 //! Beside its folder, the node notes how far it has seen the log committed, and after a start it is a witness to that. A folder
 //! that is moved, with the note or without, is never behind it, and no crash leaves a log so while it is the only one.
+//! A log that is behind it waits, unchanged, until the operator puts the newer folder back or forces a recovery.
 
 use std::fs::OpenOptions;
 use std::io;
@@ -9,45 +10,13 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
 use roundhouse_host::Host;
-use roundhouse_machine::Folder;
-use roundhouse_model::{Generation, NodeId};
 use roundhouse_node::Sighting;
-use roundhouse_plan::{Cluster, Plan};
 use tokio::sync::watch;
-
-use crate::{config, local};
 
 const EXTENSION: &str = "witnessed";
 /// Every note is padded to this, so that it takes the last one's place in one write.
 const NOTE_BYTES: usize = 256;
-
-/// Forces a recovery if the cluster has no node but this, and `folder`, which is at `path`, is behind its note.
-pub fn recover_if_alone(
-    plan: Plan,
-    id: NodeId,
-    config_path: &Path,
-    path: &Path,
-    folder: Folder,
-) -> Result<(Plan, Folder)> {
-    let (cluster, disk) = (plan.cluster(), Arc::new(folder));
-    let noted = read_note(path).filter(|noted| {
-        cluster.present().map(|node| node.id).eq([id])
-            && noted.generation() >= cluster.generation.number
-            && noted.is_ahead_of(disk.clone(), plan.fingerprint() as u32, id)
-    });
-    let folder = Arc::into_inner(disk).expect("the log is closed again");
-    let Some(noted) = noted else { return Ok((plan, folder)) };
-    let number = noted.generation().checked_add(1).context("the cluster has had its last generation")?;
-    tracing::warn!(number, "this folder is an old copy, so a recovery is forced");
-    let generation = Generation { number, lost: Vec::new() };
-    let saved = Cluster { generation: generation.clone(), ..config::read(config_path)? };
-    local::write_json(config_path, &saved).with_context(|| {
-        format!("{} is an old copy: run `roundhouse force-recovery`, as this node cannot", path.display())
-    })?;
-    Ok((Plan::new(&Cluster { generation, ..cluster.clone() })?, folder))
-}
 
 /// Tells a node that has just started what the note beside its folder at `path` says, and keeps that up to date.
 pub fn keep_note(host: &Host, path: &Path, mut sighting: watch::Receiver<Option<Sighting>>) {

@@ -341,6 +341,20 @@ fn several_workers_are_added_at_once() {
     assert_eq!(manifest["nodes"].as_array().unwrap().iter().filter(|node| is_running(node)).count(), 7);
 }
 
+fn assert_stops_on_an_old_copy(dir: &Dir) {
+    let output = dir.run("up");
+    assert!(
+        !output.status.success() && String::from_utf8_lossy(&output.stderr).contains("are old copies"),
+        "{output:?}"
+    );
+    dir.run("down");
+}
+
+fn recover_from_an_old_copy(dir: &Dir) {
+    assert_stops_on_an_old_copy(dir);
+    assert!(dir.run("force-recovery --accept-data-loss").status.success());
+}
+
 #[tokio::test]
 async fn a_lone_node_uses_no_batch_again_on_an_old_copy_and_goes_on_as_usual_on_a_fresh_one() {
     let dir = Dir::new();
@@ -355,12 +369,18 @@ async fn a_lone_node_uses_no_batch_again_on_an_old_copy_and_goes_on_as_usual_on_
     let copy = |name| assert!(Command::new("cp").arg("-r").arg(&folder).arg(path(name)).status().unwrap().success());
     let put_back = |name| fs::remove_dir_all(&folder).and_then(|()| fs::rename(path(name), &folder)).unwrap();
     assert_eq!(write(1).await, (0, 1));
-    ["old", "older", "moved"].into_iter().for_each(copy);
+    ["old", "older", "moved", "mistaken"].into_iter().for_each(copy);
     put_back("moved");
     assert_eq!(write(2).await, (0, 2));
+    fs::rename(&folder, path("newest")).and_then(|()| fs::rename(path("mistaken"), &folder)).unwrap();
+    assert_stops_on_an_old_copy(&dir);
+    put_back("newest");
+    assert_eq!(write(6).await, (0, 3));
     put_back("old");
+    recover_from_an_old_copy(&dir);
     assert_eq!([write(3).await, write(4).await], [(1, 2), (1, 3)]);
     put_back("older");
+    recover_from_an_old_copy(&dir);
     assert_eq!(write(5).await, (2, 2));
 }
 
@@ -391,6 +411,7 @@ async fn nor_on_a_copy_that_was_made_since_its_last_start() {
     }
     dir.run("down");
     fs::remove_dir_all(&folder).and_then(|()| fs::rename(&copy, &folder)).unwrap();
+    recover_from_an_old_copy(&dir);
     assert_eq!(write(&up(), 1000).await, (1, 2));
 }
 

@@ -4,12 +4,13 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::http::Method;
 use roundhouse_model::NodeId;
 use roundhouse_plan::{Cluster, NodeConfig, Pending, Plan};
 use roundhouse_sim::{Answer, Change, Simulation};
 use roundhouse_sim_machine::DiskCopy;
 
-use super::{carry_on, edges, log_of, publish, recover_from, start};
+use super::{carry_on, edges, log_of, publish, recover_from, send, start};
 
 const MINUTE: Duration = Duration::from_secs(60);
 
@@ -528,23 +529,57 @@ fn and_one_whose_first_file_is_unreadable_for_a_while_during_a_recovery() {
     carry_on(&mut sim, &[]);
 }
 
-/// Expected to fail: see the README's known issues.
-#[test]
-#[should_panic = "the later edges are lost"]
-fn and_one_whose_middle_is_unreadable_for_a_while_during_a_recovery() {
-    let mut sim = Simulation::start(&Cluster::of_size(1), 1);
+/// Forces a recovery in which only node 0 has the edges 10 to 29, and cannot read the entry with the first of them.
+fn recovery_with_an_unreadable_middle(size: u32) -> (Simulation, u64) {
+    let mut sim = Simulation::start(&Cluster::of_size(size), 1);
     publish(&mut sim, edges(0..10));
+    sim.await_health();
     let sizes = log_of(&mut sim, NodeId(0)).0.into_values().map(|bytes| bytes.len() as u64);
     let middle = sizes.max().unwrap() + 20;
+    (size > 1).then(|| sim.machines.world.cut_power(NodeId(1)));
     [10..20, 20..30].into_iter().for_each(|ids| drop(publish(&mut sim, edges(ids))));
-    sim.machines.world.cut_power(NodeId(0));
-    sim.machines
-        .world
-        .disk(NodeId(0))
-        .fail_reads(move |name, at| name.starts_with("log-entries-") && at.contains(&middle));
-    sim.machines.force_recovery(&[]);
-    sim.run_for(MINUTE);
-    sim.machines.mend();
+    sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.cut_power(node));
+    let before = log_of(&mut sim, NodeId(0));
+    let is_bad = move |name: &str, at: Range<u64>| name.starts_with("log-entries-") && at.contains(&middle);
+    sim.machines.world.disk(NodeId(0)).fail_reads(is_bad);
+    sim.machines.force_recovery(&Vec::from_iter((2..size).map(NodeId)));
+    sim.machines.start_all();
+    sim.run_for(2 * MINUTE);
+    assert!(log_of(&mut sim, NodeId(0)).0 == before.0, "the log is written over");
+    let status = send(&mut sim, Method::GET, "/v1/status", "").1;
+    assert!(status.contains("log node 0: the forced recovery is waiting, as the file `log-entries-0"), "{status}");
+    assert!(status.contains(r#""needs_operator":true"#), "{status}");
     sim.change_producer();
-    assert_eq!(publish(&mut sim, edges(100..105)).edges, 35, "the later edges are lost");
+    (sim, middle)
+}
+
+#[test]
+fn a_forced_recovery_names_an_unreadable_part_of_the_log_and_loses_nothing_once_it_can_be_read() {
+    for size in [1, 3] {
+        let (mut sim, _) = recovery_with_an_unreadable_middle(size);
+        sim.machines.mend();
+        assert_eq!(publish(&mut sim, edges(100..105)).edges, 35);
+    }
+}
+
+#[test]
+fn an_operator_gives_an_unreadable_part_up_by_putting_a_copy_with_zeros_in_its_place() {
+    let (mut sim, middle) = recovery_with_an_unreadable_middle(1);
+    sim.machines.world.cut_power(NodeId(0));
+    let mut files = sim.machines.world.disk(NodeId(0)).copy();
+    let entries = files.0.iter_mut().filter(|(name, _)| name.starts_with("log-entries-")).map(|(_, bytes)| bytes);
+    let entries = entries.max_by_key(|bytes| bytes.len()).unwrap();
+    entries[middle as usize..][..16].fill(0);
+    entries.resize(entries.len().next_multiple_of(512), 0);
+    sim.machines.world.disk(NodeId(0)).restore(&files);
+    sim.machines.mend();
+    carry_on(&mut sim, &[]);
+}
+
+#[test]
+fn an_operator_gives_an_unreadable_log_up_by_naming_its_node_as_lost() {
+    let (mut sim, _) = recovery_with_an_unreadable_middle(3);
+    sim.machines.force_recovery(&[0, 2].map(NodeId));
+    sim.machines.start_all();
+    carry_on(&mut sim, &[]);
 }
