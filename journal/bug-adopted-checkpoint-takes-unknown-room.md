@@ -9,11 +9,9 @@ stays open there is none, so a refused insert has them weigh it.
 
 One checkpoint that cannot be loaded must not stop all graphs. So nobody waits for a graph that has halted, and one is stranded if a cell's node has been up for a minute and no node has a sound file of it.
 
-**Still open.** An adoption does not ask whether the checkpoint fits: a graph keeps the nodes that the old log gave it, and one that was stranded or halted goes on as soon as it can.
-Only loading it tells what it needs, and to refuse it would lose its data.
+An adoption still did not ask whether the checkpoint fits. [That was mended later](bugs/adopted-checkpoint-passes-the-cap.md).
 
 **Cost.** Such inserts get 429 for as long as the slowest of those graphs takes to load and run one job. By reading, that has no limit if one of its cells finds no node
 with room, or keeps failing while a manual batch stays open. The ledger has one more flag for each graph.
 
 **Test.** `a_graph_gets_no_room_that_its_adopted_checkpoint_has_taken` and the two after it, in `ledger/tests/ledger/adoption.rs`; `other_graphs_take_inserts_again_…` in `sim/tests/adopted`.
-`an_adopted_checkpoint_fits_its_nodes` is expected to fail.

@@ -112,6 +112,9 @@ impl Ledger {
     /// So is a graph whose long job keeps the log from being cut.
     pub fn refusal(&self, obstacle: Obstacle) -> Refusal {
         match (obstacle.into(), self.tracks.iter().find(|(_, it)| it.is_halted && obstacle != Obstacle::Stranded)) {
+            (Refusal::Behind(why), Some((&measure, _))) if self.lacks_nodes(measure) => {
+                Refusal::Behind(format!("{why}, and graph {} waits for room: see the status", self.name(measure)))
+            }
             (Refusal::Behind(why), Some((&measure, _))) => Refusal::Behind(format!(
                 "{why}, and the job of graph {} keeps failing: see the status",
                 self.name(measure)

@@ -112,6 +112,11 @@ pub(crate) fn is_same_graph(one: &GraphEntry, other: &GraphEntry) -> bool {
     (&one.name, &one.definition, marks(one)) == (&other.name, &other.definition, marks(other))
 }
 
+/// On how many nodes each cell of a layout ran. It may have been `noted` while a cell was waiting for room.
+pub(crate) fn noted_copies(noted: &MeasureBoard) -> usize {
+    if noted.runners[0].is_empty() { noted.relays[0].len() } else { noted.runners[0].len() }
+}
+
 impl Ledger {
     /// The entries that each graph needs whose stable checkpoint is not whole among the `remains`, or is damaged while another
     /// is not, or which has a sound one there with more than this log has.
@@ -322,7 +327,7 @@ impl Ledger {
         self.keep_numbering();
         let (index, now_ms, old) = (self.end.index, self.now_ms, self.board().measures[&from].graph.clone());
         let track = self.track(from);
-        let policy = Policy { grid: noted.graph.layout.setup.grid, copies: noted.runners[0].len(), ..track.policy };
+        let policy = Policy { grid: noted.graph.layout.setup.grid, copies: noted_copies(noted), ..track.policy };
         // The first job says what the new cells really need.
         let need = track.needs.need(Depth::Settled);
         let has_import = track.newest_job() > old.created;

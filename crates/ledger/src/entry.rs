@@ -8,7 +8,9 @@ use roundhouse_protocol::{
 use roundhouse_rounds::Need;
 use serde::{Deserialize, Serialize};
 
-use crate::{FirstPlacement, Ledger, Limits, Membership, Move, NewGraph, Precedence, Regrid, Resized, Revival};
+use crate::{
+    AdoptedNeed, FirstPlacement, Ledger, Limits, Membership, Move, NewGraph, Precedence, Regrid, Resized, Revival,
+};
 
 /// One entry of the log.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -87,6 +89,8 @@ pub enum Command {
     Revive(Box<Revival>),
     /// Before that and the adoptions, gives a layout the second number, as the lost history has given its own to another graph.
     Vacate(MeasureId, MeasureId),
+    /// Notes what adopted checkpoints need, as a leader in this generation has found, and takes them from nodes without the room.
+    FitAdopted(u16, Vec<AdoptedNeed>),
 }
 
 /// What goes with the end of a batch.

@@ -196,6 +196,7 @@ impl Ledger {
                 self.adopt_moved(*from, *to, noted, *batch, provenance.as_ref())
             }
             Command::Revive(revival) => self.revive(revival),
+            Command::FitAdopted(generation, found) => self.fit_adopted(*generation, found),
             Command::Vacate(measure, to) => self.vacate(*measure, *to),
             Command::Strand(measure) => self.track_mut(*measure).is_stranded = true,
             Command::Begin(generation) => self.begin(*generation),
@@ -203,7 +204,10 @@ impl Ledger {
             Command::Save(_) | Command::Tick | Command::Precede(_) | Command::Found(_) => {}
         }
         // A relay starts after the entry of its stable checkpoint, which may be an adoption's. It would miss a job of that entry.
-        if !matches!(entry.command, Command::Adopt(..) | Command::AdoptMoved(..) | Command::Revive(_)) {
+        if !matches!(
+            entry.command,
+            Command::Adopt(..) | Command::AdoptMoved(..) | Command::Revive(_) | Command::FitAdopted(..)
+        ) {
             self.close_if_owed();
         }
         self.note_idle();

@@ -22,6 +22,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod admission;
+mod adopted_room;
 mod adoption;
 mod batches;
 mod catalogue;
@@ -51,6 +52,7 @@ mod track;
 mod trail;
 
 pub use admission::{Obstacle, Verdict};
+pub use adopted_room::AdoptedNeed;
 pub use adoption::Remains;
 pub use catalogue::{FirstPlacement, NewGraph};
 pub use entry::{Answer, Closing, Command, Entry, Timestamp};

@@ -11,6 +11,9 @@ use roundhouse_protocol::Request;
 use roundhouse_rounds::{Need, Outcome};
 use serde::{Deserialize, Serialize};
 
+/// The claim of a cell whose need is not known. No node has that much room, and sums of it do not overflow.
+const UNKNOWN_CLAIM_BYTES: u64 = 1 << 46;
+
 /// Which parts of a cell's claim are counted. Each includes those before it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Depth {
@@ -89,6 +92,18 @@ impl Needs {
         let open_bytes = vec![reserved.fold(0, u64::saturating_add); cell_count];
         let (jobs_bytes, has_open_deletes) = (vec![0; job_count].into(), next.unwrap_or(self).has_open_deletes);
         Self { jobs_bytes, weighing: None, open_bytes, has_open_deletes, covers_inherited: false, ..self.clone() }
+    }
+
+    /// Takes what an adopted checkpoint was `found` to need in place of the guess, or notes that it could not be loaded.
+    pub fn start_from(&mut self, found: Option<Need>) {
+        (self.settled, self.floor) = (found.unwrap_or(self.settled), None);
+        self.recent_peak_bytes = self.settled.cell_bytes;
+        self.peak_bytes = found.map_or(UNKNOWN_CLAIM_BYTES, |need| need.cell_bytes);
+    }
+
+    /// Whether the cells start from a checkpoint that could not be measured.
+    pub fn is_unknown(&self) -> bool {
+        self.peak_bytes == UNKNOWN_CLAIM_BYTES
     }
 
     /// Takes the outcome of the import in place of the estimate, unless that covers more.

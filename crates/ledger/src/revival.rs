@@ -9,7 +9,7 @@ use roundhouse_protocol::{Checkpoint, GraphEntry, LogIndex, MeasureBoard, NotedL
 use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
-use crate::adoption::is_same_graph;
+use crate::adoption::{is_same_graph, noted_copies};
 use crate::limits::GRAPHS_MAX;
 use crate::track::Track;
 use crate::{Ledger, Remains};
@@ -110,7 +110,7 @@ impl Ledger {
             self.remove_graph(namesake);
         }
         let (created, index, next_measure) = (part.graph.created, self.end.index, self.board().next_measure);
-        let policy = Policy { grid: part.graph.layout.setup.grid, copies: part.runners[0].len(), ..*policy };
+        let policy = Policy { grid: part.graph.layout.setup.grid, copies: noted_copies(part), ..*policy };
         // Other graphs may have the numbers of its former layouts here.
         let graph = Arc::new(GraphEntry { former_ids: Vec::new(), ..GraphEntry::clone(&part.graph) });
         let duties = self.duties_as_noted(*measure, part);

@@ -312,6 +312,13 @@ impl Seats {
         }
     }
 
+    /// Takes a cell from a node that has not started it, even if no other has it.
+    pub fn unseat(&mut self, node: NodeId, cell: Duty) {
+        let mut member = self.members[&node].clone();
+        member.duties.retain(|&held| held != cell);
+        self.reseat(node, member, cell);
+    }
+
     /// The handovers of the next version of the board, which every node is then sent whole.
     pub fn edit_handovers(&mut self) -> &mut Vec<Handover> {
         self.edit_catalogue();

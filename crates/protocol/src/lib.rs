@@ -74,8 +74,8 @@ pub use sources::{
     SourceState, SourceStep,
 };
 pub use status::{
-    AskWitness, GetLogObstacle, GetStatus, GetVitals, Inventory, ListCheckpoints, LogObstacle, MeasureStatus,
-    NotedLayout, Status, Testimony,
+    AskWitness, CheckpointWeight, GetLogObstacle, GetStatus, GetVitals, Inventory, ListCheckpoints, LogObstacle,
+    MeasureStatus, NotedLayout, Status, Testimony, WeighCheckpoint,
 };
 pub use write::{CloseBatch, CloseForAll, Producer, RESTORE_PREFIX, Receipt, Refusal, Request, Submit, Ticket};
 pub use zones::zones_in_turn;

@@ -1,11 +1,13 @@
 //! How the cluster is doing, as the log's leader sees it.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use bytes::Bytes;
 use roundhouse_model::{Batch, MeasureId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{FromLeader, Holding, MeasureBoard, Provenance, Vitals};
+use crate::{FromLeader, GraphEntry, Holding, MeasureBoard, Provenance, Vitals};
 
 /// Asks the leader how the cluster is doing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -79,6 +81,31 @@ pub struct Inventory {
     pub layouts: Option<Vec<NotedLayout>>,
     /// From each file of a first cell in which that can be read.
     pub provenances: Vec<(Holding, Provenance)>,
+}
+
+/// Asks a worker to load one file of an adopted checkpoint, weigh the cell, and drop it again. It is repeated until that is done.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WeighCheckpoint {
+    /// The history that the file is of.
+    pub history: u64,
+    /// The file.
+    pub which: Holding,
+    /// Its graph.
+    pub graph: Arc<GraphEntry>,
+    /// The memory that the worker has free for that.
+    pub room_bytes: u64,
+}
+call!(87, WeighCheckpoint => CheckpointWeight);
+
+/// The answer to [`WeighCheckpoint`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum CheckpointWeight {
+    /// It is loading this file or another.
+    Busy,
+    /// The file is missing, damaged, unreadable or too large.
+    Unable,
+    /// What the cell says of itself.
+    Found(Bytes),
 }
 
 /// What it takes to use the checkpoints of a layout, should the log lose it.

@@ -4,7 +4,7 @@
 //! numbers to other graphs. So every node notes on its disk that it has served, and the first leader asks some of them.
 //! The same witnesses are told how far the log has come, in case its disks are put back from old copies.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,10 +15,11 @@ use roundhouse_host::{Disk, Host};
 use roundhouse_ledger::{Command, Entry, Ledger, Membership, Remains, Revival};
 use roundhouse_model::{Batch, Grid, NodeId};
 use roundhouse_plan::Plan;
-use roundhouse_protocol::{AskWitness, Board, Inventory, ListCheckpoints, NotedLayout, Status, Testimony};
+use roundhouse_protocol::{AskWitness, Board, Holding, Inventory, ListCheckpoints, NotedLayout, Status, Testimony};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
+use crate::adopted_room;
 use crate::log_node::LogNode;
 
 /// Followed by a generation: the name of an empty file, which says that this node has served in it.
@@ -107,15 +108,23 @@ impl LogNode {
         if !self.status.borrow().is_leading || self.read(|ledger| self.is_current(ledger)) {
             return;
         }
+        let mut holders = BTreeMap::new();
         let commands = match self.read(Ledger::founding) {
             // The entry after the first is the first to be marked with its history.
             Some(founding) if self.may_found().await => vec![founding, Command::Tick],
             Some(_) => Vec::new(),
-            None => self.beginning().await,
+            None => self.beginning(&mut holders).await,
         };
+        // If one fails they are all worked out again, by this leader or the next.
+        let commit = |command| self.log.propose(Entry { stamp: self.read(Ledger::stamp), command });
         for command in commands {
-            // If it fails it is tried again, by this leader or the next.
-            if self.log.propose(Entry { stamp: self.read(Ledger::stamp), command }).await.is_err() {
+            if let Command::Begin(generation) = command {
+                let found = adopted_room::measure(self, |file| holders.get(&file).cloned().unwrap_or_default()).await;
+                if !found.is_empty() && commit(Command::FitAdopted(generation, found)).await.is_err() {
+                    return;
+                }
+            }
+            if commit(command).await.is_err() {
                 return;
             }
         }
@@ -129,7 +138,9 @@ impl LogNode {
 
     /// The entries that begin the generation, or none yet. A graph can change its checkpoint only before that: once any
     /// cell has begun a job from the old one, that job's messages are fixed.
-    async fn beginning(&self) -> Vec<Command> {
+    ///
+    /// It notes in `holders` which workers have each file.
+    async fn beginning(&self, holders: &mut BTreeMap<Holding, Vec<NodeId>>) -> Vec<Command> {
         let (cluster, call) = (self.plan.cluster(), ListCheckpoints(self.read(|ledger| ledger.board().history)));
         let workers =
             Vec::from_iter(cluster.present().map(|node| node.id).filter(|&node| self.plan.roles(node).worker));
@@ -145,6 +156,7 @@ impl LogNode {
                 Some(inventory) => unread.extend(self.lacks_notes(inventory).then_some(node.0)),
             }
             checking.extend(answer.as_ref().filter(|it| it.is_checking).map(|_| node.0));
+            answer.iter().flat_map(|it| &it.checkpoints).for_each(|&file| holders.entry(file).or_default().push(node));
             joins.extend(answer.as_ref().and_then(|_| self.lost_join(node)));
             match answer.unwrap_or_default() {
                 inventory if cluster.generation.lost.contains(&node) => remains.add_given_up(inventory),

@@ -14,6 +14,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod admin;
+mod adopted_room;
 mod bundler;
 mod calm;
 mod catalogue;
@@ -91,6 +92,9 @@ impl Sequencer {
         tokio::spawn(reach::give_way_when_cut_off(log_node.clone()));
         tokio::spawn(founding::tell_witnesses(log_node.clone()));
         tokio::spawn(reach::call_the_silent(log_node.clone()));
+        if !log_node.plan.cluster().generation.is_first() {
+            tokio::spawn(adopted_room::measure_latecomers(log_node.clone()));
+        }
         growth::start(&log_node);
         reclaim::start(&log_node);
         Self(log_node)

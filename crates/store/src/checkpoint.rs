@@ -129,6 +129,27 @@ pub fn read(
     measure: &dyn Measure,
     disk: Arc<dyn Disk>,
 ) -> io::Result<(Box<dyn Cell>, History)> {
+    let [cell, history] = verified_parts(file, which)?;
+    let history = History::load(disk, which.batch, &mut stretch(file, history))?;
+    Ok((measure.load_cell(which.cell, &mut stretch(file, cell))?, history))
+}
+
+/// The cell alone, unless it would not fit in `room_bytes`. A saved cell is an image of its memory, and about as large.
+pub fn read_cell(
+    file: &Arc<dyn File>,
+    which: Holding,
+    measure: &dyn Measure,
+    room_bytes: u64,
+) -> io::Result<Box<dyn Cell>> {
+    let [cell, _] = verified_parts(file, which)?;
+    if cell.end - cell.start > room_bytes {
+        return Err(io::ErrorKind::OutOfMemory.into());
+    }
+    measure.load_cell(which.cell, &mut stretch(file, cell))
+}
+
+/// Where the cell and the history are.
+fn verified_parts(file: &Arc<dyn File>, which: Holding) -> io::Result<[Range<u64>; 2]> {
     // First, because a damaged length could make the cell allocate past the node's cap.
     verify(file, which)?;
     let (footer, provenance) = Footer::read(&**file, which)?;
@@ -137,8 +158,7 @@ pub fn read(
     if !(start..end).contains(&history_start) {
         return Err(damaged(&name(which)));
     }
-    let history = History::load(disk, which.batch, &mut stretch(file, history_start..end))?;
-    Ok((measure.load_cell(which.cell, &mut stretch(file, start..history_start))?, history))
+    Ok([start..history_start, history_start..end])
 }
 
 /// What a checkpoint of a first cell says of its requests. Damage to the rest of `file` does not matter.

@@ -80,6 +80,7 @@ impl Worker {
         let shared = Arc::new(Shared::new(parts));
         serve::register(&shared);
         checkpoints::serve_lists(&shared.host);
+        checkpoints::serve_weights(&shared);
         tokio::spawn({
             let shared = shared.clone();
             async move {

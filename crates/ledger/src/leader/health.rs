@@ -52,12 +52,25 @@ impl Survey<'_> {
             .into_iter()
             .chain(self.short_log())
             .chain(stranded)
+            .chain(self.ledger.graphs().filter_map(|id| self.wait_for_room(id)))
             .chain(failures)
             .chain(stalls)
             .chain(shortfalls);
         let mut problems: Vec<String> = all.by_ref().take(PROBLEMS_MAX).collect();
         problems.extend(Some(all.count()).filter(|&more| more > 0).map(|more| format!("and {more} more")));
         problems
+    }
+
+    fn wait_for_room(&self, graph: MeasureId) -> Option<String> {
+        let (name, needs) = (self.ledger.name(graph), &self.ledger.track(graph).needs);
+        self.ledger.lacks_nodes(graph).then(|| match needs.is_unknown() {
+            true => format!("graph {name} waits until a worker with free room can read its checkpoint"),
+            false => format!(
+                "graph {name} waits for room: since the forced recovery each of its cells needs {} MiB. Give the nodes more \
+                 memory, add nodes, or shrink or drop another graph",
+                needs.settled_bytes().div_ceil(1 << 20)
+            ),
+        })
     }
 
     /// What an operator should see to, although the cluster may be healthy.

@@ -350,7 +350,8 @@ impl<'a> Planner<'a> {
         let holders = survey.ledger.seats.holders(duty);
         let copies = survey.ledger.track(duty.measure).policy.copies;
         let doing = survey.dependable(duty);
-        let worst = self.worst(duty, holders).expect("a duty always has a holder");
+        // A cell of an adopted checkpoint may have no node. That is left to the rescues.
+        let Some(worst) = self.worst(duty, holders) else { return };
         let is_trusted = |node| survey.is_trusted(node, duty.task) && !survey.keeps_restarting(node, duty);
         if survey.holders_where(duty, is_trusted).len() < copies {
             let is_pressing =

@@ -117,13 +117,13 @@ impl<'a> Survey<'a> {
             self.is_live(node)
                 && self.roll.heard(node).is_some_and(|it| it.steady_since_ms + STOCKTAKING_MS <= self.now_ms)
         };
-        let mut cells = (0..).map(CellId).zip(&part.runners);
+        let mut cells = (0..).map(CellId).zip(&part.keepers);
         track.needs.is_guess
             && !track.is_stranded
             && cells.any(|(cell, nodes)| nodes.iter().any(is_waiting) && is_missing(cell))
     }
 
-    /// A measure that waits for a cell which all its live nodes have given up, or is stranded, unless the ledger knows already.
+    /// A measure that waits for a cell which all its live nodes have given up, or has no checkpoint or no room, unless the ledger knows already.
     fn newly_halted(&self) -> Option<MeasureId> {
         let ledger = self.ledger;
         let halted = |&CellFailure { measure, cell, .. }: &CellFailure| {
@@ -135,8 +135,10 @@ impl<'a> Survey<'a> {
             let waiting = Some(importer.unwrap_or(measure)).filter(|&id| ledger.is_awaited(id))?;
             (!ledger.track(waiting).is_halted && ledger.seats.holders(duty).iter().all(is_hopeless)).then_some(waiting)
         };
-        let is_stranded =
-            |&id: &MeasureId| ledger.track(id).is_stranded && !ledger.track(id).is_halted && ledger.is_awaited(id);
+        let is_stranded = |&id: &MeasureId| {
+            let has_no_room = ledger.lacks_nodes(id) && !self.is_awaiting_workers();
+            (ledger.track(id).is_stranded || has_no_room) && !ledger.track(id).is_halted && ledger.is_awaited(id)
+        };
         self.failures().find_map(|(_, failure)| halted(failure)).or_else(|| ledger.graphs().find(is_stranded))
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use roundhouse_ledger::{Answer, Closing, Command, Mark, Obstacle, Remains};
+use roundhouse_ledger::{Answer, Closing, Command, Duty, Mark, Move, Obstacle, Remains, Task};
 use roundhouse_model::{Batch, CellId, MeasureId, NodeId};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
@@ -240,17 +240,44 @@ fn in_an_open_manual_batch_the_cells_are_asked_what_it_has_taken() {
     assert_eq!([3 * MIB, MIB / 8].map(|bytes| bench.status(insert(BETWEENNESS, bytes))), [507, 200]);
 }
 
-/// Expected to fail: see the README's known issues.
-#[test]
-#[should_panic = "it does not fit"]
-fn an_adopted_checkpoint_fits_its_nodes() {
+/// A node of 4 MiB, of which betweenness has 3, on which the matching has adopted a checkpoint with that `need`.
+fn adopt_beside_a_large_graph(need_bytes: Option<u64>) -> Bench {
     let mut bench = Bench::new(Cluster { room_bytes_max: Some(4 * MIB), ..Cluster::of_size(1) });
     bench.save(insert(BETWEENNESS, 3 * MIB)).unwrap();
     bench.run(false, [0, 3 * MIB]);
-    let part = bench.ledger.board().measures[&MATCHING].clone();
-    let is_adopted = recover(&mut bench, MATCHING, part) == (MATCHING, LOST_BATCH);
-    bench.run(false, [if is_adopted { 3 * MIB } else { 0 }, 3 * MIB]);
+    bench.commit(Command::Adopt(MATCHING, LOST_BATCH, None));
+    assert_eq!(bench.ledger.unmeasured_adoptions(1), [MATCHING]);
+    bench.commit(measured(need_bytes));
+    bench.commit(Command::Begin(1));
+    bench
+}
+
+fn measured(need_bytes: Option<u64>) -> Command {
+    let need = need_bytes.map(|cell_bytes| Need { cell_bytes, ..Need::default() });
+    Command::FitAdopted(1, vec![(MATCHING, LOST_BATCH, need)])
+}
+
+/// Offers the matching's cell to the node, and says whether that runs it then.
+fn is_run_once_offered(bench: &mut Bench) -> bool {
+    bench.commit(Command::Place(vec![Move::Give(NodeId(0), Duty { measure: MATCHING, task: Task::Run, number: 0 })]));
     assert!(bench.ledger.fullness() <= 1.0, "it does not fit");
+    !bench.ledger.board().measures[&MATCHING].runners[0].is_empty()
+}
+
+#[test]
+fn an_adopted_checkpoint_is_run_only_by_a_node_that_has_room_for_it() {
+    let is_run = |need_bytes| is_run_once_offered(&mut adopt_beside_a_large_graph(Some(need_bytes)));
+    assert_eq!([MIB / 2, 3 * MIB].map(is_run), [true, false]);
+}
+
+#[test]
+fn an_adopted_checkpoint_that_could_not_be_measured_is_not_run_until_it_has_been() {
+    let mut bench = adopt_beside_a_large_graph(None);
+    assert!(!is_run_once_offered(&mut bench));
+    bench.commit(measured(Some(MIB / 2)));
+    assert!(is_run_once_offered(&mut bench));
+    bench.commit(measured(None));
+    assert!(is_run_once_offered(&mut bench), "a late entry has taken a running cell away");
 }
 
 #[test]

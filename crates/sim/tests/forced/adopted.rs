@@ -391,3 +391,51 @@ fn a_note_of_layouts_that_cannot_be_read_holds_up_only_a_recovery_that_may_need_
         assert_eq!(load(&mut sim, "new", 100), 200);
     }
 }
+
+/// Inserts edges into `graph` until the cluster is full, and says how many it has then.
+fn fill(sim: &mut Simulation, graph: &str) -> u64 {
+    let (route, mut count) = (format!("/v1/graphs/{graph}/updates"), 0);
+    loop {
+        let body = String::from_iter((count..count + 500).map(|id| format!("insert,{id},{id}\n")));
+        match send(sim, Method::POST, &route, &body).0 {
+            200 => count += 500,
+            507 => break,
+            _ => sim.run_for(SECOND),
+        }
+    }
+    sim.run_for(5 * SECOND);
+    count
+}
+
+/// In the lost history `compat` has grown into the room of a dropped graph, which the surviving disks still have.
+#[test]
+fn an_adopted_checkpoint_waits_for_room_and_says_so_and_goes_on_whole_once_there_is_some() {
+    for size in [1, 3] {
+        let mut sim = start(Cluster { room_bytes_max: Some(8 << 20), ..Cluster::of_size(size) });
+        insist(&mut sim, Method::PUT, "graphs/old", r#"{"measure": "matching"}"#);
+        let old_count = fill(&mut sim, "old");
+        let old_disks = Vec::from_iter(sim.machines.nodes().into_iter().map(|it| sim.machines.world.disk(it).copy()));
+        assert_eq!(send(&mut sim, Method::DELETE, "/v1/graphs/old", "").0, 200);
+        sim.run_for(5 * SECOND);
+        let count = fill(&mut sim, "compat");
+        for (node, mut files) in sim.machines.nodes().into_iter().zip(old_disks) {
+            sim.machines.world.cut_power(node);
+            let newer = sim.machines.world.disk(node).copy().0.into_iter();
+            files.0.extend(newer.filter(|(name, _)| name.ends_with(".checkpoint")));
+            sim.machines.world.disk(node).restore(&files);
+        }
+        sim.machines.force_recovery(&[]);
+        sim.run_for(20 * SECOND);
+        let status = insist(&mut sim, Method::GET, "status", "");
+        assert!(status["fullness"].as_f64().unwrap() <= 1.0, "it does not fit: {status}");
+        assert!(status["problems"].to_string().contains("graph compat waits for room"), "{status}");
+        assert_eq!(send(&mut sim, Method::GET, "/v1/graphs/compat/matching/left/1", "").0, 503);
+        let batch = &insist(&mut sim, Method::POST, "graphs/old/updates", "delete,0,0")["batch"];
+        let old = insist(&mut sim, Method::GET, &format!("graphs/old/matching?min_batch={batch}"), "");
+        assert_eq!(old["edges"], old_count - 1);
+
+        assert_eq!(send(&mut sim, Method::DELETE, "/v1/graphs/old", "").0, 200);
+        assert_eq!(insist(&mut sim, Method::GET, "graphs/compat/matching", "")["edges"], count);
+        sim.await_health();
+    }
+}

@@ -230,7 +230,7 @@ pub(crate) fn provenance(disk: &dyn Disk, history: u64, which: Holding) -> io::R
     checkpoint::read_provenance(&*open(disk, history, which)?, which)
 }
 
-fn open(disk: &dyn Disk, history: u64, which: Holding) -> io::Result<Arc<dyn File>> {
+pub(super) fn open(disk: &dyn Disk, history: u64, which: Holding) -> io::Result<Arc<dyn File>> {
     disk.open(&checkpoint::name(which).replace(SUFFIX, &ending(history)))
 }
 

@@ -8,6 +8,7 @@ mod fetch;
 mod files;
 mod keeper;
 mod leases;
+mod weigh;
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -23,6 +24,7 @@ pub(crate) use commit::{commit_gently, finish_in_turn};
 pub(crate) use fetch::FetchTurns;
 pub(crate) use files::{CheckpointFiles, Claim};
 pub(crate) use keeper::keep;
+pub(crate) use weigh::serve_weights;
 
 /// The time between two tries for a checkpoint that could not be had.
 const RETRY_PAUSE: Duration = Duration::from_millis(250);

@@ -1,0 +1,74 @@
+//! Has the workers measure the checkpoints that a forced recovery has adopted, so that the ledger can find them room.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream::{self, StreamExt};
+use roundhouse_ledger::{AdoptedNeed, Command, Ledger};
+use roundhouse_model::NodeId;
+use roundhouse_protocol::{CheckpointWeight, GraphEntry, Holding, WeighCheckpoint};
+use tokio::time::sleep;
+
+use crate::log_node::LogNode;
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+const BUSY_PAUSE: Duration = Duration::from_millis(20);
+/// How often files that could not be loaded are tried again.
+const RETRY_PAUSE: Duration = Duration::from_secs(2);
+const CELLS_AT_ONCE: usize = 16;
+
+/// Measures each checkpoint that is due. `holders` names the nodes that have a file.
+pub(crate) async fn measure(log_node: &LogNode, holders: impl Fn(Holding) -> Vec<NodeId>) -> Vec<AdoptedNeed> {
+    let generation = log_node.plan.cluster().generation.number;
+    let (due, board) = log_node.read(|ledger| (ledger.unmeasured_adoptions(generation), ledger.board().clone()));
+    let mut found = Vec::new();
+    for measure in due {
+        let (graph, batch) = (&board.measures[&measure].graph, board.measures[&measure].stable.batch);
+        let files = Vec::from_iter(graph.layout.setup.grid.cells().map(|cell| Holding { measure, cell, batch }));
+        let weights = stream::iter(files).map(|which| weigh(log_node, graph, which, holders(which)));
+        let weights = Option::<Vec<_>>::from_iter(weights.buffered(CELLS_AT_ONCE).collect::<Vec<_>>().await);
+        found.push((measure, batch, weights.and_then(|weights| graph.measure(&log_node.kinds)?.weighed(&weights))));
+    }
+    found
+}
+
+/// The weight of one cell, from the first of `holders` that can load it. The roomiest is asked first.
+async fn weigh(log_node: &LogNode, graph: &Arc<GraphEntry>, which: Holding, mut holders: Vec<NodeId>) -> Option<Bytes> {
+    let generation = log_node.plan.cluster().generation.number;
+    let room_bytes = |node| log_node.read(|ledger| room_to_measure(log_node, ledger, node, generation));
+    holders.sort_by_cached_key(|&node| Reverse(room_bytes(node)));
+    let history = log_node.read(|ledger| ledger.board().history);
+    for node in holders {
+        loop {
+            let call = WeighCheckpoint { history, which, graph: graph.clone(), room_bytes: room_bytes(node) };
+            match log_node.host.call(node, &call, CALL_TIMEOUT).await {
+                Ok(CheckpointWeight::Found(weight)) => return Some(weight),
+                Ok(CheckpointWeight::Busy) => sleep(BUSY_PAUSE).await,
+                Ok(CheckpointWeight::Unable) | Err(_) => break,
+            }
+        }
+    }
+    None
+}
+
+/// The surviving log may be from before the node was given less memory.
+fn room_to_measure(log_node: &LogNode, ledger: &Ledger, node: NodeId, generation: u16) -> u64 {
+    let configured = log_node.plan.entry(node).map(|entry| log_node.plan.budget_for(&entry).work_bytes);
+    ledger.room_to_measure(node, generation).min(configured.unwrap_or(u64::MAX))
+}
+
+/// Measures a checkpoint that could not be loaded when the generation began, once sound files of it turn up.
+pub(crate) async fn measure_latecomers(log_node: Arc<LogNode>) {
+    loop {
+        sleep(RETRY_PAUSE).await;
+        let holders = |which| log_node.lead(|_, tenure| tenure.roll.holders(which)).unwrap_or_default();
+        let mut found = measure(&log_node, holders).await;
+        found.retain(|(.., need)| need.is_some());
+        if !found.is_empty() {
+            let generation = log_node.plan.cluster().generation.number;
+            let _tried_again_anyway = log_node.propose(Command::FitAdopted(generation, found)).await;
+        }
+    }
+}

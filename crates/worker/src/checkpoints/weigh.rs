@@ -1,0 +1,45 @@
+//! Finding out for the leader what an adopted checkpoint needs, before any node is told to run it.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use roundhouse_host::contain_panic;
+use roundhouse_protocol::{CheckpointWeight, Holding, WeighCheckpoint};
+use roundhouse_store::checkpoint;
+
+use super::files;
+use crate::shared::Shared;
+
+/// Weighs one file at a time, as there may be room for only one. That can outlast a call, so the leader asks again.
+pub(crate) fn serve_weights(shared: &Arc<Shared>) {
+    let (asked, latest) = (shared.clone(), Arc::new(Mutex::new(None::<(Holding, CheckpointWeight)>)));
+    shared.host.serve(move |_, call: WeighCheckpoint| {
+        let (which, mut slot) = (call.which, latest.lock());
+        let answer = match slot.take() {
+            busy @ Some((_, CheckpointWeight::Busy)) => {
+                *slot = busy;
+                CheckpointWeight::Busy
+            }
+            Some((weighed, weight)) if weighed == which => weight,
+            _ => {
+                *slot = Some((which, CheckpointWeight::Busy));
+                let (host, shared, latest) = (asked.host.clone(), asked.clone(), latest.clone());
+                tokio::spawn(async move {
+                    let weight = host.blocking(move || weigh(&shared, &call)).await;
+                    *latest.lock() = Some((which, weight.map_or(CheckpointWeight::Unable, CheckpointWeight::Found)));
+                });
+                CheckpointWeight::Busy
+            }
+        };
+        std::future::ready(answer)
+    });
+}
+
+fn weigh(shared: &Shared, call: &WeighCheckpoint) -> io::Result<Bytes> {
+    let measure = call.graph.measure(&shared.kinds).ok_or(io::ErrorKind::Unsupported)?;
+    let file = files::open(&**shared.host.disk(), call.history, call.which)?;
+    let weigh = || Ok(checkpoint::read_cell(&file, call.which, &*measure, call.room_bytes)?.weigh());
+    contain_panic(weigh).map_err(io::Error::other)?
+}
