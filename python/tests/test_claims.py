@@ -94,7 +94,7 @@ def test_the_commands_load_prices_and_fleets_and_book_a_pair(cluster: Cluster, c
     assert cluster.run("matching", "--claims", *graph).stdout == b"left,right,owner\n1,40,7\n"
     assert cluster.run("matching", "--claims", "--owner", 7, *graph).stdout == b"left,right,owner\n1,40,7\n"
     assert cluster.run("matching", "--claims", "--owner", 8, *graph).stdout == b"left,right,owner\n"
-    assert b"--owner" in cluster.run("matching", "--pairs", "--owner", 8, *graph, fails=True).stderr
+    assert b"--owner" in cluster.attempt("matching", "--pairs", "--owner", 8, *graph).stderr
     assert b"at weight 10. Owner 7" in cluster.run("matching", "--left", 1, *graph).stdout
     assert b"lefts 1, 2" in cluster.run("matching", "--right", 40, *graph).stdout
     cluster.run("release", 1, 40, "--owner", 7, *graph)
