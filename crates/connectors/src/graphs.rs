@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result};
 use roundhouse_client::{At, Client, Definition, Op, Update};
-use roundhouse_gateway::{Fields, Shape};
+use roundhouse_model::{Fields, Shape};
 
 /// How much of a bad field an error shows.
 const QUOTE_CHARS_MAX: usize = 40;

@@ -10,17 +10,17 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use roundhouse_matching::Matching;
-use roundhouse_model::{MeasureId, NodeId};
+use roundhouse_model::{MeasureId, NodeId, Shape};
 use roundhouse_protocol::{GraphEntry, LogClient, LogIndex, Watch, Watched};
 use roundhouse_rounds::{Kind, Kinds, Measure};
 use tokio::time::{Instant, sleep};
 
+use crate::Limits;
 use crate::error::Error;
 use crate::lender::Lender;
 use crate::places::Places;
 use crate::read::{Cells, Confirmer, Pager, Results};
 use crate::write::Packer;
-use crate::{Limits, Shape};
 
 /// Short enough that the log's client does not start to doubt the leader.
 const FOLLOW_WAIT: Duration = Duration::from_millis(250);

@@ -6,7 +6,8 @@
 //! it on a socket, and keeps slow clients from costing memory.
 //!
 //! ```
-//! use roundhouse_gateway::{Format, Shape, parse_updates};
+//! use roundhouse_gateway::{Format, parse_updates};
+//! use roundhouse_model::Shape;
 //! use roundhouse_model::Update;
 //!
 //! let mut updates = Vec::new();
@@ -49,7 +50,7 @@ use crate::gateway::Gateway;
 pub use limits::{BODY_BYTES_MAX, Limits};
 pub use origin::{Names, same_origin};
 pub use server::{serve, serve_tls};
-pub use write::{Fields, Format, Shape, op_named, parse_updates};
+pub use write::{Format, parse_updates};
 
 /// What a gateway needs from the rest of its node.
 pub struct Parts {

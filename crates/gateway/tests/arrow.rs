@@ -7,8 +7,8 @@ use arrow_array::{
 };
 use arrow_ipc::writer::StreamWriter;
 use proptest::prelude::*;
-use roundhouse_gateway::{Format, Shape, parse_updates};
-use roundhouse_model::{Op, Update};
+use roundhouse_gateway::{Format, parse_updates};
+use roundhouse_model::{Op, Shape, Update};
 
 /// A stream of the columns, in batches of two rows.
 fn stream<const N: usize>(columns: [(&str, ArrayRef); N]) -> Vec<u8> {

@@ -1,8 +1,8 @@
 //! The two parsers: what is written is read back, what is wrong names its line, and no bytes make them panic.
 
 use proptest::prelude::*;
-use roundhouse_gateway::{Format, Shape, parse_updates};
-use roundhouse_model::{Op, Update};
+use roundhouse_gateway::{Format, parse_updates};
+use roundhouse_model::{Op, Shape, Update};
 use serde_json::json;
 
 const NAMES: [&str; 5] = ["insert", "delete", "delete_left", "delete_right", "delete_vertex"];

@@ -15,6 +15,7 @@ mod grid;
 mod hash;
 mod ids;
 mod records;
+mod shape;
 mod update;
 
 pub use generation::Generation;
@@ -22,4 +23,5 @@ pub use grid::Grid;
 pub use hash::{Coin, mix};
 pub use ids::{Batch, CellId, MeasureId, NodeId, Round};
 pub use records::{Lane, LaneSet, Record, Records, RecordsBuilder};
+pub use shape::{Fields, Shape, op_named};
 pub use update::{Op, Update};

@@ -7,7 +7,7 @@ use std::fmt;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use roundhouse_client::{Definition, Graph, Op, Update};
-use roundhouse_gateway::{Fields, Shape, op_named};
+use roundhouse_model::{Fields, Shape, op_named};
 
 use super::input::{Field, Heading, Table};
 

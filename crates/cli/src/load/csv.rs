@@ -5,7 +5,7 @@ use std::io::{self, BufRead, BufReader, Cursor, Read};
 use anyhow::{Context, Result, ensure};
 use csv::{ByteRecord, Reader, ReaderBuilder, Terminator};
 use roundhouse_client::Op;
-use roundhouse_gateway::op_named;
+use roundhouse_model::op_named;
 
 use super::columns::Layout;
 use super::input::{Field, Heading, Table};

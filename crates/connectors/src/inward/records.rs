@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use csv_core::ReadRecordResult;
 use roundhouse_client::{Body, Op, Update};
-use roundhouse_gateway::{Fields, op_named};
+use roundhouse_model::{Fields, op_named};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 

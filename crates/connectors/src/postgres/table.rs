@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use roundhouse_client::{Op, Update};
-use roundhouse_gateway::Fields;
+use roundhouse_model::Fields;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use tokio_postgres::Client;

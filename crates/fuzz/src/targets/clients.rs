@@ -1,7 +1,8 @@
 //! The bodies of requests, and what the Rust client makes of answers.
 
 use roundhouse_client::{Betweenness, Change, Lookup, Matching, Pair, Receipt, Row, Status};
-use roundhouse_gateway::{Format, Shape, parse_updates};
+use roundhouse_gateway::{Format, parse_updates};
+use roundhouse_model::Shape;
 use serde::de::DeserializeOwned;
 
 use crate::Target;

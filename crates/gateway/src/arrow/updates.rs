@@ -2,11 +2,10 @@
 
 use arrow_ipc::{Endianness, Field, Message, RecordBatch, Type, root_as_message_with_opts};
 use flatbuffers::VerifierOptions;
-use roundhouse_model::{Op, Update};
+use roundhouse_model::{Fields, Op, Shape, Update, op_named};
 
 use super::CONTINUATION;
-use crate::write::{BAD_NUMBER, Fault, decimal, op_named};
-use crate::{Fields, Shape};
+use crate::write::{BAD_NUMBER, Fault, decimal};
 
 const NAMES: [&str; 6] = ["op", "src", "dst", "weight", "capacity", "owner"];
 const DAMAGED: Fault = "this is not a whole, sound Arrow IPC stream";

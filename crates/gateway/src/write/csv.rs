@@ -1,9 +1,8 @@
 //! Updates as lines of an op and up to three numbers. Empty lines are skipped.
 
-use roundhouse_model::Update;
+use roundhouse_model::{Shape, Update, op_named};
 
-use super::Shape;
-use super::parse::{BAD_NUMBER, Fault, leading_decimal, op_named};
+use super::parse::{BAD_NUMBER, Fault, leading_decimal};
 
 pub(super) fn parse(shape: Shape, body: &[u8], mut sink: impl FnMut(Update)) -> Result<(), String> {
     let mut start = 0;

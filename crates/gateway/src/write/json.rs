@@ -3,12 +3,11 @@
 use std::borrow::Cow;
 use std::fmt;
 
-use roundhouse_model::Update;
+use roundhouse_model::{Fields, Shape, Update, op_named};
 use serde::de::{DeserializeSeed, Error, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 
-use super::parse::{BAD_NUMBER, decimal, op_named};
-use super::{Fields, Shape};
+use super::parse::{BAD_NUMBER, decimal};
 
 pub(super) fn parse(shape: Shape, body: &[u8], sink: impl FnMut(Update)) -> Result<(), String> {
     let mut list = List { shape, sink, current: None };

@@ -5,7 +5,6 @@ mod json;
 mod json_bounds;
 mod pack;
 mod parse;
-mod shape;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,8 +25,7 @@ use crate::lender::outdated;
 pub(crate) use json::Number;
 pub(crate) use pack::{Packer, claim_lines};
 pub(crate) use parse::{BAD_NUMBER, Fault, decimal};
-pub use parse::{Format, op_named, parse_updates};
-pub use shape::{Fields, Shape};
+pub use parse::{Format, parse_updates};
 
 /// How long a request waits for memory before it is sent away.
 const TURN_TIMEOUT: Duration = Duration::from_secs(10);

@@ -3,12 +3,12 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use roundhouse_model::{CellId, MeasureId, Op, RecordsBuilder, Update};
+use roundhouse_model::{CellId, MeasureId, Op, RecordsBuilder, Shape, Update};
 use roundhouse_protocol::{Producer, Request};
 use roundhouse_rounds::Measure;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
-use super::{Format, Shape, parse_updates};
+use super::{Format, parse_updates};
 
 /// Room is reserved for this many updates at a time, as if they were a request of their own, because a whole body of
 /// unpacked updates would be twice its size.

@@ -1,8 +1,8 @@
 //! What makes an update valid, whatever it is written in.
 
-use roundhouse_model::{Op, Update};
+use roundhouse_model::{Shape, Update};
 
-use super::{Shape, csv, json};
+use super::{csv, json};
 use crate::arrow;
 
 /// How a body is written.
@@ -44,21 +44,6 @@ pub fn parse_updates(format: Format, shape: Shape, body: &[u8], mut sink: impl F
 pub(crate) type Fault = &'static str;
 
 pub(crate) const BAD_NUMBER: Fault = "ids and weights are whole decimal numbers from 0 to 18446744073709551615";
-
-/// The operation called `name`.
-#[inline]
-pub fn op_named(name: &[u8]) -> Result<Op, Fault> {
-    match name {
-        b"insert" => Ok(Op::Insert),
-        b"delete" => Ok(Op::Delete),
-        b"delete_left" => Ok(Op::DeleteLeft),
-        b"delete_right" => Ok(Op::DeleteRight),
-        b"delete_vertex" => Ok(Op::DeleteVertex),
-        b"capacity" => Ok(Op::Capacity),
-        b"release" => Ok(Op::Release),
-        _ => Err("the op is not insert, delete, delete_left, delete_right, delete_vertex, capacity or release"),
-    }
-}
 
 /// The number that `digits` spell, and nothing but digits: `str::parse` would take a sign too.
 #[inline]

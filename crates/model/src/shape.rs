@@ -1,8 +1,21 @@
 //! Which updates each kind of graph takes.
 
-use roundhouse_model::{Op, Update};
+use crate::{Op, Update};
 
-use super::parse::Fault;
+/// The operation called `name`.
+#[inline]
+pub fn op_named(name: &[u8]) -> Result<Op, &'static str> {
+    match name {
+        b"insert" => Ok(Op::Insert),
+        b"delete" => Ok(Op::Delete),
+        b"delete_left" => Ok(Op::DeleteLeft),
+        b"delete_right" => Ok(Op::DeleteRight),
+        b"delete_vertex" => Ok(Op::DeleteVertex),
+        b"capacity" => Ok(Op::Capacity),
+        b"release" => Ok(Op::Release),
+        _ => Err("the op is not insert, delete, delete_left, delete_right, delete_vertex, capacity or release"),
+    }
+}
 
 /// What kind of graph the updates are for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,7 +53,7 @@ impl Shape {
 
     /// The update whose line of CSV has these numbers, if this kind of graph takes it.
     #[inline]
-    pub fn update(self, op: Op, src: u64, second: Option<u64>, third: Option<u64>) -> Result<Update, Fault> {
+    pub fn update(self, op: Op, src: u64, second: Option<u64>, third: Option<u64>) -> Result<Update, &'static str> {
         let fields = match op {
             Op::Capacity if third.is_some() => return Err("there are too many fields"),
             Op::Capacity => Fields { capacity: second, ..Fields::default() },
@@ -52,7 +65,7 @@ impl Shape {
 
     /// The update with these fields, if this kind of graph takes it.
     #[inline]
-    pub fn update_of(self, op: Op, src: u64, fields: Fields) -> Result<Update, Fault> {
+    pub fn update_of(self, op: Op, src: u64, fields: Fields) -> Result<Update, &'static str> {
         let (Fields { dst, capacity, owner, .. }, weight) = (fields, fields.weight.unwrap_or(1));
         let is_undirected = self == Self::Undirected;
         match (op, dst) {
