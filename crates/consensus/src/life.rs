@@ -44,8 +44,15 @@ impl From<io::Error> for Ending {
     }
 }
 
-/// Runs one life after another.
-pub(crate) async fn run(node: Arc<Node>) {
+/// Runs one life after another, in a task of its own.
+///
+/// A future is compiled in the crate that spawns it. Spawned from generic code, this one would take all of openraft there.
+#[inline(never)]
+pub(crate) fn start(node: Arc<Node>) {
+    tokio::spawn(run(node));
+}
+
+async fn run(node: Arc<Node>) {
     let mut rest = Duration::ZERO;
     // Emptied files look like a new log's. Were they a majority, it would start afresh and call itself healthy.
     let mut saved = ORIGIN;

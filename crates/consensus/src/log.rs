@@ -86,7 +86,7 @@ impl<M: StateMachine> Log<M> {
         let state = Arc::new(RwLock::new(first_state));
         let node = Arc::new(Node::new(host, settings, state.clone()));
         crate::serve::serve(&node);
-        tokio::spawn(crate::life::run(node.clone()));
+        crate::life::start(node.clone());
         Self(Arc::new(Shared {
             node,
             state,
