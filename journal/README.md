@@ -82,6 +82,7 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 | [far-reads](far-reads.md) | reading a large matching over a slow network |
 | [slow-clients](slow-clients.md) | why the HTTP server is our own |
 | [loading](loading.md) | loading files, and what it costs the nodes |
+| [reading-users-files](reading-users-files.md) | reading files and frames as people save them |
 | [connectors](connectors.md) | a position in our own log, a snapshot that survives a crash, and one static program |
 | [security](security.md) | keys and tokens within 64 MiB |
 | [fuzzing](fuzzing.md) | samples from the real encoders, and why a cell may stop at a letter |
@@ -195,7 +196,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [closed-pipe](bug-closed-pipe.md) | `demo | head` left five nodes running, and a refused claim could exit with 0 |
 | [columns-in-capitals](bug-columns-in-capitals.md) | Columns that were named in capitals were saved in the wrong places |
 | [copied-folder](bug-copied-folder.md) | `load --dir A` saved its rows in a copy of that folder |
-| [ctrl-c-saves-half-a-line](bug-ctrl-c-saves-half-a-line.md) | Ctrl-C on a pipe into `load` could save half a line as an edge. **Fixed in part** |
+| [ctrl-c-saves-half-a-line](bug-ctrl-c-saves-half-a-line.md) | Ctrl-C on a pipe into `load` could save half a line as an edge |
 | [damaged-gzip-saves-wrong-rows](bug-damaged-gzip-saves-wrong-rows.md) | `load` saved rows from a damaged gzip that the file never had |
 | [down-after-a-move](bug-down-after-a-move.md) | `down` ended with 0, and the nodes went on running |
 | [forked-child-releases-a-booking](bug-forked-child-releases-a-booking.md) | A forked process released its parent's booking, and the pair was booked twice |

@@ -6,12 +6,9 @@ over the true row. A tester found it, on real processes.
 **Cause.** Ctrl-C also kills the program that writes, whose output then ends within a line. A last line needs no newline, so that was a row, and it
 could be sent before the signal had come.
 
-**Fix.** If plain text from a pipe ends within a line, `load` says so, and waits two seconds before it takes that line. A signal by then ends the load
-before it.
+**Fix.** A pipe's last line without a newline is an error, and `--no-final-newline` accepts it. The first fix waited two seconds for a signal and then
+saved the line, which did not help when only the other program died.
 
-**What is left.** If the other program alone dies, `load` gets the very bytes of a whole input without a last newline, which it has always taken. It
-saves them, with that warning.
+**Cost.** A script that pipes text without a last newline needs the flag.
 
-**Cost.** A load from a pipe without a last newline takes two seconds longer.
-
-**Test.** `test_half_a_line_is_not_saved_if_the_signal_comes_just_after_the_end_of_the_pipe` in `python/tests/test_commands.py`.
+**Test.** `test_a_pipes_last_line_without_a_newline_is_saved_only_on_request` in `python/tests/test_commands.py`.

@@ -55,29 +55,28 @@ def test_a_bad_row_ends_the_load_exactly_there(cluster: Cluster) -> None:
     assert b"Saved rows 1 to 30,000 to compat" in done.stdout and b"--skip 30000" in done.stdout
     assert cluster.saved_updates() == 30_000
 
-    cluster.run("load", "-", "--skip", 30_000, "--wait", stdin=b"\n".join(lines))
+    cluster.run("load", "-", "--skip", 30_000, "--wait", stdin=b"\n".join(lines) + b"\n")
     assert cluster.json("matching")["edges"] == cluster.saved_updates() == ROWS
 
 
-def test_half_a_line_is_not_saved_if_the_signal_comes_just_after_the_end_of_the_pipe(cluster: Cluster) -> None:
-    pipe = subprocess.PIPE
-    with subprocess.Popen(cluster.words("load", "-", "--json"), stdin=pipe, stdout=pipe, stderr=pipe) as load:
-        assert load.stdin and load.stdout and load.stderr
-        load.stdin.write(b"1,1234\n2,12")
-        load.stdin.flush()
-        eventually("the whole row", cluster.saved_updates)
-        load.stdin.close()
-        # This waits until the load has met the end of the pipe.
-        any(b"no newline" in line for line in load.stderr)
-        load.send_signal(signal.SIGINT)
-        report = json.load(load.stdout)
-    assert (report["saved_rows"], report["error"], cluster.saved_updates()) == (1, "interrupted", 1)
+def test_a_pipes_last_line_without_a_newline_is_saved_only_on_request(cluster: Cluster) -> None:
+    done = cluster.run("load", "-", "--skip-bad-rows", stdin=b"1,1234\n2,12", fails=True)
+    assert b"--no-final-newline" in done.stderr and b"--skip 1" in done.stdout and cluster.saved_updates() == 1
+    cluster.run("load", "-", "--skip", 1, "--no-final-newline", stdin=b"1,1234\n2,12")
+    assert cluster.saved_updates() == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="See the README's known issues.")
-def test_nor_is_it_if_only_the_other_program_dies(cluster: Cluster) -> None:
-    cluster.attempt("load", "-", stdin=b"1,1234\n2,1234\n"[:-3])
-    assert cluster.saved_updates() == 1
+def test_self_loops_are_counted_and_keep_their_place_among_the_rows(cluster: Cluster) -> None:
+    done = cluster.run("load", "-", "--graph", "routes", stdin=b"1,2\n2,2\n2,x\n", fails=True)
+    assert b"Self-loops left out: 1." in done.stdout and b"--skip 2" in done.stdout
+
+
+@pytest.mark.parametrize("kind", [pa.decimal128(38, 0), pa.decimal128(9, 3)])
+def test_whole_decimals_in_parquet_are_weights(cluster: Cluster, tmp_path: Path, kind: pa.DataType) -> None:
+    table = pa.table({"Source": [1], "Target": [2], "Minutes": pa.array([Decimal(900)], kind), "line": ["red"]})
+    pq.write_table(table, tmp_path / "trips", store_decimal_as_integer=True)
+    cluster.run("load", tmp_path / "trips", "--graph", "routes", "--wait")
+    assert list(cluster.client().edges("routes", 1)) == [(1, 2, 900)]
 
 
 @pytest.mark.parametrize("is_piped", [False, True])
@@ -103,7 +102,7 @@ def test_bad_parquet_is_named(cluster: Cluster, tmp_path: Path) -> None:
         (pa.array([1, None, 3]), 1, "row 2: src is missing"),
         (pa.array([1, 2, -3], pa.int32()), 2, "row 3: src is -3,"),
         (pa.array([1.0, 2.0**53, 3.0]), 1, "row 2: src is 9007199254740992.0,"),
-        (pa.array([Decimal("1.50")] * 3), 0, "does not hold plain integers"),
+        (pa.array([Decimal("1.50")] * 3), 0, "row 1: src is `1.50`,"),
         (pa.array([[1], [2], [3]]), 0, "does not hold plain integers"),
     ]:
         pq.write_table(pa.table({"a": sources, "b": [7, 8, 9]}), file, store_decimal_as_integer=True)

@@ -115,7 +115,8 @@ def test_load_says_what_it_takes_and_what_it_ignores(cluster: Cluster) -> None:
     words = ("load", ROOT / "examples/routes.csv", "--src", "from", "--dst", "to")
     said = cluster.run(*words).stderr.decode()
     assert "compat, a matching without weights: `from` as left, `to` as right. Ignoring `minutes`." in said
-    assert b"Ignoring `minutes`. Every weight is 1" in cluster.run(*words, "--graph", "routes").stderr
+    assert b"`minutes` as the weight" in cluster.run(*words, "--graph", "routes").stderr
+    assert b"Ignoring `minutes`. Every weight is 1" in cluster.run(*words, "--graph", "routes", "--ignore", 3).stderr
     assert b"Ignoring" not in cluster.run(*words, "--graph", "routes", "--weight", "minutes").stderr
 
 

@@ -1,27 +1,42 @@
-//! Reading CSV, with a true line number for every row.
-
-use std::io::{self, BufRead, BufReader, Cursor, Read};
+//! The rows of a text file, each with its true line number.
 
 use anyhow::{Context, Result, ensure};
-use csv::{ByteRecord, Reader, ReaderBuilder, Terminator};
-use roundhouse_client::Op;
-use roundhouse_model::op_named;
 
-use super::columns::Layout;
+use super::formats::{Format, Opening};
 use super::input::{Field, Heading, Table};
+use super::layout::Layout;
+use super::lines::{Lines, ROW_BYTES_MAX};
+use super::preamble::{self, is_no_row, is_numeric};
+use super::record::{Delimiter, Record};
 
-/// Without a cap, a stray quote would read the rest of the file into memory.
-const ROW_BYTES_MAX: u64 = 16 << 20;
-
-/// How a CSV file is written.
+/// How a text file is written.
 #[derive(Clone, clap::Args)]
 pub struct Dialect {
     /// What separates CSV's fields. [default: the commonest of , ; | and tab in the first line, or else spaces]
     #[arg(long, value_name = "CHARACTER", value_parser = one_byte)]
-    delimiter: Option<u8>,
+    pub delimiter: Option<u8>,
     /// Whether CSV's first line names its columns. [default: true if no field of it is a number]
     #[arg(long)]
-    header: Option<bool>,
+    pub header: Option<bool>,
+    /// Whether quotes enclose fields, or are ordinary characters. [default: true, but rows within quotes are an error]
+    #[arg(long)]
+    quotes: Option<bool>,
+    /// Takes the last line of a pipe even if no newline ends it.
+    // It is for programs that write none. It is off because one that dies within a line leaves the same bytes. Turn it on if
+    // you know that the text is whole. There is no gain to measure. See journal/bug-ctrl-c-saves-half-a-line.md.
+    #[arg(long)]
+    pub no_final_newline: bool,
+    /// Takes 1.000 for one. Without it, that is a bad row, since in many countries it is a thousand.
+    // It is for numbers that were printed with three decimals. Turn it on if yours were. There is no gain to measure. See
+    // journal/reading-users-files.md.
+    #[arg(long)]
+    pub decimal_point: bool,
+}
+
+impl Dialect {
+    pub fn delimiter_of(&self, line: &str) -> Delimiter {
+        self.delimiter.map_or_else(|| Delimiter::of(line), Delimiter::Byte)
+    }
 }
 
 fn one_byte(text: &str) -> Result<u8> {
@@ -30,99 +45,98 @@ fn one_byte(text: &str) -> Result<u8> {
 }
 
 pub struct CsvTable {
-    reader: Reader<Feed>,
+    lines: Lines,
+    line: Vec<u8>,
+    opening: Option<Opening>,
     heading: Heading,
-    row: ByteRecord,
-    /// Whether `row` is the first, which was read to see whether it is a header.
-    is_read_ahead: bool,
-    comment_lines: u64,
+    row: Record,
+    /// The line on which `row` begins.
+    row_line: usize,
+    row_count: u64,
+    /// The outcome of reading the first row, which is done early so that it can be sampled.
+    first: Option<Result<bool>>,
+    trusts_quotes: bool,
     has_short_rows: bool,
-    /// Whether a run of spaces is one delimiter, as in a file whose columns are lined up. No field is then empty.
-    is_aligned: bool,
-}
-
-/// The file and one more newline, so that only a row with an open quote is ended by the end of the input.
-struct Feed {
-    bytes: Box<dyn Read>,
-    row_bytes: u64,
-    has_ended: bool,
-}
-
-impl Read for Feed {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        if self.row_bytes > ROW_BYTES_MAX {
-            return Err(io::Error::other("the row does not end"));
-        }
-        let count = self.bytes.read(buffer)?;
-        self.row_bytes += count as u64;
-        self.has_ended = count == 0;
-        Ok(count)
-    }
+    chosen: Vec<usize>,
+    /// The columns that have a number in every row.
+    ends: Vec<usize>,
 }
 
 impl CsvTable {
-    pub fn open(bytes: impl Read + 'static, dialect: &Dialect) -> Result<Self> {
-        let (mut bytes, mut first_line, mut comment_lines) = (BufReader::new(bytes), Vec::new(), 0);
-        // Published edge lists often open with comments. Further down, `#` is more likely a spreadsheet's `#N/A`.
-        while bytes.by_ref().take(ROW_BYTES_MAX).read_until(b'\n', &mut first_line)? > 0
-            && matches!(first_line.trim_ascii(), [] | [b'#' | b'%'] | [b'#' | b'%', b' ', ..])
-        {
-            first_line.clear();
-            comment_lines += 1;
-        }
-        // Some lines of a binary file may pass for rows, and what is saved cannot be taken back.
-        let is_text =
-            |&byte: &u8| !byte.is_ascii_control() || byte.is_ascii_whitespace() || dialect.delimiter == Some(byte);
-        ensure!(
-            first_line.iter().all(is_text),
-            "it is not CSV in UTF-8, gzipped CSV or Parquet; unpack or convert it, and pipe it to `load -`"
-        );
-        // It would pass for a header without rows.
-        let start = first_line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&first_line).trim_ascii_start();
-        ensure!(
-            dialect.header.is_some() || !matches!(start, [b'{' | b'[', ..]),
-            "it looks like JSON, and not CSV or Parquet. Convert it, as in: jq -r '[.src, .dst] | @csv' | roundhouse load -"
-        );
-        let delimiter = dialect.delimiter.unwrap_or_else(|| delimiter_of(&first_line));
-        let bytes = Box::new(Cursor::new(first_line).chain(bytes).chain(&b"\n"[..]));
-        let reader = ReaderBuilder::new()
-            .delimiter(delimiter)
-            // If it knew of CRLF, the reader would count each LF with the next row. Trimming removes the CR.
-            .terminator(Terminator::Any(b'\n'))
-            .has_headers(false)
-            .flexible(true)
-            .from_reader(Feed { bytes, row_bytes: 0, has_ended: false });
-        let (heading, row, is_aligned) =
-            (Heading::Bare(0), ByteRecord::new(), dialect.delimiter.is_none() && delimiter == b' ');
-        let mut table =
-            Self { reader, heading, row, is_read_ahead: false, comment_lines, has_short_rows: false, is_aligned };
-        if table.advance()? {
-            table.heading = heading_of(&table.row, dialect.header);
-            table.is_read_ahead = !matches!(table.heading, Heading::Names(_));
-        }
+    pub fn open(mut lines: Lines, dialect: &Dialect) -> Result<Self> {
+        let opening = Opening::read(&mut lines)?;
+        let (heading, delimiter) = match &opening {
+            Some(opening) => (opening.heading(), Delimiter::Spaces),
+            None => preamble::read(&mut lines, dialect)?,
+        };
+        let mut table = Self {
+            lines,
+            line: Vec::new(),
+            opening,
+            heading,
+            row: Record::new(delimiter, dialect.quotes != Some(false)),
+            row_line: 0,
+            row_count: 0,
+            first: None,
+            trusts_quotes: dialect.quotes.is_some(),
+            has_short_rows: false,
+            chosen: Vec::new(),
+            ends: Vec::new(),
+        };
+        table.first = Some(table.read_row());
         Ok(table)
     }
-}
 
-/// A tie goes against the comma, since files with semicolons have those in their numbers.
-fn delimiter_of(line: &[u8]) -> u8 {
-    let unquoted = || line.trim_ascii().split(|&byte| byte == b'"').step_by(2).flatten();
-    let count = |delimiter: &u8| unquoted().filter(|&byte| byte == delimiter).count();
-    let commonest = b",|;\t".iter().copied().max_by_key(count).filter(|delimiter| count(delimiter) > 0);
-    commonest.unwrap_or(if count(&b' ') > 0 { b' ' } else { b',' })
-}
+    fn read_row(&mut self) -> Result<bool> {
+        self.row.clear();
+        while self.lines.take(&mut self.line)? {
+            self.row_line = self.lines.number;
+            if let Some(opening) = &self.opening {
+                opening.format.rewrite(&mut self.line).with_context(|| self.place())?;
+            }
+            if is_no_row(&self.line) && !self.is_row_with_a_note() {
+                continue;
+            }
+            while !self.row.push(&self.line) {
+                let goes_on = self.row.byte_count() <= ROW_BYTES_MAX && self.lines.take(&mut self.line)?;
+                ensure!(goes_on, "{}: a quote is never closed", self.place());
+            }
+            if self.row.iter().any(|field| !field.trim_ascii().is_empty()) {
+                self.row_count += 1;
+                return Ok(true);
+            }
+            self.row.clear();
+        }
+        if let Some(count) = self.opening.as_ref().and_then(|opening| opening.row_count) {
+            ensure!(count == self.row_count, "it announces {count} rows, and has {}", self.row_count);
+        }
+        Ok(false)
+    }
 
-fn heading_of(first: &ByteRecord, has_header: Option<bool>) -> Heading {
-    let fields: Vec<String> = first.iter().map(|field| String::from_utf8_lossy(field.trim_ascii()).into()).collect();
-    let is_number = |field: &String| field.parse().is_ok_and(f64::is_finite);
-    // `capacity` is an op, and also a likely name for a column.
-    let is_update = op_named(fields[0].as_bytes()).is_ok_and(|op| op != Op::Capacity || fields.iter().any(is_number));
-    if has_header.unwrap_or_else(|| !is_update && !fields.iter().any(is_number)) {
-        Heading::Names(fields)
-    } else if is_update {
-        Heading::Updates
-    } else {
-        Heading::Bare(fields.len())
+    /// Whether a line that begins like a comment is a row whose first column is free text, as `# 5 is late,12,40` is.
+    fn is_row_with_a_note(&self) -> bool {
+        let has_numbers = || {
+            let fields = self.row.delimiter.split(&String::from_utf8_lossy(&self.line));
+            fields.len() == self.heading.width() && fields.iter().skip(1).filter(|field| is_numeric(field)).count() > 1
+        };
+        !self.line.is_empty() && self.row.delimiter != Delimiter::Spaces && !self.chosen.contains(&0) && has_numbers()
+    }
+
+    /// Fails if several of the row's lines look like rows. Two stray quotes make one field of all the rows between them.
+    fn ensure_one_row(&self) -> Result<()> {
+        let delimiter = self.row.delimiter.byte();
+        let text = Vec::from_iter(self.row.iter()).join(&delimiter);
+        let is_row = |line: &&str| {
+            self.ends.iter().all(|&end| line.split(char::from(delimiter)).nth(end).is_some_and(is_numeric))
+        };
+        ensure!(
+            String::from_utf8_lossy(&text).lines().filter(is_row).count() <= 1,
+            "{}: a quote is closed only in line {}, and the lines within it look like rows. \
+             Add --quotes false if they are, or --quotes true if they are one field",
+            self.place(),
+            self.lines.number
+        );
+        Ok(())
     }
 }
 
@@ -131,42 +145,46 @@ impl Table for CsvTable {
         &self.heading
     }
 
+    fn sample(&self, column: usize) -> Option<String> {
+        Some(String::from_utf8_lossy(self.row.get(column).unwrap_or_default()).into()).filter(|_| self.row_count > 0)
+    }
+
     fn select(&mut self, layout: &Layout) -> Result<()> {
-        self.has_short_rows = layout.has_short_rows();
+        let format = self.opening.as_ref().map(|opening| opening.format);
+        ensure!(
+            layout.is_undirected() || format != Some(Format::MatrixMarket { is_symmetric: true }),
+            "a symmetric matrix lists only half of a matching's edges: write it as a general one, or choose another --graph"
+        );
+        self.has_short_rows = layout.op.is_some();
+        self.chosen = layout.columns().collect();
+        self.ends = [layout.src].into_iter().chain(layout.dst.filter(|_| !self.has_short_rows)).collect();
         Ok(())
     }
 
     fn advance(&mut self) -> Result<bool> {
-        while !std::mem::take(&mut self.is_read_ahead) {
-            let line = self.comment_lines + self.reader.position().line();
-            self.reader.get_mut().row_bytes = 0;
-            if !self.reader.read_byte_record(&mut self.row).with_context(|| format!("line {line}"))? {
-                return Ok(false);
-            }
-            ensure!(!self.reader.get_ref().has_ended, "{}: a quote is never closed", self.place());
-            let is_filled = |field: &&[u8]| !field.trim_ascii().is_empty();
-            if self.is_aligned && !self.row.iter().all(|field| is_filled(&field)) {
-                self.row = self.row.iter().filter(is_filled).collect();
-            }
-            self.is_read_ahead = self.row.len() > 1 || self.row.iter().any(|field| is_filled(&field));
+        let has_row = self.first.take().unwrap_or_else(|| self.read_row())?;
+        if has_row && self.lines.number > self.row_line && !self.trusts_quotes {
+            self.ensure_one_row()?;
         }
-        Ok(true)
+        Ok(has_row)
     }
 
     fn check_width(&self) -> Result<()> {
-        let (found, usual) = (self.row.len(), self.heading.width());
-        ensure!(found == usual || found < usual && self.has_short_rows, "it should have {usual} fields, not {found}");
+        let (found, usual) = (self.row.iter().len(), self.heading.width());
+        // If the last column may be empty, so may the field that a stray delimiter has pushed out of it.
+        let is_padded = || {
+            self.chosen.contains(&(usual - 1)) && self.row.iter().skip(usual).all(|field| field.trim_ascii().is_empty())
+        };
+        let fits = found == usual || if found < usual { self.has_short_rows } else { is_padded() };
+        ensure!(fits, "it should have {usual} fields, not {found}");
         Ok(())
     }
 
-    fn field(&self, column: usize) -> Field<'_> {
-        self.row.get(column).map(<[u8]>::trim_ascii).filter(|text| !text.is_empty()).map_or(Field::Missing, Field::Text)
+    fn field(&self, column: usize) -> Option<Field<'_>> {
+        self.row.get(column).map(|text| if text.is_empty() { Field::Missing } else { Field::Text(text) })
     }
 
-    /// Counts back from the row's end: the reader's own mark for its start is before any empty lines above it.
     fn place(&self) -> String {
-        let inner_newlines = self.row.as_slice().iter().filter(|&&byte| byte == b'\n').count() as u64;
-        let newlines = inner_newlines + u64::from(!self.reader.get_ref().has_ended);
-        format!("line {}", self.comment_lines + self.reader.position().line() - newlines)
+        format!("line {}", self.row_line)
     }
 }

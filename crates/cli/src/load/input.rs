@@ -1,34 +1,39 @@
 //! What a file of any format looks like to a load.
 
+use std::fmt;
 use std::fs::File;
 use std::io::{self, Cursor, Read, Seek, SeekFrom};
 use std::os::fd::AsFd;
 use std::path::Path;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use flate2::read::MultiGzDecoder;
 use indicatif::{ProgressBar, ProgressStyle};
 
-use super::columns::Layout;
 use super::csv::{CsvTable, Dialect};
+use super::layout::Layout;
+use super::lines::Lines;
+use super::names::Role;
 use super::parquet::ParquetTable;
 
 const GZIP_MAGIC: &[u8] = b"\x1f\x8b";
 const PARQUET_MAGIC: &[u8] = b"PAR1";
-/// How long a pipe's last line is held back, if it has no newline.
-const SIGNAL_WAIT: Duration = Duration::from_secs(2);
+/// How much of a bad field an error shows.
+const QUOTE_BYTES_MAX: usize = 40;
 
 /// Rows, read one at a time.
 pub trait Table {
     fn heading(&self) -> &Heading;
+    /// The first row's value as text, unless there is no row, or the column has neither text nor numbers.
+    fn sample(&self, column: usize) -> Option<String>;
     /// Says which columns will be asked for. It is called once, before the first row.
     fn select(&mut self, layout: &Layout) -> Result<()>;
     /// Moves to the next row, if there is one.
     fn advance(&mut self) -> Result<bool>;
     /// Fails if the row has too many or too few fields.
     fn check_width(&self) -> Result<()>;
-    fn field(&self, column: usize) -> Field<'_>;
+    /// The value in this column, unless the row ends before it.
+    fn field(&self, column: usize) -> Option<Field<'_>>;
     /// Where a person finds the row.
     fn place(&self) -> String;
 }
@@ -51,6 +56,15 @@ impl Heading {
         }
     }
 
+    /// What a message calls a column.
+    pub fn name(&self, column: usize) -> String {
+        if let Self::Names(names) = self { format!("`{}`", names[column]) } else { format!("column {}", column + 1) }
+    }
+
+    pub fn role(&self, column: usize) -> Role {
+        if let Self::Names(names) = self { Role::of(&names[column]) } else { Role::Other }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.width() == 0
     }
@@ -63,6 +77,17 @@ pub enum Field<'a> {
     Text(&'a [u8]),
     Integer(i128),
     Real(f64),
+}
+
+impl fmt::Display for Field<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Missing => write!(f, "missing"),
+            Self::Text(text) => write!(f, "`{}`", text[..text.len().min(QUOTE_BYTES_MAX)].escape_ascii()),
+            Self::Integer(integer) => write!(f, "{integer}"),
+            Self::Real(real) => write!(f, "{real:?}"),
+        }
+    }
 }
 
 /// Opens a file, or standard input for `-`. `progress` follows the reading, if the file's length is known.
@@ -86,14 +111,14 @@ pub fn open(path: &Path, dialect: &Dialect, progress: &ProgressBar) -> Result<Bo
         let start = file.stream_position()?;
         io::copy(&mut MultiGzDecoder::new(&file), &mut io::sink()).context("it is damaged or cut off")?;
         file.seek(SeekFrom::Start(start))?;
-        return Ok(Box::new(CsvTable::open(MultiGzDecoder::new(progress.wrap_read(file)), dialect)?));
+        return Ok(Box::new(CsvTable::open(
+            Lines::new(MultiGzDecoder::new(progress.wrap_read(file)), false),
+            dialect,
+        )?));
     }
     let bytes = progress.wrap_read(Cursor::new(magic).chain(file));
-    Ok(if metadata.is_file() {
-        Box::new(CsvTable::open(bytes, dialect)?)
-    } else {
-        Box::new(CsvTable::open(Pipe { bytes, is_within_line: false, progress: progress.clone() }, dialect)?)
-    })
+    let may_be_cut = !metadata.is_file() && !dialect.no_final_newline;
+    Ok(Box::new(CsvTable::open(Lines::new(bytes, may_be_cut), dialect)?))
 }
 
 /// `file` as it was before `magic` was read from it. A pipe cannot go back, so it is copied.
@@ -106,27 +131,4 @@ fn rewound(mut file: File, magic: &[u8]) -> Result<File> {
     io::copy(&mut magic.chain(file), &mut copy).context("cannot copy it to a temporary file")?;
     copy.rewind()?;
     Ok(copy)
-}
-
-/// Text from another program, whose end comes late if it is within a line.
-///
-/// Ctrl-C kills that program too, which leaves half a line. The end of the pipe may get here before the signal, all the more
-/// if `sudo` or `docker` passes that on, and `7,12` would be saved for `7,1234`.
-struct Pipe<R> {
-    bytes: R,
-    is_within_line: bool,
-    progress: ProgressBar,
-}
-
-impl<R: Read> Read for Pipe<R> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let count = self.bytes.read(buffer)?;
-        if count == 0 && self.is_within_line {
-            let doubt = "the last line has no newline: if the program that wrote it was cut off, it is half a row";
-            self.progress.suspend(|| remark!("{doubt}"));
-            std::thread::sleep(SIGNAL_WAIT);
-        }
-        self.is_within_line = buffer[..count].last().is_some_and(|&byte| byte != b'\n');
-        Ok(count)
-    }
 }

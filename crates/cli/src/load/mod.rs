@@ -5,8 +5,16 @@
 
 mod columns;
 mod csv;
+mod formats;
 mod input;
+mod layout;
+mod lines;
+mod names;
+mod numbers;
 mod parquet;
+mod preamble;
+mod record;
+mod repeats;
 mod report;
 mod send;
 mod source;
@@ -19,7 +27,7 @@ use roundhouse_client::{At, Client, Definition, Update};
 
 use self::report::{Doubt, Report};
 use self::send::Sender;
-use self::source::Source;
+use self::source::{Row, Source};
 use crate::connect::Connect;
 use crate::write_json;
 
@@ -52,7 +60,7 @@ impl Load {
     /// Hands the file's updates to `take`, up to the first bad row, and saves nothing.
     pub fn read(&self, mut take: impl FnMut(Update)) -> Result<()> {
         self.source.read(&self.source.likely_definition()?, &ProgressBar::hidden(), drop, |row| {
-            row.into_iter().for_each(&mut take);
+            row.update().into_iter().for_each(&mut take);
             true
         })
     }
@@ -65,7 +73,7 @@ impl Load {
         let definition = self.source.likely_definition()?;
         let (mut rows, mut good, mut bad) = (self.source.start(definition, ProgressBar::hidden()), 0, 0);
         while let Some(row) = rows.recv().await.transpose()? {
-            *(if row.is_some() { &mut good } else { &mut bad }) += 1;
+            *(if row == Row::Bad { &mut bad } else { &mut good }) += 1;
         }
         Ok(match self.json {
             true => write_json(out, &serde_json::json!({ "good_rows": good, "bad_rows": bad })),

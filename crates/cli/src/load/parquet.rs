@@ -11,8 +11,8 @@ use parquet::data_type::{ByteArray, DataType};
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::schema::types::ColumnDescriptor;
 
-use super::columns::Layout;
 use super::input::{Field, Heading, Table};
+use super::layout::Layout;
 
 const SLICE_ROWS: usize = 8192;
 
@@ -34,6 +34,8 @@ pub struct ParquetTable {
 struct Column {
     /// Parquet keeps unsigned integers in the bits of signed ones.
     is_unsigned: bool,
+    /// A decimal is kept as an integer, this many times as large.
+    decimal_unit: Option<i128>,
     reader: Option<ColumnReader>,
     slice: Vec<Value>,
 }
@@ -76,25 +78,45 @@ impl ParquetTable {
 }
 
 impl Column {
-    /// Refuses the kinds of column whose stored numbers are not the ones that they mean, such as decimals.
+    /// Refuses the kinds of column whose stored numbers are not the ones that they mean, such as dates.
     fn of(descriptor: &ColumnDescriptor) -> Option<Self> {
-        use ConvertedType::{INT_8, INT_16, INT_32, INT_64, NONE, UINT_8, UINT_16, UINT_32, UINT_64, UTF8};
+        use ConvertedType::{DECIMAL, INT_8, INT_16, INT_32, INT_64, NONE, UINT_8, UINT_16, UINT_32, UINT_64, UTF8};
+        let mut decimal_unit = None;
         let is_unsigned = match (descriptor.logical_type_ref(), descriptor.converted_type()) {
             (Some(LogicalType::Integer(integer)), _) => !integer.is_signed,
+            (Some(LogicalType::Decimal { .. }), _) | (None, DECIMAL) => {
+                decimal_unit = Some(10i128.checked_pow(descriptor.type_scale().try_into().ok()?)?);
+                false
+            }
             (None, UINT_8 | UINT_16 | UINT_32 | UINT_64) => true,
             (None, NONE | INT_8 | INT_16 | INT_32 | INT_64 | UTF8) => false,
             (Some(LogicalType::String | LogicalType::Enum | LogicalType::Unknown), _) => false,
             _ => return None,
         };
-        let is_known = [Physical::INT32, Physical::INT64, Physical::DOUBLE, Physical::BYTE_ARRAY]
-            .contains(&descriptor.physical_type());
+        let is_known = decimal_unit.is_some()
+            || [Physical::INT32, Physical::INT64, Physical::DOUBLE, Physical::BYTE_ARRAY]
+                .contains(&descriptor.physical_type());
         let is_flat = descriptor.max_rep_level() == 0 && descriptor.max_def_level() <= 1;
-        (is_known && is_flat).then_some(Self { is_unsigned, reader: None, slice: Vec::new() })
+        (is_known && is_flat).then_some(Self { is_unsigned, decimal_unit, reader: None, slice: Vec::new() })
     }
 
     fn read(&mut self, rows: usize) -> Result<()> {
-        let integer = |signed: i64, unsigned: u64| {
-            Value::Other(Field::Integer(if self.is_unsigned { unsigned.into() } else { signed.into() }))
+        let unit = self.decimal_unit;
+        let number = |stored: i128| match unit {
+            None => Value::Other(Field::Integer(stored)),
+            Some(unit) if stored % unit == 0 => Value::Other(Field::Integer(stored / unit)),
+            Some(unit) => {
+                let (sign, places) = (if stored < 0 { "-" } else { "" }, unit.ilog10() as usize);
+                Value::Text(
+                    format!("{sign}{}.{:0places$}", (stored / unit).abs(), (stored % unit).abs()).as_str().into(),
+                )
+            }
+        };
+        let integer =
+            |signed: i64, unsigned: u64| number(if self.is_unsigned { unsigned.into() } else { signed.into() });
+        let bytes = |bytes: ByteArray| match unit {
+            Some(_) => big_endian(bytes.data()).map_or(Value::Other(Field::Real(f64::INFINITY)), number),
+            None => Value::Text(bytes),
         };
         self.slice = match &mut self.reader {
             Some(ColumnReader::Int32ColumnReader(reader)) => {
@@ -106,11 +128,20 @@ impl Column {
             Some(ColumnReader::DoubleColumnReader(reader)) => {
                 read_values(reader, rows, |real| Value::Other(Field::Real(real)))
             }
-            Some(ColumnReader::ByteArrayColumnReader(reader)) => read_values(reader, rows, Value::Text),
+            Some(ColumnReader::ByteArrayColumnReader(reader)) => read_values(reader, rows, bytes),
+            Some(ColumnReader::FixedLenByteArrayColumnReader(reader)) => {
+                read_values(reader, rows, |fixed| bytes(fixed.into()))
+            }
             _ => unreachable!("a row group is open, and other types were refused"),
         }?;
         Ok(())
     }
+}
+
+/// The signed number in `bytes`, if it fits.
+fn big_endian(bytes: &[u8]) -> Option<i128> {
+    let (first, rest) = bytes.split_first()?;
+    rest.iter().try_fold(i128::from(first.cast_signed()), |high, &byte| Some(high.checked_mul(256)? + i128::from(byte)))
 }
 
 fn read_values<T: DataType>(
@@ -130,6 +161,22 @@ fn read_values<T: DataType>(
 impl Table for ParquetTable {
     fn heading(&self) -> &Heading {
         &self.heading
+    }
+
+    fn sample(&self, position: usize) -> Option<String> {
+        let descriptor = self.file.metadata().file_metadata().schema_descr().column(position);
+        // Narrow floats are refused if they are chosen, and must not be passed over either.
+        if descriptor.physical_type() == Physical::FLOAT {
+            return Some(String::new());
+        }
+        let mut column = Column::of(&descriptor)?;
+        let group = self.file.metadata().row_groups().iter().position(|group| group.num_rows() > 0)?;
+        column.reader = Some(self.file.get_row_group(group).ok()?.get_column_reader(position).ok()?);
+        Some(match column.read(1).ok().and(column.slice.first()) {
+            Some(Value::Text(text)) => String::from_utf8_lossy(text.data()).into(),
+            None | Some(Value::Other(Field::Missing)) => String::new(),
+            Some(Value::Other(number)) => number.to_string(),
+        })
     }
 
     fn select(&mut self, layout: &Layout) -> Result<()> {
@@ -152,11 +199,11 @@ impl Table for ParquetTable {
         Ok(())
     }
 
-    fn field(&self, column: usize) -> Field<'_> {
-        match &self.columns[&column].slice[self.slice_row - 1] {
+    fn field(&self, column: usize) -> Option<Field<'_>> {
+        Some(match &self.columns[&column].slice[self.slice_row - 1] {
             Value::Text(text) => Field::Text(text.data()),
             Value::Other(field) => *field,
-        }
+        })
     }
 
     fn place(&self) -> String {

@@ -8,14 +8,18 @@ use indicatif::HumanCount;
 use roundhouse_client::{Batch, Body, Graph};
 use serde::Serialize;
 
+use super::source::Row;
+
 #[derive(Serialize)]
 pub struct Report {
     graph: Graph,
     skipped_rows: u64,
-    /// These and the bad rows follow the skipped ones, without a gap.
+    /// These and the rows that were left out follow the skipped ones, without a gap.
     pub saved_rows: u64,
     /// Those that `--skip-bad-rows` left out.
     pub bad_rows: u64,
+    /// Rows that were left out since their two ends are one vertex.
+    pub self_loops: u64,
     pub first_batch: Option<Batch>,
     pub last_batch: Option<Batch>,
     /// The request for the rows after the saved ones, if its outcome is unknown.
@@ -42,17 +46,29 @@ impl Report {
             skipped_rows,
             saved_rows: 0,
             bad_rows: 0,
+            self_loops: 0,
             first_batch: None,
             last_batch: None,
             in_doubt,
             error: None,
         }
     }
+
+    /// Notes that these rows are dealt with.
+    pub fn count(&mut self, rows: &[Row]) {
+        for row in rows {
+            *match row {
+                Row::Update(_) => &mut self.saved_rows,
+                Row::Bad => &mut self.bad_rows,
+                Row::SelfLoop => &mut self.self_loops,
+            } += 1;
+        }
+    }
 }
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let done = self.skipped_rows + self.saved_rows + self.bad_rows;
+        let done = self.skipped_rows + self.saved_rows + self.bad_rows + self.self_loops;
         if let Some((first, last)) = self.first_batch.zip(self.last_batch) {
             write!(f, "Saved {} to {}, in ", rows(self.skipped_rows, done - self.skipped_rows), self.graph)?;
             if first == last { write!(f, "batch {last}.") } else { write!(f, "batches {first} to {last}.") }?;
@@ -61,6 +77,9 @@ impl fmt::Display for Report {
         }
         if self.bad_rows > 0 {
             write!(f, " Bad rows left out: {}.", HumanCount(self.bad_rows))?;
+        }
+        if self.self_loops > 0 {
+            write!(f, " Self-loops left out: {}.", HumanCount(self.self_loops))?;
         }
         match &self.in_doubt {
             Some(doubt) if doubt.is_forgotten => write!(

@@ -67,7 +67,7 @@ impl Sender {
         while self.stop.unless(rows.recv_many(&mut taken, Body::UPDATES_MAX)).await? > 0 {
             let mut request = Vec::with_capacity(taken.len());
             let reading = taken.drain(..).try_for_each(|row| row.map(|row| request.push(row)));
-            let has_claims = request.iter().flatten().next().is_some_and(|update| update.op == Op::Claim);
+            let has_claims = request.iter().find_map(Row::update).is_some_and(|update| update.op == Op::Claim);
             for piece in request.chunks(if has_claims { Claim::IMPORTED_MAX } else { Body::UPDATES_MAX }) {
                 self.send(piece).await?;
             }
@@ -77,10 +77,9 @@ impl Sender {
     }
 
     async fn send(&mut self, rows: &[Row]) -> Result<()> {
-        let updates: Vec<Update> = rows.iter().flatten().copied().collect();
-        let bad_count = (rows.len() - updates.len()) as u64;
+        let updates: Vec<Update> = rows.iter().filter_map(Row::update).collect();
         if updates.is_empty() {
-            self.report.bad_rows += bad_count;
+            self.report.count(rows);
             return Ok(());
         }
         let (outcome, signalled) = {
@@ -93,8 +92,7 @@ impl Sender {
         match &outcome {
             Some(Ok(receipt)) => {
                 self.report.in_doubt = None;
-                self.report.saved_rows += updates.len() as u64;
-                self.report.bad_rows += bad_count;
+                self.report.count(rows);
                 self.report.first_batch.get_or_insert(receipt.batch);
                 self.report.last_batch = Some(receipt.batch);
                 let [saved, rate] = [1., self.started.elapsed().as_secs_f64()]

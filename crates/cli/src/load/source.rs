@@ -2,14 +2,16 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::ProgressBar;
-use roundhouse_client::{Body, Definition, Graph, Update};
+use roundhouse_client::{Body, Definition, Graph, Op, Update};
 use tokio::sync::mpsc;
 
 use super::columns::Choice;
 use super::csv::Dialect;
-use super::input;
+use super::input::{self, Table};
+use super::layout::Layout;
+use super::repeats::{Repeats, Rule};
 use crate::graphs::define;
 
 /// Further bad rows are only counted.
@@ -18,7 +20,7 @@ const BAD_ROWS_NAMED_MAX: u64 = 20;
 /// Which updates to make of which file.
 #[derive(Clone, clap::Args)]
 pub struct Source {
-    /// CSV, gzipped CSV or Parquet, told apart by their first bytes. `-` is standard input.
+    /// CSV, Matrix Market, DIMACS or an edge list, gzipped or not, or Parquet, told apart by their first bytes. `-` is standard input.
     file: PathBuf,
     /// The graph to change.
     #[arg(long, default_value = "compat")]
@@ -34,6 +36,9 @@ pub struct Source {
     choice: Choice,
     #[command(flatten)]
     dialect: Dialect,
+    /// Which weight counts if several rows insert one edge. [default: they must agree; with a column of ops, the last]
+    #[arg(long, value_name = "RULE")]
+    repeats: Option<Rule>,
     /// Leaves out this many rows at the start, such as those that an earlier load saved. A header is not a row.
     #[arg(long, default_value_t = 0, value_name = "ROWS")]
     pub skip: u64,
@@ -44,8 +49,19 @@ pub struct Source {
     skip_bad_rows: bool,
 }
 
-/// A row's update, or `None` for a bad row that is left out. That keeps its place, as `--skip` and `--settle` count rows.
-pub type Row = Option<Update>;
+/// What a row comes to. One that is left out keeps its place, as `--skip` and `--settle` count rows.
+#[derive(PartialEq)]
+pub enum Row {
+    Update(Update),
+    Bad,
+    SelfLoop,
+}
+
+impl Row {
+    pub fn update(&self) -> Option<Update> {
+        if let Self::Update(update) = *self { Some(update) } else { None }
+    }
+}
 
 impl Source {
     /// What the graph is to be, if the user has said so.
@@ -81,35 +97,71 @@ impl Source {
         definition: &Definition,
         progress: &ProgressBar,
         say: impl FnOnce(String),
-        mut take: impl FnMut(Row) -> bool,
+        take: impl FnMut(Row) -> bool,
     ) -> Result<()> {
         let mut table = input::open(&self.file, &self.dialect, progress)?;
         if table.heading().is_empty() && self.skip == 0 {
             return Ok(());
         }
-        let layout = self.choice.layout(table.heading(), definition)?;
+        let layout = self.choice.layout(&*table, definition)?;
         table.select(&layout)?;
         say(layout.describe(table.heading(), self.graph));
+        self.read_rows(&mut *table, &layout, progress, take)
+    }
+
+    fn read_rows(
+        &self,
+        table: &mut dyn Table,
+        layout: &Layout,
+        progress: &ProgressBar,
+        mut take: impl FnMut(Row) -> bool,
+    ) -> Result<()> {
+        let (mut repeats, mut sides) = (self.repeats_for(layout)?, Default::default());
+        let mut update = |table: &dyn Table| layout.update(table, self.dialect.decimal_point, &mut sides);
         for skipped in 0..self.skip {
-            anyhow::ensure!(table.advance()?, "it has only {skipped} rows to skip");
+            ensure!(table.advance()?, "it has only {skipped} rows to skip");
+            // They still count as earlier rows, so that a load in two parts ends as one does.
+            if let (Ok(Some(mut insert)), Some(repeats)) = (update(table), &mut repeats) {
+                drop(repeats.settle(&mut insert));
+            }
         }
-        let mut bad_count = 0;
+        let (mut count, mut bad_count) = (0, 0);
         while table.advance()? {
-            let row = match layout.update(&*table).with_context(|| table.place()) {
+            count += 1;
+            let row = match update(table).with_context(|| table.place()) {
+                Ok(None) => Row::SelfLoop,
+                Ok(Some(mut update)) => {
+                    if let Some(repeats) = &mut repeats {
+                        repeats.settle(&mut update).with_context(|| table.place())?;
+                    }
+                    Row::Update(update)
+                }
                 Err(error) if self.skip_bad_rows => {
                     bad_count += 1;
                     if bad_count <= BAD_ROWS_NAMED_MAX {
                         progress.suspend(|| remark!("left out {error:#}"));
                     }
-                    None
+                    Row::Bad
                 }
-                update => Some(update?),
+                Err(error) => return Err(error),
             };
             if !take(row) {
-                break;
+                return Ok(());
             }
         }
+        ensure!(bad_count == 0 || bad_count < self.skip + count, "every row is bad");
         Ok(())
+    }
+
+    /// What keeps track of the edges' weights, unless the last of them counts anyway.
+    fn repeats_for(&self, layout: &Layout) -> Result<Option<Repeats>> {
+        let is_table_of_weights = layout.weight.is_some() && layout.op.is_none() && layout.usual_op == Op::Insert;
+        ensure!(
+            layout.op.is_none() || matches!(self.repeats, None | Some(Rule::Last)),
+            "its rows name their own ops and apply in order, so --repeats does not apply"
+        );
+        Ok((is_table_of_weights && self.repeats != Some(Rule::Last))
+            .then(|| Repeats::new(self.repeats, layout.is_undirected())))
     }
 }
 

@@ -78,10 +78,9 @@ fn capacities_claims_and_releases_come_from_lines_or_from_columns() {
 #[test]
 fn other_files_are_refused_before_any_row() {
     check(&[
-        ("", ",load,carrier\n0,1,2\n", "! choose columns with --src and --dst: it has ``, `load`, `carrier`"),
+        ("", ",a,b\n0,1,2\n", "! choose columns with --src and --dst: it has ``, `a`, `b`"),
         ("", "0,1,2\n", "! choose columns with --src and --dst: it has no header, and the columns 1 to 3"),
-        // Its second line gives the sizes, and would pass for an edge.
-        ("", "%%MatrixMarket a b\n3 3 1\n", "! choose columns with --src and --dst: it has `%%MatrixMarket`, `a`, `b`"),
+        ("", ",load\n0,12\n", "! choose columns with --src and --dst: it has ``, `load`"),
         ("--src a --dst 3", "a,b\n1,2\n", "! there is no column `3`: it has `a`, `b`"),
         ("--delete", "insert,1,2\n", "! its rows name their own ops, so --delete does not apply"),
         ("--skip 2", "1,2\n", "! it has only 1 rows to skip"),
@@ -99,11 +98,11 @@ fn two_columns_whose_names_say_otherwise_are_not_taken_for_the_ends() {
 
 #[test]
 fn nor_are_they_if_those_are_in_capitals() {
-    for header in ["DST,SRC", "Right,Left", "CARRIER,CAPACITY"] {
+    for header in ["Carrier,Load", "Right,Left", "LOAD,PRICE", "Carrier,Trucks"] {
         let words = read("", format!("{header}\n1,2\n").as_bytes());
         assert!(words.starts_with("! choose columns with --src and --dst"), "{header}: {words}");
     }
-    check(&[("", "SRC,DST\n1,2\n", "insert,1,2")]);
+    check(&[("", "SRC,DST\n1,2\n", "insert,1,2"), ("", "DST,SRC\n1,2\n", "insert,2,1")]);
 }
 
 #[test]
@@ -139,7 +138,7 @@ fn a_name_that_two_columns_have_chooses_neither() {
 
 #[test]
 fn a_file_of_another_kind_gives_no_row() {
-    for start in [&b"\xfd7zXZ\0\0"[..], b"PK\x03\x04", b"\xff\xfea\0"] {
+    for start in [&b"\xfd7zXZ\0\0"[..], b"PK\x03\x04", b"a\0"] {
         assert!(read("", &[start, b",b\n1,2\n"].concat()).starts_with("! it is not CSV"));
     }
 }
@@ -170,7 +169,7 @@ fn a_bad_row_is_reported_with_its_line() {
         ("", "insert,1,2,5\n", "! line 1: this graph has no weights other than 1"),
         ("--graph routes", "1;2;3,5\n", "! line 1: weight is `3,5`, which is not a whole number from 1 to 4294967295"),
         ("--graph routes", "1 2 3\n4  6\n", "insert,1,2,3 ! line 2: it should have 3 fields, not 2"),
-        ("--graph routes", "1,2\n3,3\n", "insert,1,2 ! line 2: the graph has no self-loops"),
+        ("--graph routes", "1,2,5\n3,4,0\n", "insert,1,2,5 ! line 2: a weight is from 1 to 4294967295"),
     ]);
 }
 
@@ -207,4 +206,140 @@ fn chosen_columns_change_neither_the_weights_nor_the_ops_of_updates() {
             "! its rows name their own ops, so --owner cannot make claims of them",
         ),
     ]);
+}
+
+const BIDS: &str = "--graph bids --create matching --weighted";
+const ROUTES: &str = "--graph routes";
+
+/// Each case has the start of its outcome.
+fn check_starts(cases: &[(&str, &str, &str)]) {
+    for (flags, text, start) in cases {
+        let outcome = read(flags, text.as_bytes());
+        assert!(outcome.starts_with(start), "{flags} {text:?}: {outcome}");
+    }
+}
+
+#[test]
+fn a_file_as_people_save_it_gives_the_rows_of_a_clean_one() {
+    let clean = "src,dst,weight\n1,40,5\n2,40,900\n";
+    let utf_16 = Vec::from_iter(format!("\u{feff}{clean}").encode_utf16().flat_map(u16::to_le_bytes));
+    assert_eq!(read(BIDS, &utf_16), "insert,1,40,5 insert,2,40,900");
+    for text in [
+        &clean.replace('\n', "\r"),
+        &clean.replace('\n', ",\r\n"),
+        "WEIGHT,Target,Source\n5,40,1\n900,40,2\n",
+        ",Load ID,carrierId,Price (EUR),day,note\n0,1,40,5,2024-05-01,\n1,2,40,900,2024-05-02,late\n",
+        "Offers of the week,,\nExported by,Ann,\n,,\nsrc,dst,weight\n1,40,5\n,,\n2,40,900\n,,\n",
+        "Trips from Kiel to Oslo\nsep=;\nload;carrier;price\n1;40;5\n2;40;900\n",
+        "\u{feff}#offers\n1 40 5\n# the \"late one\n2 40 900\n#end\n",
+        "# weight dst src\n5.000000000000000000e+00 4.0e+01 1.00\n9e+02 40 2\n",
+        "sep=;\nOffers;;\n1;40;5\n2;40;900\n",
+        "u,v,weight\n1,40,5\n2,40,900\n",
+        "#,load,carrier,price\n1,1,40,5\n2,2,40,900\n",
+        "note,src,dst,weight\n# 5 is late,1,40,5\n#urgent,2,40,900\n",
+        "src,dst,weight\n001,040,5\n002,040,900\n",
+        "%%MatrixMarket matrix coordinate integer general\n% bids\n2 40 2\n1 40 5\n2 40 900\n",
+        "c bids\np sp 40 2\na 1 40 5\nc more\na 2 40 900\n",
+        "1 40 {'weight': 5}\n2 40 {'day': 3, 'weight': 900.0}\n",
+    ] {
+        check(&[(BIDS, text, "insert,1,40,5 insert,2,40,900")]);
+    }
+    for text in
+        ["Weekly offers\n\na,b\n1,2\n", "1,2,\n", "1 2 {}\n", "# FromNodeId\tToNodeId\n1\t2\n", "p edge 2 1\ne 1 2\n"]
+    {
+        check(&[("", text, "insert,1,2")]);
+    }
+}
+
+#[test]
+fn the_ends_of_a_route_are_not_taken_for_those_of_a_matching() {
+    let text = "shipment,truck,origin,destination\n1,2,3,4\n";
+    check_starts(&[("", text, "! choose columns"), ("--graph routes --delete", text, "delete,3,4")]);
+}
+
+#[test]
+fn no_delete_is_saved_as_an_insert() {
+    check_starts(&[
+        ("", "Op,src,dst\nInsert,1,40\nDELETE,1,40\n", "insert,1,40 delete,1,40"),
+        ("", "load,carrier,action\n1,40,remove\n", "delete,1,40"),
+        ("", "src,dst,kind\n1,40,insert\n1,40,delete\n", "! `kind` seems to hold ops"),
+        ("--ignore kind", "src,dst,kind\n1,40,release\n", "insert,1,40"),
+    ]);
+}
+
+#[test]
+fn no_weight_becomes_one_unasked() {
+    check_starts(&[
+        (ROUTES, "from,to,minutes\n1,2,10\n1,3,\n", "insert,1,2,10 ! line 3: weight is missing"),
+        (ROUTES, "1,2,\n1,3,10\n", "! line 1: weight is missing"),
+        (ROUTES, "insert,1,2\ninsert,1,3,\n", "insert,1,2 ! line 2: weight is missing"),
+        (ROUTES, "op,src,dst,weight\ndelete,1,2,\ninsert,1,3\n", "delete,1,2 ! line 3: weight is missing"),
+        (ROUTES, "src,dst,km,minutes\n1,2,3,4\n", "! the graph has weights, which may be in `km` or `minutes`"),
+        (ROUTES, "1 2 {'length': 5}\n", "! line 1: the edge has attributes, and none is `weight`"),
+        ("--graph routes --src 1 --dst 2", "1,2,1700000000\n", "! the graph has weights, which may be in column 3"),
+        (BIDS, "src,dst,cost\n1,2,3\n", "! the graph has weights, which may be in `cost`"),
+        (BIDS, "src,dst,eur\n1,2,\n", "! the graph has weights, which may be in `eur`"),
+    ]);
+    check(&[("--graph routes --ignore km,4", "src,dst,km,minutes\n1,2,3,4\n", "insert,1,2")]);
+}
+
+#[test]
+fn no_capacity_is_saved_as_an_edge() {
+    check_starts(&[
+        ("", "carrier,max_capacity\n40,2\n", "capacity,40,2"),
+        ("", "city,carrier,capacity\nKiel,40,2\n", "capacity,40,2"),
+        ("", "CARRIER,CAPACITY\n40,2\n", "capacity,40,2"),
+        ("", "# id,capacity\n40,2\n", "capacity,40,2"),
+        ("--src Carrier --dst Capacity", "Carrier,Capacity\n40,2\n", "! `Capacity` is no end of an edge"),
+    ]);
+}
+
+#[test]
+fn no_row_goes_missing_unnoticed() {
+    let quoted = "src\tdst\tnote\n1\t40\t\"urgent\n2\t41\tnone\n3\t42\t\"fragile\n";
+    check_starts(&[
+        ("", quoted, "! line 2: a quote is closed only in line 4"),
+        ("--quotes false", quoted, "insert,1,40 insert,2,41 insert,3,42"),
+        ("", "note,src,dst\n\",1,40\n\",2,41\n", "! line 2: a quote is closed only in line 3"),
+        ("", "a,b\nx,y\n1,2\n", "! line 2: src is `x`"),
+        ("", "1 000;2 000\n3;4\n", "! line 1: src is `1 000`"),
+        ("", "#N/A,#N/A\n#12,40\n", "! line 2: src is `#12`"),
+        ("", "p edge 3 2\ne 1 2\n", "insert,1,2 ! it announces 2 rows, and has 1"),
+        (
+            "",
+            "%%MatrixMarket matrix coordinate pattern symmetric\n2 2 1\n2 1\n",
+            "! a symmetric matrix lists only half",
+        ),
+        // Its second line gives the sizes, and would pass for an edge.
+        ("", "%%MatrixMarket a b\n3 3 1\n", "! of Matrix Market, only"),
+        ("--skip-bad-rows", "a,b\nx,y\n", "! every row is bad"),
+    ]);
+}
+
+#[test]
+fn a_number_that_may_be_another_is_a_bad_row() {
+    check_starts(&[
+        ("", "007,40\n7,41\n", "insert,7,40 ! line 2: the ids `007` and `7` are not padded alike"),
+        ("", "7,40\n07,41\n", "insert,7,40 ! line 2: the ids `07` and `7` are not padded alike"),
+        (ROUTES, "007,7\n", "! line 1: the ids `007` and `7`"),
+        ("", "1e+05,1\n1.23457E+11,1\n", "insert,100000,1 ! line 2: src is `1.23457E+11`, which may have been rounded"),
+        (BIDS, "1;40;5.000\n", "! line 1: weight is `5.000`, which may be 5 or 5000"),
+        ("--graph routes --decimal-point", "1;40;5.000\n2;40;6\n", "insert,1,40,5 insert"),
+    ]);
+}
+
+#[test]
+fn an_edge_with_two_weights_needs_a_rule() {
+    let trips = "1,2,20\n2,2,1\n2,1,10\n1,2,30\n";
+    check_starts(&[
+        (ROUTES, trips, "insert,1,2,20 ! line 3: the edge 2,1 has the weight 10 here, and 20 in an earlier row"),
+        (BIDS, trips, "insert,1,2,20 insert,2,2 insert,2,1,10 ! line 4: the edge 1,2"),
+    ]);
+    check(&[
+        (ROUTES, "1,2,20\n2,1,20\n", "insert,1,2,20 insert,2,1,20"),
+        (ROUTES, "insert,1,2,20\ninsert,1,2,30\n", "insert,1,2,20 insert,1,2,30"),
+    ]);
+    for (rule, weight) in [("min", 10), ("max", 30), ("sum", 60), ("first", 20), ("last", 30)] {
+        check(&[(&format!("{ROUTES} --skip 3 --repeats {rule}"), trips, &format!("insert,1,2,{weight}"))]);
+    }
 }

@@ -1,0 +1,105 @@
+//! The graph formats whose lines become rows of `src dst weight` with a small change.
+
+use anyhow::{Context, Result, bail, ensure};
+
+use super::input::Heading;
+use super::lines::Lines;
+use super::preamble::is_no_row;
+
+/// How many of DIMACS's comments may come before its `p` line.
+const COMMENT_LINES_MAX: usize = 1000;
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Format {
+    MatrixMarket {
+        is_symmetric: bool,
+    },
+    Dimacs,
+    /// `1 2 {'weight': 30}`, as NetworkX writes it.
+    EdgeList,
+}
+
+/// What the start of such a file says.
+pub struct Opening {
+    pub format: Format,
+    has_weights: bool,
+    pub row_count: Option<u64>,
+}
+
+impl Opening {
+    /// Takes the lines before the first row, if the file has one of the formats.
+    pub fn read(lines: &mut Lines) -> Result<Option<Self>> {
+        for at in 0..COMMENT_LINES_MAX {
+            let Some(line) = lines.peek(at)?.map(|line| line.to_lowercase()) else { break };
+            match Vec::from_iter(line.split_whitespace())[..] {
+                ["%%matrixmarket" | "%matrixmarket", ref kind @ ..] => {
+                    return Self::matrix_market(kind, lines).map(Some);
+                }
+                ["p", problem, _, count] if count.parse::<u64>().is_ok() => {
+                    ensure!(
+                        matches!(problem, "sp" | "asn" | "edge" | "col"),
+                        "of DIMACS's problems, sp, asn, edge and col are read, and not {problem}"
+                    );
+                    lines.skip(at + 1)?;
+                    let has_weights = matches!(problem, "sp" | "asn");
+                    return Ok(Some(Self { format: Format::Dimacs, has_weights, row_count: count.parse().ok() }));
+                }
+                ["c", ..] => {}
+                _ if is_no_row(line.as_bytes()) => {}
+                [src, _, data, ..]
+                    if data.starts_with('{') && !src.contains([',', ';', '|']) && !line.contains('\t') =>
+                {
+                    return Ok(Some(Self { format: Format::EdgeList, has_weights: data != "{}", row_count: None }));
+                }
+                _ => break,
+            }
+        }
+        Ok(None)
+    }
+
+    fn matrix_market(kind: &[&str], lines: &mut Lines) -> Result<Self> {
+        let ["matrix", "coordinate", values @ ("pattern" | "integer" | "real"), symmetry @ ("general" | "symmetric")] =
+            *kind
+        else {
+            bail!(
+                "of Matrix Market, only general or symmetric matrices of real coordinates are read, and not `{}`",
+                kind.join(" ")
+            )
+        };
+        let mut sizes = Vec::new();
+        while lines.take(&mut sizes)? && is_no_row(&sizes) {}
+        let count = String::from_utf8_lossy(&sizes).split_whitespace().nth(2).and_then(|count| count.parse().ok());
+        let count = count.with_context(|| format!("line {} should have the matrix's three sizes", lines.number))?;
+        let format = Format::MatrixMarket { is_symmetric: symmetry == "symmetric" };
+        Ok(Self { format, has_weights: values != "pattern", row_count: Some(count) })
+    }
+
+    pub fn heading(&self) -> Heading {
+        Heading::Names(
+            ["src", "dst", "weight"][..2 + usize::from(self.has_weights)].iter().map(|&name| name.into()).collect(),
+        )
+    }
+}
+
+impl Format {
+    /// Leaves the row in `line`, with spaces between its fields, or nothing if it has no edge.
+    pub fn rewrite(self, line: &mut Vec<u8>) -> Result<()> {
+        line.iter_mut().filter(|byte| **byte == b'\t').for_each(|byte| *byte = b' ');
+        match (self, &line[..]) {
+            (Self::Dimacs, [b'c', ..] | [b'n', b' ', ..]) => line.clear(),
+            (Self::Dimacs, [b'a' | b'e', b' ', ..]) => line[0] = b' ',
+            (Self::EdgeList, _) if !is_no_row(line) => {
+                let text = String::from_utf8_lossy(line);
+                let (ends, data) = text.trim().split_once('{').unwrap_or((&text, "}"));
+                let weight = data.split_once("'weight':").and_then(|(_, rest)| Some(rest.split_once([',', '}'])?.0));
+                ensure!(
+                    weight.is_some() || data == "}",
+                    "the edge has attributes, and none is `weight`. Choose one with write_edgelist(G, path, data=[NAME])"
+                );
+                *line = format!("{ends} {}", weight.unwrap_or_default()).into();
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,123 @@
+//! From a row to an update.
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use roundhouse_client::{Graph, Op, Update};
+use roundhouse_model::{Fields, Shape};
+
+use super::input::{Field, Heading, Table};
+use super::names::op_spelt;
+use super::numbers::{Padding, whole};
+
+/// The positions of the chosen columns, from 0.
+pub struct Layout {
+    pub shape: Shape,
+    /// What a row does if there is no column to say so.
+    pub usual_op: Op,
+    pub op: Option<usize>,
+    pub src: usize,
+    pub dst: Option<usize>,
+    pub weight: Option<usize>,
+    pub capacity: Option<usize>,
+    pub owner: Option<usize>,
+}
+
+impl Layout {
+    pub fn columns(&self) -> impl Iterator<Item = usize> {
+        [self.op, Some(self.src), self.dst, self.weight, self.capacity, self.owner].into_iter().flatten()
+    }
+
+    /// Says which columns are taken for what, and which are not, so that a wrong guess or a forgotten flag is noticed.
+    pub fn describe(&self, heading: &Heading, graph: Graph) -> String {
+        let (kind, [src, dst]) = match self.shape {
+            Shape::Bipartite => ("a matching without weights", ["left", "right"]),
+            Shape::WeightedBipartite => ("a matching with weights", ["left", "right"]),
+            Shape::Undirected => ("an undirected graph with weights", ["one end", "the other"]),
+        };
+        let name = |column| heading.name(column);
+        if matches!(heading, Heading::Updates) {
+            return format!("Reading lines of updates for {graph}, {kind}.");
+        }
+        let src = if self.usual_op == Op::Capacity { "right" } else { src };
+        let roles = [
+            (self.op, "the op"),
+            (Some(self.src), src),
+            (self.dst, dst),
+            (self.weight, "the weight"),
+            (self.capacity, "the capacity"),
+            (self.owner, "the owner"),
+        ];
+        let taken: Vec<_> =
+            roles.iter().filter_map(|&(column, role)| Some(format!("{} as {role}", name(column?)))).collect();
+        let mut words = format!("Reading for {graph}, {kind}: {}.", taken.join(", "));
+        let ignored: Vec<_> =
+            (0..heading.width()).filter(|&at| self.columns().all(|column| column != at)).map(name).collect();
+        if !ignored.is_empty() {
+            words += &format!(" Ignoring {}.", ignored.join(", "));
+            if self.weight.is_none() && self.usual_op == Op::Insert {
+                words += match self.shape {
+                    Shape::Bipartite => " For weights, choose another --graph.",
+                    _ => " Every weight is 1, unless --weight names a column.",
+                };
+            }
+        }
+        words
+    }
+
+    pub fn is_undirected(&self) -> bool {
+        self.shape == Shape::Undirected
+    }
+
+    /// The update in the table's current row, if the cluster would take it. A self-loop is on no shortest path, and has none.
+    pub fn update(
+        &self,
+        table: &dyn Table,
+        has_decimal_point: bool,
+        sides: &mut [Padding; 2],
+    ) -> Result<Option<Update>> {
+        table.check_width()?;
+        let op = match self.op.map(|column| table.field(column).unwrap_or(Field::Missing)) {
+            None => self.usual_op,
+            Some(Field::Text(name)) => op_spelt(name).map_err(|fault| anyhow!(fault))?,
+            Some(other) => bail!("the op is {other}"),
+        };
+        let field = |column: Option<usize>| table.field(column?);
+        let number = |role, column| match field(column) {
+            None | Some(Field::Missing) => Ok(None),
+            Some(field) => whole(role, field, has_decimal_point).map(Some),
+        };
+        let src = number("src", Some(self.src))?.context("src is missing")?;
+        let dst = number("dst", self.dst)?;
+        sides[usize::from(matches!(op, Op::Capacity | Op::DeleteRight))].check(field(Some(self.src)), src)?;
+        if let Some(dst) = dst.filter(|_| op != Op::Capacity) {
+            sides[usize::from(!self.is_undirected())].check(field(self.dst), dst)?;
+        }
+        if self.is_undirected() && dst == Some(src) && matches!(op, Op::Insert | Op::Delete) {
+            return Ok(None);
+        }
+        let weight = number("weight", self.weight)?;
+        if op == Op::Insert && weight.is_none() && self.weight.is_some() && self.shape != Shape::Bipartite {
+            // In the API's lines, `insert,1,2` has the weight 1.
+            ensure!(matches!(table.heading(), Heading::Updates) && field(self.weight).is_none(), "weight is missing");
+        }
+        let update = match (op, self.capacity, self.owner) {
+            (Op::Capacity, Some(column), _) => self.shape.update_of(
+                op,
+                src,
+                Fields { dst, weight, capacity: number("capacity", Some(column))?, owner: None },
+            ),
+            (Op::Claim, _, owner) => Ok(Update::claim(
+                src,
+                dst.context("dst is missing")?,
+                number("owner", owner)?.context("owner is missing")?,
+            )),
+            (Op::Release, _, Some(column)) => self.shape.update_of(
+                op,
+                src,
+                Fields { dst, weight, capacity: None, owner: number("owner", Some(column))? },
+            ),
+            // Without a column of its own, such a number stands where it does in the API's lines.
+            _ => self.shape.update(op, src, dst, weight),
+        };
+        update.map(Some).map_err(|fault| anyhow!(fault))
+    }
+}

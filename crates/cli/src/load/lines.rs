@@ -1,0 +1,92 @@
+//! From bytes to numbered lines, whatever ends them.
+
+use std::collections::VecDeque;
+use std::io::{BufRead, BufReader, Read};
+
+use anyhow::{Result, ensure};
+use encoding_rs_io::DecodeReaderBytesBuilder;
+
+/// Without a cap, a stray quote would read the rest of the file into memory.
+pub const ROW_BYTES_MAX: usize = 16 << 20;
+
+pub struct Lines {
+    bytes: BufReader<Box<dyn Read>>,
+    /// Whether a last line without a newline is an error.
+    may_be_cut: bool,
+    is_after_cr: bool,
+    peeked: VecDeque<Vec<u8>>,
+    /// That of the last line taken, from 1.
+    pub number: usize,
+}
+
+impl Lines {
+    /// Text from a pipe `may_be_cut`: a program that dies within `7,1234` leaves `7,12`, which would be a valid edge.
+    pub fn new(bytes: impl Read + 'static, may_be_cut: bool) -> Self {
+        let text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(bytes);
+        Self {
+            bytes: BufReader::new(Box::new(text)),
+            may_be_cut,
+            is_after_cr: false,
+            peeked: VecDeque::new(),
+            number: 0,
+        }
+    }
+
+    /// Makes `line` the next one, without its end, if there is one.
+    pub fn take(&mut self, line: &mut Vec<u8>) -> Result<bool> {
+        let has_line = match self.peeked.pop_front() {
+            Some(peeked) => {
+                *line = peeked;
+                true
+            }
+            None => self.read(line)?,
+        };
+        self.number += usize::from(has_line);
+        Ok(has_line)
+    }
+
+    pub fn skip(&mut self, count: usize) -> Result<()> {
+        (0..count).try_for_each(|_| self.take(&mut Vec::new()).map(drop))
+    }
+
+    /// The line that comes after the next `count`.
+    pub fn peek(&mut self, count: usize) -> Result<Option<String>> {
+        while self.peeked.len() <= count {
+            let mut line = Vec::new();
+            if !self.read(&mut line)? {
+                return Ok(None);
+            }
+            self.peeked.push_back(line);
+        }
+        Ok(Some(String::from_utf8_lossy(&self.peeked[count]).into()))
+    }
+
+    fn read(&mut self, line: &mut Vec<u8>) -> Result<bool> {
+        let number = self.number + self.peeked.len() + 1;
+        line.clear();
+        loop {
+            let buffer = self.bytes.fill_buf()?;
+            if buffer.is_empty() {
+                ensure!(
+                    line.is_empty() || !self.may_be_cut,
+                    "line {number} has no newline, so the program that wrote it may have been cut off. \
+                     If the line is whole, add --no-final-newline"
+                );
+                return Ok(!line.is_empty());
+            }
+            if std::mem::take(&mut self.is_after_cr) && buffer[0] == b'\n' {
+                self.bytes.consume(1);
+                continue;
+            }
+            let end = memchr::memchr2(b'\n', b'\r', buffer);
+            let length = end.unwrap_or(buffer.len());
+            line.extend_from_slice(&buffer[..length]);
+            self.is_after_cr = buffer.get(length) == Some(&b'\r');
+            self.bytes.consume(length + usize::from(end.is_some()));
+            ensure!(line.len() <= ROW_BYTES_MAX, "line {number} does not end");
+            if end.is_some() {
+                return Ok(true);
+            }
+        }
+    }
+}

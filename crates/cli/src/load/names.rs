@@ -1,0 +1,70 @@
+//! What people call columns and ops. `python/src/roundhouse/_roles.py` has the same words.
+
+use heck::ToSnakeCase;
+use roundhouse_client::Op;
+use roundhouse_model::op_named;
+
+/// Words that add nothing to a name: `FromNodeId` is `from`.
+const FILLERS: &[&str] = &["id", "node", "vertex", "stop", "station", "location", "edge"];
+
+/// What a column's name says that it holds.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Role {
+    Src,
+    Dst,
+    Op,
+    Weight,
+    /// A weight of which more is better, as a matching has.
+    Gain,
+    /// A weight of which less is better, as a route has.
+    Length,
+    Capacity,
+    Owner,
+    /// The numbers of a table's rows.
+    Index,
+    Note,
+    Other,
+}
+
+impl Role {
+    pub fn of(name: &str) -> Self {
+        let name = name.to_snake_case();
+        let words = Vec::from_iter(name.split_terminator('_').filter(|word| !FILLERS.contains(word)));
+        match words[..] {
+            ["src" | "source" | "from" | "left" | "origin" | "load" | "pu"] => Self::Src,
+            ["dst" | "target" | "to" | "right" | "dest" | "destination" | "carrier" | "do"] => Self::Dst,
+            ["owner"] => Self::Owner,
+            // `operation_id` and `bid_id` may well be vertices.
+            _ if name.ends_with("_id") => Self::Other,
+            ["op" | "operation" | "action"] => Self::Op,
+            ["weight" | "weights"] => Self::Weight,
+            ["price" | "value" | "score" | "profit" | "revenue", ..] => Self::Gain,
+            ["cost" | "length" | "distance" | "duration" | "minutes" | "seconds" | "km" | "miles", ..] => Self::Length,
+            _ if words.iter().any(|word| matches!(*word, "capacity" | "capacities" | "cap")) => Self::Capacity,
+            ["index"] | ["index", "level", _] | ["unnamed", _] => Self::Index,
+            [] if name.is_empty() => Self::Index,
+            ["note" | "notes" | "comment" | "comments" | "name" | "description"] => Self::Note,
+            _ => Self::Other,
+        }
+    }
+}
+
+/// Whether two columns that are named like ends are this graph's, whatever others there are.
+///
+/// In `shipment,truck,origin,destination`, the last two are the ends of a route, and not those of a matching.
+pub fn are_surely_ends(names: [String; 2], is_undirected: bool) -> bool {
+    let names = names.map(|name| name.to_lowercase());
+    let count = |words: [&str; 2]| names.iter().zip(words).filter(|(name, word)| name.contains(word)).count();
+    count(["src", "dst"]) == 2
+        || count(["left", "right"]) == 2
+        || count(["load", "carrier"]) == if is_undirected { 0 } else { 2 }
+}
+
+/// The op that `text` names, in any case.
+pub fn op_spelt(text: &[u8]) -> Result<Op, &'static str> {
+    op_named(text).or_else(|_| match &text.to_ascii_lowercase()[..] {
+        b"add" => Ok(Op::Insert),
+        b"remove" => Ok(Op::Delete),
+        name => op_named(name),
+    })
+}

@@ -1,0 +1,72 @@
+//! From a field to a whole number, unless its spelling leaves a doubt about which.
+
+use anyhow::{Context, Result, ensure};
+use roundhouse_client::{REAL_EXACT_BELOW, Update, whole_number};
+
+use super::input::Field;
+
+/// From here on, a spreadsheet rounds a number when it writes it with an exponent.
+const SPREADSHEET_EXACT_BELOW: u64 = 100_000_000_000;
+
+/// The number in `field`, which an error calls `role`.
+pub fn whole(role: &str, field: Field, has_decimal_point: bool) -> Result<u64> {
+    let number = match field {
+        Field::Missing => None,
+        Field::Text(text) => whole_number(text),
+        Field::Integer(integer) => integer.try_into().ok(),
+        Field::Real(real) => {
+            (real.fract() == 0. && (0. ..REAL_EXACT_BELOW as f64).contains(&real)).then_some(real as u64)
+        }
+    };
+    let number = number.with_context(|| {
+        let (least, most) = match field {
+            _ if role == "weight" => (1, u32::MAX.into()),
+            _ if role == "capacity" => (0, Update::CAPACITY_MAX.into()),
+            Field::Real(_) => (0, REAL_EXACT_BELOW - 1),
+            Field::Text(text) if text.contains(&b'.') => (0, REAL_EXACT_BELOW - 1),
+            _ => (0, u64::MAX),
+        };
+        format!("{role} is {field}, which is not a whole number from {least} to {most}")
+    })?;
+    let Field::Text(text) = field else { return Ok(number) };
+    ensure!(
+        has_decimal_point || !text.ends_with(b".000") || !(1..1000).contains(&number),
+        "{role} is {field}, which may be {number} or {number}000. If it is {number}, add --decimal-point"
+    );
+    // R writes 1200000 as 1.2e+06, which is shorter. But 1.23457E+11 is what a spreadsheet has left of an id.
+    if let Some(at) = memchr::memchr2(b'e', b'E', text).filter(|_| !matches!(role, "weight" | "capacity")) {
+        let digits = text[..at].iter().filter(|byte| byte.is_ascii_digit()).count();
+        ensure!(
+            digits > number.max(1).ilog10() as usize || digits <= 2 && number < SPREADSHEET_EXACT_BELOW,
+            "{role} is {field}, which may have been rounded: write ids with all their digits"
+        );
+    }
+    Ok(number)
+}
+
+/// How the ids of one side are padded with zeros. If all are padded alike, no two spellings are one number.
+#[derive(Default)]
+pub struct Padding {
+    /// The length of those with a leading zero, and one of them.
+    padded: Option<(usize, u64)>,
+    /// The least length of any, and one that has it.
+    shortest: Option<(usize, u64)>,
+}
+
+impl Padding {
+    pub fn check(&mut self, field: Option<Field>, id: u64) -> Result<()> {
+        let Some(Field::Text(text)) = field else { return Ok(()) };
+        let this = (text.len(), id);
+        let shortest = self.shortest.map_or(this, |shortest| shortest.min(this));
+        let padded = self.padded.max(matches!(text, [b'0', b'0'..=b'9', ..]).then_some(this));
+        if let Some(((long, one), (short, other))) = padded.zip(Some(shortest)) {
+            ensure!(
+                long == short,
+                "the ids `{one:0long$}` and `{other:0short$}` are not padded alike, and as numbers `{one:0long$}` and \
+                 `{one}` are one vertex. Remove the leading zeros, or number the vertices anew"
+            );
+        }
+        (self.padded, self.shortest) = (padded, Some(shortest));
+        Ok(())
+    }
+}

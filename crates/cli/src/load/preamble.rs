@@ -1,0 +1,148 @@
+//! What comes before the rows of a text file: comments, titles and the header.
+
+use anyhow::{Result, ensure};
+use roundhouse_client::Op;
+
+use super::csv::Dialect;
+use super::input::Heading;
+use super::lines::Lines;
+use super::names::{Role, op_spelt};
+use super::record::Delimiter;
+
+/// How far down a header is looked for, after the comments.
+const TITLE_LINES_MAX: usize = 20;
+
+/// Whether a line is empty or a comment. A spreadsheet's `#N/A,4` is a row, and so are `#12,40` and `#urgent,12,40`.
+pub fn is_no_row(line: &[u8]) -> bool {
+    match line.trim_ascii() {
+        [] | [b'#' | b'%'] | [b'#' | b'%', b' ', ..] => true,
+        [b'#' | b'%', rest @ ..] => {
+            let rest = String::from_utf8_lossy(rest);
+            let first = rest.split([',', ';', '|', '\t', ' ']).next().unwrap_or_default();
+            let is_value = first == "N/A" || first.ends_with(['!', '?']) || is_numeric(first);
+            !is_value && !rest.split([',', ';', '|', '\t']).any(is_numeric)
+        }
+        _ => false,
+    }
+}
+
+/// Whether a field is a number in some spelling, such as `1 000` or `$5`, and so no column's name.
+pub fn is_numeric(field: &str) -> bool {
+    field.contains(|c: char| c.is_ascii_digit())
+        && (!field.contains(char::is_alphabetic) || field.parse::<f64>().is_ok())
+}
+
+/// Takes all lines before the first row, and says what they and that row tell of the columns.
+pub fn read(lines: &mut Lines, dialect: &Dialect) -> Result<(Heading, Delimiter)> {
+    let mut comment = String::new();
+    while let Some(line) = lines.peek(0)?.filter(|line| is_no_row(line.as_bytes()) || is_empty_cells(line)) {
+        comment = if is_empty_cells(&line) { comment } else { line };
+        lines.skip(1)?;
+    }
+    let Some(first) = lines.peek(0)? else { return Ok((Heading::Bare(0), Delimiter::Spaces)) };
+    ensure_text(&first, dialect)?;
+    if dialect.header != Some(false) {
+        let count = title_lines(lines, dialect)?;
+        lines.skip(count)?;
+    }
+    let line = lines.peek(0)?.unwrap_or_default();
+    let delimiter = dialect.delimiter_of(&line);
+    let fields = delimiter.split(&line);
+    ensure!(!fields.is_empty(), "line {}: a quote is not closed within the file's first row", lines.number + 1);
+    let heading = if dialect.header.unwrap_or_else(|| is_header(&fields)) {
+        lines.skip(1)?;
+        Heading::Names(fields)
+    } else if is_update(&fields) {
+        Heading::Updates
+    } else {
+        let names =
+            header_in(&comment, delimiter).filter(|names| names.len() == fields.len() && dialect.header.is_none());
+        names.map_or(Heading::Bare(fields.len()), Heading::Names)
+    };
+    Ok((heading, delimiter))
+}
+
+fn is_empty_cells(line: &str) -> bool {
+    line.chars().all(|c| ",;|\t ".contains(c))
+}
+
+fn ensure_text(first_line: &str, dialect: &Dialect) -> Result<()> {
+    // Some lines of a binary file may pass for rows, and what is saved cannot be taken back.
+    let is_text = |byte: u8| !byte.is_ascii_control() || byte.is_ascii_whitespace() || dialect.delimiter == Some(byte);
+    ensure!(
+        first_line.bytes().all(is_text),
+        "it is not CSV in UTF-8 (or UTF-16 with a byte order mark), gzipped CSV or Parquet; \
+         unpack or convert it, and pipe it to `load -`"
+    );
+    // It would pass for a header without rows.
+    ensure!(
+        dialect.header.is_some() || !first_line.trim_start().starts_with(['{', '[']),
+        "it looks like JSON, and not CSV or Parquet. Convert it, as in: jq -r '[.src, .dst] | @csv' | roundhouse load -"
+    );
+    Ok(())
+}
+
+/// How many lines stand above the header, such as a title, a date or Excel's `sep=;`.
+///
+/// The header is the first line that names the ends, or else the last before the rows if only single cells are above it.
+/// Otherwise the bad row in `a,b` `x,y` `1,2` would pass for the header.
+fn title_lines(lines: &mut Lines, dialect: &Dialect) -> Result<usize> {
+    let (mut above, mut count) = (Vec::<String>::new(), 0);
+    while above.len() < TITLE_LINES_MAX
+        && let Some(line) = lines.peek(above.len())?
+    {
+        let delimiter = dialect.delimiter_of(&line);
+        let fields = if is_no_row(line.as_bytes()) { Vec::new() } else { delimiter.split(&line) };
+        let is_title = |line: &String| {
+            is_no_row(line.as_bytes())
+                || matches!(&delimiter.split(line)[..], [first, rest @ ..] if !is_numeric(first) && filled(rest) == 0)
+        };
+        if is_update(&fields) || is_row(&fields, delimiter) {
+            let has_no_header = dialect.header.is_none() && above.iter().all(is_title);
+            return Ok(if has_no_header { above.len() } else { count });
+        }
+        if is_header(&fields) && filled(&fields) > 1 {
+            if names_the_columns(&fields) && (delimiter != Delimiter::Spaces || Role::of(&fields[0]) != Role::Other) {
+                return Ok(above.len());
+            }
+            if above.iter().all(is_title) {
+                count = above.len();
+            }
+        }
+        above.push(line);
+    }
+    Ok(count)
+}
+
+/// A title may have numbers among its words, as `Exported 2024-05-01 10:30` has.
+fn is_row(fields: &[String], delimiter: Delimiter) -> bool {
+    fields.iter().filter(|field| is_numeric(field)).count() > 1
+        && (delimiter != Delimiter::Spaces || is_numeric(&fields[0]))
+}
+
+fn filled(fields: &[String]) -> usize {
+    fields.iter().filter(|field| !field.is_empty()).count()
+}
+
+fn is_header(fields: &[String]) -> bool {
+    !is_update(fields) && !fields.iter().any(|field| is_numeric(field))
+}
+
+/// `capacity` is an op, and also a likely name for a column. So an update has a number too, or its op is spelt as in the API.
+fn is_update(fields: &[String]) -> bool {
+    let Some((first, Ok(op))) = fields.first().map(|first| (first, op_spelt(first.as_bytes()))) else { return false };
+    fields.iter().any(|field| is_numeric(field)) || op != Op::Capacity && !first.contains(char::is_uppercase)
+}
+
+fn names_the_columns(names: &[String]) -> bool {
+    let has = |role| names.iter().any(|name| Role::of(name) == role);
+    has(Role::Src) && has(Role::Dst) || has(Role::Capacity) && filled(names) == 2 && (has(Role::Dst) || has(Role::Src))
+}
+
+/// The header that NumPy and SNAP write as a comment, or one whose first column is called `#`.
+fn header_in(comment: &str, delimiter: Delimiter) -> Option<Vec<String>> {
+    let names = delimiter.split(comment.trim_start().trim_start_matches(['#', '%']));
+    // Between spaces, a word such as `price` is more likely prose.
+    let tells = |role| role == Role::Capacity || role != Role::Other && delimiter != Delimiter::Spaces;
+    (names_the_columns(&names) || names.iter().any(|name| tells(Role::of(name)))).then_some(names)
+}

@@ -1,0 +1,95 @@
+//! From lines to fields.
+
+use std::ops::Range;
+
+use csv_core::{ReadRecordResult, Reader, ReaderBuilder};
+
+/// What separates fields.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Delimiter {
+    Byte(u8),
+    /// A run of them is one delimiter, as in a file whose columns are lined up. No field is then empty.
+    Spaces,
+}
+
+impl Delimiter {
+    /// A tie goes against the comma, since files with semicolons have those in their numbers.
+    pub fn of(line: &str) -> Self {
+        let unquoted = || line.trim().split('"').step_by(2).flat_map(str::bytes);
+        let count = |delimiter: &u8| unquoted().filter(|byte| byte == delimiter).count();
+        let commonest = b",|;\t".iter().copied().max_by_key(count).filter(|delimiter| count(delimiter) > 0);
+        commonest.map_or(if count(&b' ') > 0 { Self::Spaces } else { Self::Byte(b',') }, Self::Byte)
+    }
+
+    pub fn byte(self) -> u8 {
+        if let Self::Byte(byte) = self { byte } else { b' ' }
+    }
+
+    /// The fields of one line.
+    pub fn split(self, line: &str) -> Vec<String> {
+        let mut record = Record::new(self, true);
+        record.push(line.as_bytes());
+        record.texts()
+    }
+}
+
+/// The fields of one row, without their quotes and the space around them.
+pub struct Record {
+    reader: Reader,
+    pub delimiter: Delimiter,
+    bytes: Vec<u8>,
+    ends: Vec<usize>,
+    fields: Vec<Range<usize>>,
+}
+
+impl Record {
+    pub fn new(delimiter: Delimiter, has_quotes: bool) -> Self {
+        let reader = ReaderBuilder::new().delimiter(delimiter.byte()).quoting(has_quotes).build();
+        Self { reader, delimiter, bytes: Vec::new(), ends: Vec::new(), fields: Vec::new() }
+    }
+
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.ends.clear();
+        self.fields.clear();
+    }
+
+    /// Adds a line, and says whether that ends the row. It does unless a quote is open.
+    pub fn push(&mut self, line: &[u8]) -> bool {
+        let (mut length, mut count, mut state) = (self.bytes.len(), self.ends.len(), ReadRecordResult::InputEmpty);
+        self.bytes.resize(length + line.len() + 2, 0);
+        self.ends.resize(count + line.len() + 2, 0);
+        // To the reader, an empty piece is the end of the file.
+        for piece in [line, b"\n"].into_iter().filter(|piece| !piece.is_empty()) {
+            let (written, ended);
+            (state, _, written, ended) =
+                self.reader.read_record(piece, &mut self.bytes[length..], &mut self.ends[count..]);
+            (length, count) = (length + written, count + ended);
+        }
+        self.bytes.truncate(length);
+        self.ends.truncate(count);
+        if state != ReadRecordResult::Record {
+            return false;
+        }
+        let fields = [0].iter().chain(&self.ends).zip(&self.ends).map(|(&start, &end)| start..end);
+        self.fields.extend(fields.filter(|field| self.delimiter != Delimiter::Spaces || !field.is_empty()));
+        true
+    }
+
+    pub fn byte_count(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub fn get(&self, column: usize) -> Option<&[u8]> {
+        Some(self.bytes[self.fields.get(column)?.clone()].trim_ascii())
+    }
+
+    /// The fields with the space around them.
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &[u8]> {
+        self.fields.iter().map(|field| &self.bytes[field.clone()])
+    }
+
+    pub fn texts(&self) -> Vec<String> {
+        self.iter().map(|field| String::from_utf8_lossy(field).trim().into()).collect()
+    }
+}

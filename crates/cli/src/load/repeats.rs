@@ -1,0 +1,55 @@
+//! Rows that give one edge several weights.
+//!
+//! The graph holds one weight for an edge, and the last insert sets it. But a timetable has a row for each trip, and a
+//! street map one for each direction, and their order means nothing.
+
+use anyhow::{Context, Result, bail};
+use roundhouse_client::Update;
+use rustc_hash::FxHashMap;
+
+/// Which of an edge's weights counts.
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+pub enum Rule {
+    Min,
+    Max,
+    Sum,
+    First,
+    Last,
+}
+
+/// The weight that each edge has so far.
+pub struct Repeats {
+    rule: Option<Rule>,
+    is_undirected: bool,
+    /// Ends as bytes need no padding, so that an entry takes 20 bytes and not 24.
+    weights: FxHashMap<[[u8; 8]; 2], u32>,
+}
+
+impl Repeats {
+    pub fn new(rule: Option<Rule>, is_undirected: bool) -> Self {
+        Self { rule, is_undirected, weights: FxHashMap::default() }
+    }
+
+    /// Gives `insert` the weight that its edge has after it. So rows are sent as they come, and a second load changes nothing.
+    pub fn settle(&mut self, insert: &mut Update) -> Result<()> {
+        let Update { src, dst, weight: new, .. } = *insert;
+        let ends = if self.is_undirected { [src.min(dst), src.max(dst)] } else { [src, dst] };
+        let weight = self.weights.entry(ends.map(u64::to_le_bytes)).or_default();
+        let old = *weight;
+        *weight = match self.rule {
+            _ if old == 0 => new,
+            Some(Rule::Min) => old.min(new),
+            Some(Rule::Max) => old.max(new),
+            Some(Rule::Sum) => old.checked_add(new).context("the edge's weights add up to over 4294967295")?,
+            Some(Rule::First) => old,
+            None if old != new => bail!(
+                "the edge {src},{dst} has the weight {new} here, and {old} in an earlier row{}. \
+                 Say which counts with --repeats min, max, sum, first or last",
+                if self.is_undirected { " (the graph is not directed, so both directions are one edge)" } else { "" }
+            ),
+            Some(Rule::Last) | None => new,
+        };
+        insert.weight = *weight;
+        Ok(())
+    }
+}

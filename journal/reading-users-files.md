@@ -1,0 +1,34 @@
+# Reading files and frames as people save them
+
+A field test with public data found files that loaded with status 0 and gave a wrong graph. A column `Op` was ignored, so deletes became inserts. A blank
+weight, or one in `Weight` or `price`, became 1. `carrier,max_capacity` became edges. Two stray quotes swallowed the rows between them. `007` and `7` merged.
+Of a timetable's trips between two stops the last won, and only 3 of the top 10 stops were right.
+
+All have one cause: what the reader did not recognise, it ignored. Now a column that it leaves out must not look like one that it needs, by its name or
+by its first value. Where two readings remain, it stops and names the flag for each.
+
+| question | chosen | not chosen |
+|---|---|---|
+| a spare column of numbers, in a graph with weights | It is the weight if it is the only one and its name suits the measure | Taking any would load timestamps, and maximise a `cost`. Refusing every spare column would break `src,dst,note` for no gain |
+| `carrier,load` | Refused | It used to be read in file order. Going by the names would silently swap the sides of a graph that is loaded every day |
+| `007` | Taken if the whole side is padded alike, which needs two numbers of state | Refusing all would refuse postcodes. A set of spellings would be exact, and grow with the file |
+| stray quotes | An error if several lines of one record look like rows | A strict RFC 4180 reader misses two ditto marks, which make a valid field |
+| repeats | A table of edges in the loader. Each row is sent with its edge's weight so far | Sorting first would end streaming, and `--skip` |
+
+The first version took any pair of usual names for the ends. That would have loaded `origin,destination` of a table of shipments and trucks into a matching.
+Such names now count only if no other column could be an end.
+
+## What it costs
+
+`load --check` of ten million distinct weighted edges, on four busy cores, two runs each. The old program is a release build, and the new one has the dev profile.
+
+| | seconds | peak MiB |
+|---|---|--:|
+| before | 5.2, 5.2 | 10 |
+| now, with `--repeats last` | 7.6, 6.5 | 13 |
+| now | 17.1, 14.7 | 517 |
+
+## What cannot be told
+
+pandas' default header `0,1` is also the commonest first edge, so it stays an edge unless `--header true` is given. A matrix of three columns without a
+header is a list of weighted edges. A spare column is judged by its first value alone.
