@@ -236,7 +236,8 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [restore-of-many-graphs](bug-restore-of-many-graphs.md) | A backup of 256 graphs did not restore, and `--again` failed on a graph that was whole |
 | [resume-forgets-a-call](bug-resume-forgets-a-call.md) | Python's `resume()` returned as if done, with an insert not sent or a pair not released |
 | [resume-overtaken-by-a-thread](bug-resume-overtaken-by-a-thread.md) | Python's `resume()` returned while another thread was still resuming the write, and a deleted edge stayed |
-| [resume-saves-a-refilled-buffer](bug-resume-saves-a-refilled-buffer.md) | Python's `resume()` saved what the caller's buffer held by then. **Fixed in part** |
+| [resume-saves-a-refilled-buffer](bug-resume-saves-a-refilled-buffer.md) | Python's `resume()` saved what the caller's buffer held by then |
+| [python-name-and-its-text](bugs/python-name-and-its-text.md) | Python booked one load twice, as a UUID and as its text |
 | [slow-backup-never-ends](bug-slow-backup-never-ends.md) | A cluster that was written to gave no backup if the copy took over half a minute |
 | [small-hubs-do-not-restore](bug-small-hubs-do-not-restore.md) | A full cluster's backup did not fit its equal if small hubs met under the new hash |
 | [stable-names-refused](bug-stable-names-refused.md) | Python refused some names that every process spells alike, and gave others a new id |

@@ -141,3 +141,24 @@ def test_whole_numbers_stay_ids_once_floats_have_been_seen(cluster: Cluster, cli
     client.delete_vertices("left", [18])
     assert list(cluster.client().pairs(after=client.insert("compat", [(17, 44)]))) == [(17, 44)]
     assert client.claim(17, 44, owner=7)
+
+
+@pytest.mark.parametrize("load", [UUID(int=5), ("steel", 2)])
+def test_the_text_that_is_given_back_for_a_name_is_the_same_vertex(client: Client, load: Any) -> None:
+    text = client.pairs(after=client.insert("compat", nx.DiGraph([(load, 41)]))).to_polars()["left"][0]
+    client.insert("compat", nx.DiGraph([(text, 42)]))
+    assert client.claim(load, 41, owner=1) and client.claim(text, 42, owner=2).reason == "left_taken"
+
+
+def test_a_text_that_has_its_own_id_keeps_it_and_gets_no_twin() -> None:
+    names, text = Names(), str(UUID(int=5))
+    assert names.learn("left", text) == int.from_bytes(hashlib.blake2b(repr(text).encode(), digest_size=8).digest())
+    with pytest.raises(ValueError, match="two vertices with one text"):
+        names.learn("left", UUID(text))
+
+
+def test_a_text_that_two_names_have_stands_for_neither() -> None:
+    names = Names()
+    assert names.learn("left", date(2020, 1, 1)) != names.learn("left", pd.Period("2020-01-01"))
+    with pytest.raises(ValueError, match="two vertices with one text"):
+        names.learn("left", "2020-01-01")

@@ -38,6 +38,7 @@ class Names:
     def __init__(self) -> None:
         self._ids: dict[Side, dict[Hashable, int]] = {"left": {}, "right": {}}
         self._names: dict[Side, dict[int, Hashable]] = {"left": {}, "right": {}}
+        self._texts: dict[Side, dict[str, Hashable]] = {"left": {}, "right": {}}
 
     def __bool__(self) -> bool:
         return any(self._ids.values())
@@ -52,10 +53,22 @@ class Names:
         if _is_id(number := plain(vertex)):
             return self._ids[side].setdefault(vertex, number)
         number = _id_of(vertex)
+        self._learn_text(side, vertex, number)
         if (other := self._names[side].setdefault(number, vertex)) != vertex:
             raise ValueError(f"{vertex!r} and {other!r} would have the same id; rename one")
         self._ids[side][vertex] = number
         return number
+
+    def _learn_text(self, side: Side, name: Hashable, number: int) -> None:
+        """Arrow and Polars give a name back as its text, so that stands for the same vertex, unless several have it."""
+        other = self._texts[side].setdefault(text := str(name), name)
+        if other == name:
+            if not isinstance(name, str):
+                self._ids[side][text] = number
+        elif isinstance(name, str) or isinstance(other, str):
+            raise ValueError(f"{name!r} and {other!r} would be two vertices with one text; use one form for both")
+        else:
+            self._ids[side].pop(text, None)
 
     def learn_undirected(self, vertex: Vertex) -> int:
         """The same, for a vertex that may be at either end of an edge."""
