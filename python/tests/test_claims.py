@@ -120,11 +120,11 @@ def test_the_dispatch_service_delivers_every_load_once_although_a_node_dies(star
 
 def test_a_booking_is_released_though_the_write_that_broke_it_off_is_refused(client: Client) -> None:
     client.insert("compat", [(12, 40)])
-    with pytest.raises(Refused, match="self-loops"), client.booking(12, 40, 7) as outcome:
+    with pytest.raises(Refused, match="there is no graph"), client.booking(12, 40, 7) as outcome:
         assert outcome
         client._gateways.patience_s = 0
         try:
-            client.insert("routes", [(5, 5)])
+            client.insert("nowhere", [(5, 6)])
         finally:
             client._gateways.patience_s = 60
     assert client.claim(12, 40, 8)

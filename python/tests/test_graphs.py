@@ -1,8 +1,9 @@
 """Graphs by name, from Python and from the command line, and their backups."""
 
 import json
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import networkx as nx
 import pandas as pd
@@ -40,7 +41,7 @@ def test_weights_are_taken_by_the_graph_and_not_by_its_name(client: Client) -> N
     edges = {"src": [1], "dst": [10], "weight": [0]}
     client.insert("compat", edges)
     with pytest.raises(ValueError, match="no weights"):
-        client.insert("compat", list(pd.DataFrame({"a": [5], "b": [6]}).itertuples()))
+        client.insert("compat", list(pd.DataFrame({"a": [5], "b": [6]}).itertuples(name=None)))
     client.drop_graph("compat")
     client.create_graph("compat", weighted=True)
     for weightless in (edges, nx.DiGraph([(1, 10, {"weight": 0})]), [(1, 10, 0)]):
@@ -127,7 +128,9 @@ def test_a_bad_name_reaches_no_other_graph(client: Client, name: str) -> None:
     assert set(client.pairs(after=client.insert("compat", [(13, 41)]))) == {(12, 40), (13, 41)}
 
 
-def test_weights_are_not_dropped_on_the_word_of_an_earlier_graph(cluster: Cluster, client: Client) -> None:
+def test_weights_are_not_dropped_on_the_word_of_an_earlier_graph(
+    cluster: Cluster, client: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
     def replace_compat(weighted: bool) -> None:
         with cluster.client() as other:
             other.drop_graph("compat")
@@ -138,11 +141,13 @@ def test_weights_are_not_dropped_on_the_word_of_an_earlier_graph(cluster: Cluste
     replace_compat(weighted=True)
     assert client.matching(after=client.insert("compat", bids)).weight == 900
 
-    def read_late() -> Iterator[int]:
+    def outdated_state(graph: str) -> Any:
+        state = Client._state(client, graph)
         replace_compat(weighted=True)
-        yield 17
+        return state
 
     replace_compat(weighted=False)
+    monkeypatch.setattr(client, "_state", outdated_state)
     with pytest.raises(Refused) as refusal:
-        client.insert("compat", bids | {"src": read_late()})
+        client.insert("compat", bids)
     assert refusal.value.status == 404 and cluster.saved_updates() == 0

@@ -231,7 +231,7 @@ def test_a_buffer_that_is_refilled_before_resume_changes_nothing(client: Client)
         "memory",
         "series",
         "frame",
-        pytest.param("arrow level", marks=KNOWN_ISSUE),
+        "arrow level",
     ],
 )
 def test_nor_does_one_behind_another_kind_of_column(client: Client, kind: str) -> None:
@@ -324,7 +324,7 @@ def test_a_signals_handler_cannot_resume_the_write_that_it_interrupts(
 
     client.insert("compat", [(1, 1)])
     monkeypatch.setattr(client._gateways, "call", interrupted)
-    client.insert("compat", [(2, 2)])
+    client.insert("compat", [(2, 20)])
     assert client.matching(after=client.insert("compat", [(3, 3)])).size == 3
 
 
@@ -337,17 +337,18 @@ def test_a_booking_is_released_only_if_its_block_fails() -> None:
     assert routes(requests) == [("claims", "1"), ("claims", "2"), ("updates", "3")]
 
 
-@pytest.mark.parametrize("edge", [(5, 6), (5, 6, 30), (5, 5), (5, 5, 30)])
-def test_a_booking_whose_block_meets_an_outage_is_released_by_resume(client: Client, edge: Any) -> None:
+@pytest.mark.parametrize("graph", ["routes", "nowhere"])
+@pytest.mark.parametrize("edge", [(5, 6), (5, 6, 30)])
+def test_a_booking_whose_block_meets_an_outage_is_released_by_resume(client: Client, graph: str, edge: Any) -> None:
     client.insert("compat", [(12, 40)])
     with pytest.raises(Unavailable), client.booking(12, 40, 7):
         client._gateways.patience_s = 0
-        client.insert("routes", [edge])
+        client.insert(graph, [edge])
     client._gateways.patience_s = 60
     # A release that is not taken must not take the place of the booking's.
     with pytest.raises(RoundhouseError, match="resume"):
         client.release(12, 40, 7)
-    with pytest.raises(Refused, match="self-loops") if edge[0] == edge[1] else nullcontext():
+    with pytest.raises(Refused, match="there is no graph") if graph == "nowhere" else nullcontext():
         client.resume()
     assert client.claim(12, 40, 8)
 

@@ -11,6 +11,7 @@ import pandas as pd
 import polars as pl
 import pyarrow as pa
 import pytest
+import scipy.sparse
 from conftest import Cluster
 
 from roundhouse import Client, Refused
@@ -21,7 +22,7 @@ EDGES = {(1, 10), (TOP, 20)}
 
 def test_every_kind_of_table_gives_the_same_edges(client: Client) -> None:
     loads, carriers = [1, TOP], [10, 20]
-    cases: list[tuple[Any, dict[str, str]]] = [
+    cases: list[tuple[Any, dict[str, Any]]] = [
         (sorted(EDGES), {}),
         (pd.DataFrame({"load": loads, "carrier": [10.0, 20.0]}, index=["a", "b"]), {}),
         (pd.DataFrame({"note": [1, "mixed"], "dst": pd.Categorical(carriers), "src": loads}), {}),
@@ -85,9 +86,9 @@ def test_text_is_never_taken_apart_into_ids(edges: Any) -> None:
 
 
 def test_a_refusal_says_how_much_is_saved(cluster: Cluster, client: Client) -> None:
-    edges = [(vertex, vertex + 1) for vertex in range(20_004)] + [(5, 5)]
-    with pytest.raises(Refused, match=r"row 5: .*self-loops") as caught:
-        client.delete("routes", edges)
+    edges = [(vertex, vertex + 1, 1) for vertex in range(20_004)] + [(5, 9, 0)]
+    with pytest.raises(Refused, match=r"row 5: .*a weight is from 1") as caught:
+        client.insert("routes", edges)
     assert (caught.value.status, caught.value.saved_rows) == (400, 20_000)
     assert cluster.status()["saved_updates"]["routes"] == 20_000
     assert client.matching(after=client.insert("compat", [(1, 2)])).size == 1
@@ -172,7 +173,7 @@ def test_the_names_of_a_rows_fields_are_heeded(client: Client) -> None:
 
 
 def test_names_in_capitals_are_heeded_too(client: Client) -> None:
-    for names in (["DST", "SRC"], ["Right", "Left"], ["CARRIER", "CAPACITY"]):
+    for names in (["Carrier", "Load"], ["Right", "Left"], ["CARRIER", "CAPACITY"]):
         with pytest.raises(ValueError, match="order"):
             client.insert("compat", pd.DataFrame([(44, 17)], columns=names))
     client.insert("compat", [(1, 44), (2, 44)])
@@ -212,16 +213,16 @@ TRIP = pd.DataFrame({"src": [1], "dst": [2], "minutes": [30]})
         (selected("SELECT 30 weight, 1 src, 2 dst"), {}, 30),
         (selected("SELECT 1 id, 2 id, 30 price"), {}, 30),
         (selected("SELECT 1 src, 2 dst, 30 owner"), {}, 1),
-        (TRIP.set_index("src"), {}, 1),
+        (TRIP.set_index("src"), {}, 30),
     ],
 )
-def test_each_field_is_saved_as_what_it_is(client: Client, edges: Any, columns: dict[str, str], weight: int) -> None:
+def test_each_field_is_saved_as_what_it_is(client: Client, edges: Any, columns: dict[str, Any], weight: int) -> None:
     assert list(client.edges("routes", 1, after=client.insert("routes", edges, **columns))) == [(1, 2, weight)]
 
 
 def test_an_index_that_is_an_end_is_not_passed_over(client: Client) -> None:
-    with pytest.raises(ValueError, match="choose src and dst"):
-        client.insert("compat", pd.DataFrame({"src": [1], "carrier": [2], "price": [900]}).set_index("src"))
+    offers = pd.DataFrame({"src": [1], "carrier": [2], "price": [900]}).set_index("src")
+    assert list(client.pairs(after=client.insert("compat", offers))) == [(1, 2)]
 
 
 def test_capacities_in_the_other_order_are_refused(client: Client) -> None:
@@ -248,11 +249,11 @@ def test_no_guess_makes_one_column_both_an_end_and_the_weight(client: Client) ->
 
 
 def test_no_level_of_an_index_is_passed_over_if_one_is_an_end(client: Client) -> None:
-    trips = pd.DataFrame({"src": [1] * 9, "dest": [2] * 9}).groupby(["src", "dest"]).size().to_frame("trips")
+    trips = pd.DataFrame({"src": [1] * 9, "goal": [2] * 9}).groupby(["src", "goal"]).size().to_frame("trips")
     for edges in (trips, trips.rename_axis(["left", None])):
         with pytest.raises(ValueError, match="choose src and dst"):
             client.insert("routes", edges)
-    receipt = client.insert("routes", trips, src="src", dst="dest", weight="trips")
+    receipt = client.insert("routes", trips, src="src", dst="goal", weight="trips")
     assert list(client.edges("routes", 1, after=receipt)) == [(1, 2, 9)]
 
 
@@ -265,6 +266,63 @@ def test_a_level_that_is_named_by_a_number_is_not_taken_for_the_one_in_that_plac
     frame = pd.DataFrame({0: [30], 1: [40], "src": [1], "dst": [2]})
     cases: list[Any] = [["src", 0], [1, "src"], ["src", "dst", 1]]
     for levels in cases:
-        receipt = client.insert("routes", frame.set_index(levels))
+        receipt = client.insert("routes", frame.set_index(levels), weight=False)
         assert list(client.edges("routes", 1, after=receipt)) == [(1, 2, 1)]
         client.delete("routes", [(1, 2)])
+
+
+BIDS = [(1, 40, 5), (2, 40, 900)]
+
+
+def test_weights_are_found_under_their_usual_names_and_in_every_kind_of_input(client: Client) -> None:
+    client.create_graph("bids", weighted=True)
+    network = nx.DiGraph([(load, carrier, {"price": price}) for load, carrier, price in BIDS])
+    inputs: list[Any] = [
+        pd.DataFrame(BIDS, columns=["SRC", "DST", "Weight"])[["Weight", "DST", "SRC"]],
+        pl.DataFrame(BIDS, ["loadId", "Carrier ID", "price"], orient="row").with_columns(city=pl.lit("Kiel")),
+        scipy.sparse.coo_array(([5, 900, 0], ([1, 2, 3], [40, 40, 40]))).todok(),
+        *[network, network.edges, network.edges(data=True)],
+    ]
+    for edges in inputs:
+        assert sorted(client.edges("right", 40, graph="bids", after=client.insert("bids", edges))) == BIDS
+        assert client.matching(graph="bids", after=client.delete("bids", edges)).edges == 0
+    receipt = client.apply("bids", inputs[0].assign(Op="INSERT"))
+    assert sorted(client.edges("right", 40, graph="bids", after=receipt)) == BIDS
+
+
+def test_a_frame_that_would_be_misread_is_refused_with_its_cause(client: Client) -> None:
+    cases: list[tuple[Any, str]] = [
+        (FRAME.assign(eur=[5, 900]), "may be in 'eur'"),
+        (FRAME.assign(km=1, minutes=2), "may be in 'km' or 'minutes'"),
+        (nx.Graph([(1, 2, {"weight": 5}), (2, 3, {})]), "'weight' is missing"),
+        (FRAME.assign(action=["add", "remove"]), "not all rows are inserts"),
+        (FRAME.assign(kind=["insert", "delete"]), "not all rows are inserts"),
+        ({"carrier": [40], "max_capacity": [2]}, "choose src and dst"),
+        ({"Unnamed: 0": [0], "truck": [2]}, "choose src and dst"),
+        ([("007", 40), ("7", 41)], "leading zeros"),
+        (nx.DiGraph([(1, 2)]), "one way"),
+    ]
+    for edges, cause in cases:
+        with pytest.raises(ValueError, match=cause):
+            client.insert("routes", edges)
+    with pytest.raises(ValueError, match="missing at position 1"):
+        client.apply("routes", FRAME.assign(op="insert", weight=pd.Series([5, None])))
+    assert client.next_seq == 1
+    assert list(client.edges("routes", 17, after=client.insert("routes", cases[0][0], weight=False))) == [(17, 44, 1)]
+
+
+def test_an_edge_with_two_weights_needs_a_rule(client: Client) -> None:
+    trips = [(1, 2, 20), (2, 1, 10), (1, 2, 40), (1, 2, 30)]
+    streets: Any = nx.MultiDiGraph([(one, other, {"length": length}) for one, other, length in trips])
+    for edges in (trips, streets):
+        with pytest.raises(ValueError, match=r"\(1, 2\) has the weights 10 and 40"):
+            client.insert("routes", edges)
+    rules: dict[Any, int] = {"min": 10, "max": 40, "sum": 100, "first": 20, "last": 30}
+    for rule, weight in rules.items():
+        assert list(client.edges("routes", 1, after=client.insert("routes", trips, repeats=rule))) == [(1, 2, weight)]
+    assert list(client.edges("routes", 1, after=client.insert("routes", streets, repeats="min"))) == [(1, 2, 10)]
+
+
+def test_self_loops_are_left_out_and_counted(client: Client) -> None:
+    with pytest.warns(UserWarning, match=r"self-loops left out.*: 2"):
+        assert client.betweenness(after=client.insert("routes", [(1, 1), (1, 2), (2, 2)])).edges == 1

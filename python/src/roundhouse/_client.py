@@ -33,14 +33,15 @@ from ._tables import (
     Capacities,
     Edges,
     Graph,
+    Rows,
     capacity_updates,
-    copied,
     edge_updates,
-    held,
-    mixed_updates,
+    read_edges,
+    read_mixed,
     release_update,
     vertex_updates,
 )
+from ._weights import Repeats
 
 if TYPE_CHECKING:
     import pandas
@@ -145,7 +146,14 @@ class Client:
                 raise
 
     def insert(
-        self, graph: Graph, edges: Edges, *, src: str | None = None, dst: str | None = None, weight: str | None = None
+        self,
+        graph: Graph,
+        edges: Edges,
+        *,
+        src: str | None = None,
+        dst: str | None = None,
+        weight: str | Literal[False] | None = None,
+        repeats: Repeats | None = None,
     ) -> Receipt:
         """Adds edges, or sets their weights, and returns once they are saved.
 
@@ -157,13 +165,15 @@ class Client:
                 point from left to right. Its nodes may have names, which this client then uses in place of ids.
             src: The column of left vertices, or of a route's one end. By default `src`, or the first of just two.
             dst: The column of the other ends.
-            weight: The column or edge attribute of the weights. By default `weight`, if there is one.
+            weight: The column or edge attribute of the weights. By default `weight`, or the only other numbers if their
+                name is like `price` or `minutes`. With False, every weight is 1.
+            repeats: Which weight counts if several rows have one edge. By default they must agree.
         """
-        return self._send_edges("insert", graph, edges, src, dst, weight)
+        return self._send_rows(graph, read_edges("insert", self._names[graph], edges, src, dst, weight, repeats))
 
     def delete(self, graph: Graph, edges: Edges, *, src: str | None = None, dst: str | None = None) -> Receipt:
         """Removes edges, which are given as for `insert`."""
-        return self._send_edges("delete", graph, edges, src, dst)
+        return self._send_rows(graph, read_edges("delete", self._names[graph], edges, src, dst))
 
     def learn_names(self, graph: Graph, names: Iterable[Vertex]) -> None:
         """Has this client take and give these names in place of their ids, as if it had inserted them itself.
@@ -188,7 +198,7 @@ class Client:
 
     def apply(self, graph: Graph, updates: ArrowStream | pandas.DataFrame) -> Receipt:
         """Saves a mix of updates: a table of `op`, `src` and, where needed, `dst`, `weight`, `capacity` and `owner`."""
-        return self._producer.send(graph, mixed_updates(updates))
+        return self._send_rows(graph, read_mixed(updates))
 
     def set_capacities(self, graph: Graph, capacities: Capacities) -> Receipt:
         """Sets how many pairs each of these right vertices may be in, from 0 to 1,000,000. It is 1 until it is set.
@@ -427,25 +437,18 @@ class Client:
             )
         return is_held
 
-    def _send_edges(self, op: str, graph: Graph, edges: Edges, *columns: str | None) -> Receipt:
+    def _send_rows(self, graph: Graph, rows: Rows) -> Receipt:
         """If the graph's definition decides how the edges are read, they go to no other graph of its name."""
         state: dict[str, Any] = {}
-        edges = held(edges)
 
         def definition() -> Definition:
-            nonlocal edges
             if not state:
                 self._producer.ensure_settled()
-                with self._producer.owing(lambda: self._send_edges(op, graph, edges, *columns)):
-                    try:
-                        state.update(self._state(graph))
-                    except BaseException:
-                        # The caller may change its own before it resumes.
-                        edges = copied(edges)
-                        raise
+                with self._producer.owing(partial(self._send_rows, graph, rows)):
+                    state.update(self._state(graph))
             return Definition._of(state)
 
-        updates = edge_updates(op, definition, self._names[graph], edges, *columns)
+        updates = edge_updates(rows, definition)
         return self._producer.send(graph, updates, state.get("id"))
 
     def _read(

@@ -15,7 +15,6 @@ import pyarrow as pa
 from ._errors import Forgotten, Refused, RoundhouseError, Unavailable, Unreachable
 from ._gateways import ARROW, Gateways, graph_path
 from ._results import ClaimOutcome, Receipt
-from ._tables import copied
 
 REQUEST_ROWS_MAX = 20_000
 """With the longest op and every column, this many rows fit the 1 MiB that a request may have."""
@@ -55,7 +54,8 @@ class _Place:
     # The wall clock goes on while a laptop sleeps.
     used_at: float
     graph: str = ""
-    unsaved: pa.Table | None = None
+    # The bodies of the requests. As bytes, they share no memory with what the caller may refill.
+    unsaved: tuple[bytes, ...] | None = None
     saved_rows: int = 0
     # What the call has left to do once `unsaved` is saved.
     then: Callable[[Receipt], Receipt] | None = None
@@ -67,6 +67,13 @@ class _Place:
 
 def _fresh() -> _Place:
     return _Place(f"python-{secrets.token_hex(8)}", 1, time.time())
+
+
+def _encoded(rows: pa.Table) -> bytes:
+    sink = pa.BufferOutputStream()
+    with pa.ipc.new_stream(sink, rows.schema) as writer:
+        writer.write_table(rows.combine_chunks())
+    return bytes(sink.getvalue())
 
 
 class Producer:
@@ -96,13 +103,14 @@ class Producer:
         If it is broken off, `resume` hands the receipt to `then`.
         """
         graph_path(graph)  # A bad name must not leave a write to be resumed.
+        bodies = tuple(_encoded(updates.slice(at, REQUEST_ROWS_MAX)) for at in range(0, len(updates), REQUEST_ROWS_MAX))
         with self.turn, self._alone():
             self._begin()
-            if len(updates) == 0:
+            if not bodies:
                 return Receipt(0, 0)
             if takes_over:
                 self._gateways.take_over(graph)
-            self.place = replace(self.place, graph=graph, graph_id=graph_id, unsaved=updates, saved_rows=0, then=then)
+            self.place = replace(self.place, graph=graph, graph_id=graph_id, unsaved=bodies, saved_rows=0, then=then)
             return self._finish(in_doubt=False)
 
     def claim(self, claim: Claim) -> ClaimOutcome:
@@ -258,34 +266,27 @@ class Producer:
                 self.place = replace(self.place, unsaved=None)
                 error.add_note(f"The first {saved_rows} rows are saved, and no others. The message counts from there.")
             else:
-                if not in_doubt:
-                    # The rows may share the memory of an array that the caller refills before it resumes.
-                    self.place = replace(self.place, unsaved=copied(self.place.unsaved))
                 error.add_note(f"At least the first {saved_rows} rows are saved. Call resume() to finish the write.")
             raise
 
     def _post(self, in_doubt: bool) -> Receipt:
-        place, sink, started_at = self.place, pa.BufferOutputStream(), time.time()
+        place, started_at = self.place, time.time()
         assert place.unsaved is not None
-        rows, rest = place.unsaved[:REQUEST_ROWS_MAX], place.unsaved[REQUEST_ROWS_MAX:]
-        with pa.ipc.new_stream(sink, rows.schema) as writer:
-            writer.write_table(rows.combine_chunks())
         receipt = self._gateways.call(
             self._target(place.graph, "updates") + ("" if place.graph_id is None else f"&graph_id={place.graph_id}"),
             lambda response: Receipt._of(response.json()),
             headers={"Content-Type": ARROW},
-            body=sink.getvalue().to_pybytes(),
+            body=place.unsaved[0],
             in_doubt=in_doubt,
             numbered=(place.next_seq, place.sent_at),
             writes_to=place.graph,
         )
-        unsaved, saved_rows = rest if len(rest) else None, place.saved_rows + len(rows)
         self.place = replace(
             place,
             next_seq=place.next_seq + 1,
             used_at=started_at,
             sent_at=time.time(),
-            unsaved=unsaved,
-            saved_rows=saved_rows,
+            unsaved=place.unsaved[1:] or None,
+            saved_rows=place.saved_rows + REQUEST_ROWS_MAX,
         )
         return receipt

@@ -2,19 +2,24 @@
 
 from __future__ import annotations
 
-import ctypes
+import numbers
 import os
 import sys
-from array import array
-from collections.abc import Callable, Iterable, Iterator, KeysView, Mapping, Sequence, Set, Sized, ValuesView
+import warnings
+from collections.abc import Callable, Iterable, Mapping, Sequence, Sized
 from contextlib import suppress
-from typing import TYPE_CHECKING, Any, Protocol, TypeAlias, cast
+from dataclasses import dataclass, replace
+from datetime import date
+from functools import partial
+from typing import TYPE_CHECKING, Any, Literal, Protocol, TypeAlias, cast, get_args
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from ._names import Names, Side, Vertex
 from ._results import Definition
+from ._roles import INSERTS, OPS, SURE_ENDS, Role, role_of
+from ._weights import Repeats, Weights, one_weight_each
 
 if TYPE_CHECKING:
     import networkx
@@ -31,7 +36,7 @@ Graph: TypeAlias = str
 """A graph's name. A new cluster has `compat`, with a matching, and `routes`, with weights and betweenness."""
 
 Edges: TypeAlias = "ArrowStream | pandas.DataFrame | Mapping[str, Any] | networkx.Graph[Any] | Iterable[Sequence[Any]]"
-"""A table, a dict of columns, a NetworkX graph, or tuples of (src, dst) or, with weights, (src, dst, weight)."""
+"""A table, a dict of columns, a NetworkX graph, a sparse array, or tuples of (src, dst) or (src, dst, weight)."""
 
 Capacities: TypeAlias = "Mapping[Any, int] | pandas.Series[int] | Edges"
 """A dict or a series by right vertex, two columns or tuples of (vertex, capacity), or a NetworkX graph's nodes."""
@@ -49,81 +54,95 @@ _ENDS = {"src", "dst", "left", "right"}
 _NO_END = {"op", "weight", "capacity", "owner"}
 
 
-def edge_updates(
+_MISSING_TEXTS = {"", "-", "na", "n/a", "#n/a", "<na>", "nan", "null", "none", "\\n"}
+
+
+class _Triples(dict[str, Any]):
+    """The columns of tuples whose third field can only be a weight."""
+
+
+@dataclass(frozen=True)
+class Rows:
+    """The caller's rows, read as far as they can be without the graph's definition.
+
+    They share no memory with the caller's, so they can wait for `resume` while those are refilled.
+    """
+
+    op: str | None
+    """What every row does, unless each says so itself."""
+    table: Callable[[Callable[[], Definition]], pa.Table]
+    """All columns but the weights."""
+    weights: Weights
+    repeats: Repeats | None
+
+
+def read_edges(
     op: str,
-    definition: Callable[[], Definition],
     names: Names,
     edges: Edges,
     src: str | None,
     dst: str | None,
-    weight: str | None = None,
-) -> pa.Table:
-    """The same `op` for every edge. The graph's `definition` is asked for only if it matters."""
+    weight: str | Literal[False] | None = False,
+    repeats: Repeats | None = None,
+) -> Rows:
+    """The same `op` for every edge."""
+    if repeats not in (None, *get_args(Repeats)):
+        raise ValueError(f"repeats is one of {get_args(Repeats)}, not {repeats!r}")
     if _is_a(edges, "networkx", "Graph"):
-        columns = _graph_columns(edges, definition(), names, op, weight)
-        table = pa.table({role: _ids(columns, role) for role in columns})
-        return table if op == "insert" else _with_op(op, table)
-    columns = _columns(edges, may_have_weights=lambda: definition().weighted, ends=(src, dst))
+        network = cast("networkx.Graph[Any]", edges)
+        given, sides = list(network.edges(data=True)), dict(network.nodes(data="bipartite"))
+        pairs = [(one, other) for one, other, _ in given]
+        ends = partial(_graph_ends, pairs, sides, network.is_directed(), repeats is not None or op != "insert", names)
+        return Rows(op, ends, _weights(_attributes(given, weight), weight), repeats)
+    columns = _columns(edges, ends=(src, dst))
     if (src is None) != (dst is None):
         raise ValueError("give both src and dst, or neither")
-    if src is None:
-        # Guessing among more could load a table's index as its vertices.
-        if len(columns) != 2 and not {"src", "dst"} <= columns.keys():
-            raise ValueError(f"choose src and dst among the columns {list(columns)}")
-        src, dst = ("src", "dst") if {"src", "dst"} <= columns.keys() else columns
-        if _belie_their_order(src, dst) or weight in (src, dst):
-            raise ValueError(f"choose src and dst: the columns {list(columns)} do not seem to be those, in that order")
-    for name in columns if op == "insert" else ():
-        if name not in (src, dst, weight) and name.lower() == "op" and _has_other_ops(columns, name):
+    if src is None or dst is None:
+        src, dst = _guess_ends({name: values for name, values in columns.items() if name != weight})
+    if "capacity" in (role_of(src), role_of(dst)):
+        raise ValueError("a capacity is no end of an edge: give the table to `set_capacities`")
+    spare = {name: values for name, values in columns.items() if name not in (src, dst)}
+    for name in spare if op == "insert" else ():
+        if name != weight and _has_other_ops(spare, name):
             raise ValueError(f"the column {name!r} says that not all rows are inserts: give the table to `apply`")
-    if weight is None and op == "insert" and "weight" in columns.keys() - {src, dst} and definition().weighted:
-        weight = "weight"
-    columns = _without_names(columns, names, {src: "left", dst: "right"})
-    chosen = {"src": src, "dst": dst, "weight": weight}
-    table = pa.table({role: _ids(columns, name) for role, name in chosen.items() if name is not None})
-    return table if op == "insert" else _with_op(op, table)
+    ids = _without_names(columns, names, {src: "left", dst: "right"})
+    table = pa.table({"src": _ids(ids, src), "dst": _ids(ids, dst)})
+    weights = _weights(columns if weight else spare, weight)
+    return Rows(op, lambda _: table, replace(weights, is_third_field=isinstance(columns, _Triples)), repeats)
 
 
-def held(edges: Any) -> Any:
-    """The same edges, in a form that is still whole when the graph's definition is asked for."""
-    if _is_a(edges, "networkx", "Graph") or _is_a(edges, "pandas", "DataFrame") or isinstance(edges, str | os.PathLike):
-        return edges
-    if hasattr(edges, "__arrow_c_stream__"):
-        return pa.table(edges)
-    if isinstance(edges, Mapping) and not isinstance(edges, Set):
-        return dict(edges)
-    return list(edges)
+def read_mixed(updates: ArrowStream | pandas.DataFrame) -> Rows:
+    """A table that has the route's own columns."""
+    spare = _columns(updates)
+    roles: list[Role] = ["op", "src", "dst", "capacity", "owner"]
+    taken: dict[str, Any] = {role: spare.pop(name) for role in roles if (name := _named(spare, role))}
+    ops = pc.utf8_lower(_column(spare | taken, "op").cast(pa.string()))
+    # The narrow types keep a request of the most rows within its size.
+    kinds = {"dst": pa.uint64(), "capacity": pa.uint32(), "owner": pa.uint64()}
+    ids = {name: _ids(taken, name, may_be_null=True).cast(kind) for name, kind in kinds.items() if name in taken}
+    table = pa.table({"op": _own(ops), "src": _ids(spare | taken, "src")} | ids)
+    has_inserts, weight = pc.any(pc.equal(ops, "insert")).as_py(), _named(spare, "weight")
+    return Rows(None, lambda _: table, _weights(spare, weight or (None if has_inserts else False), True), "last")
 
 
-def copied(edges: Any) -> Any:
-    """A copy of edges that are `held`."""
-    if isinstance(edges, dict):
-        return {name: copied(column) for name, column in edges.items()}
-    if isinstance(edges, list | Iterator | KeysView | ValuesView | array | memoryview | ctypes.Array):
-        return [row.copy() if hasattr(row, "copy") else row[:] if isinstance(row, array) else row for row in edges]
-    # A plain copy of these four would share memory still.
-    if _is_a(edges, "pandas", "DataFrame"):
-        frame = edges.copy().set_axis(copied(edges.index))
-        for at in range(frame.shape[1]):
-            frame.isetitem(at, copied(frame.iloc[:, at]).array)
-        return frame
-    if _is_a(edges, "pandas", "Series") and hasattr(edges.dtype, "pyarrow_dtype"):
-        return type(edges)(type(edges.array)(copied(edges.array.__arrow_array__())))
-    if _is_a(edges, "pandas", "Index"):
-        return edges.copy(deep=True)
-    if _is_a(edges, "polars", "Series"):
-        return edges.gather(range(len(edges)))
-    # Arrow shares the memory of a NumPy array that it was made from.
-    if isinstance(edges, pa.Table):
-        return pa.table([copied(column) for column in edges.columns], names=edges.column_names)
-    if isinstance(edges, pa.ChunkedArray):
-        return pa.chunked_array([copied(chunk) for chunk in edges.chunks]) if edges.num_chunks else edges
-    if isinstance(edges, pa.Array):
-        if pa.types.is_dictionary(edges.type) and pa.types.is_integer(edges.type.value_type):
-            return edges.dictionary_decode()
-        # A deep copy would take the whole buffer that a chunk is a slice of.
-        return pa.concat_arrays([edges])
-    return edges.copy() if hasattr(edges, "copy") else edges
+def edge_updates(rows: Rows, definition: Callable[[], Definition]) -> pa.Table:
+    """The updates that `rows` are for one graph. Its `definition` is asked for only if it matters."""
+    table = rows.table(definition)
+    if (weights := rows.weights.for_graph(definition)) is not None:
+        table = table.append_column("weight", weights if rows.op else weights.cast(pa.uint32()))
+        if weights.null_count:
+            at = pc.index(pc.and_(pc.equal(table["op"], "insert"), pc.is_null(weights)), True).as_py()
+            if at >= 0 and definition().weighted:
+                raise ValueError(f"{rows.weights.names[0]!r} is missing at position {at}, which is an insert")
+    if rows.op is None:
+        return table
+    loops = pc.equal(table["src"], table["dst"])
+    if (count := pc.sum(loops).as_py()) and definition().measure != "matching":
+        warnings.warn(f"self-loops left out, as they are on no shortest path: {count}", stacklevel=4)
+        table = table.filter(pc.invert(loops))
+    if weights is not None and len(table) > 1:
+        table = one_weight_each(table, rows.repeats, definition().measure != "matching")
+    return table if rows.op == "insert" else _with_op(rows.op, table)
 
 
 def vertex_updates(op: str, names: Names, vertices: Iterable[Vertex]) -> pa.Table:
@@ -163,14 +182,62 @@ def release_update(left: int, right: int, owner: int) -> pa.Table:
     return _with_op("release", pa.table({name: pa.array([value], pa.uint64()) for name, value in fields.items()}))
 
 
-def mixed_updates(updates: ArrowStream | pandas.DataFrame) -> pa.Table:
-    """A table that has the route's own columns."""
-    columns = _columns(updates)
-    # The narrow types keep a request of the most rows within its size.
-    kinds = {"dst": pa.uint64(), "weight": pa.uint32(), "capacity": pa.uint32(), "owner": pa.uint64()}
-    ids = {name: _ids(columns, name, may_be_null=True).cast(kind) for name, kind in kinds.items() if name in columns}
-    required = {"op": _column(columns, "op").cast(pa.string()), "src": _ids(columns, "src")}
-    return pa.table(required | ids)
+def _named(names: Iterable[str], role: Role) -> str | None:
+    """The name that has this role. The route's own goes first, so `src` wins over `source`."""
+    found = [name for name in names if role_of(name) == role]
+    if len(found) > 1 and role not in found:
+        raise ValueError(f"any of the columns {found} may be {role}: choose one, or rename the others")
+    return role if role in found else next(iter(found), None)
+
+
+def _guess_ends(columns: Mapping[str, Any]) -> tuple[str, str]:
+    names = list(columns)
+    if len(names) == 3 and role_of(names[2]) in ("weight", "gain", "length") and not _belie_their_order(*names):
+        return names[0], names[1]
+    if len(names) == 2 and [name.lower() for name in names] != ["dst", "src"]:
+        if _belie_their_order(*names):
+            raise ValueError(f"choose src and dst: the columns {names} do not seem to be those, in that order")
+        return names[0], names[1]
+    # Going by their places could load a table's index as its vertices.
+    if (src := _named(names, "src")) is None or (dst := _named(names, "dst")) is None:
+        raise ValueError(f"choose src and dst among the columns {names}")
+    # In `shipment, truck, origin, destination`, the last two need not be the ends that are meant.
+    are_sure = any(one in src.lower() and other in dst.lower() for one, other in SURE_ENDS)
+    if not are_sure and any(role_of(name) == "other" and _may_be_weights(name, columns[name]) for name in names):
+        raise ValueError(f"choose src and dst among the columns {names}")
+    return src, dst
+
+
+def _weights(spare: Mapping[str, Any], weight: str | Literal[False] | None, may_be_null: bool = False) -> Weights:
+    if weight is False:
+        return Weights()
+    named = weight or _named(spare, "weight")
+    names = (named,) if named else tuple(name for name in spare if _may_be_weights(name, spare[name]))
+    if len(names) != 1:
+        return Weights(names)
+    try:
+        return Weights(names, _ids(spare, names[0], may_be_null), is_chosen=bool(weight))
+    except (TypeError, ValueError, pa.ArrowException) as error:
+        if weight:
+            raise
+        return Weights(names, error)
+
+
+def _may_be_weights(name: str, values: Any) -> bool:
+    if (role := role_of(name)) not in ("other", "capacity"):
+        return role in ("gain", "length")
+    first = _first(values)
+    if isinstance(first, bool | date):
+        return False
+    text = str(first).lower()
+    has_digits = isinstance(first, str) and any(map(str.isdigit, text)) and text.count("-") + text.count("/") < 2
+    return isinstance(first, numbers.Number) or has_digits or text in _MISSING_TEXTS
+
+
+def _first(values: Any) -> Any:
+    """A column's first value, unless it would be used up by being looked at."""
+    first = next(iter(values), None) if isinstance(values, Iterable) and isinstance(values, Sized) else None
+    return first.as_py() if isinstance(first, pa.Scalar) else first
 
 
 def _without_names(columns: dict[str, Any], names: Names, sides: Mapping[str | None, Side]) -> dict[str, Any]:
@@ -187,9 +254,11 @@ def _without_names(columns: dict[str, Any], names: Names, sides: Mapping[str | N
 
 
 def _has_other_ops(columns: Mapping[str, Any], name: str) -> bool:
+    if role_of(name) != "op" and str(_first(columns[name])).lower() not in OPS:
+        return False
     values = _sequence(columns, name)
     found = {str(op).lower() for op in (pc.unique(values).to_pylist() if hasattr(values, "to_pylist") else values)}
-    return any(op.startswith("delete") or op in ("capacity", "release") for op in found)
+    return not found <= INSERTS
 
 
 def _with_op(op: str, table: pa.Table) -> pa.Table:
@@ -201,28 +270,30 @@ def _is_a(value: object, module: str, kind: str) -> bool:
     return isinstance(value, getattr(sys.modules.get(module), kind, ()))
 
 
-def _columns(
-    data: Any, may_have_weights: Callable[[], bool] = lambda: True, ends: Sequence[str | None] = ()
-) -> dict[str, Any]:
+def _columns(data: Any, ends: Sequence[str | None] = ()) -> dict[str, Any]:
     """Columns by name. They are converted only if they are chosen. One that is chosen among the `ends` is no weight."""
     if _is_a(data, "pandas", "DataFrame"):
         # An index that is named as an end must not be passed over for the two columns beside it.
         levels = [(at, name) for at, name in enumerate(data.index.names) if name not in data.columns]
-        levels = levels if any(str(name).lower() in _ENDS for _, name in levels) else []
+        levels = levels if any(role_of(str(name)) in ("src", "dst") for _, name in levels) else []
         # pandas takes a number for a level's name first, and only then for its place.
         index = data.index.set_names([None] * data.index.nlevels)
         return _by_name([*((name, index.get_level_values(at)) for at, name in levels), *data.items()])
     if hasattr(data, "__arrow_c_stream__"):
         table = pa.table(data)
         return _by_name(zip(table.column_names, table.columns, strict=True))
+    if hasattr(data, "tocoo"):
+        return _columns_of_matrix(data.tocoo(copy=True))
+    if _is_a(data, "networkx.classes.reportviews", "OutEdgeView"):
+        data = data(data=True)
     if isinstance(data, str | os.PathLike):
         raise TypeError("the edges are a table or tuples: read the file first, or give it to `roundhouse load`")
     if isinstance(data, Mapping) and all(isinstance(name, str) for name in data):
         return dict(data)
-    # Its values would be lost. NetworkX's view of edges is a set of them as well.
-    if isinstance(data, Mapping) and not isinstance(data, Set):
+    # Its values would be lost.
+    if isinstance(data, Mapping):
         raise TypeError("a dict holds columns by their names: give other edges as tuples, (src, dst, weight)")
-    return _columns_of_rows(list(data), may_have_weights, ends)
+    return _columns_of_rows(list(data), ends)
 
 
 def _by_name(columns: Iterable[tuple[object, Any]]) -> dict[str, Any]:
@@ -232,9 +303,20 @@ def _by_name(columns: Iterable[tuple[object, Any]]) -> dict[str, Any]:
     return found
 
 
-def _columns_of_rows(
-    rows: list[Any], may_have_weights: Callable[[], bool], ends: Sequence[str | None]
-) -> dict[str, Any]:
+def _columns_of_matrix(matrix: Any) -> dict[str, Any]:
+    """A sparse array of SciPy's has an edge from row to column wherever it is not zero."""
+    matrix.sum_duplicates()
+    matrix.eliminate_zeros()
+    return {"src": matrix.row, "dst": matrix.col} | ({} if matrix.dtype == bool else {"weight": matrix.data})
+
+
+def _attributes(edges: Sequence[Any], chosen: str | Literal[False] | None = None) -> dict[str, Any]:
+    """The columns in NetworkX's triples of two ends and a dict."""
+    keys = [chosen] if chosen else dict.fromkeys(key for _, _, data in edges for key in data)
+    return {str(key): [data.get(key) for _, _, data in edges] for key in keys}
+
+
+def _columns_of_rows(rows: list[Any], ends: Sequence[str | None]) -> dict[str, Any]:
     kinds = set(map(type, rows))
     # Text has a length and items too, so that "12" would pass for the edge (1, 2).
     if any(issubclass(kind, str | bytes) or not issubclass(kind, Sized) for kind in kinds):
@@ -254,14 +336,14 @@ def _columns_of_rows(
     widths = {len(row) for row in rows} or {2}
     if widths not in ({2}, {3}):
         raise ValueError("the edges must all be (src, dst), or all be (src, dst, weight)")
-    # They may be the rows of `itertuples()`, which begin with the table's index.
-    if widths == {3} and not may_have_weights():
-        raise ValueError("the graph has no weights, so its edges are (src, dst)")
+    if widths == {3} and all(isinstance(row[2], Mapping) for row in rows):
+        return _attributes(rows) | {"src": [row[0] for row in rows], "dst": [row[1] for row in rows]}
     if widths == {3} and any(fields[:1] in (("Index",), ("index",)) for fields in labels):
         raise ValueError("the rows begin with a table's index: give the table itself, or `itertuples(index=False)`")
     if odd := [fields for fields in labels if len(fields) > 1 and _belie_their_order(*fields)]:
         raise ValueError(f"the fields {odd[0]} do not seem to be in the order (src, dst, weight)")
-    return {name: [row[at] for row in rows] for at, name in enumerate(["src", "dst", "weight"][: max(widths)])}
+    columns = {name: [row[at] for row in rows] for at, name in enumerate(["src", "dst", "weight"][: max(widths)])}
+    return _Triples(columns) if widths == {3} else columns
 
 
 def _field_names(row: Any) -> tuple[str, ...]:
@@ -274,9 +356,8 @@ def _field_names(row: Any) -> tuple[str, ...]:
 
 def _belie_their_order(src: str, dst: str, weight: str = "weight", *_: str) -> bool:
     """Whether the names of the columns that come in these places say that they hold something else."""
-    src, dst, weight = src.lower(), dst.lower(), weight.lower()
-    is_end_misplaced = src in {"dst", "right", *_NO_END} or dst in {"src", "left", *_NO_END}
-    return is_end_misplaced or weight in {"left", "right", *_NO_END} - {"weight"}
+    is_end_misplaced = role_of(src) not in ("src", "other") or role_of(dst) not in ("dst", "other")
+    return is_end_misplaced or role_of(weight) in ("src", "dst", "op", "capacity", "owner")
 
 
 def _sequence(columns: Mapping[str, Any], name: str) -> Any:
@@ -311,7 +392,7 @@ def _column(columns: Mapping[str, Any], name: str) -> Any:
 
 
 def _ids(columns: Mapping[str, Any], name: str, may_be_null: bool = False) -> Any:
-    """A column as uint64, if that changes none of its values."""
+    """A copy of a column as uint64, if that changes none of its values."""
     values = _column(columns, name)
     if values.null_count and not may_be_null:
         raise ValueError(f"{name!r} is missing at position {pc.index(pc.is_null(values), True).as_py()}")
@@ -324,9 +405,19 @@ def _ids(columns: Mapping[str, Any], name: str, may_be_null: bool = False) -> An
             values = values.cast(pa.large_string())
             if (at := pc.index(pc.ascii_is_decimal(values), False).as_py()) >= 0:
                 raise pa.ArrowInvalid(f"{values[at].as_py()!r} is none, nor a name that this client has been shown")
-        return values.cast(pa.uint64())
+            lengths = pc.binary_length(values)
+            longest_padded = pc.max(lengths.filter(pc.starts_with(values, "0"))).as_py()
+            if longest_padded and longest_padded > pc.min(lengths).as_py():
+                raise ValueError(f"{name!r} is not padded alike with leading zeros, and '007' and '7' are one number")
+        return _own(values.cast(pa.uint64()))
     except pa.ArrowException as error:
         raise ValueError(f"{name!r} must hold whole numbers from 0 to 2**64 - 1: {error}") from None
+
+
+def _own(values: Any) -> pa.Array:
+    """A copy. Arrow shares the memory of whatever it was given, which the caller may refill."""
+    chunks = values.chunks if isinstance(values, pa.ChunkedArray) else [values]
+    return pa.concat_arrays([pa.array([], values.type), *chunks])
 
 
 def _ensure_exact(values: Any, name: str) -> None:
@@ -335,36 +426,38 @@ def _ensure_exact(values: Any, name: str) -> None:
         raise ValueError(f"{name!r} holds floats that are too large to be exact; use an integer type")
 
 
-def _graph_columns(network: Any, definition: Definition, names: Names, op: str, weight: str | None) -> dict[str, Any]:
-    given = network.edges(data=weight or "weight", default=None if weight else 1)
-    if definition.measure == "matching":
-        edges = _bipartite_edges(network, given, names)
-    elif network.is_directed() or network.is_multigraph():
-        raise ValueError("the graph has one weight between two vertices, so it takes a plain networkx.Graph")
+def _graph_ends(
+    pairs: list[tuple[Vertex, Vertex]],
+    sides: dict[Vertex, Any],
+    is_directed: bool,
+    may_lose_directions: bool,
+    names: Names,
+    definition: Callable[[], Definition],
+) -> pa.Table:
+    """The ids of a NetworkX graph's edges. `sides` has each node's attribute `bipartite`."""
+    if definition().measure == "matching":
+        edges = _bipartite_edges(pairs, sides, is_directed, names)
+    elif is_directed and not may_lose_directions and set(pairs) != {(other, one) for one, other in pairs}:
+        raise ValueError("some edges go one way, and the graph is not directed: to take them both ways, give repeats=")
     else:
-        ids = {node: names.learn_undirected(node) for node in network}
+        ids = {node: names.learn_undirected(node) for node in sides}
         _ensure_distinct(ids)
-        edges = [(ids[one], ids[other], edge_weight) for one, other, edge_weight in given]
-    # Weights that the caller asked for go to a graph without weights too, which refuses them.
-    has_weights = op == "insert" and (definition.weighted or weight is not None)
-    if has_weights and (network.is_multigraph() or network.is_directed()):
-        weights: dict[tuple[int, int], Any] = {}
-        if any(weights.setdefault((left, right), each) not in (each, None) for left, right, each in edges):
-            raise ValueError("two edges between the same nodes differ in weight, and the graph can hold only one")
-    return {role: [edge[at] for edge in edges] for at, role in enumerate(["src", "dst", "weight"][: 2 + has_weights])}
+        edges = [(ids[one], ids[other]) for one, other in pairs]
+    return pa.table([pa.array([edge[at] for edge in edges], pa.uint64()) for at in (0, 1)], ["src", "dst"])
 
 
-def _bipartite_edges(network: Any, given: Iterable[Any], names: Names) -> list[tuple[int, int, Any]]:
-    sides = dict(network.nodes(data="bipartite"))
+def _bipartite_edges(
+    pairs: list[tuple[Vertex, Vertex]], sides: dict[Vertex, Any], is_directed: bool, names: Names
+) -> list[tuple[int, int]]:
     edges, lefts, rights = [], {}, {}
-    for one, other, weight in given:
+    for one, other in pairs:
         ends = (sides[one], sides[other])
-        if ends not in ((0, 1), (1, 0)) and not (network.is_directed() and ends == (None, None)):
+        if ends not in ((0, 1), (1, 0)) and not (is_directed and ends == (None, None)):
             raise ValueError(f"{one!r} and {other!r} need bipartite=0 (left) and 1 (right), or a directed graph")
         left, right = (other, one) if ends == (1, 0) else (one, other)
         lefts[left] = names.learn("left", _bare(left, "left"))
         rights[right] = names.learn("right", _bare(right, "right"))
-        edges.append((lefts[left], rights[right], weight))
+        edges.append((lefts[left], rights[right]))
     _ensure_distinct(lefts)
     _ensure_distinct(rights)
     return edges

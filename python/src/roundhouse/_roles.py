@@ -1,0 +1,38 @@
+"""What people call columns and ops. `crates/cli/src/load/names.rs` has the same words."""
+
+import re
+from typing import Literal, TypeAlias
+
+Role: TypeAlias = Literal["src", "dst", "op", "weight", "gain", "length", "capacity", "owner", "index", "note", "other"]
+"""A `gain` is a weight of which more is better, as a matching has. Of a route's `length`, less is."""
+
+SURE_ENDS = [("src", "dst"), ("left", "right"), ("load", "carrier")]
+INSERTS = {"insert", "add"}
+OPS = INSERTS | {"delete", "remove", "delete_left", "delete_right", "delete_vertex", "capacity", "release"}
+
+_FILLERS = {"id", "node", "vertex", "stop", "station", "location", "edge"}
+"""Words that add nothing to a name: `FromNodeId` is `from`."""
+
+_PATTERNS: dict[Role, str] = {
+    "src": "src|source|from|left|origin|load|pu",
+    "dst": "dst|target|to|right|dest|destination|carrier|do",
+    "owner": "owner",
+    "op": "op|operation|action",
+    "weight": "weights?",
+    "gain": "(price|value|score|profit|revenue)( .*)?",
+    "length": "(cost|length|distance|duration|minutes|seconds|km|miles)( .*)?",
+    "capacity": "(.* )?(capacity|capacities|cap)( .*)?",
+    "index": r"index|index level \w+|unnamed \w+",
+    "note": "notes?|comments?|name|description",
+}
+
+
+def role_of(name: str) -> Role:
+    """What a column's name says that it holds."""
+    words = [word.lower() for word in re.findall(r"[A-Z]+(?![a-z])\d*|[A-Z]?[^\W_A-Z]+", name)]
+    text = " ".join(word for word in words if word not in _FILLERS)
+    for role, pattern in _PATTERNS.items():
+        # `operation_id` may well be a vertex.
+        if re.fullmatch(pattern, text) and (words[-1] != "id" or role in ("src", "dst", "owner")):
+            return role
+    return "other" if words else "index"

@@ -1,0 +1,67 @@
+"""Which of a table's columns holds its weights, and which of an edge's weights counts."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Literal, TypeAlias
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from ._results import Definition
+from ._roles import role_of
+
+Repeats: TypeAlias = Literal["min", "max", "sum", "first", "last"]
+"""Which weight counts if several rows have one edge."""
+
+
+@dataclass(frozen=True)
+class Weights:
+    """What the caller's edges offer as weights. Whether those count depends on the graph."""
+
+    names: tuple[str, ...] = ()
+    """The columns that may hold them."""
+    values: pa.Array | Exception | None = None
+    """Those of the only such column, or what is wrong with them."""
+    is_chosen: bool = False
+    """Weights that the caller asked for go to a graph without weights too, which refuses them."""
+    is_third_field: bool = False
+
+    def for_graph(self, definition: Callable[[], Definition]) -> pa.Array | None:
+        """The weights to send. It raises where the alternative is to make them all 1 unasked."""
+        if not self.names:
+            return None
+        if not self.is_chosen and not definition().weighted:
+            # They may be the rows of `itertuples()`, which begin with the table's index.
+            if self.is_third_field:
+                raise ValueError("the graph has no weights, so its edges are (src, dst)")
+            return None
+        if not self.is_chosen:
+            usual = "gain" if definition().measure == "matching" else "length"
+            if len(self.names) > 1 or role_of(self.names[0]) not in ("weight", usual):
+                raise ValueError(
+                    f"the graph has weights, which may be in {' or '.join(map(repr, self.names))}: name one 'weight', "
+                    "or give `insert` its name as weight=, or weight=False to make every weight 1"
+                )
+        if isinstance(self.values, Exception):
+            raise self.values
+        return self.values
+
+
+def one_weight_each(edges: pa.Table, rule: Repeats | None, is_undirected: bool) -> pa.Table:
+    """`edges`, of which no two give one edge different weights."""
+    if rule == "last" or len(edges) < 2:
+        return edges
+    ends = [edges["src"], edges["dst"]]
+    if is_undirected:
+        ends = [pc.min_element_wise(*ends), pc.max_element_wise(*ends)]
+    groups = pa.table([*ends, edges["weight"]], ["src", "dst", "weight"]).group_by(["src", "dst"], use_threads=False)
+    if rule is not None:
+        return groups.aggregate([("weight", rule)]).rename_columns(["src", "dst", "weight"])
+    spans = groups.aggregate([("weight", "min"), ("weight", "max")])
+    for edge in spans.filter(pc.not_equal(spans["weight_min"], spans["weight_max"]))[:1].to_pylist():
+        both = " (the graph is not directed, so both directions are one edge)" * is_undirected
+        raise ValueError(
+            f"the edge ({edge['src']}, {edge['dst']}) has the weights {edge['weight_min']} and {edge['weight_max']}"
+            f"{both}. Say which counts with repeats='min', 'max', 'sum', 'first' or 'last'"
+        )
+    return edges
