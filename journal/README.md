@@ -83,6 +83,7 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 | [slow-clients](slow-clients.md) | why the HTTP server is our own |
 | [loading](loading.md) | loading files, and what it costs the nodes |
 | [reading-users-files](reading-users-files.md) | reading files and frames as people save them |
+| [kafka-keys](kafka-keys.md) | topics whose key is not the edge |
 | [connectors](connectors.md) | a position in our own log, a snapshot that survives a crash, and one static program |
 | [security](security.md) | keys and tokens within 64 MiB |
 | [fuzzing](fuzzing.md) | samples from the real encoders, and why a cell may stop at a letter |
@@ -134,7 +135,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [copy-undoes-an-unseen-commit](bug-copy-undoes-an-unseen-commit.md) | From-postgres brought a deleted edge back when it copied a table again |
 | [debezium-delete-compacted](bug-debezium-delete-compacted.md) | From-kafka missed a delete of Debezium's that compaction had replaced by its tombstone |
 | [debezium-ends-only-in-the-key](bug-debezium-ends-only-in-the-key.md) | From-kafka set a delete of Debezium's aside, and kept its edge, though the key had both ends |
-| [debezium-update-compacted](bug-debezium-update-compacted.md) | From-kafka kept an old edge when compaction had discarded Debezium's change to it. **Fixed in part** |
+| [debezium-update-compacted](bug-debezium-update-compacted.md) | From-kafka kept an old edge when compaction had discarded Debezium's change to it |
 | [debezium-update-keeps-old-edge](bug-debezium-update-keeps-old-edge.md) | An update of Debezium's without its old row left the old edge in the graph |
 | [exchanged-or-unlogged-rows](bug-exchanged-or-unlogged-rows.md) | From-postgres missed what a table did while it was unlogged, and the weights of a partition that was exchanged |
 | [expired-tombstone-before-marker](bug-expired-tombstone-before-marker.md) | From-kafka missed an expired delete if only a transaction's marker came after it |

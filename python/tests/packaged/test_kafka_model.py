@@ -110,7 +110,9 @@ def test_a_gap_stops_only_the_graphs_that_have_yet_to_pass_it(
 
     def write(load: int) -> None:
         row = {"market": "berlin", "src": load, "dst": 40}
-        broker.write("offers", [(json.dumps({"id": load}), json.dumps({"op": "c", "after": row}))])
+        broker.write(
+            "offers", [(json.dumps(row if hours_away else {"id": load}), json.dumps({"op": "c", "after": row}))]
+        )
 
     def await_berlin(connector: Connector, count: int) -> None:
         eventually(
@@ -120,7 +122,7 @@ def test_a_gap_stops_only_the_graphs_that_have_yet_to_pass_it(
         connector.kill()
 
     client.create_graph("berlin")
-    broker.topic_settings["cleanup.policy"] = "compact"
+    broker.topic_settings["cleanup.policy"] = "compact" if hours_away else "delete"
     broker.create("offers")
     for load in range(4):
         write(load)
@@ -232,49 +234,114 @@ def test_a_delete_of_debezium_that_was_compacted_away_still_counts(
 
 
 KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="See the README's known issues.")
+DEBEZIUM = ("--format", "debezium", "--src", "load", "--dst", "carrier")
 
 
-@pytest.mark.parametrize("policy_now", ["compact", pytest.param("delete", marks=KNOWN_ISSUE)])
-def test_so_does_an_update_that_was_compacted_away_if_the_key_lacks_an_end(
-    cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect, policy_now: str
+def set_policy(broker: ModelBroker, policy: str) -> None:
+    broker.topic_settings = {} if policy == "unknown" else broker.topic_settings | {"cleanup.policy": policy}
+
+
+@pytest.mark.parametrize("policy_now", ["compact", "delete", "unknown"])
+@pytest.mark.parametrize("is_debezium", [True, False])
+def test_nothing_is_saved_of_a_topic_that_was_compacted_by_a_key_that_lacks_an_end(
+    cluster: Cluster, broker: ModelBroker, connect: Connect, policy_now: str, is_debezium: bool
 ) -> None:
-    key = json.dumps({"load": 1})
-    broker.topic_settings["cleanup.policy"] = policy_now
+    key, changes = json.dumps({"load": 1}), [change("c", None, (1, 40)), change("u", (1, 41), (1, 42))]
+    first, last = map(json.dumps, changes if is_debezium else [each["after"] for each in changes])
+    set_policy(broker, policy_now)
+    broker.create("offers")
+    broker.write("offers", [(key, first)])
+    # Here was the record with carrier 41.
+    broker.topics["offers"][0].end += 1
+    broker.write("offers", [(key, last)])
+    why = connect(cluster, "from-kafka", *on(broker, "offers"), *DEBEZIUM[0 if is_debezium else 2 :]).failure()
+    assert "must not be compacted" in why and "load,carrier" in why and cluster.saved_updates() == 0
+
+
+def test_compaction_that_was_on_only_while_it_was_away_stops_it_for_good(
+    cluster: Cluster, broker: ModelBroker, connect: Connect
+) -> None:
+    key, words = json.dumps({"load": 1}), ("from-kafka", *on(broker, "offers"), *DEBEZIUM)
     broker.create("offers")
     broker.write("offers", [(key, json.dumps(change("c", None, (1, 40))))])
-    # Here was the update from carrier 40 to 41.
+    connector = connect(cluster, *words)
+    eventually("the record", lambda: cluster.saved_updates() == 1)
+    connector.kill()
     broker.topics["offers"][0].end += 1
     broker.write("offers", [(key, json.dumps(change("u", (1, 41), (1, 42))))])
-    flags = ["--format", "debezium", "--src", "load", "--dst", "carrier"]
-    connector = connect(cluster, "from-kafka", *on(broker, "offers"), *flags)
-    eventually("the last change", lambda: cluster.saved_updates() >= 3 or not connector.is_running)
-    eventually("its result", lambda: not any(cluster.status()["waiting_ms"].values()))
-    assert not connector.is_running or client.matching().graph_digest == digest([(1, 42)])
+    assert "must not be compacted" in connect(cluster, *words).failure()
+    assert "stopped for good" in connect(cluster, *words).failure()
+    assert cluster.saved_updates() == 1
 
 
-@pytest.mark.parametrize("policy", ["compact", "delete", "unknown"])
-def test_a_gap_before_a_key_that_lacks_an_end_stops_it_only_in_a_compacted_topic(
+@pytest.mark.parametrize("policy", ["delete", "unknown"])
+def test_the_markers_of_transactions_do_not_stop_it_although_the_key_lacks_an_end(
     cluster: Cluster, broker: ModelBroker, connect: Connect, policy: str
 ) -> None:
-    """In another, it is a transaction's marker."""
-    key = json.dumps({"load": 1})
-    broker.topic_settings = {} if policy == "unknown" else broker.topic_settings | {"cleanup.policy": policy}
+    set_policy(broker, policy)
     broker.create("offers")
-    broker.write("offers", [(key, json.dumps(change("c", None, (1, 40))))])
-    broker.topics["offers"][0].end += 1
-    broker.write("offers", [(key, None), ('{"load": 2}', json.dumps(change("c", None, (2, 40))))])
-    words = ("from-kafka", *on(broker, "offers"), "--format", "debezium", "--src", "load", "--dst", "carrier")
-    connector = connect(cluster, *words)
-    if policy == "compact":
-        assert "must not be compacted" in connector.failure()
-        broker.topic_settings["cleanup.policy"] = "delete"
-        assert "stopped for good" in connect(cluster, *words).failure()
-        return
-    if policy == "unknown":
-        assert "the right to describe" in connector.failure()
-        broker.topic_settings["cleanup.policy"] = "delete"
-        connect(cluster, *words)
-    eventually("the records", lambda: cluster.saved_updates() == 2)
+    producer = Producer(broker.settings | {"transactional.id": "feed"})
+    producer.init_transactions(PATIENCE_S)
+    for load in range(3):
+        producer.begin_transaction()
+        producer.produce("offers", json.dumps(change("c", None, (load, 40))), json.dumps({"id": load}))
+        producer.commit_transaction(PATIENCE_S)
+    connector = connect(cluster, "from-kafka", *on(broker, "offers"), *DEBEZIUM)
+    eventually("the records", lambda: cluster.saved_updates() == 3 or not connector.is_running)
+    assert connector.is_running
+
+
+def write_to(broker: ModelBroker, partition: int, key: object, value: object) -> None:
+    producer = Producer(broker.settings)
+    producer.produce("offers", json.dumps(value), json.dumps(key), partition=partition)
+    assert producer.flush(PATIENCE_S) == 0
+
+
+@pytest.mark.parametrize("is_debezium", [True, False])
+def test_nothing_is_saved_of_several_partitions_with_a_serial_key(
+    cluster: Cluster, broker: ModelBroker, connect: Connect, is_debezium: bool
+) -> None:
+    """An offer is withdrawn, and made again under a new id, which is in the other partition."""
+    broker.create("offers", 2)
+    row = {"load": 1, "carrier": 40}
+    made, gone = (
+        (change("c", None, (1, 40)), change("d", (1, 40), None)) if is_debezium else (row, {**row, "op": "delete"})
+    )
+    for partition, serial, value in [(1, 1, made), (1, 1, gone), (0, 2, made)]:
+        write_to(broker, partition, {"id": serial}, value)
+    words = ("from-kafka", *on(broker, "offers"), *DEBEZIUM[0 if is_debezium else 2 :])
+    advice = "message.key.columns=SCHEMA.TABLE:load,carrier" if is_debezium else "as in `load,carrier`"
+    assert advice in connect(cluster, *words).failure() and cluster.saved_updates() == 0
+    connect(cluster, *words, "--trust-keys")
+    eventually("the records", lambda: cluster.saved_updates() == 3)
+
+
+@pytest.mark.parametrize("columns", [["load", "carrier"], ["load"]])
+def test_several_partitions_are_read_if_debezium_keys_them_by_the_ends(
+    cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect, columns: list[str]
+) -> None:
+    broker.create("offers", 2)
+    for value in [change("c", None, (1, 40)), change("c", None, (2, -1)), change("d", (1, 40), None)]:
+        row = value["after"] or value["before"]
+        key = {"schema": {"type": "int64"}, "payload": {name: row[name] for name in columns}}
+        write_to(broker, row["load"] % 2, key, value)
+    connector = connect(cluster, "from-kafka", *on(broker, "offers"), *DEBEZIUM)
+    eventually("the records", lambda: cluster.saved_updates() == 3 or not connector.is_running)
+    assert connector.is_running
+    eventually("the edge", lambda: client.matching().graph_digest == digest([(2, 2**64 - 1)]))
+
+
+def test_a_restart_does_not_let_through_a_key_of_another_kind(
+    cluster: Cluster, broker: ModelBroker, connect: Connect
+) -> None:
+    broker.create("offers", 2)
+    write_to(broker, 0, 12, {"op": "delete", "src": 12, "dst": 40})
+    connector = connect(cluster, "from-kafka", *on(broker, "offers"))
+    eventually("the record", lambda: cluster.saved_updates() == 1)
+    write_to(broker, 1, 40, {"src": 12, "dst": 40})
+    assert "out of order" in connector.failure()
+    assert "out of order" in connect(cluster, "from-kafka", *on(broker, "offers")).failure()
+    assert cluster.saved_updates() == 1
 
 
 def test_a_restart_brings_back_no_edge_whose_delete_has_overtaken(

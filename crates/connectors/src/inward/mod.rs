@@ -3,7 +3,9 @@
 mod backlog;
 mod feed;
 mod groups;
-// Its tests need no Kafka client.
+// The tests of these two need no Kafka client.
+#[cfg(any(feature = "kafka", test))]
+pub mod keys;
 #[cfg(any(feature = "kafka", test))]
 pub mod records;
 mod rejects;

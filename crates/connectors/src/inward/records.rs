@@ -5,11 +5,12 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use csv_core::ReadRecordResult;
-use roundhouse_client::{Body, Op, Update};
+use roundhouse_client::{Body, Op, Update, whole_number};
 use roundhouse_model::{Fields, op_named};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
+use super::keys::{Key, Keying};
 use crate::graphs::{Graph, signed_or_not, unsigned};
 
 const NO_OLD_ROW: &str = "has no old row, and its key lacks an end, so it does not say which edge went. \
@@ -100,7 +101,8 @@ impl Decoder {
     /// Makes `updates` those of one record. After a flaw, none of them is to be applied, unless it says so.
     pub fn decode(&mut self, key: Option<&[u8]>, value: Option<&[u8]>, updates: &mut Vec<Routed>) -> Result<(), Flaw> {
         updates.clear();
-        match (self.mapping.format, value) {
+        // Debezium's transform that unwraps rows leaves this text for a delete.
+        match (self.mapping.format, value.filter(|value| *value != b"null")) {
             (Format::Debezium, Some(value)) => self.debezium(key, value, updates)?,
             // It follows the record of the delete.
             (Format::Debezium, None) => {}
@@ -117,21 +119,61 @@ impl Decoder {
     }
 
     /// The delete that Debezium's record without a value stands for, if its key says. Compaction leaves only that record.
-    #[cfg(feature = "kafka")]
     pub fn compacted_delete(&self, key: Option<&[u8]>) -> Option<Routed> {
         let key = Object::payload(key.filter(|_| self.mapping.format == Format::Debezium)?).ok()?;
         self.update(Some(Op::Delete), |name| key.field(name)).ok()
     }
 
-    /// Whether compaction loses nothing by keeping only a key's last record. With Debezium, it loses old rows unless the key is an edge.
+    /// Whether compaction loses nothing if a later record with this key takes the place of one with these `updates`.
+    pub fn may_be_compacted(&self, key: Option<&[u8]>, updates: &[Routed]) -> bool {
+        // Only a record with a key takes the place of another.
+        let Some(bytes) = key else { return true };
+        if self.mapping.format == Format::Debezium {
+            return self.compacted_delete(key).is_some();
+        }
+        let key = self.key(bytes);
+        updates.iter().all(|(graph, update)| key.identifies(&self.graphs[*graph], update, self.graphs.len() > 1))
+    }
+
+    /// What is known of the keys after this record, unless they do not keep an edge's updates in one partition.
+    pub fn keying_after(&self, known: Keying, key: Option<&[u8]>, updates: &[Routed]) -> Option<Keying> {
+        let key = key.map(|bytes| self.key(bytes));
+        updates.iter().try_fold(known, |known, (graph, update)| known.after(key.as_ref(), &self.graphs[*graph], update))
+    }
+
+    /// What to do about a topic that is refused for its keys.
     #[cfg(feature = "kafka")]
-    pub fn may_be_compacted(&self, key: Option<&[u8]>) -> bool {
-        self.mapping.format != Format::Debezium || self.compacted_delete(key).is_some()
+    pub fn how_to_key(&self) -> String {
+        let Mapping { format, src, dst, graph_field, .. } = &self.mapping;
+        let fields = Vec::from_iter([src, dst].into_iter().chain(graph_field).map(String::as_str)).join(",");
+        let how = match format {
+            Format::Debezium => format!(": give Debezium message.key.columns=SCHEMA.TABLE:{fields}"),
+            _ => format!(", as in `{fields}`, with one edge in a record"),
+        };
+        let is_undirected = self.graphs.iter().any(|graph| !graph.definition.is_matching());
+        let order = if is_undirected { ", and keep the lesser end first" } else { "" };
+        format!(
+            "Use a new topic whose key is the edge{how}{order}. Or use one with a single partition and no compaction. \
+             If you know that this one keeps each edge's updates, in order, give --trust-keys"
+        )
+    }
+
+    fn key<'a>(&self, bytes: &'a [u8]) -> Key<'a> {
+        let Mapping { format, src, dst, graph_field, .. } = &self.mapping;
+        let Some(Object(fields)) = bytes.starts_with(b"{").then(|| Object::payload(bytes).ok()).flatten() else {
+            return Key { bytes, values: text(bytes).ok().map(Into::into) };
+        };
+        // A serial id may equal an end by chance, but Debezium's key has the names of the table's columns.
+        let is_of_edge = |name: &Name| [src, dst].into_iter().chain(graph_field).any(|field| *field == name.0);
+        let values = || fields.values().flat_map(|value| [value.get(), " "]).collect();
+        Key { bytes, values: (*format != Format::Debezium || fields.keys().all(is_of_edge)).then(values) }
     }
 
     fn json(&self, bytes: &[u8], op: Option<Op>, updates: &mut Vec<Routed>) -> Result<(), String> {
         for object in serde_json::Deserializer::from_str(text(bytes)?).into_iter::<Object>() {
             let object = object.map_err(|error| format!("it is no JSON object: {error}"))?;
+            // Debezium's transform that unwraps rows may mark a delete like this.
+            let op = op.or((object.field("__deleted") == Some(b"true")).then_some(Op::Delete));
             updates.push(self.update(op, |name| object.field(name))?);
         }
         Ok(())
@@ -249,12 +291,12 @@ impl Decoder {
         // In the lines of the HTTP API, a capacity has the place of dst, and an owner that of the weight.
         let number = |name, place: &str| {
             let in_place = || field(place).filter(|_| mapping.format == Format::Csv);
-            field(name).or_else(in_place).map(|text| unsigned(name, text)).transpose()
+            field(name).or_else(in_place).map(|text| amount(name, text)).transpose()
         };
         match op {
             Op::Insert if graph.is_weighted() => {
                 fields.weight =
-                    chosen(&mapping.weight, "weight")?.map(|text| unsigned("the weight", text)).transpose()?;
+                    chosen(&mapping.weight, "weight")?.map(|text| amount("the weight", text)).transpose()?;
             }
             Op::Capacity => fields.capacity = number("capacity", &mapping.dst)?,
             Op::Release => fields.owner = number("owner", "weight")?,
@@ -262,6 +304,11 @@ impl Decoder {
         }
         Ok((index, graph.update(op, src, fields)?))
     }
+}
+
+/// A weight or the like, which a column of `float8` or `numeric` gives as `900.0`.
+fn amount(name: &str, text: &[u8]) -> Result<u64, String> {
+    whole_number(text).map_or_else(|| unsigned(name, text), Ok)
 }
 
 fn text(bytes: &[u8]) -> Result<&str, &'static str> {
@@ -293,9 +340,11 @@ impl<'a> Object<'a> {
         serde_json::from_str(self.0.get(name)?.get()).ok()
     }
 
-    /// The value at `path` without its quotes, unless it is missing or null.
+    /// The value at `path` without its quotes, unless it is missing or null. `Op` is `op`, or its deletes would be inserts.
     fn field(&self, path: &str) -> Option<&'a [u8]> {
-        match self.0.get(path).map(|value| value.get()) {
+        let in_another_case =
+            || self.0.iter().find(|(name, _)| name.0.eq_ignore_ascii_case(path)).map(|(_, value)| value);
+        match self.0.get(path).or_else(in_another_case).map(|value| value.get()) {
             Some("null") => None,
             Some(value) => Some(value.trim_matches('"').as_bytes()),
             None => path.split_once('.').and_then(|(outer, inner)| self.object(outer)?.field(inner)),

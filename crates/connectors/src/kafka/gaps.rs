@@ -12,6 +12,7 @@ use rdkafka::consumer::Consumer as _;
 use rdkafka::{Message, Offset, TopicPartitionList};
 
 use super::brokers::{BrokerFlags, Consumer, TIMEOUT, UNCOMMITTED, positions};
+use super::witness::Probe;
 
 const BATCH_BY_BATCH: &[(&str, &str)] =
     &[("max.partition.fetch.bytes", "1"), ("queued.min.messages", "1"), ("fetch.queue.backoff.ms", "10"), UNCOMMITTED];
@@ -24,7 +25,7 @@ pub struct Gaps(Option<Consumer>);
 
 /// What a gap has in it.
 #[derive(PartialEq)]
-pub enum Filling {
+enum Filling {
     Markers,
     /// Records too, which a consumer of committed ones has not been given.
     Records,
@@ -33,7 +34,17 @@ pub enum Filling {
 }
 
 impl Gaps {
-    pub fn filling(&mut self, brokers: &BrokerFlags, partition: usize, gap: Range<i64>) -> Result<Filling> {
+    /// Whether a gap has had anything in it but the markers of transactions, and aborted records.
+    pub fn has_lost_records(&mut self, brokers: &BrokerFlags, partition: usize, gap: Range<i64>) -> Result<bool> {
+        match self.filling(brokers, partition, gap.clone())? {
+            Filling::Markers => Ok(false),
+            // Unless they are aborted, they are of a new leader, which has compacted less.
+            Filling::Records => Probe::new(brokers)?.has_record(partition, gap),
+            Filling::Hole => Ok(true),
+        }
+    }
+
+    fn filling(&mut self, brokers: &BrokerFlags, partition: usize, gap: Range<i64>) -> Result<Filling> {
         for _ in 0..ATTEMPTS_MAX {
             let consumer = self.0.take().map_or_else(|| brokers.consumer(BATCH_BY_BATCH), Ok)?;
             let filling = walk(&consumer, &brokers.topic, partition, gap.clone())?;

@@ -2,6 +2,7 @@
 
 mod brokers;
 mod gaps;
+mod guard;
 mod partitioner;
 mod sink;
 mod source;

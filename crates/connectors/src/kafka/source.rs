@@ -26,10 +26,11 @@ use tokio::time::timeout;
 use super::brokers::{
     BrokerFlags, COMMITTED, Consumer, TIMEOUT, first_contact, insist, partition_count, partitions_at, positions,
 };
-use super::gaps::{Filling, Gaps};
-use super::tombstones::{Retention, SAVED_STEP_S, now_s};
+use super::guard::Guard;
+use super::tombstones::{SAVED_STEP_S, now_s};
 use super::witness::{Probe, Witness};
 use crate::graphs::Graph;
+use crate::inward::keys::Keying;
 use crate::inward::records::{Decoder, Flaw, Mapping, Routed};
 use crate::inward::{Feed, Groups, IDLE_TICK, Place, RejectFlags, Rejects};
 use crate::sessions::{Lost, Retries, fatal, lost};
@@ -58,6 +59,12 @@ pub struct FromKafka {
     // journal/bug-replay-ends-restored-claims.md.
     #[arg(long)]
     replay: bool,
+    /// Reads a topic that has several partitions, or is compacted, even if its keys do not seem to be the edges.
+    // It is for keys that the connector cannot see through, such as a hash of the edge, and for producers that choose partitions
+    // themselves. It is off because with other keys the graph would silently be wrong. Turn it on if each edge's updates are in
+    // one partition, and none is compacted away by another edge's. There is no gain to measure. See journal/kafka-keys.md.
+    #[arg(long)]
+    trust_keys: bool,
     #[command(flatten)]
     rejects: RejectFlags,
     #[command(flatten)]
@@ -80,6 +87,8 @@ struct Position {
     /// Whether deletes from further on are saved already.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_overtaken: bool,
+    #[serde(default, skip_serializing_if = "Keying::is_unknown")]
+    keys: Keying,
 }
 
 /// It has no room for a second set of offsets. So a new session takes those deletes to reach as far as the topic does.
@@ -124,8 +133,7 @@ struct Chunk {
     caught_up_s: u64,
     /// For each partition, an offset that no delete which overtook in an earlier session lies beyond.
     overtakers_ends: Vec<i64>,
-    retention: Retention,
-    gaps: Gaps,
+    guard: Guard,
     /// What is known of the topic, as [`watch_topic`] keeps it current.
     watched: Arc<Mutex<Watched>>,
 }
@@ -158,6 +166,7 @@ struct Reader {
     decoder: Decoder,
     rejects: Rejects,
     metrics: Metrics,
+    trusts_keys: bool,
 }
 
 impl FromKafka {
@@ -168,13 +177,22 @@ impl FromKafka {
         let (decoder, rejects) = (Decoder::new(self.mapping, graphs.clone())?, self.rejects.open(&context.metrics)?);
         let topic = self.brokers.topic.clone();
         let source = self.source.unwrap_or_else(|| topic.clone());
-        let mut reader = Reader { brokers: self.brokers, decoder, rejects, metrics: context.metrics.clone() };
+        let mut reader = Reader {
+            brokers: self.brokers,
+            decoder,
+            rejects,
+            metrics: context.metrics.clone(),
+            trusts_keys: self.trust_keys,
+        };
 
         let (first, has_records) = block_in_place(|| reader.beginning())?;
+        let mut is_new = true;
         for graph in &graphs {
             // The claims are counted first, so that none is on an edge from a second connector that has begun meanwhile.
             let is_at_risk = has_records && !self.replay && graph.has_claims(&context.client).await?;
-            match Feed::<Position>::peek(&context, graph, &source).await? {
+            let saved = Feed::<Position>::peek(&context, graph, &source).await?;
+            is_new &= saved.is_none();
+            match saved {
                 Some(saved) => ensure!(
                     saved.topic == topic,
                     "the source {source} has the offsets of another topic; choose another --source"
@@ -186,6 +204,9 @@ impl FromKafka {
                     graph.name()
                 ),
             }
+        }
+        if is_new && has_records && !self.trust_keys {
+            block_in_place(|| Guard::survey(&reader.brokers, &mut reader.decoder, &first.offsets))?;
         }
         let mut feeds = Feed::take_over(&context, &graphs, &source, Some(first)).await?;
         let mut retries = Retries::new(&context.metrics);
@@ -264,7 +285,18 @@ impl Reader {
         let (offsets, ends): (Vec<i64>, Vec<i64>) = watermarks(&consumer, topic, count)?.into_iter().unzip();
         let has_records = offsets != ends;
         let (topic, caught_up_s) = (topic.clone(), now_s());
-        Ok((Position { topic, offsets, newest_ms: 0, witness: None, caught_up_s, is_overtaken: false }, has_records))
+        Ok((
+            Position {
+                topic,
+                offsets,
+                newest_ms: 0,
+                witness: None,
+                caught_up_s,
+                is_overtaken: false,
+                keys: Keying::default(),
+            },
+            has_records,
+        ))
     }
 
     /// Reads until something fails, the topic gains partitions, or nobody takes the chunks. `saved` is for each graph.
@@ -339,8 +371,10 @@ impl Reader {
             latest: None,
             caught_up_s: saved.iter().map(|saved| saved.caught_up_s).min().unwrap_or(0),
             overtakers_ends: if saved.iter().any(Place::is_overtaken) { highs(watermarks) } else { Vec::new() },
-            retention: Retention::default(),
-            gaps: Gaps::default(),
+            guard: Guard::new(
+                watermarks.len(),
+                saved.iter().map(|saved| saved.keys).fold(Keying::default(), Keying::and),
+            ),
             watched: Arc::new(Mutex::new(Watched {
                 trusted: witnesses.pop_last(),
                 latest_ends: highs(watermarks),
@@ -371,16 +405,10 @@ impl Reader {
 
     /// Fails for good if a gap in the offsets may be a delete that has expired.
     fn check_gap(&self, chunk: &mut Chunk, partition: usize, gap: Range<i64>) -> Result<()> {
-        if !chunk.retention.has_passed(chunk.caught_up_s, &self.brokers)? {
+        if !chunk.guard.retention.has_passed(chunk.caught_up_s, &self.brokers)? {
             return Ok(());
         }
-        let may_be_delete = match chunk.gaps.filling(&self.brokers, partition, gap.clone())? {
-            Filling::Markers => false,
-            // Unless they are aborted, they are of a new leader, which has compacted less.
-            Filling::Records => Probe::new(&self.brokers)?.has_record(partition, gap.clone())?,
-            Filling::Hole => true,
-        };
-        if may_be_delete {
+        if chunk.guard.gaps.has_lost_records(&self.brokers, partition, gap.clone())? {
             let topic = &self.brokers.topic;
             let why =
                 format!("{topic} was left unread for longer than its delete.retention.ms, and may have lost deletes");
@@ -423,17 +451,6 @@ impl Reader {
             self.check_gap(chunk, partition, chunk.offsets[partition]..offset)?;
         }
         let place = || format!("the record at offset {offset} of partition {partition} of {}", record.topic());
-        // Only a record with a key takes the place of another.
-        if follows_gap && record.key().is_some() && !self.decoder.may_be_compacted(record.key()) {
-            let why = || format!("compaction may have discarded old rows before {}, whose key lacks an end", place());
-            match chunk.retention.is_compacted(&self.brokers)? {
-                Some(false) => {}
-                Some(true) => {
-                    Gap { partition, end: offset }.lost(&format!("{}. Such a topic must not be compacted", why()))?
-                }
-                None => fatal!("{}. To tell, this user needs the right to describe the topic's configuration", why()),
-            }
-        }
         if let Err(flaw) = self.decoder.decode(record.key(), record.payload(), routed) {
             let why = match flaw {
                 // Compaction may take the record away, and the edges would still be there.
@@ -446,6 +463,12 @@ impl Reader {
             };
             let [key, value] = [record.key(), record.payload()].map(|bytes| bytes.map(String::from_utf8_lossy));
             self.rejects.reject(&place(), &why, json!({ "key": key, "value": value }))?;
+        }
+        if !self.trusts_keys
+            && let Some(loss) =
+                chunk.guard.check(&self.brokers, &self.decoder, record, routed, chunk.offsets[partition])?
+        {
+            return Gap { partition, end: offset }.lost(&loss);
         }
         if follows_gap && record.payload().is_none() {
             routed.extend(self.decoder.compacted_delete(record.key()));
@@ -478,7 +501,15 @@ impl Reader {
         let (topic, offsets) = (self.brokers.topic.clone(), chunk.offsets.clone());
         let caught_up_s = chunk.caught_up_s - chunk.caught_up_s % SAVED_STEP_S;
         let is_overtaken = offsets.iter().zip(&chunk.overtakers_ends).any(|(offset, end)| offset < end);
-        let position = Position { topic, offsets, newest_ms: chunk.newest_ms, witness, caught_up_s, is_overtaken };
+        let position = Position {
+            topic,
+            offsets,
+            newest_ms: chunk.newest_ms,
+            witness,
+            caught_up_s,
+            is_overtaken,
+            keys: chunk.guard.keying,
+        };
         chunks.blocking_send((updates, position)).ok().context("nothing is saved any more")
     }
 }

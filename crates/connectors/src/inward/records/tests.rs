@@ -98,6 +98,73 @@ fn an_op_on_a_right_vertex_is_refused_if_the_record_has_both_ends() {
     }
 }
 
+#[test]
+fn fields_are_read_as_other_programs_write_them() {
+    let key = Some(r#"{"src": 1, "dst": 2}"#);
+    for (value, expected) in [
+        (r#"{"Op": "delete", "src": 1, "dst": 2}"#, "delete,1,2"),
+        (r#"{"src": 1, "dst": 2, "Weight": 900.0}"#, "insert,1,2,900"),
+        (r#"{"src": 1, "dst": 2, "weight": "900.00", "__deleted": "false"}"#, "insert,1,2,900"),
+        (r#"{"src": 1, "dst": 2, "__deleted": "true"}"#, "delete,1,2"),
+        ("null", "delete,1,2"),
+    ] {
+        assert_eq!(decode("", key, value), expected, "{value}");
+    }
+}
+
+/// Records as `KEY=LINE`, with spaces between them.
+fn keyed<'a>(decoder: &mut Decoder, records: &'a str) -> Vec<(Option<&'a [u8]>, Vec<Routed>)> {
+    let decoded = |(key, value): (&'a str, &str)| {
+        let (key, mut updates) = (Some(key.as_bytes()).filter(|key| !key.is_empty()), Vec::new());
+        decoder.decode(key, Some(value.as_bytes()), &mut updates).unwrap();
+        (key, updates)
+    };
+    records.split(' ').map(|record| record.split_once('=').unwrap()).map(decoded).collect()
+}
+
+#[test]
+fn several_partitions_need_keys_that_follow_from_the_edge() {
+    let (plain, weighted) = (Definition::matching(false), Definition::matching(true));
+    let routes = roundhouse_client::Graph::Routes.first_definition().unwrap();
+    for (definition, records, is_taken) in [
+        (&weighted, "12,40=insert,12,40,5 7,7=delete,7,7 13,41=release,13,41,9 40=capacity,40,2", true),
+        (&weighted, r#"{"src":12,"dst":40}=insert,12,40 {"src":1,"dst":2}=delete,1,2"#, true),
+        (&weighted, "load-12=insert,12,40 load-13=delete_left,13", true),
+        (&weighted, "40=insert,12,40 41=delete_right,41", true),
+        (&weighted, "compat=insert,12,40 compat=delete_right,41 compat=capacity,41,2", true),
+        (&plain, "=insert,12,40 99=insert,13,41", true),
+        (&routes, "1,2=insert,1,2 1,2=delete,2,1", true),
+        (&routes, "1,2=insert,1,2 2,1=delete,2,1", false),
+        (&plain, "=insert,12,40 12,40=delete,12,40", false),
+        (&plain, "12,40=delete,12,40 =insert,12,40", false),
+        (&weighted, "=insert,12,40,5", false),
+        (&weighted, "1=insert,1,40 40=delete,1,40", false),
+        (&weighted, "insert:1:40=insert,1,40 delete:1:40=delete,1,40", false),
+        (&weighted, "12,40=insert,12,40 12=delete_left,12", false),
+        (&weighted, "12,40=insert,12,40\ninsert,12,41", false),
+    ] {
+        let mut decoder = decoder("--format csv");
+        decoder.graphs[0].definition = definition.clone();
+        let known = keyed(&mut decoder, records)
+            .iter()
+            .try_fold(Keying::default(), |known, (key, updates)| decoder.keying_after(known, *key, updates));
+        assert_eq!(known.is_some(), is_taken, "{records}");
+    }
+}
+
+#[test]
+fn compaction_needs_keys_that_name_what_their_records_set() {
+    for (records, is_safe) in [
+        ("12,40=insert,12,40 v2/40/12=delete,12,40 40=capacity,40,2", true),
+        ("12=insert,12,40 7=insert,7,7 12,40=release,12,40,7 12=delete_left,12 1,2=delete,1,2\ninsert,1,3", false),
+    ] {
+        let mut decoder = decoder("--format csv");
+        for (key, updates) in keyed(&mut decoder, records) {
+            assert_eq!(decoder.may_be_compacted(key, &updates), is_safe, "{updates:?}");
+        }
+    }
+}
+
 proptest! {
     #[test]
     fn a_damaged_record_causes_no_panic_and_spoils_no_later_one(

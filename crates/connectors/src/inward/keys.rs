@@ -1,0 +1,111 @@
+//! Whether a topic's keys keep each edge's updates whole and in order.
+//!
+//! Kafka keeps order only within a partition, which the key chooses. If an offer is deleted under the key 1 and made again
+//! under the key 3, the insert may be read first, and the edge is then lost. So with several partitions, the key must follow
+//! from the edge. Compaction needs the converse: it keeps a key's last record, so the edge must follow from the key.
+//!
+//! No edge is remembered. Each record only rules out some of the ways in which a key can be made of an edge.
+
+use roundhouse_client::{Op, Update};
+use serde::{Deserialize, Serialize};
+
+use crate::graphs::Graph;
+
+/// What the keys may be made of. Around those ids and the graph's name, they all have the same text.
+#[derive(Clone, Copy)]
+enum Scheme {
+    Src,
+    Dst,
+    SrcDst,
+    DstSrc,
+    Graph,
+    /// Anything, or nothing: the records are all inserts without weights, whose order does not matter.
+    Any,
+}
+
+const SCHEMES: [Scheme; 6] = [Scheme::Src, Scheme::Dst, Scheme::SrcDst, Scheme::DstSrc, Scheme::Graph, Scheme::Any];
+
+/// One record's key.
+pub struct Key<'a> {
+    pub bytes: &'a [u8],
+    /// Its text, without the names of JSON's fields. There is none if those names show that it is not made of the edge.
+    pub values: Option<String>,
+}
+
+impl Key<'_> {
+    /// The numbers in it, apart from any in the graph's name.
+    fn numbers(&self, graph: &Graph) -> Option<Vec<u64>> {
+        let values = self.values.as_ref()?.replacen(graph.name(), " ", 1);
+        values.split(|c: char| !c.is_ascii_digit()).filter(|run| !run.is_empty()).map(|run| run.parse().ok()).collect()
+    }
+
+    /// A checksum of all but its numbers and the graph's name. It tells `insert:12:40` from `delete:12:40`.
+    fn frame(&self, graph: &Graph) -> u16 {
+        let sum = |bytes: &[u8]| {
+            let letters = bytes.iter().filter(|&&byte| !byte.is_ascii_digit() && byte != b'-');
+            letters.fold(0u16, |sum, &byte| sum.wrapping_add(u16::from(byte).wrapping_pow(3)))
+        };
+        let has_name = self.values.as_ref().is_some_and(|values| values.contains(graph.name()));
+        sum(self.bytes).wrapping_sub(if has_name { sum(graph.name().as_bytes()) } else { 0 })
+    }
+
+    /// Whether it names all that `update` sets, so that a later record with this key makes that needless.
+    pub fn identifies(&self, graph: &Graph, update: &Update, is_one_of_many: bool) -> bool {
+        let Some(numbers) = self.numbers(graph) else { return false };
+        let has = |ids: &[u64]| numbers.windows(ids.len()).any(|numbers| spell(numbers, ids));
+        let has_graph = !is_one_of_many || self.values.as_ref().is_some_and(|values| values.contains(graph.name()));
+        has_graph
+            && match update.op {
+                Op::Insert | Op::Delete => has(&[update.src, update.dst]) || has(&[update.dst, update.src]),
+                Op::Capacity => spell(&numbers, &[update.src]),
+                _ => false,
+            }
+    }
+}
+
+/// An id from 2⁶³ up may be written as the negative number with its bits.
+fn spell(numbers: &[u64], ids: &[u64]) -> bool {
+    numbers.len() == ids.len()
+        && numbers.iter().zip(ids).all(|(&number, &id)| number == id || number == id.wrapping_neg())
+}
+
+/// What a topic's keys have shown so far: a bit for each scheme that is ruled out, and the first key's frame.
+///
+/// It is saved with the offsets, or a restart would let through the record that was refused.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct Keying(u8, Option<u16>);
+
+impl Keying {
+    #[cfg(feature = "kafka")]
+    pub fn is_unknown(&self) -> bool {
+        *self == Self::default()
+    }
+
+    /// What both have shown.
+    pub fn and(self, other: Self) -> Self {
+        Self(self.0 | other.0, self.1.or(other.1))
+    }
+
+    /// What is known after one more update, unless it may be in another partition than one whose order with it matters.
+    pub fn after(self, key: Option<&Key>, graph: &Graph, update: &Update) -> Option<Self> {
+        let (numbers, frame) = (key.and_then(|key| key.numbers(graph)), key.map(|key| key.frame(graph)));
+        // A capacity needs an order only with the other capacities of its vertex.
+        if update.op == Op::Capacity && numbers.as_ref().is_some_and(|numbers| spell(numbers, &[update.src])) {
+            return Some(self);
+        }
+        let is = |ids: &[u64]| self.1.or(frame) == frame && numbers.as_ref().is_some_and(|numbers| spell(numbers, ids));
+        let Update { src, dst, op, .. } = *update;
+        let (src, dst) = if graph.definition.is_matching() { (src, dst) } else { (src.min(dst), src.max(dst)) };
+        let is_on_edge = matches!(op, Op::Insert | Op::Delete | Op::Release);
+        let fits = |scheme| match scheme {
+            Scheme::Src => (is_on_edge || op == Op::DeleteLeft) && is(&[src]),
+            Scheme::Dst => is_on_edge && is(&[dst]) || op == Op::DeleteRight && is(&[src]),
+            Scheme::SrcDst => is_on_edge && is(&[src, dst]),
+            Scheme::DstSrc => is_on_edge && is(&[dst, src]),
+            Scheme::Graph => is(&[]),
+            Scheme::Any => op == Op::Insert && !graph.is_weighted(),
+        };
+        let ruled_out = SCHEMES.into_iter().filter(|&scheme| !fits(scheme)).map(|scheme| 1 << scheme as u8).sum();
+        Some(self.and(Self(ruled_out, frame))).filter(|known| (known.0.count_ones() as usize) < SCHEMES.len())
+    }
+}

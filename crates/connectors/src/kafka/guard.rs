@@ -1,0 +1,95 @@
+//! Refusing a topic whose partitions or compaction would leave a wrong graph. [`crate::inward::keys`] has the rules.
+
+use anyhow::Result;
+use rdkafka::message::BorrowedMessage;
+use rdkafka::{Message, Offset};
+
+use super::brokers::{BrokerFlags, COMMITTED};
+use super::gaps::Gaps;
+use super::tombstones::Retention;
+use crate::inward::keys::Keying;
+use crate::inward::records::{Decoder, Routed};
+use crate::sessions::fatal;
+
+/// A survey ends after this many records, which take about a second. Later ones are checked as they are read.
+const SURVEY_RECORDS_MAX: usize = 200_000;
+
+/// Checks a topic's records, in the order in which they are read.
+pub struct Guard {
+    partition_count: usize,
+    pub keying: Keying,
+    pub retention: Retention,
+    pub gaps: Gaps,
+}
+
+impl Guard {
+    pub fn new(partition_count: usize, keying: Keying) -> Self {
+        Self { partition_count, keying, retention: Retention::default(), gaps: Gaps::default() }
+    }
+
+    /// Checks the records that a topic has from `offsets` on, so that none is saved if the topic will be refused.
+    pub fn survey(brokers: &BrokerFlags, decoder: &mut Decoder, offsets: &[i64]) -> Result<()> {
+        let (mut guard, mut next) = (Self::new(offsets.len(), Keying::default()), offsets.to_vec());
+        let (mut updates, mut count) = (Vec::new(), 0);
+        let outcome = brokers.read_to_end(COMMITTED, offsets.iter().copied().map(Offset::Offset).collect(), |record| {
+            count += 1;
+            anyhow::ensure!(count <= SURVEY_RECORDS_MAX, "enough is read");
+            if decoder.decode(record.key(), record.payload(), &mut updates).is_err() {
+                updates.clear();
+            }
+            let expected = std::mem::replace(&mut next[record.partition() as usize], record.offset() + 1);
+            match guard.check(brokers, decoder, record, &updates, expected)? {
+                Some(loss) => fatal!("{loss}"),
+                None => Ok(()),
+            }
+        });
+        if count > SURVEY_RECORDS_MAX { Ok(()) } else { outcome.map(drop) }
+    }
+
+    /// Fails if the key of `record` does not suit the topic. Otherwise it says what is lost, if that is so of the records from
+    /// the `expected` offset up to this one.
+    pub fn check(
+        &mut self,
+        brokers: &BrokerFlags,
+        decoder: &Decoder,
+        record: &BorrowedMessage,
+        updates: &[Routed],
+        expected: i64,
+    ) -> Result<Option<String>> {
+        let (topic, partition, offset, count) =
+            (record.topic(), record.partition(), record.offset(), self.partition_count);
+        let key = || match record.key().map(String::from_utf8_lossy) {
+            Some(key) => format!("the key `{key:.80}` at offset {offset} of partition {partition}"),
+            None => format!("the missing key at offset {offset} of partition {partition}"),
+        };
+        if !decoder.may_be_compacted(record.key(), updates) {
+            if self.retention.is_compacted(brokers)? {
+                fatal!(
+                    "{topic} must not be compacted, as {} does not name what its record sets. {}",
+                    key(),
+                    decoder.how_to_key()
+                );
+            }
+            // A topic's settings have no history, so only the gap itself shows that it was compacted once.
+            if offset > expected && self.gaps.has_lost_records(brokers, partition as usize, expected..offset)? {
+                let how = decoder.how_to_key();
+                return Ok(Some(format!(
+                    "{topic} must not be compacted, but has lost records before {}. {how}",
+                    key()
+                )));
+            }
+        }
+        if count > 1 {
+            let Some(keying) = decoder.keying_after(self.keying, record.key(), updates) else {
+                fatal!(
+                    "{topic} has {count} partitions, and with {} the updates of one edge may be in several, \
+                     and be applied out of order. {}",
+                    key(),
+                    decoder.how_to_key()
+                )
+            };
+            self.keying = keying;
+        }
+        Ok(None)
+    }
+}
