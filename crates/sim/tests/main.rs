@@ -17,5 +17,6 @@ mod planted;
 mod rest;
 mod scale;
 mod seeds;
+mod stalls;
 mod stories;
 mod zones;

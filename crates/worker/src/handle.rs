@@ -13,7 +13,7 @@ use roundhouse_store::{Outbox, Results};
 use tokio::sync::{Notify, watch};
 
 use crate::edges::EdgeReader;
-use crate::mail::{Inbox, Twin};
+use crate::mail::{Inbox, Subscribers, Twin};
 use crate::pins::Pins;
 use crate::shared::Shared;
 
@@ -29,6 +29,7 @@ pub(crate) struct CopyHandle {
     pub(crate) outbox: Outbox,
     pub(crate) inbox: Inbox,
     pub(crate) twin: Twin,
+    pub(crate) subscribers: Subscribers,
     /// A cell's view, once it is loaded.
     pub(crate) results: watch::Sender<Option<Results>>,
     pub(crate) edges: EdgeReader,
@@ -63,6 +64,7 @@ impl CopyHandle {
             outbox: Outbox::new(shared.host.disk().clone()),
             inbox: Inbox::new(Stamp::first_after(start), shared.early_bytes.clone()),
             twin: Twin::default(),
+            subscribers: Subscribers::default(),
             results: watch::Sender::new(None),
             edges: EdgeReader::default(),
             pins: Arc::new(Mutex::new(Pins::new())),

@@ -52,7 +52,8 @@ pub(crate) fn register(shared: &Arc<Shared>) {
     shared.host.listen(with(&server, Server::take_letter));
     let listener = server.clone();
     shared.host.listen(move |twin, posted| listener.hear_twin(twin, posted));
-    shared.host.serve(with(&server, Server::resend));
+    let sender = server.clone();
+    shared.host.serve(move |asker, call| sender.clone().resend(asker, call));
     shared.host.serve(with(&server, Server::piece));
     shared.host.serve(with(&server, Server::recheck));
     shared.host.serve(with(&server, Server::lease));
@@ -83,9 +84,11 @@ impl Server {
         }
     }
 
-    async fn resend(self: Arc<Self>, Resend { route, start, bytes_max, offset }: Resend) -> Resent {
+    async fn resend(self: Arc<Self>, asker: NodeId, Resend { route, start, bytes_max, offset }: Resend) -> Resent {
         let Some(handle) = self.shared.handle(route.measure, route.from) else { return Resent::default() };
         let Ok(receiver) = handle.receivers.binary_search(&route.to) else { return Resent::default() };
+        // Before the outbox is read, so that each letter is either in the answer or posted.
+        handle.subscribe(route.to, asker, start);
         let newest = handle.outbox.newest();
         if newest < Some(start) {
             return Resent::new(Vec::new(), newest);

@@ -190,6 +190,11 @@ impl Drop for Collector<'_> {
 
 async fn ask_again(shared: Arc<Shared>, handle: Arc<CopyHandle>, to: CellId, ask: Ask) {
     if let Some(resent) = ask_copy(&shared, &handle, to, ask).await {
+        if let (Sender::Cell(_), Some(newest)) = (ask.from, resent.newest)
+            && handle.inbox.heard(ask.from).is_some_and(|heard| heard.after > newest.after.next())
+        {
+            handle.inbox.mailbox.lock().fall_back(ask.from, newest);
+        }
         handle.inbox.put(ask.from, resent.newest, resent.letters, Instant::now() + shared.round_delay);
     }
 }

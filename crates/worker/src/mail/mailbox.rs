@@ -79,6 +79,14 @@ impl Mailbox {
         *heard = stamp.max(*heard);
     }
 
+    /// Notes that the copy of `from` that was asked has only come to `stamp`. One that was further on may be gone.
+    ///
+    /// Otherwise each of its letters would count as lost, and be asked for, before it was made. If a twin is still
+    /// further on, its next letter says so.
+    pub(super) fn fall_back(&mut self, from: Sender, stamp: Stamp) {
+        self.heard.insert(from, stamp);
+    }
+
     pub(super) fn heard(&self, from: Sender) -> Option<Stamp> {
         self.heard.get(&from).copied()
     }

@@ -10,4 +10,4 @@ mod stock;
 
 pub(crate) use collect::{Collector, Inbox};
 pub(crate) use mailbox::EarlyBytes;
-pub(crate) use post::{Poster, Twin};
+pub(crate) use post::{Poster, Subscribers, Twin};

@@ -5,8 +5,12 @@
 //! its twin has not said the same a moment later does it post to the other copies as well. A dead, paused or slow twin
 //! thus costs its receivers that moment, once, and on a slow network, where messages are few, both always post to all.
 //! With three replicas it is the same: a copy stands in for both of the others if either is late.
+//!
+//! A replay posts nothing that its receivers are known to be long past. That knowledge is false once a receiver has
+//! restarted too, so a copy that asks for letters is posted the following ones in any case: see [`Subscribers`].
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -40,6 +44,10 @@ impl Twin {
         self.posted.send_modify(|last| _ = last.insert(twin, posted.stamp));
     }
 
+    fn furthest(&self) -> Option<Stamp> {
+        self.posted.borrow().values().max().copied()
+    }
+
     /// # Panics
     /// If the twins sent different letters. The cell is then not deterministic, and neither can be trusted.
     fn compare(&self, posted: Posted) {
@@ -63,6 +71,26 @@ fn have_posted(posted: &BTreeMap<NodeId, Stamp>, twins: &[NodeId], stamp: Stamp)
     twins.iter().all(|twin| posted.get(twin) >= Some(&stamp))
 }
 
+/// The copies of its receivers that have asked a cell for letters, each with the stamps that are posted to it in any case.
+///
+/// Say A replays jobs 1 to 50, and has heard B at 50. Then B restarts. If A went on posting nothing, B would wait out
+/// its patience in every round, and 250 rounds would take 37 s on idle cores.
+#[derive(Default)]
+pub(crate) struct Subscribers(Mutex<BTreeMap<(CellId, NodeId), RangeInclusive<Stamp>>>);
+
+impl CopyHandle {
+    /// Notes that the copy of `to` on `node` wants the letters from `start` on.
+    ///
+    /// That lasts until this copy has passed all that it has heard of so far. From there on it holds nothing back.
+    pub(crate) fn subscribe(&self, to: CellId, node: NodeId, start: Stamp) {
+        // A relay replays far faster than a cell, and its pages would overflow the mailbox.
+        let Sender::Cell(_) = self.sender else { return };
+        if let Some(end) = self.twin.furthest().max(self.inbox.heard(Sender::Cell(to))) {
+            self.subscribers.0.lock().insert((to, node), start..=end);
+        }
+    }
+}
+
 /// Posts the letters of one copy of a cell or a relay.
 pub(crate) struct Poster<'a> {
     shared: &'a Arc<Shared>,
@@ -82,20 +110,31 @@ impl<'a> Poster<'a> {
         let digest = letters.iter().fold(0, |digest, letter| mix(digest ^ u64::from(letter.checksum)));
         let posted = Posted { measure, from, stamp, digest };
         handle.twin.compare(posted);
-        // The others are long past a replay's letters. Another replay that wants them asks.
-        if handle.twin.posted.borrow().values().any(|twin| twin.after > stamp.after.next()) {
-            return;
-        }
+        let is_long_past = |other: Option<Stamp>| other.is_some_and(|other| other.after > stamp.after.next());
+        let is_replay = is_long_past(handle.twin.furthest());
+        let mut subscribers = handle.subscribers.0.lock();
+        subscribers.retain(|_, stamps| stamp <= *stamps.end());
 
         plane.refresh(shared, handle);
         let is_twin_ahead = have_posted(&handle.twin.posted.borrow(), &plane.twins, stamp);
         let is_twin_trusted = is_twin_ahead || !handle.twin.is_late.load(Ordering::Relaxed);
         let mut withheld = Vec::new();
-        for (way, letter) in plane.ways.iter().zip(letters).filter(|(way, _)| is_wanted(handle, way.to, stamp)) {
+        for (way, letter) in plane.ways.iter().zip(letters).filter(|(way, _)| Sender::Cell(way.to) != from) {
             let post = Post(Route { measure, from, to: way.to }, letter);
-            let others = way.others.iter().copied();
-            shared.host.tell(way.partners.iter().copied().chain(others.clone().filter(|_| !is_twin_trusted)), &post);
-            withheld.extend(others.filter(|_| is_twin_trusted && !is_twin_ahead).map(|node| (node, post.clone())));
+            let is_wanted = !is_replay && !is_long_past(handle.inbox.heard(Sender::Cell(way.to)));
+            let has_asked = |node| subscribers.get(&(way.to, node)).is_some_and(|stamps| stamps.contains(&stamp));
+            let partners = way.partners.iter().filter(|&&node| is_wanted || has_asked(node));
+            let others = way.others.iter().filter(|&&node| (is_wanted && !is_twin_trusted) || has_asked(node));
+            let mut nodes = partners.chain(others).copied().peekable();
+            if nodes.peek().is_some() {
+                shared.host.tell(nodes, &post);
+            }
+            if is_wanted && is_twin_trusted && !is_twin_ahead {
+                withheld.extend(way.others.iter().map(|&node| (node, post.clone())));
+            }
+        }
+        if is_replay {
+            return;
         }
         shared.host.tell(plane.twins.iter().copied(), &posted);
         if is_twin_ahead {
@@ -104,11 +143,6 @@ impl<'a> Poster<'a> {
             tokio::spawn(stand_in(shared.clone(), handle.clone(), plane.twins.clone(), stamp, withheld));
         }
     }
-}
-
-fn is_wanted(handle: &CopyHandle, to: CellId, stamp: Stamp) -> bool {
-    let heard = handle.inbox.heard(Sender::Cell(to));
-    Sender::Cell(to) != handle.sender && heard.is_none_or(|heard| heard.after <= stamp.after.next())
 }
 
 async fn stand_in(
