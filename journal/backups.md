@@ -13,7 +13,7 @@ The cluster holds nothing back for a backup, so the next checkpoint can take awa
 the batch and then copy. But betweenness may take seconds to publish a batch that both measures have, and a small matching
 checkpoints sooner than that. So the copying starts at once, and the batch is read off the log as it goes by. A race that is
 lost is run again. At first that was five times at most, which left a backup of a small, busy cluster to luck. Now it goes on for as
-long as `--patience` allows. A large graph lost that race every time, so its checkpoints [are now leased](bug-slow-backup-never-ends.md).
+long as `--patience` allows. A large graph lost that race every time, so its checkpoints [are now leased](bugs/slow-backup-never-ends.md).
 
 Three backups of 5M edges and 116,000 routes, from 16 nodes that were taking 100,000 updates a second, took 33, 5.3 and 4.1 s,
 each with about 3 s of CPU. The first was 75 MB. We did not find out why it was slow; the machine's load average was over 200.

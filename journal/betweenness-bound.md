@@ -46,7 +46,7 @@ and their errors are the largest.
 
 There each sample, a pair or a source, gives every vertex a share directly, so each vertex has its own variance. A union over all
 vertices would pay for millions that have none. Normal tails fall so fast that the union is no worse than over (sum of variances /
-largest variance) vertices of the largest, which is what the bound uses. It adds a term for what no sample saw ([how large](bug-error-bound-missed.md)), and the share
+largest variance) vertices of the largest, which is what the bound uses. It adds a term for what no sample saw ([how large](bugs/error-bound-missed.md)), and the share
 of the pairs whose search was abandoned. In eleven runs on graphs of 30,000 vertices the largest error was 0.17 to 0.60 of it. It
 is loose along a path, whose vertices all err alike.
 

@@ -1,7 +1,7 @@
 # Topics whose key is not the edge
 
 With real Debezium, a table with a serial key and three partitions, the graph ended with 121 of 131 edges. An offer that is deleted and made again gets
-a new key, so its insert may be read before its delete. [A compacted topic](bug-debezium-update-compacted.md) loses records for the same reason.
+a new key, so its insert may be read before its delete. [A compacted topic](bugs/debezium-update-compacted.md) loses records for the same reason.
 
 These options were weighed on paper.
 

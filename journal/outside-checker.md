@@ -122,9 +122,9 @@ On `5181ef6e`, all 108 runs passed, and so did 15 of the second recorder, with i
 
 ### Seed 137
 
-On `6a427799`, 107 of the 108 runs passed. In `great-batches` on five nodes a graph got 507 [until its neighbour had moved](bug-neighbour-does-not-make-way.md).
-The second recorder made 43 runs, with stricter rules than before. In 19 [a claim's own batch was not published](bug-claims-batch-skipped.md), and in one
-[a read gave up before its `wait_ms`](bug-wait-cut-short.md). Two raised alarms that were its own errors. None showed a lost update or a wrong result.
+On `6a427799`, 107 of the 108 runs passed. In `great-batches` on five nodes a graph got 507 [until its neighbour had moved](bugs/neighbour-does-not-make-way.md).
+The second recorder made 43 runs, with stricter rules than before. In 19 [a claim's own batch was not published](bugs/claims-batch-skipped.md), and in one
+[a read gave up before its `wait_ms`](bugs/wait-cut-short.md). Two raised alarms that were its own errors. None showed a lost update or a wrong result.
 
 Testers who read the code and aimed their faults found far more, above all in forced recovery, in changes of the log's nodes, and in the clients and connectors.
 Each fix was then given to a new tester. Many turned out to be incomplete or to have caused another bug, as their files say.
@@ -133,7 +133,7 @@ Each fix was then given to a new tester. Many turned out to be incomplete or to 
 
 On `95db7b2d`, 24 runs of the campaign were made, and passed. They had all five of `great-batches`, both with 800,000 routes, and the three of forced recovery.
 Two of the third program's twelve runs failed. One was its own error, and passes now that this is corrected. In the other a recovery
-[forgot a log node that had joined later](bug-recovery-forgets-a-later-log-node.md), and it passes with that mend. No story of the campaign had shown this.
+[forgot a log node that had joined later](bugs/recovery-forgets-a-later-log-node.md), and it passes with that mend. No story of the campaign had shown this.
 [promises.md](../docs/promises.md#last-result) has the search that followed.
 
 ### Seeds 85 and 87
@@ -167,8 +167,8 @@ and all later answers must follow from it. It and probes by hand found two broke
 
 | what was broken | since |
 |---|---|
-| K3: a graph went back to the surviving log, although workers had a later, whole checkpoint | [mended](bug-recovery-ignores-later-checkpoints.md) |
-| A13, O1: a source's position stayed behind its graph, so records were applied twice, and one ended a claim | [mended](bug-adoption-leaves-sources-behind.md), at the third try. After the first it still came in 1 of 28 recoveries on `ea2a7534`, and after the second in none on `2138b4a1` |
+| K3: a graph went back to the surviving log, although workers had a later, whole checkpoint | [mended](bugs/recovery-ignores-later-checkpoints.md) |
+| A13, O1: a source's position stayed behind its graph, so records were applied twice, and one ended a claim | [mended](bugs/adoption-leaves-sources-behind.md), at the third try. After the first it still came in 1 of 28 recoveries on `ea2a7534`, and after the second in none on `2138b4a1` |
 
 On `2138b4a1` all eight runs passed. They had 28 recoveries, in which graphs went on from a later checkpoint at least 189 times and 20 workers were named as lost.
 
@@ -203,8 +203,8 @@ Someone who had written none of the engine made these runs, all of release build
 
 | run that failed on `47e8b2a` | what was broken | since |
 |---|---|---|
-| `chaos --nodes 3 --seconds 60 --seed 8106 -- --twins on --round-delay 150ms` | P8: a graph of one cell did not catch up under load | [mended](bug-lone-cell-never-catches-up.md) |
-| `chaos --nodes 16 --seconds 40 --worlds 800000 --seed 8143 -- --checkpoint-every 1MiB` | P8's 90 s, waiting for betweenness. A build took some of its cores for a few seconds | [mended](bug-betweenness-slow-to-catch-up.md): it heals in 21 s |
+| `chaos --nodes 3 --seconds 60 --seed 8106 -- --twins on --round-delay 150ms` | P8: a graph of one cell did not catch up under load | [mended](bugs/lone-cell-never-catches-up.md) |
+| `chaos --nodes 16 --seconds 40 --worlds 800000 --seed 8143 -- --checkpoint-every 1MiB` | P8's 90 s, waiting for betweenness. A build took some of its cores for a few seconds | [mended](bugs/betweenness-slow-to-catch-up.md): it heals in 21 s |
 | `repeat --nodes 16 --seconds 16 --worlds 800000 --seed 8138 -- --checkpoint-every 1MiB` | the same, with the eight cores to itself | mended with it |
 
 On `47e8b2a` most of the crowd's requests got 403 for their `Host`, so `crowd` and `cornered` proved less there. They passed again on `3d188f30`, which serves them.
@@ -216,8 +216,8 @@ On `47e8b2a` most of the crowd's requests got 403 for their `Host`, so `crowd` a
 
 **A second recorder and judge,** which are not part of the project, made 42 runs on the same commits. They add sources, `explain`, imports, writes that race with
 drops, and failing writes, renames and opens. Some also ran the Python client, the commands and all four connectors under the faults, with and without keys.
-One run failed: [`release` left a killed command's claim in force](bug-release-behind-a-killed-claim.md). Probes by hand found that
-[`/healthz` failed on a node that took over work](bug-healthz-fails-on-takeover.md), and that a loss of power could undo `force-recovery`'s change to its file.
+One run failed: [`release` left a killed command's claim in force](bugs/release-behind-a-killed-claim.md). Probes by hand found that
+[`/healthz` failed on a node that took over work](bugs/healthz-fails-on-takeover.md), and that a loss of power could undo `force-recovery`'s change to its file.
 All three are mended, and were tried again.
 
 ### Seed 71
@@ -228,16 +228,16 @@ more work than cores. **80 of the 84 older runs passed.** None showed a lost upd
 
 | run that failed | what was broken | since |
 |---|---|---|
-| `full --nodes 3 --seed 7167 -- --twins on` | it was full at about 421,000 edges | [mended](bug-twins-full-early.md): seed 1667 failed alike, and passes on `462ebc6` |
+| `full --nodes 3 --seed 7167 -- --twins on` | it was full at about 421,000 edges | [mended](bugs/twins-full-early.md): seed 1667 failed alike, and passes on `462ebc6` |
 | `chaos --nodes 16 --seconds 40 --worlds 800000 --seed 7143 -- --checkpoint-every 1MiB` | P8's 90 s, waiting for betweenness before any fault | not run on a quiet machine |
 | `repeat --nodes 16 --seconds 16 --worlds 800000 --seed 7138 -- --checkpoint-every 1MiB` | the same, in its fourth batch | not run on a quiet machine |
-| `full-of-routes --nodes 3 --seed 7133` | P8's 90 s: inserts got 429 while jobs of betweenness took about a minute each | [mended](bug-nearly-full-routes-429.md), and passed once under a like load |
+| `full-of-routes --nodes 3 --seed 7133` | P8's 90 s: inserts got 429 while jobs of betweenness took about a minute each | [mended](bugs/nearly-full-routes-429.md), and passed once under a like load |
 
 The 13 newest stories, from `new-hub` on, each make the requests or faults behind one known bug. Each fails on `c43bc34`, and has passed on `cf6e796` or later,
 except that `hubs-meet` was run only on `6ca32ba`, where it passed. `hubs-meet`, `two-moves` and `failed-reads` rest on luck, so they may miss their bugs.
 
 A last pass of 7 runs on `1ec8a00` and 16 on `462ebc6` broke no rule. It had three of the four runs that failed in the campaign before. The fourth, with
-seed 1643, was run besides, and still failed: the cluster was not healthy within P8's 90 s. It has [since been mended](bug-betweenness-slow-to-catch-up.md). Until then, the whole campaign had not been run on any one commit.
+seed 1643, was run besides, and still failed: the cluster was not healthy within P8's 90 s. It has [since been mended](bugs/betweenness-slow-to-catch-up.md). Until then, the whole campaign had not been run on any one commit.
 
 The figures are of 122 runs: those 84, the last pass, and some more of the new stories and of the earlier failures.
 
@@ -258,7 +258,7 @@ which has one more change to the matching. They used the dev profile, up to nine
 |--:|--:|--:|--:|--:|--:|--:|--:|
 | 1,457,395 | 618,388 | 40,870 | 25,650 | 3,929 | 58 | 31,229 | 55.7 MiB |
 
-**These four failed.** The one with [twins](bug-twins-full-early.md) and the two with [small caps](bug-smallest-nodes-pass-cap.md) have since been mended, and pass.
+**These four failed.** The one with [twins](bugs/twins-full-early.md) and the two with [small caps](bugs/smallest-nodes-pass-cap.md) have since been mended, and pass.
 
 | run | what was broken |
 |---|---|

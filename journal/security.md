@@ -82,4 +82,4 @@ plaintext that it passes on, which needs no state and no channel back from the s
 
 **A web page could reach the loopback default**, by DNS rebinding. `Host` and `Origin` are now checked where there are no tokens. Names
 without a dot are let through, because scripts that write `Host: x` and containers' service names are common, and nobody can register one.
-Whoever controls name resolution on the local network could still use such a name, so it now passes [only where no browser has sent it](bug-placeholder-host.md).
+Whoever controls name resolution on the local network could still use such a name, so it now passes [only where no browser has sent it](bugs/placeholder-host.md).

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from conftest import PROGRAM, ROOT, Cluster
 
-DOCUMENTS = [*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("journal/*.md")]
+DOCUMENTS = [*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("journal/**/*.md")]
 
 
 @pytest.mark.parametrize("document", ["README.md", "docs/clients.md", "docs/booking.md"])

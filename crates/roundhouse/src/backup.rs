@@ -40,7 +40,7 @@ pub struct Restore {
     /// Takes up a restore of the same backup that was interrupted.
     // It saves restoring the graphs that are whole, by an amount that was not measured. It is off because a restore must
     // otherwise refuse a graph that has edges, which may be somebody's data. Give it only after an interrupted restore of this
-    // backup. See journal/backups.md and journal/bug-restore-of-many-graphs.md.
+    // backup. See journal/backups.md and journal/bugs/restore-of-many-graphs.md.
     #[arg(long)]
     again: bool,
     /// Restores only this graph. It may be given several times.

@@ -23,7 +23,7 @@ pub struct Dialect {
     quotes: Option<bool>,
     /// Takes the last line of a pipe even if no newline ends it.
     // It is for programs that write none. It is off because one that dies within a line leaves the same bytes. Turn it on if
-    // you know that the text is whole. There is no gain to measure. See journal/bug-ctrl-c-saves-half-a-line.md.
+    // you know that the text is whole. There is no gain to measure. See journal/bugs/ctrl-c-saves-half-a-line.md.
     #[arg(long)]
     pub no_final_newline: bool,
     /// Takes 1.000 for one. Without it, that is a bad row, since in many countries it is a thousand.

@@ -55,7 +55,7 @@ pub struct Mapping {
     /// Takes a negative id for the unsigned one with the same 64 bits, as is always done for Debezium.
     // It lets a source that has only signed numbers name the ids from 2⁶³ up. It is off because a negative id is more often a
     // mistake. Turn it on if the source stores ids that way. There is no gain to measure.
-    // journal/bug-ids-written-in-two-ways.md has the same matter for `from-postgres`.
+    // journal/bugs/ids-written-in-two-ways.md has the same matter for `from-postgres`.
     #[arg(long)]
     signed_ids: bool,
 }

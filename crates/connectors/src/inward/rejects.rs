@@ -18,7 +18,7 @@ pub struct RejectFlags {
     /// Appends each bad record to this file, as a line of JSON, and goes on. Without it, a bad record stops the connector.
     // One bad record then does not hold up all after it. It is off because the graph would differ from its source, unless
     // somebody reads the file. Turn it on if fresh results matter more, and the file is watched and kept. The gain was not
-    // measured. See journal/connectors.md and journal/bug-chart-loses-rejects.md.
+    // measured. See journal/connectors.md and journal/bugs/chart-loses-rejects.md.
     #[arg(long, value_name = "FILE")]
     rejects: Option<PathBuf>,
 }

@@ -56,7 +56,7 @@ pub struct FromKafka {
     /// Begins at the oldest records even if a graph has claims already. A delete or a release among them may end one.
     // It lets a topic feed a graph that has claims but no position in it, as after some restores. It is off because that can
     // undo bookings. Turn it on if you will check the claims afterwards. There is no gain to measure. See
-    // journal/bug-replay-ends-restored-claims.md.
+    // journal/bugs/replay-ends-restored-claims.md.
     #[arg(long)]
     replay: bool,
     /// Reads a topic that has several partitions, or is compacted, even if its keys do not seem to be the edges.

@@ -49,7 +49,7 @@ pub struct FromPostgres {
     /// Takes the snapshot even if the graph has edges already. Those that are not in the table stay.
     // It lets a table feed a graph whose claims are to be kept, as after a restore. It is off because the graph may then never
     // equal the table. Turn it on if you accept those edges, or will delete them. There is no gain to measure. See
-    // journal/connectors.md and journal/bug-unpublished-edges-pass-for-empty.md.
+    // journal/connectors.md and journal/bugs/unpublished-edges-pass-for-empty.md.
     #[arg(long)]
     keep_edges: bool,
     #[command(flatten)]

@@ -31,7 +31,7 @@ pub struct Up {
     pub dir: PathBuf,
     /// Fails if any of its nodes is running. It is for a program that will stop the cluster, and must not stop another's.
     // It is off because a second `up` is how nodes that have ended are started again. `roundhouse.local()` turns it on. There
-    // is no gain to measure. See journal/bug-local-stops-another-cluster.md.
+    // is no gain to measure. See journal/bugs/local-stops-another-cluster.md.
     #[arg(long, hide = true)]
     pub unless_running: bool,
     /// The rest of its configuration.

@@ -1,11 +1,0 @@
-# A mended graph's manual batches stayed unpublished if too many results were readable just then
-
-**How it showed.** In the ledger alone. The graph ran again while the results were at their cap, and got no job once they had expired.
-
-**Cause.** The [owed close](bug-mended-graph-waits-for-a-close.md) was tried only after a result or a move. The first close after a forced recovery was tried only once.
-
-**Fix.** Both are tried after every entry, for as long as nobody has written to the open batch.
-
-**Cost.** None.
-
-**Test.** `so_does_one_whose_job_has_had_to_wait_for_room_among_the_results` in `ledger/tests/ledger/handover.rs`.

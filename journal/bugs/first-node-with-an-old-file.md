@@ -1,0 +1,20 @@
+# The first node of a grown cluster started a second log, with an old file and an old disk
+
+**How it showed.** In the simulation, a cluster grew from one node to three. The first node got back its disk from when it was alone, and was
+cut off. Its file was the one that `add --config` had said to copy out for the second node. It acknowledged a write that the others never had.
+
+**Cause.** That file called the second node [`unstarted`](first-node-waits-for-one-that-never-started.md), and so the first did without it.
+`add` takes the mark out before it tells the log, but only from the file that it edits.
+
+**Fix.** Only `add --dir` sets the mark. There all nodes read one file, which is synced without the mark before the log hears of the node, so no
+interruption leaves a marked node with a vote.
+
+**What no fix can reach.** The same happens with the file from before the first `add`. That file and that disk are what the node had as a cluster
+of one, which must come up by itself, and it hears nothing from the others. No other file on its machine helps, as a snapshot puts back that too.
+
+**Cost.** With `--config`, a first node whose file lists a node that never started waits for it again, until the operator marks it. From that file
+and its disk, it cannot tell this from the case above, and a wait loses nothing. Asking for five seconds first was tried, and is what failed.
+
+**Test.** `a_file_that_is_to_be_copied_calls_no_node_unstarted` in `roundhouse`, and `a_first_node_that_is_cut_off_on_its_old_disk_starts_no_second_log`
+in the simulation. `nor_does_it_with_its_file_from_before_the_cluster_grew` and `nor_does_it_if_the_file_is_one_that_is_copied_around` show what is
+left, and are expected to fail.

@@ -1,0 +1,22 @@
+# Beside a far larger worker, a graph of betweenness answered large requests with 507 though it was empty (open)
+
+**How it showed.** Two nodes of 64 MiB and one of 256 GiB. A new graph refused 50,000 inserts as `full`, and took 20,000. Nothing is applied, and nothing is lost.
+
+**Cause.** The [cap of 500 million edges](betweenness-counts-overflow.md) brought this in. The log counts bytes and not edges, and a gateway knows nothing of a graph's size.
+So every insert reserves one 250-millionth of the largest worker on each cell, here 1,100 bytes, until its job ends. For the largest request that is a 2,500th
+of that worker. It is 4% of one that is a hundred times smaller, and all of one that is 2,500 times smaller.
+
+**Fix.** None. These were weighed on paper:
+
+| option | why not |
+|---|---|
+| Charge by the smallest worker | A graph whose cells all lie on large ones could then pass the cap. |
+| Charge only what is settled, and not what is reserved | 256 manual batches in flight can hold more inserts than lie between the cap and the overflow. |
+| Make cells for no more than a hundred times the smallest worker | The large worker could no longer be filled, and smaller requests would not help with that. |
+| Let a claim start to climb only after so many bytes are reserved, or have the log count edges | Either would mend it. Both change the log's state and how every insert is admitted, which is more risk than a refusal that smaller requests avoid. |
+
+Undoing the cap would bring back a graph that is acknowledged and can never be published, which is worse.
+
+**Cost.** None.
+
+**Test.** `nor_does_it_keep_a_large_request_out_of_them` (`betweenness/src/room.rs`) is expected to fail.
