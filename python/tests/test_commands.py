@@ -66,6 +66,11 @@ def test_a_pipes_last_line_without_a_newline_is_saved_only_on_request(cluster: C
     assert cluster.saved_updates() == 2
 
 
+def test_half_a_line_is_not_saved_from_a_pipe_that_passes_through_gzip(cluster: Cluster) -> None:
+    done = cluster.run("load", "-", stdin=gzip.compress(b"1,1234\n2,12"), fails=True)
+    assert b"--no-final-newline" in done.stderr and cluster.saved_updates() == 1
+
+
 def test_self_loops_are_counted_and_keep_their_place_among_the_rows(cluster: Cluster) -> None:
     done = cluster.run("load", "-", "--graph", "routes", stdin=b"1,2\n2,2\n2,x\n", fails=True)
     assert b"Self-loops left out: 1." in done.stdout and b"--skip 2" in done.stdout

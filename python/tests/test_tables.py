@@ -326,3 +326,20 @@ def test_an_edge_with_two_weights_needs_a_rule(client: Client) -> None:
 def test_self_loops_are_left_out_and_counted(client: Client) -> None:
     with pytest.warns(UserWarning, match=r"self-loops left out.*: 2"):
         assert client.betweenness(after=client.insert("routes", [(1, 1), (1, 2), (2, 2)])).edges == 1
+
+
+def test_ops_are_noticed_in_any_row_and_by_delete_too(client: Client) -> None:
+    for first in ("upsert", None):
+        with pytest.raises(ValueError, match="not all rows are inserts"):
+            client.insert("compat", FRAME.assign(kind=pd.Series([first, "DELETED"])))
+    with pytest.raises(ValueError, match="not all rows are deletes"):
+        client.delete("compat", FRAME.assign(op=["delete", "insert"]))
+    assert client.next_seq == 1
+
+
+def test_a_column_of_capacities_is_found_by_its_usual_names_in_either_place(client: Client) -> None:
+    client.insert("compat", [(1, 40), (2, 40)])
+    saved = client.set_capacities("compat", pd.DataFrame({"max_capacity": [2], "carrier": [40]}))
+    assert client.matching(after=saved).size == 2
+    with pytest.raises(ValueError, match="order"):
+        client.set_capacities("compat", pd.DataFrame({"trucks": [2], "carrier": [40]}))

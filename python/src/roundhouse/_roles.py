@@ -8,7 +8,8 @@ Role: TypeAlias = Literal["src", "dst", "op", "weight", "gain", "length", "capac
 
 SURE_ENDS = [("src", "dst"), ("left", "right"), ("load", "carrier")]
 INSERTS = {"insert", "add"}
-OPS = INSERTS | {"delete", "remove", "delete_left", "delete_right", "delete_vertex", "capacity", "release"}
+DELETES = {"delete", "deleted", "remove", "removed"}
+OPS = INSERTS | DELETES | {"delete_left", "delete_right", "delete_vertex", "capacity", "release"}
 
 _FILLERS = {"id", "node", "vertex", "stop", "station", "location", "edge"}
 """Words that add nothing to a name: `FromNodeId` is `from`."""

@@ -18,7 +18,7 @@ import pyarrow.compute as pc
 
 from ._names import Names, Side, Vertex
 from ._results import Definition
-from ._roles import INSERTS, OPS, SURE_ENDS, Role, role_of
+from ._roles import DELETES, INSERTS, OPS, SURE_ENDS, Role, role_of
 from ._weights import Repeats, Weights, one_weight_each
 
 if TYPE_CHECKING:
@@ -102,9 +102,9 @@ def read_edges(
     if "capacity" in (role_of(src), role_of(dst)):
         raise ValueError("a capacity is no end of an edge: give the table to `set_capacities`")
     spare = {name: values for name, values in columns.items() if name not in (src, dst)}
-    for name in spare if op == "insert" else ():
-        if name != weight and _has_other_ops(spare, name):
-            raise ValueError(f"the column {name!r} says that not all rows are inserts: give the table to `apply`")
+    for name in spare:
+        if name != weight and _has_other_ops(spare, name, INSERTS if op == "insert" else DELETES):
+            raise ValueError(f"the column {name!r} says that not all rows are {op}s: give the table to `apply`")
     ids = _without_names(columns, names, {src: "left", dst: "right"})
     table = pa.table({"src": _ids(ids, src), "dst": _ids(ids, dst)})
     weights = _weights(columns if weight else spare, weight)
@@ -167,9 +167,10 @@ def capacity_updates(names: Names, capacities: Capacities) -> pa.Table:
     columns = _columns(capacities)
     if len(columns) != 2:
         raise ValueError(f"capacities have two columns, the vertex and its capacity, not {list(columns)}")
-    vertex, capacity = sorted(columns, key=lambda name: name.lower() == "capacity")
+    vertex, capacity = sorted(columns, key=lambda name: role_of(name) == "capacity")
     # Plain tuples come as (src, dst).
-    is_misplaced = vertex.lower() in {"left", *_NO_END} or capacity.lower() in {"vertex", *_ENDS}
+    is_misplaced = vertex.lower() in {"left", *_NO_END} or capacity.lower() == "vertex"
+    is_misplaced |= role_of(capacity) in ("src", "dst")
     if is_misplaced and (vertex, capacity) != ("src", "dst"):
         raise ValueError(f"the columns {list(columns)} do not seem to be in the order (right vertex, capacity)")
     columns = _without_names(columns, names, {vertex: "right"})
@@ -253,12 +254,20 @@ def _without_names(columns: dict[str, Any], names: Names, sides: Mapping[str | N
     return columns
 
 
-def _has_other_ops(columns: Mapping[str, Any], name: str) -> bool:
-    if role_of(name) != "op" and str(_first(columns[name])).lower() not in OPS:
+def _has_other_ops(columns: Mapping[str, Any], name: str, own: set[str]) -> bool:
+    """A column that neither is named nor begins like one of ops may still have a delete further down."""
+    values, first = columns[name], _first(columns[name])
+    holds_ops = role_of(name) == "op" or str(first).lower() in OPS
+    is_blank = first is None or str(first).lower() in _MISSING_TEXTS
+    if not holds_ops and not (
+        role_of(name) == "other" and isinstance(values, Sized) and (is_blank or isinstance(first, str))
+    ):
         return False
-    values = _sequence(columns, name)
-    found = {str(op).lower() for op in (pc.unique(values).to_pylist() if hasattr(values, "to_pylist") else values)}
-    return not found <= INSERTS
+    values = _sequence(columns, name) if holds_ops else values
+    if hasattr(values, "to_pylist"):
+        values = [] if pa.types.is_nested(values.type) else pc.unique(values).to_pylist()
+    found = {str(op).lower() for op in values}
+    return bool((found if holds_ops else found & (INSERTS | DELETES)) - own)
 
 
 def _with_op(op: str, table: pa.Table) -> pa.Table:

@@ -70,6 +70,7 @@ impl Choice {
             owner: owner?,
             weight: weight?,
             op: op?,
+            watched: Vec::new(),
         };
         if self.src.is_none() {
             self.guess_ends(&mut layout, &mut spare)?;
@@ -100,6 +101,9 @@ impl Choice {
         }
         if layout.weight.is_none() && !self.delete {
             layout.weight = spare.weight(layout.shape)?;
+        }
+        if layout.op.is_none() && !self.delete {
+            layout.watched = spare.columns.iter().filter(|it| it.1 == Role::Other).map(|it| it.0).collect();
         }
         Ok(layout)
     }

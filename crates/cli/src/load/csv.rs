@@ -1,11 +1,12 @@
 //! The rows of a text file, each with its true line number.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 
 use super::formats::{Format, Opening};
 use super::input::{Field, Heading, Table};
 use super::layout::Layout;
 use super::lines::{Lines, ROW_BYTES_MAX};
+use super::names::says_delete;
 use super::preamble::{self, is_no_row, is_numeric};
 use super::record::{Delimiter, Record};
 
@@ -60,6 +61,7 @@ pub struct CsvTable {
     chosen: Vec<usize>,
     /// The columns that have a number in every row.
     ends: Vec<usize>,
+    watched: Vec<usize>,
 }
 
 impl CsvTable {
@@ -82,6 +84,7 @@ impl CsvTable {
             has_short_rows: false,
             chosen: Vec::new(),
             ends: Vec::new(),
+            watched: Vec::new(),
         };
         table.first = Some(table.read_row());
         Ok(table)
@@ -156,7 +159,7 @@ impl Table for CsvTable {
             "a symmetric matrix lists only half of a matching's edges: write it as a general one, or choose another --graph"
         );
         self.has_short_rows = layout.op.is_some();
-        self.chosen = layout.columns().collect();
+        (self.chosen, self.watched) = (layout.columns().collect(), layout.watched.clone());
         self.ends = [layout.src].into_iter().chain(layout.dst.filter(|_| !self.has_short_rows)).collect();
         Ok(())
     }
@@ -165,6 +168,10 @@ impl Table for CsvTable {
         let has_row = self.first.take().unwrap_or_else(|| self.read_row())?;
         if has_row && self.lines.number > self.row_line && !self.trusts_quotes {
             self.ensure_one_row()?;
+        }
+        if let Some(column) = self.watched.iter().find(|&&column| self.row.get(column).is_some_and(says_delete)) {
+            let (name, at) = (self.heading.name(*column), column + 1);
+            bail!("{}: {name} seems to hold ops: add --op {at}, or --ignore {at}", self.place());
         }
         Ok(has_row)
     }

@@ -105,6 +105,8 @@ pub fn open(path: &Path, dialect: &Dialect, progress: &ProgressBar) -> Result<Bo
         // Its index is at its end.
         return Ok(Box::new(ParquetTable::open(rewound(file, &magic)?, progress.clone())?));
     }
+    // In `dies | gzip | load -`, the half line is packed soundly.
+    let may_be_cut = !metadata.is_file() && !dialect.no_final_newline;
     if magic.starts_with(GZIP_MAGIC) {
         // Its checksum is at its end. Up to there, damage may yield rows that look right.
         let mut file = rewound(file, &magic)?;
@@ -112,12 +114,11 @@ pub fn open(path: &Path, dialect: &Dialect, progress: &ProgressBar) -> Result<Bo
         io::copy(&mut MultiGzDecoder::new(&file), &mut io::sink()).context("it is damaged or cut off")?;
         file.seek(SeekFrom::Start(start))?;
         return Ok(Box::new(CsvTable::open(
-            Lines::new(MultiGzDecoder::new(progress.wrap_read(file)), false),
+            Lines::new(MultiGzDecoder::new(progress.wrap_read(file)), may_be_cut),
             dialect,
         )?));
     }
     let bytes = progress.wrap_read(Cursor::new(magic).chain(file));
-    let may_be_cut = !metadata.is_file() && !dialect.no_final_newline;
     Ok(Box::new(CsvTable::open(Lines::new(bytes, may_be_cut), dialect)?))
 }
 

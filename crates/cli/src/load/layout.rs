@@ -19,6 +19,8 @@ pub struct Layout {
     pub weight: Option<usize>,
     pub capacity: Option<usize>,
     pub owner: Option<usize>,
+    /// Columns that are ignored unasked. If a later row has a delete in one, it held the ops after all.
+    pub watched: Vec<usize>,
 }
 
 impl Layout {

@@ -68,3 +68,8 @@ pub fn op_spelt(text: &[u8]) -> Result<Op, &'static str> {
         name => op_named(name),
     })
 }
+
+/// Whether a field says that its row is a delete, as the feeds of databases spell that.
+pub fn says_delete(text: &[u8]) -> bool {
+    ["delete", "deleted", "remove", "removed"].iter().any(|word| text.eq_ignore_ascii_case(word.as_bytes()))
+}

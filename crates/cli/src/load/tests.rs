@@ -343,3 +343,12 @@ fn an_edge_with_two_weights_needs_a_rule() {
         check(&[(&format!("{ROUTES} --skip 3 --repeats {rule}"), trips, &format!("insert,1,2,{weight}"))]);
     }
 }
+
+#[test]
+fn a_delete_in_a_later_row_of_an_ignored_column_is_not_saved_as_an_insert() {
+    let text = "src,dst,kind\n1,2,upsert\n1,3,DELETED\n";
+    check(&[
+        ("", text, "insert,1,2 ! line 3: `kind` seems to hold ops: add --op 3, or --ignore 3"),
+        ("--ignore kind", text, "insert,1,2 insert,1,3"),
+    ]);
+}
