@@ -45,6 +45,9 @@ fn describe(out: &mut impl Write, Status { healthy, leader, details }: Status) -
     let Some(leader) = leader else { return Ok(()) };
     let fullness = details["fullness"].as_f64().unwrap_or_default();
     writeln!(out, "Node {leader} leads the log. The fullest node has given out {:.0}% of its room.", 100. * fullness)?;
+    if let Some(version) = details["version"].as_str() {
+        writeln!(out, "The node that answered runs version {version}.")?;
+    }
     let graphs =
         || details["published"].as_object().into_iter().flat_map(|by_graph| by_graph.keys().map(String::as_str));
     let width = name_width(graphs());

@@ -31,6 +31,7 @@ mod disk;
 mod net;
 mod panics;
 mod rpc;
+mod version;
 mod vitals;
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -44,6 +45,7 @@ pub use disk::{Disk, File, FileReader, FileWriter, is_damage};
 pub use net::{FRAME_BYTES_MAX, HUSH_MAX, Net};
 pub use panics::{contain_panic, is_panic_contained};
 pub use rpc::{Call, NoAnswer, Notice};
+pub use version::Version;
 pub use vitals::{READ_KIND_MIN, Vitals};
 
 /// What differs between a real machine and a simulated one.

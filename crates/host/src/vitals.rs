@@ -8,6 +8,8 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use crate::Version;
+
 /// Messages of this kind and above serve clients' reads. They grow with the readers and not with the cluster, and so
 /// are left out of [`Vitals`].
 pub const READ_KIND_MIN: u8 = 128;
@@ -30,6 +32,8 @@ pub struct Vitals {
     pub received_bytes: u64,
     /// How many of its files were removed from under it, and put back.
     pub restored_files: u64,
+    /// The program that it runs.
+    pub version: Version,
 }
 
 /// Counts the messages that cross the network.
@@ -73,6 +77,7 @@ impl Meter {
             sent_bytes,
             received_bytes,
             restored_files,
+            version: Version::current(),
         }
     }
 }

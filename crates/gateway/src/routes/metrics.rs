@@ -14,6 +14,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
+use roundhouse_host::Version;
 use roundhouse_matching::Summary;
 use roundhouse_model::NodeId;
 use roundhouse_protocol::{Status, Vitals};
@@ -72,6 +73,8 @@ pub(super) async fn metrics(State(gateway): Shared) -> impl IntoResponse {
     let is_healthy = status.as_ref().is_some_and(|status| status.problems.is_empty());
     page.gauge("healthy", "Whether all saved data has its replicas and results are being published", is_healthy.into());
     page.gauge("leader_reachable", "Whether this gateway can reach the log's leader", status.is_some().into());
+    let version = [("version", Version::current().to_string())];
+    page.gauges("build_info", "The version of this gateway, as a label", std::iter::once((version, 1.0)));
     page.results(&gateway);
     if let Some(status) = status {
         page.cluster(&gateway, &status);
@@ -149,6 +152,8 @@ impl Page {
 
     fn nodes(&mut self, vitals: &BTreeMap<NodeId, Vitals>) {
         let nodes = || vitals.iter().map(|(node, vitals)| ([("node", node.to_string())], vitals));
+        let versions = nodes().map(|([node], vitals)| ([node, ("version", vitals.version.to_string())], 1.0));
+        self.gauges("node_info", "The version of each node that is heard from, as a label", versions);
         let memory = nodes().map(|(node, vitals)| (node, vitals.resident_bytes as f64));
         self.gauges("node_resident_bytes", "The resident memory of each node that is heard from", memory);
         let peers = nodes().map(|(node, vitals)| (node, vitals.peers as f64));

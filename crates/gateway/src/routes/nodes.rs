@@ -34,6 +34,8 @@ struct Member {
     memory_bytes_max: u64,
     /// Whether it has been heard from lately; `null` while the log's leader is out of reach.
     live: Option<bool>,
+    /// The version of its program; `null` unless it is live.
+    version: Option<String>,
     /// Its memory. This and the counts below are `null` unless it is live.
     resident_bytes: Option<u64>,
     /// How many other nodes it has exchanged a message with in the last ten seconds. Reads are never counted.
@@ -66,6 +68,7 @@ pub(super) async fn nodes(State(gateway): Shared) -> Result<Json<Layout>, Error>
             roles: roles.names(),
             memory_bytes_max: *memory_bytes,
             live: heard.is_some().then_some(vitals.is_some()),
+            version: vitals.map(|vitals| vitals.version.to_string()),
             resident_bytes: vitals.map(|vitals| vitals.resident_bytes),
             peers: vitals.map(|vitals| vitals.peers),
             messages: vitals.map(|vitals| vitals.messages),

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
+use roundhouse_host::Version;
 use roundhouse_protocol::{MeasureStatus, Status};
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -24,9 +25,11 @@ pub(super) async fn healthz(State(gateway): Shared) -> Result<&'static str, Erro
     if gateway.has_caught_up() { Ok("ok\n") } else { Err(Error::unavailable("this node is catching up")) }
 }
 
-/// How the cluster is doing. Only `healthy`, `problems` and `needs_operator` are known while the log's leader is out of reach.
+/// How the cluster is doing. Only `version`, `healthy`, `problems` and `needs_operator` are known while the log's leader is out of reach.
 #[derive(Default, Serialize, ToSchema)]
 pub(super) struct ClusterStatus {
+    /// The version of the program on the node that answers. `/v1/nodes` has that of each node.
+    version: String,
     /// All saved data has its full number of replicas, and results are being published.
     healthy: bool,
     /// Why not, if not.
@@ -63,6 +66,7 @@ pub(super) struct ClusterStatus {
     responses((status = 200, description = "As of less than 2 s ago.", body = ClusterStatus)),
 )]
 pub(super) async fn status(State(gateway): Shared) -> Json<ClusterStatus> {
+    let version = Version::current().to_string();
     let Some(Status { mut problems, mut warnings, leader, open_batch, measures, silent, fullness, log_bytes, .. }) =
         gateway.status.ask().await.map(Arc::unwrap_or_clone)
     else {
@@ -70,7 +74,7 @@ pub(super) async fn status(State(gateway): Shared) -> Json<ClusterStatus> {
         let needs_operator = obstacles.iter().any(|obstacle| obstacle.needs_operator);
         let mut problems = vec!["this node cannot reach a leader of the log".to_owned()];
         problems.extend(obstacles.into_iter().map(|obstacle| obstacle.words));
-        return Json(ClusterStatus { problems, needs_operator, ..ClusterStatus::default() });
+        return Json(ClusterStatus { version, problems, needs_operator, ..ClusterStatus::default() });
     };
     if !gateway.has_caught_up() {
         problems.push("this node is catching up".to_owned());
@@ -80,6 +84,7 @@ pub(super) async fn status(State(gateway): Shared) -> Json<ClusterStatus> {
         measures.values().map(|measure| (measure.name.clone(), figure(measure))).collect()
     };
     Json(ClusterStatus {
+        version,
         healthy: problems.is_empty(),
         needs_operator: false,
         problems,

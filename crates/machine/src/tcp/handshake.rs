@@ -17,7 +17,7 @@ use super::tls;
 use crate::Identity;
 
 /// Opens every connection. The last byte is the version of all that nodes say to each other.
-const MAGIC: [u8; 8] = *b"RNDHOUS\x09";
+const MAGIC: [u8; 8] = *b"RNDHOUS\x0a";
 const HELLO_BYTES_MAX: usize = 512;
 /// A machine that is merely overloaded must be able to make it.
 const HELLO_TIMEOUT: Duration = Duration::from_secs(5);
