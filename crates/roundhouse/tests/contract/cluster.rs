@@ -17,7 +17,7 @@ const MEMORY_KIB_MAX: u64 = 64 << 10;
 
 pub struct Cluster {
     pub dir: TempDir,
-    flags: String,
+    pub flags: String,
     pub nodes: Vec<NodeEntry>,
     pub gateways: Vec<Gateway>,
     /// Each node's folder in `/proc`, held open. A process id may go to a stranger once the node has ended.

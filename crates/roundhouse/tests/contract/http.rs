@@ -32,6 +32,8 @@ pub struct Answer {
     pub label: Option<u64>,
     pub retry_after: Option<u64>,
     pub has_receipt: bool,
+    /// A claim has its receipt in a header.
+    receipt_header: Option<(u64, u64)>,
     pub body: String,
     /// Whether the request was sent before, and may have been carried out then.
     pub is_repeat: bool,
@@ -135,10 +137,19 @@ impl Answer {
     fn read(mut response: ureq::http::Response<ureq::Body>) -> Result<Self, ureq::Error> {
         let number = |name| response.headers().get(name).map(|value| value.to_str().unwrap().parse().unwrap());
         let (label, retry_after) = (number("Roundhouse-Batch"), number("Retry-After"));
-        let has_receipt = response.headers().contains_key("Roundhouse-Receipt");
+        let receipt_header =
+            response.headers().get("Roundhouse-Receipt").map(|it| super::model::edge(it.to_str().unwrap()));
+        let has_receipt = receipt_header.is_some();
         let body = response.body_mut().with_config().limit(1 << 30).read_to_string()?;
-        let answer =
-            Self { status: response.status().as_u16(), label, retry_after, has_receipt, body, is_repeat: false };
+        let answer = Self {
+            status: response.status().as_u16(),
+            label,
+            retry_after,
+            has_receipt,
+            receipt_header,
+            body,
+            is_repeat: false,
+        };
         if ![200, 201].contains(&answer.status) {
             let error = &serde_json::from_str::<Value>(&answer.body).unwrap()["error"];
             assert!(error["code"].is_string() && error["message"].is_string(), "{answer:?}");
@@ -165,7 +176,7 @@ impl Answer {
 
     #[track_caller]
     pub fn receipt(&self) -> (u64, u64) {
-        (self.number("batch"), self.number("position"))
+        self.receipt_header.unwrap_or_else(|| (self.number("batch"), self.number("position")))
     }
 }
 

@@ -15,5 +15,6 @@ mod reading;
 mod routes;
 mod running;
 mod sources;
+mod upgrades;
 mod watching;
 mod writing;

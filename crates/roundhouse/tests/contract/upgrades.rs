@@ -1,0 +1,313 @@
+//! The data folders and backups of released programs open whole. `tests/fixtures/make.py` says how each was made.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::path::Path;
+
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::cluster::{Cluster, roundhouse};
+use super::http::{Answer, Gateway, eventually};
+use super::model::edge;
+
+/// A left vertex, a right vertex and an owner.
+type Claim = [u64; 3];
+
+/// What the clients of the old cluster were told.
+#[derive(Deserialize)]
+struct Record {
+    graphs: BTreeMap<String, Graph>,
+    writers: Vec<Writer>,
+}
+
+/// A graph, once the unanswered updates have been repeated.
+#[derive(Deserialize)]
+struct Graph {
+    id: u64,
+    measure: String,
+    weighted: bool,
+    edges: Vec<[u64; 3]>,
+    capacities: BTreeMap<u64, usize>,
+    claims: BTreeSet<Claim>,
+    graph_digest: String,
+    saved_updates: u64,
+    /// The summary of a result from shortly before the end.
+    shown: Value,
+}
+
+/// The last requests of a producer or a source.
+#[derive(Deserialize)]
+struct Writer {
+    answered: Option<Request>,
+    unanswered: Option<Request>,
+}
+
+#[derive(Deserialize)]
+struct Request {
+    graph: String,
+    route: String,
+    body: String,
+    source: Option<Source>,
+    #[serde(default)]
+    receipt: (u64, u64),
+}
+
+#[derive(Deserialize)]
+struct Source {
+    name: String,
+    position: String,
+}
+
+fn read_json<T: serde::de::DeserializeOwned>(path: &Path) -> T {
+    serde_json::from_slice(&fs::read(path).unwrap()).unwrap()
+}
+
+fn unpack(story: &str, dir: &Path) -> Record {
+    let file = File::open(format!("{}/tests/fixtures/0.1.0/{story}.tar.zst", env!("CARGO_MANIFEST_DIR"))).unwrap();
+    tar::Archive::new(zstd::Decoder::new(file).unwrap()).unpack(dir).unwrap();
+    read_json(&dir.join("record.json"))
+}
+
+/// The cluster of `story`, stopped. It has the addresses of a new one, so that any number of copies can run at once.
+fn stopped_cluster(story: &str) -> (Cluster, Record) {
+    let mut cluster = Cluster::new(1, "");
+    cluster.down();
+    cluster.flags.clear();
+    let (dir, path) = (cluster.dir.path(), cluster.dir.path().join("config.json"));
+    fs::remove_dir_all(dir.join("node-0")).unwrap();
+    let _may_be_missing = fs::remove_file(dir.join("node-0.witnessed"));
+    let (new, record, old): (Value, _, Value) = (read_json(&path), unpack(story, dir), read_json(&path));
+    let subnet = |config: &Value| config["nodes"][0]["address"].as_str().unwrap().replace("1:7300", "");
+    fs::write(path, old.to_string().replace(&subnet(&old), &subnet(&new))).unwrap();
+    (cluster, record)
+}
+
+fn insist(ask: impl Fn() -> Answer) -> Answer {
+    eventually("an answer", || Some(ask()).filter(|answer| ![429, 503].contains(&answer.status)))
+}
+
+/// Runs `work`, and meanwhile closes batches if those are manual.
+fn with_batches<T: Send>(cluster: &Cluster, work: impl FnOnce() -> T + Send) -> T {
+    let is_manual = read_json::<Value>(&cluster.dir.path().join("config.json"))["manual_batches"] == true;
+    std::thread::scope(|scope| {
+        let working = scope.spawn(work);
+        eventually("the work to end", || {
+            is_manual.then(|| cluster.gateway(0).close_batch());
+            working.is_finished().then_some(())
+        });
+        working.join().unwrap()
+    })
+}
+
+impl Request {
+    fn send(&self, gateway: &Gateway) -> Answer {
+        let content_type = if self.body.starts_with('{') { "application/json" } else { "text/csv" };
+        insist(|| gateway.post(&format!("/v1/graphs/{}/{}", self.graph, self.route), content_type, &self.body))
+    }
+}
+
+impl Writer {
+    /// Repeats its last request, and checks the receipt. Returns the claim and its graph, if one is granted only now.
+    fn resume(&mut self, gateway: &Gateway) -> Option<(String, Claim)> {
+        let mut granted = None;
+        if let Some(request) = self.unanswered.take() {
+            let answer = request.send(gateway);
+            let (receipt, before) = (answer.receipt(), self.answered.as_ref().map_or((0, 0), |it| it.receipt));
+            assert!(receipt.0 >= before.0 && receipt.1 > before.1, "{answer:?} follows {before:?}");
+            if answer.json()["granted"] == true {
+                let claim: BTreeMap<String, u64> = serde_json::from_str(&request.body).unwrap();
+                granted = Some((request.graph.clone(), ["left", "right", "owner"].map(|field| claim[field])));
+            }
+            self.answered = Some(Request { receipt, ..request });
+        }
+        let last = self.answered.as_ref()?;
+        assert_eq!(last.send(gateway).receipt(), last.receipt, "{}", last.route);
+        if let Some(Source { name, position }) = &last.source {
+            let state = gateway.get(&format!("/v1/graphs/{}/sources/{name}", last.graph)).json();
+            assert_eq!(state, json!({"version": last.receipt.1, "position": position}));
+        }
+        granted
+    }
+}
+
+impl Graph {
+    fn check(&self, name: &str, gateway: &Gateway) {
+        let get = |tail: &str| insist(|| gateway.get(&format!("/v1/graphs/{name}/{tail}")));
+        let state = eventually("results", || Some(get("state").json()).filter(|it| it["unpublished_updates"] == 0));
+        // An update that was applied twice would show in this count, and in no digest.
+        let found = json!([state["id"], state["measure"], state["weighted"], state["saved_updates"]]);
+        assert_eq!(found, json!([self.id, self.measure, self.weighted, self.saved_updates]), "{name}");
+
+        let summary = get(&self.measure);
+        assert_eq!(summary.number("edges"), self.edges.len() as u64, "{name}");
+        assert_eq!(summary.json()["graph_digest"], *self.graph_digest, "{name}");
+        let (batch, shown_batch) = (summary.number("batch"), self.shown["batch"].as_u64().unwrap());
+        let again = get(&format!("{}?batch={shown_batch}", self.measure));
+        assert!(batch >= shown_batch, "{name} has gone back to batch {batch}");
+        for (field, value) in self.shown.as_object().unwrap().iter().filter(|_| again.status != 410) {
+            assert_eq!(again.json()[field], *value, "batch {shown_batch} of {name} has another {field}");
+        }
+        if self.measure == "matching" {
+            let claim = |line: &str| serde_json::from_str::<Claim>(&format!("[{line}]")).unwrap();
+            let claims = BTreeSet::from_iter(get(&format!("matching/claims?batch={batch}")).text().lines().map(claim));
+            assert_eq!(claims, self.claims, "{name}");
+            self.check_pairs(&summary, get(&format!("matching/pairs?batch={batch}")).text());
+        }
+    }
+
+    fn check_pairs(&self, summary: &Answer, lines: &str) {
+        let edges = BTreeMap::from_iter(self.edges.iter().map(|&[left, right, weight]| ((left, right), weight)));
+        let (pairs, weight) = (BTreeMap::from_iter(lines.lines().map(edge)), summary.number("weight"));
+        assert_eq!(pairs.len(), lines.lines().count());
+        assert_eq!(pairs.iter().map(|(&left, &right)| edges[&(left, right)]).sum::<u64>(), weight);
+        assert!(self.claims.iter().all(|[left, right, _]| pairs[left] == *right));
+        for right in pairs.values() {
+            let claim_count = self.claims.iter().filter(|claim| claim[1] == *right).count();
+            let allowed_count = claim_count.max(*self.capacities.get(right).unwrap_or(&1));
+            assert!(pairs.values().filter(|&other| other == right).count() <= allowed_count);
+        }
+        assert!(10 * summary.number("upper_bound") <= 21 * weight);
+    }
+}
+
+impl Record {
+    /// Has all writers go on where they were, and then checks every graph.
+    fn check(&mut self, cluster: &Cluster) {
+        let gateways = &cluster.gateways;
+        with_batches(cluster, || {
+            std::thread::scope(|scope| {
+                let writers = self.writers.iter_mut().zip(gateways.iter().cycle());
+                let threads = Vec::from_iter(writers.map(|(writer, gateway)| scope.spawn(|| writer.resume(gateway))));
+                for (name, claim) in threads.into_iter().filter_map(|thread| thread.join().unwrap()) {
+                    self.graphs.get_mut(&name).unwrap().claims.insert(claim);
+                }
+            });
+            self.check_graphs(&gateways[0]);
+        });
+    }
+
+    fn check_graphs(&self, gateway: &Gateway) {
+        assert_eq!(gateway.get("/v1/graphs").json()["graphs"].as_array().unwrap().len(), self.graphs.len());
+        self.graphs.iter().for_each(|(name, graph)| graph.check(name, gateway));
+    }
+
+    /// Gives each graph a new request that changes nothing, which must come after all the old ones.
+    fn write_more(&mut self, gateway: &Gateway) {
+        let last = self.writers.iter().filter_map(|writer| Some(writer.answered.as_ref()?.receipt)).max().unwrap();
+        for (name, graph) in &mut self.graphs {
+            let (route, body) = (format!("updates?producer=new-{name}&seq=1"), "insert,0,999\ndelete,0,999".into());
+            let mut request = Request { graph: name.clone(), route, body, source: None, receipt: last };
+            request.receipt = request.send(gateway).receipt();
+            assert!(request.receipt.0 > last.0 && request.receipt.1 > last.1);
+            graph.saved_updates += 2;
+            self.writers.push(Writer { answered: Some(request), unanswered: None });
+        }
+    }
+}
+
+/// Starts the cluster, and checks it before and after it has taken further writes and been killed once more.
+fn check_whole(mut cluster: Cluster, mut record: Record) {
+    cluster.up();
+    record.check(&cluster);
+    record.write_more(cluster.gateway(1));
+    cluster.check_memory();
+    cluster.kill(0..cluster.nodes.len());
+    cluster.up();
+    record.check(&cluster);
+    cluster.await_health();
+    cluster.down();
+}
+
+fn opens_whole(story: &str) {
+    let (cluster, record) = stopped_cluster(story);
+    check_whole(cluster, record);
+}
+
+#[test]
+fn a_released_folder_whose_log_was_never_cut_opens_whole() {
+    opens_whole("young");
+}
+
+#[test]
+fn a_released_folder_with_checkpoints_opens_whole() {
+    opens_whole("single");
+}
+
+#[test]
+fn released_folders_with_an_open_manual_batch_open_whole() {
+    opens_whole("manual");
+}
+
+#[test]
+fn released_folders_with_grids_replicas_and_zones_open_whole() {
+    opens_whole("grid");
+}
+
+#[test]
+fn released_folders_open_whole_after_a_forced_recovery_and_changes_of_members() {
+    opens_whole("recovered");
+}
+
+#[test]
+fn released_folders_open_whole_at_the_start_of_a_move() {
+    opens_whole("moving");
+}
+
+#[test]
+fn released_folders_open_whole_near_the_end_of_a_move() {
+    opens_whole("importing");
+}
+
+#[test]
+fn released_folders_open_whole_in_a_move_by_way_of_the_disks() {
+    opens_whole("saving");
+}
+
+#[test]
+fn released_folders_open_whole_although_a_zone_has_lost_its_disks() {
+    let (cluster, record) = stopped_cluster("grid");
+    for node in [0, 3, 6] {
+        fs::remove_dir_all(cluster.dir.path().join(format!("node-{node}"))).unwrap();
+    }
+    check_whole(cluster, record);
+}
+
+#[test]
+fn released_backups_of_both_formats_restore_whole() {
+    for format in [1, 2] {
+        let cluster = Cluster::new(1, "");
+        let (dir, gateway) = (cluster.dir.path(), cluster.gateway(0));
+        let mut record = unpack("backups", dir);
+        let mut restore = std::process::Command::new(env!("CARGO_BIN_EXE_roundhouse"));
+        let output = restore.arg("restore").arg(dir.join(format!("backup-{format}"))).arg("--dir").arg(dir).output();
+        assert!(output.as_ref().unwrap().status.success(), "{output:?}");
+        // A restored graph is a new one, with an id, a count and results of its own.
+        for (name, graph) in &mut record.graphs {
+            let state = gateway.get(&format!("/v1/graphs/{name}/state"));
+            (graph.id, graph.saved_updates) = (state.number("id"), state.number("saved_updates"));
+            graph.shown = gateway.get(&format!("/v1/graphs/{name}/{}", graph.measure)).json();
+        }
+        record.check_graphs(gateway);
+        for Request { graph, source, .. } in record.writers.iter().flat_map(|writer| &writer.answered) {
+            if let Some(Source { name, position }) = source {
+                assert_eq!(gateway.get(&format!("/v1/graphs/{graph}/sources/{name}")).json()["position"], **position);
+            }
+        }
+    }
+}
+
+#[test]
+fn the_command_the_status_the_nodes_and_the_metrics_show_the_version() {
+    let (cluster, version) = (Cluster::new(1, ""), env!("CARGO_PKG_VERSION"));
+    let (gateway, output) = (cluster.gateway(0), roundhouse("--version", cluster.dir.path()));
+    assert_eq!(String::from_utf8_lossy(&output.stdout), format!("roundhouse {version}\n"));
+    assert_eq!(gateway.get("/v1/status").json()["version"], version);
+    let noted =
+        eventually("a heartbeat", || gateway.get("/v1/nodes").json()["nodes"][0]["version"].as_str().map(String::from));
+    assert_eq!(noted, version);
+    for series in ["build_info{", "node_info{node=\"0\","] {
+        let line = format!("roundhouse_{series}version=\"{version}\"}} 1");
+        eventually(&line, || gateway.get("/metrics").text().contains(&line).then_some(()));
+    }
+}
