@@ -24,6 +24,7 @@
 mod admission;
 mod adopted_room;
 mod adoption;
+pub mod appended;
 mod batches;
 mod catalogue;
 mod cuts;

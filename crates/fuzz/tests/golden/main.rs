@@ -1,0 +1,83 @@
+//! What nodes store and send, held against the files in this folder.
+//!
+//! The encoding is positional, so a field that is added, moved or retyped makes old bytes mean something else. If one of
+//! these tests fails and the change is planned, follow `docs/formats.md`, and run it with `UPDATE_EXPECT=1`.
+
+mod schema;
+
+use expect_test::expect_file;
+use roundhouse_fuzz::Target;
+use roundhouse_host::{Call, Notice};
+use roundhouse_ledger::{Entry, Ledger};
+use roundhouse_model::{Lane, Op, RecordsBuilder, Update};
+use roundhouse_protocol::*;
+
+use self::schema::Schema;
+
+fn stored_types() -> Schema {
+    Schema::default().with::<Entry>().with::<Ledger>().with::<NotedLayout>().with::<Provenance>()
+}
+
+#[test]
+fn entries_and_snapshots_have_their_golden_schema() {
+    expect_file!["stored.txt"].assert_eq(&stored_types().describe_beyond(&Schema::default()));
+}
+
+#[test]
+fn messages_have_their_golden_numbers_and_schema() {
+    let (mut schema, mut text) = (Schema::default(), String::new());
+    macro_rules! calls {
+        ($($call:ty),*) => {$(
+            schema = schema.with::<$call>().with::<<$call as Call>::Reply>();
+            let reply = schema::name_of::<<$call as Call>::Reply>();
+            text += &format!("call {}: {} -> {reply}\n", <$call>::KIND, stringify!($call));
+        )*};
+    }
+    calls![Submit, CloseBatch, CloseForAll, Follow, Finished, Weigh, Heartbeats, Holders, Newest, GetStatus, GetVitals];
+    calls![AskWitness, ListCheckpoints, Recheck, WhoLeads, Admin, Lookup, Scan, Resend, FetchPiece, FetchExport];
+    calls![Forward<Resend>, Forward<FetchPiece>, Forward<FetchExport>, CreateGraph, DropGraph, GetGraph, Watch];
+    calls![ReadEdges, Probe, CountFor, GetBoard, Lease, HoldLog];
+    calls![GetSource, ListSources, PositionsAt, CheckpointPositions];
+    text += &format!("notices: Post {}, Posted {}, BoardNews {}\n", Post::KIND, Posted::KIND, BoardNews::KIND);
+    let schema = schema.with::<Post>().with::<Posted>().with::<BoardNews>().with::<Page>();
+    expect_file!["messages.txt"].assert_eq(&(text + &schema.describe_beyond(&stored_types())));
+}
+
+/// This covers what is packed by hand. A replay must come to the same messages and checkpoints as the first run, so
+/// it also fails if a measure computes anything differently.
+#[test]
+fn log_files_checkpoints_and_the_messages_of_cells_have_their_golden_bytes() {
+    let names = ["identity", "log_files", "summaries"].into_iter();
+    let names = names.chain(["matching_checkpoints", "matching_letters"]);
+    let line = |name| {
+        let bytes = Target::named(name).unwrap().samples().concat();
+        format!("{name}: {} bytes, hash {:016x}\n", bytes.len(), xxhash_rust::xxh3::xxh3_64(&bytes))
+    };
+    let lines = names.chain(["betweenness_checkpoints", "betweenness_letters"]).map(line);
+    expect_file!["bytes.txt"].assert_eq(&String::from_iter(lines));
+}
+
+/// These types are private, and partly a library's. So this notes how much of many seeded inputs each decoder needs.
+#[test]
+fn the_messages_of_consensus_decode_as_the_golden_ones_did() {
+    let line = |(place, decodes): (usize, fn(&[u8]) -> bool)| {
+        let mut rng = fastrand::Rng::with_seed(1);
+        let inputs = (0..20_000).map(|_| Vec::from_iter((0..80).map(|_| rng.u8(..3))));
+        let needed = |input: Vec<u8>| decodes(&input).then(|| (0..).find(|&len| decodes(&input[..len]))).flatten();
+        let lengths = Vec::from_iter(inputs.map(|input| needed(input).map_or(u8::MAX, |len| len as u8)));
+        format!("decoder {place}: {:016x}\n", xxhash_rust::xxh3::xxh3_64(&lengths))
+    };
+    let lines = roundhouse_consensus::decoders().into_iter().enumerate().map(line);
+    expect_file!["consensus.txt"].assert_eq(&String::from_iter(lines));
+}
+
+#[test]
+fn every_operation_packs_to_its_golden_bytes() {
+    let line = |op| {
+        let (mut records, update) = (RecordsBuilder::default(), Update { op, src: 1, dst: 2, weight: 3, owner: 4 });
+        records.push(Lane(5), update);
+        records.push(Lane(6), Update { weight: 1, owner: 0, ..update });
+        format!("{op:?}: {:02x?}\n", records.finish().as_bytes()).replace(", ", "")
+    };
+    expect_file!["updates.txt"].assert_eq(&String::from_iter(Op::ALL.map(line)));
+}
