@@ -37,7 +37,7 @@ fn messages_have_their_golden_numbers_and_schema() {
     calls![AskWitness, ListCheckpoints, Recheck, WhoLeads, Admin, Lookup, Scan, Resend, FetchPiece, FetchExport];
     calls![Forward<Resend>, Forward<FetchPiece>, Forward<FetchExport>, CreateGraph, DropGraph, GetGraph, Watch];
     calls![ReadEdges, Probe, CountFor, GetBoard, Lease, HoldLog];
-    calls![GetSource, ListSources, PositionsAt, CheckpointPositions];
+    calls![GetSource, ListSources, PositionsAt, CheckpointPositions, GetLogObstacle, WeighCheckpoint];
     text += &format!("notices: Post {}, Posted {}, BoardNews {}\n", Post::KIND, Posted::KIND, BoardNews::KIND);
     let schema = schema.with::<Post>().with::<Posted>().with::<BoardNews>().with::<Page>();
     expect_file!["messages.txt"].assert_eq(&(text + &schema.describe_beyond(&stored_types())));
