@@ -1,11 +1,10 @@
 //! What nodes store and send, held against the files in this folder.
 //!
-//! The encoding is positional, so a field that is added, moved or retyped makes old bytes mean something else. If one of
-//! these tests fails and the change is planned, follow `docs/formats.md`, and run it with `UPDATE_EXPECT=1`.
+//! The encoding is positional, so a field that is added, moved or retyped makes old bytes mean something else.
 
 mod schema;
 
-use expect_test::expect_file;
+use expect_test::{ExpectFile, expect_file};
 use roundhouse_fuzz::Target;
 use roundhouse_host::{Call, Notice};
 use roundhouse_ledger::{Entry, Ledger};
@@ -14,13 +13,24 @@ use roundhouse_protocol::*;
 
 use self::schema::Schema;
 
+const AFTER_A_PLANNED_CHANGE: &str = "\
+A stored or sent format has changed, as the difference above shows. If that is planned, follow docs/formats.md, run
+
+    UPDATE_EXPECT=1 cargo nextest run -p roundhouse-fuzz --test golden
+
+and commit crates/fuzz/tests/golden/*.txt. The same command settles a merge conflict in those files.";
+
+fn assert_golden(file: ExpectFile, text: &str) {
+    assert!(std::panic::catch_unwind(|| file.assert_eq(text)).is_ok(), "{AFTER_A_PLANNED_CHANGE}");
+}
+
 fn stored_types() -> Schema {
     Schema::default().with::<Entry>().with::<Ledger>().with::<NotedLayout>().with::<Provenance>()
 }
 
 #[test]
 fn entries_and_snapshots_have_their_golden_schema() {
-    expect_file!["stored.txt"].assert_eq(&stored_types().describe_beyond(&Schema::default()));
+    assert_golden(expect_file!["stored.txt"], &stored_types().describe_beyond(&Schema::default()));
 }
 
 #[test]
@@ -40,7 +50,7 @@ fn messages_have_their_golden_numbers_and_schema() {
     calls![GetSource, ListSources, PositionsAt, CheckpointPositions, GetLogObstacle, WeighCheckpoint];
     text += &format!("notices: Post {}, Posted {}, BoardNews {}\n", Post::KIND, Posted::KIND, BoardNews::KIND);
     let schema = schema.with::<Post>().with::<Posted>().with::<BoardNews>().with::<Page>();
-    expect_file!["messages.txt"].assert_eq(&(text + &schema.describe_beyond(&stored_types())));
+    assert_golden(expect_file!["messages.txt"], &(text + &schema.describe_beyond(&stored_types())));
 }
 
 /// This covers what is packed by hand. A replay must come to the same messages and checkpoints as the first run, so
@@ -54,7 +64,7 @@ fn log_files_checkpoints_and_the_messages_of_cells_have_their_golden_bytes() {
         format!("{name}: {} bytes, hash {:016x}\n", bytes.len(), xxhash_rust::xxh3::xxh3_64(&bytes))
     };
     let lines = names.chain(["betweenness_checkpoints", "betweenness_letters"]).map(line);
-    expect_file!["bytes.txt"].assert_eq(&String::from_iter(lines));
+    assert_golden(expect_file!["bytes.txt"], &String::from_iter(lines));
 }
 
 /// These types are private, and partly a library's. So this notes how much of many seeded inputs each decoder needs.
@@ -68,7 +78,7 @@ fn the_messages_of_consensus_decode_as_the_golden_ones_did() {
         format!("decoder {place}: {:016x}\n", xxhash_rust::xxh3::xxh3_64(&lengths))
     };
     let lines = roundhouse_consensus::decoders().into_iter().enumerate().map(line);
-    expect_file!["consensus.txt"].assert_eq(&String::from_iter(lines));
+    assert_golden(expect_file!["consensus.txt"], &String::from_iter(lines));
 }
 
 #[test]
@@ -79,5 +89,5 @@ fn every_operation_packs_to_its_golden_bytes() {
         records.push(Lane(6), Update { weight: 1, owner: 0, ..update });
         format!("{op:?}: {:02x?}\n", records.finish().as_bytes()).replace(", ", "")
     };
-    expect_file!["updates.txt"].assert_eq(&String::from_iter(Op::ALL.map(line)));
+    assert_golden(expect_file!["updates.txt"], &String::from_iter(Op::ALL.map(line)));
 }
