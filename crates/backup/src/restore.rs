@@ -41,6 +41,10 @@ impl Restore {
         }
         manifest.graphs.retain(|contents| self.only.is_empty() || self.only.contains(&contents.graph));
         self.make_way(&manifest, client).await?;
+        client.skip_batches_past(manifest.batch).await.context("cannot go on above the backup's batch")?;
+        if self.closes_batches {
+            client.close_batch().await?;
+        }
         let is_laid_out =
             manifest.has_layouts && self.only.is_empty() && self.lay_out(archive, &manifest, client).await?;
         let mut producer =
@@ -48,7 +52,7 @@ impl Restore {
         // Otherwise one by one, so that each is placed knowing how large the earlier ones are.
         for contents in &manifest.graphs {
             self.create(contents, &manifest, client).await?;
-            let mut at = self.fill(archive, contents, manifest.is_unordered, client, &mut producer).await?;
+            let mut at = self.fill(archive, contents, &manifest, client, &mut producer).await?;
             if is_laid_out {
                 // This hands back what the graph has not used of the room that was kept for it.
                 at = self.send_nothing(contents, client, &mut producer).await?;
@@ -135,14 +139,14 @@ impl Restore {
         &self,
         archive: &Archive,
         contents: &Contents,
-        is_unordered: bool,
+        manifest: &Manifest,
         client: &Client,
         producer: &mut Producer,
     ) -> Result<At> {
-        let (graph, expected, mut at) = (contents.graph, expected(contents), At::Latest);
+        let (graph, expected, mut at) = (contents.graph, expected(contents), At::AtLeast(manifest.batch.next()));
         let shown = async |at| shown(contents, client, at).await;
         // A full cluster refuses even the inserts that it has already.
-        let mut is_whole = self.is_repeat && contents.parts > 0 && shown(at).await? == expected;
+        let mut is_whole = self.is_repeat && contents.parts > 0 && shown(At::Latest).await? == expected;
         if is_whole {
             // A write that changes nothing ends those of the last run that are still on their way.
             at = self.send_nothing(contents, client, producer).await?;
@@ -150,7 +154,7 @@ impl Restore {
         }
         let mut reclaim = Reclaim::read(archive, contents).await?;
         let part = async |(count, number)| archive.part(graph, number).await.map(|body| (count, body));
-        let order = (1..).zip(loading_order(contents.parts, is_unordered));
+        let order = (1..).zip(loading_order(contents.parts, manifest.is_unordered));
         let mut parts = stream::iter(order).map(part).buffered(PARTS_AHEAD);
         while let Some((count, body)) = parts.try_next().await? {
             reclaim.note(body.as_ref());

@@ -121,6 +121,12 @@ impl Client {
         self.json(Call::get("/v1/nodes".into())).await
     }
 
+    /// Before a restore, has the cluster skip the numbers of the one whose backup is of the batch `old`.
+    pub async fn skip_batches_past(&self, old: Batch) -> Result<(), Error> {
+        let call = Call::post(format!("/v1/batches/skip?past={old}"), Default::default(), Repeat::InTurn);
+        self.json::<serde::de::IgnoredAny>(call).await.map(drop)
+    }
+
     /// Closes the open batch of a cluster with manual batches. If the outcome is unknown, it does not try again.
     pub async fn close_batch(&self) -> Result<Batch, Error> {
         #[derive(Deserialize)]

@@ -61,12 +61,15 @@ fn reaches(grant: &Grant, path: &str) -> bool {
     match path.strip_prefix("/v1/graphs/") {
         // A name that is percent-encoded is covered only if its plain beginning is, which decoding leaves as it is.
         Some(rest) => grant.covers(rest.split('/').next().unwrap_or_default()),
-        None => grant.graphs.is_none() || ["/v1/graphs", "/openapi.json"].contains(&path),
+        None => grant.graphs.is_none() || ["/v1/graphs", "/openapi.json", SKIP].contains(&path),
     }
 }
 
 /// How the routes end that a token for writing may post to.
 const WRITES: [&str; 3] = ["/updates", "/matching/claims", "/matching/claims/import"];
+
+/// Every restore begins with this, and a token for writing its graphs is enough for one.
+const SKIP: &str = "/v1/batches/skip";
 
 /// A new route that changes anything is for administrators until it is listed here.
 fn needed(method: &Method, path: &str) -> Option<Right> {
@@ -77,6 +80,7 @@ fn needed(method: &Method, path: &str) -> Option<Right> {
         Method::POST if path.starts_with("/v1/graphs/") && WRITES.iter().any(|end| path.ends_with(end)) => {
             Some(Right::Write)
         }
+        Method::POST if path == SKIP => Some(Right::Write),
         _ => Some(Right::Admin),
     }
 }

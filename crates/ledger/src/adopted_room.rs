@@ -26,7 +26,7 @@ impl Ledger {
             let is_news = needs.is_guess && self.stable(id) >= self.newest(id);
             is_news
                 && self.board().measures[&id].has_checkpoint()
-                && (self.generation() < generation || needs.is_unknown())
+                && (self.recovery_number() < generation || needs.is_unknown())
         };
         self.graphs().filter(is_due).collect()
     }
@@ -34,7 +34,7 @@ impl Ledger {
     /// The memory in which `node` may load a file to measure it. No cell runs before `generation` has begun.
     pub fn room_to_measure(&self, node: NodeId, generation: u16) -> u64 {
         let Some(member) = self.seats.members.get(&node) else { return 0 };
-        match self.generation() < generation {
+        match self.recovery_number() < generation {
             true => member.budget.work_bytes,
             false => member.room_bytes().saturating_sub(self.claims().on(member)),
         }

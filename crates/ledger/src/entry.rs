@@ -91,6 +91,8 @@ pub enum Command {
     Vacate(MeasureId, MeasureId),
     /// Notes what adopted checkpoints need, as a leader in this generation has found, and takes them from nodes without the room.
     FitAdopted(u16, Vec<AdoptedNeed>),
+    /// Before a restore, skips the numbers of the cluster whose backup is of this batch. With it comes a random number.
+    SkipPast(Batch, u64),
 }
 
 /// What goes with the end of a batch.
@@ -112,7 +114,7 @@ pub struct Closing {
 pub enum Answer {
     /// The fate of each request of a [`Command::Save`].
     Saved(Vec<Result<Receipt, Refusal>>),
-    /// The batch that a [`Command::Close`] closed.
+    /// The batch that a [`Command::Close`] closed, or that is open after a [`Command::SkipPast`].
     Closed(Result<Batch, Refusal>),
     /// Whether a [`Command::Enrol`] was carried out.
     Enrolled(Result<(), AdminError>),

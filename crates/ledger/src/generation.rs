@@ -19,12 +19,17 @@ fn first_layout(generation: u16) -> MeasureId {
 }
 
 impl Ledger {
-    /// The number of the generation that this ledger has reached.
+    /// The number of the last forced recovery, as the configuration has it.
+    pub fn recovery_number(&self) -> u16 {
+        Batch(self.tickets.newest).generation()
+    }
+
+    /// The generation of its batches' numbers. Every forced recovery raises it, and so does a restore.
     pub fn generation(&self) -> u16 {
         self.open_batch.generation()
     }
 
-    /// Whether `measure` has had no job since the last forced recovery.
+    /// Whether `measure` has had no job since the last forced recovery or restore.
     pub(crate) fn is_outdated(&self, measure: MeasureId) -> bool {
         self.newest_job(measure).generation() < self.generation()
     }
@@ -55,10 +60,14 @@ impl Ledger {
     /// The log that survived may end in a deposed leader's entries, which were never committed. A close among them
     /// names a batch that the others have filled differently, and published. Only a result proves a close: it is
     /// reported by cells, and they are fed nothing uncommitted.
-    pub(crate) fn begin(&mut self, generation: u16) {
-        if generation <= self.generation() {
+    pub(crate) fn begin(&mut self, recovery_number: u16) {
+        if recovery_number <= self.recovery_number() {
             return;
         }
+        // A checkpoint that was adopted may be from after a restore which this log lacks.
+        let after_checkpoints = self.measures().map(|measure| self.stable(measure).generation().saturating_add(1));
+        let next = self.generation().saturating_add(recovery_number - self.recovery_number());
+        let generation = after_checkpoints.fold(next, u16::max);
         let proved = self.last_proved();
         let renumber = |batch: &mut Batch| {
             if *batch > proved {
@@ -67,9 +76,9 @@ impl Ledger {
         };
         self.lost_batches.push(proved.next()..Batch(0).in_generation(generation));
         renumber(&mut self.open_batch);
-        self.tickets.begin(generation);
+        self.tickets.begin(recovery_number);
         // A position is also the version of a source, which a client may have kept from the lost history.
-        self.position = Batch(0).in_generation(generation).0;
+        self.position = Batch(0).in_generation(recovery_number).0;
         for measure in self.measures() {
             let (is_adopted, created) = (self.has_adopted(measure), self.board().measures[&measure].graph.created);
             // A checkpoint proves that its graph was created, and must stay after that.
@@ -98,12 +107,12 @@ impl Ledger {
         let unsaved = self.seats.edit_handovers().iter_mut().filter(|handover| board.runs_old_cells(**handover));
         unsaved.flat_map(|handover| &mut handover.saved_as).for_each(renumber);
         // A layout's first checkpoint is of an old batch, so it is by its number that it must differ from a lost one's.
-        self.seats.skip_to(first_layout(generation));
+        self.seats.skip_to(first_layout(recovery_number));
         // That goes for a move at this log's end too, as the lost history may have given its number to another.
         let unproved = board.handovers.iter().filter(|handover| board.runs_old_cells(**handover));
         unproved.for_each(|handover| self.reimport(handover.to));
         // Any other number that nothing proves may be another graph's in the lost log, which a later recovery can keep.
-        for measure in self.graphs().filter(|&id| id < first_layout(generation)) {
+        for measure in self.graphs().filter(|&id| id < first_layout(recovery_number)) {
             if !self.is_number_proved(measure, proved) {
                 self.vacate(measure, self.board().next_measure);
             }

@@ -174,6 +174,9 @@ impl Ledger {
             Command::Create(new, placement) => answer = Answer::Created(self.create(new, placement)),
             Command::Drop(call) => answer = Answer::Dropped(self.drop_graph(call)),
             Command::Close(closing) => answer = Answer::Closed(self.close(closing).map_err(Into::into)),
+            Command::SkipPast(old, random) => {
+                answer = Answer::Closed(self.skip_past(*old, *random).map_err(Into::into))
+            }
             Command::Enrol(change) => answer = Answer::Enrolled(self.seats.enrol(change)),
             Command::Publish(report) => self.publish(report),
             Command::Regrid(regrid) => answer = if self.regrid(regrid) { Answer::Noted } else { Answer::Declined },

@@ -41,6 +41,7 @@ mod needs;
 mod precedence;
 mod producers;
 mod reclaim;
+mod restore;
 mod results;
 mod revival;
 mod room;

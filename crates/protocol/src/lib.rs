@@ -77,7 +77,9 @@ pub use status::{
     AskWitness, CheckpointWeight, GetLogObstacle, GetStatus, GetVitals, Inventory, ListCheckpoints, LogObstacle,
     MeasureStatus, NotedLayout, Status, Testimony, WeighCheckpoint,
 };
-pub use write::{CloseBatch, CloseForAll, Producer, RESTORE_PREFIX, Receipt, Refusal, Request, Submit, Ticket};
+pub use write::{
+    CloseBatch, CloseForAll, Producer, RESTORE_PREFIX, Receipt, Refusal, Request, SkipPast, Submit, Ticket,
+};
 pub use zones::zones_in_turn;
 
 use roundhouse_model::NodeId;

@@ -158,6 +158,11 @@ pub enum Refusal {
 pub struct CloseBatch;
 call!(21, CloseBatch => FromLeader<Result<Batch, Refusal>>);
 
+/// Asks the leader to skip the numbers of the cluster whose backup is of this batch. The answer is the open batch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SkipPast(pub Batch);
+call!(150, SkipPast => FromLeader<Result<Batch, Refusal>>);
+
 /// Asks the leader for a batch that all these graphs have a job for, and that is as new as any that is closed. A backup needs one.
 ///
 /// It closes the open batch, unless batches are manual: every graph has a job for each of those. It is refused if

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use roundhouse_ledger::{Answer, Closing, Command, Ledger, Obstacle};
 use roundhouse_model::{Batch, MeasureId};
-use roundhouse_protocol::{CloseBatch, CloseForAll, FromLeader, Refusal};
+use roundhouse_protocol::{CloseBatch, CloseForAll, FromLeader, Refusal, SkipPast};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -52,6 +52,11 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
     });
     let server = log_node.clone();
     log_node.serve(ask_again, move |call| close_for_all(server.clone(), call));
+    let server = log_node.clone();
+    log_node.serve_rare(ask_again, move |SkipPast(old)| {
+        let server = server.clone();
+        async move { propose(&server, Command::SkipPast(old, server.host.incarnation())).await }
+    });
 }
 
 async fn close_for_all(log_node: Arc<LogNode>, CloseForAll { graphs, with_checkpoints }: CloseForAll) -> Closed {
@@ -95,7 +100,7 @@ async fn close_for_backup(log_node: &LogNode, joining: Vec<MeasureId>, with_chec
         return Ok(Err(obstacle.into()));
     }
     let closing = Closing { joining: joining.clone(), is_for_backup: true, saving, ..Closing::default() };
-    let closed = propose(log_node, closing).await?;
+    let closed = propose(log_node, Command::Close(closing)).await?;
     // A close passes over a graph that another has just given its last free place. It might never have a later job.
     log_node.lead(|ledger, _| {
         let has_all = |batch| present(ledger).into_iter().all(|measure| ledger.newest_job(measure) >= batch);
@@ -135,11 +140,11 @@ async fn close(log_node: &LogNode, queue: &Mutex<()>, deadline: Instant) -> Clos
     if let Some(obstacle) = log_node.lead(|ledger, _| ledger.closing_obstacle())? {
         return Ok(Err(obstacle.into()));
     }
-    propose(log_node, log_node.lead(|_, tenure| heed_order(tenure, Closing::default()))?).await
+    propose(log_node, log_node.lead(|_, tenure| Command::Close(heed_order(tenure, Closing::default())))?).await
 }
 
-async fn propose(log_node: &LogNode, closing: Closing) -> Closed {
-    match log_node.propose(Command::Close(closing)).await? {
+async fn propose(log_node: &LogNode, command: Command) -> Closed {
+    match log_node.propose(command).await? {
         Answer::Closed(closed) => Ok(closed),
         answer => unreachable!("a close was answered with {answer:?}"),
     }

@@ -208,7 +208,7 @@ impl LogNode {
     /// Whether `ledger` has reached this node's generation. Until then its newest batches have numbers that may have
     /// been used before, and nothing is served from it.
     pub fn is_current(&self, ledger: &Ledger) -> bool {
-        ledger.is_founded() && ledger.generation() >= self.plan.cluster().generation.number
+        ledger.is_founded() && ledger.recovery_number() >= self.plan.cluster().generation.number
     }
 
     /// Stamps a command and commits it.

@@ -15,6 +15,7 @@ mod nodes;
 mod operate;
 mod parameters;
 mod partners;
+mod restore;
 mod sources;
 mod streams;
 mod subscribe;
@@ -57,6 +58,7 @@ pub(crate) fn all(gateway: Arc<Gateway>) -> Router {
         .routes(routes!(graphs::graph_state))
         .routes(routes!(updates::post_updates))
         .routes(routes!(updates::close_batch))
+        .routes(routes!(restore::skip_batches))
         .routes(routes!(sources::list_sources))
         .routes(routes!(sources::get_source, sources::forget_source))
         .routes(routes!(matching::summary))

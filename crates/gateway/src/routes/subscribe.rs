@@ -21,7 +21,7 @@ use utoipa::IntoParams;
 
 use super::diff::{Diff, Subject};
 use super::extract::{GraphName, Params, ReadErrors, Sought, Which};
-use super::matching::MatchingSummary;
+use super::matching::{MatchingSummary, figures};
 use super::{Shared, labelled};
 use crate::Gateway;
 use crate::error::{Error, ErrorBody};
@@ -67,8 +67,9 @@ pub(super) async fn subscribe(
     let graph = sought.graph(wanted).await?;
     let wanted = from.map_or(wanted, |from| Wanted::Exactly(Batch(from)));
     let result = graph.results.choose(wanted).await?;
-    // Under manual batches, the batch at which a graph is created may also be the last of an earlier one of its name.
-    let may_be_another = graph.entry.id > 0 && result.batch == graph.entry.created;
+    // The client's number may be another graph's if this one is empty there: a new cluster counts from 0 until its restore
+    // begins, and under manual batches a graph may be created at the last batch of an earlier one of its name.
+    let may_be_another = figures(&result)?.edges == 0 && (graph.entry.id > 0 || result.batch > Batch(0));
     let (label, step) = (result.batch, if from.is_some() && !may_be_another { Step::Conclude } else { Step::Snapshot });
     let subscriber = Subscriber { gateway, graph, wants_claims: claims, previous: None, result, step };
     let events = stream::unfold(Some(subscriber), |subscriber| async move {

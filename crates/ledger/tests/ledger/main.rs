@@ -14,6 +14,7 @@ mod placement;
 mod precedence;
 mod producers;
 mod reclaim;
+mod restore;
 mod results;
 mod room;
 mod size;

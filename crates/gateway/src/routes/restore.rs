@@ -1,0 +1,64 @@
+//! What a restore asks of a cluster before it sends its updates.
+
+use std::time::Duration;
+
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::{Extension, Json};
+use roundhouse_keys::{Grant, Right};
+use roundhouse_model::Batch;
+use roundhouse_protocol::SkipPast;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::Shared;
+use super::extract::Params;
+use crate::error::{Error, ErrorBody};
+
+const LOG_TIMEOUT: Duration = Duration::from_secs(8);
+/// Numbers stay below 2^53, so that they are exact in a browser.
+const PAST_MAX: u64 = 8_000_000_000_000_000;
+/// A writer must not be able to use them up.
+const WRITERS_PAST_MAX: u64 = PAST_MAX / 8;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Backup {
+    /// The batch of the backup that is about to be restored.
+    past: u64,
+}
+
+/// Where the numbers go on.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Skipped {
+    open_batch: u64,
+}
+
+/// Skip the batch numbers of another cluster.
+///
+/// `roundhouse restore` does this, so that no number which a client has kept from the old cluster gets another result.
+#[utoipa::path(
+    post, path = "/v1/batches/skip", tag = "write", params(Backup),
+    responses(
+        (status = 200, description = "They are skipped. A repeat skips no more.", body = Skipped),
+        (status = 400, description = "No cluster has such a batch.", body = ErrorBody),
+        (status = 429, description = "The open manual batch cannot be closed yet.", body = ErrorBody),
+        (status = 503, description = "The outcome is unknown: send it again.", body = ErrorBody),
+    ),
+)]
+pub(super) async fn skip_batches(
+    State(gateway): Shared,
+    Params(Backup { past }): Params<Backup>,
+    grant: Option<Extension<Grant>>,
+) -> Result<Json<Skipped>, Error> {
+    if past > PAST_MAX {
+        return Err(Error::bad_request(format!("past is at most {PAST_MAX}")));
+    }
+    let needs_admin = past > WRITERS_PAST_MAX || gateway.plan.cluster().manual_batches;
+    if needs_admin && grant.is_some_and(|grant| grant.right < Right::Admin) {
+        let message = "skipping manual batches, or so many, takes the admin's token";
+        return Err(Error::new(StatusCode::FORBIDDEN, "forbidden", message));
+    }
+    let Batch(open_batch) = gateway.log.ask(&SkipPast(Batch(past)), LOG_TIMEOUT).await??;
+    Ok(Json(Skipped { open_batch }))
+}

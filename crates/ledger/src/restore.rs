@@ -1,0 +1,47 @@
+//! Numbering the batches of a restored cluster.
+//!
+//! A subscriber names its place by a batch's number alone. Say that the backup is of batch 40, and the old cluster went on to
+//! 55. If the new one went on from 41, a subscriber that resumed at 55 would apply its changes to the old cluster's pairs.
+//! So the new one skips to numbers that the old one never comes to, even by forced recoveries. A number is a generation and an
+//! offset, and a forced recovery keeps the offset. A restore takes a later generation than its backup's, and a large
+//! offset, which is drawn so that two clusters restored from one backup differ too.
+//!
+//! The offset never falls: a forced recovery puts all unpublished batches into one generation, where they must keep their order.
+
+use std::ops::Range;
+
+use roundhouse_model::{Batch, mix};
+
+use crate::{Closing, Ledger, Obstacle};
+
+/// Where a cluster's first restore puts the offset. At 100 batches a second, counting up to there takes 30 years.
+const DRAWN_OFFSETS: Range<u64> = 100_000_000_000..500_000_000_000;
+/// What a later one adds. A forced recovery from a log that lacks that restore comes to the same generation.
+const LATER_STEP: u64 = 100_000_000;
+/// The rest of a generation is left for its batches.
+const OFFSET_MAX: u64 = 900_000_000_000;
+
+impl Ledger {
+    /// Goes on with numbers that the cluster whose backup is of the batch `old` has not used. Returns the open batch.
+    pub(crate) fn skip_past(&mut self, old: Batch, random: u64) -> Result<Batch, Obstacle> {
+        let offset = self.open_batch.next().in_generation(0).0;
+        let is_drawn = offset >= DRAWN_OFFSETS.start;
+        if is_drawn && self.generation() > old.generation() {
+            return Ok(self.open_batch);
+        }
+        // Receipts may name the open batch, so it ends under its present number.
+        if !self.is_manual {
+            self.end_batch(&[], &Closing::default());
+        } else if self.graphs().any(|measure| self.track(measure).has_updates) {
+            self.close(&Closing::default())?;
+        }
+        // Results depend on their batches' numbers, and manual batches are for runs that must agree.
+        let draw = mix(if self.is_manual { old.0 } else { random });
+        let offset = match is_drawn {
+            true => (offset + LATER_STEP).min(OFFSET_MAX).max(offset),
+            false => DRAWN_OFFSETS.start + draw % (DRAWN_OFFSETS.end - DRAWN_OFFSETS.start),
+        };
+        self.open_batch = Batch(offset).in_generation(self.generation().max(old.generation()).saturating_add(1));
+        Ok(self.open_batch)
+    }
+}

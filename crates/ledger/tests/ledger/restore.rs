@@ -1,0 +1,54 @@
+//! The numbers of a restored cluster's batches.
+
+use roundhouse_ledger::{Answer, Command};
+use roundhouse_model::Batch;
+use roundhouse_plan::{Cluster, MATCHING};
+
+use crate::bench::{Bench, delete};
+
+fn skip(bench: &mut Bench, old: Batch, random: u64) -> Batch {
+    let Answer::Closed(Ok(open)) = bench.commit(Command::SkipPast(old, random)) else { panic!() };
+    open
+}
+
+#[test]
+fn two_restores_of_one_backup_share_numbers_only_under_manual_batches() {
+    for manual_batches in [false, true] {
+        let cluster = || Cluster { manual_batches, ..Cluster::of_size(3) };
+        let [one, other] = [1, 2].map(|random| skip(&mut Bench::new(cluster()), Batch(40), random));
+        assert_eq!(one.0.abs_diff(other.0) < 1_000_000_000, manual_batches);
+        assert!(one.in_generation(0) > Batch(10_000_000_000), "a recovery of the old cluster may come to {one}");
+    }
+}
+
+#[test]
+fn a_repeated_skip_does_nothing() {
+    let mut bench = Bench::new(Cluster::of_size(3));
+    assert_eq!(skip(&mut bench, Batch(40), 1), skip(&mut bench, Batch(40), 2));
+}
+
+#[test]
+fn a_skip_gives_an_open_manual_batch_the_job_that_its_receipts_name() {
+    let mut bench = Bench::new(Cluster { manual_batches: true, ..Cluster::of_size(3) });
+    let receipt = bench.save(delete(MATCHING)).unwrap();
+    skip(&mut bench, Batch(40), 1);
+    assert_eq!(bench.ledger.newest_job(MATCHING), receipt.batch);
+}
+
+#[test]
+fn the_first_forced_recovery_of_a_restored_cluster_goes_on_above_all_its_batches() {
+    let (mut bench, old) = (Bench::new(Cluster::of_size(3)), Batch(40).in_generation(3));
+    assert!(skip(&mut bench, old, 1) > old);
+    let shown = bench.run(false, [0, 0]);
+    bench.commit(Command::Begin(1));
+    assert_eq!((bench.ledger.recovery_number(), bench.ledger.generation()), (1, shown.generation() + 1));
+}
+
+#[test]
+fn a_forced_recovery_whose_log_lacks_the_restore_goes_on_above_the_adopted_checkpoint() {
+    let restored = skip(&mut Bench::new(Cluster::of_size(3)), Batch(40), 1);
+    let mut bench = Bench::new(Cluster::of_size(3));
+    bench.commit(Command::Adopt(MATCHING, restored, Some(Default::default())));
+    bench.commit(Command::Begin(1));
+    assert_eq!(bench.ledger.generation(), restored.generation() + 1);
+}
