@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -78,6 +79,18 @@ class Cluster:
     def restart(self, node: int) -> None:
         """Runs a node that was killed again."""
         self._restarted[node] = subprocess.Popen(self.nodes[node]["command"], stderr=subprocess.DEVNULL)
+
+    def snapshot(self, copy: Path) -> None:
+        """Copies all disks as they are at one moment, and goes on."""
+        self.run("down")
+        shutil.copytree(self.folder, copy)
+        self.run("up")
+
+    def put_back(self, copy: Path) -> None:
+        """Stops the cluster, and puts all disks back as they were."""
+        self.run("down")
+        shutil.rmtree(self.folder)
+        shutil.copytree(copy, self.folder)
 
     def status(self) -> dict[str, Any]:
         """A status with the leader's figures. A gateway leaves those out unless it gets them within a second."""

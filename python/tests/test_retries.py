@@ -20,7 +20,7 @@ import pytest
 from urllib3 import PoolManager
 from urllib3.exceptions import ProtocolError, SSLError
 
-from roundhouse import Client, Forgotten, Receipt, Refused, RoundhouseError, Unavailable
+from roundhouse import Client, Forgotten, HistoryChanged, Receipt, Refused, RoundhouseError, Unavailable
 
 
 def answer(status: int, body: bytes = b'{"error": {"code": "conflict", "message": "m"}}', more: str = "") -> bytes:
@@ -380,11 +380,15 @@ def events(batch: int, digest: str, lines: str = "", is_snapshot: bool = False) 
 
 def test_a_subscriber_keeps_no_pair_of_another_graph_that_had_the_same_batch() -> None:
     old, empty = answer(200, events(1, "a", "+,1,10", True)), events(1, "0", is_snapshot=True)
-    for resumed in [answer(200, empty)], [answer(200, events(1, "0") + events(2, "b", "+,3,10")), answer(200, empty)]:
-        with scripted(old, *resumed) as (client, _):
-            feed = client.subscribe()
-            assert list(next(feed).added) == [(1, 10)]
-            assert (changes := next(feed)).is_snapshot and not list(changes.added)
+    with scripted(old, answer(200, empty)) as (client, _):
+        feed = client.subscribe()
+        assert list(next(feed).added) == [(1, 10)]
+        assert (changes := next(feed)).is_snapshot and not list(changes.added)
+    with scripted(old, answer(200, events(1, "0") + events(2, "b", "+,3,10"))) as (client, _):
+        feed = client.subscribe()
+        assert list(next(feed).added) == [(1, 10)]
+        with pytest.raises(HistoryChanged):
+            next(feed)
 
 
 def test_a_resumed_subscriber_is_given_no_half_of_a_batch() -> None:

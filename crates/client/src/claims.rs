@@ -82,7 +82,7 @@ impl Producer {
         post.is_slow = true;
         let outcome: ClaimOutcome =
             if self.is_owing(&post) { self.repeat(post).await } else { self.begin(post).await }?;
-        self.client.note_seen(graph, outcome.batch);
+        self.client.shared.seen.lock().note(graph, outcome.batch);
         Ok(outcome)
     }
 

@@ -11,6 +11,7 @@ use serde::Deserialize;
 
 use crate::call::{Call, Repeat};
 use crate::rotation::Rotation;
+use crate::seen::Seen;
 use crate::{Access, Error, Graph, Member, Status};
 
 /// How long a client waits, and whom it asks.
@@ -59,8 +60,7 @@ pub(crate) struct Shared {
     pub has_made_contact: AtomicBool,
     /// The ticket that the log has last handed out to it, or 0.
     pub ticket: AtomicU64,
-    /// For each graph, the newest batch that a read has returned.
-    pub newest_seen: Mutex<BTreeMap<Graph, Batch>>,
+    pub seen: Mutex<Seen>,
 }
 
 #[derive(Deserialize)]
@@ -92,7 +92,7 @@ impl Client {
             rotation,
             has_made_contact: false.into(),
             ticket: 0.into(),
-            newest_seen: Default::default(),
+            seen: Default::default(),
         };
         Ok(Self { shared: Arc::new(shared), options: Options::default(), graph: None })
     }

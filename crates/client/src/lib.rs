@@ -32,6 +32,7 @@ mod producer;
 mod reads;
 mod rotation;
 mod rows;
+mod seen;
 mod sources;
 
 pub use access::Access;

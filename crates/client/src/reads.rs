@@ -2,10 +2,12 @@
 
 use bytes::Bytes;
 use reqwest::Response;
+use reqwest::header::HeaderMap;
 use roundhouse_model::Batch;
 use serde::de::DeserializeOwned;
 
 use crate::call::Call;
+use crate::seen::Asked;
 use crate::{Betweenness, Change, Claim, Client, Error, Graph, Headline, Lookup, Matching, Pair, Receipt, Row, Rows};
 
 /// How often a stream that is cut off is fetched from its start.
@@ -55,12 +57,12 @@ impl Client {
 
     /// The whole matching, as a stream.
     pub async fn pairs(&self, at: At) -> Result<Rows<Pair>, Error> {
-        self.rows("matching/pairs?", at).await
+        self.rows("matching/pairs?", None, at).await
     }
 
     /// The net change since the published batch `from`, as a stream.
     pub async fn changes(&self, from: Batch, at: At) -> Result<Rows<Change>, Error> {
-        self.rows(&format!("matching/changes?from={from}&"), at).await
+        self.rows("matching/changes?", Some(from), at).await
     }
 
     /// The whole matching in memory, and its batch. A stream that is cut off is fetched again.
@@ -77,12 +79,12 @@ impl Client {
 
     /// All claims, as a stream.
     pub async fn claims(&self, at: At) -> Result<Rows<Claim>, Error> {
-        self.rows("matching/claims?", at).await
+        self.rows("matching/claims?", None, at).await
     }
 
     /// The claims of one owner, as a stream.
     pub async fn claims_of(&self, owner: u64, at: At) -> Result<Rows<Claim>, Error> {
-        self.rows(&format!("matching/claims?owner={owner}&"), at).await
+        self.rows(&format!("matching/claims?owner={owner}&"), None, at).await
     }
 
     /// As [`Self::all_pairs`], for the claims of one owner.
@@ -97,8 +99,7 @@ impl Client {
 
     /// The claims that have ended since the published batch `from`, and then those that have begun.
     pub async fn all_claim_changes(&self, from: Batch, at: At) -> Result<(Batch, Vec<Change<Claim>>), Error> {
-        let route = format!("matching/claims/changes?from={from}&");
-        let (batch, mut changes) = whole(|| self.rows(&route, at)).await?;
+        let (batch, mut changes) = whole(|| self.rows("matching/claims/changes?", Some(from), at)).await?;
         changes.sort_unstable();
         Ok((batch, changes))
     }
@@ -116,25 +117,34 @@ impl Client {
 
     /// Reads the client's graph, or if it has none the `usual` one.
     pub(crate) async fn read<T: DeserializeOwned>(&self, usual: Graph, route: &str, at: At) -> Result<T, Error> {
-        let graph = self.graph.unwrap_or(usual);
-        async fn labelled(response: Response) -> reqwest::Result<(Result<Batch, Error>, Bytes)> {
-            Ok((label(&response), response.bytes().await?))
+        async fn parts(mut response: Response) -> reqwest::Result<(HeaderMap, Bytes)> {
+            Ok((std::mem::take(response.headers_mut()), response.bytes().await?))
         }
-        let (batch, body) = self.call(&self.get(graph, route, at), labelled).await?;
-        self.note_seen(graph, batch?);
+        let asked = self.asked(usual, None, at);
+        let (headers, body) = self.call(&self.get(asked.graph, route, at), parts).await?;
+        self.checked_label(asked, &headers)?;
         serde_json::from_slice(&body).map_err(|error| Error::BadAnswer(error.to_string()))
     }
 
-    async fn rows<T: Row>(&self, route: &str, at: At) -> Result<Rows<T>, Error> {
-        let graph = self.graph.unwrap_or(Graph::Compat);
-        let response = self.call(&self.get(graph, route, at), futures::future::ok).await?;
-        let batch = label(&response)?;
-        self.note_seen(graph, batch);
+    async fn rows<T: Row>(&self, route: &str, from: Option<Batch>, at: At) -> Result<Rows<T>, Error> {
+        let asked = self.asked(Graph::Compat, from, at);
+        let route = format!("{route}{}", from.map(|from| format!("from={from}&")).unwrap_or_default());
+        let response = self.call(&self.get(asked.graph, &route, at), futures::future::ok).await?;
+        let batch = self.checked_label(asked, response.headers())?;
         Ok(Rows::new(batch, response, self.options.stream_silence_max))
     }
 
-    pub(crate) fn note_seen(&self, graph: Graph, batch: Batch) {
-        self.shared.newest_seen.lock().entry(graph).and_modify(|seen| *seen = batch.max(*seen)).or_insert(batch);
+    /// This comes before the request is sent, since a clone may see a later batch while the answer is on its way.
+    fn asked(&self, usual: Graph, from: Option<Batch>, at: At) -> Asked {
+        let graph = self.graph.unwrap_or(usual);
+        let floor = if at == At::Latest { self.shared.seen.lock().newest(graph) } else { Batch(0) };
+        Asked { graph, floor, from }
+    }
+
+    fn checked_label(&self, asked: Asked, headers: &HeaderMap) -> Result<Batch, Error> {
+        let batch = headers.get("roundhouse-batch").and_then(|value| value.to_str().ok()?.parse().ok());
+        let batch = batch.map(Batch).ok_or_else(|| Error::BadAnswer("it has no Roundhouse-Batch header".into()))?;
+        self.shared.seen.lock().check(asked, batch, headers).map(|()| batch)
     }
 
     /// `route` ends in `?` or `&`, ready for another parameter.
@@ -143,7 +153,7 @@ impl Client {
             At::Latest => String::new(),
             At::Exactly(batch) => format!("batch={batch}"),
             At::AtLeast(batch) => {
-                let batch = batch.max(self.shared.newest_seen.lock().get(&graph).copied().unwrap_or_default());
+                let batch = batch.max(self.shared.seen.lock().newest(graph));
                 // A healthy gateway then says "not yet" before it is taken for a paused one.
                 let wait_ms = (self.options.hedge_after.as_millis() * 4 / 5).min(30_000);
                 format!("min_batch={batch}&wait_ms={wait_ms}")
@@ -151,11 +161,6 @@ impl Client {
         };
         Call::get(format!("/v1/graphs/{}/{route}{query}", graph.name()).trim_end_matches(['?', '&']).to_owned())
     }
-}
-
-fn label(response: &Response) -> Result<Batch, Error> {
-    let batch = response.headers().get("roundhouse-batch").and_then(|value| value.to_str().ok()?.parse().ok());
-    batch.map(Batch).ok_or_else(|| Error::BadAnswer("it has no Roundhouse-Batch header".into()))
 }
 
 async fn whole<T: Row, F>(open: impl Fn() -> F) -> Result<(Batch, Vec<T>), Error>

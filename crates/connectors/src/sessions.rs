@@ -52,7 +52,8 @@ impl Retries {
     /// Passes a fatal error on. Any other is logged, and waited out for longer each time.
     pub async fn outlast(&mut self, outcome: Result<()>) -> Result<()> {
         let Err(error) = outcome else { return Ok(()) };
-        if error.is::<Fatal>() || error.is::<Lost>() {
+        let has_changed = matches!(error.downcast_ref(), Some(roundhouse_client::Error::HistoryChanged(_)));
+        if error.is::<Fatal>() || error.is::<Lost>() || has_changed {
             return Err(error);
         }
         self.metrics.retries.inc();

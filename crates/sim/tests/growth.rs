@@ -384,7 +384,7 @@ fn a_first_node_that_is_cut_off_on_its_old_disk_starts_no_second_log() {
     put_the_first_node_back_behind_a_partition(2);
 }
 
-/// Expected to fail: see the README's known issues.
+/// Expected to fail: see the README's limits.
 #[test]
 #[should_panic = "a second log takes writes"]
 fn nor_does_it_with_its_file_from_before_the_cluster_grew() {

@@ -9,7 +9,7 @@ It numbers and repeats writes so that each is applied once, and moves on from a 
 
 from ._client import At, Client
 from ._edges import Explanation, Holder, Option, VertexEdges
-from ._errors import Forgotten, Refused, RoundhouseError, Unavailable, Unreachable
+from ._errors import Forgotten, HistoryChanged, Refused, RoundhouseError, Unavailable, Unreachable
 from ._local import LocalClient, local
 from ._names import Vertex
 from ._results import Betweenness, Changes, ClaimOutcome, Claims, Definition, Matching, Pairs, Partner, Receipt, Status
@@ -28,6 +28,7 @@ __all__ = [
     "Explanation",
     "Forgotten",
     "Graph",
+    "HistoryChanged",
     "Holder",
     "LocalClient",
     "Matching",

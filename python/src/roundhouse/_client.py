@@ -5,7 +5,6 @@ from __future__ import annotations
 import json
 import operator
 import os
-import threading
 import time
 import warnings
 from collections import defaultdict
@@ -28,6 +27,7 @@ from ._gateways import ARROW, FIRST_TIMEOUT_S, Gateways, graph_path
 from ._names import Names, Vertex
 from ._producer import Claim, Producer
 from ._results import Betweenness, Changes, ClaimOutcome, Claims, Definition, Matching, Pairs, Partner, Receipt, Status
+from ._seen import Seen
 from ._tables import (
     ArrowStream,
     Capacities,
@@ -100,9 +100,8 @@ class Client:
         token, ca_file = token or os.getenv("ROUNDHOUSE_TOKEN"), ca_file or os.getenv("ROUNDHOUSE_CA_FILE")
         self._gateways = Gateways(addresses, token, ca_file, patience_s)
         self._producer = Producer(self._gateways, producer, next_seq)
-        self._newest_seen: defaultdict[Graph, int] = defaultdict(int)
+        self._seen = Seen()
         self._names: defaultdict[Graph, Names] = defaultdict(Names)
-        self._seen_lock = threading.Lock()
 
     @classmethod
     def from_dir(cls, folder: str | os.PathLike[str], **options: Any) -> Self:
@@ -215,7 +214,7 @@ class Client:
         even so, the pair may be held: claim it again to find out, or release it.
         """
         outcome = self._producer.claim(self._claim(graph, left, right, owner))
-        self._note(graph, outcome.batch)
+        self._seen.note(graph, outcome.batch)
         return outcome
 
     def release(self, left: Vertex, right: Vertex, owner: int, *, graph: Graph = "compat") -> Receipt:
@@ -361,12 +360,14 @@ class Client:
     ) -> Generator[Changes, None, None]:
         """Follows the matching for ever: a snapshot, unless you have batch `since`, and then each batch's changes.
 
-        It resumes on another gateway when one fails. A reader that falls a minute behind gets a new snapshot.
+        It resumes on another gateway when one fails. A reader that falls a minute behind gets a new snapshot, and so
+        does one whose batch was lost in a forced recovery. If the cluster is restored, it raises `HistoryChanged`.
         With `claims`, it also says which claims have ended and begun.
         """
         last_summary = None
         while True:
             query = urlencode(({} if since is None else {"from": since}) | ({"claims": "true"} if claims else {}))
+            floor = self._seen.newest(graph) if since is None else 0
             try:
                 stream = self._gateways.call(
                     f"{graph_path(graph)}/matching/subscribe?{query}".rstrip("?"),
@@ -374,20 +375,18 @@ class Client:
                     timeout_s=_SILENCE_MAX_S,
                 )
             except Refused as refusal:
-                if refusal.status != 410 or since is None:
+                is_lost = refusal.status == 404 and last_summary is not None
+                if since is None or not (refusal.status == 410 or is_lost):
                     raise
                 since = None
                 continue
             with closing(stream), suppress(HTTPError):
+                self._seen.check(graph, stream.headers, floor)
                 for changes, summary in whole_batches(stream):
-                    if changes.batch == since and last_summary in (None, summary) and not changes.is_snapshot:
-                        last_summary = summary
-                    elif changes.batch == since and not changes.is_snapshot:
-                        # The batch has another result here, so this is another graph or cluster under the old name.
-                        since = None
-                        break
-                    elif (changes.batch, summary) != (since, last_summary):
-                        since, last_summary = self._note(graph, changes.batch), summary
+                    self._seen.check_event(graph, summary, changes.is_snapshot and not changes.added.table.num_rows)
+                    is_news = changes.batch != since or (changes.is_snapshot and summary != last_summary)
+                    since, last_summary = changes.batch, summary
+                    if is_news:
                         yield self._names[graph].restore(changes)
             # Also after mere quiet, which may be that of a gateway that is cut off.
             self._gateways.move_on()
@@ -463,18 +462,15 @@ class Client:
             query["batch"] = at["batch"]
         elif at:
             wanted = at["after"].batch if "after" in at else at["min_batch"]
-            query |= {"min_batch": max(wanted, self._newest_seen[graph]), "wait_ms": _WAIT_MS}
-        batch, body = self._gateways.call(
+            query |= {"min_batch": max(wanted, self._seen.newest(graph)), "wait_ms": _WAIT_MS}
+        # Before the request, since another thread may see a later batch while the answer is on its way.
+        floor = 0 if at else self._seen.newest(graph)
+        headers, body = self._gateways.call(
             f"{graph_path(graph)}/{route}?{urlencode(query)}".rstrip("?"),
-            lambda response: (int(response.headers["Roundhouse-Batch"]), response.data),
+            lambda response: (response.headers, response.data),
             headers={"Accept": accept},
         )
-        return self._note(graph, batch), body
-
-    def _note(self, graph: Graph, batch: int) -> int:
-        with self._seen_lock:
-            self._newest_seen[graph] = max(self._newest_seen[graph], batch)
-        return batch
+        return self._seen.check(graph, headers, floor, int(query["from"]) if "from" in query else None), body
 
     def _claim(self, graph: Graph, left: Vertex, right: Vertex, owner: int) -> Claim:
         return Claim(graph, self._names[graph].id("left", left), self._names[graph].id("right", right), _owner(owner))

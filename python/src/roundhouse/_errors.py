@@ -31,3 +31,7 @@ class Unreachable(Unavailable):
 
 class Forgotten(RoundhouseError):
     """A write was in doubt for over an hour, and the cluster cannot say if it was applied. It will not be from now."""
+
+
+class HistoryChanged(RoundhouseError):
+    """The cluster contradicts what it has shown this client, whose reads all fail from now on. Make a new one."""

@@ -327,6 +327,23 @@ def test_it_mends_a_table_whose_batch_the_cluster_no_longer_has(
     eventually("the new pairs", lambda: sorted(postgres.sql("SELECT left_id FROM pairs")) == [(2,), (3,)])
 
 
+def test_the_sink_stops_if_the_cluster_goes_back_and_mends_its_table_when_started_again(
+    start: Start, postgres: Postgres, connect: Connect, tmp_path: Path
+) -> None:
+    cluster, words = start(3), ("to-postgres", "--postgres", postgres.url, "--table", "pairs")
+    cluster.client().insert("compat", [(1, 1)])
+    cluster.snapshot(tmp_path / "snapshot")
+    for load in range(2, 6):
+        batch = cluster.client().matching(after=cluster.client().insert("compat", [(load, load)])).batch
+    sink = connect(cluster, *words)
+    eventually("the pairs", lambda: (sink.metric("batch") or 0) >= batch)
+    cluster.put_back(tmp_path / "snapshot")
+    cluster.run("up")
+    assert "gone back" in sink.failure() and len(postgres.sql("SELECT 1 FROM pairs")) == 5
+    connect(cluster, *words)
+    eventually("the old pairs", lambda: postgres.sql("SELECT left_id FROM pairs") == [(1,)])
+
+
 def test_one_that_stands_by_holds_no_snapshot_and_outlasts_a_restart(
     cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
 ) -> None:

@@ -84,6 +84,11 @@ impl Results {
         self.catalog.borrow().newest().cloned()
     }
 
+    /// The result of `batch`, if this gateway has it.
+    pub fn readable(&self, batch: Batch) -> Option<Published> {
+        if let Standing::Readable(result) = self.catalog.borrow().standing(batch) { Some(result) } else { None }
+    }
+
     /// Up to `count` of the results before `batch`, newest first, and none before `oldest`.
     pub fn before(&self, batch: Batch, oldest: Batch, count: usize) -> Vec<Published> {
         let catalog = self.catalog.borrow();

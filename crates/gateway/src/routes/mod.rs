@@ -7,6 +7,7 @@ mod diff;
 mod edges;
 mod explain;
 mod extract;
+mod fingerprints;
 mod graphs;
 mod matching;
 mod measure;
@@ -84,6 +85,7 @@ pub(crate) fn all(gateway: Arc<Gateway>) -> Router {
     let files = console::files().route("/openapi.json", get(([(CONTENT_TYPE, "application/json")], document)));
     router
         .route_layer(check_parameters.clone())
+        .route_layer(from_fn_with_state(gateway.clone(), fingerprints::identify))
         .route_layer(from_fn_with_state(gateway.clone(), metrics::observe))
         .merge(files.route_layer(check_parameters))
         .fallback(|uri: Uri| async move { Error::not_found(format!("there is no route {}", uri.path())) })

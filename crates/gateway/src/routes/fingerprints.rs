@@ -1,0 +1,57 @@
+//! The headers by which a client notices that a batch's number has come to mean something else.
+//!
+//! If every disk is put back from a snapshot, no node can tell, and numbers are used again. Only a client that remembers what
+//! it was shown can.
+
+use axum::extract::{Request, State};
+use axum::http::{HeaderValue, Method};
+use axum::middleware::Next;
+use axum::response::Response;
+use roundhouse_model::Batch;
+
+use super::matching::figures;
+use super::{Shared, hex};
+use crate::Gateway;
+use crate::graphs::Graph;
+use crate::write::decimal;
+
+/// Longer than any graph's name. A read keeps it while it waits.
+const NAME_BYTES_MAX: usize = 128;
+
+/// Says of every read which cluster has answered, and what that has published as the read's batch and as its `from`.
+pub(super) async fn identify(State(gateway): Shared, request: Request, next: Next) -> Response {
+    let name = request.uri().path().strip_prefix("/v1/graphs/").and_then(|rest| rest.split('/').next());
+    let name = name.filter(|name| request.method() == Method::GET && name.len() <= NAME_BYTES_MAX).map(str::to_owned);
+    let from = request.uri().query().and_then(|query| query.split('&').find_map(|it| it.strip_prefix("from=")));
+    let from = from.and_then(|from| decimal(from.as_bytes()));
+    let mut response = next.run(request).await;
+
+    let batch = response.headers().get("roundhouse-batch").and_then(|batch| decimal(batch.as_bytes()));
+    let Some(graph) = batch.and(name).and_then(|name| gateway.graphs.known(&name)) else { return response };
+    let of = |batch: Option<u64>| fingerprint(&gateway, &graph, Batch(batch?));
+    let headers = [
+        ("roundhouse-history", gateway.cells.board().map(|board| hex(board.history))),
+        ("roundhouse-result", of(batch)),
+        ("roundhouse-from-result", of(from)),
+    ];
+    for (name, value) in headers {
+        if let Some(value) = value.and_then(|value| HeaderValue::try_from(value).ok()) {
+            response.headers_mut().insert(name, value);
+        }
+    }
+    response
+}
+
+/// It is made of the contract's figures, so that it stays the same through an upgrade.
+fn fingerprint(gateway: &Gateway, graph: &Graph, batch: Batch) -> Option<String> {
+    // A graph may be created at the last manual batch of an earlier one of its name, which rightly had another result.
+    if batch == graph.entry.created && gateway.plan.cluster().manual_batches {
+        return None;
+    }
+    let result = graph.results.readable(batch)?;
+    let graph_digest = hex(graph.kind.figures(&result.summary)?.graph_digest);
+    Some(match graph.matching().and_then(|_| figures(&result)) {
+        Ok(matching) => format!("{graph_digest},{},{}", hex(matching.matching_digest), matching.claimed),
+        Err(_) => graph_digest,
+    })
+}

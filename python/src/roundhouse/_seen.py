@@ -1,0 +1,66 @@
+"""What a client has been shown, by which it notices a cluster that has gone back or been replaced."""
+
+import json
+import threading
+from collections import defaultdict
+from collections.abc import Mapping
+
+from ._errors import HistoryChanged
+
+_RESULTS_MAX = 4096
+"""How many of a graph's results are remembered. A cluster keeps no more readable."""
+
+
+class Seen:
+    """A contradiction is kept, or a caller that tried again would get through once the cluster had caught up."""
+
+    def __init__(self) -> None:
+        self._history: str | None = None
+        self._newest: defaultdict[str, int] = defaultdict(int)
+        self._results: defaultdict[str, dict[int, int]] = defaultdict(dict)
+        self._contradiction: str | None = None
+        self._lock = threading.RLock()
+
+    def newest(self, graph: str) -> int:
+        """The newest batch that a graph has shown."""
+        return self._newest[graph]
+
+    def note(self, graph: str, batch: int) -> None:
+        """Notes that a graph has published a batch."""
+        with self._lock:
+            self._newest[graph] = max(self._newest[graph], batch)
+
+    def check(self, graph: str, headers: Mapping[str, str], floor: int, since: int | None = None) -> int:
+        """Returns the batch of an answer, which must be `floor` or later. It may have the changes `since` a batch."""
+        batch, history = int(headers["Roundhouse-Batch"]), headers.get("Roundhouse-History")
+        with self._lock:
+            self._history = self._history or history
+            self._require(history in (None, self._history), "another cluster answers at these addresses")
+            self._require(batch >= floor, f"{graph} has gone back from batch {floor} to {batch}")
+            if since is not None:
+                self._compare(graph, since, headers.get("Roundhouse-From-Result"))
+            self._compare(graph, batch, headers.get("Roundhouse-Result"))
+        return batch
+
+    def check_event(self, graph: str, summary: bytes, is_empty_snapshot: bool) -> None:
+        """The same for a batch of a subscription. A new graph may be empty at its namesake's last batch."""
+        said = json.loads(summary)
+        fingerprint = ",".join(str(said.get(name)) for name in ("graph_digest", "matching_digest", "claimed"))
+        with self._lock:
+            self._compare(graph, said["batch"], None if is_empty_snapshot else fingerprint)
+
+    def _compare(self, graph: str, batch: int, fingerprint: str | None) -> None:
+        results = self._results[graph]
+        is_same = fingerprint is None or results.setdefault(batch, hash(fingerprint)) == hash(fingerprint)
+        self._require(is_same, f"batch {batch} of {graph} now has another result")
+        if len(results) > _RESULTS_MAX:
+            del results[next(iter(results))]
+        self.note(graph, batch)
+
+    def _require(self, holds: bool, otherwise: str) -> None:
+        self._contradiction = self._contradiction or (None if holds else otherwise)
+        if self._contradiction:
+            raise HistoryChanged(
+                f"the cluster's history has changed, as after a restore: {self._contradiction}. "
+                "Discard what was read before, and make a new client"
+            )

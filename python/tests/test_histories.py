@@ -1,0 +1,115 @@
+"""Clients that outlive their cluster's history: a restore, a forced recovery, or disks put back from a snapshot."""
+
+import json
+import shutil
+import subprocess
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+import urllib3
+from conftest import PATIENCE_S, Cluster, Start
+
+from roundhouse import Client, HistoryChanged
+
+
+def publish(cluster: Cluster, *loads: int) -> int:
+    """Gives each load a manual batch of its own, and returns the last."""
+    with cluster.client() as writer:
+        for load in loads:
+            writer.insert("compat", [(load, load)])
+            batch = writer.matching(min_batch=writer.close_batch()).batch
+    return batch
+
+
+def test_no_number_of_the_old_cluster_resumes_a_stream_on_the_restored_one(start: Start, tmp_path: Path) -> None:
+    old, new = start(1, "--manual-batches"), Cluster(tmp_path / "new")
+    publish(old, 1, 2)
+    old.run("backup", tmp_path / "backup")
+    last = publish(old, 3, 4)
+    try:
+        new.run("up", "--nodes", 1)
+        client = new.client()
+        client.matching(after=client.delete("compat", [(9, 9)]))
+        new.run("restore", tmp_path / "backup")
+        assert min(client.matching().batch, client.betweenness().batch) > last
+        for load in range(10, 15):
+            client.matching(after=client.insert("compat", [(load, load)]))
+        for batch in range(1, last + 1):
+            url = f"http://{new.nodes[0]['http']}/v1/graphs/compat/matching/subscribe"
+            with urllib3.request("GET", url, headers={"Last-Event-ID": str(batch)}, preload_content=False) as answer:
+                assert answer.status in (404, 410) or answer.readline() == b"event: snapshot\n", batch
+    finally:
+        new.run("down")
+
+
+def test_a_subscriber_raises_if_its_cluster_is_restored_in_place(start: Start, tmp_path: Path) -> None:
+    cluster = start(1, "--manual-batches")
+    publish(cluster, 1)
+    cluster.run("backup", tmp_path / "backup")
+    stream = cluster.client().subscribe()
+    next(stream)
+    cluster.run("down")
+    for path in cluster.folder.iterdir():
+        if path.is_dir():
+            shutil.rmtree(path)
+        elif path.suffix != ".json":
+            path.unlink()
+    cluster.run("up")
+    cluster.run("restore", tmp_path / "backup")
+    with pytest.raises(HistoryChanged, match="another cluster"):
+        next(stream)
+
+
+def test_a_subscriber_whose_batch_was_lost_in_a_forced_recovery_gets_a_snapshot(start: Start, tmp_path: Path) -> None:
+    cluster = start(3, "--manual-batches")
+    cluster.run("restore", Path(__file__).parent / "first-format-backup")
+    cluster.snapshot(tmp_path / "snapshot")
+    lost = publish(cluster, 777)
+    stream = cluster.client().subscribe()
+    assert next(stream).batch == lost
+    cluster.put_back(tmp_path / "snapshot")
+    cluster.run("force-recovery", "--lost", 0, "--accept-data-loss")
+    cluster.run("up")
+    changes = next(stream)
+    assert changes.is_snapshot and changes.batch > lost and (777, 777) not in list(changes.added)
+
+
+def test_no_client_shows_another_result_under_a_number_once_all_disks_are_put_back(
+    start: Start, tmp_path: Path
+) -> None:
+    cluster = start(3, "--manual-batches")
+    publish(cluster, 1)
+    cluster.snapshot(tmp_path / "snapshot")
+    seen = publish(cluster, 2)
+    reads: list[Callable[[Client], object]] = [
+        lambda client: client.pairs(batch=seen),
+        lambda client: client.partner("left", 2, batch=seen),
+        lambda client: client.changes(seen),
+        lambda client: next(client.subscribe(seen - 1)),
+    ]
+    early, *late = clients = [cluster.client() for _ in range(len(reads) + 1)]
+    stream = cluster.client().subscribe()
+    assert {next(stream).batch, *(client.matching().batch for client in clients)} == {seen}
+    words = cluster.words("watch", "--json", "--every", "50ms", "--count", 2)
+    with subprocess.Popen(words, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as watch:
+        try:
+            assert watch.stdout and json.loads(watch.stdout.readline())["batch"] == seen
+            cluster.put_back(tmp_path / "snapshot")
+            cluster.run("up")
+            printed, said = watch.communicate(timeout=PATIENCE_S)
+        finally:
+            watch.kill()
+    assert (watch.returncode, printed) == (1, b"") and b"gone back" in said
+
+    with pytest.raises(HistoryChanged, match="gone back"):
+        early.matching()
+    assert publish(cluster, 3, 4) == seen + 1
+    with pytest.raises(HistoryChanged, match="gone back"):
+        early.matching()
+    for read, client in zip(reads, late, strict=True):
+        with pytest.raises(HistoryChanged, match="another result"):
+            read(client)
+    with pytest.raises(HistoryChanged, match="another result"):
+        next(stream)
+    assert sorted(cluster.client().pairs()) == [(1, 1), (3, 3), (4, 4)]
