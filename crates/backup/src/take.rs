@@ -174,7 +174,7 @@ impl Source {
 
     pub(crate) fn is_wanted(&self, graph: &GraphEntry, batch: Option<Batch>) -> bool {
         let is_named = self.only.is_empty() || self.only.iter().any(|only| only.name() == graph.name);
-        is_named && batch.is_none_or(|batch| graph.created <= batch)
+        is_named && !graph.is_dropped() && batch.is_none_or(|batch| graph.created <= batch)
     }
 
     /// Finds the backup's batch, unless that is `named` or has been `closed` for it. Returns that, and for each graph its
@@ -255,11 +255,14 @@ impl Source {
         Ok(try_join_all(each).await?.iter().flatten().any(|state| state.unpublished_updates > 0))
     }
 
-    /// Fails once there is a graph that `board` lacks. Starting again at once finds a named batch still within reach.
+    /// Fails once the graphs are not those of `board`. Starting again at once finds a named batch still within reach.
     async fn look_for_new_graphs(&self, board: &Board) -> Result<()> {
         loop {
             sleep(ATTEMPT_PAUSE).await;
             let status = self.log.ask(&GetStatus, self.patience).await?;
+            let is_there = |graph: &GraphEntry| status.measures.values().any(|it| it.name == graph.name);
+            let mut wanted = board.measures.values().filter(|part| self.is_wanted(&part.graph, None));
+            ensure!(wanted.all(|part| is_there(&part.graph)), Missed("a graph that has just been dropped".into()));
             let is_known = |id| board.measures.contains_key(id);
             ensure!(status.measures.keys().all(is_known), Missed("a graph that has just been created".into()));
         }

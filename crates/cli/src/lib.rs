@@ -14,6 +14,7 @@ mod words;
 mod claims;
 mod connect;
 mod doubt;
+mod dropped;
 mod edges;
 mod graphs;
 mod load;
@@ -33,8 +34,14 @@ pub enum Command {
     Graphs(graphs::ListGraphs),
     /// Creates an empty graph, unless it exists already.
     Create(graphs::CreateGraph),
-    /// Drops a graph, with all its edges, results and claims. This cannot be undone.
+    /// Drops a graph. For a day, `undrop` brings it back.
     Drop(graphs::DropGraph),
+    /// Lists the dropped graphs that can be brought back.
+    Dropped(dropped::ListDropped),
+    /// Brings back the last dropped graph of a name, with its edges, capacities, claims and sources.
+    Undrop(dropped::Undrop),
+    /// Removes the dropped graphs of a name from the disks. This cannot be undone.
+    Purge(dropped::Dropped),
     /// Saves the edges, or the capacities, in a CSV or Parquet file.
     Load(Box<load::Load>),
     /// Says how a cluster is, and fails if it is not healthy.
@@ -62,6 +69,9 @@ impl Command {
                 Self::Graphs(list) => list.run(out).await,
                 Self::Create(create) => create.run(out).await,
                 Self::Drop(drop) => drop.run(out).await,
+                Self::Dropped(list) => list.run(out).await,
+                Self::Undrop(undrop) => undrop.run(out).await,
+                Self::Purge(dropped) => dropped.purge(out).await,
                 Self::Load(load) => load.run(out).await,
                 Self::Status(status) => status.run(out).await,
                 Self::Matching(matching) => matching.run(out).await,

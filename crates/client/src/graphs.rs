@@ -203,7 +203,7 @@ impl Client {
         Ok(self.json::<Creation>(call).await?.batch)
     }
 
-    /// Drops `graph` with all that it holds, and says whether it was there. No attempt, however late, drops a later graph
+    /// Drops `graph`, which is kept for a day, and says whether it was there. No attempt, however late, drops a later graph
     /// of that name.
     pub async fn drop_graph(&self, graph: Graph) -> Result<bool, Error> {
         let Some(GraphState { id, .. }) = self.graph_state(graph).await? else { return Ok(false) };
@@ -223,7 +223,7 @@ impl Client {
     }
 }
 
-fn unless_missing<T>(answer: Result<T, Error>) -> Result<Option<T>, Error> {
+pub(crate) fn unless_missing<T>(answer: Result<T, Error>) -> Result<Option<T>, Error> {
     match answer {
         Err(Error::Refused { status: 404, .. }) => Ok(None),
         answer => answer.map(Some),

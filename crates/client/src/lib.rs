@@ -24,6 +24,7 @@ mod call;
 mod claims;
 mod client;
 mod cluster_file;
+mod dropped;
 mod edges;
 mod error;
 mod graphs;
@@ -42,6 +43,7 @@ pub use answers::{
 pub use claims::{Claim, ClaimOutcome, Reason};
 pub use client::{Client, Options};
 pub use cluster_file::{ADDRESS_CLAIMS, ClusterFile, NodeEntry, is_same_folder};
+pub use dropped::DroppedGraph;
 pub use edges::{Alternative, Edge, Edges, Explanation, Holder, Vertex};
 pub use error::Error;
 pub use graphs::{Definition, Graph, GraphState, Listed, Name};

@@ -111,7 +111,8 @@ impl Ledger {
     /// What a client is told of `obstacle`. One that should pass may not while a graph has halted, so that is named.
     /// So is a graph whose long job keeps the log from being cut.
     pub fn refusal(&self, obstacle: Obstacle) -> Refusal {
-        match (obstacle.into(), self.tracks.iter().find(|(_, it)| it.is_halted && obstacle != Obstacle::Stranded)) {
+        let halted = self.tracks.iter().find(|&(&id, track)| track.is_halted && !self.is_dropped(id));
+        match (obstacle.into(), halted.filter(|_| obstacle != Obstacle::Stranded)) {
             (Refusal::Behind(why), Some((&measure, _))) if self.lacks_nodes(measure) => {
                 Refusal::Behind(format!("{why}, and graph {} waits for room: see the status", self.name(measure)))
             }
@@ -200,7 +201,7 @@ impl Ledger {
         receipt
     }
 
-    fn log_bytes_max(&self) -> u64 {
+    pub(crate) fn log_bytes_max(&self) -> u64 {
         if self.tracks.values().any(|track| !track.policy.every_batch && track.has_long_job(self.now_ms)) {
             self.limits.log_bytes_max_for_long_jobs(self.state_bytes())
         } else {

@@ -96,7 +96,7 @@ impl Remains {
         cells.map(|cell| self.files.get(&Holding { measure, cell, batch }).copied()).min().flatten()
     }
 
-    fn is_whole(&self, measure: MeasureId, part: &MeasureBoard, batch: Batch) -> bool {
+    pub(crate) fn is_whole(&self, measure: MeasureId, part: &MeasureBoard, batch: Batch) -> bool {
         self.grade(measure, part, batch).is_some()
     }
 

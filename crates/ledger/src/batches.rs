@@ -187,7 +187,7 @@ impl Ledger {
 
     /// Whether some checkpoint is being made.
     pub(crate) fn is_checkpointing(&self) -> bool {
-        self.measures().any(|measure| self.pending(measure).is_some())
+        self.measures().any(|measure| self.pending(measure).is_some() && self.runs(measure))
     }
 
     /// Whether entries are piling up behind a checkpoint or a long job, so that batches and entries had better be few and large.
@@ -211,6 +211,7 @@ impl Ledger {
 
     /// About what one copy of every cell takes.
     pub(crate) fn state_bytes(&self) -> u64 {
-        self.tracks.values().map(|track| track.needs.settled_bytes() * track.policy.grid.cell_count() as u64).sum()
+        let parts = self.board().measures.values().zip(self.tracks.values());
+        parts.filter(|(part, _)| !part.graph.is_dropped()).map(|(_, track)| track.state_bytes()).sum()
     }
 }

@@ -168,8 +168,8 @@ impl Ledger {
         })
     }
 
-    /// Drops the graph that `call` means, unless it has changed.
-    pub(crate) fn drop_graph(&mut self, call: &DropGraph) -> Result<(), DropError> {
+    /// Returns the graph that `call` means, which is now to be dropped, unless it has changed.
+    pub(crate) fn admit_drop(&mut self, call: &DropGraph) -> Result<MeasureId, DropError> {
         let found = self.find(&call.name).zip(self.graph_state(&call.name));
         let meant = found.filter(|(_, state)| call.id.is_none_or(|id| id == state.id));
         let (measure, state) = meant.ok_or(DropError::Missing)?;
@@ -180,8 +180,7 @@ impl Ledger {
             return Err(DropError::Void(self.tickets.newest));
         }
         self.tickets.note_drop(&call.name);
-        self.remove_graph(measure);
-        Ok(())
+        Ok(measure)
     }
 
     /// Takes a graph out of the catalogue, with any layout that it is leaving.

@@ -3,7 +3,7 @@
 use roundhouse_model::{Batch, MeasureId};
 use roundhouse_protocol::{
     AdminError, CreateError, Created, DropError, DropGraph, Finished, LogIndex, MeasureBoard, Provenance, Receipt,
-    Refusal, Request,
+    Refusal, Request, Undrop, UndropError,
 };
 use roundhouse_rounds::Need;
 use serde::{Deserialize, Serialize};
@@ -93,6 +93,14 @@ pub enum Command {
     FitAdopted(u16, Vec<AdoptedNeed>),
     /// Before a restore, skips the numbers of the cluster whose backup is of this batch. With it comes a random number.
     SkipPast(Batch, u64),
+    /// Drops a graph, and keeps it on the disks.
+    DropAndKeep(DropGraph),
+    /// Has the cells of such a graph make their last checkpoint, or stop.
+    WindDown(MeasureId),
+    /// Takes such a graph out of the catalogue.
+    Purge(MeasureId),
+    /// Brings it back. If its cells have stopped, they go to the given nodes.
+    Undrop(Box<Undrop>, MeasureId, FirstPlacement),
 }
 
 /// What goes with the end of a batch.
@@ -122,6 +130,8 @@ pub enum Answer {
     Created(Result<Created, CreateError>),
     /// What became of a [`Command::Drop`].
     Dropped(Result<(), DropError>),
+    /// What became of a [`Command::Undrop`].
+    Undropped(Result<Batch, UndropError>),
     /// A [`Command::Regrid`] or a [`Command::Resize`] no longer fitted, and did nothing.
     Declined,
     /// Any other command was carried out, as far as it still made sense.

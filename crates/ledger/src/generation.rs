@@ -52,7 +52,12 @@ impl Ledger {
 
     /// The last batch whose close has surely been committed.
     pub(crate) fn last_proved(&self) -> Batch {
-        self.measures().filter(|&id| self.has_reported(id)).map(|id| self.newest(id)).max().unwrap_or_default()
+        // The last job of a dropped graph may be of a manual batch that is still open.
+        self.measures()
+            .filter(|&id| self.has_reported(id) && !self.is_dropped(id))
+            .map(|id| self.newest(id))
+            .max()
+            .unwrap_or_default()
     }
 
     /// Gives new numbers to the open batch, and to every closed one that the lost history may have closed otherwise.
@@ -81,9 +86,11 @@ impl Ledger {
         self.position = Batch(0).in_generation(recovery_number).0;
         for measure in self.measures() {
             let (is_adopted, created) = (self.has_adopted(measure), self.board().measures[&measure].graph.created);
+            // What a dropped graph has published keeps its number, which its files have.
+            let published = self.is_dropped(measure).then(|| self.newest(measure));
             // A checkpoint proves that its graph was created, and must stay after that.
             let renumber = |batch: &mut Batch| {
-                if !(is_adopted && *batch == created) {
+                if !(is_adopted && *batch == created) && Some(*batch) > published {
                     renumber(batch);
                 }
             };
@@ -122,6 +129,6 @@ impl Ledger {
         self.seats.members.values_mut().for_each(|member| member.dropped.clear());
         // Plain reads wait for a result of this generation. The leader sees to that, unless batches are manual. Then only a
         // client may say where its updates' batch ends, but an empty one is nobody's.
-        self.is_job_owed |= self.is_manual && self.tracks.values().all(|track| !track.has_updates);
+        self.is_job_owed |= self.is_manual && self.graphs().all(|measure| !self.track(measure).has_updates);
     }
 }

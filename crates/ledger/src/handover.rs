@@ -51,7 +51,7 @@ impl Ledger {
 
     /// Whether `measure` is one of [`Ledger::graphs`].
     pub fn is_graph(&self, measure: MeasureId) -> bool {
-        self.has(measure) && self.board().handover_from(measure).is_none()
+        self.has(measure) && !self.is_dropped(measure) && self.board().handover_from(measure).is_none()
     }
 
     /// Whether some graph has two layouts, and is expected to be rid of one soon. One that has halted must hold up no other.
@@ -248,7 +248,7 @@ impl Ledger {
     /// The layouts that readers need: each graph's newest, and an old one for as long as only its views have the results.
     pub(crate) fn readable_layouts(&self) -> BTreeMap<MeasureId, Arc<GraphEntry>> {
         let board = self.board();
-        let is_needed = |id| board.handover_from(id).is_none_or(|it| !it.is_imported);
+        let is_needed = |id| !self.is_dropped(id) && board.handover_from(id).is_none_or(|it| !it.is_imported);
         board.measures.iter().filter(|&(&id, _)| is_needed(id)).map(|(&id, part)| (id, part.graph.clone())).collect()
     }
 }

@@ -172,7 +172,13 @@ impl Ledger {
         match &entry.command {
             command if command.measure().is_some_and(|measure| !self.has(measure)) => {}
             Command::Create(new, placement) => answer = Answer::Created(self.create(new, placement)),
-            Command::Drop(call) => answer = Answer::Dropped(self.drop_graph(call)),
+            Command::Drop(call) => answer = Answer::Dropped(self.admit_drop(call).map(|it| self.remove_graph(it))),
+            Command::DropAndKeep(call) => answer = Answer::Dropped(self.drop_and_keep(call)),
+            Command::WindDown(measure) => self.wind_down(*measure),
+            Command::Purge(measure) => self.purge(*measure),
+            Command::Undrop(call, measure, placement) => {
+                answer = Answer::Undropped(self.undrop(call, *measure, placement))
+            }
             Command::Close(closing) => answer = Answer::Closed(self.close(closing).map_err(Into::into)),
             Command::SkipPast(old, random) => {
                 answer = Answer::Closed(self.skip_past(*old, *random).map_err(Into::into))

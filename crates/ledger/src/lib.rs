@@ -28,6 +28,7 @@ pub mod appended;
 mod batches;
 mod catalogue;
 mod cuts;
+mod dropped;
 mod entry;
 mod fences;
 mod generation;

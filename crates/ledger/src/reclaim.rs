@@ -31,7 +31,7 @@ impl Ledger {
 
     /// The entry that asked the cells of `measure` for weights which the ledger is still waiting for.
     pub fn weighing(&self, measure: MeasureId) -> Option<LogIndex> {
-        self.tracks.get(&measure)?.needs.weighing().map(LogIndex)
+        self.tracks.get(&measure).filter(|_| !self.is_dropped(measure))?.needs.weighing().map(LogIndex)
     }
 
     /// Begins a weighing in the entry that has just been counted, if there is still a use for one.

@@ -65,9 +65,10 @@ impl Ledger {
         let is_freeing = !self.is_manual && self.track(request.measure).is_freeing();
         // Another client may always have just dropped something, and that must not hide for ever that this graph is full.
         let fits_after_drops = |member: &Member| {
-            let mut rid = member.clone();
+            let mut rid = self.once_wound_down(member);
+            let is_releasing_much = rid.is_releasing_much();
             rid.dropped.clear();
-            !overflows(&rid, Depth::Settled) || member.is_releasing_much()
+            !overflows(&rid, Depth::Settled) || is_releasing_much
         };
         let excused_since_ms =
             |member: &Member| member.crowded_since_ms().filter(|ms| now_ms < ms + CROWDING_EXCUSE_MS);

@@ -299,6 +299,18 @@ impl Seats {
         }
     }
 
+    /// The same, except that the graph stays in the catalogue, and its checkpoints on their nodes.
+    pub fn keep_only_checkpoints(&mut self, measure: MeasureId, claims: &Claims) {
+        let part = MeasureBoard { runners: Vec::new(), relays: Vec::new(), ..self.board.measures[&measure].clone() };
+        self.remove_graph(measure, claims);
+        for (number, keepers) in (0..).zip(&part.keepers) {
+            for &node in keepers {
+                self.members.entry(node).and_modify(|member| member.give(Duty { measure, task: Task::Keep, number }));
+            }
+        }
+        self.edit_catalogue().insert(measure, part);
+    }
+
     /// Takes the cells and relays of `measure` from all, and leaves its checkpoints.
     pub fn stop_graph(&mut self, measure: MeasureId) {
         self.forget_moves(measure);

@@ -21,7 +21,7 @@ const TIMINGS_KEPT: usize = 5;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Track {
     pub policy: Policy,
-    /// When its graph was created, unless the cluster began with it.
+    /// When its graph was last dropped, or else when it was created, unless the cluster began with it.
     pub created_ms: Option<u64>,
     /// How many updates each diagonal has for the next job.
     pub open_updates: Vec<u32>,
@@ -146,6 +146,11 @@ impl Track {
 
     pub fn without_sources(&self) -> Self {
         Self { sources: Sources::default(), ..self.clone() }
+    }
+
+    /// About what one copy of all its cells takes.
+    pub fn state_bytes(&self) -> u64 {
+        self.needs.settled_bytes() * self.policy.grid.cell_count() as u64
     }
 
     /// Whether the next job has claims, which its cells judge after all its other updates.

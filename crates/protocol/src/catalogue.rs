@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{FromLeader, LogIndex, MeasureBoard, Publishing};
 
+/// Ends the name of a graph that has been dropped and is still kept. No client can give such a name.
+const DROPPED: &str = " (dropped)";
+
 /// One graph of the catalogue.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GraphEntry {
@@ -38,6 +41,21 @@ impl GraphEntry {
     /// a layout that the cluster began with.
     pub fn needs_note(&self) -> bool {
         self.id != 0 || !self.former_ids.is_empty()
+    }
+
+    /// Whether it has been dropped, and is only kept in case that was a mistake.
+    pub fn is_dropped(&self) -> bool {
+        self.name.ends_with(DROPPED)
+    }
+
+    /// Its name once it has been dropped.
+    pub fn dropped_name(&self) -> String {
+        format!("{}{DROPPED}", self.name)
+    }
+
+    /// Its name before it was dropped.
+    pub fn former_name(&self) -> &str {
+        self.name.trim_end_matches(DROPPED)
     }
 
     /// Its measure, unless this program lacks its kind.
@@ -112,7 +130,7 @@ pub enum CreateError {
     Void(u64),
 }
 
-/// Asks the leader to drop a graph.
+/// Asks the leader to drop a graph for good.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct DropGraph {
     /// Its name.

@@ -36,6 +36,7 @@ mod admin;
 mod board;
 mod catalogue;
 mod changes;
+mod dropped;
 mod edges;
 mod feed;
 mod forward;
@@ -58,6 +59,7 @@ pub use catalogue::{
     CreateError, CreateGraph, Created, DropError, DropGraph, GetGraph, GraphEntry, GraphState, Placing, Watch, Watched,
 };
 pub use changes::PackedChanges;
+pub use dropped::{DropAndKeep, DroppedGraph, ListDropped, Purge, Undrop, UndropError};
 pub use edges::{CellEdges, ReadEdges, Terms};
 pub use feed::{CheckpointOrder, Feed, FeedError, FeedItem, Finished, Follow, Job, LogIndex, Weigh};
 pub use forward::Forward;

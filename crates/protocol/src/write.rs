@@ -131,7 +131,9 @@ pub enum Refusal {
         version: u64,
     },
     /// It names a new source, and no more can be remembered.
-    #[error("the cluster has as many sources as it can remember: delete one that is no longer used")]
+    #[error(
+        "the cluster has as many sources as it can remember: delete one that is no longer used, or purge a dropped graph"
+    )]
     TooManySources,
     /// The leader had no memory to hold it. That passes in moments, so the gateway tries again before it says so.
     #[error("the cluster is behind: too many requests are on their way into the log")]

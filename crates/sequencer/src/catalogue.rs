@@ -1,4 +1,4 @@
-//! Creating and dropping graphs, and keeping the gateways up to date with them and their results.
+//! Creating graphs, and keeping the gateways up to date with them and their results.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use roundhouse_ledger::leader::Survey;
 use roundhouse_ledger::{Answer, Command, Ledger, NewGraph};
 use roundhouse_model::NodeId;
 use roundhouse_protocol::{
-    BoardNews, CreateError, CreateGraph, Created, DropError, DropGraph, FromLeader, GetGraph, NotServed, Watch, Watched,
+    BoardNews, CreateError, CreateGraph, Created, FromLeader, GetGraph, NotServed, Watch, Watched,
 };
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
@@ -19,9 +19,10 @@ use crate::sources::read_confirmed;
 const WATCH_WAIT_MAX: Duration = Duration::from_secs(30);
 /// How long a new graph waits for room, which a job or a drop may be about to give back.
 const ROOM_WAIT: Duration = Duration::from_secs(2);
-/// The same for one that must have certain nodes. A restore has just dropped the graphs that were on those.
-const PLACED_ROOM_WAIT: Duration = Duration::from_secs(6);
-const ROOM_PAUSE: Duration = Duration::from_millis(100);
+/// The same while a dropped graph makes its last checkpoint, and for one that must have certain nodes. A restore has just
+/// dropped the graphs that were on those.
+pub(crate) const LONG_ROOM_WAIT: Duration = Duration::from_secs(6);
+pub(crate) const ROOM_PAUSE: Duration = Duration::from_millis(100);
 /// A gateway that has not called for this long is cut off, and a change of the catalogue does not wait for it.
 const GATEWAY_SILENCE: Duration = Duration::from_secs(1);
 const GATEWAY_PAUSE: Duration = Duration::from_millis(2);
@@ -30,8 +31,6 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
     tokio::spawn(wake_relays(log_node.clone()));
     let (server, turn) = (log_node.clone(), Arc::new(Mutex::new(())));
     log_node.serve_rare(ask_again, move |call| create(server.clone(), turn.clone(), call));
-    let server = log_node.clone();
-    log_node.serve_rare(ask_again, move |call| drop_graph(server.clone(), call));
     let server = log_node.clone();
     log_node
         .serve_rare(ask_again, move |GetGraph(name)| read_confirmed(server.clone(), move |it| it.graph_state(&name)));
@@ -52,12 +51,13 @@ async fn create(
     let Some((layout, policy)) = shape else { return Ok(Err(CreateError::Room)) };
     let empty = kind.build(definition.is_weighted, &layout).empty();
     let new = NewGraph { name, definition, layout, policy, empty, ticket, placing };
-    let deadline = Instant::now() + if new.placing.is_some() { PLACED_ROOM_WAIT } else { ROOM_WAIT };
+    let is_room_due = new.placing.is_some() || log_node.read(|ledger| ledger.winding_down().next().is_some());
+    let deadline = Instant::now() + if is_room_due { LONG_ROOM_WAIT } else { ROOM_WAIT };
     log_node.confirm().await?;
     loop {
         match try_create(&log_node, &turn, &new).await? {
             Err(CreateError::Room) if Instant::now() < deadline => sleep(ROOM_PAUSE).await,
-            Err(CreateError::Room) if log_node.lead(is_awaiting_workers)? => return Err(NotServed::Unsure),
+            Err(CreateError::Room) if log_node.lead(may_get_room)? => return Err(NotServed::Unsure),
             Err(error) => return Ok(Err(error)),
             Ok(created) => {
                 await_gateways(&log_node).await;
@@ -67,8 +67,9 @@ async fn create(
     }
 }
 
-fn is_awaiting_workers(ledger: &Ledger, tenure: &mut Tenure) -> bool {
-    Survey::new(ledger, &tenure.roll, tenure.now_ms()).is_awaiting_workers()
+/// Whether finding no room now proves nothing.
+pub(crate) fn may_get_room(ledger: &Ledger, tenure: &mut Tenure) -> bool {
+    ledger.winding_down().next().is_some() || Survey::new(ledger, &tenure.roll, tenure.now_ms()).is_awaiting_workers()
 }
 
 /// Graphs take their `turn`, so that each is placed knowing of the last.
@@ -79,11 +80,17 @@ async fn try_create(log_node: &LogNode, turn: &Mutex<()>, new: &NewGraph) -> Fro
     }
     let placement = log_node.lead(|ledger, tenure| Survey::new(ledger, &tenure.roll, tenure.now_ms()).place(new))?;
     let Some(placement) = placement else { return Ok(Err(CreateError::Room)) };
-    let mut workers = Vec::from_iter(placement.iter().map(|&(node, ..)| node));
+    let workers = Vec::from_iter(placement.iter().map(|&(node, ..)| node));
     let Answer::Created(created) = log_node.propose(Command::Create(Box::new(new.clone()), placement)).await? else {
         unreachable!("a graph is created or refused");
     };
-    // The first updates may follow at once, and the next heartbeats would fetch the board up to 0.7 s later.
+    announce(log_node, workers);
+    Ok(created)
+}
+
+/// Tells the gateways and a graph's `workers` of it. The first updates may follow at once, and the next heartbeats would fetch the
+/// board up to 0.7 s later.
+pub(crate) fn announce(log_node: &LogNode, mut workers: Vec<NodeId>) {
     let board = log_node.read(|ledger| {
         workers.extend(gateways(ledger));
         ledger.board().clone()
@@ -91,22 +98,13 @@ async fn try_create(log_node: &LogNode, turn: &Mutex<()>, new: &NewGraph) -> Fro
     workers.sort_unstable();
     workers.dedup();
     log_node.host.tell(workers, &BoardNews::Whole(board));
-    Ok(created)
-}
-
-async fn drop_graph(log_node: Arc<LogNode>, call: DropGraph) -> FromLeader<Result<(), DropError>> {
-    let Answer::Dropped(answer) = log_node.propose(Command::Drop(call)).await? else {
-        unreachable!("a graph is dropped or not");
-    };
-    await_gateways(&log_node).await;
-    Ok(answer)
 }
 
 /// Waits until every gateway that is in touch has the catalogue as it is now.
 ///
 /// A gateway answers a read with `min_batch` by itself. Without this wait, a client that had dropped a graph could still
 /// be shown it, and under its name even after a new one had been created.
-async fn await_gateways(log_node: &LogNode) {
+pub(crate) async fn await_gateways(log_node: &LogNode) {
     let (version, deadline) =
         (log_node.read(|ledger| ledger.board().members_version), Instant::now() + GATEWAY_SILENCE);
     let is_told = |ledger: &Ledger, tenure: &mut Tenure| {

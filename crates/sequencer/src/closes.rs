@@ -93,7 +93,9 @@ async fn last_manual_batch(log_node: &LogNode, graphs: Vec<MeasureId>, with_chec
 
 async fn close_for_backup(log_node: &LogNode, joining: Vec<MeasureId>, with_checkpoints: bool) -> Closed {
     let saving = if with_checkpoints { joining.clone() } else { Vec::new() };
-    let present = |ledger: &Ledger| Vec::from_iter(joining.iter().copied().filter(|&measure| ledger.has(measure)));
+    let present = |ledger: &Ledger| {
+        Vec::from_iter(joining.iter().copied().filter(|&id| ledger.has(id) && !ledger.is_dropped(id)))
+    };
     let obstacle = |ledger: &Ledger| present(ledger).into_iter().find_map(|measure| ledger.job_obstacle(measure));
     log_node.lead_until(Instant::now() + HOLD, |ledger, _| obstacle(ledger).is_none()).await?;
     if let Some(obstacle) = log_node.lead(|ledger, _| obstacle(ledger))? {

@@ -193,6 +193,10 @@ impl LogNode {
         if must_wait || self.lacks_positions(&adoptions) {
             return Vec::new();
         }
+        let purges = self.read(|ledger| ledger.purges_before_recovery(&remains, cut));
+        if !purges.is_empty() {
+            return purges;
+        }
         adoptions.into_iter().chain([Command::Begin(cluster.generation.number)]).collect()
     }
 

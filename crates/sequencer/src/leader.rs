@@ -108,7 +108,8 @@ async fn do_chores(log_node: Arc<LogNode>) {
         log_node.begin_generation().await;
         if let Ok(Some(command)) = log_node.lead(|ledger, tenure| next_chore(ledger, tenure, limits, &mut upkept_ms)) {
             // Many graphs make more checkpoints than there are looks, and the log is cut only once all are stable.
-            let may_be_one_of_many = matches!(command, Command::Stabilize(..));
+            let may_be_one_of_many =
+                matches!(command, Command::Stabilize(..) | Command::WindDown(_) | Command::Purge(_));
             if carry_out(&log_node, command).await && may_be_one_of_many {
                 continue;
             }
@@ -131,6 +132,10 @@ async fn carry_out(log_node: &LogNode, command: Command) -> bool {
             }));
         }
         Command::SaveExport(measure, moves) => tracing::info!(%measure, ?moves, "a move goes on by way of the disks"),
+        Command::Purge(measure) => {
+            let graph = log_node.read(|ledger| ledger.has(*measure).then(|| ledger.name(*measure).to_owned()));
+            tracing::info!(graph, "a dropped graph is purged, as its day is over or it cannot be kept");
+        }
         Command::Stabilize(measure, batch) => tracing::debug!(%measure, %batch, "a checkpoint is stable"),
         _ => {}
     }

@@ -20,6 +20,7 @@ mod calm;
 mod catalogue;
 mod closes;
 mod counts;
+mod drops;
 mod entries;
 mod feed;
 mod founding;
@@ -87,6 +88,7 @@ impl Sequencer {
         results::serve(&log_node);
         sources::serve(&log_node);
         catalogue::serve(&log_node);
+        drops::serve(&log_node);
         admin::serve(&log_node);
         leader::start(&log_node);
         tokio::spawn(reach::give_way_when_cut_off(log_node.clone()));

@@ -80,5 +80,7 @@ async fn newest(log_node: Arc<LogNode>, Newest { measure, after, wait_ms }: Newe
     log_node.lead_until(deadline, |ledger, _| !ledger.has(measure) || Some(ledger.newest(measure)) > after).await?;
     log_node.vouch().await?;
     // Not a plain read: a node whose disk has just failed steps down, and its ledger goes back to the cut.
-    log_node.lead(|ledger, _| ledger.has(measure).then(|| ledger.publishing(measure, after)))
+    log_node.lead(|ledger, _| {
+        (ledger.has(measure) && !ledger.is_dropped(measure)).then(|| ledger.publishing(measure, after))
+    })
 }

@@ -57,7 +57,9 @@ async fn reconcile(shared: &Arc<Shared>, board: &Board, running: &mut BTreeMap<(
     let leave_pins = |key @ (measure, _), handle: &CopyHandle| {
         let is_left =
             |(&id, part): (&MeasureId, &MeasureBoard)| id == measure || part.graph.former_ids.contains(&measure);
-        if handle.restart_reason().is_none() && board.measures.iter().any(is_left) {
+        if handle.restart_reason().is_none()
+            && board.measures.iter().filter(|(_, it)| !it.graph.is_dropped()).any(is_left)
+        {
             shared.left_pins.keep(key, &handle.pins);
         }
     };
@@ -97,7 +99,10 @@ async fn reconcile(shared: &Arc<Shared>, board: &Board, running: &mut BTreeMap<(
 fn reason_to_stop(handle: &CopyHandle, part: Option<&MeasureBoard>) -> Option<&'static str> {
     match part {
         None => Some("this node is no longer to run it"),
-        Some(part) if part.graph != handle.graph => Some("its graph's entry in the catalogue has changed"),
+        // A drop changes only the name, and a replay would put off the last checkpoint.
+        Some(part) if part.graph != handle.graph && !part.graph.is_dropped() => {
+            Some("its graph's entry in the catalogue has changed")
+        }
         // The letters before the stable checkpoint are being dropped, so a copy that has not reached it never would.
         Some(part) if handle.reached() < part.stable.batch => Some("it is behind the stable checkpoint"),
         Some(_) => handle.restart_reason(),

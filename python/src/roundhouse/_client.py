@@ -135,7 +135,7 @@ class Client:
         return int(self._change_catalogue("PUT", graph, body)["batch"])
 
     def drop_graph(self, graph: Graph) -> None:
-        """Drops a graph, if there is one of that name, with all its edges, results and claims."""
+        """Drops a graph, if there is one of that name. For a day, `undrop_graph` brings it back."""
         try:
             # An attempt that a paused gateway serves much later must not drop the next graph of that name.
             state = self._state(graph)
@@ -143,6 +143,19 @@ class Client:
         except Refused as refusal:
             if refusal.status != 404:
                 raise
+
+    def undrop_graph(self, graph: Graph, new_name: Graph | None = None) -> int:
+        """Brings back the last dropped graph of a name, whole, and returns the batch from which it has results."""
+        target = f"{graph_path(graph)}/undrop?"
+        kept = self._gateways.call("/v1/dropped", BaseHTTPResponse.json)["graphs"]
+        ids = [each["id"] for each in kept if each["name"] == graph]
+        if not ids:
+            raise Refused(404, "not_found", f"no dropped graph {graph} is kept")
+        name = graph_path(graph if new_name is None else new_name).rpartition("/")[2]
+        target += urlencode({"graph_id": ids[0], "as": name})
+        return int(
+            self._gateways.call(target, BaseHTTPResponse.json, body=b"", timeout_s=_CATALOGUE_TIMEOUT_S)["batch"]
+        )
 
     def insert(
         self,

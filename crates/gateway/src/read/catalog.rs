@@ -46,7 +46,8 @@ impl Catalog {
     pub fn learn(&mut self, Publishing { oldest, results }: Publishing) -> bool {
         let known = self.newest().map(|result| result.batch);
         self.0.extend(results.into_iter().filter(|result| Some(result.batch) > known));
-        while self.0.len() > 1 && self.0[0].batch < oldest {
+        // None is left if a graph has been dropped and brought back, until it has published again.
+        while self.0.front().is_some_and(|result| result.batch < oldest) {
             self.0.pop_front();
         }
         trim_results(&mut self.0);

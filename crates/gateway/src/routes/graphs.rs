@@ -9,7 +9,8 @@ use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use roundhouse_keys::Grant;
 use roundhouse_protocol::{
-    CreateError, CreateGraph, DropError, DropGraph, GetGraph, GraphEntry, GraphState, Placing, Refusal, Ticket,
+    CreateError, CreateGraph, DropAndKeep, DropError, DropGraph, GetGraph, GraphEntry, GraphState, Placing, Refusal,
+    Ticket,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -22,7 +23,7 @@ const NAME_BYTES_MAX: usize = 64;
 const DEFINITION_BYTES_MAX: usize = 4 << 10;
 /// Enough for the `placing` of the largest grid. There is memory for one such at a time.
 const LONG_DEFINITION_BYTES_MAX: usize = 32 << 10;
-const LOG_TIMEOUT: Duration = Duration::from_secs(8);
+pub(super) const LOG_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// What a graph is to be.
 #[derive(Deserialize, ToSchema)]
@@ -102,7 +103,7 @@ pub(super) async fn create_graph(
     Ok((if created.is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(Creation { batch: created.batch.0 })))
 }
 
-fn is_graph_name(name: &str) -> bool {
+pub(super) fn is_graph_name(name: &str) -> bool {
     let is_allowed = |byte: u8| byte.is_ascii_lowercase() || byte.is_ascii_digit() || b"_-".contains(&byte);
     (1..=NAME_BYTES_MAX).contains(&name.len()) && name.bytes().all(is_allowed)
 }
@@ -115,14 +116,19 @@ pub(super) struct Dropped {
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-pub(super) struct Unchanged {
+pub(super) struct DropOptions {
     /// Drop it only if it has no source, and its state still has this `saved_updates`.
     saved_updates: Option<u64>,
+    /// Keep nothing of it, so that it cannot be brought back.
+    #[serde(default)]
+    purge: bool,
 }
 
-/// Drop a graph, with all its edges and results.
+/// Drop a graph.
+///
+/// It is kept on the disks for a day, and `undrop` brings it back.
 #[utoipa::path(
-    delete, path = "/v1/graphs/{graph}", tag = "graphs", params(("graph" = String, Path), Meant, Unchanged),
+    delete, path = "/v1/graphs/{graph}", tag = "graphs", params(("graph" = String, Path), Meant, DropOptions),
     responses(
         (status = 200, description = "It is dropped. Its room comes back within two minutes.", body = Dropped),
         (status = 404, description = "There is no such graph.", body = ErrorBody),
@@ -134,7 +140,7 @@ pub(super) async fn drop_graph(
     State(gateway): Shared,
     Segment(name): Segment,
     Params(meant): Params<Meant>,
-    Params(Unchanged { saved_updates }): Params<Unchanged>,
+    Params(DropOptions { saved_updates, purge }): Params<DropOptions>,
 ) -> Result<Json<Dropped>, Error> {
     if !is_graph_name(&name) {
         return Err(Error::no_graph(&name));
@@ -143,7 +149,11 @@ pub(super) async fn drop_graph(
     loop {
         let ticket = meant.graph_id.is_none().then_some(loan.ticket);
         let call = DropGraph { name: name.clone(), id: meant.graph_id, saved_updates, ticket };
-        match gateway.log.ask_once(&call, LOG_TIMEOUT).await? {
+        let answer = match purge {
+            true => gateway.log.ask_once(&call, LOG_TIMEOUT).await?,
+            false => gateway.log.ask_once(&DropAndKeep(call), LOG_TIMEOUT).await?,
+        };
+        match answer {
             Ok(()) => return Ok(Json(Dropped { name })),
             Err(DropError::Void(ticket)) => loan.exchange(ticket)?,
             Err(DropError::Missing) => return Err(meant.absence(&name)),

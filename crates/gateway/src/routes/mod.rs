@@ -4,6 +4,7 @@ mod betweenness;
 mod claims;
 mod console;
 mod diff;
+mod dropped;
 mod edges;
 mod explain;
 mod extract;
@@ -57,6 +58,9 @@ pub(crate) fn all(gateway: Arc<Gateway>) -> Router {
         .routes(routes!(graphs::list_graphs))
         .routes(routes!(graphs::get_graph, graphs::create_graph, graphs::drop_graph))
         .routes(routes!(graphs::graph_state))
+        .routes(routes!(dropped::list_dropped))
+        .routes(routes!(dropped::undrop))
+        .routes(routes!(dropped::purge))
         .routes(routes!(updates::post_updates))
         .routes(routes!(updates::close_batch))
         .routes(routes!(restore::skip_batches))

@@ -76,7 +76,7 @@ pub(super) async fn nodes(State(gateway): Shared) -> Result<Json<Layout>, Error>
             received_bytes: vitals.map(|vitals| vitals.received_bytes),
         }
     };
-    let grids = board.measures.values().map(|measure| {
+    let grids = board.measures.values().filter(|measure| !measure.graph.is_dropped()).map(|measure| {
         let cells: Vec<Vec<u32>> =
             measure.runners.iter().map(|nodes| nodes.iter().map(|node| node.0).collect()).collect();
         let columns = measure.graph.layout.setup.grid.columns;

@@ -410,7 +410,8 @@ impl Survey<'_> {
     pub fn is_settled(&self) -> bool {
         let is_settled = |(&node, member): (&NodeId, &Member)| match self.roll.heard(node) {
             Some(heard) if self.is_live(node) => {
-                heard.steady_since_ms + STEADY_MS <= self.now_ms && !member.is_releasing_much()
+                heard.steady_since_ms + STEADY_MS <= self.now_ms
+                    && !self.ledger.once_wound_down(member).is_releasing_much()
             }
             _ => self.roll.silence_ms(node, self.now_ms) >= ABSENT_MS,
         };

@@ -24,7 +24,7 @@ const NEARLY_FULL: f64 = 0.9;
 impl Survey<'_> {
     /// What is wrong with the workers and the results, in words for an operator.
     pub fn problems(&self) -> Vec<String> {
-        let stalls = self.ledger.measures().filter_map(|measure| {
+        let stalls = self.ledger.measures().filter(|&id| !self.ledger.is_dropped(id)).filter_map(|measure| {
             let track = self.ledger.track(measure);
             let (batch, ran_ms) = (track.in_flight.front()?.job.batch, self.now_ms - track.running_since_ms()?);
             let limit_ms = track.policy.overdue_ms.max(4 * track.typical(|timing| timing.ran_ms));

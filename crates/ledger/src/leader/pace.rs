@@ -73,7 +73,8 @@ impl Pace<'_> {
         let (bound, pause_ms) = (ledger.bound(), self.pause_ms(ledger));
         // A client's close is for every urgent graph, so it waits for them all.
         let is_asked = |measure| self.is_asked && ledger.is_urgent(measure) && !ledger.track(measure).is_halted;
-        let awaits = |&measure: &MeasureId| bound.contains(&measure) || is_asked(measure);
+        let awaits =
+            |&measure: &MeasureId| bound.contains(&measure) || (is_asked(measure) && !ledger.is_dropped(measure));
         let reached = |(id, track): (_, &Track)| {
             if bound.contains(id) && track.closed_ms.is_some() { track.newest_job() } else { track.touched }
         };

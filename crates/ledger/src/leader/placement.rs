@@ -8,7 +8,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use roundhouse_model::NodeId;
+use roundhouse_model::{MeasureId, NodeId};
 use roundhouse_plan::Policy;
 use roundhouse_protocol::{Handover, NodeEntry, Placing};
 
@@ -144,6 +144,17 @@ impl Survey<'_> {
     pub fn place(&self, new: &NewGraph) -> Option<FirstPlacement> {
         let claims = self.ledger.claims_with(new);
         self.place_among(self.ledger.seats.members.clone(), claims, new.policy, new.placing.as_ref())
+    }
+
+    /// The same for a dropped graph that is to come back. It needs no nodes if its cells still run.
+    pub fn place_dropped(&self, measure: MeasureId) -> Option<FirstPlacement> {
+        let (ledger, claims) = (self.ledger, self.ledger.claims());
+        if ledger.runs(measure) {
+            return Some(FirstPlacement::new());
+        }
+        let cell_bytes = claims.of(measure);
+        let claims = claims.with(ledger.board().next_measure, cell_bytes);
+        self.place_among(ledger.seats.members.clone(), claims, ledger.track(measure).policy, None)
     }
 
     /// Whether workers are away that are still expected back, or all are. Finding no room then proves nothing.

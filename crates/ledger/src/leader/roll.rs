@@ -154,7 +154,7 @@ impl Roll {
     /// Notes the pulses of a deputy's call, and answers it.
     pub fn hear_squad(&mut self, ledger: &Ledger, call: Heartbeats, now_ms: u64) -> Bulletin {
         let news = BoardNews::of(ledger.board(), call.board_version);
-        if news.is_some() || ledger.tracks.values().any(|track| !track.in_flight.is_empty()) {
+        if news.is_some() || ledger.tracks.iter().any(|(&id, track)| !track.in_flight.is_empty() && ledger.runs(id)) {
             self.stirred_ms = now_ms;
         }
         let all = self.rosters.read(&call, now_ms);

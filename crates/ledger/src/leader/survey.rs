@@ -80,6 +80,7 @@ impl<'a> Survey<'a> {
             .or_else(|| self.rescue_by_way_of_disks())
             .or_else(|| ledger.graphs().find(|&measure| self.cannot_load(measure)).map(Command::Strand))
             .or_else(|| self.newly_halted().map(Command::Halt))
+            .or_else(|| ledger.dropped_chore(self.now_ms))
             .or_else(|| is_tick_wanted().then_some(Command::Tick))
     }
 

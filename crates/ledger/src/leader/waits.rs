@@ -58,6 +58,6 @@ impl Waits {
             (waited_ms + STATUS_AGE_MS_MAX > track.policy.wait_ms_max)
                 .then(|| format!("an update has waited {} s for {name}", waited_ms / 1000))
         };
-        ledger.measures().filter_map(problem).collect()
+        ledger.measures().filter(|&id| !ledger.is_dropped(id)).filter_map(problem).collect()
     }
 }

@@ -5,6 +5,7 @@ mod any_order;
 mod bench;
 mod claims;
 mod crew;
+mod dropped;
 mod feed;
 mod handover;
 mod health;

@@ -118,10 +118,8 @@ async fn a_late_drop_spares_the_next_graph_of_that_name() {
     assert_eq!(saved_updates(&client).await, Some(1));
 }
 
-/// Expected to fail: see the README's known issues.
 #[tokio::test]
-#[should_panic = "the next graph is gone"]
-async fn so_does_a_plain_one_that_a_proxy_has_held_back() {
+async fn a_graph_that_a_late_plain_drop_has_hit_comes_back_with_its_unpublished_updates() {
     let cluster = Cluster::new(1, "--manual-batches");
     let tap = Tap::before(&cluster);
     let client = tap.client();
@@ -130,10 +128,12 @@ async fn so_does_a_plain_one_that_a_proxy_has_held_back() {
     super::http::Gateway::new(&tap.address).delete("/v1/graphs/berlin");
     let late = tap.take();
     client.create_graph(berlin(), &Definition::matching(false)).await.unwrap();
+    client.producer().send(berlin(), &[Update::insert(1, 2)]).await.unwrap();
     // A gateway that has just stood still refuses such a request for a moment.
     let is_answered = |request: &Vec<u8>| !deliver(&tap.gateway, request).starts_with(b"HTTP/1.1 503");
     eventually("an answer", || late.iter().all(is_answered).then_some(()));
-    assert!(saved_updates(&client).await.is_some(), "the next graph is gone");
+    client.undrop_graph(&client.dropped_graphs().await.unwrap()[0], berlin()).await.unwrap();
+    assert_eq!(client.on(berlin()).matching(roundhouse_client::At::Latest).await.unwrap().edges, 1);
 }
 
 #[tokio::test]

@@ -380,16 +380,37 @@ fn send(sim: &mut Simulation, method: Method, url: &str, body: &str) -> (u16, St
     }
 }
 
+#[test]
+fn a_graph_goes_on_from_its_newest_checkpoint_if_its_drop_or_its_return_is_lost() {
+    for (manual_batches, returns) in [(false, false), (false, true), (true, false), (true, true)] {
+        let cluster = Cluster { checkpoint_every_bytes: Some(200), manual_batches, ..Cluster::of_size(3) };
+        let (mut sim, [.., kept]) = start(cluster);
+        let mut count = publish(&mut sim, edges(1000..1100)).edges;
+        sim.run_for(Duration::from_secs(5));
+        let mut old_log = log_of(&mut sim, kept);
+        assert_eq!(send(&mut sim, Method::DELETE, "/v1/graphs/compat", "").0, 200);
+        sim.run_for(Duration::from_secs(5));
+        if returns {
+            old_log = log_of(&mut sim, kept);
+            assert_eq!(send(&mut sim, Method::POST, "/v1/graphs/compat/undrop", "").0, 200);
+            count = publish(&mut sim, edges(2000..2100)).edges;
+            sim.run_for(Duration::from_secs(5));
+        }
+        recover_from(&mut sim, kept, old_log);
+        assert_eq!(publish(&mut sim, edges(3000..3005)).edges, count + 5, "{manual_batches} {returns}");
+    }
+}
+
 /// Its data is gone, and an empty graph in its place would be a wrong answer.
 #[test]
-fn a_graph_that_the_lost_history_has_dropped_saves_nothing_and_says_why() {
+fn a_graph_that_the_lost_history_has_purged_saves_nothing_and_says_why() {
     for manual_batches in [false, true] {
         let cluster = Cluster { checkpoint_every_bytes: Some(200), manual_batches, ..Cluster::of_size(3) };
         let (mut sim, [.., kept]) = start(cluster);
         publish(&mut sim, edges(1000..1100));
         sim.run_for(Duration::from_secs(5));
         let old_log = log_of(&mut sim, kept);
-        send(&mut sim, Method::DELETE, "/v1/graphs/compat", "");
+        send(&mut sim, Method::DELETE, "/v1/graphs/compat?purge=true", "");
         sim.run_for(Duration::from_secs(20));
         recover_from(&mut sim, kept, old_log);
         let (write, end) = (sim.draft(edges(100..105)), sim.machines.world.now() + Duration::from_secs(20));

@@ -1,5 +1,6 @@
 //! Many graphs in one cluster: what an idle one costs, what a stuck one does to the others, and what a drop gives back.
 
+mod dropped;
 mod moves;
 mod requests;
 mod troubled;
@@ -83,7 +84,7 @@ fn a_graph_whose_cells_are_slow_holds_up_no_other() {
 }
 
 #[test]
-fn a_drop_gives_back_the_room_and_the_files() {
+fn a_drop_gives_back_the_room_and_a_purge_the_files() {
     let cluster = Cluster { checkpoint_every_bytes: Some(1), room_bytes_max: Some(6 << 20), ..Cluster::of_size(3) };
     let mut sim = Simulation::start(&cluster, 1);
     sim.await_health();
@@ -99,6 +100,7 @@ fn a_drop_gives_back_the_room_and_the_files() {
     assert!(count > 1 && create(&mut sim, "more", "betweenness") == 507);
     assert_eq!(ask(&mut sim, 0, Method::DELETE, "graphs/written", "").0, 200);
     assert_eq!(create(&mut sim, "more", "betweenness"), 201);
+    assert_eq!(ask(&mut sim, 0, Method::POST, "graphs/written/purge", "").0, 200);
     sim.run_for(5 * SECOND);
     assert_eq!(checkpoint_count(&sim), 0);
 }

@@ -57,7 +57,8 @@ pub(crate) async fn keep(shared: &Arc<Shared>) {
 /// checkpoint is whole without one of them.
 async fn note_layouts(shared: &Shared, board: &Board, noted: &mut Vec<MeasureId>) {
     let kept = board.measures.iter().filter(|(_, part)| part.keepers[0].contains(&shared.host.id()));
-    let due = Vec::from_iter(kept.map(|(&measure, _)| measure));
+    // A recovery must not revive a graph that has been dropped.
+    let due = Vec::from_iter(kept.filter(|(_, part)| !part.graph.is_dropped()).map(|(&measure, _)| measure));
     if due == *noted {
         return;
     }
@@ -107,7 +108,8 @@ fn stable(board: &Board, measure: MeasureId) -> Option<Batch> {
 fn wanted(board: &Board, node: NodeId) -> Vec<Holding> {
     let mut wanted = Vec::new();
     for (&measure, part) in &board.measures {
-        let batches = [part.has_checkpoint().then_some(part.stable.batch), part.pending];
+        let batches =
+            [part.has_checkpoint().then_some(part.stable.batch), part.pending.filter(|_| !part.runners.is_empty())];
         for (cell, _) in (0..).map(CellId).zip(&part.keepers).filter(|(_, keepers)| keepers.contains(&node)) {
             wanted.extend(batches.into_iter().flatten().map(|batch| Holding { measure, cell, batch }));
         }

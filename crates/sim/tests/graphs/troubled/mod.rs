@@ -33,14 +33,19 @@ fn write(sim: &mut Simulation, name: &str, updates: &str) -> (u16, Value) {
 
 #[test]
 fn the_job_of_a_dropped_graph_is_told_to_end() {
+    drop_during_an_endless_job("graphs/slow?purge=true", SECOND);
+    drop_during_an_endless_job("graphs/slow", 91 * SECOND);
+}
+
+fn drop_during_an_endless_job(path: &str, ends_within: std::time::Duration) {
     let mut sim = planted(&Cluster::of_size(3));
     let is_wanted = || ENDLESS_SCRATCH.with_borrow(|scratch| scratch.as_ref().unwrap().ensure_wanted().is_ok());
     assert_eq!(create(&mut sim, "slow", "betweenness"), 201);
     assert_eq!(write(&mut sim, "slow", &format!("insert,{ENDLESS},1")).0, 200);
     sim.run_for(3 * SECOND);
     assert!(is_wanted());
-    assert_eq!(ask(&mut sim, 0, Method::DELETE, "graphs/slow", "").0, 200);
-    sim.run_for(SECOND);
+    assert_eq!(ask(&mut sim, 0, Method::DELETE, path, "").0, 200);
+    sim.run_for(ends_within);
     assert!(!is_wanted());
 }
 

@@ -1,0 +1,65 @@
+//! Graphs that have been dropped, and can be brought back.
+
+use roundhouse_model::Batch;
+use roundhouse_rounds::Definition;
+use serde::{Deserialize, Serialize};
+
+use crate::{CreateError, DropError, DropGraph, FromLeader};
+
+/// Asks the leader to drop a graph, and to keep it on the disks for a day.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DropAndKeep(pub DropGraph);
+call!(151, DropAndKeep => FromLeader<Result<(), DropError>>);
+
+/// Asks the leader for the graphs that are kept, the last dropped first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListDropped;
+call!(152, ListDropped => FromLeader<Vec<DroppedGraph>>);
+
+/// A graph that is kept.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DroppedGraph {
+    /// The name that it had.
+    pub name: String,
+    /// See [`GraphEntry::id`](crate::GraphEntry::id).
+    pub id: u64,
+    /// What its creator asked for.
+    pub definition: Definition,
+    /// How many updates and claims it had been given.
+    pub saved_updates: u64,
+    /// How long ago it was dropped, by the log's clock.
+    pub age_ms: u64,
+}
+
+/// Asks the leader to bring a graph back. The answer is a batch from which it has results.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Undrop {
+    /// The name that it had.
+    pub name: String,
+    /// Its id. Without it, the last of that name to be dropped is meant.
+    pub id: Option<u64>,
+    /// The name that it is to have.
+    pub new_name: String,
+}
+call!(153, Undrop => FromLeader<Result<Batch, UndropError>>);
+
+/// Why no graph was brought back.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum UndropError {
+    /// No such graph is kept.
+    Missing,
+    /// It cannot be given a batch just now.
+    Busy,
+    /// No graph could be created in its place either.
+    Refused(CreateError),
+}
+
+/// Asks the leader to stop keeping the dropped graphs of a name. The answer is how many there were.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Purge {
+    /// The name that they had.
+    pub name: String,
+    /// The id of one, if only that is meant.
+    pub id: Option<u64>,
+}
+call!(154, Purge => FromLeader<u32>);

@@ -1,0 +1,83 @@
+//! Dropping graphs, bringing them back, and purging them.
+
+use std::sync::Arc;
+
+use roundhouse_ledger::leader::Survey;
+use roundhouse_ledger::{Answer, Command};
+use roundhouse_model::Batch;
+use roundhouse_protocol::{CreateError, DropAndKeep, DropError, FromLeader, ListDropped, Purge, Undrop, UndropError};
+use tokio::time::{Instant, sleep};
+
+use crate::catalogue::{LONG_ROOM_WAIT, ROOM_PAUSE, announce, await_gateways, may_get_room};
+use crate::log_node::{LogNode, ask_again};
+
+const NO_ROOM: UndropError = UndropError::Refused(CreateError::Room);
+
+pub(crate) fn serve(log_node: &Arc<LogNode>) {
+    let server = log_node.clone();
+    log_node.serve_rare(ask_again, move |call| drop_graph(server.clone(), Command::Drop(call)));
+    let server = log_node.clone();
+    log_node.serve_rare(ask_again, move |DropAndKeep(call)| drop_graph(server.clone(), Command::DropAndKeep(call)));
+    let server = log_node.clone();
+    log_node.serve_rare(ask_again, move |call| undrop(server.clone(), call));
+    let server = log_node.clone();
+    log_node.serve_rare(ask_again, move |call| purge(server.clone(), call));
+    let server = log_node.clone();
+    log_node.serve_rare(ask_again, move |ListDropped| {
+        let server = server.clone();
+        async move {
+            server.confirm().await?;
+            server.lead(|ledger, tenure| ledger.list_dropped(tenure.now_ms()))
+        }
+    });
+}
+
+async fn drop_graph(log_node: Arc<LogNode>, command: Command) -> FromLeader<Result<(), DropError>> {
+    let Answer::Dropped(answer) = log_node.propose(command).await? else {
+        unreachable!("a graph is dropped or not");
+    };
+    await_gateways(&log_node).await;
+    Ok(answer)
+}
+
+async fn undrop(log_node: Arc<LogNode>, call: Undrop) -> FromLeader<Result<Batch, UndropError>> {
+    let deadline = Instant::now() + LONG_ROOM_WAIT;
+    log_node.confirm().await?;
+    loop {
+        match try_undrop(&log_node, &call).await? {
+            Err(NO_ROOM | UndropError::Busy) if Instant::now() < deadline => sleep(ROOM_PAUSE).await,
+            Err(NO_ROOM) if log_node.lead(may_get_room)? => return Ok(Err(UndropError::Busy)),
+            answer => {
+                await_gateways(&log_node).await;
+                return Ok(answer);
+            }
+        }
+    }
+}
+
+async fn try_undrop(log_node: &LogNode, call: &Undrop) -> FromLeader<Result<Batch, UndropError>> {
+    let planned = log_node.lead(|ledger, tenure| {
+        let measure = ledger.to_undrop(call)?;
+        Ok((measure, Survey::new(ledger, &tenure.roll, tenure.now_ms()).place_dropped(measure).ok_or(Err(NO_ROOM))?))
+    })?;
+    let (measure, placement) = match planned {
+        Ok(planned) => planned,
+        Err(answer) => return Ok(answer),
+    };
+    let workers = Vec::from_iter(placement.iter().map(|&(node, ..)| node));
+    let command = Command::Undrop(Box::new(call.clone()), measure, placement);
+    let Answer::Undropped(answer) = log_node.propose(command).await? else {
+        unreachable!("a graph is brought back or not");
+    };
+    announce(log_node, workers);
+    Ok(answer)
+}
+
+async fn purge(log_node: Arc<LogNode>, Purge { name, id }: Purge) -> FromLeader<u32> {
+    log_node.confirm().await?;
+    let found = log_node.lead(|ledger, _| ledger.find_dropped(&name, id))?;
+    for &measure in &found {
+        log_node.propose(Command::Purge(measure)).await?;
+    }
+    Ok(found.len() as u32)
+}

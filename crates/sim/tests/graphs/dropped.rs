@@ -1,0 +1,155 @@
+//! A dropped graph comes back whole.
+
+use axum::http::Method;
+use roundhouse_model::NodeId;
+use roundhouse_plan::Cluster;
+use roundhouse_sim::Simulation;
+use serde_json::{Value, json};
+
+use super::{SECOND, ask};
+
+struct Story {
+    sim: Simulation,
+    is_manual: bool,
+}
+
+impl Story {
+    /// Drops a graph just after it has been given edges, a capacity, a source and claims, none of which is in a checkpoint.
+    fn with_berlin_dropped(node_count: usize, is_manual: bool) -> Self {
+        let cluster = Cluster { manual_batches: is_manual, round_delay_ms: 50, ..Cluster::of_size(node_count as _) };
+        let mut story = Self { sim: Simulation::start(&cluster, 1), is_manual };
+        story.sim.hold_batch_open();
+        story.sim.await_health();
+        story.create_with("insert,1,40,5\ninsert,2,40,6\ninsert,3,41,7");
+        story.write(
+            "graphs/berlin/updates?source=feed&source_version=0&source_position=p",
+            "capacity,40,2\ndelete,3,41",
+        );
+        story.write("graphs/berlin/matching/claims/import", "1,40,7\n2,40,8");
+        story.insist(Method::DELETE, "graphs/berlin", "");
+        assert_eq!(story.status(Method::GET, "graphs/berlin/matching"), 404);
+        story
+    }
+
+    fn status(&mut self, method: Method, path: &str) -> u16 {
+        ask(&mut self.sim, 0, method, path, "").0
+    }
+
+    fn insist(&mut self, method: Method, path: &str, body: &str) -> Value {
+        for _ in 0..100 {
+            match ask(&mut self.sim, 0, method.clone(), path, body) {
+                (200 | 201, answer) => return answer,
+                (429 | 503, _) => self.sim.run_for(SECOND / 2),
+                refusal => panic!("{path} gets {refusal:?}"),
+            }
+        }
+        panic!("{path} gets no answer")
+    }
+
+    fn write(&mut self, path: &str, body: &str) -> Value {
+        self.insist(Method::POST, path, body)
+    }
+
+    fn read(&mut self, path: &str) -> Value {
+        self.insist(Method::GET, path, "")
+    }
+
+    fn publish(&mut self, graph: &str, updates: &str) -> Value {
+        let batch = self.write(&format!("graphs/{graph}/updates"), updates)["batch"].clone();
+        if self.is_manual {
+            self.write("batches", "");
+        }
+        self.read(&format!("graphs/{graph}/matching?min_batch={batch}"))
+    }
+
+    fn create_with(&mut self, updates: &str) -> Value {
+        self.insist(Method::PUT, "graphs/berlin", r#"{"measure": "matching", "weighted": true}"#);
+        self.publish("berlin", updates)
+    }
+
+    fn power_off(&mut self) {
+        self.sim.machines.nodes().into_iter().for_each(|node| self.sim.machines.world.cut_power(node));
+    }
+
+    /// Returns the first batch that it has shown.
+    fn assert_whole(&mut self, name: &str) -> Option<u64> {
+        let summary = self.read(&format!("graphs/{name}/matching"));
+        assert_eq!(json!([summary["edges"], summary["weight"], summary["claimed"]]), json!([2, 11, 2]));
+        assert_eq!(self.read(&format!("graphs/{name}/matching/left/2"))["owner"], 8);
+        assert_eq!(self.read(&format!("graphs/{name}/edges?right=40"))["degree"], 2);
+        assert_eq!(self.read(&format!("graphs/{name}/sources/feed"))["position"], "p");
+        assert_eq!(self.publish(name, "insert,9,9,100")["weight"], 111);
+        self.sim.await_health();
+        summary["batch"].as_u64()
+    }
+}
+
+#[test]
+fn a_dropped_graph_comes_back_however_far_its_last_checkpoint_has_come() {
+    for (is_manual, tenths) in [false, true].into_iter().flat_map(|it| [0, 3, 8, 50].map(|tenths| (it, tenths))) {
+        let mut story = Story::with_berlin_dropped(8, is_manual);
+        story.sim.run_for(SECOND / 10 * tenths);
+        story.write("graphs/berlin/undrop", "");
+        story.assert_whole("berlin");
+    }
+}
+
+#[test]
+fn a_dropped_graph_outlives_a_power_cut_and_the_loss_of_every_disk_in_turn() {
+    for (node_count, is_manual) in [(3, true), (5, false)] {
+        let mut story = Story::with_berlin_dropped(node_count, is_manual);
+        story.power_off();
+        for node in story.sim.machines.nodes() {
+            story.sim.machines.world.cut_power(node);
+            story.sim.machines.world.disk(node).wipe();
+            story.sim.machines.start_all();
+            story.sim.run_for(5 * SECOND);
+            story.sim.await_health();
+        }
+        story.write("graphs/berlin/undrop", "");
+        story.assert_whole("berlin");
+    }
+}
+
+#[test]
+fn a_dropped_graph_outlives_a_forced_recovery() {
+    for (is_manual, seconds) in [(false, 0), (false, 5), (true, 0), (true, 5)] {
+        let mut story = Story::with_berlin_dropped(3, is_manual);
+        story.sim.run_for(seconds * SECOND);
+        story.power_off();
+        story.sim.machines.force_recovery(&[NodeId(2)]);
+        story.sim.machines.start_all();
+        story.sim.await_health();
+        story.write("graphs/berlin/undrop", "");
+        story.assert_whole("berlin");
+    }
+}
+
+#[test]
+fn a_dropped_graph_comes_back_beside_its_namesake_or_after_it_with_later_batches() {
+    for is_manual in [false, true] {
+        let mut story = Story::with_berlin_dropped(3, is_manual);
+        story.create_with("insert,7,7,1");
+        story.sim.run_for(5 * SECOND);
+        let shown = story.publish("berlin", "insert,8,8,1")["batch"].as_u64();
+        assert_eq!(story.status(Method::POST, "graphs/berlin/undrop"), 409);
+        story.insist(Method::DELETE, "graphs/berlin", "");
+        let undrop = format!("graphs/berlin/undrop?graph_id={}", story.read("dropped")["graphs"][1]["id"]);
+        assert_eq!([(); 2].map(|()| story.status(Method::POST, &undrop)), [200; 2]);
+        assert!(story.assert_whole("berlin") > shown);
+        story.write("graphs/berlin/undrop?as=second", "");
+        assert_eq!(story.read("graphs/second/matching")["weight"], 2);
+        assert_eq!(story.status(Method::POST, "graphs/berlin/purge"), 404);
+    }
+}
+
+#[test]
+fn a_dropped_graph_whose_cells_could_make_no_last_checkpoint_comes_back_from_the_log() {
+    let mut story = Story::with_berlin_dropped(16, false);
+    (3..16).for_each(|node| story.sim.machines.world.cut_power(NodeId(node)));
+    story.sim.run_for(100 * SECOND);
+    story.sim.machines.start_all();
+    story.sim.await_health();
+    story.write("graphs/berlin/undrop", "");
+    story.assert_whole("berlin");
+}

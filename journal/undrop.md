@@ -1,0 +1,26 @@
+# Keeping a dropped graph for a day
+
+**The problem.** A plain `DELETE` that a proxy had held back destroyed the next graph of its name, and [no gateway can tell](bugs/late-plain-request.md).
+The contract wants 200, and the room back within two minutes.
+
+| option | |
+|---|---|
+| Stop the cells at once, and keep the checkpoint and the log after it | All graphs share the log, which refuses writes at 1 GiB or 400,000 entries. A busy cluster comes to that in minutes |
+| Copy that part of the log to files, and have the `backup` crate turn them into updates | A new kind of file to replicate. And the log says only which claims were asked for: a backup reads who got them from running cells |
+| Workers move their files to a trash folder | Nothing copies them when a disk is lost, and the last updates are missing |
+| **One last job that ends in a checkpoint; the layout then stays on the board without cells** | A move by way of the disks has such layouts already, so placement, health and drains look after the files. Coming back is the path of a crash |
+
+Only the last was built. It appends four commands and changes no stored struct: the mark is the graph's name, and the time of the drop takes the place of that of its creation.
+The old `Drop` entry still removes a graph at once, so old logs replay as they did.
+
+**What it costs.** The room comes back after one job and one checkpoint. Meanwhile an insert that needs it gets 429, and a `PUT` waits up to 6 s and then gets 503.
+Cells that fail, or take over 90 s, fall back to the first option, and that graph goes when the log is half full.
+
+**What the first plan missed.**
+
+- A manual batch may not be closed by a drop, so the last job has the number of the batch that is still open. A forced recovery took any result for proof of its close, and now leaves dropped graphs out.
+- A namesake may have shown later batches, so a graph that is back shows nothing until it has published a new one.
+- A graph whose move keeps failing kept its room for the whole day, and no other could spread. It is purged at once.
+- Workers do not note a dropped layout on their disks, or a forced recovery would revive it into room that others have taken.
+
+**Tests.** `dropped` among the ledger's and among the simulation's tests of graphs, and `python/tests/test_dropped.py`.
