@@ -1,6 +1,6 @@
 //! Runs the independent cases of a slow test on idle cores.
 //!
-//! Cargo runs one test program at a time, so each takes as long as its slowest test. Other crates' tests take this file by
+//! A run of tests takes at least as long as the slowest of them. Other crates' tests take this file by
 //! its path, as they must not depend on the simulation.
 
 use std::panic::resume_unwind;
@@ -8,8 +8,11 @@ use std::sync::{Condvar, LazyLock, Mutex};
 use std::thread;
 
 /// All tests of a program share the count, so that the memory of their cases is in proportion to the machine.
-static SPARE_CORES: LazyLock<Mutex<isize>> =
-    LazyLock::new(|| Mutex::new(thread::available_parallelism().map_or(0, |count| count.get() as isize - 1)));
+static SPARE_CORES: LazyLock<Mutex<isize>> = LazyLock::new(|| {
+    let count = thread::available_parallelism().map_or(1, |count| count.get() as isize);
+    // Nextest runs a process on each core, and they cannot share a count.
+    Mutex::new(if std::env::var_os("NEXTEST").is_some() { count.min(8) } else { count } - 1)
+});
 static CHANGED: Condvar = Condvar::new();
 
 /// A change to the count, which is undone when this is dropped.
