@@ -99,6 +99,7 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 | [a-node-that-ended](a-node-that-ended.md) | a failure that looked like a rare race, and was a session without an id |
 | [workloads](workloads.md) | graphs and streams that do not flatter the engine, their references, and measuring pair wait |
 | [measuring](measuring.md) | measuring without disturbing |
+| [build](build.md) | a release build in under a minute and a half, and the order of CI |
 | [peers](peers.md) | making the peers as strong as they can be |
 
 ## Bugs
