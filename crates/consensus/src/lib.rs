@@ -59,6 +59,7 @@ mod state_machine;
 mod status;
 mod store;
 mod timing;
+mod transfer;
 mod types;
 mod witness;
 

@@ -19,7 +19,7 @@ use crate::recovery::{Recovery, forced};
 use crate::replace::Replacer;
 use crate::store::Unread;
 use crate::types::{EntryId, ORIGIN, Raft};
-use crate::{Status, election, observe};
+use crate::{Status, election, observe, transfer};
 
 /// A node whose disk keeps failing waits longer each time, up to the second of these, before it joins in again.
 const FIRST_REST: Duration = Duration::from_millis(200);
@@ -156,6 +156,7 @@ async fn take_part(node: &Arc<Node>, copy: &Arc<LocalCopy>) -> Result<Infallible
         ending = follow_cut(node, copy, &raft) => ending,
         error = copy.scrub(node.applied.subscribe()) => Err(error.into()),
         never = replacer.leave_when_replaced() => never,
+        never = transfer::leave_slow_disk(node, copy) => never,
         never = observe::keep_status(node, copy, &raft) => never,
     }
 }

@@ -112,7 +112,8 @@ impl<M: StateMachine> Log<M> {
     async fn append(&self, raft: Raft, encoded: Bytes) -> Result<M::Answer, Failure> {
         let copy = self.0.node.life().copy.ok_or(Failure::NotLeader(None))?;
         let has_room = self.while_leading(copy.room()).await.is_ok() && self.may_command().await;
-        if !has_room || !self.0.node.may_append() {
+        let _appending = self.0.node.appending.read().await;
+        if !has_room || !self.0.node.may_append() || !self.0.node.status.borrow().is_leading {
             return Err(Failure::NotLeader(None));
         }
         match self.while_leading(raft.client_write(Command(encoded, self.read(M::history)))).await? {

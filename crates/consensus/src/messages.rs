@@ -1,7 +1,10 @@
 //! What log nodes say to each other. An answer of `None` means that the node takes no part just now.
 
+use std::time::Duration;
+
 use openraft::raft::{
-    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, VoteRequest, VoteResponse,
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, TransferLeaderRequest,
+    VoteRequest, VoteResponse,
 };
 use serde::{Deserialize, Serialize};
 
@@ -39,6 +42,8 @@ calls! {
     6: Fetch => Option<Fetched>,
     7: AskRecovered => bool,
     8: AskSightings => Option<Vec<Sighting>>,
+    14: AskSlowestWrite => Option<Duration>,
+    15: TakeLead => Option<()>,
 }
 
 /// Entries from the leader, or none as a heartbeat.
@@ -108,6 +113,14 @@ pub(crate) struct Ping;
 /// Asks any node whether it has recovered since it last started.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AskRecovered;
+
+/// Asks a follower how long its slowest recent write took. Only one that could lead answers.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AskSlowestWrite;
+
+/// Tells a follower to campaign as soon as it has synced the leader's last entry.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct TakeLead(pub TransferLeaderRequest<Types>);
 
 /// Asks any node how far it has seen the log committed.
 #[derive(Serialize, Deserialize)]

@@ -46,6 +46,8 @@ pub(crate) struct Node {
     pub wanted_cut: watch::Sender<u64>,
     /// Held by a leader while it changes the members.
     pub changing_members: tokio::sync::Mutex<()>,
+    /// Shared by the proposals that are being appended, and held alone while the lead is handed over.
+    pub appending: tokio::sync::RwLock<()>,
     pub status: watch::Sender<Status>,
     /// Has the status worked out again without delay.
     pub news: Notify,
@@ -89,6 +91,7 @@ impl Node {
             status: watch::Sender::new(Status { voters: settings.first_voters.clone(), ..Status::default() }),
             news: Notify::new(),
             changing_members: tokio::sync::Mutex::default(),
+            appending: tokio::sync::RwLock::default(),
             host,
             settings,
         }

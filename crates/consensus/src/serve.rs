@@ -8,9 +8,10 @@ use roundhouse_model::NodeId;
 use tokio::time::{Instant, timeout};
 
 use crate::messages::{
-    Append, AppendReply, AskBarrier, AskRecovered, AskReport, AskVote, Fetch, Fetched, Install, Installed, Ping,
+    Append, AppendReply, AskBarrier, AskRecovered, AskReport, AskSlowestWrite, AskVote, Fetch, Fetched, Install,
+    Installed, Ping, TakeLead,
 };
-use crate::node::Node;
+use crate::node::{Life, Node};
 use crate::pieces::{Added, Assembly};
 use crate::recovery;
 use crate::timing::PROPOSAL_TIMEOUT;
@@ -23,6 +24,8 @@ pub(crate) fn serve(node: &Arc<Node>) {
     handle(node, install);
     handle(node, barrier);
     handle(node, fetch);
+    handle(node, take_lead);
+    handle(node, |node, AskSlowestWrite| async move { Some(as_candidate(&node)?.copy?.write_times().slowest()) });
     handle(node, |node, AskReport| async move { node.life().copy.map(|copy| recovery::report(&node, &copy)) });
     let asked = node.clone();
     node.host.serve(move |_, AskRecovered| std::future::ready(asked.life.lock().is_recovered()));
@@ -75,6 +78,15 @@ async fn vote(node: Arc<Node>, AskVote { request, is_trial }: AskVote) -> Option
         node.contacts.lock().voted_at = Some(Instant::now());
     }
     Some(response)
+}
+
+/// The node's life, if it may campaign. One that has not recovered would count its own vote, which it may have given before.
+fn as_candidate(node: &Node) -> Option<Life> {
+    Some(node.life()).filter(Life::is_recovered)
+}
+
+async fn take_lead(node: Arc<Node>, TakeLead(request): TakeLead) -> Option<()> {
+    as_candidate(&node)?.raft?.handle_transfer_leader(request).await.ok()?.ok()
 }
 
 async fn install(node: Arc<Node>, Install { vote, piece }: Install) -> Option<Installed> {

@@ -43,6 +43,8 @@ pub enum Trouble {
     SyncsFail,
     /// Work that syncs does not return until the trouble ends. All that it did has been done by then.
     SyncsHang,
+    /// Work that syncs returns this much later, or up to a quarter sooner.
+    SyncsTake(Duration),
 }
 
 /// Every file of a disk at one moment. The default is an empty disk.
@@ -111,7 +113,16 @@ impl SimDisk {
     pub(crate) fn hold_up(&self) -> Option<oneshot::Receiver<()>> {
         let mut state = self.0.lock();
         let (sender, receiver) = std::mem::take(&mut state.has_hung).then(oneshot::channel)?;
-        state.hanging.push(sender);
+        match state.trouble {
+            Some(Trouble::SyncsTake(time)) => {
+                let time = time.mul_f64(1.0 - state.rng.f64() / 4.0);
+                tokio::spawn(async move {
+                    tokio::time::sleep(time).await;
+                    drop(sender);
+                });
+            }
+            _ => state.hanging.push(sender),
+        }
         Some(receiver)
     }
 
@@ -216,7 +227,7 @@ impl State {
     }
 
     fn check_sync(&mut self) -> io::Result<()> {
-        self.has_hung |= self.trouble == Some(Trouble::SyncsHang);
+        self.has_hung |= matches!(self.trouble, Some(Trouble::SyncsHang | Trouble::SyncsTake(_)));
         if self.trouble == Some(Trouble::SyncsFail) { Err(io::Error::other("a simulated sync failed")) } else { Ok(()) }
     }
 }

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use roundhouse_model::{NodeId, Update, mix};
 use roundhouse_plan::{Cluster, MATCHING};
-use roundhouse_sim::Simulation;
+use roundhouse_sim::{Answer, Ask, Health, Simulation};
+use roundhouse_sim_machine::Trouble;
 
 use crate::cases::side_by_side;
 
@@ -39,6 +40,17 @@ fn publish(sim: &mut Simulation) -> Duration {
     let receipt = sim.save((0..5).map(|step| Update::insert(load + step, load * step % 500)).collect());
     sim.summary_through(receipt.batch);
     sim.machines.world.now() - began
+}
+
+/// Keeps publishing for `duration`, and returns the longest that an update waited.
+fn work(sim: &mut Simulation, duration: Duration) -> Duration {
+    let end = sim.machines.world.now() + duration;
+    std::iter::from_fn(|| (sim.machines.world.now() < end).then(|| publish(sim))).max().unwrap()
+}
+
+fn status(sim: &mut Simulation) -> Health {
+    let Answer::Health(health) = sim.ask(NodeId(0), Ask::Status) else { panic!("there is no status") };
+    health
 }
 
 /// The nodes that run each cell of the matching now.
@@ -76,4 +88,38 @@ fn a_replay_serves_another_although_it_has_heard_its_dead_twin_far_ahead() {
     let waited = publish(&mut sim);
     assert!(waited < SECOND, "an update waited for {waited:?}");
     sim.finish().unwrap();
+}
+
+#[test]
+fn a_leader_with_slow_syncs_hands_over_within_three_seconds() {
+    side_by_side([3, 9], |node_count| {
+        let mut sim = Simulation::start(&Cluster::of_size(node_count), 1);
+        let slow = sim.await_health().leader.unwrap();
+        sim.machines.world.disk(slow).set_trouble(Some(Trouble::SyncsTake(5 * SECOND)));
+        let longest = work(&mut sim, 5 * SECOND / 2);
+        let successor = status(&mut sim).leader.unwrap();
+        assert_ne!(successor, slow);
+        let longest = longest.max(work(&mut sim, 30 * SECOND));
+        assert!(longest < SECOND, "an update waited for {longest:?}");
+        assert_eq!(status(&mut sim).leader, Some(successor));
+        sim.finish().unwrap();
+    });
+}
+
+#[test]
+fn the_lead_stays_where_it_is_if_most_disks_are_slow() {
+    side_by_side([2, 3], |slow_count| {
+        let mut sim = Simulation::start(&Cluster::of_size(3), 1);
+        let leader = sim.await_health().leader.unwrap();
+        for node in (0..slow_count).map(|step| NodeId((leader.0 + step) % 3)) {
+            sim.machines.world.disk(node).set_trouble(Some(Trouble::SyncsTake(2 * SECOND)));
+        }
+        for _ in 0..10 {
+            publish(&mut sim);
+            assert!(status(&mut sim).leader.is_none_or(|now| now == leader));
+        }
+        sim.machines.mend();
+        assert_eq!(sim.await_health().leader, Some(leader));
+        sim.finish().unwrap();
+    });
 }

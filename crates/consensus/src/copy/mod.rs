@@ -10,6 +10,7 @@ mod outline;
 mod recent;
 mod record;
 mod scrub;
+mod write_times;
 mod writer;
 
 use std::io;
@@ -27,6 +28,7 @@ pub(crate) use record::{Point, Record, Saved, entry_bytes};
 use self::inspect::{inspect, read_record};
 use self::recent::Recent;
 use self::record::Owner;
+use self::write_times::WriteTimes;
 use self::writer::{Change, Done};
 use crate::Settings;
 use crate::recovery::history::History;
@@ -55,6 +57,7 @@ pub(crate) struct LocalCopy {
     /// Shared by all work on the disk, so that closing can wait for it.
     in_use: Arc<RwLock<()>>,
     reading: Semaphore,
+    write_times: Mutex<WriteTimes>,
     garbage_made: Notify,
     saving_cut: tokio::sync::Mutex<()>,
 }
@@ -90,6 +93,7 @@ impl LocalCopy {
             spoiled: watch::Sender::new(None),
             in_use: Arc::default(),
             reading: Semaphore::new(READS_AT_ONCE),
+            write_times: Mutex::default(),
             garbage_made: Notify::new(),
             saving_cut: tokio::sync::Mutex::default(),
         });
@@ -184,6 +188,10 @@ impl LocalCopy {
             let damage = memory.damage.get_or_insert(Damage::through(id));
             damage.reached = damage.reached.max(id);
         }
+    }
+
+    pub fn write_times(&self) -> WriteTimes {
+        *self.write_times.lock()
     }
 
     /// Follows the last entry that is on the disk.

@@ -43,11 +43,13 @@ impl LocalCopy {
                     records.extend(more);
                     waiting.push(done);
                 }
+                self.write_times.lock().begin();
                 tokio::select! {
                     biased;
                     outcome = self.carry_out(change) => outcome?,
                     error = hang() => return Err(self.spoil(error)),
                 }
+                self.write_times.lock().end();
                 waiting.into_iter().for_each(|done| done());
                 if self.store.has_garbage() {
                     self.garbage_made.notify_one();

@@ -1,0 +1,69 @@
+//! Handing the lead to a follower without waiting for an election timeout: before a planned stop, or from a slow disk.
+//!
+//! The leader holds new proposals back, and tells one follower to campaign at once. That is an ordinary election, so it is
+//! as safe as any. openraft's own trigger is not used: it leaves a leader unable to write for good if its successor fails.
+//! Here the leader then just goes on.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use openraft::raft::TransferLeaderRequest;
+use roundhouse_model::NodeId;
+use tokio::time::{sleep, timeout};
+
+use crate::copy::LocalCopy;
+use crate::messages::{AskSlowestWrite, TakeLead};
+use crate::node::Node;
+use crate::timing::{CALL_TIMEOUT, ROLL_CALL};
+
+/// A leader looks for a successor once one write has taken this long.
+///
+/// Its followers can commit without it, but only until its buffer of unwritten entries is full.
+const SLOW_WRITE: Duration = Duration::from_secs(1);
+/// A successor's slowest recent write must be this many times faster. So if all disks are slow, the lead stays.
+const FASTER_BY: u32 = 3;
+const LOOK_PAUSE: Duration = Duration::from_millis(250);
+/// Each attempt holds writes up, so a failed one is not repeated at once.
+const RETRY_PAUSE: Duration = Duration::from_secs(3);
+
+/// Hands the lead over whenever this node's disk is slow, and a majority has far faster ones.
+pub(crate) async fn leave_slow_disk(node: &Node, copy: &LocalCopy) -> ! {
+    loop {
+        sleep(LOOK_PAUSE).await;
+        let took = copy.write_times().current();
+        if took >= SLOW_WRITE
+            && let Some(successor) = find_successor(node, took / FASTER_BY).await
+        {
+            tracing::warn!(?took, %successor, "the log's disk is slow, so this node hands over the lead");
+            hand_over(node, copy, successor).await;
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+}
+
+/// A follower to lead next, if this node leads and the followers whose writes take under `write_max` are a majority.
+pub(crate) async fn find_successor(node: &Node, write_max: Duration) -> Option<NodeId> {
+    let voters = Some(node.status.borrow().clone()).filter(|status| status.is_leading)?.voters;
+    let ask = |voter| async move {
+        let slowest = node.host.call(voter, &AskSlowestWrite, ROLL_CALL).await.ok()??;
+        (slowest < write_max).then_some((slowest, voter))
+    };
+    let answers = FuturesUnordered::from_iter(voters.iter().copied().filter(|&voter| voter != node.host.id()).map(ask));
+    let majority = voters.len() / 2 + 1;
+    let fit: Vec<_> = answers.filter_map(std::future::ready).take(majority).collect().await;
+    fit.iter().min().filter(|_| fit.len() == majority).map(|&(_, voter)| voter)
+}
+
+/// Returns once `successor` has campaigned, or has failed to.
+pub(crate) async fn hand_over(node: &Node, copy: &LocalCopy, successor: NodeId) {
+    let attempt = async {
+        // The proposals under way end first, so that none has an unknown outcome.
+        let _alone = node.appending.write().await;
+        let vote = Some(copy.vote()).filter(|vote| vote.leader_id.node_id == node.host.id().0)?;
+        let request = TransferLeaderRequest::new(vote, successor.0, Some(copy.outline(|outline| outline.last())));
+        node.host.call(successor, &TakeLead(request), CALL_TIMEOUT).await.ok()??;
+        node.status.subscribe().wait_for(|status| !status.is_leading).await.ok().map(drop)
+    };
+    let _or_it_leads_on = timeout(CALL_TIMEOUT, attempt).await;
+}
