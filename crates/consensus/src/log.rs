@@ -1,6 +1,7 @@
 //! The handle through which a node uses the log.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,7 +19,7 @@ use crate::proofs::Proofs;
 use crate::replace::Replacer;
 use crate::timing::{CALL_TIMEOUT, PROPOSAL_TIMEOUT, ROLL_CALL};
 use crate::types::{Command, Payload, Raft, Term, Types, encode};
-use crate::{Failure, Obstacle, Sighting, StateMachine, Status, Unreadable};
+use crate::{Failure, Obstacle, Sighting, StateMachine, Status, Unreadable, transfer};
 
 /// The largest encoded command. Proposing a larger one is a bug.
 pub const COMMAND_BYTES_MAX: usize = 3 << 20;
@@ -211,6 +212,17 @@ impl<M: StateMachine> Log<M> {
     pub fn give_way(&self) {
         self.0.node.contacts.lock().gave_way_at = Some(Instant::now());
         self.0.node.news.notify_one();
+    }
+
+    /// Hands the lead over if this node has it and a majority can do without it. No leader hands over to it any more.
+    pub async fn retire(&self) {
+        let node = &self.0.node;
+        node.is_retiring.store(true, Ordering::Relaxed);
+        if let Some(copy) = node.life().copy
+            && let Some(successor) = transfer::find_successor(node, Duration::MAX).await
+        {
+            transfer::hand_over(node, &copy, successor).await;
+        }
     }
 
     /// Has the running node `new`, which has never voted, take the place of `old`. Only the leader can.

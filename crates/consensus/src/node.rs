@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 use roundhouse_host::Host;
@@ -48,6 +49,8 @@ pub(crate) struct Node {
     pub changing_members: tokio::sync::Mutex<()>,
     /// Shared by the proposals that are being appended, and held alone while the lead is handed over.
     pub appending: tokio::sync::RwLock<()>,
+    /// Whether it is about to stop.
+    pub is_retiring: AtomicBool,
     pub status: watch::Sender<Status>,
     /// Has the status worked out again without delay.
     pub news: Notify,
@@ -91,6 +94,7 @@ impl Node {
             status: watch::Sender::new(Status { voters: settings.first_voters.clone(), ..Status::default() }),
             news: Notify::new(),
             changing_members: tokio::sync::Mutex::default(),
+            is_retiring: AtomicBool::new(false),
             appending: tokio::sync::RwLock::default(),
             host,
             settings,

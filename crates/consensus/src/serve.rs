@@ -1,6 +1,7 @@
 //! Answering the other log nodes.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use openraft::raft::{AppendError, VoteResponse};
 use roundhouse_host::Call;
@@ -82,7 +83,7 @@ async fn vote(node: Arc<Node>, AskVote { request, is_trial }: AskVote) -> Option
 
 /// The node's life, if it may campaign. One that has not recovered would count its own vote, which it may have given before.
 fn as_candidate(node: &Node) -> Option<Life> {
-    Some(node.life()).filter(Life::is_recovered)
+    Some(node.life()).filter(|life| life.is_recovered() && !node.is_retiring.load(Ordering::Relaxed))
 }
 
 async fn take_lead(node: Arc<Node>, TakeLead(request): TakeLead) -> Option<()> {

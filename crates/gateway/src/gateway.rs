@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -26,6 +27,7 @@ pub(crate) struct Gateway {
     pub plan: Arc<Plan>,
     pub log: LogClient,
     caught_up: Arc<dyn Fn() -> bool + Send + Sync>,
+    was_caught_up: AtomicBool,
     pub graphs: Arc<Graphs>,
     pub cells: Arc<Cells>,
     pub edges: EdgeReader,
@@ -58,13 +60,21 @@ impl Gateway {
             plan,
             log,
             caught_up,
+            was_caught_up: AtomicBool::new(false),
             cells,
         }
     }
 
     /// Whether this node knows enough, since it started, to answer every route.
     pub fn has_caught_up(&self) -> bool {
-        (self.caught_up)() && self.cells.board().is_some() && self.graphs.is_known()
+        let has_caught_up = (self.caught_up)() && self.cells.board().is_some() && self.graphs.is_known();
+        self.was_caught_up.fetch_or(has_caught_up, Ordering::Relaxed);
+        has_caught_up
+    }
+
+    /// Whether it has ever said so.
+    pub fn was_caught_up(&self) -> bool {
+        self.was_caught_up.load(Ordering::Relaxed)
     }
 }
 

@@ -75,7 +75,7 @@ const SKIP: &str = "/v1/batches/skip";
 fn needed(method: &Method, path: &str) -> Option<Right> {
     match *method {
         // Load balancers ask for it, and it tells nothing of the data.
-        Method::GET | Method::HEAD if path == "/healthz" => None,
+        Method::GET | Method::HEAD if matches!(path, "/healthz" | "/readyz") => None,
         Method::GET | Method::HEAD => Some(Right::Read),
         Method::POST if path.starts_with("/v1/graphs/") && WRITES.iter().any(|end| path.ends_with(end)) => {
             Some(Right::Write)

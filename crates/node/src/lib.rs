@@ -16,10 +16,12 @@
 //! ```
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod departure;
 mod kinds;
 mod memory;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::Router;
@@ -29,7 +31,9 @@ use roundhouse_protocol::{Board, LogClient, Pulse};
 use roundhouse_rounds::Kinds;
 use roundhouse_worker::Worker;
 use tokio::sync::watch;
+use tokio::task::JoinHandle;
 
+pub use departure::Departure;
 pub use kinds::{BetweennessKind, MatchingKind, kinds};
 pub use roundhouse_sequencer::{Sequencer, Sighting};
 
@@ -55,6 +59,8 @@ pub struct Started {
     pub sighting: watch::Receiver<Option<Sighting>>,
     /// Its part of the log, if it has one.
     pub sequencer: Option<Sequencer>,
+    /// What to do before a planned stop.
+    pub departure: Departure,
 }
 
 impl Node {
@@ -108,9 +114,15 @@ impl Node {
             }),
         });
 
-        let log_node = sequencer.clone();
+        let departure =
+            Departure { host: host.clone(), log: log.clone(), sequencer: sequencer.clone(), has_begun: Arc::default() };
+        let (log_node, is_stopping) = (sequencer.clone(), departure.has_begun.clone());
+        // Work that comes later does not make the node unready, or a load balancer would drop those that take over from a dead one.
+        let replay = worker.filter(|_| roles.gateway).map(|worker| tokio::spawn(worker.catch_up()));
         let caught_up = Arc::new(move || {
-            log_node.as_ref().is_none_or(Sequencer::is_caught_up) && worker.as_ref().is_none_or(Worker::is_ready)
+            log_node.as_ref().is_none_or(Sequencer::is_caught_up)
+                && replay.as_ref().is_none_or(JoinHandle::is_finished)
+                && !is_stopping.load(Ordering::Relaxed)
         });
         let gateway = roundhouse_gateway::Parts { host, plan, log, board: board.clone(), caught_up, kinds };
         Started {
@@ -119,6 +131,7 @@ impl Node {
             board,
             sighting,
             sequencer,
+            departure,
         }
     }
 }

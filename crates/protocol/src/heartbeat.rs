@@ -107,3 +107,13 @@ pub struct Bulletin {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Holders(pub Holding);
 call!(25, Holders => FromLeader<Vec<NodeId>>);
+
+/// Tells the leader that a node is about to stop, so that its work is moved. It is repeated until the answer is yes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MayStop {
+    /// Which node.
+    pub node: NodeId,
+    /// Which of its starts.
+    pub incarnation: u64,
+}
+call!(95, MayStop => FromLeader<bool>);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use roundhouse_ledger::leader::{Pace, Survey, Turn};
 use roundhouse_ledger::{Answer, Command, Ledger, Limits, Move, Task};
-use roundhouse_protocol::{BoardNews, Bulletin, FromLeader, GetBoard, Heartbeats, HoldLog, Holders};
+use roundhouse_protocol::{BoardNews, Bulletin, FromLeader, GetBoard, Heartbeats, HoldLog, Holders, MayStop};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::closes::heed_order;
@@ -40,6 +40,8 @@ pub(crate) fn start(log_node: &Arc<LogNode>) {
     });
     let server = log_node.clone();
     log_node.serve_rare(ask_again, move |call| std::future::ready(hold_log(&server, call)));
+    let server = log_node.clone();
+    log_node.serve_rare(ask_again, move |call| std::future::ready(may_stop(&server, call)));
     tokio::spawn(close_batches(log_node.clone()));
     tokio::spawn(do_chores(log_node.clone()));
 }
@@ -48,6 +50,14 @@ fn hear(log_node: &LogNode, call: Heartbeats) -> FromLeader<Bulletin> {
     log_node.lead(|ledger, tenure| {
         let now_ms = tenure.now_ms();
         tenure.roll.hear_squad(ledger, call, now_ms)
+    })
+}
+
+fn may_stop(log_node: &LogNode, call: MayStop) -> FromLeader<bool> {
+    log_node.lead(|ledger, tenure| {
+        let now_ms = tenure.now_ms();
+        tenure.roll.note_stopping(&call, now_ms);
+        Survey::new(ledger, &tenure.roll, now_ms).may_stop(call.node)
     })
 }
 

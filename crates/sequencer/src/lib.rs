@@ -107,6 +107,11 @@ impl Sequencer {
         self.0.status.borrow().is_caught_up
     }
 
+    /// Hands the log's lead over if it has it, and takes it from no other. It is for a node that is about to stop.
+    pub async fn retire(&self) {
+        self.0.log.retire().await;
+    }
+
     /// Whether it is the log's only voter, and so needs no other node to commit.
     pub fn votes_alone(&self) -> bool {
         self.0.log.voters().is_ok_and(|voters| voters == [self.0.host.id()])

@@ -7,7 +7,7 @@ use axum::Router;
 use axum::http::Method;
 use roundhouse_betweenness::Effort;
 use roundhouse_model::{Generation, NodeId};
-use roundhouse_node::{BetweennessKind, MatchingKind, Node, Sequencer, kinds};
+use roundhouse_node::{BetweennessKind, Departure, MatchingKind, Node, Sequencer, kinds};
 use roundhouse_plan::{Cluster, Plan};
 use roundhouse_rounds::{Figures, Kind, Kinds, Layout, Measure, Setup};
 use roundhouse_sim_machine::{Task, Weather, World};
@@ -34,6 +34,9 @@ pub struct Machines {
     effort: Effort,
     routes: BTreeMap<NodeId, Router>,
     sequencers: BTreeMap<NodeId, Sequencer>,
+    departures: BTreeMap<NodeId, Departure>,
+    /// The nodes that have been told to stop, and are handing over.
+    stopping: BTreeMap<NodeId, Task<()>>,
 }
 
 impl Machines {
@@ -50,6 +53,8 @@ impl Machines {
             effort,
             routes: BTreeMap::new(),
             sequencers: BTreeMap::new(),
+            departures: BTreeMap::new(),
+            stopping: BTreeMap::new(),
         };
         machines.start_all();
         machines
@@ -102,8 +107,24 @@ impl Machines {
         let started = self.world.start(node, |host| Node { host, plan, kinds }.start());
         self.routes.extend(started.routes.map(|routes| (node, routes)));
         self.sequencers.extend(started.sequencer.map(|sequencer| (node, sequencer)));
+        self.departures.insert(node, started.departure);
+        self.stopping.remove(&node);
         self.layouts.follow(node, started.board);
         self.world.set_slowness(node, self.slowness_ms);
+    }
+
+    /// Tells `node` to stop, as SIGTERM does. It ends once it has handed over.
+    pub fn terminate(&mut self, node: NodeId) {
+        if self.world.is_up(node) {
+            self.stopping.insert(node, self.world.spawn(node, |_| self.departures[&node].clone().hand_over()));
+        }
+    }
+
+    /// Runs the nodes for a few milliseconds.
+    pub(crate) fn step(&mut self) {
+        self.world.step();
+        self.layouts.poll();
+        self.stopping.extract_if(.., |_, task| task.poll().is_some()).for_each(|(node, _)| self.world.kill(node));
     }
 
     /// Notes in the configuration that the nodes which were destroyed have left, for those that start from now on.

@@ -85,8 +85,7 @@ impl Simulation {
 
     /// Runs the nodes and the clients for a few milliseconds.
     pub fn step(&mut self) {
-        self.machines.world.step();
-        self.machines.layouts.poll();
+        self.machines.step();
         self.clients.poll(&self.machines);
         self.operation.take_if(|operation| operation.poll(&mut self.machines));
         self.other_operations.retain_mut(|operation| !operation.poll(&mut self.machines));

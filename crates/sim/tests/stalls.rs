@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use axum::http::Method;
 use roundhouse_model::{NodeId, Update, mix};
 use roundhouse_plan::{Cluster, MATCHING};
 use roundhouse_sim::{Answer, Ask, Health, Simulation};
@@ -51,6 +52,12 @@ fn work(sim: &mut Simulation, duration: Duration) -> Duration {
 fn status(sim: &mut Simulation) -> Health {
     let Answer::Health(health) = sim.ask(NodeId(0), Ask::Status) else { panic!("there is no status") };
     health
+}
+
+fn is_ok(sim: &mut Simulation, node: NodeId, path: &str) -> bool {
+    let mut call = sim.machines.send_plain(node, Method::GET, path, String::new()).unwrap();
+    sim.step();
+    call.poll().unwrap().flatten().unwrap().0 == 200
 }
 
 /// The nodes that run each cell of the matching now.
@@ -120,6 +127,64 @@ fn the_lead_stays_where_it_is_if_most_disks_are_slow() {
         }
         sim.machines.mend();
         assert_eq!(sim.await_health().leader, Some(leader));
+        sim.finish().unwrap();
+    });
+}
+
+#[test]
+fn a_node_is_not_ready_while_its_cells_replay() {
+    let mut sim = start(3, false);
+    let node = NodeId((status(&mut sim).leader.unwrap().0 + 1) % 3);
+    restart(&mut sim, &[node]);
+    // Twenty jobs of several steps each then take over two seconds.
+    sim.machines.world.set_slowness(node, 100);
+    while !is_ok(&mut sim, node, "/readyz") {
+        assert!(sim.machines.world.now() < 120 * SECOND, "it is never ready");
+    }
+    let waited = publish(&mut sim);
+    assert!(waited < 2 * SECOND, "an update waited for {waited:?}");
+}
+
+#[test]
+fn a_node_stays_ready_for_stale_reads_without_a_quorum() {
+    let mut sim = Simulation::start(&Cluster::of_size(3), 1);
+    work(&mut sim, 2 * SECOND);
+    assert!(is_ok(&mut sim, NodeId(0), "/readyz"));
+    [1, 2].into_iter().for_each(|node| sim.machines.world.kill(NodeId(node)));
+    sim.run_for(5 * SECOND);
+    let paths = ["/healthz", "/readyz", "/v1/graphs/compat/matching?min_batch=1"];
+    assert_eq!(paths.map(|path| is_ok(&mut sim, NodeId(0), path)), [false, true, true]);
+}
+
+#[test]
+fn a_rolling_restart_delays_no_result_by_half_a_second() {
+    side_by_side([(3, false), (5, false), (9, true)], |(node_count, twins)| {
+        let mut sim = Simulation::start(&Cluster { twins: Some(twins), ..Cluster::of_size(node_count) }, 1);
+        work(&mut sim, 3 * SECOND);
+        for node in sim.machines.nodes() {
+            let (began, mut longest) = (sim.machines.world.now(), Duration::ZERO);
+            sim.machines.terminate(node);
+            while sim.machines.world.is_up(node) {
+                longest = longest.max(publish(&mut sim));
+            }
+            assert!(sim.machines.world.now() < began + 3 * SECOND, "node {node} is slow to stop");
+            longest = longest.max(work(&mut sim, 2 * SECOND));
+            sim.machines.start(node);
+            longest = longest.max(work(&mut sim, 2 * SECOND));
+            assert!(longest < SECOND / 2, "an update waited for {longest:?} while node {node} restarted");
+        }
+        sim.finish().unwrap();
+    });
+}
+
+#[test]
+fn nodes_that_are_all_told_to_stop_do_not_wait_for_each_other() {
+    side_by_side([1, 3, 9], |node_count| {
+        let mut sim = Simulation::start(&Cluster::of_size(node_count), 1);
+        work(&mut sim, 3 * SECOND);
+        sim.machines.nodes().into_iter().for_each(|node| sim.machines.terminate(node));
+        sim.run_for(2 * SECOND);
+        assert!(!sim.machines.nodes().into_iter().any(|node| sim.machines.world.is_up(node)));
         sim.finish().unwrap();
     });
 }

@@ -24,7 +24,7 @@
 //!     Worker::start(Parts { host, log, board, is_at_rest, kinds: Default::default(), round_delay: Duration::ZERO })
 //! });
 //! world.run_for(Duration::from_secs(1));
-//! assert!(!worker.is_ready() && worker.pulse().running.is_empty(), "it runs nothing until it has a board");
+//! assert!(worker.pulse().running.is_empty(), "it runs nothing until it has a board");
 //! ```
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
@@ -37,6 +37,7 @@ mod handle;
 mod handover;
 mod mail;
 mod pins;
+mod readiness;
 mod relay;
 mod report;
 mod serve;
@@ -102,8 +103,8 @@ impl Worker {
         self.0.pulse()
     }
 
-    /// Whether it has caught up since its start: it has had a board, and has loaded every cell that this gave it.
-    pub fn is_ready(&self) -> bool {
-        self.0.is_ready()
+    /// Returns once it has had a board, and its cells have replayed all that is published.
+    pub async fn catch_up(self) {
+        readiness::catch_up(&self.0).await;
     }
 }

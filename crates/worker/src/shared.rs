@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -41,8 +41,6 @@ pub(crate) struct Shared {
     pub(crate) left_pins: LeftPins<Results>,
     /// The board that the supervisor last acted on.
     pub(crate) board_version: AtomicU64,
-    /// Whether it had loaded all its copies before the supervisor last changed them.
-    pub(crate) was_ready: AtomicBool,
     /// Tells the supervisor that a copy must start afresh.
     pub(crate) restart_wanted: Arc<Notify>,
     /// The copies whose work has panicked, each with the job that it had reached.
@@ -63,7 +61,6 @@ impl Shared {
             retired: Mutex::default(),
             left_pins: LeftPins::new(),
             board_version: AtomicU64::new(0),
-            was_ready: AtomicBool::new(false),
             restart_wanted: Arc::default(),
             panicked: Mutex::default(),
             detours: Detours::default(),
@@ -159,16 +156,5 @@ impl Shared {
         let mut failures: Vec<_> = self.handles.lock().values().filter_map(failure).collect();
         failures.dedup_by_key(|failure| failure.measure);
         failures
-    }
-
-    pub(crate) fn is_ready(&self) -> bool {
-        // One that has been given up may never load, and must not keep its node from serving the other graphs.
-        let is_loaded = |handle: &Arc<CopyHandle>| {
-            matches!(handle.sender, Sender::Relay(_))
-                || handle.readable_through().is_some()
-                || handle.failure.get().is_some()
-        };
-        self.was_ready.load(Ordering::Relaxed)
-            || (self.board_version.load(Ordering::Relaxed) > 0 && self.handles.lock().values().all(is_loaded))
     }
 }

@@ -47,8 +47,6 @@ pub(crate) async fn run(shared: &Arc<Shared>) {
 }
 
 async fn reconcile(shared: &Arc<Shared>, board: &Board, running: &mut BTreeMap<(MeasureId, Sender), Running>) {
-    // Work that comes later does not make the node unready, or a load balancer would drop those that take over from a dead one.
-    shared.was_ready.store(shared.is_ready(), Ordering::Relaxed);
     let wanted = assigned(board, shared.host.id());
     let why_useless = |key: &_, handle: &CopyHandle| reason_to_stop(handle, wanted.get(key).copied());
     let useless: Vec<_> = running.extract_if(.., |key, copy| why_useless(key, &copy.handle).is_some()).collect();

@@ -42,7 +42,7 @@ pub(super) fn all() -> Target {
         ($($call:ty),*) => { [$(both_ways::<$call>()),*].concat() };
     }
     let plain = [
-        calls![Submit, CloseBatch, Follow, Finished, Heartbeats, Holders, Newest, GetStatus],
+        calls![Submit, CloseBatch, Follow, Finished, Heartbeats, Holders, MayStop, Newest, GetStatus],
         calls![AskWitness, GetLogObstacle, ListCheckpoints, WeighCheckpoint, Recheck],
         calls![WhoLeads, Admin, Lookup, Scan, Resend, FetchPiece, Forward<Resend>, Forward<FetchPiece>],
         calls![CreateGraph, DropGraph, GetGraph, Watch, ReadEdges, Probe, FetchExport, CountFor],

@@ -79,6 +79,7 @@ pub(crate) fn all(gateway: Arc<Gateway>) -> Router {
         .routes(routes!(betweenness::top))
         .routes(routes!(measure::result))
         .routes(routes!(operate::healthz))
+        .routes(routes!(operate::readyz))
         .routes(routes!(nodes::nodes))
         .routes(routes!(metrics::metrics))
         .routes(routes!(operate::status))

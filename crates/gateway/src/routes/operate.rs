@@ -25,6 +25,18 @@ pub(super) async fn healthz(State(gateway): Shared) -> Result<&'static str, Erro
     if gateway.has_caught_up() { Ok("ok\n") } else { Err(Error::unavailable("this node is catching up")) }
 }
 
+/// Whether this node has caught up since it started. Unlike `/healthz` it stays so without a quorum, as stale reads still work.
+#[utoipa::path(
+    get, path = "/readyz", tag = "operate",
+    responses(
+        (status = 200, description = "It has.", body = String),
+        (status = 503, description = "Not yet.", body = ErrorBody),
+    ),
+)]
+pub(super) async fn readyz(State(gateway): Shared) -> Result<&'static str, Error> {
+    if gateway.was_caught_up() { Ok("ok\n") } else { healthz(State(gateway)).await }
+}
+
 /// How the cluster is doing. Only `version`, `healthy`, `problems` and `needs_operator` are known while the log's leader is out of reach.
 #[derive(Default, Serialize, ToSchema)]
 pub(super) struct ClusterStatus {

@@ -6,6 +6,7 @@
 //!
 //! A copy is moved only to a place of strictly better [`Rank`], so a cluster at rest stops moving.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use roundhouse_model::{MeasureId, NodeId};
@@ -231,6 +232,33 @@ impl Survey<'_> {
         planner.unsettled.is_empty() && left.peek().is_some() && !left.any(has_place)
     }
 
+    /// Whether `node`, which is stopping, has no more work that results would wait for and that another could take over.
+    pub fn may_stop(&self, node: NodeId) -> bool {
+        let Some(member) = self.ledger.seats.members.get(&node) else { return true };
+        let planner = LazyCell::new(|| Planner::new(self));
+        let is_stuck = |duty| {
+            self.needs_successor(duty)
+                && self.roll.is_complete(self.now_ms)
+                && planner.best(duty, &[], Need::Pressing).is_none()
+        };
+        let mut urgent = member.duties.iter().copied().filter(|&duty| self.is_urgent(duty));
+        urgent.all(|duty| !self.dependable(duty).is_empty() || is_stuck(duty))
+    }
+
+    /// Whether a short pause in `duty` delays results. A measure that skips batches has the time to start again.
+    fn is_urgent(&self, duty: Duty) -> bool {
+        let track = self.ledger.track(duty.measure);
+        duty.task != Task::Keep && track.policy.every_batch && !track.is_halted && self.ledger.is_graph(duty.measure)
+    }
+
+    /// Whether results will wait for `duty` once the nodes that are stopping have gone.
+    fn needs_successor(&self, duty: Duty) -> bool {
+        let holders = self.ledger.seats.holders(duty);
+        holders.iter().any(|&node| self.roll.is_stopping(node))
+            && !holders.iter().any(|&node| self.is_reliable(node, duty.task))
+            && self.is_urgent(duty)
+    }
+
     /// The holders of `duty` on whose strength another may be dropped.
     fn dependable(&self, duty: Duty) -> Vec<NodeId> {
         self.holders_where(duty, |node| {
@@ -364,7 +392,9 @@ impl<'a> Planner<'a> {
         // A cell of an adopted checkpoint may have no node. That is left to the rescues.
         let Some(worst) = self.worst(duty, holders) else { return };
         let is_trusted = |node| survey.is_trusted(node, duty.task) && !survey.keeps_restarting(node, duty);
-        if survey.holders_where(duty, is_trusted).len() < copies {
+        if survey.needs_successor(duty) {
+            self.add_copy(duty, Need::Pressing);
+        } else if survey.holders_where(duty, is_trusted).len() < copies {
             let is_pressing =
                 holders.iter().any(|&node| self.members[&node].is_draining || survey.keeps_restarting(node, duty));
             self.add_copy(duty, if is_pressing { Need::Pressing } else { Need::Twin });

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use roundhouse_model::MeasureId;
 use roundhouse_model::NodeId;
-use roundhouse_protocol::{Beacon, BoardNews, Bulletin, DatedPulse, Heartbeats, Holding, Pulse};
+use roundhouse_protocol::{Beacon, BoardNews, Bulletin, DatedPulse, Heartbeats, Holding, MayStop, Pulse};
 
 use super::Survey;
 use super::rosters::Rosters;
@@ -28,6 +28,8 @@ const ELECTION_MS_MIN: u64 = 550;
 const REST_AFTER_MS: u64 = 5_000;
 /// A smaller cluster never rests. It has little to save, and may have no twins to cover for a failure that is seen late.
 const RESTING_MEMBERS_MIN: usize = 16;
+/// A node counts as stopping for this long after it last said so. By then it is silent.
+const STOPPING_MS: u64 = 1_000;
 
 /// What one leader has heard.
 #[derive(Clone, Debug)]
@@ -42,6 +44,8 @@ pub struct Roll {
     heard: BTreeMap<NodeId, Heard>,
     rosters: Rosters,
     pub(super) stragglers: Stragglers,
+    /// The nodes that are about to stop, each with its incarnation and until when that is believed.
+    stopping: BTreeMap<NodeId, (u64, u64)>,
     /// When each measure was last seen to do a job again whose checkpoint is pending.
     redone_ms: BTreeMap<MeasureId, u64>,
     /// The measures whose log a backup is copying, and until when that is believed.
@@ -125,6 +129,7 @@ impl Roll {
             heard,
             rosters,
             stragglers,
+            stopping: BTreeMap::new(),
             redone_ms: BTreeMap::new(),
             log_holds: BTreeMap::new(),
         }
@@ -202,11 +207,28 @@ impl Roll {
         );
     }
 
+    /// Notes that a node is about to stop.
+    pub fn note_stopping(&mut self, call: &MayStop, now_ms: u64) {
+        self.stopping.insert(call.node, (call.incarnation, now_ms + STOPPING_MS));
+    }
+
+    /// Whether `node` has said so, and has not started again since.
+    pub(super) fn is_stopping(&self, node: NodeId) -> bool {
+        let is_current = |&(incarnation, _): &_| self.heard(node).is_none_or(|it| it.pulse.incarnation == incarnation);
+        self.stopping.get(&node).is_some_and(is_current)
+    }
+
+    /// Whether this leader has led for long enough to have heard every node that is up.
+    pub(super) fn is_complete(&self, now_ms: u64) -> bool {
+        now_ms >= self.since_ms + SILENT_MS
+    }
+
     /// Looks at who is behind, and whether they gain. It is meant to be called about twice a second.
     pub fn review_stragglers(&mut self, ledger: &Ledger, now_ms: u64) {
         let survey = Survey::new(ledger, self, now_ms);
         let (lags, redoing) = (survey.lags(), survey.redoing());
         self.stragglers.review(&lags, ledger.seats.members.len(), now_ms);
+        self.stopping.retain(|_, &mut (_, until_ms)| now_ms < until_ms);
         self.redone_ms.retain(|&measure, _| ledger.has(measure));
         self.redone_ms.extend(redoing.into_iter().map(|measure| (measure, now_ms)));
     }
@@ -216,9 +238,9 @@ impl Roll {
         self.redone_ms.get(&measure).copied().unwrap_or(self.since_ms)
     }
 
-    /// Whether batches should be spaced out, for a copy that stays behind.
+    /// Whether batches should be spaced out, for a copy that stays behind or is taking over from a node that stops.
     pub fn wants_slack(&self) -> bool {
-        self.stragglers.want_slack()
+        self.stragglers.want_slack() || !self.stopping.is_empty()
     }
 
     /// The nodes that last said that they have `checkpoint`, those heard most lately first.

@@ -11,6 +11,8 @@ use crate::{Command, Duty, Ledger, Limits, Task};
 /// A copy has caught up if it has finished what was published this long before its pulse arrived, and all that was
 /// published before its node came back.
 const LAG_MS_MAX: u64 = 1_500;
+/// The same while another copy is about to stop, as results will then wait for all that this one lacks.
+const TAKEOVER_LAG_MS_MAX: u64 = 300;
 /// A keeper that has been silent for this long is replaced. It holds up checkpoints, and is cheap to replace.
 const KEEPER_PATIENCE_MS: u64 = 5_000;
 /// The same for a copy whose twin carries on. It is dear to replace, and its node is probably restarting.
@@ -210,7 +212,7 @@ impl<'a> Survey<'a> {
 
     /// Whether a `task` can be left to `node`.
     pub(super) fn is_reliable(&self, node: NodeId, task: Task) -> bool {
-        self.is_at_hand(node) && !self.is_benched(node, task)
+        self.is_at_hand(node) && !self.is_benched(node, task) && !self.roll.is_stopping(node)
     }
 
     /// Whether `node` is still expected to do its part of a `task` that others also do.
@@ -258,7 +260,10 @@ impl<'a> Survey<'a> {
             Task::Relay => true,
             Task::Keep => !part.has_checkpoint() || self.keeps(node, duty, part.stable.batch),
             Task::Run => {
-                let due_ms = heard.at_ms.saturating_sub(LAG_MS_MAX).max(heard.steady_since_ms);
+                let is_successor =
+                    self.ledger.seats.holders(duty).iter().any(|&other| other != node && self.roll.is_stopping(other));
+                let lag_ms_max = if is_successor { TAKEOVER_LAG_MS_MAX } else { LAG_MS_MAX };
+                let due_ms = heard.at_ms.saturating_sub(lag_ms_max).max(heard.steady_since_ms);
                 self.reached(node, duty) >= Some(self.ledger.track(duty.measure).results.newest_at(due_ms))
             }
         }

@@ -15,9 +15,9 @@ use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 
 use crate::node::handover;
 
-/// How long nodes are given to stop when asked, and then to die when killed.
+/// How long nodes are given to stop when asked, and then to die when killed. After SIGTERM they would hand over first.
 const STOP_PATIENCE: [(Signal, Duration); 2] =
-    [(Signal::TERM, Duration::from_secs(5)), (Signal::KILL, Duration::from_secs(60))];
+    [(Signal::INT, Duration::from_secs(5)), (Signal::KILL, Duration::from_secs(60))];
 
 /// A running node.
 pub struct Process {

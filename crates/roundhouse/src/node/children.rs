@@ -8,11 +8,17 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use roundhouse_model::NodeId;
 use roundhouse_plan::Cluster;
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::signal::unix;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Run;
 
 /// Also the pause before a restart.
 const WATCH_EVERY: Duration = Duration::from_secs(1);
+/// Longer than any node takes to hand over.
+const STOP_MAX: Duration = Duration::from_secs(25);
+const STOP_PAUSE: Duration = Duration::from_millis(20);
 
 /// A node's process, which ends with this one.
 struct NodeProcess(Child);
@@ -23,8 +29,8 @@ impl Drop for NodeProcess {
     }
 }
 
-/// Runs this machine's nodes until all have ended.
-pub(super) async fn run(flags: &Run, cluster: &Cluster) -> Result<()> {
+/// Runs this machine's nodes until all have ended, and passes `terminate` on to them.
+pub(super) async fn run(flags: &Run, cluster: &Cluster, mut terminate: unix::Signal) -> Result<()> {
     let program = std::env::current_exe()?;
     let start =
         |id| Command::new(&program).args(super::arguments(&flags.config, &flags.dir, id)).spawn().map(NodeProcess);
@@ -33,7 +39,9 @@ pub(super) async fn run(flags: &Run, cluster: &Cluster) -> Result<()> {
         running.insert(id, start(id)?);
     }
     while !running.is_empty() {
-        tokio::time::sleep(WATCH_EVERY).await;
+        if timeout(WATCH_EVERY, terminate.recv()).await.is_ok() {
+            return stop(running.into_values().collect()).await;
+        }
         for (id, mut node) in std::mem::take(&mut running) {
             if let Some(status) = node.0.try_wait()? {
                 tracing::warn!("node {id} ended ({status})");
@@ -46,6 +54,17 @@ pub(super) async fn run(flags: &Run, cluster: &Cluster) -> Result<()> {
         }
     }
     bail!("every node on this machine has ended")
+}
+
+/// Has the nodes hand over, and waits for them. One that is paused or stuck is killed in the end.
+async fn stop(mut nodes: Vec<NodeProcess>) -> Result<()> {
+    nodes.iter().try_for_each(|node| kill_process(Pid::from_child(&node.0), Signal::TERM))?;
+    let deadline = Instant::now() + STOP_MAX;
+    while !nodes.is_empty() && Instant::now() < deadline {
+        sleep(STOP_PAUSE).await;
+        nodes.retain_mut(|node| matches!(node.0.try_wait(), Ok(None)));
+    }
+    Ok(())
 }
 
 /// A host is this machine if a socket can be bound to it.

@@ -1,6 +1,7 @@
 //! `roundhouse node`: one process of a cluster.
 //!
-//! A node has no orderly way to stop. It must survive being killed at any moment, so that is also how it ends.
+//! A node must survive being killed at any moment, so it has nothing to save when it ends. After SIGTERM it hands its work over
+//! first, only so that results go on. SIGINT ends it at once.
 
 mod children;
 pub mod handover;
@@ -11,14 +12,14 @@ pub mod output;
 mod priority;
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result};
 use roundhouse_machine::{EventLoop, Folder, FolderError, Identity, Port, Thrift};
 use roundhouse_model::NodeId;
-use roundhouse_node::{Node, Started, kinds};
+use roundhouse_node::{Departure, Node, Started, kinds};
 use roundhouse_plan::Plan;
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use self::handover::insist;
 use self::http_port::HttpPort;
@@ -75,18 +76,17 @@ impl Run {
         let event_loop = if roles.is_only_worker() { EventLoop::thrifty()? } else { EventLoop::prompt()? };
         let thrift = event_loop.thrift();
         let outcome: Result<()> = event_loop.run(async {
-            let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+            let (terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
             // Once this is caught, a file that reaches the system's limit on size is a failed write like any other.
             drop(signal(SignalKind::from_raw(libc::SIGXFSZ))?);
             let running = async {
                 match self.id {
-                    Some(id) => self.serve(plan, NodeId(id), thrift).await,
-                    None => children::run(&self, plan.cluster()).await,
+                    Some(id) => self.serve(plan, NodeId(id), thrift, terminate).await,
+                    None => children::run(&self, plan.cluster(), terminate).await,
                 }
             };
             tokio::select! {
                 outcome = running => outcome,
-                _ = terminate.recv() => Ok(()),
                 _ = interrupt.recv() => Ok(()),
             }
         });
@@ -98,7 +98,28 @@ impl Run {
         outcome
     }
 
-    async fn serve(&self, plan: Plan, id: NodeId, thrift: Option<Thrift>) -> Result<()> {
+    async fn serve(&self, plan: Plan, id: NodeId, thrift: Option<Thrift>, mut terminate: Signal) -> Result<()> {
+        let departure = OnceLock::new();
+        tokio::select! {
+            outcome = self.run_node(plan, id, thrift, &departure) => return outcome,
+            _ = terminate.recv() => {}
+        }
+        if let Some(departure) = departure.into_inner() {
+            tracing::info!("handing over before stopping");
+            // A task, so that it also goes on during a long step.
+            tokio::spawn(departure.hand_over()).await?;
+        }
+        Ok(())
+    }
+
+    /// Runs the node for ever, and sets `started` once it has anything to hand over.
+    async fn run_node(
+        &self,
+        plan: Plan,
+        id: NodeId,
+        thrift: Option<Thrift>,
+        started: &OnceLock<Departure>,
+    ) -> Result<()> {
         let config = plan.cluster().node(id).with_context(|| format!("the configuration has no node {id}"))?;
         let roles = plan.roles(id);
         let security = Security::of(plan.cluster(), &self.config);
@@ -118,7 +139,8 @@ impl Run {
         let plan = Arc::new(plan);
         tokio::spawn(priority::lower_if_local_worker(plan.clone(), id));
         let memory_bytes = plan.cluster().memory_bytes_of(id);
-        let Started { routes, is_at_rest, sighting, .. } = Node { host: host.clone(), plan, kinds }.start();
+        let Started { routes, is_at_rest, sighting, departure, .. } = Node { host: host.clone(), plan, kinds }.start();
+        started.get_or_init(|| departure);
         if roles.log {
             old_copy::keep_note(&host, &path, sighting);
         }

@@ -55,8 +55,9 @@ spec:
           # Not /healthz, which fails while a node catches up or is cut off. A restart would mend neither.
           livenessProbe:
             tcpSocket: {port: clients}
+          # Without a quorum /healthz fails on every node, and the Service would have none left for stale reads.
           readinessProbe:
-            httpGet: {path: /healthz, port: clients, scheme: {{ ternary "HTTP" "HTTPS" $.Values.insecure }}}
+            httpGet: {path: /readyz, port: clients, scheme: {{ ternary "HTTP" "HTTPS" $.Values.insecure }}}
             periodSeconds: 2
             timeoutSeconds: 3
           resources:
