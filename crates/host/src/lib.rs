@@ -60,6 +60,8 @@ pub struct Machine {
     pub incarnation: u64,
     /// Measures the process's resident memory.
     pub resident_bytes: fn() -> u64,
+    /// Measures the CPU time that the process has had, in all its threads.
+    pub cpu_time: fn() -> Duration,
 }
 
 /// Which of a machine's threads do a piece of work.
@@ -117,6 +119,11 @@ impl Host {
     /// Tells this start of the node from every other, so that it can ignore what was meant for an earlier one.
     pub fn incarnation(&self) -> u64 {
         self.0.machine.incarnation
+    }
+
+    /// The CPU time that this node has had since it started.
+    pub fn cpu_time(&self) -> Duration {
+        (self.0.machine.cpu_time)()
     }
 
     /// This node's memory and traffic.

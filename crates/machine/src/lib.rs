@@ -26,6 +26,7 @@ use std::sync::{Arc, LazyLock};
 
 use roundhouse_host::{Host, Machine};
 use roundhouse_model::NodeId;
+use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 pub use folder::{Folder, FolderError};
@@ -58,6 +59,7 @@ pub fn start(identity: Identity, folder: Folder, port: Port, network_bytes: usiz
         threads: threads::crews(thrift),
         incarnation: random(),
         resident_bytes,
+        cpu_time: || clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default(),
     };
     let host = Host::new(identity.node, machine);
     net.serve(host.clone(), port);

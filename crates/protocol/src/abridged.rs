@@ -130,8 +130,9 @@ fn has(places: Places, place: usize) -> bool {
 
 fn can_abridge(old: &Pulse, new: &Pulse) -> bool {
     // No `..`, so that a new field cannot be forgotten.
-    let Pulse { node: _, incarnation, board_version: _, running, keeping, is_ailing, failures, vitals: _ } = new;
-    (old.incarnation, old.is_ailing, &old.failures) == (*incarnation, *is_ailing, failures)
+    let Pulse { node: _, incarnation, board_version: _, running, keeping, is_ailing, starvation, failures, vitals: _ } =
+        new;
+    (old.incarnation, old.is_ailing, old.starvation, &old.failures) == (*incarnation, *is_ailing, *starvation, failures)
         && running.len().max(keeping.len()) <= HOLDINGS_MAX
 }
 

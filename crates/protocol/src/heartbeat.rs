@@ -20,10 +20,24 @@ pub struct Pulse {
     pub keeping: Vec<Holding>,
     /// Its disk has just refused a write, or it cannot reach the log's leader. So its work is better done elsewhere.
     pub is_ailing: bool,
+    /// How much of the last second or two it wanted to run and could not.
+    pub starvation: Starvation,
     /// The cells that it has given up, as their work panics whenever it is tried. One of each graph at most.
     pub failures: Vec<CellFailure>,
     /// Its memory and traffic, for operators to see.
     pub vitals: Vitals,
+}
+
+/// How much of the time a node waits for its machine. It is coarse, as a pulse in which it changes cannot be abridged.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Starvation {
+    /// Under a quarter.
+    #[default]
+    Little,
+    /// In between.
+    Some,
+    /// Three quarters or more.
+    Severe,
 }
 
 /// A cell that has met a bug in the program.

@@ -64,7 +64,7 @@ pub use edges::{CellEdges, ReadEdges, Terms};
 pub use feed::{CheckpointOrder, Feed, FeedError, FeedItem, Finished, Follow, Job, LogIndex, Weigh};
 pub use forward::Forward;
 pub use handover::{CountFor, Handover};
-pub use heartbeat::{Beacon, Bulletin, CellFailure, DatedPulse, Heartbeats, Holders, MayStop, Pulse};
+pub use heartbeat::{Beacon, Bulletin, CellFailure, DatedPulse, Heartbeats, Holders, MayStop, Pulse, Starvation};
 pub use leader::{Leadership, LogClient, Probe, WhoLeads};
 pub use letters::{Letter, Page, Post, Posted, Resend, Resent, Route, Sender, Stage, Stamp};
 pub use news::{Amendment, BoardNews};

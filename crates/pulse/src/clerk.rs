@@ -100,6 +100,7 @@ mod tests {
             running: holdings(2),
             keeping: holdings(3),
             is_ailing: roll(4, 20) == 0,
+            starvation: if roll(14, 20) == 0 { roundhouse_protocol::Starvation::Severe } else { Default::default() },
             failures: Vec::new(),
             vitals: Vitals::default(),
         };

@@ -97,6 +97,7 @@ impl Member {
             running: Vec::new(),
             keeping: Vec::new(),
             is_ailing: false,
+            starvation: Default::default(),
             failures: Vec::new(),
             vitals: self.host.vitals(),
         }

@@ -14,12 +14,16 @@ use tokio::sync::oneshot::{self, error::TryRecvError};
 use crate::SimDisk;
 use crate::network::Packet;
 
+const THROTTLE_PERIOD_MS: u64 = 400;
+
 pub(crate) struct Process {
     pub(crate) host: Host,
     pub(crate) runtime: Runtime,
     pub(crate) inbox: Vec<Packet>,
     pub(crate) outbox: Arc<Outbox>,
     pub(crate) is_paused: bool,
+    /// It runs for only one in this many equal parts of each [`THROTTLE_PERIOD_MS`].
+    pub(crate) throttle: u64,
     /// How much faster than true time its clock runs.
     pub(crate) clock_rate: u32,
     /// The longest that blocking work takes, to begin and again to return.
@@ -61,7 +65,14 @@ impl Process {
         let threads = Threads::Simulated(draw_waits, Arc::new(move || hanging.hold_up()));
         let host = Host::new(
             id,
-            Machine { net: outbox.clone(), disk: disk.mount(), threads, incarnation, resident_bytes: || 0 },
+            Machine {
+                net: outbox.clone(),
+                disk: disk.mount(),
+                threads,
+                incarnation,
+                resident_bytes: || 0,
+                cpu_time: || Duration::ZERO,
+            },
         );
         Self {
             host,
@@ -69,15 +80,16 @@ impl Process {
             inbox: Vec::new(),
             outbox,
             is_paused: false,
+            throttle: 1,
             clock_rate: 1,
             work_ms_max,
             missed: Duration::ZERO,
         }
     }
 
-    /// Hands the node its packets, and runs it until `step` has passed.
-    pub(crate) fn advance(&mut self, step: Duration) {
-        if self.is_paused {
+    /// Hands the node its packets, and runs it for the `step` that ends at `now_ms`.
+    pub(crate) fn advance(&mut self, step: Duration, now_ms: u64) {
+        if self.is_paused || now_ms % THROTTLE_PERIOD_MS >= THROTTLE_PERIOD_MS / self.throttle {
             self.missed += step;
             return;
         }

@@ -71,6 +71,11 @@ impl World {
         self.processes.entry(node).and_modify(|process| process.is_paused = is_paused);
     }
 
+    /// Lets a node run for only one part in `parts` of every 400 ms, as a CPU quota does, for the rest of this life.
+    pub fn set_throttle(&mut self, node: NodeId, parts: u64) {
+        self.processes.entry(node).and_modify(|process| process.throttle = parts);
+    }
+
     /// Has a node's clock run `rate` times as fast as it should, for the rest of this life.
     pub fn set_clock_rate(&mut self, node: NodeId, rate: u32) {
         self.processes.entry(node).and_modify(|process| process.clock_rate = rate);
@@ -189,7 +194,7 @@ impl World {
         let mut dark = Vec::new();
         for (&from, process) in &mut self.processes {
             let _span = tracing::info_span!("node", id = from.0, ms = self.now_ms).entered();
-            panics::insist_on_none(|| process.advance(Duration::from_millis(step_ms)));
+            panics::insist_on_none(|| process.advance(Duration::from_millis(step_ms), self.now_ms));
             for (to, frame) in process.outbox.frames.lock().drain(..) {
                 self.network.send(self.now_ms, Packet { from, to, frame: Some(frame) });
             }

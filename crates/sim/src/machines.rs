@@ -166,6 +166,7 @@ impl Machines {
             self.world.disk(node).set_trouble(None);
             self.world.disk(node).keep_power();
             self.world.set_paused(node, false);
+            self.world.set_throttle(node, 1);
             self.world.set_clock_rate(node, 1);
             self.world.set_slowness(node, self.slowness_ms);
         }

@@ -188,3 +188,38 @@ fn nodes_that_are_all_told_to_stop_do_not_wait_for_each_other() {
         sim.finish().unwrap();
     });
 }
+
+#[test]
+fn a_slow_worker_without_a_twin_loses_its_cell_within_fifteen_seconds_and_is_named() {
+    side_by_side([false, true], |is_throttled| {
+        let mut sim = Simulation::start(&Cluster::of_size(5), 1);
+        work(&mut sim, 3 * SECOND);
+        let slow = runners(&sim).concat().into_iter().max().unwrap();
+        match is_throttled {
+            true => sim.machines.world.set_throttle(slow, 20),
+            false => sim.machines.world.set_slowness(slow, 300),
+        }
+        let deadline = sim.machines.world.now() + 15 * SECOND;
+        while runners(&sim).concat().contains(&slow) {
+            publish(&mut sim);
+            assert!(sim.machines.world.now() < deadline, "it keeps its cell");
+        }
+        let warnings = status(&mut sim).warnings;
+        assert!(warnings.iter().any(|it| it.contains(&format!("nodes [{slow}] are too slow"))), "{warnings:?}");
+        assert!(work(&mut sim, 5 * SECOND) < SECOND / 2);
+        sim.finish().unwrap();
+    });
+}
+
+#[test]
+fn no_worker_loses_its_cell_if_all_are_slow() {
+    let mut sim = Simulation::start(&Cluster::of_size(5), 1);
+    work(&mut sim, 3 * SECOND);
+    let before = runners(&sim);
+    sim.machines
+        .nodes()
+        .into_iter()
+        .for_each(|node| sim.machines.world.set_slowness(node, 150 + 50 * u64::from(node.0)));
+    work(&mut sim, 40 * SECOND);
+    assert_eq!((runners(&sim), status(&mut sim).warnings), (before, Vec::new()));
+}

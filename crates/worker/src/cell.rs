@@ -162,6 +162,7 @@ impl RunningCell<'_> {
     pub(crate) async fn compute<T: Send + 'static>(&self, work: impl FnOnce(&mut State) -> T + Send + 'static) -> T {
         let is_urgent = self.handle.definition.is_urgent();
         let (crew, state) = (if is_urgent { Crew::Step } else { Crew::Background }, self.state.clone());
+        let _stepping = is_urgent.then(|| self.shared.starvation.begin_step());
         let contained = move || {
             let mut state = state.lock();
             // Without the undo log, nobody reads edges from a cell that was left half changed.

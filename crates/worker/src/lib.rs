@@ -42,6 +42,7 @@ mod relay;
 mod report;
 mod serve;
 mod shared;
+mod starvation;
 mod supervisor;
 
 use std::sync::Arc;
@@ -91,6 +92,7 @@ impl Worker {
                     supervisor::run(&shared),
                     checkpoints::keep(&shared),
                     checkpoints::scrub(&shared),
+                    shared.starvation.run(&shared.host),
                     watching
                 )
             }

@@ -21,6 +21,7 @@ use crate::detour::Detours;
 use crate::handle::CopyHandle;
 use crate::mail::EarlyBytes;
 use crate::pins::LeftPins;
+use crate::starvation::StarvationMeter;
 
 const STATUS_TIMEOUT: Duration = Duration::from_millis(400);
 const FENCE_PAUSE: Duration = Duration::from_millis(20);
@@ -50,6 +51,7 @@ pub(crate) struct Shared {
     /// Held by the one lone cell whose replay may fetch many pages in a call.
     pub(crate) large_fetch: tokio::sync::Mutex<()>,
     pub(crate) ailments: Ailments,
+    pub(crate) starvation: StarvationMeter,
 }
 
 impl Shared {
@@ -67,6 +69,7 @@ impl Shared {
             early_bytes: EarlyBytes::default(),
             large_fetch: Default::default(),
             ailments: Ailments::default(),
+            starvation: StarvationMeter::default(),
             host,
             log,
             board,
@@ -141,6 +144,7 @@ impl Shared {
             running: self.handles.lock().values().filter_map(running).collect(),
             keeping: self.checkpoint_files.saved(),
             is_ailing: self.ailments.any(),
+            starvation: self.starvation.level(),
             failures,
             vitals: self.host.vitals(),
         }

@@ -83,6 +83,7 @@ impl Survey<'_> {
         self.nearly_full(kinds)
             .into_iter()
             .chain(self.lost_twins())
+            .chain(self.slow_nodes())
             .chain(restored)
             .chain(self.zone_warnings())
             .collect()
@@ -117,6 +118,17 @@ impl Survey<'_> {
             }
             None => "add nodes, give them more memory, or delete edges".into(),
         }
+    }
+
+    fn slow_nodes(&self) -> Option<String> {
+        let slow = self.ledger.seats.members.keys().filter(|&&node| self.is_benched(node, Task::Keep));
+        let nodes = Vec::from_iter(slow.map(|node| node.0).take(PROBLEMS_MAX));
+        (!nodes.is_empty()).then(|| {
+            format!(
+                "nodes {nodes:?} are too slow, so their work goes to others that have the room: look at their CPU, disk and \
+                 network, and restart them once that is mended"
+            )
+        })
     }
 
     /// A lost twin is given a successor at once if there is room, so one that is missing needs an operator.

@@ -109,8 +109,17 @@ impl Heard {
 
     fn says_the_same(&self, pulse: &Pulse) -> bool {
         // No `..`, so that a new field cannot be forgotten.
-        let Pulse { node: _, incarnation, board_version, running, keeping, is_ailing, failures, vitals: _ } =
-            &self.pulse;
+        let Pulse {
+            node: _,
+            incarnation,
+            board_version,
+            running,
+            keeping,
+            is_ailing,
+            starvation: _,
+            failures,
+            vitals: _,
+        } = &self.pulse;
         (*incarnation, *board_version, *is_ailing) == (pulse.incarnation, pulse.board_version, pulse.is_ailing)
             && (running, keeping, failures) == (&pulse.running, &pulse.keeping, &pulse.failures)
     }
@@ -226,7 +235,8 @@ impl Roll {
     /// Looks at who is behind, and whether they gain. It is meant to be called about twice a second.
     pub fn review_stragglers(&mut self, ledger: &Ledger, now_ms: u64) {
         let survey = Survey::new(ledger, self, now_ms);
-        let (lags, redoing) = (survey.lags(), survey.redoing());
+        let (lags, starved, redoing) = (survey.lags(), survey.starved(), survey.redoing());
+        self.stragglers.review_starved(&starved, ledger.seats.members.len(), now_ms);
         self.stragglers.review(&lags, ledger.seats.members.len(), now_ms);
         self.stopping.retain(|_, &mut (_, until_ms)| now_ms < until_ms);
         self.redone_ms.retain(|&measure, _| ledger.has(measure));

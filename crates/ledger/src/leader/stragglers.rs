@@ -4,11 +4,15 @@
 //! batches are spaced out for a copy that stays behind. If it gains nothing even then, its node is *benched*: for a
 //! while it counts as lost, and its work is moved like a lost node's. Whether it has recovered shows only when it is
 //! tried again, so each time that it fails it is benched for longer.
+//!
+//! A slow cell without a twin is never behind, as its peers wait for it. Its node is benched if it says that its machine
+//! starves it, while most of its peers' nodes say that theirs do not.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use roundhouse_model::{MeasureId, NodeId};
+use roundhouse_protocol::Starvation;
 
 use super::Survey;
 use crate::{Duty, Task};
@@ -24,6 +28,12 @@ const PATIENCE_JOBS: u64 = 3;
 const KEEPER_PATIENCE_MS: u64 = 30_000;
 /// A node is no straggler once it has kept up for this long. A slow one seems to for a moment after each checkpoint.
 const FORGIVEN_MS: u64 = 10_000;
+/// A starved node is benched once it has held results up for this much longer than it has not. One pause does not last so long.
+const STARVED_MS_MAX: u64 = 4_000;
+/// One review counts for no more than this.
+const REVIEW_MS_MAX: u64 = 1_000;
+/// Jobs that are faster than this are not worth a move.
+const SLOW_JOB_MS: u64 = 250;
 /// How long a node is benched the first time, the second, and from then on.
 const BENCHED_MS: [u64; 3] = [60_000, 240_000, 960_000];
 
@@ -43,6 +53,9 @@ pub(super) struct Lag {
 pub(super) struct Stragglers {
     spells: BTreeMap<(NodeId, Duty), Spell>,
     benches: BTreeMap<(NodeId, Task), Bench>,
+    /// For how long each starved node has held results up.
+    starved_ms: BTreeMap<NodeId, u64>,
+    reviewed_ms: u64,
     wants_slack: bool,
 }
 
@@ -69,21 +82,42 @@ impl Stragglers {
     /// Notes that exactly `lags` are behind at `now_ms`, and benches those that have gained nothing.
     pub fn review(&mut self, lags: &[Lag], member_count: usize, now_ms: u64) {
         self.spells.retain(|_, spell| now_ms < spell.seen_ms + FORGIVEN_MS);
-        // When many are behind, the cluster is overloaded, and rebuilding their work would only add to that.
-        let suspects_max = (member_count / 4).max(2);
         self.wants_slack = false;
         for lag in lags {
             let spell = self.spells.entry((lag.node, lag.duty)).or_insert_with(|| Spell::new(now_ms));
             self.wants_slack |= lag.wants_slack && HELPED_MS.contains(&(now_ms - spell.since_ms));
             if spell.has_stalled(lag, now_ms)
                 && !self.is_benched(lag.node, lag.duty.task, now_ms)
-                && self.suspect_count(lags, lag.duty.task, now_ms) <= suspects_max
+                && self.suspect_count(lags, lag.duty.task, now_ms) <= suspects_max(member_count)
             {
-                let bench = self.benches.entry((lag.node, lag.duty.task)).or_default();
-                bench.until_ms = now_ms + BENCHED_MS[bench.count.min(BENCHED_MS.len() - 1)];
-                bench.count += 1;
+                self.bench(lag.node, lag.duty.task, now_ms);
             }
         }
+    }
+
+    /// Notes that exactly the `starved` nodes hold results up at `now_ms`, and benches those that have for long.
+    pub fn review_starved(&mut self, starved: &BTreeSet<NodeId>, member_count: usize, now_ms: u64) {
+        let passed_ms = now_ms.saturating_sub(std::mem::replace(&mut self.reviewed_ms, now_ms)).min(REVIEW_MS_MAX);
+        self.starved_ms.retain(|node, ms| {
+            *ms = if starved.contains(node) { *ms } else { ms.saturating_sub(passed_ms) };
+            *ms > 0
+        });
+        for &node in starved {
+            let ms = self.starved_ms.entry(node).or_default();
+            *ms = STARVED_MS_MAX.min(*ms + passed_ms);
+            if *ms == STARVED_MS_MAX
+                && !self.is_benched(node, Task::Run, now_ms)
+                && self.suspect_count(&[], Task::Run, now_ms) < suspects_max(member_count).min(member_count / 2)
+            {
+                self.bench(node, Task::Run, now_ms);
+            }
+        }
+    }
+
+    fn bench(&mut self, node: NodeId, task: Task, now_ms: u64) {
+        let bench = self.benches.entry((node, task)).or_default();
+        bench.until_ms = now_ms + BENCHED_MS[bench.count.min(BENCHED_MS.len() - 1)];
+        bench.count += 1;
     }
 
     /// How many nodes are behind in `task`, or benched.
@@ -107,6 +141,11 @@ impl Stragglers {
     pub fn want_slack(&self) -> bool {
         self.wants_slack
     }
+}
+
+/// When more are slow, the cluster is overloaded, and rebuilding their work would only add to that.
+fn suspects_max(member_count: usize) -> usize {
+    (member_count / 4).max(2)
 }
 
 impl Spell {
@@ -136,6 +175,30 @@ impl Survey<'_> {
         };
         let is_counted = |lag: &Lag| self.is_reliable(lag.node, lag.duty.task);
         self.ledger.seats.duties().flat_map(lags).filter(is_counted).collect()
+    }
+
+    /// The nodes that hold results up because their machines starve them, or that have done so and are still starved.
+    ///
+    /// On a machine whose cores are all busy, most of a graph's nodes are somewhat starved, and none is singled out.
+    pub(super) fn starved(&self) -> BTreeSet<NodeId> {
+        let level = |node| self.roll.heard(node).filter(|_| self.is_live(node)).map(|heard| heard.pulse.starvation);
+        let holds_up = |node: NodeId, duty: Duty| {
+            let track = self.ledger.track(duty.measure);
+            let running_ms = track.running_since_ms().map_or(0, |since_ms| self.now_ms.saturating_sub(since_ms));
+            let runners = self.ledger.board().measures[&duty.measure].runners.iter().flatten();
+            let (sound, others): (BTreeSet<_>, BTreeSet<NodeId>) =
+                runners.filter(|&&peer| peer != node).partition(|&&peer| level(peer) == Some(Starvation::Little));
+            track.policy.every_batch
+                && running_ms.max(track.typical(|timing| timing.ran_ms)) >= SLOW_JOB_MS
+                && self.muster(duty).0.iter().all(|&doing| doing == node)
+                && 2 * others.len() <= sound.len()
+        };
+        let starved = self.ledger.seats.members.iter().filter(|&(&node, member)| {
+            let mut cells = member.duties.iter().filter(|duty| duty.task == Task::Run);
+            let has_held_up = self.roll.stragglers.starved_ms.get(&node) == Some(&STARVED_MS_MAX);
+            level(node) == Some(Starvation::Severe) && (has_held_up || cells.any(|&duty| holds_up(node, duty)))
+        });
+        starved.map(|(&node, _)| node).collect()
     }
 
     /// The measures with a cell that has lost a published job before its checkpoint was stable, and is doing it again.

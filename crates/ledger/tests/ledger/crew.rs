@@ -117,6 +117,7 @@ impl Crew {
             running,
             keeping,
             is_ailing: false,
+            starvation: Default::default(),
             failures: Vec::new(),
             vitals: Default::default(),
         };
