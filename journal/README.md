@@ -74,6 +74,7 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 | [zones](zones.md) | machines that fail together: a whole zone, or a random tenth |
 | [lasting-faults](lasting-faults.md) | a node that stays down, a flood of closes, files removed in silence, and a leader that reaches no worker |
 | [cut-links](cut-links.md) | nodes that are alive and cannot work: go round a cut link, and bench a node that gains nothing |
+| [stalls](stalls.md) | results through a second fault, a planned stop, a slow disk and a starved worker |
 | [recovery-rule](recovery-rule.md) | how a log node regains its vote, and how a voter leaves |
 | [forced-recovery](forced-recovery.md) | going on without lost log nodes |
 
