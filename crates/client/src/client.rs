@@ -114,7 +114,12 @@ impl Client {
 
     /// The nodes that run the cells of a graph.
     pub async fn runners(&self, graph: Graph) -> Result<Vec<NodeId>, Error> {
-        Ok(self.layout().await?.grids.remove(graph.name()).into_iter().flatten().flatten().flatten().collect())
+        Ok(self.runners_by_cell(graph).await?.concat())
+    }
+
+    /// The same, with a list for each cell.
+    pub async fn runners_by_cell(&self, graph: Graph) -> Result<Vec<Vec<NodeId>>, Error> {
+        Ok(self.layout().await?.grids.remove(graph.name()).into_iter().flatten().flatten().collect())
     }
 
     async fn layout(&self) -> Result<Layout, Error> {

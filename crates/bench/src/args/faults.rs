@@ -34,6 +34,10 @@ pub enum Fault {
     Pause,
     /// It is killed, and started again with an empty disk.
     Wipe,
+    /// It is told to stop with SIGTERM, and started again.
+    Stop,
+    /// It runs for only 20 ms of every 400, as under a tight CPU quota.
+    Throttle,
 }
 
 /// Which node fails.
@@ -44,6 +48,8 @@ pub enum Victim {
     Worker,
     /// A worker that runs a cell of betweenness.
     Routes,
+    /// All nodes that run one cell of the matching, at once. They cannot be wiped.
+    Twins,
     /// A log node other than the leader.
     Log,
     /// The log's leader.

@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use procfs::process::Process;
 use roundhouse_client::{Client, Graph, NodeEntry};
 use rustix::process::{Pid, Signal, kill_process};
-use tokio::time::{sleep, sleep_until, timeout_at};
+use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 
 use super::Processes;
 use crate::FaultArgs;
@@ -36,8 +36,9 @@ pub async fn inject_faults(
     let mut due = pace.start + args.fault_every / 2;
     while let Some((fault, victim)) = turns.next().filter(|_| due < end) {
         sleep_until(due.into()).await;
-        ensure!((fault, victim) != (Fault::Wipe, Victim::Tenth), "a random tenth cannot be wiped");
-        let indexes = choose(victim, &client, processes, &mut rng).await?;
+        let may_have_all_copies = matches!(victim, Victim::Tenth | Victim::Twins);
+        ensure!(fault != Fault::Wipe || !may_have_all_copies, "--victim {victim:?} cannot be wiped");
+        let indexes = choose(victim, &client, session.graph, processes, &mut rng).await?;
         let (node, at) = (processes.nodes[indexes[0]].id, Instant::now());
         let more = if indexes.len() > 1 { format!(" and {} more", indexes.len() - 1) } else { String::new() };
         remark!("{:5.1} s: {fault:?} node {node}{more} ({victim:?})", (at - pace.start).as_secs_f64());
@@ -65,19 +66,29 @@ async fn healthy(client: &Client, not_before: Instant) {
 }
 
 /// The indexes of as many running nodes as `victim` stands for.
-async fn choose(victim: Victim, client: &Client, processes: &Processes, rng: &mut fastrand::Rng) -> Result<Vec<usize>> {
+async fn choose(
+    victim: Victim,
+    client: &Client,
+    graph: Graph,
+    processes: &Processes,
+    rng: &mut fastrand::Rng,
+) -> Result<Vec<usize>> {
     let (mut leader, asked) = (None, Instant::now());
     while matches!(victim, Victim::Leader | Victim::Log | Victim::Zone) && leader.is_none() {
         ensure!(asked.elapsed() < HEALTH_PATIENCE, "the cluster's status names no leader");
         leader = client.status().await?.leader;
         sleep(if leader.is_none() { ASK_EVERY } else { Duration::ZERO }).await;
     }
-    let runners = if victim == Victim::Routes { client.runners(Graph::Routes).await? } else { Vec::new() };
+    let runners = match victim {
+        Victim::Routes => client.runners(Graph::Routes).await?,
+        Victim::Twins => rng.choice(client.runners_by_cell(graph).await?).unwrap_or_default(),
+        _ => Vec::new(),
+    };
     let has_plain_worker = processes.nodes.iter().any(|node| node.has_role("worker") && !node.has_role("log"));
     let zone = processes.nodes.iter().find(|node| Some(node.id) == leader).and_then(|node| node.zone);
     let fits = |node: &NodeEntry| match victim {
         Victim::Worker => node.has_role("worker") && !(has_plain_worker && node.has_role("log")),
-        Victim::Routes => runners.contains(&node.id),
+        Victim::Routes | Victim::Twins => runners.contains(&node.id),
         Victim::Log => node.has_role("log") && Some(node.id) != leader,
         Victim::Leader => Some(node.id) == leader,
         Victim::Gateway => node.http.is_some(),
@@ -88,7 +99,7 @@ async fn choose(victim: Victim, client: &Client, processes: &Processes, rng: &mu
     let candidates: Vec<usize> = running.filter(|&index| fits(&processes.nodes[index])).collect();
     ensure!(!candidates.is_empty(), "no running node fits --victim {victim:?}");
     Ok(match victim {
-        Victim::Zone => candidates,
+        Victim::Zone | Victim::Twins => candidates,
         Victim::Tenth => rng.choose_multiple(candidates, processes.nodes.len().div_ceil(10)),
         _ => Vec::from_iter(rng.choice(candidates)),
     })
@@ -103,22 +114,36 @@ impl Drop for Paused {
     }
 }
 
+async fn pause(pid: Pid, duration: Duration) -> Result<()> {
+    kill_process(pid, Signal::STOP)?;
+    let _paused = Paused(pid);
+    sleep(duration).await;
+    Ok(())
+}
+
+async fn throttle(pid: Pid) -> Result<()> {
+    loop {
+        pause(pid, Duration::from_millis(380)).await?;
+        sleep(Duration::from_millis(20)).await;
+    }
+}
+
 /// Takes the node away for `duration`, and brings it back.
 async fn fail(fault: Fault, index: usize, duration: Duration, processes: &Processes) -> Result<()> {
     let pid = processes.pid(index).and_then(Pid::from_raw).context("it is not running")?;
-    if fault == Fault::Pause {
-        kill_process(pid, Signal::STOP)?;
-        let _paused = Paused(pid);
-        sleep(duration).await;
-        return Ok(());
-    }
+    let signal = match fault {
+        Fault::Pause => return pause(pid, duration).await,
+        Fault::Throttle => return timeout(duration, throttle(pid)).await.unwrap_or(Ok(())),
+        Fault::Stop => Signal::TERM,
+        Fault::Kill | Fault::Wipe => Signal::KILL,
+    };
     let (node, dying) = (&processes.nodes[index], Process::new(pid.as_raw_pid())?);
     processes.replace(index, None);
-    kill_process(pid, Signal::KILL)?;
-    sleep(duration).await;
+    kill_process(pid, signal)?;
     while dying.is_alive() {
-        sleep(ASK_EVERY).await;
+        sleep(ASK_EVERY / 10).await;
     }
+    sleep(duration).await;
     if fault == Fault::Wipe {
         tokio::task::block_in_place(|| std::fs::remove_dir_all(&node.data_dir))?;
         std::fs::create_dir(&node.data_dir)?;

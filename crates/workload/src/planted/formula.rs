@@ -40,13 +40,14 @@ pub struct Formula {
 }
 
 impl Formula {
-    pub fn new(edges: usize, is_weighted: bool, seed: u64) -> Self {
+    pub fn new(edges: usize, given_degree: Option<usize>, is_weighted: bool, seed: u64) -> Self {
         let mut dice = Dice::new(seed, "planted");
-        let degree = (edges.isqrt() / 16).clamp(4, 100);
+        let degree = given_degree.unwrap_or(edges.isqrt() / 16).clamp(4, 100);
         let regions = (edges / degree / PLACES_PER_REGION).clamp(1, REGIONS_MAX);
         let group_places = (edges / degree / regions / CLASSES).max(1).next_multiple_of(RING);
         let places = group_places * regions * CLASSES;
-        let hub_degree = places.min(HUB_DEGREE_MAX);
+        // A given degree is for mimicking a few cells of 2 billion edges, where the hub has a quarter of the loads.
+        let hub_degree = (if given_degree.is_some() { places / 4 } else { places }).min(HUB_DEGREE_MAX);
         let (keys, coin) = ([dice.bits(), dice.bits()], Coin::new(dice.bits()));
         Self { is_weighted, places, group_places, regions, degree, hub_degree, keys, coin }
     }

@@ -91,7 +91,12 @@ pub struct Planted {
 impl Planted {
     /// A graph of about so many `edges`, with a mean degree of 100 from 2.5M up. It takes 20 bytes a load.
     pub fn new(edges: usize, is_weighted: bool, seed: u64) -> Self {
-        let formula = Formula::new(edges, is_weighted, seed);
+        Self::with_degree(edges, None, is_weighted, seed)
+    }
+
+    /// The same, with another mean `degree` from 4 to 100 if one is given.
+    pub fn with_degree(edges: usize, degree: Option<usize>, is_weighted: bool, seed: u64) -> Self {
+        let formula = Formula::new(edges, degree, is_weighted, seed);
         Self {
             formula,
             loads: (0..formula.places as u32).map(|place| Load { place, ..Load::default() }).collect(),
