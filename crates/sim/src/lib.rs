@@ -33,6 +33,7 @@ mod operator;
 mod record;
 mod scenario;
 mod simulation;
+mod stalls;
 mod sweep;
 mod tenants;
 
@@ -47,4 +48,5 @@ pub use record::{
 };
 pub use scenario::Scenario;
 pub use simulation::{Report, Simulation};
+pub use stalls::run_with_gap_limit;
 pub use sweep::{Failure, sweep};

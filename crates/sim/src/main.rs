@@ -4,7 +4,7 @@ use std::num::NonZero;
 use std::process::ExitCode;
 
 use clap::Parser;
-use roundhouse_sim::{Report, Scenario, sweep};
+use roundhouse_sim::{Report, Scenario, run_with_gap_limit, sweep};
 use tracing::Level;
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
@@ -54,6 +54,9 @@ struct Flags {
     /// Adds reads that fail, syncs that hang, foreign disks, and log nodes that return after they were replaced.
     #[arg(long, conflicts_with_all = ["many_routes", "long_jobs", "zones", "dispatchers", "growth", "tenants"])]
     disks: bool,
+    /// Has only slow nodes, slow disks, planned stops and pairs of crashes, and limits the gap between results.
+    #[arg(long, conflicts_with_all = ["many_routes", "long_jobs", "zones", "dispatchers", "growth", "tenants", "disks", "losses"])]
+    stalls: bool,
 }
 
 fn main() -> ExitCode {
@@ -71,6 +74,7 @@ fn main() -> ExitCode {
         losses,
         tenants,
         disks,
+        stalls,
     } = Flags::parse();
     let scenario = match (many_routes, long_jobs) {
         _ if disks => Scenario::with_bad_disks,
@@ -91,10 +95,13 @@ fn main() -> ExitCode {
         let filter =
             chosen.unwrap_or(Targets::new().with_default(Level::INFO)).with_target("openraft", LevelFilter::OFF);
         tracing_subscriber::registry().with(filter).with(tracing_subscriber::fmt::layer().without_time()).init();
-        println!("{:?}", scenario(seed));
+        if !stalls {
+            println!("{:?}", scenario(seed));
+        }
     }
     let threads = threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
-    let outcomes = sweep(seed..seed + count, threads, |seed| scenario(seed).run());
+    let run = |seed| if stalls { run_with_gap_limit(seed) } else { scenario(seed).run() };
+    let outcomes = sweep(seed..seed + count, threads, run);
 
     let reports: Vec<&Report> = outcomes.iter().flatten().collect();
     let sum = |part: fn(&Report) -> u64| reports.iter().copied().map(part).sum::<u64>();
