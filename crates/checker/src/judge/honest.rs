@@ -112,6 +112,7 @@ impl<'a> State<'a> {
     fn follow(&mut self, step: &'a Step) {
         match step {
             Step::Kill(nodes) | Step::Pause(nodes) => self.silent.extend(nodes),
+            Step::Terminate(node) => self.silent.extend([node]),
             Step::Start(nodes) | Step::StartIn(nodes, _) | Step::Resume(nodes) => {
                 self.silent.retain(|node| !nodes.contains(node));
                 self.wiped.retain(|node| !nodes.contains(node));

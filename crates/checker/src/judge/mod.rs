@@ -12,6 +12,7 @@ mod followed;
 mod forced;
 mod form;
 mod forward;
+mod gaps;
 mod good;
 mod history;
 mod honest;
@@ -54,6 +55,7 @@ fn judge_unforked(record: &[Event]) -> Verdict {
     replay::check(&history, &mut verdict);
     honest::check(&history, &mut verdict);
     stalled::check(&history, &mut verdict);
+    gaps::check(&history, &mut verdict);
     batches::check(&history, &mut verdict);
     bounded::check(&history, &mut verdict);
     live::check(&history, &mut verdict);

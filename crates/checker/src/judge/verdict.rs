@@ -37,6 +37,8 @@ pub enum Rule {
     Retention,
     /// `healthy` is never claimed more than 2 s after it has stopped being true, nor while nothing is published.
     Status,
+    /// Under the faults of the story `stalls`, the matching keeps showing new batches.
+    Gaps,
     /// An open manual batch takes 200,000 updates, and other batches keep the pause between them.
     Batches,
     /// A subscriber gets every published batch, in order, and can resume on any gateway.

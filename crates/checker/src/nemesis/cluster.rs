@@ -220,8 +220,16 @@ impl Cluster {
     }
 
     pub(super) fn kill(&mut self, nodes: &[NodeId], session: &Session) -> Result<()> {
+        self.end(nodes, Process::kill, session)
+    }
+
+    pub(super) fn terminate(&mut self, node: NodeId, session: &Session) -> Result<()> {
+        self.end(&[node], Process::terminate, session)
+    }
+
+    fn end(&mut self, nodes: &[NodeId], signal: fn(Process), session: &Session) -> Result<()> {
         self.note_peaks(nodes, session);
-        self.processes(nodes).for_each(Process::kill);
+        self.processes(nodes).for_each(signal);
         self.processes(nodes).try_for_each(Process::await_end)?;
         nodes.iter().for_each(|&node| self.running[node] = None);
         self.restarted.retain_mut(|child| matches!(child.try_wait(), Ok(None)));

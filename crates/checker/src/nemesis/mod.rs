@@ -56,6 +56,7 @@ fn carry_out(steps: &[Step], cut: &mut Option<Cut>, cluster: &mut Cluster, sessi
         let began_us = session.now_us();
         match step {
             Step::Kill(nodes) => cluster.kill(nodes, session)?,
+            Step::Terminate(node) => cluster.terminate(*node, session)?,
             Step::Start(nodes) => nodes.iter().try_for_each(|&node| cluster.start(node))?,
             Step::StartIn(nodes, odd) => nodes.iter().try_for_each(|&node| cluster.start_in(node, *odd))?,
             Step::DownAndUp => cluster.down_and_up(session)?,
@@ -65,10 +66,12 @@ fn carry_out(steps: &[Step], cut: &mut Option<Cut>, cluster: &mut Cluster, sessi
             Step::Force { lost, .. } => cluster.force_recovery(lost)?,
             Step::Pause(nodes) => cluster.processes(nodes).try_for_each(|process| process.pause())?,
             Step::Resume(nodes) => cluster.processes(nodes).for_each(|process| process.resume()),
+            Step::Throttle(node, ms) => cluster.processes(&[*node]).try_for_each(|process| process.throttle(*ms))?,
             Step::CopyDisk(node) => disk::copy(cluster.data_dir(*node), &cluster.disk_copy(*node))?,
             Step::Damage(node, damage) => disk::damage(cluster.data_dir(*node), &cluster.disk_copy(*node), *damage)?,
             Step::Strip(node) => strip(*node, cluster, session)?,
             Step::HangSyncs(node) => cluster.trace(&[*node], Syncs::Hang)?,
+            Step::SlowSyncs(node) => cluster.trace(&[*node], Syncs::Crawl)?,
             Step::FailSyncs(nodes) => cluster.trace(nodes, Syncs::Fail)?,
             Step::FreeSyncs => cluster.trace(&[], Syncs::Hang)?,
             Step::ShrinkDisks => cluster.shrink_disks()?,
@@ -92,6 +95,7 @@ fn carry_out(steps: &[Step], cut: &mut Option<Cut>, cluster: &mut Cluster, sessi
             Step::LoneUpdate(graph, seed) => {
                 ensure!(await_lone_update(session, *graph, *seed), "a lone update was held up");
             }
+            Step::LimitGaps(_) => {}
             Step::AskAround => ask_around(session),
             Step::AwaitHealthy => heal(cluster, session, Witness::Every)?,
             Step::AwaitFirstHealthy => heal(cluster, session, Witness::Any)?,

@@ -72,6 +72,21 @@ impl Process {
         self.signal(Signal::KILL);
     }
 
+    pub fn terminate(self) {
+        self.signal(Signal::TERM);
+    }
+
+    /// Stops it for 380 ms of every 400, as a tight CPU quota does.
+    pub fn throttle(self, duration_ms: u64) -> Result<()> {
+        for _ in 0..duration_ms / 400 {
+            self.pause()?;
+            thread::sleep(Duration::from_millis(380));
+            self.resume();
+            thread::sleep(Duration::from_millis(20));
+        }
+        Ok(())
+    }
+
     pub fn await_end(self) -> Result<()> {
         self.await_state(|| !self.is_running())
     }

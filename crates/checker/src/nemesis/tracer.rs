@@ -1,4 +1,4 @@
-//! A disk whose syncs never end or fail, made by having `strace` step in.
+//! A disk whose syncs are slow, never end or fail, made by having `strace` step in.
 
 use std::process::{Child, Command, Stdio};
 use std::thread;
@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 /// What becomes of a sync.
 #[derive(Clone, Copy)]
 pub enum Syncs {
+    Crawl,
     Hang,
     Fail,
 }
@@ -19,6 +20,7 @@ pub struct Tracer(Child);
 impl Tracer {
     pub fn of(pid: i32, syncs: Syncs) -> Result<Self> {
         let fault = match syncs {
+            Syncs::Crawl => "delay_enter=5s",
             Syncs::Hang => "delay_enter=3600s",
             Syncs::Fail => "error=EIO",
         };

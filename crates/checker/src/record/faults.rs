@@ -20,6 +20,8 @@ pub struct Fault {
 pub enum Step {
     /// `kill -9`, all at once.
     Kill(Vec<NodeId>),
+    /// SIGTERM, and a wait for the node's end.
+    Terminate(NodeId),
     /// Runs killed nodes again through their `command`.
     Start(Vec<NodeId>),
     /// The same, in odd surroundings.
@@ -43,6 +45,8 @@ pub enum Step {
     Pause(Vec<NodeId>),
     /// SIGCONT.
     Resume(Vec<NodeId>),
+    /// Lets a node run for only a twentieth of the time, for this many milliseconds.
+    Throttle(NodeId, u64),
     /// Copies a node's disk, for a later [`Damage::OlderCopy`].
     CopyDisk(NodeId),
     /// Harms a killed node's disk.
@@ -51,6 +55,8 @@ pub enum Step {
     Strip(NodeId),
     /// Holds every sync of a running node.
     HangSyncs(NodeId),
+    /// Has every sync of a running node take 5 s.
+    SlowSyncs(NodeId),
     /// Has every sync of running nodes fail.
     FailSyncs(Vec<NodeId>),
     /// Lets all syncs work again.
@@ -75,6 +81,8 @@ pub enum Step {
     AwaitFirstHealthy,
     /// Waits until new writes are saved and published although a fault is still in force.
     AwaitProgress,
+    /// From now on, the matching has to show a new batch within every so many milliseconds, or need not.
+    LimitGaps(Option<u64>),
     /// Sends one update, drawn from this seed, to a cluster without load, and waits until it is published.
     LoneUpdate(Graph, u64),
     /// Asks every gateway once for its status and its newest results.

@@ -4,7 +4,8 @@ use anyhow::Result;
 use clap::ValueEnum;
 
 use super::{
-    Stage, backups, booked, bulk, disks, faults, forced, great, markets, moves, queue, repeat, room, stragglers, throng,
+    Stage, backups, booked, bulk, disks, faults, forced, great, markets, moves, queue, repeat, room, stalls,
+    stragglers, throng,
 };
 use crate::record::{Event, Graph};
 
@@ -107,6 +108,8 @@ pub enum Story {
     PowerCuts,
     /// The syncs of one node, of most and of all fail for a while.
     FailedSyncs,
+    /// Planned stops, slow disks, a restart during a replay and a starved worker, with a limit on the gap between results.
+    Stalls,
 }
 
 pub(super) type Script = fn(&mut Stage) -> Result<()>;
@@ -163,6 +166,7 @@ impl Story {
             Story::FullDisks => UnderLoad(disks::full_disks),
             Story::PowerCuts => UnderLoad(disks::power_cuts),
             Story::FailedSyncs => UnderLoad(disks::failed_syncs),
+            Story::Stalls => UnderLoad(stalls::stalls),
             Story::TwoMoves => Alone(moves::two_moves),
             Story::HubsMeet => Alone(moves::hubs_meet),
             Story::LargeNodes => Alone(moves::large_nodes),

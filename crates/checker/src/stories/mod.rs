@@ -18,6 +18,7 @@ mod queue;
 mod remote;
 mod repeat;
 mod room;
+mod stalls;
 mod stragglers;
 mod throng;
 

@@ -331,3 +331,13 @@ fn answers_out_of_form_are_caught() {
         assert_breaks(&[Form], &[at(20, request, outcome)]);
     }
 }
+
+#[test]
+fn a_gap_between_matchings_is_caught_only_while_gaps_are_limited() {
+    let limited = |from, to, ms| [fault(from, Step::LimitGaps(Some(ms))), fault(to, Step::LimitGaps(None))];
+    assert_breaks(&[], &limited(2, 9, 4000));
+    assert_breaks(&[], &limited(6, 9, 2000));
+    assert_breaks(&[Gaps], &limited(2, 9, 3999));
+    // An older batch, which is shown at 8 s, is no news.
+    assert_breaks(&[Gaps], &limited(6, 10, 2000));
+}
