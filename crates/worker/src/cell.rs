@@ -162,13 +162,16 @@ impl RunningCell<'_> {
     pub(crate) async fn compute<T: Send + 'static>(&self, work: impl FnOnce(&mut State) -> T + Send + 'static) -> T {
         let is_urgent = self.handle.definition.is_urgent();
         let (crew, state) = (if is_urgent { Crew::Step } else { Crew::Background }, self.state.clone());
-        let _stepping = is_urgent.then(|| self.shared.starvation.begin_step());
+        let stepping = is_urgent.then(|| self.shared.starvation.begin_step());
         let contained = move || {
             let mut state = state.lock();
             // Without the undo log, nobody reads edges from a cell that was left half changed.
             contain_panic(|| work(&mut state)).inspect_err(|_| state.undo = None)
         };
-        match self.shared.host.blocking_on(crew, contained).await {
+        let outcome = self.shared.host.blocking_on(crew, contained).await;
+        // A copy that has failed waits for ever, and must not pass for one that wants to run.
+        drop(stepping);
+        match outcome {
             Ok(outcome) => outcome,
             Err(error) => stop_after_panic(self.shared, self.handle, &error).await,
         }
