@@ -120,6 +120,8 @@ const CAMPAIGN: &[&str] = &[
     "power-cuts --nodes 3 --seconds 80 --loads 600 -- --checkpoint-every 64KiB",
     "power-cuts --nodes 9 --seconds 70 --loads 3000 --spread-from 20000 -- --checkpoint-every 256KiB",
     "power-cuts --nodes 1 --seconds 40 --loads 90 -- --checkpoint-every 64KiB",
+    "stalls --nodes 5 --seconds 150",
+    "stalls --nodes 9 --seconds 180",
 ];
 
 /// The runs of the whole campaign. Each has its own seed, made from this one, and clients that subscribe and speak Arrow.
