@@ -1,6 +1,9 @@
 // The console. It polls the public routes of the gateway that served it, and keeps a minute of figures.
 
-import { showOptions } from "/options.js";
+import { get, getWithIds } from "/api.js";
+import { say } from "/booking.js";
+import { clearOptions, notePlace, showOptions } from "/options.js";
+import { $, count, element, keyedChildren, setText } from "/page.js";
 
 const POLL_MS = 500;
 const TIMEOUT_MS = 2500;
@@ -9,6 +12,11 @@ const SAMPLES_MAX = 120;
 const DEADLINE_MS = { matching: 2000, betweenness: 30000 };
 /** The rate is averaged over this many polls, as requests come in lumps. */
 const RATE_POLLS = 5;
+/** A name may have come to another measure, so the graphs are listed this often. */
+const MEASURES_MS = 5000;
+/** The most partners that a gateway lists, and that a sentence names. */
+const LEFTS_MAX = 10000;
+const LOADS_NAMED_MAX = 20;
 const QUERY = new URLSearchParams(location.search);
 /** The graph of each measure that the cards show. It is kept in the address, so that it can be sent as a link. */
 const SHOWN = { matching: QUERY.get("matching") ?? "compat", betweenness: QUERY.get("betweenness") ?? "routes" };
@@ -16,28 +24,15 @@ const route = (measure) => `/v1/graphs/${encodeURIComponent(SHOWN[measure])}/${m
 const MATCHING = route("matching");
 const LOOK_UP = /^#(left|right)\/(\d+)$/;
 
-const $ = (selector) => document.querySelector(selector);
-const count = (number) => Math.round(number).toLocaleString("en");
 const mebibytes = (bytes) => `${(bytes / 2 ** 20).toFixed(0)} MiB`;
+const sum = (numbers) => numbers.reduce((total, more) => total + more, 0);
 const samples = [];
 /** The measure of each graph, as last heard. */
 let measures = new Map();
-
-function element(tag, className, ...children) {
-  const made = Object.assign(document.createElement(tag), { className });
-  made.append(...children);
-  return made;
-}
-
-/** A route's JSON, an error's too. Vertex ids become strings, because a JavaScript number cannot hold 64 bits. */
-async function get(path) {
-  try {
-    const response = await fetch(path, { signal: AbortSignal.timeout(TIMEOUT_MS) });
-    return JSON.parse((await response.text()).replace(/"(left|right|vertex|owner)":(\d+)/g, '"$1":"$2"'));
-  } catch {
-    return { error: { code: "unreachable", message: "this gateway does not answer" } };
-  }
-}
+let measuresDueMs = 0;
+/** Each graph's saved updates in the last status, and how many have been saved while the page was open. */
+let savedCounts;
+let seenCount = 0;
 
 /** Draws `value` over time, and `limit` as a dashed line. What was not known at the time is a gap. */
 function chart(card, value, limit = () => undefined) {
@@ -60,33 +55,48 @@ function show(card, figure, note) {
   if (note !== undefined) $(`${card} .note`).textContent = note;
 }
 
+/** How many updates have been saved since the last status. A graph that was dropped takes its count with it. */
+function newlySaved(status) {
+  const [before, now] = [savedCounts, new Map(Object.entries(status.saved_updates))];
+  savedCounts = now;
+  const gain = ([name, saved]) => (saved >= before.get(name) ? saved - before.get(name) : saved);
+  return before ? sum([...now].map(gain)) : 0;
+}
+
 function takeSample(status, matching) {
-  const saved = !Number.isInteger(status.leader)
-    ? undefined
-    : Object.values(status.saved_updates).reduce((sum, more) => sum + more, 0);
+  const isKnown = Number.isInteger(status.leader);
+  const saved = isKnown ? sum(Object.values(status.saved_updates)) : undefined;
+  const seen = isKnown ? (seenCount += newlySaved(status)) : undefined;
   const [atMs, earlier] = [performance.now(), samples.at(-RATE_POLLS) ?? samples[0]];
-  const rate = (1000 * (saved - earlier?.saved)) / (atMs - earlier?.atMs);
+  const rate = (1000 * (seen - earlier?.seen)) / (atMs - earlier?.atMs);
   // While no updates come, the latest result's freshness is old news.
   const isBusy = matching.batch !== samples.at(-1)?.batch && rate > 0;
   const freshnessMs = Math.max(status.waiting_ms?.[SHOWN.matching], isBusy ? status.freshness_ms[SHOWN.matching] : 0);
-  samples.push({ atMs, saved, rate, freshnessMs, ...matching });
+  samples.push({ atMs, saved, seen, rate, freshnessMs, ...matching });
   samples.splice(0, samples.length - SAMPLES_MAX);
   return samples.at(-1);
 }
 
 function showHealth(status) {
   const isKnown = Number.isInteger(status.leader);
-  $("#health").textContent = status.healthy ? "healthy" : isKnown ? "degraded" : "out of touch";
+  setText($("#health"), status.healthy ? "healthy" : isKnown ? "degraded" : "out of touch");
   $("#health").classList.toggle("good", status.healthy === true);
   $("#facts").textContent = isKnown
     ? `node ${status.leader} leads a log of ${mebibytes(status.log_bytes)} · ${count(100 * status.fullness)}% full`
     : "";
   const problems = [...(status.problems ?? [status.error.message]), ...(status.warnings ?? [])];
-  $("#problems").replaceChildren(...problems.map((problem) => element("li", "", problem)));
+  keyedChildren($("#problems"), problems, (problem) => element("li", "", problem));
   $("#problems").hidden = problems.length === 0;
+}
+
+/** Marks the cards whose figures may be old: updates are overdue, or the last read has failed and left them as they were. */
+function markStale(status, errors) {
   for (const [measure, deadlineMs] of Object.entries(DEADLINE_MS)) {
-    const isStale = !isKnown || status.waiting_ms[SHOWN[measure]] > deadlineMs;
-    document.querySelectorAll(`.of-${measure}`).forEach((card) => card.classList.toggle("stale", isStale));
+    const isLate = !Number.isInteger(status.leader) || status.waiting_ms[SHOWN[measure]] > deadlineMs;
+    for (const card of document.querySelectorAll(`.of-${measure}`)) {
+      const error = card.id === "lookup" ? errors.lookUp : errors[measure];
+      card.classList.toggle("stale", isLate || (Boolean(error) && error.code !== "not_found"));
+    }
   }
 }
 
@@ -143,68 +153,117 @@ function showNodes({ error, nodes, grids, memory_bytes_max: capBytes }) {
 }
 
 /** Lists every graph. Its name leads to the cards of its measure, or to its result if that has none. */
-function showGraphs(status, { graphs }) {
-  if (graphs) measures = new Map(graphs.map(({ name, measure }) => [name, measure]));
+function showGraphs(status) {
+  $("#graphs").classList.toggle("stale", !Number.isInteger(status.leader));
   if (!Number.isInteger(status.leader)) return;
-  const row = (tag, ...cells) => element("tr", "", ...cells.map((cell) => element(tag, "", cell)));
-  $("#graphs table").replaceChildren(
-    row("th", "graph", "measure", "batch", "updates", "freshness", "memory"),
-    ...Object.entries(status.published).map(([name, batch]) => {
-      const measure = measures.get(name) ?? "";
-      const href = measure in SHOWN ? `?${new URLSearchParams({ ...SHOWN, [measure]: name })}` : `/v1/graphs/${name}/${measure}`;
-      const title = SHOWN[measure] === name ? element("b", "", name) : Object.assign(element("a", "", name), { href });
-      const freshness = `${count(Math.max(status.waiting_ms[name], status.freshness_ms[name]))} ms`;
-      const memory = `${(status.memory_bytes[name] / 2 ** 20).toFixed(1)} MiB`;
-      return row("td", title, measure, count(batch), count(status.saved_updates[name]), freshness, memory);
-    }),
-  );
+  const names = Object.keys(status.published);
+  const newRow = (name) => element("tr", "", ...[element("a", "", name), "", "", "", "", ""].map((cell) => element("td", "", cell)));
+  keyedChildren($("#graphs tbody"), names, newRow).forEach((row, place) => {
+    const [name, link] = [names[place], row.querySelector("a")];
+    const measure = measures.get(name) ?? "";
+    link.href = measure in SHOWN ? `?${new URLSearchParams({ ...SHOWN, [measure]: name })}` : `/v1/graphs/${name}/${measure}`;
+    link.ariaCurrent = SHOWN[measure] === name;
+    const freshness = `${count(Math.max(status.waiting_ms[name], status.freshness_ms[name]))} ms`;
+    const memory = `${(status.memory_bytes[name] / 2 ** 20).toFixed(1)} MiB`;
+    const texts = [measure, count(status.published[name]), count(status.saved_updates[name]), freshness, memory];
+    texts.forEach((text, at) => setText(row.cells[1 + at], text));
+  });
+}
+
+/** Only the leader can list the graphs, so they are seldom asked for, and never hold up the rest. */
+async function learnMeasures(status) {
+  const isNew = Object.keys(status.published ?? {}).some((name) => !measures.has(name));
+  if (!isNew && performance.now() < measuresDueMs) return;
+  measuresDueMs = performance.now() + MEASURES_MS;
+  const { graphs } = await get("/v1/graphs");
+  if (graphs) measures = new Map(graphs.map(({ name, measure }) => [name, measure]));
 }
 
 function showDepots({ error, batch, vertices, error_bound: bound, rough, top }) {
+  if (error?.code === "not_found") {
+    $("#depots table").replaceChildren();
+    return setText($("#depots .note"), `There is no route graph ${SHOWN.betweenness}: choose a graph below.`);
+  }
   if (error) {
-    if ($("#depots table").rows.length === 0) $("#depots .note").textContent = error.message;
+    if ($("#depots table").rows.length === 0) setText($("#depots .note"), error.message);
     return;
   }
   const warning = rough ? " · rough: the ranking may say little" : "";
   const exactness = bound > 0 ? `within ${bound.toPrecision(2)}${warning}` : "exact";
   $("#depots .note").classList.toggle("rough", rough);
   $("#depots .note").textContent = vertices === 0 ? "The route graph is empty." : `${SHOWN.betweenness} · batch ${count(batch)} · ${count(vertices)} depots · ${exactness}`;
-  $("#depots table").replaceChildren(...top.map(({ vertex, score }) =>
-    element("tr", "", element("td", "", vertex), element("td", "", score.toFixed(4)))));
+  const newRow = (vertex) => element("tr", "", element("td", "", vertex), element("td", ""));
+  const rows = keyedChildren($("#depots table"), top.map(({ vertex }) => vertex), newRow);
+  rows.forEach((row, place) => setText(row.cells[1], top[place].score.toFixed(4)));
+}
+
+function describeLoad({ known, left, right }) {
+  return `Load ${left} ${!known ? "has no edges" : right === null ? "has no carrier" : `goes with carrier ${right}`}`;
+}
+
+function describeCarrier({ known, right, lefts, capacity }) {
+  if (lefts.length === 0) return `Carrier ${right} ${!known ? "has no edges" : capacity === 0 ? "has a capacity of 0" : "is free"}`;
+  if (lefts.length === 1) return `Load ${lefts[0]} goes with carrier ${right}`;
+  const named = lefts.slice(0, LOADS_NAMED_MAX).join(", ") + (lefts.length > LOADS_NAMED_MAX ? ", …" : "");
+  return `Carrier ${right} has ${count(lefts.length)}${lefts.length === LEFTS_MAX ? " or more" : ""} loads (${named})`;
 }
 
 /** Answers for the vertex in the address, if any. It is kept there, so that a look-up can be sent as a link. */
 async function lookUp() {
   const [wanted, side] = location.hash.match(LOOK_UP) ?? [];
-  if (!wanted) return;
-  const { error, batch, left, right, known, options } = await get(`${MATCHING}/${wanted.slice(1)}?min_batch=0&explain=true`);
+  // The first figures make the cards above taller, and would move the options.
+  if (!wanted || samples.length === 0) return;
+  const found = await getWithIds(`${MATCHING}/${wanted.slice(1)}?min_batch=0&explain=true`);
   if (wanted !== location.hash) return;
-  showOptions(encodeURIComponent(SHOWN.matching), side, options);
-  const answer = !known ? `${side === "left" ? `Load ${left}` : `Carrier ${right}`} has no edges`
-    : left === null ? `Carrier ${right} is free`
-    : right === null ? `Load ${left} has no carrier`
-    : `Load ${left} goes with carrier ${right}`;
-  $("#lookup output").textContent = error ? error.message : `${answer} at batch ${count(batch)}.`;
+  if (found.error) {
+    if (found.error.code === "not_found") clearOptions();
+    setText($("#lookup output"), found.error.message);
+  } else {
+    showOptions(encodeURIComponent(SHOWN.matching), side, found);
+    const { batch, owner, degree, options } = found;
+    setText($("#lookup output"), [
+      `${side === "left" ? describeLoad(found) : describeCarrier(found)} at batch ${count(batch)}.`,
+      owner && `Owner ${owner} has booked it.`,
+      degree > options.length && `The options are the ${options.length} heaviest of its ${count(degree)} edges.`,
+    ].filter(Boolean).join(" "));
+  }
+  notePlace();
+  return found.error;
+}
+
+/** Leaves nothing of the last look-up. */
+function beginLookUp() {
+  [, form.side.value = "left", form.vertex.value = ""] = location.hash.match(LOOK_UP) ?? [];
+  clearOptions();
+  say("");
+  setText($("#lookup output"), "");
+  lookUp();
 }
 
 async function poll() {
-  const paths = ["/v1/status", `${MATCHING}?min_batch=0`, "/v1/nodes", `${route("betweenness")}?k=10&min_batch=0`];
-  const [status, matching, layout, depots] = await Promise.all([...paths.map(get), lookUp()]);
+  const [status, matching, layout, depots, lookUpError] = await Promise.all([
+    ...["/v1/status", `${MATCHING}?min_batch=0`, "/v1/nodes"].map(get),
+    getWithIds(`${route("betweenness")}?k=10&min_batch=0`),
+    lookUp(),
+  ]);
   setTimeout(poll, POLL_MS);
   showHealth(status);
+  markStale(status, { matching: matching.error, betweenness: depots.error, lookUp: lookUpError });
   showFigures(takeSample(status, matching));
+  notePlace();
   showNodes(layout);
   showDepots(depots);
-  // Only the leader can list the graphs, so they are asked for when one is new, and never hold up the rest.
-  const names = Object.keys(status.published ?? {});
-  showGraphs(status, names.every((name) => measures.has(name)) ? {} : await get("/v1/graphs"));
+  showGraphs(status);
+  learnMeasures(status);
+  if (samples.length === 1) lookUp();
 }
 
 const form = $("#lookup form");
 form.addEventListener("submit", (event) => {
   event.preventDefault();
-  history.replaceState(null, "", `#${form.side.value}/${form.vertex.value}`);
-  lookUp();
+  history.replaceState(null, "", `#${form.side.value}/${form.vertex.value.trim()}`);
+  beginLookUp();
 });
-[, form.side.value = "left", form.vertex.value = ""] = location.hash.match(LOOK_UP) ?? [];
+addEventListener("hashchange", beginLookUp);
+beginLookUp();
 poll();

@@ -1,77 +1,86 @@
 // The options of the vertex that is being looked up, each with a button that books it or releases it.
+//
+// A press must act on what the user saw, though the options change while they aim. So a button is made for one action on one
+// pair, and no other button takes its place in a hurry:
+//
+// - An option keeps its row for as long as the look-up lasts. One that is gone is struck out, so those below do not move up.
+// - Book and Release have a column each.
+// - If the whole table has just moved, as when a warning appears above it, a press does nothing.
 
-const TIMEOUT_MS = 35000;
-const REASONS = {
-  no_edge: "the edge no longer exists",
-  left_taken: "the load has another claim",
-  right_full: "the carrier is fully claimed",
-  contended: "another claim came first; try again",
-};
+import { book, release, say } from "/booking.js";
+import { $, element, setText } from "/page.js";
 
-const table = document.querySelector("#options");
-const form = document.querySelector("#booking");
+/** A row that has been struck out for this long may go to a new option, unless the user is at it. */
+const STRUCK_OUT_MS = 5000;
+/** A press this soon after the table has moved was aimed at something else. */
+const AIMING_MS = 1000;
 
-/** Shows the `options` of a left or a right vertex. Rows are kept while they last, or a click could fall between two. */
-export function showOptions(graph, side, options = []) {
-  const rows = table.tBodies[0];
-  table.hidden = form.hidden = options.length === 0;
-  table.tHead.rows[0].cells[0].textContent = side === "left" ? "carrier" : "load";
-  while (rows.rows.length > options.length) rows.deleteRow(-1);
-  options.forEach(({ left, right, weight, price, capacity, held_by: holders, held_by_more: hasMore }, place) => {
-    const row = rows.rows[place] ?? newRow(rows);
-    const holder = (pair) => (side === "left" ? pair.left : pair.right) + (pair.claimed ? ` (booked by ${pair.owner})` : "");
-    const heldBy = holders.length === 0 ? "nobody" : holders.map(holder).join(", ") + (hasMore ? ", …" : "");
-    [side === "left" ? right : left, weight, price?.toFixed(2) ?? "", capacity ?? "", heldBy].forEach((text, at) => {
-      row.cells[at].textContent = text;
-    });
-    const owner = holders.find((pair) => pair.left === left && pair.right === right)?.owner;
-    const button = row.querySelector("button");
-    const label = owner ? "Release" : "Book";
-    if (button.textContent !== label) button.textContent = label;
-    button.onclick = () => (owner ? release(graph, left, right, owner) : book(graph, left, right));
-  });
+const table = $("#options");
+const body = table.tBodies[0];
+/** For each row, when its option was last listed. */
+const listedMs = new WeakMap();
+let place = {};
+
+/** Starts a new look-up. */
+export function clearOptions() {
+  body.replaceChildren();
+  table.hidden = $("#booking").hidden = true;
+  place = {};
 }
 
-function newRow(rows) {
-  const row = rows.insertRow();
-  Array.from({ length: 6 }, () => row.insertCell()).at(-1).append(document.createElement("button"));
-  return row;
-}
-
-/** Claiming what one holds is granted again, so after an unknown outcome it is safe to press once more. */
-async function book(graph, left, right) {
-  if (!form.reportValidity()) return;
-  const claim = JSON.stringify({ left, right, owner: form.owner.value });
-  const outcome = await post(`/v1/graphs/${graph}/matching/claims`, "application/json", claim);
-  if (outcome) say(outcome.granted ? `Booked load ${left} on carrier ${right}.` : `Refused: ${REASONS[outcome.reason] ?? outcome.reason}.`);
-}
-
-async function release(graph, left, right, owner) {
-  if (!confirm(`Release owner ${owner}'s claim of load ${left} on carrier ${right}?`)) return;
-  if (await post(`/v1/graphs/${graph}/updates`, "text/csv", `release,${left},${right},${owner}`)) say("Released.");
-}
-
-/** The answer, or nothing once the reason has been shown. The browser's own password may only read. */
-async function post(path, type, body) {
-  const token = form.token.value.trim();
-  const headers = { "Content-Type": type, ...(token && { Authorization: `Bearer ${token}` }) };
-  say("Waiting…");
-  try {
-    const response = await fetch(path, { method: "POST", headers, body, signal: AbortSignal.timeout(TIMEOUT_MS) });
-    const answer = await response.json();
-    if (response.ok) return answer;
-    if (response.status !== 503) {
-      form.token.hidden &&= ![401, 403].includes(response.status);
-      return say(answer.error.message);
-    }
-  } catch {
-    // It may have been saved, as after a 503.
+/** Shows the options in `found`, the explanation of a left or a right vertex. */
+export function showOptions(graph, side, found) {
+  const options = new Map(optionsOf(side, found).map((option) => [`${option.left},${option.right}`, option]));
+  const rows = () => [...body.rows];
+  const isFree = (row) =>
+    !options.has(row.dataset.key) && performance.now() - listedMs.get(row) > STRUCK_OUT_MS && !row.matches(":hover, :focus-within");
+  // In a tab that has slept, a row's time would otherwise be up as soon as it is struck out.
+  rows().filter((row) => !row.matches(".gone")).forEach((row) => listedMs.set(row, performance.now()));
+  for (const [key, option] of options) {
+    const row = rows().find((row) => row.dataset.key === key) ?? rows().find(isFree) ?? newRow();
+    row.dataset.key = key;
+    showOption(row, graph, side, option);
   }
-  say("The outcome is unknown. Press again to find out.");
+  rows().forEach((row) => row.classList.toggle("gone", !options.has(row.dataset.key)));
+  setText(table.tHead.rows[0].cells[2], side === "left" ? "carrier" : "load");
+  table.hidden = $("#booking").hidden = body.rows.length === 0;
 }
 
-function say(text) {
-  document.querySelector("#outcome").textContent = text;
+/** Notes where the table is. It is to be called after every change to the page. */
+export function notePlace() {
+  const top = table.hidden ? undefined : table.offsetTop;
+  if (top !== place.top) place = { top, movedMs: place.top === undefined ? undefined : performance.now() };
 }
 
-form.addEventListener("submit", (event) => event.preventDefault());
+/** The explanation has only the heaviest edges and the first holders of each, so a load's own pair is added to both. */
+function optionsOf(side, { left, right, weight, owner, options }) {
+  if (side === "right" || right === null) return options;
+  const own = { left, right, owner, claimed: owner !== null };
+  const withOwn = (option) => ({ ...option, held_by: [own, ...option.held_by.filter((pair) => pair.left !== left)] });
+  return options.some((option) => option.right === right)
+    ? options.map((option) => (option.right === right ? withOwn(option) : option))
+    : [...options, { left, right, weight, held_by: [own], held_by_more: true }];
+}
+
+function newRow() {
+  const cells = ["action", "action", "", "", "", "", ""].map((className) => element("td", className));
+  return body.appendChild(element("tr", "", ...cells));
+}
+
+function showOption(row, graph, side, { left, right, weight, price, capacity, held_by: holders, held_by_more: hasMore }) {
+  const holder = (pair) => (side === "left" ? pair.left : pair.right) + (pair.claimed ? ` (booked by ${pair.owner})` : "");
+  const heldBy = holders.length === 0 ? "nobody" : holders.map(holder).join(", ") + (hasMore ? ", …" : "");
+  const texts = [side === "left" ? right : left, weight, price?.toFixed(2) ?? "", capacity ?? "", heldBy];
+  texts.forEach((text, at) => setText(row.cells[2 + at], text));
+
+  const owner = holders.find((pair) => pair.left === left && pair.right === right)?.owner ?? null;
+  const [action, old] = [`${left},${right},${owner}`, row.querySelector("button")];
+  if (old?.value === action) return;
+  old?.remove();
+  const button = Object.assign(element("button", "", owner === null ? "Book" : "Release"), { value: action });
+  button.onclick = () => {
+    if (performance.now() - place.movedMs < AIMING_MS) return say("The page has just moved, so nothing was done. Press again.");
+    return owner === null ? book(graph, left, right) : release(graph, left, right, owner);
+  };
+  row.cells[owner === null ? 0 : 1].append(button);
+}

@@ -4,12 +4,18 @@ use axum::Router;
 use axum::http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use axum::routing::get;
 
-const FILES: [(&str, &str, &str); 4] = [
+const FILES: [(&str, &str, &str); 7] = [
     ("/", "text/html; charset=utf-8", include_str!("../../console/index.html")),
     ("/console.css", "text/css; charset=utf-8", include_str!("../../console/console.css")),
     ("/console.js", "text/javascript; charset=utf-8", include_str!("../../console/console.js")),
+    ("/api.js", "text/javascript; charset=utf-8", include_str!("../../console/api.js")),
+    ("/booking.js", "text/javascript; charset=utf-8", include_str!("../../console/booking.js")),
+    ("/page.js", "text/javascript; charset=utf-8", include_str!("../../console/page.js")),
     ("/options.js", "text/javascript; charset=utf-8", include_str!("../../console/options.js")),
 ];
+
+/// The page, and the parameters in its address that choose which graphs it shows.
+pub(super) const PAGE: (&str, &[&str]) = ("/", &["matching", "betweenness"]);
 
 /// The console's files. The browser is told to fetch nothing from anywhere else.
 pub(super) fn files<S: Clone + Send + Sync + 'static>() -> Router<S> {

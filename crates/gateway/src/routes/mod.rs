@@ -85,7 +85,7 @@ pub(crate) fn all(gateway: Arc<Gateway>) -> Router {
         .routes(routes!(operate::status))
         .split_for_parts();
     let document = Bytes::from(api.to_json().expect("the description is plain data"));
-    let known = KnownParameters::described_in(&api);
+    let known = KnownParameters::described_in(&api).with_page(console::PAGE);
     let check_parameters = map_request_with_state(Arc::new(known), refuse_unknown);
     let files = console::files().route("/openapi.json", get(([(CONTENT_TYPE, "application/json")], document)));
     router

@@ -28,6 +28,13 @@ impl KnownParameters {
         Self(api.paths.paths.iter().map(|(path, item)| (path.clone(), of_path(item))).collect())
     }
 
+    /// Adds a page that the document does not describe.
+    pub fn with_page(mut self, (path, names): (&str, &[&str])) -> Self {
+        let known = |method| (method, names.iter().map(|&name| name.into()).collect());
+        self.0.insert(path.into(), [Method::GET, Method::HEAD].map(known).into());
+        self
+    }
+
     fn of(&self, method: &Method, path: &str) -> &[String] {
         let operation = self.0.get(path).into_iter().flatten().find(|(described, _)| described == method);
         operation.map_or(&[], |(_, names)| names)

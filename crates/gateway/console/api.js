@@ -1,0 +1,24 @@
+// Reading from the gateway that served the page.
+
+const TIMEOUT_MS = 2500;
+const IDS = /"(?:left|lefts|right|vertex|owner)":(?:\d+|\[[\d,]*\])/g;
+
+/** A route's JSON, an error's too. */
+export const get = (path) => read(path, (text) => text, TIMEOUT_MS);
+
+/**
+ * The same for an answer about vertices. Their ids become strings, because a JavaScript number cannot hold 64 bits.
+ * It is not for an answer that has the names of graphs as keys, since a graph may be called `owner`.
+ */
+export const getWithIds = (path, timeoutMs = TIMEOUT_MS) =>
+  read(path, (text) => text.replace(IDS, (field) => field.replace(/\d+/g, '"$&"')), timeoutMs);
+
+async function read(path, prepare, timeoutMs) {
+  try {
+    const response = await fetch(path, { signal: AbortSignal.timeout(timeoutMs) });
+    return JSON.parse(prepare(await response.text()));
+  } catch (failure) {
+    const message = failure.name === "TimeoutError" ? "this gateway, or the data behind it, is out of reach" : "this gateway does not answer";
+    return { error: { code: "unreachable", message } };
+  }
+}

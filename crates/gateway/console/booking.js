@@ -1,0 +1,64 @@
+// Booking and releasing a pair, and saying what came of it.
+
+import { getWithIds } from "/api.js";
+import { $ } from "/page.js";
+
+const TIMEOUT_MS = 35000;
+const REASONS = {
+  no_edge: "the edge no longer exists",
+  left_taken: "the load has another claim",
+  right_full: "the carrier is fully claimed",
+  contended: "another claim came first; try again",
+};
+
+const form = $("#booking");
+
+/** Claiming what one holds is granted again, so after an unknown outcome it is safe to press once more. */
+export async function book(graph, left, right) {
+  if (!form.reportValidity()) return;
+  const claim = JSON.stringify({ left, right, owner: form.owner.value.trim() });
+  const outcome = await post(`/v1/graphs/${graph}/matching/claims`, "application/json", claim);
+  if (outcome) say(outcome.granted ? `Booked load ${left} on carrier ${right}.` : `Refused: ${REASONS[outcome.reason] ?? outcome.reason}.`);
+}
+
+/** A release is saved whether or not it ends a claim, so its receipt says nothing. The pair is read before and after. */
+export async function release(graph, left, right, owner) {
+  const pair = `load ${left} on carrier ${right}`;
+  if (!confirm(`Release owner ${owner}'s claim of ${pair}?`)) return;
+  const read = (query) => getWithIds(`/v1/graphs/${graph}/matching/left/${left}${query}`, TIMEOUT_MS);
+  const isHeld = (found) => found.right === right && found.owner === owner;
+  say("Waiting…");
+  const before = await read("");
+  if (before.error) return say(`The release was not sent: ${before.error.message}.`);
+  if (!isHeld(before)) return say(`Nothing was released: owner ${owner} no longer holds ${pair}.`);
+  const receipt = await post(`/v1/graphs/${graph}/updates`, "text/csv", `release,${left},${right},${owner}`);
+  if (!receipt) return;
+  const after = await read(`?min_batch=${receipt.batch}&wait_ms=30000`);
+  if (after.error) return say(`The release is saved, but its outcome is unknown: ${after.error.message}.`);
+  say(isHeld(after) ? `Owner ${owner} has booked ${pair} again.` : `Released ${pair}.`);
+}
+
+/** The answer, or nothing once the reason has been shown. The browser's own password may only read. */
+async function post(path, type, body) {
+  const token = form.token.value.trim();
+  const headers = { "Content-Type": type, ...(token && { Authorization: `Bearer ${token}` }) };
+  say("Waiting…");
+  try {
+    const response = await fetch(path, { method: "POST", headers, body, signal: AbortSignal.timeout(TIMEOUT_MS) });
+    const answer = await response.json();
+    if (response.ok) return answer;
+    if (response.status !== 503) {
+      form.token.hidden &&= ![401, 403].includes(response.status);
+      return say(answer.error.message);
+    }
+  } catch {
+    // It may have been saved, as after a 503.
+  }
+  say("The outcome is unknown. Press again to find out.");
+}
+
+export function say(text) {
+  $("#outcome").textContent = text;
+}
+
+form.addEventListener("submit", (event) => event.preventDefault());

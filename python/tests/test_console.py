@@ -1,0 +1,172 @@
+"""The console in a real Chromium, while other clients change what it shows."""
+
+import re
+import shutil
+from collections.abc import Iterator
+
+import pytest
+from conftest import PATIENCE_S, Cluster
+from playwright.sync_api import Browser, Dialog, Locator, Page, expect, sync_playwright
+
+from roundhouse import Client
+
+TOP = 2**64 - 1
+
+
+@pytest.fixture(scope="module")
+def browser() -> Iterator[Browser]:
+    program = shutil.which("chromium")
+    assert program, "these tests need Chromium"
+    expect.set_options(timeout=1000 * PATIENCE_S)
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=program, args=["--no-proxy-server"])
+
+
+@pytest.fixture
+def page(browser: Browser, cluster: Cluster, client: Client) -> Iterator[Page]:
+    """A page that has yet to be sent somewhere, for a cluster that has a weighted graph `bids`."""
+    client.create_graph("bids", "matching", weighted=True)
+    errors: list[Exception] = []
+    address = f"http://{cluster.nodes[0]['http']}"
+    with browser.new_page(base_url=address, viewport={"width": 1280, "height": 1400}) as page:
+        page.on("pageerror", lambda error: errors.append(error))
+        yield page
+    assert not errors
+
+
+def option(page: Page, carrier: int) -> Locator:
+    return page.locator("#options tr", has=page.get_by_role("cell", name=str(carrier), exact=True))
+
+
+def press_where_the_pointer_is(page: Page) -> None:
+    page.mouse.down()
+    page.mouse.up()
+
+
+def await_refresh(page: Page) -> None:
+    """A poll begins only once the one before it has been shown."""
+    for _ in range(2):
+        page.wait_for_event("request", lambda request: request.url.endswith("/v1/status"))
+
+
+def aim_at_booking_carrier_41(page: Page, client: Client) -> None:
+    client.matching(graph="bids", after=client.insert("bids", [(1, 41, 900), (1, 42, 800)]))
+    page.goto("/?matching=bids#left/1")
+    page.get_by_label("Who books").fill("7")
+    option(page, 41).get_by_text("Book", exact=True).hover()
+
+
+def test_a_press_aimed_at_an_option_that_has_gone_books_no_other(page: Page, client: Client) -> None:
+    aim_at_booking_carrier_41(page, client)
+    client.delete("bids", [(1, 41)])
+    client.insert("bids", [(1, 43, 999_999)])
+    expect(option(page, 43)).to_be_visible()
+    press_where_the_pointer_is(page)
+    expect(page.locator("#outcome")).to_have_text("Refused: the edge no longer exists.")
+    assert list(client.claims(graph="bids")) == []
+
+    option(page, 42).get_by_role("button").click()
+    expect(page.locator("#outcome")).to_have_text("Booked load 1 on carrier 42.")
+    assert list(client.claims(graph="bids")) == [(1, 42, 7)]
+
+
+def test_a_press_aimed_at_release_never_books(page: Page, client: Client) -> None:
+    aim_at_booking_carrier_41(page, client)
+    assert client.claim(1, 41, 8, graph="bids")
+    page.get_by_role("button", name="Release").hover()
+    client.release(1, 41, 8, graph="bids")
+    expect(option(page, 41).get_by_role("button")).to_have_text("Book")
+    press_where_the_pointer_is(page)
+    assert page.locator("#outcome").text_content() == ""
+
+
+def test_a_press_just_after_a_warning_has_moved_the_options_does_nothing(page: Page, client: Client) -> None:
+    aim_at_booking_carrier_41(page, client)
+    # However slow this machine is, the press then comes at once.
+    page.evaluate("() => { const now = performance.now(); performance.now = () => now; }")
+    page.route("**/v1/status", lambda route: route.abort())
+    expect(page.locator("#problems")).to_be_visible()
+    option(page, 42).get_by_role("button").click()
+    expect(page.locator("#outcome")).to_contain_text("nothing was done")
+    assert list(client.claims(graph="bids")) == []
+
+
+def test_release_says_so_if_the_claim_has_ended_while_its_dialog_was_open(page: Page, client: Client) -> None:
+    def change_owner(dialog: Dialog) -> None:
+        client.release(1, 41, 7, graph="bids")
+        client.claim(1, 41, 8, graph="bids")
+        dialog.accept()
+
+    client.insert("bids", [(1, 41, 900)])
+    assert client.claim(1, 41, 7, graph="bids")
+    page.goto("/?matching=bids#left/1")
+    page.once("dialog", change_owner)
+    page.get_by_role("button", name="Release").click()
+    expect(page.locator("#outcome")).to_contain_text("Nothing was released")
+    assert list(client.claims(graph="bids")) == [(1, 41, 8)]
+
+
+@pytest.mark.parametrize(("load", "carrier"), [(6, 40), (9, 61)], ids=["sixth load", "twelfth edge"])
+def test_a_booking_beyond_the_first_options_is_shown_and_can_be_released(
+    page: Page, client: Client, load: int, carrier: int
+) -> None:
+    client.set_capacities("bids", {40: 6})
+    client.insert("bids", [(each, 40, 100) for each in range(1, 7)] + [(9, 50 + at, 900 - at) for at in range(12)])
+    assert client.claim(load, carrier, 0, graph="bids")
+    page.goto(f"/?matching=bids#left/{load}")
+    expect(option(page, carrier)).to_contain_text(f"{load} (booked by 0)")
+    assert ("8 heaviest of its 12 edges" in page.locator("output").inner_text()) == (load == 9)
+    page.once("dialog", lambda dialog: dialog.accept())
+    option(page, carrier).get_by_role("button", name="Release").click()
+    expect(page.locator("#outcome")).to_have_text(f"Released load {load} on carrier {carrier}.")
+    assert list(client.claims(graph="bids")) == []
+
+
+def test_a_carrier_shows_all_its_loads_and_is_not_free_without_capacity(page: Page, client: Client) -> None:
+    client.set_capacities("compat", {40: 3, 41: 0})
+    client.insert("compat", [(1, 40), (2, 40), (TOP, 40), (3, 41)])
+    page.goto("/#right/40")
+    expect(page.locator("output")).to_contain_text(f"Carrier 40 has 3 loads (1, 2, {TOP})")
+    page.get_by_label("Its id").fill("41 ")
+    page.get_by_role("button", name="Find").click()
+    expect(page.locator("output")).to_contain_text("Carrier 41 has a capacity of 0")
+
+
+def test_a_dropped_graph_leaves_neither_its_ranking_nor_a_negative_rate(page: Page, client: Client) -> None:
+    client.insert("routes", [(depot, depot + 1) for depot in range(100)])
+    page.goto("/")
+    expect(page.locator("#depots tr")).to_have_count(10)
+    client.drop_graph("routes")
+    expect(page.locator("#rate .note")).to_have_text("0 saved in all")
+    assert page.locator("#rate .figure").inner_text() == "0"
+    expect(page.locator("#depots")).to_contain_text("There is no route graph routes")
+    assert page.locator("#depots tr").count() == 0
+
+
+def test_figures_that_cannot_be_read_again_are_marked_stale(page: Page, client: Client) -> None:
+    client.insert("routes", [(1, 2), (2, 3)])
+    page.goto("/")
+    expect(page.locator("#depots tr")).to_have_count(1)
+    for path, card in [("/betweenness", "#depots"), ("/matching", "#size"), ("/status", "#graphs")]:
+        expect(page.locator(card)).not_to_contain_class("stale")
+        page.route(re.compile(path), lambda route: route.abort())
+        expect(page.locator(card)).to_contain_class("stale")
+
+
+def test_the_list_of_graphs_keeps_the_focus_and_a_slow_click_through_a_refresh(page: Page) -> None:
+    page.goto("/")
+    link = page.locator("a[href*='matching=bids']")
+    link.hover()
+    page.mouse.down()
+    await_refresh(page)
+    expect(link).to_be_focused()
+    page.mouse.up()
+    expect(page.locator("#rounds .note")).to_contain_text("bids · batch")
+
+
+def test_a_graph_may_be_named_like_a_field_that_holds_an_id(page: Page, client: Client) -> None:
+    client.create_graph("owner", "matching")
+    client.insert("owner", [(1, 2), (3, 4)])
+    client.insert("compat", [(1, 2)])
+    page.goto("/")
+    expect(page.locator("#rate .note")).to_have_text("3 saved in all")
