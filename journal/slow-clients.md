@@ -43,6 +43,8 @@ for `pairs` that were never read, all with 7 kB heads. Its anonymous memory went
 right behind each wave took 1 to 493 ms, and an honest post 16 to 49 ms. Then 64 posts of 1 MiB at once all got 200, the
 last after more than 4 s, and the node's peak was 31 MiB. A small write waits in the same queue as those, which is a miss.
 
+Streams have since left this rule, as subscribers [evicted each other](bugs/subscribers-evict-each-other.md) under it.
+
 ## Half a request cannot always wait in the kernel
 
 The kernel charges for all of a large packet until its last byte has been read. If that byte is the start of the next request, the

@@ -71,6 +71,16 @@ def test_a_write_in_doubt_is_repeated_unchanged_until_its_outcome_is_known() -> 
     assert len(set(requests)) == 1
 
 
+def test_a_read_that_gets_429_tries_every_gateway_and_then_waits(monkeypatch: pytest.MonkeyPatch) -> None:
+    crowded, pauses = answer(429).replace(b"Retry-After: 0", b"Retry-After: 3"), list[float]()
+    monkeypatch.setattr(time, "sleep", pauses.append)
+    with scripted(crowded, answer(200, b"1,40,7\n")) as (first, _), scripted(crowded) as (second, _):
+        client = Client(first._gateways._urls + second._gateways._urls)
+        client._gateways._turn = 0
+        assert list(client.claims()) == [(1, 40, 7)]
+    assert len(pauses) == 2 and pauses[0] == 0 and 3 <= pauses[1] <= 6
+
+
 def test_a_full_cluster_refuses_without_using_up_the_number() -> None:
     with scripted(answer(429), answer(507)) as (client, _), pytest.raises(Refused):
         client.insert("compat", [(1, 2)])

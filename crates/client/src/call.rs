@@ -185,6 +185,7 @@ impl Client {
         let (mut attempts, mut next_start) = (VecDeque::<Attempt<T>>::new(), Instant::now());
         let mut standing = Standing::at_first(call, self.shared.ticket.load(Relaxed));
         let (mut hedge_after, mut failures, mut last_word) = (self.options.hedge_after, 0, "silence".to_owned());
+        let mut crowded_count = 0;
         loop {
             let now = Instant::now();
             if now >= deadline {
@@ -245,11 +246,29 @@ impl Client {
                     return Err(Error::Unreachable(why));
                 }
                 Err(Setback::Unknown(why) | Setback::Unreachable(why)) => why,
-                Err(Setback::Behind { wait, error }) => {
+                Err(Setback::Behind { mut wait, error }) => {
+                    if call.method == Method::GET {
+                        crowded_count += 1;
+                        wait = self.avoid_crowded(gateway, crowded_count, wait.min(self.options.patience));
+                    }
                     next_start = Instant::now() + wait.min(self.options.patience);
                     error.to_string()
                 }
             };
+        }
+    }
+
+    /// Moves on from a `gateway` that is out of streams, and says how long to wait after a read's `count`th such refusal.
+    ///
+    /// That is not at all until every gateway has been asked. Then it is random and grows, so that a crowd does not come back in step.
+    fn avoid_crowded(&self, gateway: usize, count: usize, retry_after: Duration) -> Duration {
+        self.shared.rotation.lock().failed(gateway, Instant::now());
+        let gateway_count = self.shared.base_urls.len();
+        let spread = if count > gateway_count { 3.0 } else { 1.0 };
+        if count.is_multiple_of(gateway_count) {
+            retry_after.mul_f64(1.0 + spread * fastrand::f64())
+        } else {
+            Duration::ZERO
         }
     }
 

@@ -96,6 +96,19 @@ fn unhurried() -> Options {
 }
 
 #[tokio::test]
+async fn a_read_that_gets_429_tries_every_gateway_and_then_waits() {
+    let (crowded, pairs) = (Reply::Status(429), Reply::Chunks(&["1,2\n"]));
+    let (script, client) =
+        Script::serve(&[crowded, crowded, crowded, pairs], Options { sticky: true, ..unhurried() }).await;
+    let started = Instant::now();
+    assert_eq!(client.all_pairs(At::Latest).await.unwrap().1, [(1, 2)]);
+    assert!(started.elapsed() >= Duration::from_secs(1), "Retry-After was not waited for");
+    let mut asked = Vec::from_iter(script.requests.lock()[..3].iter().map(|request| request.0));
+    asked.sort_unstable();
+    assert_eq!(asked, [0, 1, 2]);
+}
+
+#[tokio::test]
 async fn a_write_keeps_its_number_and_body_until_it_is_saved() {
     let (script, client) = Script::serve(&[Reply::Status(503), Reply::Status(429), SAVED, SAVED], unhurried()).await;
     let (mut producer, started) = (client.resume_producer("p", 1).unwrap(), Instant::now());

@@ -20,8 +20,12 @@ pub struct Limits {
     pub waiting_max: usize,
     /// Large bodies on their way in (256 of 2 KiB, with a file each). At the cap the one stalled longest gets 503.
     pub uploads_max: usize,
-    /// Answers on their way out (128 of 3 KiB, with a file each). At the cap the one stalled longest is cut off.
+    /// Answers of a known length that wait for their client (128 of 3 KiB, with a file each). At the cap the one stalled longest is cut off.
     pub downloads_max: usize,
+    /// Streams (160 of 3 KiB, with a file each). At the cap a new one gets 429, unless another's client has stalled or gone.
+    pub streams_max: usize,
+    /// How many of those may be subscriptions (128), with the same rule.
+    pub subscriptions_max: usize,
     /// Bodies and answers that wait in memory for a client (256 KiB). The rest wait on disk.
     pub spool_bytes: usize,
     /// Writes with a body or a position that are being worked on (96 of up to 8 KiB, and that position). More wait their turn.
@@ -61,13 +65,18 @@ impl Limits {
     fn within_files(self, open_files_max: usize, has_tokens: bool) -> Self {
         // The anonymous have their share on top, both in the lobby and in their queue, and so do bodies that may not be written.
         let files = if has_tokens { open_files_max / (ANONYMOUS_SHARE + 2) * ANONYMOUS_SHARE } else { open_files_max };
-        let busy = 2 * (self.uploads_max + self.writes_max) + 5 * self.downloads_max + self.reads_max + self.claims_max;
+        let busy = 2 * (self.uploads_max + self.writes_max + self.downloads_max)
+            + 5 * self.streams_max
+            + self.reads_max
+            + self.claims_max;
         let affordable = busy.min(files / 2);
         let scaled = |count: usize| (count * affordable / busy).max(1);
         Self {
             waiting_max: self.waiting_max.min(files - files / 4 - affordable),
             uploads_max: scaled(self.uploads_max),
             downloads_max: scaled(self.downloads_max),
+            streams_max: scaled(self.streams_max).max(2),
+            subscriptions_max: scaled(self.subscriptions_max),
             writes_max: scaled(self.writes_max),
             claims_max: scaled(self.claims_max),
             reads_max: scaled(self.reads_max),
@@ -83,6 +92,8 @@ impl Limits {
             waiting_max: scaled(12_288),
             uploads_max: scaled(256),
             downloads_max: scaled(128),
+            streams_max: scaled(160),
+            subscriptions_max: scaled(128),
             spool_bytes: scaled(MIB / 4),
             writes_max: scaled(96),
             claims_max: scaled(1_024),

@@ -1,13 +1,13 @@
 //! The server on real sockets: the corners of HTTP/1.1, and clients who take a place and do nothing with it.
 
-use std::io::{self, Read, Write};
+use std::io::{self, BufRead, Read, Write};
 use std::net::{Shutdown, SocketAddr, TcpStream};
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::{Body, Bytes};
 use axum::routing::{get, post};
-use futures::stream;
+use futures::{StreamExt, stream};
 use proptest::prelude::*;
 use roundhouse_gateway::{BODY_BYTES_MAX, Limits, serve};
 use roundhouse_machine::{Folder, Identity};
@@ -16,6 +16,8 @@ use roundhouse_model::NodeId;
 const GET: &str = "GET /hello HTTP/1.1\r\nHost: x\r\n\r\n";
 const CLOSE: &str = "GET /hello HTTP/1.1\r\nConnection: close\r\n\r\n";
 const LONG_PIECES: usize = 64;
+/// More than the kernel takes for a client that does not read.
+const LARGE_BYTES: usize = 8 << 20;
 
 fn limits() -> Limits {
     Limits { waiting_max: 100, ..Limits::within(1 << 20) }
@@ -29,12 +31,19 @@ fn start() -> SocketAddr {
     let long = || async {
         Body::from_stream(stream::iter((0..LONG_PIECES).map(|piece| io::Result::Ok(vec![piece as u8; 300_000]))))
     };
+    let events = || async {
+        let body = Body::from_stream(stream::iter([io::Result::Ok("news")]).chain(stream::pending()));
+        ([("content-type", "text/event-stream")], body)
+    };
+    let large = Bytes::from(vec![b'z'; LARGE_BYTES]);
     let router = axum::Router::new()
         .route("/hello", get("hello"))
         .route("/echo", post(|body: Bytes| async { body }))
         .route("/v1/graphs/g/updates", post(std::future::pending::<()>))
         .route("/whole", get(pieces(|| Ok("two"))))
         .route("/broken", get(pieces(|| Err(io::Error::other("lost")))))
+        .route("/events", get(events))
+        .route("/large", get(large))
         .route("/long", get(long));
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     listener.set_nonblocking(true).unwrap();
@@ -189,7 +198,7 @@ fn p7_clients_who_dawdle_give_way_to_those_who_do_not() {
     let dawdlers = [
         (limits.waiting_max, "GET /hello HTTP/1.1\r\nHalf: ".to_owned()),
         (limits.uploads_max, echo_head(BODY_BYTES_MAX) + "half"),
-        (limits.downloads_max, "GET /long HTTP/1.1\r\n\r\n".to_owned()),
+        (limits.downloads_max, "GET /large HTTP/1.1\r\n\r\n".to_owned()),
     ];
     for (count_max, sent) in dawdlers {
         let mut crowd: Vec<_> = (0..count_max + 10).map(|_| open(address, &sent)).collect();
@@ -198,9 +207,50 @@ fn p7_clients_who_dawdle_give_way_to_those_who_do_not() {
         let body = "y".repeat(BODY_BYTES_MAX);
         assert!(rest(open(address, echo_head(body.len()) + &body)).unwrap().ends_with(&body));
         let first = rest(crowd.remove(0));
-        assert!(!first.as_ref().is_ok_and(|answer| answer.ends_with("0\r\n\r\n")));
+        assert!(!first.as_ref().is_ok_and(|answer| answer.len() >= LARGE_BYTES));
         assert!(!first.is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock), "the oldest was not dropped");
     }
+}
+
+/// The status of the answer, and the socket with the rest of it.
+fn ask(address: SocketAddr, path: &str) -> (u16, TcpStream) {
+    let (mut socket, mut line) = (open(address, format!("GET {path} HTTP/1.1\r\nConnection: close\r\n\r\n")), [0; 12]);
+    socket.read_exact(&mut line).unwrap();
+    (str::from_utf8(&line[9..]).unwrap().parse().unwrap(), socket)
+}
+
+/// Asks until it gets 200, for half a minute at most.
+fn insist(address: SocketAddr, path: &str) -> TcpStream {
+    let mut answers = (0..300).map(|_| ask(address, path)).inspect(|_| std::thread::sleep(Duration::from_millis(100)));
+    answers.find(|answer| answer.0 == 200).expect("nobody gave way").1
+}
+
+#[test]
+fn subscribers_over_the_cap_get_429_and_cut_off_neither_subscribers_nor_downloads() {
+    let address = start();
+    let mut admitted = Vec::from_iter((0..limits().subscriptions_max).map(|_| ask(address, "/events")));
+    for (status, socket) in (0..4 * limits().streams_max).map(|_| ask(address, "/events")) {
+        assert!(status == 429 && rest(socket).unwrap().contains("Retry-After: 1"));
+    }
+    assert!(rest(ask(address, "/long").1).unwrap().ends_with("\r\n0\r\n\r\n"));
+    // Nothing is ever written to this one again, so only its closing shows that it has gone.
+    let mut leaving = io::BufReader::new(admitted.pop().unwrap().1).lines();
+    assert!(leaving.any(|line| line.unwrap() == "news"));
+    drop(leaving);
+    let _successor = insist(address, "/events");
+    for (status, socket) in admitted {
+        socket.set_nonblocking(true).unwrap();
+        assert!(status == 200 && rest(socket).is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock));
+    }
+}
+
+#[test]
+fn p7_streams_whose_clients_have_stalled_give_way() {
+    let address = start();
+    let crowd = Vec::from_iter((0..limits().streams_max).map(|_| ask(address, "/long")));
+    assert!(rest(insist(address, "/long")).unwrap().ends_with("\r\n0\r\n\r\n"));
+    let is_cut_off = |(_, socket)| !rest(socket).is_ok_and(|answer| answer.ends_with("\r\n0\r\n\r\n"));
+    assert_eq!(crowd.into_iter().map(is_cut_off).filter(|&is_cut_off| is_cut_off).count(), 1);
 }
 
 /// It may carry a source's position, and so take several times the memory that a read is given.

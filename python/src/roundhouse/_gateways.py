@@ -7,12 +7,13 @@ An attempt that was given up may still be served at any time. So every write sho
 for as long as a late copy can do no harm.
 """
 
+import itertools
 import json
 import os
 import random
 import re
 import time
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from contextlib import suppress
 from typing import TypeVar
 
@@ -129,6 +130,7 @@ class Gateways:
         # The client's ticket may be from after an overdue request was forgotten, and have it applied again.
         if writes_to not in self._taken_over or _is_overdue(numbered):
             ticket[_TICKET] = "renew"
+        crowd_factors = _crowd_factors(len(self._urls))
         while (left_s := deadline - time.monotonic()) > 0:
             pause_s = min(_BACKOFF_STEP_S * failures, _BACKOFF_MAX_S)
             failures += 1
@@ -168,6 +170,10 @@ class Gateways:
                 elif refusal.status == 429:
                     wait_s = response.headers.get("Retry-After", "")
                     pause_s = max(pause_s, int(wait_s) if wait_s.isdecimal() else 1)
+                    if body is None and method is None:
+                        # Only this gateway is out of streams, and the next may have one.
+                        self.move_on()
+                        pause_s *= next(crowd_factors)
                 elif _is_final(refusal, in_doubt and (body is not None or method is not None)):
                     raise refusal
                 else:
@@ -188,6 +194,16 @@ def graph_path(graph: str) -> str:
         raise ValueError(f"a graph's name is 1 to 64 of a-z0-9_-, not {graph!r}")
     # Not by formatting, which gives the member's name for an enumeration of texts.
     return "/v1/graphs/" + graph
+
+
+def _crowd_factors(gateway_count: int) -> Iterator[float]:
+    """How many times `Retry-After` a read waits after each 429: not at all until every gateway has been asked.
+
+    Then it is random and grows, so that a crowd does not come back in step.
+    """
+    for factor_max in itertools.chain([2], itertools.repeat(4)):
+        yield from [0] * (gateway_count - 1)
+        yield random.SystemRandom().uniform(1, factor_max)
 
 
 def _has_run_out(error: HTTPError) -> bool:

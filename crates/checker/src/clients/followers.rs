@@ -101,7 +101,7 @@ impl Follower<'_> {
         let response = self.session.link.open(&gateway.address, &wire, ANSWER_TIMEOUT, None).ok()?;
         if response.status() != 200 {
             let answer = read_answer(response, &wire).ok()?;
-            let may_resume = answer.status == 503;
+            let may_resume = [429, 503].contains(&answer.status);
             self.note(gateway.node, sent_us, true, answer);
             self.at = self.at.filter(|_| may_resume);
             return None;

@@ -5,6 +5,7 @@ use anyhow::{Result, ensure};
 use super::{History, Rule, Verdict};
 use crate::answers::{Closed, Status};
 use crate::record::{Answer, At, Call, Follow, Request, Route, View};
+use crate::reference::Side;
 
 pub fn check(history: &History, verdict: &mut Verdict) {
     for exchange in &history.exchanges {
@@ -22,6 +23,19 @@ pub fn check(history: &History, verdict: &mut Verdict) {
             verdict.breach(Rule::Form, format!("{exchange}: {error:#}"));
         }
     }
+}
+
+/// Whether the answer may be of any length, so that a gateway may stream it.
+fn is_stream(request: &Request) -> bool {
+    matches!(
+        request,
+        Request::Follow(_)
+            | Request::Read(Route::Pairs | Route::Changes(_) | Route::Top(1_001..), _)
+            | Request::Named(
+                _,
+                Call::Read(View::Pairs | View::Claims | View::Changes(_) | View::Partners(Side::Right, _), _)
+            )
+    )
 }
 
 fn check_answer(request: &Request, answer: &Answer) -> Result<()> {
@@ -43,7 +57,12 @@ fn check_answer(request: &Request, answer: &Answer) -> Result<()> {
         // Its status is a matter of access.
         Request::Intrude(_) => &[answer.status],
     };
-    ensure!(allowed.contains(&answer.status), "got {}, expected one of {allowed:?}", answer.status);
+    let is_over_stream_cap = answer.status == 429 && is_stream(request);
+    ensure!(
+        allowed.contains(&answer.status) || is_over_stream_cap,
+        "got {}, expected one of {allowed:?}",
+        answer.status
+    );
     ensure!(answer.status != 429 || answer.retry_after.is_some(), "no Retry-After");
     match (request, answer.status) {
         (Request::Status, 200) => answer.json::<Status>().map(drop),

@@ -14,6 +14,7 @@ mod receive;
 mod send;
 mod socket;
 mod spool;
+mod streams;
 mod tls;
 mod turns;
 
@@ -39,6 +40,7 @@ use self::presence::{Door, Newcomers};
 use self::receive::{Failure, Received, Start};
 use self::socket::Client;
 use self::spool::Spooler;
+use self::streams::Streams;
 pub use self::tls::serve_tls;
 use self::turns::Turns;
 use crate::Limits;
@@ -71,6 +73,7 @@ struct Server {
     /// For the bodies of those who may not write, and for heads that come in pieces. In `uploads` they could displace every writer.
     other_uploads: Places,
     downloads: Places,
+    streams: Streams,
     /// For each [`kind`] of request.
     turns: [Turns; 3],
     /// Behind TLS, the turns for [`send::with_length`].
@@ -114,6 +117,7 @@ async fn serve_behind(
         uploads: Places::new(limits.uploads_max),
         other_uploads: Places::new(limits.uploads_max.div_ceil(ANONYMOUS_SHARE)),
         downloads: Places::new(limits.downloads_max),
+        streams: Streams::within(limits),
         turns: [limits.reads_max, limits.writes_max, ANONYMOUS_TURNS]
             .map(|count| Turns::new(count, limits.heads_bytes)),
         collecting: has_tls.then(|| Semaphore::new(COLLECTING_TURNS)),
@@ -193,6 +197,7 @@ impl Server {
                 return Ok(());
             }
             let mut client = Client::new(&socket, trust, &self.downloads);
+            response = client.admit(&self.streams, response);
             let (response, _turn) = match self.collecting.as_ref().filter(|_| !manners.knows_chunks) {
                 Some(turns) => Box::pin(send::with_length(&mut client, &self.spooler, turns, response)).await?,
                 None => (response, None),

@@ -4,7 +4,7 @@ use std::io::{self, ErrorKind};
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
-use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE};
+use axum::http::header::CONTENT_LENGTH;
 use axum::http::response::Parts;
 use axum::response::Response;
 use bytes::{Buf, Bytes};
@@ -15,6 +15,7 @@ use tokio::task::coop::consume_budget;
 use super::head::Manners;
 use super::socket::Client;
 use super::spool::Spooler;
+use super::streams::Kind;
 
 /// An answer that is collected takes one of a few turns once it is larger than this, so that such files cannot fill the disk.
 const FREELY_COLLECTED_BYTES_MAX: usize = 1 << 20;
@@ -30,8 +31,7 @@ pub(super) async fn with_length<'a>(
     response: Response,
 ) -> io::Result<(Response, Option<SemaphorePermit<'a>>)> {
     // A subscription has no end that could be mistaken.
-    let is_endless = response.headers().get(CONTENT_TYPE).is_some_and(|kind| kind == "text/event-stream");
-    if is_endless || response.size_hint().exact().is_some() {
+    if Kind::of(&response) != Some(Kind::Download) {
         return Ok((response, None));
     }
     rustix::net::sockopt::set_socket_linger(client.socket, Some(Duration::ZERO))?;
@@ -130,7 +130,7 @@ pub(super) async fn send(client: &mut Client<'_>, spooler: &Spooler, mut bytes: 
     drop(bytes);
     while spool.unread_bytes() > 0 {
         consume_budget().await;
-        client.wait(client.socket.writable()).await?;
+        client.writable().await?;
         let piece = spool.peek(usize::MAX)?;
         match client.socket.try_write(&piece) {
             Ok(count) => spool.advance(count),

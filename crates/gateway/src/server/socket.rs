@@ -1,21 +1,25 @@
 //! A client's socket, used with no buffer of its own: bytes pass through the stack, between two awaits.
 
+use std::future::poll_fn;
 use std::io::{self, ErrorKind, IoSlice};
 use std::mem::MaybeUninit;
 use std::os::fd::AsFd;
 use std::pin::pin;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
+use axum::response::{IntoResponse, Response};
 use bytes::Buf;
 use futures::future::poll_immediate;
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, Shutdown, recv, shutdown};
-use tokio::io::Interest;
+use tokio::io::{Interest, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::task::coop::consume_budget;
 use tokio::time::timeout;
 
 use super::head::{HEAD_BYTES_MAX, SMALL_BODY_BYTES_MAX};
+use super::streams::{Kind, Slot, Streams};
 use crate::places::{Place, Places, Trust};
 
 /// The longest small request.
@@ -55,16 +59,35 @@ pub(super) struct Client<'a> {
     places: &'a Places,
     /// Taken at the first wait, so that a client who never holds anything up displaces nobody.
     place: Option<Place>,
+    /// A stream has this instead.
+    slot: Option<Slot<'a>>,
+    has_closed: bool,
 }
 
 impl<'a> Client<'a> {
     pub fn new(socket: &'a TcpStream, trust: Trust, places: &'a Places) -> Self {
-        Self { socket, trust, places, place: None }
+        Self { socket, trust, places, place: None, slot: None, has_closed: false }
+    }
+
+    /// Takes one of the `streams` if `response` needs that. Returns it, or the refusal to send in its place.
+    pub fn admit(&mut self, streams: &'a Streams, response: Response) -> Response {
+        match Kind::of(&response).map(|kind| streams.admit(kind)).transpose() {
+            Ok(slot) => self.slot = slot,
+            Err(refusal) => return refusal.into_response(),
+        }
+        response
     }
 
     /// Notes that the client has made progress.
     pub fn renew(&mut self) {
         self.place.iter_mut().for_each(|place| place.renew(self.trust));
+        self.slot.iter().for_each(Slot::note_progress);
+    }
+
+    /// Waits until the client has made room in its socket.
+    pub fn writable(&mut self) -> impl Future<Output = io::Result<()>> {
+        self.slot.iter().for_each(Slot::note_blocked);
+        self.wait(self.socket.writable())
     }
 
     /// Waits for something that the message needs.
@@ -73,11 +96,28 @@ impl<'a> Client<'a> {
         if let Some(outcome) = poll_immediate(&mut event).await {
             return outcome;
         }
-        let place = self.place.get_or_insert_with(|| self.places.take_as(self.trust));
-        match place.during(timeout(STALL_TIMEOUT, event)).await {
-            Some(Ok(outcome)) => outcome,
-            _ => Err(ErrorKind::TimedOut.into()),
+        let (socket, is_stream) = (self.socket, self.slot.is_some());
+        tokio::select! {
+            biased;
+            () = poll_fn(|context| self.poll_displaced(context)) => Err(ErrorKind::TimedOut.into()),
+            outcome = timeout(STALL_TIMEOUT, event) => outcome?,
+            _ = socket.ready(Interest::ERROR), if is_stream => Err(ErrorKind::ConnectionReset.into()),
         }
+    }
+
+    fn poll_displaced(&mut self, context: &mut Context) -> Poll<()> {
+        let Some(slot) = &self.slot else {
+            return pin!(self.place.get_or_insert_with(|| self.places.take_as(self.trust)).lost()).poll(context);
+        };
+        // On a quiet graph, a subscriber that has gone would otherwise keep others out until a write fails, 20 s later.
+        // One that has closed only its sending half gets its standing back with the next bytes that it is sent.
+        if !self.has_closed
+            && matches!(self.socket.poll_peek(context, &mut ReadBuf::new(&mut [0])), Poll::Ready(Ok(0) | Err(_)))
+        {
+            self.has_closed = true;
+            slot.note_closed();
+        }
+        pin!(slot.lost()).poll(context)
     }
 
     /// Hands the next `count` bytes to `sink` as they arrive.
