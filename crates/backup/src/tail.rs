@@ -84,7 +84,7 @@ impl<'a> Tail<'a> {
 
     fn keep(&mut self, item: FeedItem) -> Result<()> {
         match item {
-            FeedItem::Close(job) => self.jobs.push((job.batch, self.runs.places.len())),
+            FeedItem::Close(job, _) => self.jobs.push((job.batch, self.runs.places.len())),
             FeedItem::Weigh(_) => {}
             FeedItem::Updates(records, _) => self.runs.push(&records)?,
         }

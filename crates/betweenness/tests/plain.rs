@@ -5,7 +5,7 @@ use roundhouse_model::mix;
 use roundhouse_workload::reference::recall;
 use roundhouse_workload::routes::{self, Route, Tiers};
 
-use crate::support::{Rig, assert_covered, cramped, inserts, measure, side_by_side, tail, true_scores};
+use crate::support::{Rig, assert_covered, complete, cramped, inserts, measure, side_by_side, tail, true_scores};
 
 /// So few samples are not worth a contraction, however well the graph would take it.
 const USUAL: Effort = Effort { samples: 0, visits_per_cell: 750_000, ..Effort::USUAL };
@@ -122,6 +122,25 @@ fn the_disk_changes_no_score() {
         assert_eq!((paged.summary.samples, paged.top.len()), (resident.summary.samples, resident.top.len()));
         let scores = resident.top.iter().map(|ranked| (ranked.vertex, ranked.score)).collect();
         assert!(paged.top.len() > 1_000 && paged.error(&scores) < 1e-12, "{}", paged.error(&scores));
+    });
+}
+
+/// The pairs that cross the long link are just those whose search outgrows its memory.
+#[test]
+fn the_port_of_a_remote_island_has_its_true_score() {
+    const MAINLAND: u64 = 40_000;
+    const ISLAND: u64 = 300;
+    let island = complete(ISLAND, 1_000).into_iter().map(|(a, b, weight)| (MAINLAND + a, MAINLAND + b, weight));
+    let mainland = routes::tiered(MAINLAND as usize, Tiers::USUAL, 1);
+    let updates = inserts(mainland.into_iter().chain(island).chain([(100, MAINLAND, 500_000)]).collect());
+    let truth = (2 * MAINLAND * (ISLAND - 1)) as f64 / ((MAINLAND + ISLAND) * (MAINLAND + ISLAND - 1)) as f64;
+    let effort = Effort { visits_per_cell: 12_000_000, ..USUAL };
+    side_by_side(0..6, |seed| {
+        let result = Rig::new(cramped(2, 2, seed).with_effort(effort)).run(&updates);
+        let score = result.top.iter().find(|ranked| ranked.vertex == MAINLAND).map_or(0.0, |ranked| ranked.score);
+        let deviation = (truth / result.summary.samples as f64).sqrt();
+        assert!((score - truth).abs() < 4.0 * deviation, "{score}, not {truth}: {:?}", result.summary);
+        assert!(result.summary.method() == Method::Pairs && deviation < truth / 12.0, "{:?}", result.summary);
     });
 }
 

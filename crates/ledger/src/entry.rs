@@ -5,7 +5,7 @@ use roundhouse_protocol::{
     AdminError, CreateError, Created, DropError, DropGraph, Finished, LogIndex, MeasureBoard, Provenance, Receipt,
     Refusal, Request, Undrop, UndropError,
 };
-use roundhouse_rounds::Need;
+use roundhouse_rounds::{Need, Revision};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -101,6 +101,8 @@ pub enum Command {
     Purge(MeasureId),
     /// Brings it back. If its cells have stopped, they go to the given nodes.
     Undrop(Box<Undrop>, MeasureId, FirstPlacement),
+    /// After an upgrade, has the jobs from the open batch on run with this revision of the measures' algorithms.
+    Revise(Revision),
 }
 
 /// What goes with the end of a batch.

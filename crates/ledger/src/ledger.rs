@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cuts::{Cuts, Point};
 use crate::producers::Producers;
+use crate::revisions::Revisions;
 use crate::revival::Numbering;
 use crate::seats::Seats;
 use crate::skips::Skips;
@@ -50,6 +51,8 @@ pub struct Ledger {
     pub(crate) tracks: BTreeMap<MeasureId, Track>,
     pub(crate) skips: Skips,
     pub(crate) seats: Seats,
+    #[serde(deserialize_with = "crate::appended::or_default")]
+    pub(crate) revisions: Revisions,
     #[cfg(feature = "planted-bugs")]
     pub(crate) applies_retries_twice: bool,
 }
@@ -92,6 +95,7 @@ impl Ledger {
             tracks: (0..).map(MeasureId).zip(empty).map(track).collect(),
             skips: Skips::default(),
             seats: Seats::new(plan, empty.len()),
+            revisions: Revisions::newest(),
             #[cfg(feature = "planted-bugs")]
             applies_retries_twice: false,
         }
@@ -138,6 +142,7 @@ impl Ledger {
             tickets: self.tickets.clone(),
             lost_batches: Vec::new(),
             survived: None,
+            revisions: self.revisions.clone(),
             ..*self
         }
     }
@@ -208,6 +213,7 @@ impl Ledger {
             Command::FitAdopted(generation, found) => self.fit_adopted(*generation, found),
             Command::Vacate(measure, to) => self.vacate(*measure, *to),
             Command::Strand(measure) => self.track_mut(*measure).is_stranded = true,
+            Command::Revise(revision) => self.revise(*revision),
             Command::Begin(generation) => self.begin(*generation),
             Command::Precede(claimant) if self.may_precede(*claimant, self.now_ms) => self.precedence = Some(*claimant),
             Command::Save(_) | Command::Tick | Command::Precede(_) | Command::Found(_) => {}

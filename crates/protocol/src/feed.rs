@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use roundhouse_model::{Batch, CellId, LaneSet, MeasureId, Records};
-use roundhouse_rounds::Outcome;
+use roundhouse_rounds::{Outcome, Revision};
 use serde::{Deserialize, Serialize};
 
 use crate::FromLeader;
@@ -46,8 +46,8 @@ pub enum FeedItem {
     Updates(Records, u64),
     /// The cells are to [`Weigh`] the next job's updates so far. This entry asks for that.
     Weigh(LogIndex),
-    /// The end of a job's updates.
-    Close(Job),
+    /// The end of a job's updates, and how the job is to be computed.
+    Close(Job, Revision),
 }
 
 /// Why a log node gave no feed.

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use roundhouse_host::{FRAME_BYTES_MAX, Notice};
 use roundhouse_model::{Batch, CellId, MeasureId, Records, Round};
+use roundhouse_rounds::Revision;
 use serde::{Deserialize, Serialize};
 
 use crate::{Job, LogIndex};
@@ -82,7 +83,7 @@ pub struct Page {
     /// Set if the cell is to be weighed after them, to the entry that asks for it.
     pub weigh: Option<LogIndex>,
     /// Set on a job's last page.
-    pub close: Option<Job>,
+    pub close: Option<(Job, Revision)>,
 }
 
 /// A letter on its first, unconfirmed trip to a copy of its cell.

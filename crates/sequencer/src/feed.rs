@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roundhouse_consensus::Status;
-use roundhouse_ledger::{Command, Fences, Mark, Stretch};
+use roundhouse_ledger::{Command, Fences, Mark, Revisions, Stretch};
 use roundhouse_model::RecordsBuilder;
 use roundhouse_protocol::{Feed, FeedError, FeedItem, Follow, LogIndex};
 use roundhouse_rounds::Measure;
@@ -38,6 +38,12 @@ struct Feeder {
     reads: Semaphore,
 }
 
+/// What goes with the updates and the jobs of a stretch. It is read from the same ledger, which may go back after a disk error.
+struct Terms {
+    fences: Fences,
+    revisions: Revisions,
+}
+
 /// The requests of an open batch that were saved for a graph's earlier layouts, and have to be tagged for its new one.
 struct Inherited<'a> {
     stretch: &'a Stretch,
@@ -55,26 +61,29 @@ impl Feeder {
         let (arrived, cursor) = (Instant::now(), self.pipes.cursor(call.pipe));
         let mut cursor = cursor.lock().await;
         call.after = call.after.max(cursor.through);
-        let (stretch, fences) = self.wait(&call, arrived, cursor.is_behind).await?;
-        let (items, through) = self.read(&call, &stretch, &fences).await?;
+        let (stretch, terms) = self.wait(&call, arrived, cursor.is_behind).await?;
+        let (items, through) = self.read(&call, &stretch, &terms).await?;
         (cursor.through, cursor.is_behind) = (through, through < stretch.through);
         Ok(Feed { items, after: call.after, through, held_ms: arrived.elapsed().as_millis() as u32 })
     }
 
     /// Waits until there is enough to answer with, or the call has waited long enough.
-    async fn wait(&self, call: &Follow, arrived: Instant, is_behind: bool) -> Result<(Stretch, Fences), FeedError> {
+    async fn wait(&self, call: &Follow, arrived: Instant, is_behind: bool) -> Result<(Stretch, Terms), FeedError> {
         let (began, mut news) = (Instant::now(), self.log_node.news());
         loop {
             let Status { is_recovered, is_caught_up, .. } = *self.log_node.status.borrow();
             // Until it has recovered, this node's ledger may be of a history that was given up, or of another cluster.
-            let (stretch, fences) =
+            let (stretch, terms) =
                 self.log_node.read(|ledger| match is_recovered && self.log_node.is_current(ledger) {
-                    true => Ok((ledger.stretch(call.measure, call.after)?, ledger.fences().clone())),
+                    true => Ok((
+                        ledger.stretch(call.measure, call.after)?,
+                        Terms { fences: ledger.fences().clone(), revisions: ledger.revisions().clone() },
+                    )),
                     false => Err(FeedError::Unable),
                 })?;
             let is_awaited = stretch.marks.iter().any(|(_, mark)| matches!(mark, Mark::Closed(_) | Mark::Weighed));
             let wait = match stretch.marks.len() {
-                1.. if is_awaited || is_behind || stretch.is_full() => return Ok((stretch, fences)),
+                1.. if is_awaited || is_behind || stretch.is_full() => return Ok((stretch, terms)),
                 1.. => GATHER,
                 0 if stretch.through > call.after => MOVING_WAIT,
                 0 if is_caught_up => STILL_WAIT,
@@ -82,7 +91,7 @@ impl Feeder {
                 0 => return Err(FeedError::Unable),
             };
             if !news.wait((began + wait).min(arrived + STILL_WAIT)).await {
-                return Ok((stretch, fences));
+                return Ok((stretch, terms));
             }
         }
     }
@@ -92,7 +101,7 @@ impl Feeder {
         &self,
         call: &Follow,
         stretch: &Stretch,
-        fences: &Fences,
+        terms: &Terms,
     ) -> Result<(Vec<FeedItem>, LogIndex), FeedError> {
         if stretch.marks.is_empty() {
             return Ok((Vec::new(), stretch.through));
@@ -101,14 +110,14 @@ impl Feeder {
         let (began, mut picked) = (Instant::now(), RecordsBuilder::default());
         let (mut through, mut end) = (stretch.through, None);
         let inherited = self.inherited(call, stretch)?;
-        let fence = fences.at(stretch.marks[0].0);
+        let fence = terms.fences.at(stretch.marks[0].0);
         for &(index, mark) in &stretch.marks {
-            if fences.at(index) != fence {
+            if terms.fences.at(index) != fence {
                 through = LogIndex(index.0 - 1);
                 break;
             }
             match mark {
-                Mark::Closed(job) => end = Some(FeedItem::Close(job)),
+                Mark::Closed(job) => end = Some(FeedItem::Close(job, terms.revisions.at(job.batch))),
                 Mark::Weighed => end = Some(FeedItem::Weigh(index)),
                 Mark::Saved { skipped } => self.pick(call, &inherited, index, skipped, &mut picked).await?,
             }

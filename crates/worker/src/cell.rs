@@ -191,7 +191,7 @@ impl RunningCell<'_> {
             self.shared.until_acted_on(page.fence).await;
             idle += began.elapsed();
             self.has_pages = page.close.is_none();
-            if let Some(job) = page.close {
+            if let Some((job, _)) = page.close {
                 self.handle.weight.send_replace(None);
                 return (job, page, idle);
             }
@@ -282,6 +282,9 @@ impl RunningCell<'_> {
 
 impl State {
     fn apply(&mut self, page: &Page) {
+        if let Some((_, revision)) = page.close {
+            self.cell.use_revision(revision);
+        }
         let mut updates = page.records.updates().peekable();
         let mut piece: Vec<Update> = Vec::new();
         while updates.peek().is_some() {

@@ -15,7 +15,7 @@ mod small;
 use std::sync::Arc;
 
 use roundhouse_model::Batch;
-use roundhouse_rounds::Scratch;
+use roundhouse_rounds::{Revision, Scratch};
 
 use self::opening::{Opening, Openings};
 use crate::Summary;
@@ -46,6 +46,7 @@ struct Job<'a> {
     link: &'a mut Link,
     scratch: Arc<dyn Scratch>,
     batch: u64,
+    revision: Revision,
     total: Tally,
     /// The room that the new graph is sure to have.
     allowance: Allowance,
@@ -54,7 +55,13 @@ struct Job<'a> {
 }
 
 /// Brings the summary and the ranking of `share` up to date.
-pub(crate) async fn run(share: &mut Share, link: &mut Link, scratch: Arc<dyn Scratch>, batch: Batch) -> Result<Ending> {
+pub(crate) async fn run(
+    share: &mut Share,
+    link: &mut Link,
+    scratch: Arc<dyn Scratch>,
+    batch: Batch,
+    revision: Revision,
+) -> Result<Ending> {
     let opening = Opening::close(share);
     link.post(opening);
     let roads = small::exchange(share, link, opening.tally.edges).await;
@@ -67,7 +74,7 @@ pub(crate) async fn run(share: &mut Share, link: &mut Link, scratch: Arc<dyn Scr
     share.patience = share.patience.saturating_sub(total.changed);
     let summary = Summary { edges: total.edges, graph_digest: total.digest, ..Summary::default() };
     let allowance = openings.lasting();
-    let mut job = Job { share, link, scratch, batch: batch.0, total, allowance, summary };
+    let mut job = Job { share, link, scratch, batch: batch.0, revision, total, allowance, summary };
 
     let Estimate { ranking, method, samples, error_bound, best_score, .. } = job.estimate(&openings, roads).await?;
     let confidence = if error_bound == 0.0 { 1.0 } else { CONFIDENCE };
@@ -120,7 +127,7 @@ impl Job<'_> {
         let layout = self.share.layout;
         let coin = layout.coin(Purpose::Source).with(self.batch);
         let allowance = left_of(self.allowance, bare);
-        let plain = Plain::new(self.share, bare, self.total.lightest as u32, coin);
+        let plain = Plain::new(self.share, bare, self.total.lightest as u32, coin, self.revision);
         plain.search(self.link, allowance, self.scratch.clone()).await
     }
 }

@@ -259,11 +259,12 @@ mod tests {
     use super::*;
     use crate::paged::Access;
     use crate::plain::lists::Sorter;
+    use crate::plain::outgrown::{Budget, Outgrown};
 
     const VERTICES: u32 = 60;
 
     #[test]
-    fn all_pairs_add_up_to_the_exact_scores() -> Result<()> {
+    fn all_pairs_add_up_to_the_exact_scores_whether_searched_from_both_ends_or_from_one() -> Result<()> {
         for (seed, weight_max) in [1, 2, 5, u32::MAX / 2].into_iter().enumerate() {
             let mut routes = routes::small_world(VERTICES as usize - 3, 2, weight_max, seed as u64);
             routes.extend([(57, 58, 1), (58, 59, 1)]);
@@ -277,12 +278,21 @@ mod tests {
             let (mut graph, mut numbers) = Reduced::new(graph, true, &memory)?;
 
             let (mut meeting, mut sums) = (Meeting::new(&memory, 2), BTreeMap::new());
+            let mut outgrown = Outgrown::new((VERTICES * VERTICES).into(), &memory)?;
             for ends in (0..VERTICES).flat_map(|first| (0..first).map(move |second| [first, second])) {
+                outgrown.push(ends).and(outgrown.push([ends[1], ends[0]]))?;
                 assert!(meeting.run(&mut graph, ends)?);
                 meeting.credit(&mut graph, |vertex, share| {
                     *sums.entry(u64::from(*numbers.get(vertex as usize)?)).or_insert(0.0) += share;
                     Ok(())
                 })?;
+            }
+            let moments = Paged::new(VERTICES as usize, Access::Random, &memory, 100)?;
+            let budget = Budget { visits_max: u64::MAX, finished_min: 2 };
+            let (mut moments, _) = outgrown.finish(graph, moments, budget, &memory)?;
+            for vertex in 0..VERTICES as usize {
+                let from_both_ends = sums.get(&u64::from(*numbers.get(vertex)?)).unwrap_or(&0.0);
+                assert!((moments.get(vertex)?.mean(2.0) - from_both_ends).abs() < 1e-9, "weights to {weight_max}");
             }
             for (vertex, score) in network.betweenness() {
                 let found = sums.get(&vertex).unwrap_or(&0.0) / f64::from(VERTICES * (VERTICES - 1) / 2);

@@ -13,26 +13,28 @@ mod lists;
 mod meet;
 mod moments;
 mod numbering;
+mod outgrown;
 mod reduced;
 mod sources;
 
 use std::sync::Arc;
 
 use roundhouse_model::Coin;
-use roundhouse_rounds::Scratch;
+use roundhouse_rounds::{Revision, Scratch};
 
 pub(crate) use self::exact::Exact;
 use self::lists::{Lists, Sorter};
 use self::meet::Meeting;
 use self::moments::{Drawn, Moments, Shares};
 use self::numbering::Numbering;
+use self::outgrown::{Budget, Outgrown};
 use self::reduced::Reduced;
 use self::sources::{Scaling, Search};
 use crate::allowance::Allowance;
 use crate::census::Censuses;
 use crate::directory::Ends;
 use crate::effort::Whole;
-use crate::estimate::{EXACT_VERTICES_MAX, Estimate};
+use crate::estimate::{EXACT_VERTICES_MAX, Estimate, UNSEEN_SAMPLES};
 use crate::layout::Layout;
 use crate::link::Link;
 use crate::paged::{Access, Memory, Paged, Result, VISITS_PER_TRANSFER};
@@ -41,6 +43,11 @@ use crate::store::Store;
 
 /// How many pairs are tried, on every cell alike, to choose between pairs and sources.
 const TRIAL_PAIRS: u64 = 64;
+/// Sources are taken if more of those outgrow their memory. With none allowed, a graph in which one pair in a hundred does
+/// would change its method from job to job, and its ranking with it.
+const TRIAL_OUTGROWN_MAX: u64 = 3;
+/// The pairs that outgrew their memory get this share of a cell's work on top.
+const OUTGROWN_PERCENT: u64 = 25;
 /// A source tells about as much as this many pairs.
 const PAIRS_PER_SOURCE: u64 = 24;
 /// Work is counted in visits, and a step of a pair's search costs this many.
@@ -57,14 +64,15 @@ pub(crate) struct Plain<'a> {
     /// The least weight of any edge.
     lightest: u32,
     coin: Coin,
+    revision: Revision,
 }
 
 impl<'a> Plain<'a> {
-    pub fn new(share: &'a Share, censuses: &'a Censuses, lightest: u32, coin: Coin) -> Self {
+    pub fn new(share: &'a Share, censuses: &'a Censuses, lightest: u32, coin: Coin, revision: Revision) -> Self {
         let (layout, store) = (share.layout, &share.store);
         let (numbering, shape) = (Numbering::new(layout, &share.directory, censuses), censuses.shape());
         let (vertices, edges) = (shape.vertices as usize, shape.edges as usize);
-        Self { layout, store, censuses, numbering, vertices, edges, lightest, coin }
+        Self { layout, store, censuses, numbering, vertices, edges, lightest, coin, revision }
     }
 
     /// `allowance` is what is free on the fullest cell.
@@ -135,8 +143,10 @@ impl<'a> Plain<'a> {
         graph.kept.refit(60)?;
         let (mut meeting, visits_max) =
             (Meeting::new(memory, self.lightest), TRIAL_PAIRS * source_visits / PAIRS_PER_SOURCE);
+        let (mut outgrown, outgrown_max) = (0, if self.revision == Revision::First { 0 } else { TRIAL_OUTGROWN_MAX });
         for at in 0..TRIAL_PAIRS {
-            if !meeting.run(graph, self.pair(cells, at))? || meeting.steps * VISITS_PER_STEP > visits_max {
+            outgrown += u64::from(!meeting.run(graph, self.pair(cells, at))?);
+            if outgrown > outgrown_max || meeting.steps * VISITS_PER_STEP > visits_max {
                 return Ok(false);
             }
         }
@@ -150,21 +160,32 @@ impl<'a> Plain<'a> {
         graph.fringe.refit(0)?;
         graph.kept.refit(95)?;
         let mut moments = Paged::<Moments>::new(self.vertices, Access::Random, memory, 100)?;
-        let (mut count, mut abandoned, count_max) = (0, 0, effort.pairs_max.div_ceil(cells as u64));
+        let (mut count, mut left_out, count_max) = (0, 0, effort.pairs_max.div_ceil(cells as u64));
+        let mut outgrown = Outgrown::new(count_max.max(TRIAL_PAIRS), memory)?;
         let spent = |meeting: &Meeting| meeting.steps * VISITS_PER_STEP + memory.transfers() * VISITS_PER_TRANSFER;
-        let spent_max = spent(&meeting) + effort.visits_on_pairs(self.whole(&graph), cells as u64);
+        let visits = effort.visits_on_pairs(self.whole(&graph), cells as u64);
+        let spent_max = spent(&meeting) + visits;
         while count < TRIAL_PAIRS || (count < count_max && spent(&meeting) < spent_max) {
             memory.ensure_wanted()?;
-            if meeting.run(&mut graph, self.pair(me, count))? {
+            let ends = self.pair(me, count);
+            if meeting.run(&mut graph, ends)? {
                 meeting.credit(&mut graph, |vertex, share| {
                     moments.get_mut(vertex as usize).map(|moments| moments.note(share))
                 })?;
+            } else if self.revision == Revision::First {
+                left_out += 1;
             } else {
-                abandoned += 1;
+                outgrown.push(ends)?;
             }
             count += 1;
         }
-        Ok((moments, Drawn::of_pairs(count, abandoned)))
+        drop(meeting);
+        let finished_min = effort.sources_min.div_ceil(cells as u64).max(2);
+        let budget = Budget { visits_max: visits * OUTGROWN_PERCENT / 100, finished_min };
+        let (moments, weight) = outgrown.finish(graph, moments, budget, memory)?;
+        // Where one pair stands for many, as many times more can hide. Summed over the cells, this has their mean weight.
+        let unseen = (UNSEEN_SAMPLES * (weight - 1.0) / cells as f64).ceil() as u64;
+        Ok((moments, Drawn::of_pairs(count, unseen + left_out)))
     }
 
     /// Searches from this cell's sources.

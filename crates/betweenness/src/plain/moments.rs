@@ -71,13 +71,13 @@ pub(super) struct Drawn {
     /// No source is drawn twice.
     sources: u64,
     pairs: u64,
-    /// The pairs whose search outgrew its memory.
-    abandoned: u64,
+    /// How many pairs' worth of a score may have gone unseen, besides [`UNSEEN_SAMPLES`], as not all were finished.
+    unseen: u64,
 }
 
 impl Drawn {
-    pub fn of_pairs(pairs: u64, abandoned: u64) -> Self {
-        Self { pairs, abandoned, sources: 0 }
+    pub fn of_pairs(pairs: u64, unseen: u64) -> Self {
+        Self { pairs, unseen, sources: 0 }
     }
 
     pub fn of_sources(sources: u64) -> Self {
@@ -85,8 +85,8 @@ impl Drawn {
     }
 
     fn add(self, other: Self) -> Self {
-        let Self { sources, pairs, abandoned } = other;
-        Self { sources: self.sources + sources, pairs: self.pairs + pairs, abandoned: self.abandoned + abandoned }
+        let Self { sources, pairs, unseen } = other;
+        Self { sources: self.sources + sources, pairs: self.pairs + pairs, unseen: self.unseen + unseen }
     }
 }
 
@@ -151,7 +151,7 @@ fn error_bound(drawn: Drawn, vertices: usize, variance_max: f64, variance_sum: f
     // What was not drawn may have the largest share there is. This does not shrink with `uncovered`: while any source is
     // left out, it may be the one that a vertex has its whole score from.
     let share_max = if drawn.sources > 0 { Scaling::SHARE_MAX } else { 1.0 };
-    (deviation + (UNSEEN_SAMPLES * share_max + drawn.abandoned as f64) / count).min(1.0)
+    (deviation + (UNSEEN_SAMPLES * share_max + drawn.unseen as f64) / count).min(1.0)
 }
 
 #[cfg(test)]

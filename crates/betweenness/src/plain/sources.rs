@@ -21,6 +21,8 @@ pub(super) enum Scaling {
     Even,
     /// 6x² − 4x³ times, if the vertex is a share x of the way along.
     Cubic,
+    /// Not at all, unless it ends at `target`. The search is then a sampled pair, which stands for `weight` pairs.
+    Only { target: u32, weight: f64 },
 }
 
 /// What a search has found out about a vertex, apart from its distance.
@@ -31,6 +33,9 @@ struct Label {
     /// The sums of x² and of x³ over the targets beyond it, each by the share of its paths that pass here.
     beyond: [f64; 2],
 }
+
+/// With [`Scaling::Only`], no vertex counts itself as a target, and so the one target starts with this.
+const ONE_TARGET: [f64; 2] = [1.0, 0.0];
 
 /// On the tape, it marks a vertex, as against one of its parents.
 const SETTLED: u32 = 1 << 31;
@@ -43,13 +48,17 @@ impl Scaling {
     #[inline(always)]
     fn pass_back(self, (far, far_reach): (Label, Reach), near: &mut Label, near_reach: Reach) {
         let (share, [squares, cubes]) = (near.paths.share_of(far.paths), far.beyond);
+        if let Self::Only { .. } = self {
+            near.beyond = [near.beyond[0] + share * squares, 0.0];
+            return;
+        }
         let x = if self == Self::Even { 1.0 } else { (near_reach - 1) as i64 as f64 / (far_reach - 1) as i64 as f64 };
         let (part, [own_squares, own_cubes]) = (share * x * x, near.beyond);
         near.beyond = [own_squares + part * (1.0 + squares), own_cubes + part * x * (1.0 + cubes)];
     }
 
     fn targets(self, Label { beyond: [squares, cubes], .. }: Label) -> f64 {
-        if self == Self::Even { squares } else { 6.0 * squares - 4.0 * cubes }
+        if self == Self::Cubic { 6.0 * squares - 4.0 * cubes } else { squares }
     }
 }
 
@@ -69,7 +78,17 @@ pub(super) struct Search {
 
 impl Search {
     /// Takes all the `memory` that is of use to it, for the arrays that gain most first.
-    pub fn new(mut graph: Reduced, memory: &Memory) -> Result<Self> {
+    pub fn new(graph: Reduced, memory: &Memory) -> Result<Self> {
+        let count = graph.vertex_count();
+        Self::adding_to(graph, memory, || Paged::new(count, Access::Sequential, memory, 80))
+    }
+
+    /// The same with given `moments`, which are asked for when their turn for memory has come.
+    pub fn adding_to(
+        mut graph: Reduced,
+        memory: &Memory,
+        moments: impl FnOnce() -> Result<Paged<Moments>>,
+    ) -> Result<Self> {
         graph.fringe.refit(10)?;
         graph.kept.refit(20)?;
         let count = graph.kept.count();
@@ -77,7 +96,7 @@ impl Search {
         let labels = Paged::new(count, Access::Random, memory, 75)?;
         graph.kept.refit(90)?;
         let tape = Paged::new(count + graph.kept.hops.len() / 2, Access::Sequential, memory, 50)?;
-        let moments = Paged::new(graph.vertex_count(), Access::Sequential, memory, 80)?;
+        let moments = moments()?;
         graph.fringe.refit(100)?;
         Ok(Self { graph, reaches, labels, tape, frontier, memory: memory.clone(), moments })
     }
@@ -87,17 +106,31 @@ impl Search {
         self.memory.ensure_wanted()?;
         let tape_len = self.descend(source)?;
         let Self { graph, reaches, labels, tape, moments, .. } = self;
-        let (kept_count, target_share) = (graph.kept.count(), 1.0 / (moments.len() - 1) as f64);
+        let kept_count = graph.kept.count();
+        let (only_target, target_share) = match scaling {
+            Scaling::Only { target, weight } => (Some(target as usize), weight),
+            _ => (None, 1.0 / (moments.len() - 1) as f64),
+        };
+        if let Some(target) = only_target.filter(|&target| target < kept_count) {
+            labels.get_mut(target)?.beyond = ONE_TARGET;
+        }
         let mut credit = |vertex: usize, label: Label| match scaling.targets(label) {
-            targets if targets > 0.0 && vertex != source as usize => {
+            targets if targets > 0.0 && vertex != source as usize && Some(vertex) != only_target => {
                 moments.get_mut(vertex).map(|moments| moments.note(targets * target_share))
             }
             _ => Ok(()),
         };
         let mut buffer = [Hop::zeroed(); FRINGE_DEGREE_MAX];
-        for vertex in (0..graph.fringe.count()).filter(|vertex| kept_count + vertex != source as usize) {
+        let fringe_targets = match only_target {
+            Some(target) => target.checked_sub(kept_count).map_or(0..0, |vertex| vertex..vertex + 1),
+            None => 0..graph.fringe.count(),
+        };
+        for vertex in fringe_targets.filter(|vertex| kept_count + vertex != source as usize) {
             let hops = graph.fringe.short(vertex as u32, &mut buffer)?.expect("its degree is low");
-            let Some(far) = label_between(hops, reaches, labels)? else { continue };
+            let Some(mut far) = label_between(hops, reaches, labels)? else { continue };
+            if only_target.is_some() {
+                far.0.beyond = ONE_TARGET;
+            }
             for hop in hops {
                 let reach = *reaches.get(hop.to as usize)?;
                 if reach + u64::from(hop.weight) == far.1 {

@@ -67,7 +67,7 @@ pub enum Turn {
 impl Pace<'_> {
     /// What to do at `now_ms`.
     pub fn turn(self, ledger: &Ledger, now_ms: u64) -> Turn {
-        if ledger.is_manual || ledger.closing_obstacle().is_some() {
+        if ledger.is_manual || ledger.is_revision_due() || ledger.closing_obstacle().is_some() {
             return Turn::Rest;
         }
         let (bound, pause_ms) = (ledger.bound(), self.pause_ms(ledger));

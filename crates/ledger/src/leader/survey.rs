@@ -2,6 +2,7 @@
 
 use roundhouse_model::{Batch, CellId, MeasureId, NodeId};
 use roundhouse_protocol::{CellFailure, Holding};
+use roundhouse_rounds::Revision;
 
 use super::Roll;
 use super::roll::Heard;
@@ -76,8 +77,10 @@ impl<'a> Survey<'a> {
             ledger.now_ms + TICK_PAUSE_MS <= self.now_ms && (is_ageing || ledger.producers.wants_sweep(self.now_ms))
         };
         let stabilize = |measure| self.whole_checkpoint(measure).map(|batch| Command::Stabilize(measure, batch));
-        (ledger.limits != limits)
-            .then_some(Command::Limit(limits))
+        ledger
+            .is_revision_due()
+            .then_some(Command::Revise(Revision::NEWEST))
+            .or_else(|| (ledger.limits != limits).then_some(Command::Limit(limits)))
             .or_else(|| ledger.measures().filter(|&measure| !self.is_log_held(measure)).find_map(stabilize))
             .or_else(|| self.rescue_by_way_of_disks())
             .or_else(|| ledger.graphs().find(|&measure| self.cannot_load(measure)).map(Command::Strand))

@@ -168,7 +168,7 @@ fn no_relay_is_fed_the_old_number_of_an_unpublished_batch() {
             let call = Follow { measure: MATCHING, lanes: Default::default(), after: LogIndex(0), pipe: None };
             loop {
                 let feed = host.call(node, &call, Duration::from_secs(2)).await.ok().and_then(Result::ok);
-                if let Some(FeedItem::Close(job)) = feed.and_then(|mut feed| feed.items.pop()) {
+                if let Some(FeedItem::Close(job, _)) = feed.and_then(|mut feed| feed.items.pop()) {
                     return job.batch.generation();
                 }
                 tokio::time::sleep(Duration::from_millis(1)).await;

@@ -37,7 +37,7 @@ pub(crate) async fn run(shared: &Arc<Shared>, handle: &Arc<CopyHandle>, from: Ch
         for item in items {
             let close = match item {
                 FeedItem::Updates(..) | FeedItem::Weigh(_) => None,
-                FeedItem::Close(job) => Some(job),
+                FeedItem::Close(job, _) => Some(job),
             };
             for Pages { stamp, bodies } in pager.take(item) {
                 let letters = handle.outbox.append(stamp, bodies)?;

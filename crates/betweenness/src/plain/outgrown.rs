@@ -1,0 +1,64 @@
+//! The sampled pairs whose search from both ends outgrew its memory.
+//!
+//! They must not be left out, as they are no random part of the sample. If an island hangs on one long link, they are just
+//! the pairs that cross it, and its port gets its whole score from them.
+//!
+//! A search from one end has no such limit, since it overflows to the disk. It costs as much as hundreds of pairs, though. So
+//! if there are many, the first few are finished and stand for all. Pairs are drawn independently, so that adds no bias.
+
+use super::moments::Moments;
+use super::reduced::Reduced;
+use super::sources::{Scaling, Search};
+use crate::paged::{Access, Memory, Paged, Result, VISITS_PER_TRANSFER};
+
+pub(super) struct Outgrown {
+    pairs: Paged<[u32; 2]>,
+    count: usize,
+}
+
+/// How much work one cell may spend on them.
+pub(super) struct Budget {
+    pub visits_max: u64,
+    /// However long it takes, so many are finished. It is at least 2.
+    pub finished_min: u64,
+}
+
+impl Outgrown {
+    pub fn new(count_max: u64, memory: &Memory) -> Result<Self> {
+        Ok(Self { pairs: Paged::new(count_max as usize, Access::Random, memory, 0)?, count: 0 })
+    }
+
+    pub fn push(&mut self, ends: [u32; 2]) -> Result<()> {
+        *self.pairs.get_mut(self.count)? = ends;
+        self.count += 1;
+        Ok(())
+    }
+
+    /// Adds their shares to `moments`. Also returns the most pairs that any one has stood for.
+    pub fn finish(
+        mut self,
+        graph: Reduced,
+        mut moments: Paged<Moments>,
+        budget: Budget,
+        memory: &Memory,
+    ) -> Result<(Paged<Moments>, f64)> {
+        if self.count == 0 {
+            return Ok((moments, 1.0));
+        }
+        moments.refit(0)?;
+        let source_visits = graph.source_visits();
+        let mut search = Search::adding_to(graph, memory, || Ok(moments))?;
+        let mut finish = |at: usize, weight: f64| {
+            let [source, target] = *self.pairs.get(at)?;
+            search.run(source, Scaling::Only { target, weight })
+        };
+        // The first shows what one costs. It stands only for itself, so that no pair's weight depends on its own search.
+        let before = memory.transfers();
+        finish(0, 1.0)?;
+        let visits = source_visits + (memory.transfers() - before) * VISITS_PER_TRANSFER;
+        let finished = self.count.min((budget.visits_max / visits).max(budget.finished_min) as usize);
+        let weight = if finished == self.count { 1.0 } else { (self.count - 1) as f64 / (finished - 1) as f64 };
+        (1..finished).try_for_each(|at| finish(at, weight))?;
+        Ok((search.moments, weight))
+    }
+}
