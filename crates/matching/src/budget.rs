@@ -126,6 +126,11 @@ impl Budget {
         fixed_bytes + records[0] * load_bytes + records[1] * carrier_bytes + fleets * FLEET_BYTES
     }
 
+    /// What a cell needs for `contents`.
+    pub fn stored_bytes(&self, contents: Contents) -> u64 {
+        self.vertices_bytes(contents) + self.links_bytes(contents.lists, contents.listed_links)
+    }
+
     /// The working memory of a job that starts from so many `items` in all, and adds up to `inserted` to some one cell.
     pub fn working_bytes(&self, items: u64, inserted: u64) -> u64 {
         let items_max = items + inserted * self.cell_count;

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use crate::layout::{Position, Side};
 use crate::mail::{Inbox, Outbox};
 use crate::messages::{JOINS, LEAVES, USAGES, states};
-use crate::store::{Flag, Record, Slot, Store, Vertices};
+use crate::store::{Flag, Method, Queues, Record, Slot, Store, Vertices};
 use crate::weight::Weight;
 
 /// The vertices about which a cell has asked each home of a line. Answers come in the same order, so they carry no ids.
@@ -37,20 +37,20 @@ impl Pending {
 }
 
 /// Whether a cell has a use for a record, other than as the home of other cells' copies.
-fn is_needed<W: Weight>(vertices: &Vertices<W>, slot: Slot) -> bool {
+pub fn is_needed<W: Weight, M: Method>(vertices: &Vertices<W, M>, slot: Slot) -> bool {
     !vertices.adjacency.is_bare(slot) || vertices.record(slot).is(Flag::Fleet)
 }
 
 /// Asks each home about up to `most` new copies, and returns the most that it has asked one.
-pub fn join<W: Weight>(
-    store: &mut Store<W>,
+pub fn join<W: Weight, M: Method>(
+    store: &mut Store<W, M>,
     side: Side,
     most: usize,
     pending: &mut Pending,
     outbox: &mut Outbox,
 ) -> usize {
-    let (mut counts, mut lap) = (vec![0; store.layout.line_len(side)], store.sides[side].queues.unasked.lap());
-    while let Some(slot) = store.sides[side].queues.unasked.next(&mut lap) {
+    let (mut counts, mut lap) = (vec![0; store.layout.line_len(side)], store.sides[side].queues.unasked().lap());
+    while let Some(slot) = store.sides[side].queues.unasked().next(&mut lap) {
         let vertices = &mut store.sides[side];
         let id = vertices.ids.id(slot);
         let home = store.layout.home_position(side, id);
@@ -58,7 +58,7 @@ pub fn join<W: Weight>(
             store.forget(side, slot);
         } else if counts[usize::from(home)] < most {
             counts[usize::from(home)] += 1;
-            vertices.queues.unasked.clear(slot);
+            vertices.queues.unasked().clear(slot);
             pending.push(home, slot);
             outbox.send(side, home, JOINS, id);
         }
@@ -104,7 +104,7 @@ pub fn forget_unused<W: Weight>(store: &mut Store<W>, side: Side) {
 }
 
 /// Counts the copies that have joined, and returns who asked about what.
-pub fn hear_joins<W: Weight>(store: &mut Store<W>, side: Side, inbox: &Inbox) -> Vec<(Position, Slot)> {
+pub fn hear_joins<W: Weight, M: Method>(store: &mut Store<W, M>, side: Side, inbox: &Inbox) -> Vec<(Position, Slot)> {
     let mut joined = Vec::with_capacity(inbox.read(side, JOINS).count());
     store.for_each(
         side,
@@ -120,7 +120,7 @@ pub fn hear_joins<W: Weight>(store: &mut Store<W>, side: Side, inbox: &Inbox) ->
 }
 
 /// Counts the copies that have left.
-pub fn hear_leaves<W: Weight>(store: &mut Store<W>, side: Side, inbox: &Inbox) {
+pub fn hear_leaves<W: Weight, M: Method>(store: &mut Store<W, M>, side: Side, inbox: &Inbox) {
     store.for_each(
         side,
         inbox.read(side, LEAVES),
@@ -128,7 +128,7 @@ pub fn hear_leaves<W: Weight>(store: &mut Store<W>, side: Side, inbox: &Inbox) {
         |store, slot, _| {
             let (vertices, slot) = (&mut store.sides[side], slot.expect("a home knows the vertex of every copy"));
             vertices.edit(slot, |record| record.count_copies(-1));
-            vertices.queues.idle.set(slot);
+            vertices.queues.idle().set(slot);
         },
     );
 }

@@ -43,6 +43,12 @@ impl Side {
     }
 }
 
+impl From<roundhouse_rounds::Side> for Side {
+    fn from(side: roundhouse_rounds::Side) -> Self {
+        if side == roundhouse_rounds::Side::Left { Side::Left } else { Side::Right }
+    }
+}
+
 impl<T> Index<Side> for [T; 2] {
     type Output = T;
 

@@ -78,6 +78,7 @@
 //! - A solver cuts a search short when it has used its share of the work.
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod applied;
 mod audit;
 mod budget;
 mod cell;

@@ -233,7 +233,7 @@ impl<W: Weight> Turn<'_, W> {
             // All copies agree now, and no answer is under way that names a slot.
             store.sides[Side::Right].dissolve_fleets();
             Side::BOTH.into_iter().for_each(|side| homes::forget_unused(store, side));
-            store.compact_if_sparse();
+            store.compact_if_sparse(store.sides[Side::Left].queues.changed.count() > 0);
         }
         self.quote(Side::Left);
     }
@@ -295,7 +295,7 @@ impl<W: Weight> Turn<'_, W> {
         let (store, [loads, carriers]) = (&state.store, &state.store.sides);
         let claimed_parts = u128::from(store.sums.claims.weight) * u128::from(PARTS);
         let figures = Tally {
-            bound_parts: loads.bound_parts() + carriers.bound_parts() + claimed_parts,
+            bound_parts: loads.account() + carriers.account() + claimed_parts,
             sums: store.sums,
             backlog: progress.backlog,
             partial: progress.is_partial.into(),

@@ -2,13 +2,11 @@
 //!
 //! Nearly all of an update's time would be three cache misses in a row at each end: the index, the record, and the
 //! links. So updates go in bunches, and each of the three is fetched for the whole bunch before any is waited for.
-//!
-//! An update that touches a pair only queues it as changed. The pair stays as it was announced until the job begins.
 
 use roundhouse_model::{Op, Update};
 use roundhouse_rounds::EdgeChange;
 
-use super::{BUNCH, Flag, Link, Slot, Store, Sums, Usage};
+use super::{BUNCH, Flag, Link, Method, Queues, Slot, Store, Usage};
 use crate::layout::Side;
 use crate::summary::{capacity_term, edge_term};
 use crate::weight::Weight;
@@ -16,7 +14,7 @@ use crate::weight::Weight;
 /// No client can set this capacity. It means 1, for a carrier that is about to be given more claimed pairs than that.
 pub const COUNTED_CAPACITY: u32 = u32::MAX;
 
-impl<W: Weight> Store<W> {
+impl<W: Weight, M: Method> Store<W, M> {
     /// Applies updates in order, claims aside, and reports each edge that changes.
     pub fn apply(&mut self, updates: &[Update], report: &mut impl FnMut(EdgeChange)) {
         for bunch in updates.chunks(BUNCH) {
@@ -63,7 +61,7 @@ impl<W: Weight> Store<W> {
             (Op::Release, [Some(load), Some(carrier)])
                 if self.mate(load) == Some(carrier) && self.owner(load) == Some(update.owner) =>
             {
-                self.sides[Side::Left].queues.end_claim(load);
+                M::released(self, load);
             }
             (Op::Pair | Op::ClaimedPair, _) => self.import(update, found),
             _ => {}
@@ -80,54 +78,27 @@ impl<W: Weight> Store<W> {
         if let Some(link) = old {
             self.sums.edges.note(link.weight(), edge_term::<W>(ids, link.weight()), false);
             self.edit_links(slots, |link| link.weight = weight);
-            if link.is_paired() {
-                self.sides[Side::Left].queues.changed.set(slots[Side::Left]);
-            }
         } else {
             Side::BOTH
                 .into_iter()
                 .for_each(|side| self.sides[side].adjacency.add(slots[side], slots[side.other()], weight));
-            // The edge of a pair may come back within the job, and that of an imported pair may come after it.
-            if self.sides[0].queues.changed.has(slots[0]) && self.mate(slots[0]) == Some(slots[1]) {
-                self.edit_links(slots, |link| link.set_paired(true));
-            }
         }
         self.sums.edges.note(weight.get(), edge_term::<W>(ids, weight.get()), true);
         report(EdgeChange { src: ids[0], dst: ids[1], old: old.map_or(0, Link::weight), new: weight.get() });
-        self.queue_work(slots, weight.get());
-    }
-
-    /// Has one end answer for a new edge: the load, unless only the carrier is new, as it then has many such edges.
-    #[inline]
-    fn queue_work(&mut self, slots: [Slot; 2], weight: u32) {
-        let [load, carrier] = self.records(slots);
-        let is_new_carrier = load.is_priced() && !carrier.is_priced() && !carrier.is(Flag::Fleet);
-        let side = if is_new_carrier { Side::Right } else { Side::Left };
-        if self.cover(slots, weight, side) {
-            self.sides[side].queues.stale.set(slots[side]);
-            self.sides[side].queues.roots.set(slots[side]);
-        }
-        if !load.is(Flag::Full) && !carrier.is(Flag::Full) {
-            self.sides[side].queues.dirty.set(slots[side]);
-        }
+        M::inserted(self, slots, found.map(|slot| slot.is_none()), old, weight.get());
     }
 
     #[inline]
     fn admit_both(&mut self, ids: [u64; 2], found: [Option<Slot>; 2]) -> [Slot; 2] {
-        Side::BOTH.map(|side| found[side].unwrap_or_else(|| self.admit_unpriced(side, ids[side])))
-    }
-
-    fn admit_unpriced(&mut self, side: Side, id: u64) -> Slot {
-        let slot = self.admit(side, id);
-        self.sides[side].queues.stale.set(slot);
-        slot
+        Side::BOTH.map(|side| found[side].unwrap_or_else(|| self.admit(side, ids[side])))
     }
 
     fn delete_all(&mut self, side: Side, slot: Slot, report: &mut impl FnMut(EdgeChange)) {
-        let (near, far) = side.split(&mut self.sides);
-        let mut links = near.adjacency.links(slot);
+        // The links are set aside, so that the method can have the rest of the store for each pair among them.
+        let adjacency = self.sides[side].adjacency.set_aside();
+        let mut links = adjacency.links(slot);
         loop {
-            let (mut bunch, mut len) = ([Link::default(); BUNCH], 0);
+            let (far, mut bunch, mut len) = (&self.sides[side.other()], [Link::default(); BUNCH], 0);
             for (kept, link) in bunch.iter_mut().zip(&mut links) {
                 far.ids.prefetch(link.neighbour());
                 far.adjacency.prefetch_head(link.neighbour());
@@ -135,21 +106,27 @@ impl<W: Weight> Store<W> {
             }
             bunch[..len].iter().for_each(|link| far.adjacency.prefetch_links(link.neighbour(), slot));
             for &link in &bunch[..len] {
-                far.unlink(link.neighbour(), slot).expect("an edge has a link at both ends");
-                let ids = side.arrange(near.ids.id(slot), far.ids.id(link.neighbour()));
-                note_deleted(&mut self.sums, ids, link, report);
-                match side {
-                    _ if !link.is_paired() => {}
-                    Side::Left => near.queues.end_claim(slot),
-                    Side::Right => far.queues.end_claim(link.neighbour()),
-                }
+                self.sides[side.other()].unlink(link.neighbour(), slot).expect("an edge has a link at both ends");
+                let slots = side.arrange(slot, link.neighbour());
+                self.note_deleted(slots, self.ids(slots), link, report);
             }
             if len < BUNCH {
                 break;
             }
         }
+        let near = &mut self.sides[side];
+        near.adjacency = adjacency;
         near.adjacency.clear(slot);
-        near.queues.idle.set(slot);
+        near.queues.idle().set(slot);
+    }
+
+    #[inline]
+    fn note_deleted(&mut self, slots: [Slot; 2], ids: [u64; 2], link: Link<W>, report: &mut impl FnMut(EdgeChange)) {
+        self.sums.edges.note(link.weight(), edge_term::<W>(ids, link.weight()), false);
+        report(EdgeChange { src: ids[0], dst: ids[1], old: link.weight(), new: 0 });
+        if link.is_paired() {
+            M::pair_deleted(self, slots, link.weight());
+        }
     }
 
     #[inline]
@@ -157,10 +134,7 @@ impl<W: Weight> Store<W> {
         let [loads, carriers] = &mut self.sides;
         let Some(link) = loads.unlink(load, carrier) else { return };
         carriers.unlink(carrier, load).expect("an edge has a link at both ends");
-        note_deleted(&mut self.sums, ids, link, report);
-        if link.is_paired() {
-            loads.queues.end_claim(load);
-        }
+        self.note_deleted([load, carrier], ids, link, report);
     }
 
     /// Every cell of the column is told, and keeps a record of a fleet whether or not it has edges there.
@@ -173,32 +147,20 @@ impl<W: Weight> Store<W> {
         let (old, capacity) = (carriers.usage(slot), if capacity == COUNTED_CAPACITY { 1 } else { capacity });
         carriers.make_fleet(slot);
         carriers.set_usage(slot, Usage { capacity, ..old });
-        for queue in [&mut carriers.queues.dirty, &mut carriers.queues.stale, &mut carriers.queues.roots] {
-            queue.set(slot);
-        }
         for (capacity, is_present) in [(old.capacity, false), (capacity, true)] {
             if capacity != 1 && carriers.record(slot).is(Flag::Home) {
                 self.sums.capacities.note(0, capacity_term(id, capacity), is_present);
             }
         }
+        M::capacity_set(self, slot, old);
     }
 
     /// Takes over a pair of another grid. Its edge may come later in the job.
     fn import(&mut self, update: &Update, found: [Option<Slot>; 2]) {
         let slots = self.admit_both([update.src, update.dst], found);
-        Side::BOTH.into_iter().for_each(|side| self.sides[side].queues.idle.set(slots[side]));
-        self.set_paired(slots, true);
-        self.sides[Side::Left].queues.changed.set(slots[Side::Left]);
-        if update.op == Op::ClaimedPair {
-            self.set_owner(slots[Side::Left], update.owner);
-        }
+        Side::BOTH.into_iter().for_each(|side| self.sides[side].queues.idle().set(slots[side]));
+        M::imported(self, slots, found.map(|slot| slot.is_none()), update);
     }
-}
-
-#[inline]
-fn note_deleted<W: Weight>(sums: &mut Sums, ids: [u64; 2], link: Link<W>, report: &mut impl FnMut(EdgeChange)) {
-    sums.edges.note(link.weight(), edge_term::<W>(ids, link.weight()), false);
-    report(EdgeChange { src: ids[0], dst: ids[1], old: link.weight(), new: 0 });
 }
 
 /// The ids that an update names on each side. On a side where it names none, the id is of no account.

@@ -10,23 +10,30 @@ mod fleets;
 mod ids;
 mod index;
 mod marks;
+mod method;
 mod paged;
 mod queues;
 mod record;
+mod sampled;
 mod vertices;
 
 use std::io;
 
 use roundhouse_model::{CellId, Update};
-use roundhouse_rounds::{Loader, Saver, ensure};
+use roundhouse_rounds::{Loader, Neighbour, Saver, ensure};
 use serde::{Deserialize, Serialize};
 
 pub use adjacency::{Adjacency, Link};
 pub use apply::COUNTED_CAPACITY;
 pub use ids::Ids;
+pub use marks::Marks;
+pub use method::Method;
 use paged::Paged;
-use record::Mate;
-pub use record::{Flag, GROUPS, Record, Usage};
+pub use queues::Queues;
+pub(crate) use queues::queues;
+
+pub use record::{Flag, GROUPS, Mate, Record, Usage};
+pub use sampled::Sampled;
 pub use vertices::Vertices;
 
 use crate::budget::Contents;
@@ -82,16 +89,16 @@ pub struct Sums {
     pub claims: Sum,
 }
 
-pub struct Store<W> {
+pub struct Store<W, M: Method = Sampled> {
     pub layout: Layout,
     /// This cell's positions in its row and its column.
     pub here: [Position; 2],
-    pub sides: [Vertices<W>; 2],
+    pub sides: [Vertices<W, M>; 2],
     pub sums: Sums,
-    mates: Paged<Mate>,
+    pub mates: Paged<Mate>,
 }
 
-impl<W: Weight> Store<W> {
+impl<W: Weight, M: Method> Store<W, M> {
     pub fn new(layout: Layout, cell: CellId) -> Self {
         let sides = Side::BOTH.map(|side| Vertices::new(layout.coin(side)));
         Self { layout, here: layout.positions(cell), sides, sums: Sums::default(), mates: Paged::default() }
@@ -114,6 +121,19 @@ impl<W: Weight> Store<W> {
     /// The slots of two vertices, if the cell has both.
     pub fn find(&self, [left, right]: [u64; 2]) -> Option<[Slot; 2]> {
         Some([self.sides[0].ids.find(left)?, self.sides[1].ids.find(right)?])
+    }
+
+    /// Visits this cell's edges of a vertex.
+    pub fn neighbours(&self, side: Side, vertex: u64, visit: &mut dyn FnMut(Neighbour)) {
+        for link in self.sides[side].ids.find(vertex).into_iter().flat_map(|it| self.sides[side].adjacency.links(it)) {
+            visit(Neighbour { id: self.sides[side.other()].ids.id(link.neighbour()), weight: link.weight() });
+        }
+    }
+
+    /// How many pairs a carrier may be in, if this cell has a record of it.
+    pub fn capacity(&self, right: u64) -> Option<u32> {
+        let carriers = &self.sides[Side::Right];
+        Some(carriers.usage(carriers.ids.find(right)?).capacity)
     }
 
     /// Visits `items` in order, each with the slot of its vertex. `visit` may add records, but must remove none.
@@ -151,7 +171,7 @@ impl<W: Weight> Store<W> {
     }
 
     /// Changes both links of an edge, if there is one.
-    fn edit_links(&mut self, slots: [Slot; 2], change: impl Fn(&mut Link<W>)) {
+    pub fn edit_links(&mut self, slots: [Slot; 2], change: impl Fn(&mut Link<W>)) {
         for side in Side::BOTH {
             self.sides[side].adjacency.link_mut(slots[side], slots[side.other()]).map(&change);
         }
@@ -167,12 +187,6 @@ impl<W: Weight> Store<W> {
     pub fn owner(&self, load: Slot) -> Option<u64> {
         let record = self.sides[Side::Left].record(load);
         record.is(Flag::Booked).then(|| self.mates[load].owner(record))
-    }
-
-    /// Makes an edge of this cell a pair, or an ordinary edge again.
-    pub fn set_paired(&mut self, slots: [Slot; 2], is_paired: bool) {
-        self.mates[slots[0]] = if is_paired { Mate::at(slots[1]) } else { Mate::default() };
-        self.edit_links(slots, |link| link.set_paired(is_paired));
     }
 
     /// Notes the owner of a load whose pair this cell holds.
@@ -191,7 +205,7 @@ impl<W: Weight> Store<W> {
             self.mates.push(Mate::default());
         }
         if !is_home {
-            self.sides[side].queues.unasked.set(slot);
+            self.sides[side].queues.unasked().set(slot);
         }
         slot
     }
@@ -218,7 +232,9 @@ impl<W: Weight> Store<W> {
     /// Closes the gaps that vertices have left, unless they are very few. Slots then change.
     ///
     /// Inserts would fill them. But the cell may be in a full cluster, which takes none until the gaps' room is back.
-    pub fn compact_if_sparse(&mut self) {
+    ///
+    /// The caller says whether a load `may_dangle`: have a mate that has no link back to it.
+    pub fn compact_if_sparse(&mut self, may_dangle: bool) {
         #[cfg(feature = "planted-bugs")]
         if crate::planted::are_all_gaps_filled() {
             return Side::BOTH.into_iter().for_each(|side| self.fill_gaps(side));
@@ -228,10 +244,7 @@ impl<W: Weight> Store<W> {
             return;
         }
         let moves: u64 = self.sides.iter().map(Vertices::moves_to_fill_gaps).sum();
-        // A pair that has changed may name a carrier that has no link back to it.
-        if moves * VISITS_PER_MOVE <= slots + self.sums.edges.count
-            && self.sides[Side::Left].queues.changed.count() == 0
-        {
+        if moves * VISITS_PER_MOVE <= slots + self.sums.edges.count && !may_dangle {
             Side::BOTH.into_iter().for_each(|side| self.fill_gaps(side));
         } else {
             self.renumber();

@@ -10,32 +10,31 @@ use super::fleets::Fleets;
 use super::marks::{Gaps, Marks};
 use super::paged::Paged;
 use super::queues::Queues;
-use super::{Adjacency, BUNCH, Flag, GROUPS, Ids, Link, Record, SLOTS_MAX, Slot, Usage};
+use super::{Adjacency, BUNCH, Flag, GROUPS, Ids, Link, Method, Record, SLOTS_MAX, Sampled, Slot, Usage};
 use crate::weight::Weight;
 
 /// The marks grow by this many slots at a time.
 const MARKS_STEP: usize = 2048;
 
-pub struct Vertices<W> {
+pub struct Vertices<W, M: Method = Sampled> {
     pub ids: Ids,
     pub adjacency: Adjacency<W>,
-    pub queues: Queues,
+    pub queues: M::Queues,
     coin: Coin,
     records: Paged<Record<W>>,
     fleets: Fleets,
     vacant: Marks,
-    /// What these records add to the bound.
-    bound_parts: u128,
+    account: M::Account,
     /// How many pairs too many those vertices have whose home this is.
     excess: u64,
     /// How many fleets have a capacity of 1.
     fleets_of_one: u64,
 }
 
-impl<W: Weight> Vertices<W> {
+impl<W: Weight, M: Method> Vertices<W, M> {
     pub fn new(coin: Coin) -> Self {
-        let (ids, adjacency, queues, records, fleets, vacant) = Default::default();
-        Self { ids, adjacency, queues, coin, records, fleets, vacant, bound_parts: 0, excess: 0, fleets_of_one: 0 }
+        let (ids, adjacency, queues, records, fleets, vacant, account) = Default::default();
+        Self { ids, adjacency, queues, coin, records, fleets, vacant, account, excess: 0, fleets_of_one: 0 }
     }
 
     /// Every slot that is in use.
@@ -52,8 +51,8 @@ impl<W: Weight> Vertices<W> {
         self.vacant.count()
     }
 
-    pub fn bound_parts(&self) -> u128 {
-        self.bound_parts
+    pub fn account(&self) -> &M::Account {
+        &self.account
     }
 
     pub fn excess(&self) -> u64 {
@@ -71,6 +70,12 @@ impl<W: Weight> Vertices<W> {
         self.count(slot, -1);
         change(&mut self.records[slot]);
         self.count(slot, 1);
+    }
+
+    /// A record, for a change that no sum depends on.
+    #[inline]
+    pub fn uncounted(&mut self, slot: Slot) -> &mut Record<W> {
+        &mut self.records[slot]
     }
 
     #[inline]
@@ -133,7 +138,7 @@ impl<W: Weight> Vertices<W> {
             self.edit(slot, |record| record.set(Flag::Fleet, false));
             self.fleets.remove_at(place);
             self.set_usage(slot, usage);
-            self.queues.idle.set(slot);
+            self.queues.idle().set(slot);
             from = place;
         }
     }
@@ -144,16 +149,13 @@ impl<W: Weight> Vertices<W> {
 
     #[inline]
     fn count(&mut self, slot: Slot, times: i64) {
-        let record = self.records[slot];
-        let mut room = u32::from(!record.is(Flag::Booked));
+        let (record, usage) = (self.records[slot], self.usage(slot));
         if record.is(Flag::Fleet) {
-            let usage = self.fleets.usage(slot);
             let excess = if record.is(Flag::Home) { (-usage.spare()).max(0) } else { 0 };
-            (room, self.excess) = (usage.room(), self.excess.wrapping_add_signed(times * excess));
+            self.excess = self.excess.wrapping_add_signed(times * excess);
             self.fleets_of_one = self.fleets_of_one.wrapping_add_signed(times * i64::from(usage.capacity == 1));
         }
-        let parts = i128::from(times * i64::from(room)) * i128::from(record.bound_parts());
-        self.bound_parts = self.bound_parts.wrapping_add_signed(parts);
+        M::count(&mut self.account, record, usage, times);
     }
 
     /// Starts fetching the record and the degree of `slot`.
@@ -174,7 +176,7 @@ impl<W: Weight> Vertices<W> {
     pub(super) fn unlink(&mut self, slot: Slot, neighbour: Slot) -> Option<Link<W>> {
         let link = self.adjacency.remove(slot, neighbour)?;
         if self.adjacency.is_bare(slot) {
-            self.queues.idle.set(slot);
+            self.queues.idle().set(slot);
         }
         Some(link)
     }
@@ -182,7 +184,7 @@ impl<W: Weight> Vertices<W> {
     /// Makes a record for an id that has none.
     pub fn add(&mut self, id: u64, is_home: bool) -> Slot {
         let slot = self.vacant.pop().inspect(|&slot| self.ids.occupy(slot, id)).unwrap_or_else(|| self.add_slot(id));
-        let group = self.own_group(id);
+        let group = if M::HAS_GROUPS { self.own_group(id) } else { 0 };
         let record = &mut self.records[slot];
         record.set(Flag::Home, is_home);
         record.set(Flag::Sure, is_home);
@@ -269,7 +271,7 @@ impl<W: Weight> Vertices<W> {
         self.records.save(saver)?;
         self.adjacency.save(saver)?;
         self.queues.all().chain([&self.vacant]).try_for_each(|marks| marks.save(saver))?;
-        saver.small(&(self.bound_parts, self.fleets_of_one, self.fleets.count()))?;
+        saver.small(&(&self.account, self.fleets_of_one, self.fleets.count()))?;
         self.fleets.iter().try_for_each(|(slot, usage)| saver.record(slot).and_then(|()| saver.record(usage)))
     }
 
@@ -282,7 +284,7 @@ impl<W: Weight> Vertices<W> {
         self.queues.all_mut().chain([&mut self.vacant]).try_for_each(|marks| marks.load(loader))?;
         self.ids.restore_index(|slot| self.vacant.has(slot));
         let fleet_count: u32;
-        (self.bound_parts, self.fleets_of_one, fleet_count) = loader.small()?;
+        (self.account, self.fleets_of_one, fleet_count) = loader.small()?;
         for _ in 0..fleet_count {
             self.fleets.set(loader.record()?, loader.record()?);
         }
@@ -294,9 +296,9 @@ impl<W: Weight> Vertices<W> {
 ///
 /// Lookups are made a bunch ahead. `visit` may add records, but must remove none.
 #[inline]
-pub fn for_each_found<S, W: Weight, T>(
+pub fn for_each_found<S, W: Weight, M: Method, T>(
     state: &mut S,
-    vertices: impl Fn(&S) -> &Vertices<W>,
+    vertices: impl Fn(&S) -> &Vertices<W, M>,
     items: impl Iterator<Item = T>,
     id: impl Fn(&T) -> u64,
     mut visit: impl FnMut(&mut S, Option<Slot>, T),

@@ -99,12 +99,20 @@ pub struct Adjacency<W> {
 
 impl<W: Weight> Default for Adjacency<W> {
     fn default() -> Self {
-        let lifted = Vec::with_capacity(LIST_LEN_MAX + 1);
-        Self { heads: Paged::default(), slabs: ROOMS.map(Slab::new), hubs: Hubs::default(), lone_count: 0, lifted }
+        Self::empty(Vec::with_capacity(LIST_LEN_MAX + 1))
     }
 }
 
 impl<W: Weight> Adjacency<W> {
+    fn empty(lifted: Vec<Link<W>>) -> Self {
+        Self { heads: Paged::default(), slabs: ROOMS.map(Slab::new), hubs: Hubs::default(), lone_count: 0, lifted }
+    }
+
+    /// Takes all of it away, with no allocation. The caller puts it back.
+    pub fn set_aside(&mut self) -> Self {
+        std::mem::replace(self, Self::empty(Vec::new()))
+    }
+
     /// How many slots there are.
     pub fn slots(&self) -> Slot {
         self.heads.len()

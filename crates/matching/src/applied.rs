@@ -1,0 +1,52 @@
+//! What the updates of the coming job have done to one cell, as far as its room depends on that.
+
+use roundhouse_model::{Op, Update};
+use roundhouse_rounds::EdgeChange;
+
+use crate::budget::{Budget, Contents};
+use crate::store::{Method, Store};
+use crate::weight::Weight;
+
+#[derive(Clone, Copy, Default)]
+pub struct Applied {
+    pub updates: u64,
+    /// Pairs from another grid.
+    pub imported: u64,
+    /// Edges and capacities.
+    pub inserted: u64,
+    pub deleted: u64,
+    before: Contents,
+}
+
+impl From<Contents> for Applied {
+    /// No update yet, in a store that has these contents.
+    fn from(before: Contents) -> Self {
+        Self { before, ..Self::default() }
+    }
+}
+
+impl Applied {
+    /// Applies `updates` to the `store`, and counts them.
+    pub fn apply<W: Weight, M: Method>(
+        &mut self,
+        store: &mut Store<W, M>,
+        updates: &[Update],
+        report: &mut dyn FnMut(EdgeChange),
+    ) {
+        store.apply(updates, &mut |change| {
+            self.inserted += u64::from(change.old == 0);
+            self.deleted += u64::from(change.new == 0);
+            report(change);
+        });
+        self.imported += updates.iter().filter(|it| matches!(it.op, Op::Pair | Op::ClaimedPair)).count() as u64;
+        self.updates += updates.len() as u64;
+        self.inserted += updates.iter().filter(|it| it.op == Op::Capacity && it.weight != 1).count() as u64;
+    }
+
+    /// The most that a store can have taken on its way to `contents`. Records go only within a job, but links go at once.
+    pub fn peak_stored_bytes(&self, budget: &Budget, contents: Contents) -> u64 {
+        let with =
+            |it: Contents, edges| budget.links_bytes(it.lists, it.listed_links) + edges * budget.edge_bytes_max();
+        budget.vertices_bytes(contents) + with(self.before, self.inserted).min(with(contents, self.deleted))
+    }
+}
