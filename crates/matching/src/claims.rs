@@ -16,18 +16,18 @@ use roundhouse_rounds::{Change, Key, Loader, Saver, View};
 
 use crate::Table;
 use crate::layout::{Layout, Position, Side};
-use crate::mail::{Inbox, Outbox};
+use crate::mail::{Inbox, Outbox, push};
 use crate::messages::{CLAIMS, Claim, ClaimedPair, REFUSALS, Refusal, contested, short_spare};
 #[cfg(feature = "planted-bugs")]
 use crate::planted::{Bug, is_planted};
 use crate::relay::collect;
 use crate::sample::Sampler;
-use crate::store::{Flag, Slot, Store};
+use crate::store::{Flag, Method, Slot, Store};
 use crate::weight::Weight;
 
 /// Why a claim is refused, as [`Table::Refusals`] has it. All but the last are facts about the pair, so they go first.
 #[derive(Clone, Copy)]
-enum Reason {
+pub enum Reason {
     NoEdge,
     LeftTaken,
     RightFull,
@@ -35,7 +35,7 @@ enum Reason {
 }
 
 impl Reason {
-    fn to(self, ClaimedPair { left, right, .. }: ClaimedPair) -> Refusal {
+    pub fn to(self, ClaimedPair { left, right, .. }: ClaimedPair) -> Refusal {
         Refusal { left, right, reason: self as u8 }
     }
 }
@@ -76,7 +76,7 @@ impl Claims {
     }
 
     /// Whether this cell knows enough of both ends of its claims to judge them.
-    pub fn is_ready<W: Weight>(&self, store: &Store<W>) -> bool {
+    pub fn is_ready<W: Weight, M: Method>(&self, store: &Store<W, M>) -> bool {
         let slots = self.own.iter().filter_map(|claim| store.find([claim.pair.left, claim.pair.right]));
         slots.flat_map(|slots| store.records(slots)).all(|record| record.is(Flag::Sure))
     }
@@ -96,6 +96,15 @@ impl Claims {
         slots.chunk_by(|a, b| a == b).map(|same| (same[0], same.len())).collect()
     }
 
+    /// The claims on this cell's edges that may be granted.
+    pub fn viable<W: Weight, M: Method>(&self, store: &Store<W, M>) -> Vec<Claim> {
+        let mut viable = collect(|| self.own.iter().filter_map(|&claim| check(store, claim).ok()));
+        // The relay would refuse all but a load's first. Without them, there are no more claims under way than edges.
+        viable.sort_unstable_by_key(|claim| (claim.pair.left, claim.ranks[0]));
+        viable.dedup_by_key(|claim| claim.pair.left);
+        viable
+    }
+
     /// Sends the relay the claims that may be granted, and the pairs of their loads and of the ordinary `carriers`.
     pub fn send<W: Weight>(
         &self,
@@ -105,11 +114,7 @@ impl Claims {
         outbox: &mut Outbox,
     ) {
         let (relay, [loads, all_carriers]) = (sampler.partition.columns[0], &store.sides);
-        let mut viable = collect(|| self.own.iter().filter_map(|&claim| check(store, claim).ok()));
-        // The relay would refuse all but a load's first. Without them, there are no more claims under way than edges.
-        viable.sort_unstable_by_key(|claim| (claim.pair.left, claim.ranks[0]));
-        viable.dedup_by_key(|claim| claim.pair.left);
-        viable.into_iter().for_each(|claim| outbox.send(Side::Left, relay, CLAIMS, claim));
+        self.viable(store).into_iter().for_each(|claim| outbox.send(Side::Left, relay, CLAIMS, claim));
 
         let claimed = self.named[Side::Left].iter().filter_map(|&id| loads.ids.find(id));
         let ordinary = carriers.iter().filter(|&&(carrier, _)| all_carriers.usage(carrier).is_ordinary());
@@ -126,7 +131,7 @@ impl Claims {
     }
 
     /// Refuses the claims that [`Claims::send`] did not send, and forgets all. The sample is being used.
-    pub fn refuse_rest<W: Weight>(&mut self, store: &Store<W>, outbox: &mut Outbox) {
+    pub fn refuse_rest<W: Weight, M: Method>(&mut self, store: &Store<W, M>, outbox: &mut Outbox) {
         self.named = Default::default();
         let mut own = std::mem::take(&mut self.own);
         own.sort_unstable_by_key(|claim| (claim.pair.left, claim.ranks[0]));
@@ -183,7 +188,7 @@ impl Claims {
 }
 
 /// A claim with what the solver must know of it, unless it is bound to fail.
-fn check<W: Weight>(store: &Store<W>, mut claim: Claim) -> Result<Claim, Reason> {
+fn check<W: Weight, M: Method>(store: &Store<W, M>, mut claim: Claim) -> Result<Claim, Reason> {
     let slots = store.find([claim.pair.left, claim.pair.right]).ok_or(Reason::NoEdge)?;
     claim.pair.weight = store.link(slots).ok_or(Reason::NoEdge)?.weight();
     let usage = store.sides[Side::Right].usage(slots[Side::Right]);
@@ -230,18 +235,10 @@ pub fn spread(inbox: &Inbox, outbox: &mut Outbox) {
     inbox.read(Side::Right, REFUSALS).for_each(|refusal| outbox.broadcast(Side::Left, REFUSALS, refusal));
 }
 
-fn refuse(layout: &Layout, refusal: Refusal, outbox: &mut Outbox) {
+pub fn refuse(layout: &Layout, refusal: Refusal, outbox: &mut Outbox) {
     outbox.send(Side::Left, layout.home_position(Side::Left, refusal.left), REFUSALS, refusal);
 }
 
 fn key(refusal: &Refusal) -> Key {
     Key { table: Table::Refusals as u8, id: refusal.left, second: refusal.right }
-}
-
-/// Adds to a list without doubling it.
-fn push<T>(list: &mut Vec<T>, item: T) {
-    if list.len() == list.capacity() {
-        list.reserve_exact(list.len() / 4 + 4);
-    }
-    list.push(item);
 }

@@ -22,17 +22,29 @@ packed! {
     Offer { carrier: u32, weight: u32, factor: u16, cost: u8 }
 }
 
-impl Offer {
+/// What the search needs of an offer.
+pub trait Edge: Copy {
+    fn carrier(self) -> u32;
+
+    fn value(self) -> i64;
+}
+
+impl Edge for Offer {
+    #[inline]
+    fn carrier(self) -> u32 {
+        self.carrier
+    }
+
     #[inline]
     fn value(self) -> i64 {
         i64::from(self.weight) * i64::from(self.factor)
     }
 }
 
-pub struct Problem {
+pub struct Problem<E = Offer> {
     /// Where each load's offers begin, and then where the last one's end.
     pub starts: Vec<u32>,
-    pub offers: Vec<Offer>,
+    pub offers: Vec<E>,
 }
 
 #[derive(Clone, Copy)]
@@ -60,15 +72,15 @@ enum End {
     Spare { carrier: u32 },
 }
 
-struct Flow<'a> {
-    problem: &'a Problem,
+struct Flow<'a, E> {
+    problem: &'a Problem<E>,
     carriers: Vec<Carrier>,
     loads: Vec<Load>,
     seen: Vec<u32>,
     queue: BinaryHeap<Reverse<(i64, u32)>>,
 }
 
-impl Problem {
+impl<E: Edge> Problem<E> {
     pub fn offers_of(&self, load: u32) -> std::ops::Range<u32> {
         self.starts[load as usize]..self.starts[load as usize + 1]
     }
@@ -82,6 +94,27 @@ impl Problem {
         order: impl Iterator<Item = u32>,
         looks: usize,
     ) -> Vec<u32> {
+        let loads = self.run(capacities, order, looks).loads;
+        loads.iter().map(|load| load.offer).collect()
+    }
+
+    /// The same, and each carrier's potential. Unless a search was cut short, those are the prices that prove the matching best.
+    pub fn solve_priced(
+        &self,
+        capacities: impl Iterator<Item = u32>,
+        order: impl Iterator<Item = u32>,
+        looks: usize,
+    ) -> (Vec<u32>, Vec<i64>) {
+        let Flow { loads, carriers, .. } = self.run(capacities, order, looks);
+        (loads.iter().map(|load| load.offer).collect(), carriers.iter().map(|carrier| carrier.potential).collect())
+    }
+
+    fn run(
+        &self,
+        capacities: impl Iterator<Item = u32>,
+        order: impl Iterator<Item = u32>,
+        looks: usize,
+    ) -> Flow<'_, E> {
         let carrier = |spare| Carrier { potential: 0, distance: i64::MAX, via: [NONE; 2], first_load: NONE, spare };
         let loads = vec![Load { offer: NONE, previous: NONE, next: NONE }; self.starts.len() - 1];
         let (carriers, (seen, queue)) = (capacities.map(carrier).collect(), Default::default());
@@ -92,12 +125,11 @@ impl Problem {
             let work = flow.add(load, (work_left / 64).clamp(64, 256 * looks));
             work_left = work_left.saturating_sub(work);
         }
-        drop(flow.carriers);
-        flow.loads.iter().map(|load| load.offer).collect()
+        flow
     }
 }
 
-impl Flow<'_> {
+impl<E: Edge> Flow<'_, E> {
     /// Adds a load, looking at about `work_max` offers at most. Returns how many it did.
     fn add(&mut self, start: u32, work_max: usize) -> usize {
         let mut best = (0, End::Dropped { load: start });
@@ -141,18 +173,18 @@ impl Flow<'_> {
         let offers = self.problem.offers_of(load);
         for at in offers.clone() {
             let offer = self.problem.offers[at as usize];
-            let carrier = &mut self.carriers[offer.carrier as usize];
+            let carrier = &mut self.carriers[offer.carrier() as usize];
             // After a search that was cut short, a cost may be negative. Counting it as zero keeps paths free of cycles.
             let through = (base - offer.value() + carrier.potential).max(distance);
             if through < best.0 && through < carrier.distance {
                 if carrier.distance == i64::MAX {
-                    self.seen.push(offer.carrier);
+                    self.seen.push(offer.carrier());
                 }
                 (carrier.distance, carrier.via) = (through, [load, at]);
                 if carrier.spare > 0 {
-                    *best = (through, End::Spare { carrier: offer.carrier });
+                    *best = (through, End::Spare { carrier: offer.carrier() });
                 } else {
-                    self.queue.push(Reverse((through, offer.carrier)));
+                    self.queue.push(Reverse((through, offer.carrier())));
                 }
             }
         }
@@ -178,7 +210,7 @@ impl Flow<'_> {
     /// Takes a load off its carrier, which it returns.
     fn unassign(&mut self, load: u32) -> Option<u32> {
         let Load { offer, previous, next } = self.loads[load as usize];
-        let at = self.problem.offers.get(offer as usize)?.carrier;
+        let at = self.problem.offers.get(offer as usize)?.carrier();
         self.loads[load as usize].offer = NONE;
         self.carriers[at as usize].spare += 1;
         self.loads.get_mut(next as usize).into_iter().for_each(|next| next.previous = previous);

@@ -20,6 +20,15 @@ impl Pending {
         Self(vec![VecDeque::new(); line_len])
     }
 
+    /// How many answers each home owes.
+    pub fn counts(&self) -> impl Iterator<Item = u64> {
+        self.0.iter().map(|slots| slots.len() as u64)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.iter().all(VecDeque::is_empty)
+    }
+
     #[inline]
     pub fn push(&mut self, home: Position, slot: Slot) {
         self.0[usize::from(home)].push_back(slot);

@@ -79,6 +79,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod applied;
+mod auction;
 mod audit;
 mod budget;
 mod cell;
@@ -113,6 +114,6 @@ mod weight;
 mod word;
 
 pub use layout::Side;
-pub use measure::Matching;
+pub use measure::{Matching, Method};
 pub use summary::{Summary, digest_term};
 pub use table::Table;

@@ -102,15 +102,24 @@ pub struct Outbox<'a> {
     peers: &'a Peers,
     to_one: Vec<Runs>,
     to_line: [Runs; 2],
+    /// What has been sent to each position of each line alone.
+    sent_bytes: [Vec<usize>; 2],
 }
 
 impl<'a> Outbox<'a> {
     pub fn new(peers: &'a Peers) -> Self {
-        Self { peers, to_one: (0..peers.count()).map(|_| Runs::default()).collect(), to_line: Default::default() }
+        let to_one = (0..peers.count()).map(|_| Runs::default()).collect();
+        Self { peers, to_one, to_line: Default::default(), sent_bytes: peers.0.each_ref().map(|it| vec![0; it.len()]) }
+    }
+
+    /// The most bytes that any cell of a line will get along it.
+    pub fn fullest(&self, side: Side) -> usize {
+        self.to_line[side].bytes.len() + self.sent_bytes[side].iter().max().unwrap_or(&0)
     }
 
     #[inline]
     pub fn send<T: Word>(&mut self, side: Side, position: Position, topic: Topic<T>, record: T) {
+        self.sent_bytes[side][usize::from(position)] += T::BYTES;
         self.to_one[self.peers.0[side][usize::from(position)]].push(topic.tag(side), bytemuck::bytes_of(&record));
     }
 
@@ -152,4 +161,12 @@ impl<'a> Outbox<'a> {
         };
         self.to_one.into_iter().enumerate().map(message).collect()
     }
+}
+
+/// Adds to a list without doubling it.
+pub fn push<T>(list: &mut Vec<T>, item: T) {
+    if list.len() == list.capacity() {
+        list.reserve_exact(list.len() / 4 + 4);
+    }
+    list.push(item);
 }

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use roundhouse_model::{Batch, CellId, Coin, Lane, Op, Update};
 use roundhouse_rounds::{Cell, EdgeSource, Key, Measure, Need, Outcome, Setup};
 
+use crate::auction::AuctionCell;
 use crate::budget::{Budget, Contents};
 use crate::cell::MatchingCell;
 use crate::layout::Layout;
@@ -15,6 +16,17 @@ use crate::{Side, Summary, Table, forecast, probe};
 /// The key of the jobs' coins. The layout has 0 and 1.
 const JOBS: u64 = 2;
 
+/// How the cells keep the matching.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Method {
+    /// Each job repairs its own batch in five exchanges, by sampling for a few solvers.
+    Sampled,
+    /// An auction goes on from job to job, and a job takes two of its exchanges.
+    Auction,
+    /// The same for manual batches, after which no further job need come. A job goes on until its own batch is repaired.
+    ManualAuction,
+}
+
 /// The matching of one graph.
 #[derive(Clone, Debug)]
 pub struct Matching {
@@ -23,29 +35,33 @@ pub struct Matching {
     pub(crate) budget: Budget,
     room_bytes: u64,
     is_weighted: bool,
+    pub(crate) method: Method,
 }
 
 impl Matching {
     /// The measure of a graph without weights.
     pub fn new(setup: Setup) -> Self {
-        Self::build(setup, setup.cell_bytes_max, false)
+        let (layout, room_bytes) = (Layout::new(setup.seed, setup.grid), setup.cell_bytes_max);
+        let budget = Budget::new(setup, room_bytes, false);
+        Self { setup, layout, budget, room_bytes, is_weighted: false, method: Method::Sampled }
     }
 
-    fn build(setup: Setup, room_bytes: u64, is_weighted: bool) -> Self {
-        let (layout, budget) = (Layout::new(setup.seed, setup.grid), Budget::new(setup, room_bytes, is_weighted));
-        Self { setup, layout, budget, room_bytes, is_weighted }
+    /// The same by another method. Its cells cannot load this one's checkpoints, but can import what these export.
+    #[must_use]
+    pub fn by(self, method: Method) -> Self {
+        Self { method, ..self }
     }
 
     /// The same with the working memory of a cell that may take only `room_bytes`, which leaves more for edges.
     #[must_use]
     pub fn working_within(self, room_bytes: u64) -> Self {
-        Self::build(self.setup, room_bytes, self.is_weighted)
+        Self { room_bytes, budget: Budget::new(self.setup, room_bytes, self.is_weighted), ..self }
     }
 
     /// The same for a graph whose edges have weights, or have none.
     #[must_use]
     pub fn weighted(self, is_weighted: bool) -> Self {
-        Self::build(self.setup, self.room_bytes, is_weighted)
+        Self { is_weighted, budget: Budget::new(self.setup, self.room_bytes, is_weighted), ..self }
     }
 
     /// The most claims that the log may let into one job.
@@ -161,16 +177,20 @@ impl Measure for Matching {
     }
 
     fn new_cell(&self, cell: CellId) -> Box<dyn Cell> {
-        match self.is_weighted {
-            true => Box::new(MatchingCell::<u32>::new(self.clone(), cell)),
-            false => Box::new(MatchingCell::<()>::new(self.clone(), cell)),
+        match (self.method, self.is_weighted) {
+            (Method::Sampled, true) => Box::new(MatchingCell::<u32>::new(self.clone(), cell)),
+            (Method::Sampled, false) => Box::new(MatchingCell::<()>::new(self.clone(), cell)),
+            (_, true) => Box::new(AuctionCell::<u32>::new(self.clone(), cell)),
+            (_, false) => Box::new(AuctionCell::<()>::new(self.clone(), cell)),
         }
     }
 
     fn load_cell(&self, cell: CellId, saved: &mut dyn Read) -> io::Result<Box<dyn Cell>> {
-        Ok(match self.is_weighted {
-            true => Box::new(MatchingCell::<u32>::load(self.clone(), cell, saved)?),
-            false => Box::new(MatchingCell::<()>::load(self.clone(), cell, saved)?),
+        Ok(match (self.method, self.is_weighted) {
+            (Method::Sampled, true) => Box::new(MatchingCell::<u32>::load(self.clone(), cell, saved)?),
+            (Method::Sampled, false) => Box::new(MatchingCell::<()>::load(self.clone(), cell, saved)?),
+            (_, true) => Box::new(AuctionCell::<u32>::load(self.clone(), cell, saved)?),
+            (_, false) => Box::new(AuctionCell::<()>::load(self.clone(), cell, saved)?),
         })
     }
 }

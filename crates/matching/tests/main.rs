@@ -1,11 +1,22 @@
-//! The matching on a grid in lockstep, against a sequential model.
+//! The matching on a grid in lockstep, against a sequential model. The same tests run on each method.
+#![expect(clippy::duplicate_mod, reason = "a test's file is a module of each method's suite")]
 
 #[path = "../../sim/tests/cases/mod.rs"]
 mod cases;
-mod common;
-#[cfg(feature = "planted-bugs")]
-mod planted;
-mod promises;
-mod quality;
-mod room;
-mod rounds;
+
+/// Declares a module in which the named files test one method.
+macro_rules! suite {
+    ($suite:ident, $method:ident: $($(#[$attribute:meta])* $file:ident),*) => {
+        #[path = "."]
+        mod $suite {
+            const METHOD: roundhouse_matching::Method = roundhouse_matching::Method::$method;
+            #[allow(dead_code, reason = "no one suite need use all of it")]
+            mod common;
+            $($(#[$attribute])* mod $file;)*
+        }
+    };
+}
+
+suite!(sampled, Sampled: promises, quality, room, rounds, #[cfg(feature = "planted-bugs")] planted);
+suite!(manual_auction, ManualAuction: promises, quality, room, rounds);
+suite!(auction, Auction: promises, quality, room, rounds);

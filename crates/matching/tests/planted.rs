@@ -3,7 +3,7 @@
 use std::hash::Hasher;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use crate::common::{Checked, ROOMY, TINY, inserts, lighter_bidders, setup};
+use super::common::{Checked, ROOMY, TINY, inserts, lighter_bidders, setup};
 use rayon::prelude::*;
 use roundhouse_matching::Matching;
 use roundhouse_matching::planted::{Bug, fill_all_gaps, plant, scramble_lines};

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use crate::cases::side_by_side;
-use crate::common::{Checked, ROOMY, TINY, inserts, setup};
-use roundhouse_matching::{Matching, Summary, Table};
+use super::common::{Checked, ROOMY, TINY, inserts, matching, setup};
+use roundhouse_matching::{Summary, Table};
 use roundhouse_model::{Batch, CellId, Coin, Op, Update, mix};
 use roundhouse_rounds::{Lockstep, Measure, Setup};
 use roundhouse_workload::adversarial;
@@ -14,8 +14,9 @@ use roundhouse_workload::adversarial;
 const SHAPES: [(u16, u16); 6] = [(1, 1), (1, 3), (2, 2), (3, 5), (4, 1), (6, 6)];
 
 fn any_updates(is_weighted: bool, is_market: bool) {
-    let seeds = std::env::var("MATCHING_SEEDS").map_or(72, |seeds| seeds.parse().unwrap());
-    side_by_side(0..seeds, |seed| {
+    let setting = |name, usual: u64| std::env::var(name).map_or(usual, |number| number.parse().unwrap());
+    let first = setting("MATCHING_FIRST_SEED", 0);
+    side_by_side(first..first + setting("MATCHING_SEEDS", 72), |seed| {
         let room = [TINY, 600 << 10, TINY, ROOMY][seed as usize / SHAPES.len() % 4];
         let epsilon_thousandths = if seed % 5 == 0 { 0 } else { 100 };
         let setup = Setup { epsilon_thousandths, ..setup(seed, SHAPES[seed as usize % 6], room) };
@@ -32,7 +33,7 @@ fn any_updates(is_weighted: bool, is_market: bool) {
 /// Prices do not move with a graph, so the new cells cannot at once prove pairs that were chosen under rising weights.
 #[test]
 fn a_move_changes_no_pair_while_prices_are_rising() {
-    let matching = |grid, room_mib: u64| Arc::new(Matching::new(setup(1, grid, room_mib << 20)).weighted(true));
+    let matching = |grid, room_mib: u64| Arc::new(matching(setup(1, grid, room_mib << 20)).weighted(true));
     let pairs = |grid: &Lockstep| BTreeSet::from_iter(grid.entries(Table::PairsByLeft as u8));
     let edge = |i: u64| Update::weighted(mix(i) % 40_000, mix(!i) % 40_000, 100 + (i / 400) as u32);
     let mut grid = Lockstep::new(matching((1, 1), 22));
@@ -136,7 +137,7 @@ fn a_damaged_checkpoint_is_an_error() {
     let setup = setup(1, (1, 2), TINY);
     let mut grid = Checked::new(setup);
     grid.run(&[inserts(adversarial::nested(600, 1)), vec![Update::capacity(1, 2), Update::claim(9, 99, 1)]].concat());
-    let (saved, measure) = (grid.grid.reload(CellId(0)), Matching::new(setup));
+    let (saved, measure) = (grid.grid.reload(CellId(0)), matching(setup));
     for at in 0..saved.len() {
         let mut damaged = saved.clone();
         damaged[at] ^= 1 << (at % 8);
@@ -179,7 +180,7 @@ fn ids_that_were_chosen_with_the_seed_cost_no_more_than_any_others() {
         let x = unshift(unshift(x, 31).wrapping_mul(0x3196_42b2_d24d_8ec3), 27).wrapping_mul(0x96de_1b17_3f11_9089);
         unshift(x, 30).wrapping_sub(0x9e37_79b9_7f4a_7c15)
     };
-    let (coin, measure) = (Coin::new(1).with(0), Matching::new(setup(1, (1, 3), ROOMY)));
+    let (coin, measure) = (Coin::new(1).with(0), matching(setup(1, (1, 3), ROOMY)));
     let chosen = |i: u64| unmix((i << 32) | 0x1234_5678) ^ unmix(coin.toss(0));
     assert_eq!(coin.toss(chosen(5)), (5 << 32) | 0x1234_5678);
     let least_time = |id: &dyn Fn(u64) -> u64| {

@@ -1,5 +1,6 @@
 //! The Room promise, which P7 rests on, checked with a counting allocator on the nastiest shapes we know.
 
+use super::common::matching;
 use crate::cases::side_by_side;
 use allocation_counter::{measure, opt_out};
 use bytes::Bytes;
@@ -57,7 +58,7 @@ impl Weighed {
     fn with_weights(rows: u16, columns: u16, cell_bytes_max: u64, is_weighted: bool) -> Self {
         let grid = Grid::new(rows, columns);
         let measure =
-            Matching::new(Setup { seed: 1, grid, cell_bytes_max, epsilon_thousandths: 100 }).weighted(is_weighted);
+            matching(Setup { seed: 1, grid, cell_bytes_max, epsilon_thousandths: 100 }).weighted(is_weighted);
         let cell = |id| {
             let (mut cell, mut account) =
                 (None, Account { room_bytes: measure.empty().cell_bytes, ..Account::default() });
@@ -430,7 +431,7 @@ fn so_is_the_room_of_a_few_deletes_in_a_cell_that_takes_no_more_inserts() {
 #[test]
 fn fleets_are_kept_in_few_large_blocks() {
     let setup = Setup { seed: 1, grid: Grid::new(1, 1), cell_bytes_max: 64 << 20, epsilon_thousandths: 100 };
-    let mut cell = Matching::new(setup).new_cell(CellId(0));
+    let mut cell = matching(setup).new_cell(CellId(0));
     let capacities = Vec::from_iter((0..100_000).map(|id| Update::capacity(id, 3)));
     let counted = measure(|| cell.apply(&capacities));
     assert!(counted.bytes_current / counted.count_current > 2 << 10, "{counted:?}");

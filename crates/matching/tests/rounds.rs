@@ -1,7 +1,7 @@
 //! How many exchanges a job takes, in calm and in storm. `Checked` compares every result with the sequential model.
 
 use crate::cases::side_by_side;
-use crate::common::{Checked, ROOMY, inserts, setup};
+use super::common::{Checked, ROOMY, inserts, setup};
 use roundhouse_model::{Op, Update, mix};
 use roundhouse_workload::{Edge, Workload, adversarial};
 
@@ -120,7 +120,7 @@ fn an_audit_ends_when_every_load_has_a_pair_and_a_better_offer_from_a_full_fleet
 fn an_audit_ends_when_the_bidders_have_lighter_pairs_than_those_they_outbid() {
     for (shape, room, count) in [((1, 1), 22 << 20, 20_000), ((1, 3), 2 << 20, 3000), ((3, 4), 2 << 20, 3000)] {
         let mut grid = Checked::with_weights(setup(1, shape, room), true);
-        let [pairs, bids] = crate::common::lighter_bidders(count);
+        let [pairs, bids] = super::common::lighter_bidders(count);
         grid.run(&pairs);
         let exchanges = grid.run(&bids).exchanges;
         assert!(exchanges < 30, "{shape:?}: {exchanges}");
@@ -131,7 +131,7 @@ fn an_audit_ends_when_the_bidders_have_lighter_pairs_than_those_they_outbid() {
 #[test]
 fn twelve_thousand_such_bids_take_under_thirty_rounds_in_small_cells() {
     let mut grid = Checked::with_weights(setup(1, (1, 3), 2 << 20), true);
-    let [_, exchanges] = crate::common::lighter_bidders(12_000).map(|updates| grid.run(&updates).exchanges);
+    let [_, exchanges] = super::common::lighter_bidders(12_000).map(|updates| grid.run(&updates).exchanges);
     assert!(exchanges < 29, "it takes thirty rounds or more: {exchanges} exchanges");
 }
 

@@ -14,7 +14,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use grid::{Job, TimedGrid};
-use roundhouse_matching::{Matching, Summary};
+use roundhouse_matching::{Matching, Method, Summary};
 use roundhouse_model::{Grid, Op, Update};
 use roundhouse_rounds::{Change, Setup};
 use roundhouse_workload::Workload;
@@ -26,6 +26,9 @@ struct Flags {
     graph: String,
     #[arg(long, default_value_t = 5_000_000)]
     edges: usize,
+    /// Run the auction, whose jobs take two exchanges, in place of the sampled jobs of five.
+    #[arg(long)]
+    auction: bool,
     /// Rows by columns.
     #[arg(long, default_value = "7x7")]
     grid: String,
@@ -36,23 +39,23 @@ struct Flags {
     /// How many jobs the load is cut into.
     #[arg(long, default_value_t = 40)]
     load_jobs: usize,
-    /// How many jobs of the stream there are between two checks.
-    #[arg(long, default_value_t = 25)]
-    jobs: usize,
+    /// How many exchanges of the stream there are between two checks.
+    #[arg(long, default_value_t = 125)]
+    exchanges: usize,
     #[arg(long, default_value_t = 3)]
     checks: usize,
-    /// A job of the stream has one update for this many edges.
-    #[arg(long, default_value_t = 500)]
+    /// During an exchange, the stream brings one update for this many edges. With 667, that is 1% a second at 150 ms.
+    #[arg(long, default_value_t = 2500)]
     edges_per_update: usize,
     /// A storm deletes this many published pairs [default: the benchmark's four sizes in turn].
     #[arg(long)]
     storm: Option<usize>,
-    /// The last of every so many jobs of the stream has a storm [default: 1 with --storm, else none].
+    /// A storm comes after every so many exchanges of the stream [default: in every job with --storm, else never].
     #[arg(long)]
     storm_every: Option<usize>,
-    /// The most jobs of a rest. Fifty are five seconds on a fast network.
-    #[arg(long, default_value_t = 50)]
-    rest_jobs: usize,
+    /// The most exchanges of a rest.
+    #[arg(long, default_value_t = 250)]
+    rest_exchanges: usize,
     /// In place of a stream, run great batches of up to this many updates, which take pairs away and bring them back.
     #[arg(long)]
     gauntlet: Option<usize>,
@@ -153,8 +156,13 @@ impl Study {
         waiting.map(|(left, _)| left).collect::<BTreeSet<_>>().len()
     }
 
+    /// The exchanges since the last report.
+    fn exchanges(&self) -> usize {
+        self.rows.iter().map(|row| row.exchanges as usize).sum()
+    }
+
     fn rest(&mut self) -> Result<()> {
-        while self.unfinished && self.rows.len() < self.flags.rest_jobs {
+        while self.unfinished && self.exchanges() < self.flags.rest_exchanges {
             self.job(Vec::new())?;
         }
         self.report("rest")
@@ -185,15 +193,19 @@ impl Study {
     }
 
     fn stream(&mut self) -> Result<()> {
-        let Flags { edges, edges_per_update, jobs, checks, storm, storm_every, .. } = self.flags;
-        let storm_every = storm_every.or(storm.map(|_| 1));
-        for check in 0..checks {
-            for job in check * jobs + 1..=(check + 1) * jobs {
-                let mut updates = self.workload.stream(edges / edges_per_update);
-                if storm_every.is_some_and(|every| job.is_multiple_of(every)) {
+        let Flags { edges, edges_per_update, exchanges, checks, storm, storm_every, .. } = self.flags;
+        let (storm_every, mut waited, mut calm) = (storm_every.or(storm.map(|_| 1)), 2, 0);
+        for _ in 0..checks {
+            while self.exchanges() < exchanges {
+                // A job has the updates that came during the last one.
+                let mut updates = self.workload.stream(waited * edges / edges_per_update);
+                calm += waited;
+                if storm_every.is_some_and(|every| calm >= every) {
                     updates.extend(self.workload.storm(storm));
+                    calm = 0;
                 }
                 self.job(updates)?;
+                waited = self.rows.last().map_or(0, |row| row.exchanges as usize);
             }
             self.report("stream")?;
         }
@@ -219,7 +231,10 @@ impl Study {
         }
         print!("  waiting {}", self.waiting_count());
         print!("  exchanges {}/{}", exchanges[rows.len() / 2], exchanges[rows.len() - 1]);
-        print!("  churn {:.3}%", 100.0 * sum(|row| row.unforced as f64) / sum(|row| row.summary.size as f64));
+        print!(
+            "  churn in 5 of them {:.3}%",
+            500.0 * sum(|row| row.unforced as f64) / sum(|row| (row.summary.size * u64::from(row.exchanges)) as f64)
+        );
         print!("  {:.0} MB sent  cell {:.1} MB", sum(|row| row.sent_bytes as f64) / 1e6, last.cell_bytes as f64 / 1e6);
         let (updates, busy_s) = (sum(|row| row.updates as f64), [sum(|row| row.busy_s[0]), sum(|row| row.busy_s[1])]);
         if updates > 0.0 {
@@ -239,7 +254,8 @@ fn main() -> Result<()> {
     let grid = Grid::new(rows.parse()?, columns.parse()?);
     let setup = Setup { seed: flags.seed, grid, cell_bytes_max: flags.cell_mib << 20, epsilon_thousandths: 100 };
     let workload = graphs::workload(&flags.graph, flags.edges, flags.seed)?;
-    let grid = TimedGrid::new(Matching::new(setup).weighted(workload.is_weighted()));
+    let method = if flags.auction { Method::Auction } else { Method::Sampled };
+    let grid = TimedGrid::new(Matching::new(setup).weighted(workload.is_weighted()).by(method));
     let (graph, pairs) = (Graph::new(workload.is_weighted()), Pairs::default());
     let mut study = Study { flags, workload, grid, graph, pairs, rows: Vec::new(), unfinished: false };
 

@@ -79,6 +79,12 @@ impl Marks {
         }
     }
 
+    /// Moves all marks of `other` here.
+    pub fn take_all(&mut self, other: &mut Self) {
+        other.iter().for_each(|slot| self.set(slot));
+        other.clear_all();
+    }
+
     /// Takes the mark off the next marked slot.
     #[inline]
     pub fn pop(&mut self) -> Option<Slot> {

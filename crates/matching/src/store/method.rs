@@ -8,7 +8,7 @@ use super::{Link, Queues, Record, Slot, Store, Usage};
 use crate::weight::Weight;
 
 /// A method's own queues and sums, and how it learns what updates have done.
-pub trait Method: Sized {
+pub trait Method: Default {
     type Queues: Queues;
     /// A sum over one side's records, which every change of a record keeps current.
     type Account: Default + Serialize + DeserializeOwned;

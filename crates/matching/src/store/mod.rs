@@ -95,13 +95,21 @@ pub struct Store<W, M: Method = Sampled> {
     pub here: [Position; 2],
     pub sides: [Vertices<W, M>; 2],
     pub sums: Sums,
+    pub method: M,
     pub mates: Paged<Mate>,
 }
 
 impl<W: Weight, M: Method> Store<W, M> {
     pub fn new(layout: Layout, cell: CellId) -> Self {
         let sides = Side::BOTH.map(|side| Vertices::new(layout.coin(side)));
-        Self { layout, here: layout.positions(cell), sides, sums: Sums::default(), mates: Paged::default() }
+        Self {
+            layout,
+            here: layout.positions(cell),
+            sides,
+            sums: Sums::default(),
+            method: M::default(),
+            mates: Paged::default(),
+        }
     }
 
     pub fn cell(&self) -> CellId {

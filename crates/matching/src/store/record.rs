@@ -38,6 +38,10 @@ pub enum Flag {
     Booked = 8,
     /// Its [`Usage`] is kept apart, as its capacity is not 1, or it still has more than one pair.
     Fleet = 16,
+    /// This cell has a pair or a reservation of it. These two are the auction's, which has no groups.
+    Holds = 32,
+    /// It is a load, and what this cell has of it is a reservation.
+    Reserved = 64,
 }
 
 const GROUP_SHIFT: u32 = 5;

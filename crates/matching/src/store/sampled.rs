@@ -31,6 +31,7 @@ queues! {
     }
 }
 
+#[derive(Default)]
 pub struct Sampled;
 
 impl Method for Sampled {

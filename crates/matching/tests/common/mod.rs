@@ -18,6 +18,11 @@ pub fn setup(seed: u64, (rows, columns): (u16, u16), cell_bytes_max: u64) -> Set
     Setup { seed, grid: Grid::new(rows, columns), cell_bytes_max, epsilon_thousandths: 100 }
 }
 
+/// The measure, by the method that this suite tests.
+pub fn matching(setup: Setup) -> Matching {
+    Matching::new(setup).by(super::METHOD)
+}
+
 pub fn inserts(edges: impl IntoIterator<Item = Edge>) -> Vec<Update> {
     edges.into_iter().map(|(left, right)| Update::insert(left, right)).collect()
 }
@@ -53,7 +58,7 @@ impl Checked {
 
     pub fn with_weights(setup: Setup, is_weighted: bool) -> Self {
         let (pairs, claims, optimum, summary, batch, unfinished, mail) = Default::default();
-        let (measure, graph) = (Matching::new(setup).weighted(is_weighted), Graph::new(is_weighted));
+        let (measure, graph) = (matching(setup).weighted(is_weighted), Graph::new(is_weighted));
         let grid = Lockstep::new(Arc::new(measure.clone()));
         Self { grid, measure, pairs, claims, optimum, summary, graph, unfinished, mail, setup, is_weighted, batch }
     }

@@ -1,0 +1,230 @@
+//! A cell's bids, what it makes of their judging, and the notices that tell the rows.
+
+use smallvec::SmallVec;
+
+use super::calls::Agenda;
+use super::judge::{Fate, Judging};
+use super::market::{BUSY, Market};
+use super::messages::{Bid, Choice, FLEET, KEPT, MOVED, Notice, bids, choices, notices};
+use super::quotas::Quotas;
+use super::rules::{Mode, Rules, rank};
+use crate::layout::Side;
+use crate::mail::{Inbox, Outbox, push};
+use crate::money::Money;
+use crate::store::{Flag, Link, Slot};
+use crate::weight::Weight;
+use crate::word::Word;
+
+/// A load's best edges in one cell, each with its rank and its worth, and the most that any other there is worth.
+struct Best<W> {
+    edges: SmallVec<[(u64, u64, Link<W>); 9]>,
+    rest: u64,
+}
+
+/// Why a cell may bid for a load.
+#[derive(Clone, Copy, PartialEq)]
+enum Reason {
+    Awarded,
+    /// Its pair here has ended, so the cell still holds its place. That saves two exchanges, if it has an edge that is good enough.
+    Vacated,
+    Moving,
+}
+
+impl<W: Weight> Market<W> {
+    /// The worth and the rank of an edge that a load could bid over, unless its rank is surely under `least`.
+    #[inline]
+    pub fn appraise(&self, load: Slot, link: Link<W>, rules: &Rules, least: u64) -> Option<(u64, u64)> {
+        let carrier = self.sides[Side::Right].record(link.neighbour());
+        let is_open = !carrier.is(Flag::Full);
+        let worth = rules.worth(link.weight(), carrier.ask(), is_open)?;
+        let may_win = rank(worth + 2 * rules.step(link.weight()), 0) >= least;
+        (may_win && carrier.is_tradable() && !link.is_paired())
+            .then(|| (worth, rank(worth, rules.lead(link.weight(), is_open, [load, link.neighbour()]))))
+    }
+
+    fn best_edges(&self, load: Slot, most: usize, rules: &Rules) -> Best<W> {
+        let mut best = Best { edges: SmallVec::new(), rest: 0 };
+        self.sides[Side::Left].adjacency.links(load).for_each(|link| {
+            if let Some((worth, rank)) = self.appraise(load, link, rules, 0) {
+                best.edges.insert(best.edges.partition_point(|it| it.0 >= rank), (rank, worth, link));
+                best.rest = best.edges.drain(most.min(best.edges.len())..).fold(best.rest, |most, it| most.max(it.1));
+            }
+        });
+        best
+    }
+
+    /// Sends the column this cell's bids, and returns their loads in order.
+    pub fn bid(&mut self, most: usize, rules: &Rules, quotas: &Quotas, outbox: &mut Outbox) -> Vec<Slot> {
+        let bytes = quotas.rest(Side::Right, outbox).min(quotas.share(Side::Right, 70));
+        let mut left = quotas.choices.min(bytes / (Choice::<W>::BYTES + Bid::<W>::BYTES / 2));
+        let queues = &self.sides[Side::Left].queues;
+        // In a storm, many short bids do more than a few long ones.
+        let waiting = queues.bidding.count() + queues.vacated.count();
+        let length = (left / waiting.max(1) as usize).clamp(knob!("LISTMIN", 2) as usize, knob!("LIST", 4) as usize);
+        let (mut loads, mut heads) = (Vec::new(), Vec::new());
+        for reason in [Reason::Awarded, Reason::Vacated, Reason::Moving] {
+            let mut lap = self.queue_of(reason).lap();
+            while left >= length
+                && loads.len() < most
+                && let Some(load) = self.queue_of(reason).next(&mut lap)
+            {
+                let Some((best, outside)) = self.prepare_bid(load, reason, length, rules) else { continue };
+                best.edges.iter().for_each(|&(.., link)| outbox.broadcast(Side::Right, choices(), self.choice(link)));
+                let (choices, age) = (best.edges.len() as u8, self.sides[Side::Left].record(load).age());
+                push(
+                    &mut heads,
+                    Bid { outside: outside.into(), choices, age, is_moving: (reason == Reason::Moving).into() },
+                );
+                push(&mut loads, load);
+                // A bidder takes about as much of the judges' memory as an edge.
+                left = left.saturating_sub(best.edges.len().max(2));
+            }
+        }
+        heads.into_iter().for_each(|head| outbox.broadcast(Side::Right, bids::<W>(), head));
+        loads
+    }
+
+    fn queue_of(&mut self, reason: Reason) -> &mut crate::store::Marks {
+        let queues = &mut self.sides[Side::Left].queues;
+        match reason {
+            Reason::Awarded => &mut queues.bidding,
+            Reason::Vacated => &mut queues.vacated,
+            Reason::Moving => &mut queues.moving,
+        }
+    }
+
+    /// The edges of a load's bid and the most that it could have without them, if it is to bid.
+    fn prepare_bid(&mut self, load: Slot, reason: Reason, length: usize, rules: &Rules) -> Option<(Best<W>, u64)> {
+        let record = self.sides[Side::Left].record(load);
+        self.sides[Side::Left].queues.moving.clear(load);
+        if record.is(Flag::Booked) || record.is(Flag::Reserved) {
+            return None;
+        }
+        let best = self.best_edges(load, length, rules);
+        let (mut outside, first) = (record.ask(), best.edges.first());
+        match reason {
+            Reason::Awarded if first.is_none() => {
+                self.lose_bid(load);
+                return None;
+            }
+            Reason::Awarded => {}
+            Reason::Vacated => {
+                first.filter(|&&(_, worth, link)| {
+                    worth + rules.slack(link.weight()) * knob!("LOCAL", 1) / 4 >= outside
+                })?;
+                self.sides[Side::Left].queues.vacated.clear(load);
+                self.sides[Side::Left].queues.bidding.set(load);
+            }
+            Reason::Moving if self.has_loose_place(load) || rules.mode != Mode::Open => return None,
+            Reason::Moving => {
+                outside += self.margin(load);
+                first.filter(|&&(_, worth, _)| worth > outside)?;
+            }
+        }
+        let outside = outside.max(best.rest);
+        Some((best, outside))
+    }
+
+    fn choice(&self, link: Link<W>) -> Choice<W> {
+        let (carriers, slot) = (&self.sides[Side::Right], link.neighbour());
+        let (record, spare) = (carriers.record(slot), carriers.usage(slot).spare().clamp(0, (FLEET - 1).into()) as u16);
+        let spare = spare | if record.is(Flag::Fleet) { FLEET } else { 0 };
+        Choice { carrier: carriers.ids.id(slot), weight: W::new(link.weight()), price: record.ask().into(), spare }
+    }
+
+    fn lose_bid(&mut self, load: Slot) {
+        let loads = &mut self.sides[Side::Left];
+        if loads.queues.bidding.has(load) {
+            loads.queues.bidding.clear(load);
+            let age = loads.record(load).age();
+            self.vacate(Side::Left, load, age);
+        }
+    }
+
+    /// Judges the column's bids, as each of its cells does, and carries out what concerns this one. It has bid for `own` loads.
+    pub fn hear_bids(&mut self, own: &[Slot], agenda: &mut Agenda<W>, rules: &Rules, inbox: &Inbox) {
+        let here = self.here[Side::Right];
+        let judging = Judging::of::<W>(self.layout.line_len(Side::Right), rules, inbox);
+        let pairs_before = self.sums.pairs.count;
+        for (carrier, load, age) in judging.evicted_from(here) {
+            let link = self.partner(Side::Left, load).expect("a seat stays until it has been judged");
+            debug_assert_eq!(self.sides[Side::Right].ids.id(link.neighbour()), carrier);
+            self.evict([load, link.neighbour()], link.weight(), age);
+        }
+        let sell = |market: &mut Self, carrier, sale: super::judge::Sale| {
+            (0..sale.places).for_each(|_| market.issue_carrier(carrier, sale.age));
+            market.set_price(Side::Right, carrier, sale.price);
+        };
+        self.for_each_sure(Side::Right, judging.sales(), |sale| sale.carrier, sell);
+        agenda.sweep[0] += (pairs_before - self.sums.pairs.count) as u32 * knob!("SWEEP", 8) as u32;
+        agenda.demands = crate::relay::collect(|| judging.demands());
+        for (&load, fate) in own.iter().zip(judging.fates_of(here)) {
+            match fate {
+                Fate::Won { carrier, weight, price, margin } => {
+                    let slots = [load, self.sides[Side::Right].ids.find(carrier).expect("it was bid for")];
+                    self.give_up(load);
+                    self.reserve(slots);
+                    let has_place = self.has_loose_place(load);
+                    if has_place {
+                        self.confirm(slots, weight);
+                    }
+                    self.set_margin(load, BUSY);
+                    let (id, kind) = (self.sides[Side::Left].ids.id(load), if has_place { KEPT } else { MOVED });
+                    push(
+                        &mut agenda.notices[Side::Left],
+                        Notice { id, price: price.into(), margin: Money::at_least(margin), kind },
+                    );
+                }
+                Fate::Waiting if self.has_loose_place(load) => {}
+                Fate::Waiting => self.sides[Side::Left].queues.moving.set(load),
+                Fate::Lost => self.lose_bid(load),
+            }
+        }
+    }
+
+    /// Sends up to `most` of the notices that are `waiting`, and drops those that have been overtaken.
+    pub fn notify(&mut self, side: Side, waiting: &mut Vec<Notice<W>>, most: usize, outbox: &mut Outbox) {
+        let send = |market: &mut Self, slot, notice: Notice<W>| {
+            let record = market.sides[side].record(slot);
+            if record.is(Flag::Holds) && record.is(Flag::Reserved) == (notice.kind == MOVED) {
+                outbox.broadcast(side, notices(), notice);
+            }
+        };
+        self.for_each_sure(side, waiting.drain(..most.min(waiting.len())), |notice| notice.id, send);
+        waiting.shrink_to_fit();
+    }
+
+    pub fn hear_notices(&mut self, side: Side, inbox: &Inbox) {
+        let hear = |market: &mut Self, slot, (sender, notice): (_, Notice<W>)| {
+            let is_own = sender == market.here[side];
+            let is_claimed_load = side == Side::Left && market.sides[side].record(slot).is(Flag::Booked);
+            if notice.kind == MOVED {
+                market.finish_move(slot, is_own);
+            }
+            if !is_claimed_load {
+                let neediest = market.set_price(side, slot, notice.price.get());
+                match side {
+                    Side::Left => market.set_margin(slot, notice.margin.parts()),
+                    Side::Right => market.attend_link(side, slot, neediest),
+                }
+            }
+        };
+        self.for_each_sure(side, inbox.with_senders(side, notices::<W>()), |(_, notice)| notice.id, hear);
+    }
+
+    /// Gives a load's place to the cell that has reserved a better pair, which perhaps `is_own`. The old pair ends in the same step.
+    fn finish_move(&mut self, load: Slot, is_own: bool) {
+        let record = self.sides[Side::Left].record(load);
+        let reservation = self.partner(Side::Left, load).filter(|_| is_own && record.is(Flag::Reserved));
+        if record.is(Flag::Booked) {
+            return reservation.into_iter().for_each(|_| self.give_up(load));
+        }
+        self.revoke_load(load);
+        match reservation {
+            Some(link) => self.confirm([load, link.neighbour()], link.weight()),
+            // It has been outbid in this very exchange.
+            None if is_own => self.vacate(Side::Left, load, 1),
+            None => {}
+        }
+    }
+}

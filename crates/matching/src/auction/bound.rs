@@ -1,0 +1,135 @@
+//! The proof: dual values that cover every edge, and their sum, which no matching can outweigh.
+//!
+//! A vertex's dual value in a cell is its price and that cell's *raise*. A cell that finds an edge uncovered raises one end by itself,
+//! and adds the raise to its share of the sum. So the bound is true after every exchange, however stale the prices are.
+
+use bytemuck::{Pod, Zeroable};
+use serde::{Deserialize, Serialize};
+
+use super::market::Market;
+use super::rules::UNIT;
+use crate::layout::Side;
+use crate::money::Money;
+use crate::store::{Flag, Link, Record, Slot};
+use crate::weight::Weight;
+
+/// Without weights, the carriers whose values pass a threshold and the loads whose values pass the rest to 1 cover all edges.
+/// The best of so many thresholds takes the auction's steps out of the bound.
+const THRESHOLDS: usize = 16;
+
+/// One side's dual values, each times its vertex's room.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, Pod, Zeroable)]
+#[repr(C)]
+pub struct Duals {
+    sum: i128,
+    /// How many pass just one threshold, just two, and so on.
+    passing: [i64; THRESHOLDS],
+}
+
+impl Duals {
+    /// Counts a copy. The home's counts from zero, and any other from the price.
+    #[inline]
+    pub fn count<W: Weight>(&mut self, record: Record<W>, times: i64) {
+        let (from, to) = (if record.is(Flag::Home) { 0 } else { record.ask() }, record.ask() + record.raise());
+        self.sum += i128::from(times) * i128::from(to - from);
+        if !W::IS_STORED && from < to {
+            // The thresholds lie just under the middles of their sixteenths, so two that belong together add up to under 1.
+            let width = UNIT / THRESHOLDS as u64;
+            for (value, times) in [(from, -times), (to, times)] {
+                if let Some(last) = (((value + width / 2) / width) as usize).min(THRESHOLDS).checked_sub(1) {
+                    self.passing[last] += times;
+                }
+            }
+        }
+    }
+
+    pub fn plus(self, other: Self) -> Self {
+        Self { sum: self.sum + other.sum, passing: std::array::from_fn(|at| self.passing[at] + other.passing[at]) }
+    }
+
+    /// The bound on the unclaimed pairs' weight, by the values of all cells.
+    pub fn bound<W: Weight>([loads, carriers]: [Self; 2]) -> u64 {
+        let plain = u64::try_from((loads.sum + carriers.sum) / i128::from(UNIT)).unwrap_or(u64::MAX);
+        let cover = |at: usize| carriers.passing[at..].iter().chain(&loads.passing[THRESHOLDS - 1 - at..]).sum::<i64>();
+        (0..THRESHOLDS).filter(|_| !W::IS_STORED).map(|at| cover(at) as u64).fold(plain, u64::min)
+    }
+}
+
+/// What an edge of `weight` needs of its other end. Claims take a vertex out of the problem, with all its edges.
+#[inline]
+fn uncovered<W: Weight>(weight: u32, end: Record<W>) -> u64 {
+    if end.is(Flag::Booked) { 0 } else { (u64::from(weight) * UNIT).saturating_sub(end.ask() + end.raise()) }
+}
+
+impl<W: Weight> Market<W> {
+    /// Covers a new or heavier edge. A carrier with room is raised if that is likely to serve more edges, as when a hub arrives.
+    #[inline]
+    pub fn cover_edge(&mut self, slots: [Slot; 2], weight: u32) {
+        let records @ [load, carrier] = self.records(slots);
+        if load.is(Flag::Booked) || uncovered(weight, carrier) <= load.ask() + load.raise() {
+            return;
+        }
+        let degree = |side: Side| self.sides[side].adjacency.degree(slots[side]);
+        let is_carriers = !carrier.is(Flag::Fleet)
+            && !carrier.is(Flag::Full)
+            && (load.is(Flag::Full) || degree(Side::Right) > degree(Side::Left));
+        let side = if is_carriers { Side::Right } else { Side::Left };
+        let raise = Money::at_least(uncovered(weight, records[side.other()]) - records[side].ask());
+        self.sides[side].edit(slots[side], |record| record.local_dual = raise);
+        self.sides[side].queues.raised.set(slots[side]);
+    }
+
+    /// Changes a price, as every copy does in the same step. Returns the edge that has most reason to notice, if any.
+    pub fn set_price(&mut self, side: Side, slot: Slot, price: u64) -> Option<Link<W>> {
+        let old = self.sides[side].record(slot);
+        self.sides[side].edit(slot, |record| record.set_ask(price));
+        (price < old.ask() || old.raise() > 0).then(|| self.cover_edges(side, slot)).flatten()
+    }
+
+    /// Gives a vertex the least raise that covers its edges, and returns the edge that needs it.
+    ///
+    /// A fleet's raise would count for every place, so its loads are raised instead.
+    pub fn cover_edges(&mut self, side: Side, slot: Slot) -> Option<Link<W>> {
+        let (near, far) = side.split(&mut self.sides);
+        let (record, mut most, mut neediest) = (near.record(slot), 0, None);
+        near.queues.raised.clear(slot);
+        if record.is(Flag::Booked) {
+            return None;
+        }
+        near.adjacency.links(slot).for_each(|link| {
+            let other = far.record(link.neighbour());
+            let raise = uncovered(link.weight(), other).saturating_sub(record.ask());
+            if raise > 0 && record.is(Flag::Fleet) {
+                far.edit(link.neighbour(), |load| load.local_dual = Money::at_least(other.raise() + raise));
+                far.queues.raised.set(link.neighbour());
+            } else if raise > most {
+                (most, neediest) = (raise, Some(link));
+            }
+        });
+        if most > 0 || record.raise() > 0 {
+            near.edit(slot, |record| record.local_dual = Money::at_least(most));
+        }
+        neediest.inspect(|_| near.queues.raised.set(slot))
+    }
+
+    /// Follows up an edge that [`Market::cover_edges`] has named.
+    pub fn attend_link(&mut self, side: Side, slot: Slot, link: Option<Link<W>>) {
+        if let Some(link) = link.filter(|link| !link.is_paired()) {
+            self.attend(side.arrange(slot, link.neighbour()), link.weight(), false);
+        }
+    }
+
+    /// Goes over the raises in turn, for about so many `edges`. It drops those whose reason has gone, and follows up the others.
+    pub fn review_raises(&mut self, edges: usize) {
+        for side in Side::BOTH {
+            let (mut lap, mut left) = (self.sides[side].queues.raised.lap(), edges);
+            while left > 0
+                && let Some(slot) = self.sides[side].queues.raised.next(&mut lap)
+            {
+                left = left.saturating_sub(4 + self.sides[side].adjacency.degree(slot));
+                let neediest = self.cover_edges(side, slot);
+                self.attend_link(side, slot, neediest);
+            }
+        }
+    }
+}

@@ -1,0 +1,161 @@
+//! Calls: a cell asks a line to look at one of its vertices, often as it gives a place back.
+
+use std::io;
+
+use roundhouse_rounds::{Loader, Saver};
+
+use super::market::Market;
+use super::messages::{CALLS, Call, Notice, VACATED};
+use super::totals::Counts;
+use crate::layout::Side;
+use crate::mail::{Inbox, Outbox};
+use crate::store::{Flag, Marks, Slot};
+use crate::weight::Weight;
+use crate::word::packed;
+
+packed! {
+    /// A call that this cell must answer, and its place among all that the line has heard.
+    Called { id: u64, number: u16 }
+}
+
+packed! {
+    /// How many bidders have found a fleet full.
+    Demand { carrier: u64, bidders: u32 }
+}
+
+/// What a cell has heard in one exchange, and must act on in the next. A batch may come between, so it names no slot.
+#[derive(Default)]
+pub struct Agenda<W> {
+    pub called: [Vec<Called>; 2],
+    pub notices: [Vec<Notice<W>>; 2],
+    pub demands: Vec<Demand>,
+    /// How many loads with pairs are due to be called, and the slot where the search for them goes on.
+    pub sweep: [u32; 2],
+}
+
+impl<W: Weight> Agenda<W> {
+    pub fn len(&self) -> u64 {
+        let of_sides = Side::BOTH.map(|side| self.called[side].len() + self.notices[side].len());
+        (of_sides[0] + of_sides[1] + self.demands.len()) as u64
+    }
+
+    pub fn save(&self, saver: &mut Saver) -> io::Result<()> {
+        self.called.iter().try_for_each(|list| saver.list(list))?;
+        self.notices.iter().try_for_each(|list| saver.list(list))?;
+        saver.list(&self.demands)?;
+        saver.record(self.sweep)
+    }
+
+    pub fn load(loader: &mut Loader) -> io::Result<Self> {
+        let (called, notices) = ([loader.list()?, loader.list()?], [loader.list()?, loader.list()?]);
+        Ok(Self { called, notices, demands: loader.list()?, sweep: loader.record()? })
+    }
+}
+
+impl<W: Weight> Market<W> {
+    /// Gives back up to `most` places, and returns how many.
+    pub fn give_back(&mut self, side: Side, most: usize, counts: &mut Counts, outbox: &mut Outbox) -> usize {
+        let (mut lap, mut count) = (self.sides[side].queues.vacated.lap(), 0);
+        while count < most
+            && let Some(slot) = self.sides[side].queues.vacated.next(&mut lap)
+        {
+            while count < most && self.sides[side].queues.vacated.has(slot) {
+                self.take_vacated(side, slot);
+                outbox.broadcast(side, VACATED, self.call_for(side, slot, counts));
+                count += 1;
+            }
+        }
+        count
+    }
+
+    /// Makes up to `most` of the calls that are waiting.
+    pub fn call(&mut self, side: Side, most: usize, counts: &mut Counts, outbox: &mut Outbox) {
+        for _ in 0..most {
+            let Some(slot) = self.sides[side].queues.wanted.pop() else { break };
+            // The home would not know the vertex. The copy's edges are reviewed when its answer comes.
+            if !self.sides[side].queues.unasked.has(slot) {
+                outbox.broadcast(side, CALLS, self.call_for(side, slot, counts));
+            }
+        }
+        let queues = &mut self.sides[side].queues;
+        queues.wanted.take_all(&mut queues.wanted_next);
+    }
+
+    fn call_for(&mut self, side: Side, slot: Slot, counts: &mut Counts) -> Call {
+        let vertices = &mut self.sides[side];
+        vertices.queues.wanted.clear(slot);
+        let age = vertices.record(slot).age();
+        counts.work += 1;
+        counts.first_chances += u64::from(age == 0);
+        Call { id: vertices.ids.id(slot), age }
+    }
+
+    /// How many of the vertices in this cell's queues have been left free by an update, and have not had a chance since.
+    pub fn first_chances(&self, agenda: &Agenda<W>) -> u64 {
+        let of_side = |side: Side| {
+            let (vertices, it) = (&self.sides[side], &self.sides[side].queues);
+            let called = agenda.called[side].iter().filter_map(|call| vertices.ids.find(call.id));
+            let queued = [&it.wanted, &it.wanted_next, &it.vacated, &it.bidding].into_iter().flat_map(Marks::iter);
+            queued.chain(called).filter(|&slot| vertices.record(slot).age() == 0).count() as u64
+        };
+        of_side(Side::Left) + of_side(Side::Right)
+    }
+
+    /// Takes back the places that were vacated, and returns all calls that concern this cell.
+    pub fn hear_calls(&mut self, side: Side, inbox: &Inbox) -> Vec<(Slot, u16)> {
+        let calls = || inbox.read(side, VACATED).chain(inbox.read(side, CALLS));
+        let (vacated_count, mut heard) = (inbox.read(side, VACATED).count(), Vec::with_capacity(calls().count()));
+        let visit = |market: &mut Self, slot: Option<Slot>, (number, call): (usize, Call)| {
+            // A copy that has asked its home will be sure by the time the offers come.
+            let Some(slot) = slot.filter(|&slot| !market.sides[side].queues.unasked.has(slot)) else { return };
+            if number < vacated_count && market.sides[side].record(slot).is(Flag::Sure) {
+                market.count_places(side, slot, -1);
+            }
+            market.sides[side].uncounted(slot).set_age(call.age);
+            heard.push((slot, number as u16));
+        };
+        self.for_each(side, calls().enumerate(), |(_, call)| call.id, visit);
+        heard
+    }
+
+    /// The first of the calls that were `heard` for each vertex. They make this cell's own calls for them needless.
+    pub fn first_calls(&mut self, side: Side, mut heard: Vec<(Slot, u16)>) -> Vec<Called> {
+        let vertices = &mut self.sides[side];
+        heard.iter().for_each(|&(slot, _)| vertices.queues.wanted.set(slot));
+        heard.retain(|&(slot, _)| {
+            let is_first = vertices.queues.wanted.has(slot);
+            vertices.queues.wanted.clear(slot);
+            is_first
+        });
+        heard.iter().map(|&(slot, number)| Called { id: vertices.ids.id(slot), number }).collect()
+    }
+
+    /// Has the homes make calls again that the line could not answer.
+    pub fn put_off(&mut self, side: Side, calls: &[Called]) {
+        let again = |market: &mut Self, slot, _| {
+            if market.sides[side].record(slot).is(Flag::Home) {
+                market.sides[side].queues.wanted.set(slot);
+            }
+        };
+        self.for_each_sure(side, calls.iter(), |call| call.id, again);
+    }
+
+    /// Queues calls for the next few loads whose pairs are here, while fewer than `most` calls are waiting.
+    ///
+    /// Each will bid afresh for its own pair. That lifts the prices of a crowded region, which would otherwise take evictions.
+    pub fn sweep(&mut self, [due, cursor]: &mut [u32; 2], most: usize) {
+        let (loads, due) = (&mut self.sides[Side::Left], u64::from(std::mem::take(due)));
+        let (slots, enough) = (loads.ids.slots(), (loads.queues.wanted.count() + due).min(most as u64));
+        for _ in 0..u64::from(slots).min(64 * due) {
+            if loads.queues.wanted.count() >= enough {
+                break;
+            }
+            *cursor = if *cursor + 1 < slots { *cursor + 1 } else { 0 };
+            let record = loads.record(*cursor);
+            if record.is(Flag::Holds) && !record.is(Flag::Booked) {
+                loads.queues.wanted.set(*cursor);
+                loads.uncounted(*cursor).set_age(1);
+            }
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! One cell of the auction: its state between jobs, and what the runtime may ask of it.
+
+use std::io::{self, Read, Write};
+
+use bytes::Bytes;
+use roundhouse_model::{CellId, Op, Update};
+use roundhouse_rounds::{Cell, EdgeChange, Format, Loader, Measure, Moment, Neighbour, Saver, Step, View};
+
+use super::calls::Agenda;
+use super::job::Carried;
+use super::market::Market;
+use super::rules::UNIT;
+use super::step::Progress;
+use crate::applied::Applied;
+use crate::claims::Claims;
+use crate::mail::{Inbox, Peers};
+use crate::probe::Probe;
+use crate::weight::Weight;
+use crate::{Matching, Side};
+
+const FORMAT: Format = *b"auction1";
+
+pub struct State<W> {
+    pub measure: Matching,
+    pub market: Market<W>,
+    pub agenda: Agenda<W>,
+    pub claims: Claims,
+    pub carried: Carried,
+    pub applied: Applied,
+    /// The sum of the squares of its edges' weights.
+    pub squares: u128,
+}
+
+pub struct AuctionCell<W> {
+    state: State<W>,
+    peers: Peers,
+    job: Option<Progress>,
+}
+
+impl<W: Weight> AuctionCell<W> {
+    pub fn new(measure: Matching, id: CellId) -> Self {
+        let (market, peers) = (Market::new(measure.layout, id), Peers::of(&measure.layout, id));
+        let (agenda, claims, carried, applied, squares) = Default::default();
+        Self { state: State { measure, market, agenda, claims, carried, applied, squares }, peers, job: None }
+    }
+
+    pub fn load(measure: Matching, id: CellId, saved: &mut dyn Read) -> io::Result<Self> {
+        let (mut cell, mut loader) = (Self::new(measure, id), Loader::new(saved, FORMAT)?);
+        let state = &mut cell.state;
+        (state.carried, state.market.method, state.squares) = loader.small()?;
+        (state.agenda, state.claims) = (Agenda::load(&mut loader)?, Claims::load(&mut loader)?);
+        state.market.load(&mut loader)?;
+        loader.finish()?;
+        state.applied = Applied::from(state.market.contents());
+        Ok(cell)
+    }
+}
+
+impl<W: Weight> Cell for AuctionCell<W> {
+    fn apply(&mut self, updates: &[Update]) {
+        self.apply_and_report(updates, &mut |_| {});
+    }
+
+    fn apply_and_report(&mut self, updates: &[Update], report: &mut dyn FnMut(EdgeChange)) {
+        let State { market, claims, applied, squares, .. } = &mut self.state;
+        applied.apply(market, updates, &mut |change| {
+            *squares = *squares + u128::from(change.new).pow(2) - u128::from(change.old).pow(2);
+            report(change);
+        });
+        updates.iter().filter(|it| it.op == Op::Claim).for_each(|it| claims.note(&market.layout, market.here, it));
+    }
+
+    fn neighbours(&self, side: roundhouse_rounds::Side, vertex: u64, visit: &mut dyn FnMut(Neighbour)) {
+        self.state.market.neighbours(side.into(), vertex, visit);
+    }
+
+    fn price(&self, side: roundhouse_rounds::Side, vertex: u64) -> Option<f64> {
+        let vertices = &self.state.market.sides[Side::from(side)];
+        let record = vertices.record(vertices.ids.find(vertex)?);
+        record.is_tradable().then(|| record.ask() as f64 / UNIT as f64)
+    }
+
+    fn capacity(&self, right: u64) -> Option<u32> {
+        self.state.market.capacity(right)
+    }
+
+    fn weigh(&self) -> Bytes {
+        let State { measure, market, carried, applied, .. } = &self.state;
+        let stored_bytes = applied.peak_stored_bytes(&measure.budget, market.contents());
+        Probe::of(market, carried.items, applied.inserted, stored_bytes).encode()
+    }
+
+    fn step(&mut self, at: Moment, messages: Vec<Bytes>, view: &mut dyn View) -> Step {
+        let job = self.job.get_or_insert_with(|| Progress::new(&mut self.state));
+        let step = job.step(&mut self.state, at, Inbox { peers: &self.peers, messages }, view);
+        if matches!(step, Step::Done(_)) {
+            (self.job, self.state.applied) = (None, Applied::from(self.state.market.contents()));
+        }
+        step
+    }
+
+    fn save(&self, out: &mut dyn Write) -> io::Result<()> {
+        let (state, mut saver) = (&self.state, Saver::new(out, FORMAT)?);
+        saver.small(&(state.carried, state.market.method, state.squares))?;
+        state.agenda.save(&mut saver)?;
+        state.claims.save(&mut saver)?;
+        state.market.save(&mut saver)?;
+        saver.finish()
+    }
+
+    fn edges(&self) -> Box<dyn Iterator<Item = Update> + '_> {
+        Box::new(self.state.market.graph_updates())
+    }
+
+    fn results(&self) -> Box<dyn Iterator<Item = Update> + '_> {
+        Box::new(self.state.market.exported())
+    }
+
+    fn forecast(&self, successor: &dyn Measure) -> Vec<u64> {
+        crate::forecast::count(&self.state.market, successor.setup())
+    }
+}

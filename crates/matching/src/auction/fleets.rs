@@ -1,0 +1,87 @@
+//! The weakest pairs of a fleet, which the cells of its column name when some must go.
+//!
+//! A fleet may have a million pairs, so no cell keeps a list of them. A bidder that finds it full waits one exchange for this.
+
+use super::calls::Demand;
+use super::market::{BUSY, Market};
+use super::messages::{Seat, UNNAMED, seats, surplus};
+use super::rules::{Rules, UNIT};
+use crate::gauge::Shortlist;
+use crate::layout::Side;
+use crate::mail::{Inbox, Outbox};
+use crate::relay::collect;
+use crate::store::{Flag, Slot};
+use crate::weight::Weight;
+
+impl<W: Weight> Market<W> {
+    /// Up to `most` of a fleet's unclaimed pairs in this cell, beginning with the one whose load would pay least.
+    fn weakest_seats(&self, carrier: Slot, most: usize, rules: &Rules) -> impl Iterator<Item = Seat<W>> + use<W> {
+        let ([loads, carriers], mut weakest) = (&self.sides, Shortlist::new(most));
+        for link in carriers.adjacency.links(carrier).filter(|link| link.is_paired()) {
+            let (load, full) = (loads.record(link.neighbour()), u64::from(link.weight()) * UNIT);
+            if !load.is(Flag::Booked) {
+                // A load that has only just won has no true price yet. It would pay the fleet's, at least.
+                let is_new = self.margin(link.neighbour()) == BUSY;
+                let limit = if is_new { carriers.record(carrier).ask() } else { full.saturating_sub(load.ask()) };
+                weakest.offer(((limit + rules.step(link.weight())).min(full), link.neighbour()));
+            }
+        }
+        let carrier = carriers.ids.id(carrier);
+        weakest.into_sorted().into_iter().map(move |(limit, load)| Seat { carrier, limit: limit.into(), load })
+    }
+
+    /// Names pairs for the bidders that are waiting, in up to `most` seats.
+    ///
+    /// Each fleet is charged what a cell might send, so that all cells stop at the same one. Otherwise its price could pass an unnamed pair's limit.
+    pub fn list_seats(&self, demands: &[Demand], mut most: usize, rules: &Rules, outbox: &mut Outbox) {
+        let (carriers, rows) = (&self.sides[Side::Right], self.layout.line_len(Side::Right));
+        for &Demand { carrier, bidders } in demands {
+            let count = (2 * bidders as usize / rows + 1).min(bidders as usize).min(most.saturating_sub(1));
+            most = most.saturating_sub(count + 1);
+            // One that has too many pairs names them as its surplus.
+            let may_list = |&slot: &Slot| carriers.record(slot).is(Flag::Fleet) && carriers.usage(slot).spare() >= 0;
+            if let Some(slot) = carriers.ids.find(carrier).filter(may_list).filter(|_| count > 0) {
+                for (at, seat) in self.weakest_seats(slot, count + 1, rules).enumerate() {
+                    outbox.broadcast(
+                        Side::Right,
+                        seats(),
+                        if at < count { seat } else { Seat { load: UNNAMED, ..seat } },
+                    );
+                }
+            }
+        }
+    }
+
+    /// Names up to `most` pairs of the fleets that have too many.
+    pub fn list_surplus(&mut self, mut most: usize, rules: &Rules, outbox: &mut Outbox) {
+        let mut lap = self.sides[Side::Right].queues.changed.lap();
+        while most > 0
+            && let Some(carrier) = self.sides[Side::Right].queues.changed.next(&mut lap)
+        {
+            let Ok(excess @ 1..) = usize::try_from(-self.sides[Side::Right].usage(carrier).spare()) else {
+                self.sides[Side::Right].queues.changed.clear(carrier);
+                continue;
+            };
+            for seat in self.weakest_seats(carrier, excess.min(most), rules) {
+                outbox.broadcast(Side::Right, surplus(), seat);
+                most -= 1;
+            }
+        }
+    }
+
+    /// Ends the weakest of those, as far as their fleets still have too many.
+    pub fn hear_surplus(&mut self, inbox: &Inbox) {
+        let mut named = collect(|| inbox.with_senders(Side::Right, surplus::<W>()));
+        named.sort_unstable_by_key(|&(sender, seat)| (seat.carrier, seat.limit.get(), sender, seat.load));
+        let shed = |market: &mut Self, carrier, (sender, seat): (_, Seat<W>)| {
+            if market.sides[Side::Right].usage(carrier).spare() < 0 {
+                market.count_places(Side::Right, carrier, -1);
+                if sender == market.here[Side::Right] {
+                    let link = market.partner(Side::Left, seat.load).expect("a seat stays until it has been judged");
+                    market.evict([seat.load, carrier], link.weight(), 0);
+                }
+            }
+        };
+        self.for_each_sure(Side::Right, named.into_iter(), |(_, seat)| seat.carrier, shed);
+    }
+}

@@ -1,0 +1,323 @@
+//! When a job ends, and what the cells do until then. All decide alike, as they go by the same totals.
+//!
+//! Totals take two exchanges, so a step knows them of the *cut* two steps before it. A job publishes the first cut that is good enough,
+//! which in a stream is that of its own first step. The auction does not stop for that: what it has done since is in the next result.
+
+use roundhouse_rounds::Outcome;
+use serde::{Deserialize, Serialize};
+
+use super::bound::Duals;
+use super::rules::Mode;
+use super::totals::Totals;
+use super::whole;
+use crate::store::Sum;
+use crate::weight::Weight;
+use crate::{Matching, Method, Summary};
+
+/// A graph of up to so many edges is solved whole after every change, which takes about a millisecond.
+const SMALL_EDGES_MAX: u64 = 8192;
+/// After so many jobs with no update and no progress, evictions stop so that the grid can rest.
+const IDLE_JOBS_MAX: u32 = 24;
+/// A job that is not proved by this cut doubles the auction's step, and again at each further one, up to a quarter of the weight.
+const HASTE_FROM_CUT: u32 = 4;
+const HASTE_MAX: u32 = 3;
+/// After so many exchanges that have brought the proof no nearer, every vertex is called; and after so many, the auction starts afresh.
+const STALL_TO_CALL_ALL: u32 = 5;
+const STALL_TO_RESTART: u32 = 24;
+
+/// What every cell keeps from one job to the next.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Carried {
+    /// The edges and capacities that the working memory is sized for.
+    pub items: u64,
+    /// The last result.
+    pairs: Sum,
+    graph_digest: u64,
+    bound: u64,
+    /// Updates since the graph was last gathered whole.
+    unsolved: u64,
+    /// Jobs since the last update, or the last progress.
+    idle_jobs: u32,
+    /// The gap between the bound and the weight at that time.
+    gap: u64,
+}
+
+#[derive(Clone, Copy, PartialEq, Debug)]
+pub enum Phase {
+    Trading,
+    /// The graph is on its way to all cells.
+    Gathering,
+    /// The auction pauses until the homes have been told of all changes.
+    Telling,
+    /// The auction has ended no better off than the published result, and gives its places back to return to that.
+    Retreating,
+    /// Imported or published pairs take their places.
+    Announcing,
+}
+
+/// What all cells do in one step, beside the usual.
+#[derive(Clone, Copy, PartialEq, Debug)]
+pub enum Order {
+    None,
+    Gather,
+    Solve,
+    DropUnpublished,
+    RecallPublished,
+    Review,
+    CallAll,
+    Restart,
+}
+
+pub struct Job {
+    pub phase: Phase,
+    /// The step in which that began.
+    pub since: u32,
+    pub mode: Mode,
+    pub haste: u32,
+    /// The most that any one cell is known to have inserted. Until the first totals come, that is this cell's own.
+    pub inserted: u64,
+    /// Whether the published pairs may change for no gain, because the graph or its claims have changed.
+    pub is_forced: bool,
+    /// The step in which the first claims are sent on.
+    pub claims_at: Option<u32>,
+    /// No earlier cut may be published.
+    first_cut: u32,
+    /// The pairs that the views have, unless they are in the middle of taking others.
+    shown: Option<Sum>,
+    bound: u64,
+    /// The greatest share of the bound that the weight has had, in 256ths, and the step that learnt of it.
+    nearest: (u128, u32),
+    has_gathered: bool,
+    /// Whether the last cut would have been published if its bound had been low enough.
+    pub lacks_proof: bool,
+}
+
+impl Job {
+    pub fn new<W: Weight>(measure: &Matching, carried: &Carried, inserted: u64) -> Self {
+        let is_small = carried.items <= small_edges_max::<W>(measure);
+        Self {
+            phase: if is_small { Phase::Gathering } else { Phase::Trading },
+            since: 0,
+            mode: if carried.idle_jobs >= IDLE_JOBS_MAX { Mode::Closing } else { Mode::Open },
+            haste: 0,
+            inserted,
+            is_forced: false,
+            claims_at: None,
+            first_cut: 0,
+            shown: Some(carried.pairs),
+            bound: u64::MAX,
+            nearest: (0, 0),
+            has_gathered: false,
+            lacks_proof: false,
+        }
+    }
+
+    /// Takes in the `totals` of the cut two steps before `step`, and says whether the views take that cut's changes.
+    pub fn takes<W: Weight>(&mut self, step: u32, totals: &Totals, carried: &Carried) -> bool {
+        let (counts, sums) = (totals.counts, totals.sums);
+        assert_eq!(counts.balance, [0; 2], "the matching would be invalid: cells hold places that no line gave out");
+        self.inserted = totals.inserted;
+        self.is_forced |= counts.forced + counts.excess > 0 || totals.graph_digest() != carried.graph_digest;
+        let bounds = [
+            (counts.unheard == 0).then(|| Duals::bound::<W>(totals.duals).saturating_add(sums.claims.weight)),
+            (sums.edges.count <= u32::MAX.into()).then_some(sums.edges.weight),
+            (counts.updates == 0).then_some(carried.bound),
+        ];
+        self.bound = bounds.into_iter().flatten().fold(self.bound, u64::min);
+        // A part of the changes can be taken only if the rest are sure to follow.
+        let is_whole = counts.untold == 0 || (self.phase == Phase::Telling && step - 2 >= self.since);
+        let has_gained = is_whole && self.shown.is_none_or(|shown| sums.pairs.weight > shown.weight);
+        let takes = (self.is_forced || has_gained) && !self.is_gathering_alone();
+        if takes {
+            self.shown = (counts.untold == 0).then_some(sums.pairs);
+        }
+        takes
+    }
+
+    /// Whether a graph is being gathered that needs all of the working memory, so that nothing else may be sent.
+    pub fn is_gathering_alone(&self) -> bool {
+        self.phase == Phase::Gathering && self.since > 0
+    }
+
+    /// Whether `weight` is within 2 + ε of the bound. Pairs from another grid stay as they are, and the next job proves them.
+    fn proves(&self, measure: &Matching, totals: &Totals, weight: u64) -> bool {
+        let thousandths = 2000 + u128::from(measure.setup.epsilon_thousandths);
+        totals.counts.imported > 0 || u128::from(self.bound) * 1000 <= u128::from(weight) * thousandths
+    }
+
+    /// Decides what the cells do in `step`, or that the job is over.
+    pub fn advance<W: Weight>(
+        &mut self,
+        step: u32,
+        measure: &Matching,
+        totals: &Totals,
+        carried: &Carried,
+    ) -> Option<Order> {
+        let (cut, counts) = (step - 2, totals.counts);
+        if counts.updates > 0 && self.mode == Mode::Closing {
+            self.mode = Mode::Open;
+        }
+        if counts.claims > 0 && self.claims_at.is_none() && counts.backlog + counts.unready == 0 {
+            (self.claims_at, self.first_cut) = (Some(step), step + 1);
+        }
+        match self.phase {
+            Phase::Gathering if counts.imported > 0 => Some(self.enter(Phase::Announcing, step, Order::None)),
+            Phase::Gathering
+                if cut >= self.since && counts.backlog + counts.ungathered == 0 && !self.is_solved(totals, carried) =>
+            {
+                (self.has_gathered, self.first_cut) = (counts.claims == 0, self.first_cut.max(step));
+                Some(self.enter(Phase::Trading, step, Order::Solve))
+            }
+            Phase::Gathering if cut >= self.since => {
+                self.enter(Phase::Trading, step, Order::None);
+                self.trade::<W>(step, measure, totals, carried)
+            }
+            Phase::Retreating if cut >= self.since && counts.loose == 0 => {
+                Some(self.enter(Phase::Announcing, step, Order::RecallPublished))
+            }
+            Phase::Announcing if cut >= self.since && counts.backlog == 0 => {
+                // Pairs from another grid must be published as they are.
+                self.first_cut = self.first_cut.max(step);
+                Some(self.enter(if counts.imported > 0 { Phase::Telling } else { Phase::Trading }, step, Order::Review))
+            }
+            Phase::Gathering | Phase::Retreating | Phase::Announcing => Some(Order::None),
+            Phase::Trading | Phase::Telling => self.trade::<W>(step, measure, totals, carried),
+        }
+    }
+
+    fn enter(&mut self, phase: Phase, step: u32, order: Order) -> Order {
+        if phase != self.phase {
+            (self.phase, self.since) = (phase, step);
+        }
+        order
+    }
+
+    fn is_solved(&self, totals: &Totals, carried: &Carried) -> bool {
+        self.has_gathered || carried.unsolved + totals.counts.updates == 0
+    }
+
+    fn trade<W: Weight>(&mut self, step: u32, measure: &Matching, totals: &Totals, carried: &Carried) -> Option<Order> {
+        let (cut, counts) = (step - 2, totals.counts);
+        if counts.backlog + counts.unheard + counts.claims + counts.excess > 0 || cut < self.first_cut {
+            self.nearest.1 = step;
+            return Some(Order::None);
+        }
+        if self.phase == Phase::Trading && self.should_gather::<W>(measure, totals, carried) {
+            return Some(self.enter(Phase::Gathering, step, Order::Gather));
+        }
+        let weight = self.shown.map_or(0, |shown| shown.weight).max(totals.sums.pairs.weight);
+        let is_proved = self.proves(measure, totals, weight);
+        self.lacks_proof = !is_proved;
+        let is_told = self.shown.is_some_and(|shown| shown.weight == weight);
+        if self.phase == Phase::Telling && cut < self.since && !(is_proved && is_told) {
+            return Some(Order::None);
+        }
+        if !is_proved {
+            let order = self.hurry(step, weight);
+            return Some(self.enter(Phase::Trading, step, order));
+        }
+        let has_chances = counts.first_chances > 0 && counts.imported == 0;
+        if measure.method == Method::ManualAuction
+            && (has_chances || (counts.work > 0 && cut < 3 && !self.has_gathered))
+        {
+            return Some(self.enter(Phase::Trading, step, Order::None));
+        }
+        if !is_told {
+            return Some(self.enter(Phase::Telling, step, Order::None));
+        }
+        let is_astray = self.shown.is_some_and(|shown| shown.digest != totals.sums.pairs.digest);
+        if is_astray && counts.work == 0 && self.mode == Mode::Closing {
+            return Some(self.enter(Phase::Retreating, step, Order::DropUnpublished));
+        }
+        // Under manual batches no further job may come to give the room of deleted vertices back.
+        (measure.method == Method::ManualAuction && counts.idle > 0).then_some(Order::None)
+    }
+
+    /// Whether the graph fits one cell, and enough of it has changed to pay for solving it.
+    fn should_gather<W: Weight>(&self, measure: &Matching, totals: &Totals, carried: &Carried) -> bool {
+        let (items, updates) = (totals.items(), totals.counts.updates);
+        let is_worth_it = match updates {
+            0 => carried.unsolved * 16 >= items,
+            _ => {
+                updates * 4 >= items && items > SMALL_EDGES_MAX
+                    || (items <= SMALL_EDGES_MAX
+                        && (measure.method == Method::ManualAuction || self.claims_at.is_none()))
+            }
+        };
+        let fits = items <= whole::edges_max::<W>(measure.budget.working_bytes(carried.items, self.inserted), 0);
+        is_worth_it
+            && fits
+            && totals.counts.imported == 0
+            && self.mode != Mode::Ascending
+            && !self.is_solved(totals, carried)
+    }
+
+    /// What to do about a job that is not proved yet.
+    fn hurry(&mut self, step: u32, weight: u64) -> Order {
+        let share = u128::from(weight) * 256 / u128::from(self.bound);
+        self.nearest = if share > self.nearest.0 { (share, step) } else { self.nearest };
+        self.haste = self.haste.max((step - 1).saturating_sub(HASTE_FROM_CUT).min(HASTE_MAX));
+        match (self.mode, step - self.nearest.1) {
+            (Mode::Ascending, _) => Order::None,
+            (_, STALL_TO_RESTART..) => {
+                (self.mode, self.first_cut) = (Mode::Ascending, step);
+                Order::Restart
+            }
+            (_, stall) => {
+                self.mode = Mode::Open;
+                if stall == STALL_TO_CALL_ALL { Order::CallAll } else { Order::None }
+            }
+        }
+    }
+
+    /// Ends the job at the cut that has these `totals`, at which no cell had more than `stored_bytes`.
+    pub fn finish(&self, measure: &Matching, totals: &Totals, stored_bytes: u64, carried: &mut Carried) -> Outcome {
+        let (budget, counts, pairs) = (measure.budget, totals.counts, self.shown.expect("the homes have been told"));
+        assert!(pairs.weight <= self.bound, "the matching would be invalid: it outweighs its bound");
+        let peak_bytes =
+            totals.peak_stored_bytes.max(stored_bytes) + budget.working_bytes(carried.items, self.inserted);
+        let gap = self.bound - pairs.weight;
+        let has_progress = counts.updates > 0 || gap < carried.gap - carried.gap / knob!("PROGRESS", 32);
+        let is_busy = counts.work + counts.idle > 0 || pairs.digest != totals.sums.pairs.digest;
+        let idle_jobs = match has_progress {
+            _ if gap == 0 && counts.updates == 0 => IDLE_JOBS_MAX,
+            true if self.mode != Mode::Closing => 0,
+            _ if counts.work == 0 => IDLE_JOBS_MAX,
+            _ => carried.idle_jobs + 1,
+        };
+        // Lists of work outlive the job, so the memory that they were sized for is kept until they are done.
+        let items_max = carried.items + self.inserted * measure.setup.grid.cell_count() as u64;
+        let items = totals.items().max(items_max.min(counts.work + counts.idle));
+        *carried = Carried {
+            items,
+            pairs,
+            graph_digest: totals.graph_digest(),
+            bound: self.bound,
+            unsolved: if self.has_gathered || counts.imported > 0 { 0 } else { carried.unsolved + counts.updates },
+            idle_jobs,
+            gap: if has_progress { gap } else { carried.gap },
+        };
+        let summary = Summary {
+            size: pairs.count,
+            weight: pairs.weight,
+            claimed: totals.sums.claims.count,
+            upper_bound: self.bound,
+            edges: totals.sums.edges.count,
+            graph_digest: totals.graph_digest(),
+            matching_digest: pairs.digest,
+        };
+        Outcome {
+            summary: summary.encode(),
+            cell_bytes: stored_bytes + budget.working_bytes(items, 0),
+            peak_bytes,
+            ramp: budget.ramp(items),
+            unfinished: is_busy || (gap > 0 && idle_jobs < IDLE_JOBS_MAX),
+        }
+    }
+}
+
+/// The most edges of a graph that is gathered as its job begins. Joins travel beside them, so they are copied for every peer.
+pub fn small_edges_max<W: Weight>(measure: &Matching) -> u64 {
+    let (grid, working_bytes) = (measure.setup.grid, measure.budget.working_bytes(SMALL_EDGES_MAX, 0));
+    whole::edges_max::<W>(working_bytes / 2, grid.rows.max(grid.columns).into()).min(SMALL_EDGES_MAX)
+}

@@ -1,0 +1,162 @@
+//! Everything that the auction's cells say to each other. Joins and leaves are those of `crate::messages`.
+
+use super::totals::Totals;
+use crate::mail::Topic;
+use crate::messages::ClaimedPair;
+use crate::money::Money;
+use crate::weight::Weight;
+use crate::word::packed;
+
+/// Declares topics whose records may have a weight.
+macro_rules! topics {
+    ($($(#[$doc:meta])* $number:literal $name:ident: $record:ident;)*) => {$(
+        $(#[$doc])*
+        pub const fn $name<W>() -> Topic<$record<W>> {
+            Topic::new($number)
+        }
+    )*};
+}
+
+/// A cell's own figures to its row, and its row's of the exchange before to its column.
+pub const TOTALS: Topic<Totals> = Topic::new(32);
+/// To a line, for each of its cells: the bytes that it is about to store for the sender.
+pub const GROWTH: Topic<u64> = Topic::new(33);
+/// The sums of those, across to the other line.
+pub const LINE_GROWTH: Topic<u64> = Topic::new(34);
+/// To a line: the sender gives back a place of this vertex. It is also a call.
+pub const VACATED: Topic<Call> = Topic::new(35);
+/// To a line: let every cell make its offers for this vertex.
+pub const CALLS: Topic<Call> = Topic::new(36);
+/// To a line: the sender had no room for the offers of this call, and of those after it.
+pub const UNANSWERED: Topic<u16> = Topic::new(37);
+/// To both lines: a claim has ended.
+pub const UNBOOKED: Topic<ClaimedPair> = Topic::new(38);
+/// To both lines: the first claim on its load.
+pub const FIRST_CLAIMS: Topic<crate::messages::Claim> = Topic::new(39);
+/// To a line: a claim has begun.
+pub const BOOKED: Topic<ClaimedPair> = Topic::new(40);
+/// A fleet of a graph that is gathered whole.
+pub const WHOLE_FLEETS: Topic<WholeFleet> = Topic::new(41);
+
+topics! {
+    /// The answers to joins, in their order.
+    42 answers: Answer;
+    /// To a line, in the order of the calls.
+    43 offers: Offer;
+    /// To the column.
+    44 bids: Bid;
+    /// The edges of those bids, in their order.
+    45 choices: Choice;
+    /// To the column: the weakest pairs of the fleets that bidders have found full.
+    46 seats: Seat;
+    /// The same of the fleets that have too many.
+    47 surplus: Seat;
+    /// To a line: the new price of a vertex whose pair the sender holds.
+    48 notices: Notice;
+    /// To both ends' homes, for their views.
+    49 changes: PairChange;
+    /// An edge of a graph that is gathered whole.
+    50 whole_edges: WholeEdge;
+}
+
+packed! {
+    /// A price or a worth, in two bytes without weights and six with.
+    Amount<W> { high: W, low: u16 }
+}
+
+impl<W: Weight> From<u64> for Amount<W> {
+    #[inline]
+    fn from(amount: u64) -> Self {
+        Self { high: W::new((amount >> 16) as u32), low: amount as u16 }
+    }
+}
+
+impl<W: Weight> Amount<W> {
+    #[inline]
+    pub fn get(self) -> u64 {
+        u64::from(self.low) | if W::IS_STORED { u64::from(self.high.get()) << 16 } else { 0 }
+    }
+}
+
+packed! {
+    Answer<W> { price: Amount<W>, margin: Money, is_full: u8, is_booked: u8 }
+}
+
+packed! {
+    Call { id: u64, age: u8 }
+}
+
+packed! {
+    /// For a load, what its best edge in one cell would leave it. For a carrier, what a load would pay.
+    Offer<W> {
+        /// The number of the call.
+        call: u16,
+        worth: Amount<W>,
+        lead: Money,
+        kind: u8,
+    }
+}
+
+/// The kinds of [`Offer`]: an eviction, a spare place, or the load's present pair.
+pub const TAKEN: u8 = 0;
+pub const OPEN: u8 = 1;
+pub const OWN: u8 = 2;
+
+packed! {
+    /// A load that wants one of the column's carriers. Only its own cell needs to know which load it is.
+    Bid<W> {
+        /// The most that it could have without any of them.
+        outside: Amount<W>,
+        choices: u8,
+        age: u8,
+        /// Whether it has a pair.
+        is_moving: u8,
+    }
+}
+
+packed! {
+    /// An edge of a bid, with the carrier's state, as some cells of the column have no copy of that.
+    Choice<W> {
+        carrier: u64,
+        weight: W,
+        price: Amount<W>,
+        /// Its spare places, and [`FLEET`].
+        spare: u16,
+    }
+}
+
+pub const FLEET: u16 = 1 << 15;
+
+packed! {
+    /// A pair of a fleet, and the most that its load would pay.
+    Seat<W> {
+        carrier: u64,
+        limit: Amount<W>,
+        /// The load's slot in the sending cell, or [`UNNAMED`].
+        load: u32,
+    }
+}
+
+/// Stands for all the further pairs of that cell, which would pay at least as much, and cannot be evicted in this exchange.
+pub const UNNAMED: u32 = u32::MAX;
+
+packed! {
+    Notice<W> { id: u64, price: Amount<W>, margin: Money, kind: u8 }
+}
+
+/// The kinds of [`Notice`]: the sender had the place already, takes it from its holder, or takes a spare one.
+pub const KEPT: u8 = 0;
+pub const MOVED: u8 = 1;
+pub const ANNOUNCED: u8 = 2;
+
+packed! {
+    PairChange<W> { left: u64, right: u64, weight: W, has_begun: u8 }
+}
+
+packed! {
+    WholeEdge<W> { left: u64, right: u64, weight: W, state: u8 }
+}
+
+packed! {
+    WholeFleet { id: u64, capacity: u32 }
+}

@@ -1,0 +1,165 @@
+//! From the auction's pairs to the published ones.
+//!
+//! A cell keeps both for each of its loads: the auction's as a flag on the edge, and the published one as the load's *mate*. It tells
+//! the two ends' homes of the differences so that they arrive together with the totals of the same moment. All cells then decide
+//! alike whether to take them. So the auction may go on through a batch that changes nothing, and readers see its work only if it has gained weight.
+
+use roundhouse_rounds::{Change, Key, View};
+
+use super::market::Market;
+use super::messages::{PairChange, changes};
+use super::quotas::Quotas;
+use crate::Table;
+use crate::layout::Side;
+use crate::mail::{Inbox, Outbox, push};
+use crate::store::{Mate, Slot};
+use crate::weight::Weight;
+use crate::word::Word;
+
+/// A load's carrier, and their edge's weight.
+type Pair = Option<(Slot, u32)>;
+
+/// The changes that a cell has told the homes in one exchange.
+#[derive(Default)]
+pub struct Told {
+    /// Each load, its carrier's slot plus one, and the weight.
+    pairs: Vec<[u32; 3]>,
+    /// Whether there were no others.
+    pub is_complete: bool,
+}
+
+impl Told {
+    pub fn is_empty(&self) -> bool {
+        self.pairs.is_empty()
+    }
+
+    fn iter(&self) -> impl Iterator<Item = (Slot, Pair)> {
+        self.pairs
+            .iter()
+            .map(|&[load, carrier, weight]| (load, carrier.checked_sub(1).map(|carrier| (carrier, weight))))
+    }
+}
+
+/// How many changes a cell may tell each home of a line in one exchange.
+fn changes_max<W: Weight>(side: Side, quotas: &Quotas) -> usize {
+    quotas.share(side, 40) / PairChange::<W>::BYTES
+}
+
+impl<W: Weight> Market<W> {
+    fn published(&self, load: Slot) -> Pair {
+        self.mate(load).map(|carrier| (carrier, self.sides[Side::Left].record(load).weight.get()))
+    }
+
+    fn current(&self, load: Slot) -> Pair {
+        self.pair_of(load).map(|link| (link.neighbour(), link.weight()))
+    }
+
+    pub fn set_published(&mut self, load: Slot, pair: Pair) {
+        self.mates[load].slot_plus_one = pair.map_or(Mate::default(), |(carrier, _)| Mate::at(carrier)).slot_plus_one;
+        self.sides[Side::Left].uncounted(load).weight = W::new(pair.map_or(0, |(_, weight)| weight));
+    }
+
+    /// Whether updates have taken the edge of a published pair, or changed its weight.
+    pub fn has_broken_pair(&self) -> bool {
+        let is_whole = |load, (carrier, weight)| self.link([load, carrier]).is_some_and(|link| link.weight() == weight);
+        self.sides[Side::Left]
+            .queues
+            .changed
+            .iter()
+            .any(|load| self.published(load).is_some_and(|it| !is_whole(load, it)))
+    }
+
+    /// Whether one exchange has room for all differences.
+    pub fn has_room_to_tell(&mut self, quotas: &Quotas) -> bool {
+        let queues = &self.sides[Side::Left].queues;
+        let are_few =
+            Side::BOTH.into_iter().all(|side| 2 * queues.changed.count() as usize <= changes_max::<W>(side, quotas));
+        (are_few && queues.released.count() + queues.unannounced.count() == 0)
+            || self.differences(Some(quotas)).is_complete
+    }
+
+    /// The differences, as far as the `quotas` go.
+    pub fn differences(&mut self, quotas: Option<&Quotas>) -> Told {
+        let most = |side| quotas.map_or(usize::MAX, |quotas| changes_max::<W>(side, quotas));
+        let mut left = Side::BOTH.map(|side| vec![most(side); self.layout.line_len(side)]);
+        let (mut told, mut lap) =
+            (Told { is_complete: true, ..Told::default() }, self.sides[Side::Left].queues.changed.lap());
+        while let Some(load) = self.sides[Side::Left].queues.changed.next(&mut lap) {
+            let (old, new, queues) = (self.published(load), self.current(load), &mut self.sides[Side::Left].queues);
+            // The end of a claim is yet to be sent, and needs the mate.
+            if queues.released.has(load) || queues.unannounced.has(load) {
+                told.is_complete = false;
+                continue;
+            }
+            if old == new {
+                queues.changed.clear(load);
+                continue;
+            }
+            for (carrier, _) in old.into_iter().chain(new) {
+                for side in Side::BOTH {
+                    let home = self.layout.home_position(side, self.sides[side].ids.id([load, carrier][side]));
+                    let Some(rest) = left[side][usize::from(home)].checked_sub(1) else {
+                        return Told { is_complete: false, ..told };
+                    };
+                    left[side][usize::from(home)] = rest;
+                }
+            }
+            push(&mut told.pairs, new.map_or([load, 0, 0], |(carrier, weight)| [load, carrier + 1, weight]));
+        }
+        told
+    }
+
+    /// Sends differences to the homes.
+    pub fn tell(&self, told: &Told, outbox: &mut Outbox) {
+        for side in Side::BOTH {
+            for (load, new) in told.iter() {
+                for (pair, has_begun) in [(self.published(load), 0), (new, 1)] {
+                    let Some((carrier, weight)) = pair else { continue };
+                    let ids @ [left, right] = self.ids([load, carrier]);
+                    let change = PairChange { left, right, weight: W::new(weight), has_begun };
+                    outbox.send(side, self.layout.home_position(side, ids[side]), changes(), change);
+                }
+            }
+        }
+    }
+
+    /// Notes that the homes take what they were `told`. The auction may have moved on since.
+    pub fn note_published(&mut self, told: Told) {
+        for (load, pair) in told.iter() {
+            self.set_published(load, pair);
+            self.sides[Side::Left].queues.changed.set(load);
+        }
+    }
+
+    /// Writes what this home has been told into its view.
+    pub fn show(inbox: &Inbox, view: &mut dyn View) {
+        for side in Side::BOTH {
+            for PairChange { left, right, weight, has_begun } in inbox.read(side, changes::<W>()) {
+                let (table, value) = [(Table::PairsByLeft, weight.get().into()), (Table::PairsByRight, 0)][side];
+                let (old, new) = if has_begun == 1 { (None, Some(value)) } else { (Some(value), None) };
+                let [id, second] = side.arrange(left, right);
+                view.record(Change { key: Key { table: table as u8, id, second }, old, new });
+            }
+        }
+    }
+
+    /// Gives up every pair that is not published.
+    pub fn drop_unpublished(&mut self) {
+        let mut lap = self.sides[Side::Left].queues.changed.lap();
+        while let Some(load) = self.sides[Side::Left].queues.changed.next(&mut lap) {
+            if self.published(load) != self.current(load) {
+                self.give_up(load);
+            }
+        }
+    }
+
+    /// Queues the published pairs that the auction has undone, to be made again.
+    pub fn recall_published(&mut self) {
+        let mut lap = self.sides[Side::Left].queues.changed.lap();
+        while let Some(load) = self.sides[Side::Left].queues.changed.next(&mut lap) {
+            if self.published(load).is_some() && self.current(load).is_none() {
+                self.sides[Side::Left].queues.unannounced.set(load);
+            }
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! How one step shares out a cell's working memory.
+//!
+//! A cell may send each cell of a line so many bytes, its *allowance*. Topics draw on that in the order of their urgency, and what
+//! does not fit waits in a queue of one bit a vertex. An inbox then has at most a fixed share of the working memory. An outbox has as much,
+//! since broadcasts are copied for every peer that also gets something of its own, and the judging of bids ends before the outbox is filled.
+
+use super::totals::Totals;
+use crate::layout::{Layout, Side};
+use crate::mail::Outbox;
+use crate::word::Word;
+
+#[derive(Clone, Copy)]
+pub struct Quotas {
+    allowance: [usize; 2],
+    /// The calls that a cell may make in each line. Every cell keeps a list of all of them, also between jobs.
+    pub calls: [usize; 2],
+    /// The edges of a cell's bids, and its seats, which every cell of the column holds while it judges.
+    pub choices: usize,
+    pub seats: usize,
+    /// The notices that may wait for each line.
+    pub notices: usize,
+    /// The entries of a list that is made for one vertex.
+    pub shortlist: usize,
+    /// The whole working memory.
+    pub working_bytes: usize,
+}
+
+impl Quotas {
+    pub fn new(layout: &Layout, working_bytes: u64) -> Self {
+        let lens @ [columns, rows] = Side::BOTH.map(|side| layout.line_len(side));
+        let totals_bytes = 2 * (rows + columns) * (Totals::BYTES + 8 * (rows + columns));
+        let bytes = working_bytes as usize - totals_bytes;
+        Self {
+            // For each line an inbox, an outbox, and the broadcasts before they are copied.
+            allowance: lens.map(|len| bytes * 35 / 100 / (2 * len + 1)),
+            calls: lens.map(|len| (bytes / 300).min(u16::MAX.into()) / len),
+            choices: bytes / 160 / rows,
+            seats: (bytes / 800 / rows).max(4),
+            notices: bytes / 500 / columns.min(rows),
+            shortlist: bytes / 400,
+            working_bytes: working_bytes as usize,
+        }
+    }
+
+    /// So many `percent` of the allowance.
+    pub fn share(&self, side: Side, percent: usize) -> usize {
+        self.allowance[side] * percent / 100
+    }
+
+    /// What is left of it.
+    pub fn rest(&self, side: Side, outbox: &Outbox) -> usize {
+        self.allowance[side].saturating_sub(outbox.fullest(side))
+    }
+}

@@ -1,0 +1,89 @@
+//! What an edge is worth to a load, and by how much a bid must beat another.
+
+use roundhouse_model::Coin;
+use serde::{Deserialize, Serialize};
+
+/// Prices are counted in so many parts of one unit of weight.
+pub const UNIT: u64 = 256;
+
+/// How much the graph's weights differ. Every cell has the same.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Scale {
+    /// Their standard deviation, or zero if they are all the same.
+    deviation: u64,
+}
+
+impl Scale {
+    /// That of `count` weights with this `sum`, and this sum of `squares`.
+    pub fn of(count: u64, sum: u64, squares: u128) -> Self {
+        let (count, sum) = (u128::from(count.max(1)), u128::from(sum));
+        Self { deviation: (squares.saturating_sub(sum * sum / count) / count).isqrt() as u64 }
+    }
+
+    /// The least by which an eviction over an edge of `weight` raises the price.
+    #[inline]
+    pub fn step(self, weight: u32) -> u64 {
+        u64::from(weight) * knob!("STEP", 8)
+    }
+}
+
+/// Which bids the cells make. All cells are in the same mode.
+#[derive(Clone, Copy, PartialEq, Debug)]
+pub enum Mode {
+    Open,
+    /// Only free loads bid, and only for spare places. Every such bid gains weight, so they come to an end.
+    Closing,
+    /// Only free loads bid, exactly, and prices only rise. This is the auction of the textbooks, which is known to end.
+    Ascending,
+}
+
+/// The rules of one exchange.
+#[derive(Clone, Copy)]
+pub struct Rules {
+    pub mode: Mode,
+    pub scale: Scale,
+    /// How often the step is doubled, because a job is late.
+    pub haste: u32,
+    pub coin: Coin,
+}
+
+impl Rules {
+    #[inline]
+    pub fn step(&self, weight: u32) -> u64 {
+        self.scale.step(weight) << self.haste
+    }
+
+    /// What an edge would leave its load at this `price`, unless that is not worth a bid.
+    ///
+    /// A spare place is always worth a little, so that no load waits beside one.
+    #[inline]
+    pub fn worth(&self, weight: u32, price: u64, is_open: bool) -> Option<u64> {
+        let worth = (u64::from(weight) * UNIT).saturating_sub(price);
+        match self.mode {
+            _ if is_open => Some(worth.max(1)),
+            Mode::Open => (worth > self.step(weight) / 2).then_some(worth),
+            Mode::Closing => None,
+            Mode::Ascending => (worth > 0).then_some(worth),
+        }
+    }
+
+    /// What is added to an edge's worth when a load chooses: luck, so that equal loads spread, and a step for a spare place.
+    #[inline]
+    pub fn lead(&self, weight: u32, is_open: bool, ends: [u32; 2]) -> u64 {
+        let luck = self.coin.toss((u64::from(ends[0]) << 32) | u64::from(ends[1])) >> 56;
+        let parts = luck * knob!("NOISE", 4) / 4 + if is_open { knob!("ROOM", 256) } else { 0 };
+        if self.mode == Mode::Ascending { 0 } else { self.step(weight) * parts }
+    }
+
+    /// How much less a bidder will take than it has seen in another column.
+    #[inline]
+    pub fn slack(&self, weight: u32) -> u64 {
+        if self.mode == Mode::Ascending { 0 } else { knob!("SLACK", 2) * self.step(weight) }
+    }
+}
+
+/// The order in which a load likes its edges. A lead has finer parts than a worth.
+#[inline]
+pub fn rank(worth: u64, lead: u64) -> u64 {
+    (worth << 8) + lead
+}

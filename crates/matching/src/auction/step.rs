@@ -1,0 +1,361 @@
+//! One step of one cell: it hears an exchange, does what the totals call for, and has its say in the next.
+
+use roundhouse_rounds::{Moment, Step, View};
+
+use super::calls::Agenda;
+use super::cell::State;
+use super::job::{Job, Order, Phase, small_edges_max};
+use super::market::Market;
+use super::messages::{Call, Notice, Seat};
+use super::publish::Told;
+use super::quotas::Quotas;
+use super::rules::{Mode, Rules, Scale};
+use super::totals::{self, Counts, Heard, Totals};
+use super::whole::{self, Solution};
+use crate::Method;
+use crate::homes::{self, Pending};
+use crate::layout::{Position, Side};
+use crate::mail::{Inbox, Outbox};
+use crate::store::{Flag, Slot};
+use crate::weight::Weight;
+use crate::word::Word;
+
+/// What a cell keeps from one step of a job to the next.
+pub struct Progress {
+    job: Job,
+    joins: [Pending; 2],
+    /// The loads that it has just bid for, in order.
+    bids: Vec<Slot>,
+    /// The changes that it has just told the homes, unless it knows that they will be taken.
+    told: Told,
+    /// Whether it has said in its totals that it will tell all changes in the next exchange.
+    tells_all: bool,
+    /// Whether it knows by itself that the published pairs must change.
+    is_forced: bool,
+    /// Whether a load may have a mate whose edge has gone.
+    may_dangle: bool,
+    peak_stored_bytes: u64,
+}
+
+struct Turn<'a, W> {
+    progress: &'a mut Progress,
+    state: &'a mut State<W>,
+    at: Moment,
+    inbox: Inbox<'a>,
+    outbox: Outbox<'a>,
+    quotas: Quotas,
+    /// The joins that this home has heard from each line.
+    joined: [Vec<(Position, Slot)>; 2],
+    /// The figures that only this step knows.
+    counts: Counts,
+}
+
+impl Progress {
+    pub fn new<W: Weight>(state: &mut State<W>) -> Self {
+        let State { measure, market, carried, applied, .. } = state;
+        let may_dangle = market.has_broken_pair();
+        Self {
+            job: Job::new::<W>(measure, carried, applied.inserted),
+            joins: Side::BOTH.map(|side| Pending::new(market.layout.line_len(side))),
+            bids: Vec::new(),
+            told: Told::default(),
+            tells_all: false,
+            is_forced: std::mem::take(&mut market.method.has_cut_capacity) || may_dangle || applied.imported > 0,
+            may_dangle,
+            peak_stored_bytes: applied.peak_stored_bytes(&measure.budget, market.contents()),
+        }
+    }
+
+    pub fn step<W: Weight>(&mut self, state: &mut State<W>, at: Moment, inbox: Inbox, view: &mut dyn View) -> Step {
+        let (step, heard) = (at.round.0, Heard::from(&state.market.layout, &inbox));
+        let (totals, told) = (&heard.grid, std::mem::take(&mut self.told));
+        // Bids and offers are judged by the rules that they were made under.
+        let (last_rules, was_gathering) = (self.rules(state, at), self.job.is_gathering_alone());
+        let mut order = Some(if self.job.phase == Phase::Gathering && step == 0 { Order::Gather } else { Order::None });
+        if step >= 2 {
+            if self.job.takes::<W>(step, totals, &state.carried) {
+                state.market.note_published(told);
+                Market::<W>::show(&inbox, view);
+            }
+            order = self.job.advance::<W>(step, &state.measure, totals, &state.carried);
+            if knob!("TRACE", 0) == 1 && state.market.here == [0, 0] {
+                eprintln!(
+                    "{at:?} {:?} {:?} {order:?} w={} b={} {:?}",
+                    self.job.phase,
+                    self.job.mode,
+                    totals.sums.pairs.weight,
+                    super::bound::Duals::bound::<W>(totals.duals),
+                    totals.counts
+                );
+            } // TRACE
+        }
+        let working_bytes = state.measure.budget.working_bytes(state.carried.items, self.job.inserted);
+        let (quotas, outbox) = (Quotas::new(&state.market.layout, working_bytes), Outbox::new(inbox.peers));
+        let (joined, counts) = Default::default();
+        let mut turn = Turn { progress: self, state, at, inbox, outbox, quotas, joined, counts };
+        if step == 0 {
+            turn.state.claims.erase_refusals(view);
+        } else {
+            if order.is_some() && !was_gathering && !turn.progress.job.is_gathering_alone() {
+                turn.tell();
+            }
+            turn.hear(&last_rules, view);
+        }
+        let Some(order) = order else {
+            let State { measure, market, claims, carried, .. } = turn.state;
+            claims.show_refusals(view);
+            market.sides[Side::Right].dissolve_fleets();
+            market.method.scale = Scale::of(totals.sums.edges.count, totals.sums.edges.weight, totals.squares);
+            let stored_bytes = totals::stored_bytes_max(&market.layout, &turn.inbox);
+            return Step::Done(turn.progress.job.finish(measure, totals, stored_bytes, carried));
+        };
+        turn.obey(order, totals);
+        turn.send(&heard)
+    }
+
+    fn rules<W: Weight>(&self, state: &State<W>, at: Moment) -> Rules {
+        let coin = state.measure.job_coin(at.batch).with(at.round.0.into());
+        Rules { mode: self.job.mode, scale: state.market.method.scale, haste: self.job.haste, coin }
+    }
+}
+
+impl<W: Weight> Turn<'_, W> {
+    /// Tells the homes how the last step's cut differs from the published pairs.
+    fn tell(&mut self) {
+        let (progress, market) = (&mut *self.progress, &mut self.state.market);
+        let told = market.differences((!progress.tells_all).then_some(&self.quotas));
+        market.tell(&told, &mut self.outbox);
+        progress.may_dangle &= !told.is_complete;
+        match progress.is_forced || progress.job.is_forced {
+            true => market.note_published(told),
+            false => progress.told = told,
+        }
+    }
+
+    /// Hears an exchange. Places come back before any are given out, and claims take theirs last, from whoever has them then.
+    fn hear(&mut self, rules: &Rules, view: &mut dyn View) {
+        let (progress, inbox, State { market, agenda, claims, measure, .. }) =
+            (&mut *self.progress, &self.inbox, &mut *self.state);
+        let answered = Side::BOTH.map(|side| market.hear_answers(side, &mut progress.joins[side], inbox));
+        self.joined = Side::BOTH.map(|side| homes::hear_joins(market, side, inbox));
+        market.hear_claimed(false, inbox, view);
+        let calls = Side::BOTH.map(|side| market.hear_calls(side, inbox));
+        market.hear_surplus(inbox);
+        market.hear_bids(&std::mem::take(&mut progress.bids), agenda, rules, inbox);
+        market.hear_announcements(inbox);
+        market.hear_claimed(true, inbox, view);
+        Side::BOTH.into_iter().for_each(|side| market.hear_notices(side, inbox));
+        progress.is_forced |= market.grant_claims(inbox, &mut self.outbox);
+        Side::BOTH.into_iter().for_each(|side| market.hear_offers(side, agenda, rules, &self.quotas, inbox));
+        for (side, slots) in Side::BOTH.into_iter().zip(answered) {
+            for (at, &slot) in slots.iter().enumerate() {
+                market.prefetch_ahead(side, &slots[at..]);
+                market.review(side, slot);
+            }
+        }
+        for (side, calls) in Side::BOTH.into_iter().zip(calls) {
+            agenda.called[side] = market.first_calls(side, calls);
+            homes::hear_leaves(market, side, inbox);
+        }
+        claims.hear(&market.layout, market.here[Side::Left], inbox);
+        progress.peak_stored_bytes = progress.peak_stored_bytes.max(measure.budget.stored_bytes(market.contents()));
+        let names_slots = self.joined.iter().any(|it| !it.is_empty()) || progress.joins.iter().any(|it| !it.is_empty());
+        if !names_slots && !progress.may_dangle && progress.told.is_empty() {
+            market.tidy();
+        }
+    }
+
+    fn obey(&mut self, order: Order, totals: &Totals) {
+        let State { measure, market, agenda, carried, applied, .. } = &mut *self.state;
+        match order {
+            Order::None => {}
+            Order::Gather => {
+                let items_max = carried.items + applied.inserted * market.layout.grid.cell_count() as u64;
+                match self.at.round.0 > 0 || items_max <= small_edges_max::<W>(measure) {
+                    true => market.gather(&mut self.outbox),
+                    false => self.counts.ungathered = 1,
+                }
+            }
+            Order::Solve => {
+                let is_good = |it: &Solution| it.weight >= totals.sums.pairs.weight || totals.counts.excess > 0;
+                if let Some(solution) =
+                    Solution::of::<W>(totals.items(), self.quotas.working_bytes, &self.inbox).filter(is_good)
+                {
+                    *agenda = Agenda::default();
+                    market.adopt(&solution);
+                }
+            }
+            Order::DropUnpublished => market.drop_unpublished(),
+            Order::RecallPublished => market.recall_published(),
+            Order::Review => {
+                market.review_raises(usize::MAX);
+                market.review_loads(false);
+            }
+            Order::CallAll => {
+                for vertices in &mut market.sides {
+                    for slot in 0..vertices.ids.slots() {
+                        if vertices.record(slot).is(Flag::Home) {
+                            vertices.queues.wanted.set(slot);
+                        }
+                    }
+                }
+            }
+            Order::Restart => {
+                *agenda = Agenda::default();
+                market.clear();
+                market.review_loads(true);
+            }
+        }
+    }
+
+    fn send(mut self, heard: &Heard) -> Step {
+        self.counts.balance = self.state.market.balance();
+        let (job, step) = (&self.progress.job, self.at.round.0);
+        if job.phase == Phase::Gathering && step == job.since + 1 {
+            whole::pass_on::<W>(&self.inbox, &mut self.outbox);
+        }
+        let mut growth = self.send_due();
+        if self.progress.job.phase == Phase::Trading {
+            self.trade();
+        } else {
+            self.pause();
+        }
+        let State { market, measure, .. } = &mut *self.state;
+        if !self.progress.may_dangle && !self.progress.job.is_gathering_alone() {
+            for side in Side::BOTH {
+                let bytes = self.quotas.rest(side, &self.outbox).max(self.quotas.share(side, 5));
+                self.counts.idle += market.leave(side, bytes / u64::BYTES, &mut self.outbox);
+            }
+        }
+        growth[Side::Left][usize::from(market.here[Side::Left])] += measure.budget.stored_bytes(market.contents());
+        heard.answer(self.totals(), &growth, &mut self.outbox);
+        Step::Send(self.outbox.finish())
+    }
+
+    /// Sends what the job must get through before it can end. Returns what the joins may add to each home.
+    fn send_due(&mut self) -> [Vec<u64>; 2] {
+        let rules = self.progress.rules(self.state, self.at);
+        let (State { market, claims, measure, applied, .. }, quotas, outbox) =
+            (&mut *self.state, &self.quotas, &mut self.outbox);
+        let growth = Side::BOTH.map(|side| {
+            market.answer(side, &std::mem::take(&mut self.joined[side]), outbox);
+            let pending = &mut self.progress.joins[side];
+            let before = Vec::from_iter(pending.counts());
+            homes::join(market, side, quotas.share(side, 15) / u64::BYTES, pending, outbox);
+            self.counts.work += pending.counts().sum::<u64>();
+            self.counts.first_chances += pending.counts().sum::<u64>();
+            pending
+                .counts()
+                .zip(before)
+                .map(|(now, before)| (now - before) * measure.budget.record_bytes()[side])
+                .collect()
+        });
+        let unsent = |market: &Market<W>| {
+            market.sides[Side::Left].queues.released.count() + market.sides[Side::Left].queues.unannounced.count()
+        };
+        self.counts.unheard = unsent(market);
+        let bytes = quotas.share(Side::Left, 30).min(quotas.share(Side::Right, 30));
+        market.send_unbooked(bytes, outbox);
+        market.announce(bytes, applied.imported > 0, outbox);
+        self.counts.backlog = unsent(market) + market.sides.iter().map(|side| side.queues.unasked.count()).sum::<u64>();
+        match self.progress.job.claims_at {
+            Some(step) if step == self.at.round.0 => market.send_first_claims(claims, &self.inbox, outbox),
+            None if self.at.round.0 > 0 => market.propose_claims(claims, outbox),
+            _ => {}
+        }
+        market.list_surplus(quotas.share(Side::Right, 20) / Seat::<W>::BYTES, &rules, outbox);
+        growth
+    }
+
+    /// Gives places back, as far as the quota of calls goes, and returns what is left of that.
+    fn give_back(&mut self, side: Side) -> usize {
+        let market = &mut self.state.market;
+        let most = self.quotas.calls[side].min(self.quotas.share(side, 25) / Call::BYTES);
+        // A line must hear that a claim has ended before it gets that place back.
+        let is_ready = market.sides[Side::Left].queues.released.count() == 0 && !self.progress.job.is_gathering_alone();
+        most - if is_ready { market.give_back(side, most, &mut self.counts, &mut self.outbox) } else { 0 }
+    }
+
+    /// Takes the auction one exchange further. What is nearest to making a pair goes first.
+    fn trade(&mut self) {
+        let (rules, quotas) = (self.progress.rules(self.state, self.at), self.quotas);
+        let (State { market, agenda, .. }, outbox) = (&mut *self.state, &mut self.outbox);
+        for side in Side::BOTH {
+            market.notify(side, &mut agenda.notices[side], quotas.share(side, 25) / Notice::<W>::BYTES, outbox);
+        }
+        market.list_seats(&std::mem::take(&mut agenda.demands), quotas.seats, &rules, outbox);
+        self.progress.bids =
+            market.bid(quotas.notices.saturating_sub(agenda.notices[Side::Left].len()), &rules, &quotas, outbox);
+        let calls = Side::BOTH.map(|side| self.give_back(side));
+
+        let (State { market, agenda, applied, .. }, outbox) = (&mut *self.state, &mut self.outbox);
+        if rules.mode != Mode::Closing {
+            let edges = (applied.updates * knob!("REVIEW", 4) / 4)
+                .max(market.sums.edges.count / knob!("REVIEWSHARE", 256))
+                + 256;
+            market.review_raises(if self.progress.job.lacks_proof { usize::MAX } else { edges as usize });
+        }
+        if rules.mode == Mode::Open {
+            market.sweep(&mut agenda.sweep, calls[Side::Left]);
+        }
+        if rules.coin.below(u64::MAX - 1, knob!("WAIT", 4)) == 0 || rules.haste > 0 {
+            let queues = &mut market.sides[Side::Right].queues;
+            queues.wanted_next.take_all(&mut queues.moving);
+        }
+        for side in Side::BOTH {
+            market.call(side, calls[side], &mut self.counts, outbox);
+            market.offer(side, &agenda.called[side], &rules, &quotas, outbox);
+        }
+    }
+
+    /// Sends nothing that could change a pair.
+    fn pause(&mut self) {
+        for side in Side::BOTH {
+            let State { market, agenda, .. } = &mut *self.state;
+            market.put_off(side, &std::mem::take(&mut agenda.called[side]));
+            self.give_back(side);
+        }
+    }
+
+    /// This cell's figures at the end of the step.
+    fn totals(&mut self) -> Totals {
+        let (progress, State { market, agenda, claims, applied, squares, measure, .. }) =
+            (&mut *self.progress, &mut *self.state);
+        progress.tells_all = !progress.job.is_gathering_alone() && market.has_room_to_tell(&self.quotas);
+        let [loads, carriers] = &market.sides;
+        let sum = |count: fn(&super::market::AuctionQueues) -> u64| count(&loads.queues) + count(&carriers.queues);
+        let loose = sum(|it| it.vacated.count() + it.bidding.count()) + loads.account().reserved as u64;
+        let queued = sum(|it| it.wanted.count() + it.wanted_next.count() + it.moving.count());
+        let first_chances = if measure.method == Method::ManualAuction { market.first_chances(agenda) } else { 0 };
+        let counts = Counts {
+            updates: applied.updates,
+            imported: applied.imported,
+            claims: claims.own_count(),
+            unready: u64::from(!claims.is_ready(market)),
+            forced: progress.is_forced.into(),
+            untold: u64::from(!progress.tells_all),
+            excess: carriers.excess(),
+            work: self.counts.work + loose + queued + agenda.len() + progress.bids.len() as u64,
+            first_chances: self.counts.first_chances + first_chances,
+            loose,
+            idle: self.counts.idle + sum(|it| it.idle.count()),
+            ..self.counts
+        };
+        if knob!("TRACE", 0) == 1 && self.at.batch.0 > 1900 || self.at.round.0 > 990 {
+            use crate::store::Queues;
+            if counts.work > 0 {
+                eprintln!(
+                    "  {:?} {:?} {:?} {} {}",
+                    market.here,
+                    market.sides.each_ref().map(|s| s.queues.all().map(|q| q.count()).collect::<Vec<_>>()),
+                    agenda.called,
+                    agenda.demands.len(),
+                    progress.bids.len()
+                );
+            }
+        } // TRACE
+        let (duals, peak_stored_bytes) =
+            (market.sides.each_ref().map(|it| it.account().duals), progress.peak_stored_bytes);
+        Totals { duals, squares: *squares, sums: market.sums, counts, inserted: applied.inserted, peak_stored_bytes }
+    }
+}

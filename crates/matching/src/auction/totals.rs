@@ -1,0 +1,125 @@
+//! Totals over the whole grid, which ride on every exchange: a cell's go along its row, and the row's along the columns.
+
+use bytemuck::{Pod, Zeroable};
+
+use super::bound::Duals;
+use super::messages::{GROWTH, LINE_GROWTH, TOTALS};
+use crate::layout::{Layout, Position, Side};
+use crate::mail::{Inbox, Outbox};
+use crate::store::{Sum, Sums};
+
+/// The figures of one cell at the end of one step, or of several cells together.
+#[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
+#[repr(C)]
+pub struct Totals {
+    pub duals: [Duals; 2],
+    /// The sum of the squares of the edges' weights.
+    pub squares: u128,
+    pub sums: Sums,
+    pub counts: Counts,
+    /// These two are the most of any one cell.
+    pub inserted: u64,
+    pub peak_stored_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
+#[repr(C)]
+pub struct Counts {
+    /// The job's updates, and the pairs from another grid among them.
+    pub updates: u64,
+    pub imported: u64,
+    /// Claims that wait to be judged, and cells that do not know the state of their ends yet.
+    pub claims: u64,
+    pub unready: u64,
+    /// Joins, ends of claims and announcements that have not been sent.
+    pub backlog: u64,
+    /// Ends of claims and announcements that have not been heard. Until then the bound is not to be trusted.
+    pub unheard: u64,
+    /// Cells in which the published pairs cannot stay as they are.
+    pub forced: u64,
+    /// Cells with more changes of pairs than the next exchange has room for.
+    pub untold: u64,
+    /// Pairs that fleets have too many.
+    pub excess: u64,
+    /// Calls, bids and notices that are waiting or under way.
+    pub work: u64,
+    /// Those for vertices that an update has left free, and that have not had their first chance.
+    pub first_chances: u64,
+    /// Places that are held with no pair on them.
+    pub loose: u64,
+    /// Cells that had too many edges to send them all.
+    pub ungathered: u64,
+    /// Records that may no longer be needed.
+    pub idle: u64,
+    /// See [`Market::balance`](super::market::Market::balance).
+    pub balance: [u64; 2],
+}
+
+impl Totals {
+    fn plus(mut self, other: Self) -> Self {
+        fn add<T: Pod>(sums: &mut T, more: T) {
+            let words: &mut [u64] = bytemuck::cast_slice_mut(std::slice::from_mut(sums));
+            words.iter_mut().zip(bytemuck::cast_slice(&[more])).for_each(|(sum, more)| *sum = sum.wrapping_add(*more));
+        }
+        add(&mut self.sums, other.sums);
+        add(&mut self.counts, other.counts);
+        Self {
+            duals: Side::BOTH.map(|side| self.duals[side].plus(other.duals[side])),
+            squares: self.squares + other.squares,
+            inserted: self.inserted.max(other.inserted),
+            peak_stored_bytes: self.peak_stored_bytes.max(other.peak_stored_bytes),
+            ..self
+        }
+    }
+
+    pub fn graph_digest(&self) -> u64 {
+        self.sums.edges.digest.wrapping_add(self.sums.capacities.digest)
+    }
+
+    /// How many edges and capacities the graph has.
+    pub fn items(&self) -> u64 {
+        Sum::plus(self.sums.edges, self.sums.capacities).count
+    }
+}
+
+/// What the figures in one inbox add up to.
+pub struct Heard {
+    /// Those of the whole grid, two steps ago.
+    pub grid: Totals,
+    row: Totals,
+    /// For each cell of this one's row, what it stored a step ago and what the row's joins add. Then what the column's add.
+    growth: [Vec<u64>; 2],
+}
+
+impl Heard {
+    pub fn from(layout: &Layout, inbox: &Inbox) -> Self {
+        let [row, grid] = Side::BOTH.map(|side| inbox.read(side, TOTALS).fold(Totals::default(), Totals::plus));
+        let growth = Side::BOTH.map(|side| {
+            let mut sums = vec![0; layout.line_len(side)];
+            inbox.read(side, GROWTH).zip((0..sums.len()).cycle()).for_each(|(bytes, at)| sums[at] += bytes);
+            sums
+        });
+        Self { grid, row, growth }
+    }
+
+    /// Sends a cell's `own` figures and the `growth` that it causes, and passes its lines' on.
+    pub fn answer(&self, own: Totals, growth: &[Vec<u64>; 2], outbox: &mut Outbox) {
+        for side in Side::BOTH {
+            outbox.broadcast(side, TOTALS, [own, self.row][side]);
+            growth[side].iter().for_each(|&bytes| outbox.broadcast(side, GROWTH, bytes));
+            self.growth[side.other()].iter().for_each(|&bytes| outbox.broadcast(side, LINE_GROWTH, bytes));
+        }
+    }
+}
+
+/// The most that any cell stores once it has heard the joins of two steps ago.
+///
+/// A job of two exchanges ends before the homes could report the records that joins have made, so the senders count them.
+pub fn stored_bytes_max(layout: &Layout, inbox: &Inbox) -> u64 {
+    let (rows, by_columns) = (layout.line_len(Side::Right), Vec::from_iter(inbox.read(Side::Left, LINE_GROWTH)));
+    let of_row = |row: usize| {
+        let by_row = inbox.from(Side::Right, row as Position, LINE_GROWTH);
+        by_row.zip(by_columns.iter().skip(row).step_by(rows)).map(|(bytes, more)| bytes + more)
+    };
+    (0..rows).flat_map(of_row).max().unwrap_or(0)
+}
