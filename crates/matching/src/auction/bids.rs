@@ -24,6 +24,8 @@ struct Best<W> {
 /// Why a cell may bid for a load.
 #[derive(Clone, Copy, PartialEq)]
 enum Reason {
+    /// It has found a fleet full, whose weakest pairs are named in just this exchange.
+    Waiting,
     Awarded,
     /// Its pair here has ended, so the cell still holds its place. That saves two exchanges, if it has an edge that is good enough.
     Vacated,
@@ -62,7 +64,7 @@ impl<W: Weight> Market<W> {
         let waiting = queues.bidding.count() + queues.vacated.count();
         let length = (left / waiting.max(1) as usize).clamp(knob!("LISTMIN", 2) as usize, knob!("LIST", 4) as usize);
         let (mut loads, mut heads) = (Vec::new(), Vec::new());
-        for reason in [Reason::Awarded, Reason::Vacated, Reason::Moving] {
+        for reason in [Reason::Waiting, Reason::Awarded, Reason::Vacated, Reason::Moving] {
             let mut lap = self.queue_of(reason).lap();
             while left >= length
                 && loads.len() < most
@@ -89,25 +91,32 @@ impl<W: Weight> Market<W> {
         match reason {
             Reason::Awarded => &mut queues.bidding,
             Reason::Vacated => &mut queues.vacated,
-            Reason::Moving => &mut queues.moving,
+            Reason::Waiting | Reason::Moving => &mut queues.moving,
         }
     }
 
     /// The edges of a load's bid and the most that it could have without them, if it is to bid.
     fn prepare_bid(&mut self, load: Slot, reason: Reason, length: usize, rules: &Rules) -> Option<(Best<W>, u64)> {
         let record = self.sides[Side::Left].record(load);
-        self.sides[Side::Left].queues.moving.clear(load);
+        // A load that waits is in two queues until its bid has been judged.
+        let queues = &mut self.sides[Side::Left].queues;
+        if (queues.bidding.has(load) && queues.moving.has(load)) != (reason == Reason::Waiting) {
+            return None;
+        }
+        if reason != Reason::Waiting {
+            queues.moving.clear(load);
+        }
         if record.is(Flag::Booked) || record.is(Flag::Reserved) {
             return None;
         }
         let best = self.best_edges(load, length, rules);
         let (mut outside, first) = (record.ask(), best.edges.first());
         match reason {
-            Reason::Awarded if first.is_none() => {
+            Reason::Waiting | Reason::Awarded if first.is_none() => {
                 self.lose_bid(load);
                 return None;
             }
-            Reason::Awarded => {}
+            Reason::Waiting | Reason::Awarded => {}
             Reason::Vacated => {
                 first.filter(|&&(_, worth, link)| {
                     worth + rules.slack(link.weight()) * knob!("LOCAL", 1) / 4 >= outside
@@ -154,11 +163,13 @@ impl<W: Weight> Market<W> {
         let sell = |market: &mut Self, carrier, sale: super::judge::Sale| {
             (0..sale.places).for_each(|_| market.issue_carrier(carrier, sale.age));
             market.set_price(Side::Right, carrier, sale.price);
+            market.sides[Side::Right].uncounted(carrier).set_age(1);
         };
         self.for_each_sure(Side::Right, judging.sales(), |sale| sale.carrier, sell);
         agenda.sweep[0] += (pairs_before - self.sums.pairs.count) as u32 * knob!("SWEEP", 8) as u32;
         agenda.demands = crate::relay::collect(|| judging.demands());
         for (&load, fate) in own.iter().zip(judging.fates_of(here)) {
+            self.sides[Side::Left].queues.moving.clear(load);
             match fate {
                 Fate::Won { carrier, weight, price, margin } => {
                     let slots = [load, self.sides[Side::Right].ids.find(carrier).expect("it was bid for")];
@@ -175,7 +186,6 @@ impl<W: Weight> Market<W> {
                         Notice { id, price: price.into(), margin: Money::at_least(margin), kind },
                     );
                 }
-                Fate::Waiting if self.has_loose_place(load) => {}
                 Fate::Waiting => self.sides[Side::Left].queues.moving.set(load),
                 Fate::Lost => self.lose_bid(load),
             }
@@ -196,6 +206,7 @@ impl<W: Weight> Market<W> {
 
     pub fn hear_notices(&mut self, side: Side, inbox: &Inbox) {
         let hear = |market: &mut Self, slot, (sender, notice): (_, Notice<W>)| {
+            market.sides[side].uncounted(slot).set_age(1);
             let is_own = sender == market.here[side];
             let is_claimed_load = side == Side::Left && market.sides[side].record(slot).is(Flag::Booked);
             if notice.kind == MOVED {

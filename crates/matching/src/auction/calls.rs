@@ -68,13 +68,20 @@ impl<W: Weight> Market<W> {
         count
     }
 
-    /// Makes up to `most` of the calls that are waiting.
-    pub fn call(&mut self, side: Side, most: usize, counts: &mut Counts, outbox: &mut Outbox) {
-        for _ in 0..most {
-            let Some(slot) = self.sides[side].queues.wanted.pop() else { break };
-            // The home would not know the vertex. The copy's edges are reviewed when its answer comes.
-            if !self.sides[side].queues.unasked.has(slot) {
-                outbox.broadcast(side, CALLS, self.call_for(side, slot, counts));
+    /// Makes up to `most` of the calls that are waiting, first for the vertices that have room.
+    pub fn call(&mut self, side: Side, mut most: usize, counts: &mut Counts, outbox: &mut Outbox) {
+        for is_full in [false, true] {
+            let mut lap = self.sides[side].queues.wanted.lap();
+            while most > 0
+                && let Some(slot) = self.sides[side].queues.wanted.next(&mut lap)
+            {
+                if self.sides[side].queues.unasked.has(slot) {
+                    // The home would not know the vertex. The copy's edges are reviewed when its answer comes.
+                    self.sides[side].queues.wanted.clear(slot);
+                } else if self.sides[side].record(slot).is(Flag::Full) == is_full {
+                    outbox.broadcast(side, CALLS, self.call_for(side, slot, counts));
+                    most -= 1;
+                }
             }
         }
         let queues = &mut self.sides[side].queues;

@@ -61,6 +61,7 @@ impl<W: Weight> Market<W> {
                 vertices.edit(slot, |record| {
                     record.set_ask(record.ask().max(price.get()));
                     record.set(Flag::Full, is_full == 1);
+                    record.set_age(is_full);
                     record.set(Flag::Booked, is_booked == 1);
                 });
                 if vertices.record(slot).is(Flag::Fleet) {
@@ -116,7 +117,9 @@ impl<W: Weight> Market<W> {
     }
 
     /// Drops the records at this home that nobody needs, and closes the gaps. No join or change of a pair may be under way.
-    pub fn tidy(&mut self) {
+    ///
+    /// Unless it `is_thorough`, a few gaps are left for the next inserts.
+    pub fn tidy(&mut self, is_thorough: bool) {
         for side in Side::BOTH {
             let mut lap = self.sides[side].queues.idle.lap();
             while let Some(slot) = self.sides[side].queues.idle.next(&mut lap) {
@@ -125,7 +128,10 @@ impl<W: Weight> Market<W> {
                 }
             }
         }
-        self.compact_if_sparse(false);
+        match is_thorough {
+            true if self.sides.iter().any(|side| side.vacancies() > 0) => self.compact(false),
+            _ => self.compact_if_sparse(false),
+        }
     }
 
     /// Whether an idle record can go now. One that is needed again leaves the queue.

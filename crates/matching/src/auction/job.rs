@@ -21,6 +21,8 @@ const IDLE_JOBS_MAX: u32 = 24;
 /// A job that is not proved by this cut doubles the auction's step, and again at each further one, up to a quarter of the weight.
 const HASTE_FROM_CUT: u32 = 4;
 const HASTE_MAX: u32 = 3;
+/// From a carrier coming free until a load has it.
+const CHANCE_EXCHANGES: u32 = 5;
 /// After so many exchanges that have brought the proof no nearer, every vertex is called; and after so many, the auction starts afresh.
 const STALL_TO_CALL_ALL: u32 = 5;
 const STALL_TO_RESTART: u32 = 24;
@@ -87,6 +89,8 @@ pub struct Job {
     bound: u64,
     /// The greatest share of the bound that the weight has had, in 256ths, and the step that learnt of it.
     nearest: (u128, u32),
+    /// The most pairs that any cut has had, and the step that learnt of it.
+    fullest: Option<(u64, u32)>,
     has_gathered: bool,
     /// Whether the last cut would have been published if its bound had been low enough.
     pub lacks_proof: bool,
@@ -107,6 +111,7 @@ impl Job {
             shown: Some(carried.pairs),
             bound: u64::MAX,
             nearest: (0, 0),
+            fullest: None,
             has_gathered: false,
             lacks_proof: false,
         }
@@ -216,7 +221,10 @@ impl Job {
             let order = self.hurry(step, weight);
             return Some(self.enter(Phase::Trading, step, order));
         }
-        let has_chances = counts.first_chances > 0 && counts.imported == 0;
+        let count = totals.sums.pairs.count;
+        self.fullest = Some(self.fullest.filter(|&(most, _)| most >= count).unwrap_or((count, step)));
+        let is_filling = self.fullest.is_some_and(|(_, since)| step <= since + CHANCE_EXCHANGES);
+        let has_chances = counts.first_chances > 0 && counts.imported == 0 && is_filling;
         if measure.method == Method::ManualAuction
             && (has_chances || (counts.work > 0 && cut < 3 && !self.has_gathered))
         {

@@ -212,6 +212,8 @@ impl Judging {
         (lot.spare, lot.sold, lot.age) =
             (lot.spare.saturating_sub(1), lot.sold + u16::from(evicted == NONE), holder.age + 1);
         if let Some(loser) = self.holders.get_mut(evicted as usize) {
+            // More bidders are likely to follow, so the fleet stays listed.
+            lot.waiting = lot.waiting.saturating_add((loser.count == 0).into());
             let [left, right] = std::mem::replace(&mut loser.below, [NONE; 2]);
             (loser.standing, loser.age) = (Standing::Out, if loser.count == 0 { lot.age } else { loser.age });
             self.lots[number as usize].weakest = self.merge(left, right);

@@ -229,12 +229,8 @@ impl<W: Weight> Market<W> {
             true => return,
         };
         let vertices = &mut self.sides[side];
-        // A call that is waiting keeps its age.
-        let is_queued = [&vertices.queues.wanted, &vertices.queues.wanted_next, &vertices.queues.vacated]
-            .iter()
-            .any(|it| it.has(slots[side]));
-        if is_new || !is_queued {
-            vertices.uncounted(slots[side]).set_age(u8::from(!is_new));
+        if is_new {
+            vertices.uncounted(slots[side]).set_age(u8::from(load.is(Flag::Full) && side == Side::Left));
         }
         match records[side.other()].is(Flag::Sure) {
             true => vertices.queues.wanted.set(slots[side]),

@@ -36,7 +36,7 @@ impl Quotas {
             calls: lens.map(|len| (bytes / 300).min(u16::MAX.into()) / len),
             choices: bytes / 160 / rows,
             seats: (bytes / 800 / rows).max(4),
-            notices: bytes / 500 / columns.min(rows),
+            notices: bytes / 300 / columns.min(rows),
             shortlist: bytes / 400,
             working_bytes: working_bytes as usize,
         }

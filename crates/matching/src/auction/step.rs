@@ -161,7 +161,7 @@ impl<W: Weight> Turn<'_, W> {
         progress.peak_stored_bytes = progress.peak_stored_bytes.max(measure.budget.stored_bytes(market.contents()));
         let names_slots = self.joined.iter().any(|it| !it.is_empty()) || progress.joins.iter().any(|it| !it.is_empty());
         if !names_slots && !progress.may_dangle && progress.told.is_empty() {
-            market.tidy();
+            market.tidy(measure.method == Method::ManualAuction);
         }
     }
 
@@ -281,7 +281,7 @@ impl<W: Weight> Turn<'_, W> {
         let (rules, quotas) = (self.progress.rules(self.state, self.at), self.quotas);
         let (State { market, agenda, .. }, outbox) = (&mut *self.state, &mut self.outbox);
         for side in Side::BOTH {
-            market.notify(side, &mut agenda.notices[side], quotas.share(side, 25) / Notice::<W>::BYTES, outbox);
+            market.notify(side, &mut agenda.notices[side], quotas.share(side, 40) / Notice::<W>::BYTES, outbox);
         }
         market.list_seats(&std::mem::take(&mut agenda.demands), quotas.seats, &rules, outbox);
         self.progress.bids =

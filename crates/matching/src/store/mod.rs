@@ -248,9 +248,14 @@ impl<W: Weight, M: Method> Store<W, M> {
             return Side::BOTH.into_iter().for_each(|side| self.fill_gaps(side));
         }
         let slots: u64 = self.contents().records.iter().sum();
-        if self.sides.iter().map(Vertices::vacancies).sum::<u64>() <= slots / 1024 + 32 {
-            return;
+        if self.sides.iter().map(Vertices::vacancies).sum::<u64>() > slots / 1024 + 32 {
+            self.compact(may_dangle);
         }
+    }
+
+    /// Closes all gaps.
+    pub fn compact(&mut self, may_dangle: bool) {
+        let slots: u64 = self.contents().records.iter().sum();
         let moves: u64 = self.sides.iter().map(Vertices::moves_to_fill_gaps).sum();
         if moves * VISITS_PER_MOVE <= slots + self.sums.edges.count && !may_dangle {
             Side::BOTH.into_iter().for_each(|side| self.fill_gaps(side));
