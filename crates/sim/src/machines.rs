@@ -208,7 +208,7 @@ struct Reseeded(u64);
 
 impl Kind for Reseeded {
     fn name(&self) -> &'static str {
-        MatchingKind.name()
+        MatchingKind::of(&Cluster::default()).name()
     }
 
     fn is_bipartite(&self) -> bool {
@@ -224,10 +224,10 @@ impl Kind for Reseeded {
     }
 
     fn build(&self, is_weighted: bool, layout: &Layout) -> Arc<dyn Measure> {
-        MatchingKind.build(is_weighted, &Layout { setup: Setup { seed: self.0, ..layout.setup }, ..*layout })
+        MatchingKind::of(&Cluster::default()).build(is_weighted, &Layout { setup: Setup { seed: self.0, ..layout.setup }, ..*layout })
     }
 
     fn figures(&self, summary: &[u8]) -> Option<Figures> {
-        MatchingKind.figures(summary)
+        MatchingKind::of(&Cluster::default()).figures(summary)
     }
 }

@@ -57,6 +57,9 @@ struct Flags {
     /// Has only slow nodes, slow disks, planned stops and pairs of crashes, and limits the gap between results.
     #[arg(long, conflicts_with_all = ["many_routes", "long_jobs", "zones", "dispatchers", "growth", "tenants", "disks", "losses"])]
     stalls: bool,
+    /// Keeps the matchings by the auction.
+    #[arg(long)]
+    auction: bool,
 }
 
 fn main() -> ExitCode {
@@ -75,6 +78,7 @@ fn main() -> ExitCode {
         tenants,
         disks,
         stalls,
+        auction,
     } = Flags::parse();
     let scenario = match (many_routes, long_jobs) {
         _ if disks => Scenario::with_bad_disks,
@@ -90,6 +94,7 @@ fn main() -> ExitCode {
         _ => Scenario::new,
     };
     let scenario = |seed| if losses { scenario(seed).with_losses() } else { scenario(seed) };
+    let scenario = |seed| if auction { scenario(seed).with_auction() } else { scenario(seed) };
     if verbose {
         let chosen = std::env::var("RUST_LOG").ok().and_then(|chosen| chosen.parse().ok());
         let filter =

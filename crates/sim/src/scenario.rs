@@ -143,6 +143,12 @@ impl Scenario {
         growing
     }
 
+    /// The same, with matchings that are kept by the auction.
+    #[must_use]
+    pub fn with_auction(self) -> Self {
+        Self { cluster: Cluster { auction: true, ..self.cluster }, ..self }
+    }
+
     /// The same, but half of its faults are the loss of a worker for good.
     #[must_use]
     pub fn with_losses(mut self) -> Self {

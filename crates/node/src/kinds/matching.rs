@@ -2,16 +2,21 @@
 
 use std::sync::Arc;
 
-use roundhouse_matching::{Matching, Summary, Table};
+use roundhouse_matching::{Matching, Method, Summary, Table};
+use roundhouse_plan::Cluster;
 use roundhouse_rounds::{ClaimsTable, Figures, Kind, Layout, Measure};
 
 /// `{"measure": "matching"}`.
-pub struct MatchingKind;
+pub struct MatchingKind(pub Method);
 
 impl MatchingKind {
-    /// The measure of one graph.
-    pub fn matching(is_weighted: bool, layout: &Layout) -> Matching {
-        Matching::new(layout.setup).weighted(is_weighted).working_within(layout.working_room_bytes)
+    /// With the method that `cluster` asks for.
+    pub fn of(cluster: &Cluster) -> Self {
+        Self(match (cluster.auction, cluster.manual_batches) {
+            (false, _) => Method::Sampled,
+            (true, false) => Method::Auction,
+            (true, true) => Method::ManualAuction,
+        })
     }
 }
 
@@ -33,7 +38,7 @@ impl Kind for MatchingKind {
     }
 
     fn build(&self, is_weighted: bool, layout: &Layout) -> Arc<dyn Measure> {
-        Arc::new(Self::matching(is_weighted, layout))
+        Arc::new(Matching::new(layout.setup).by(self.0).weighted(is_weighted).working_within(layout.working_room_bytes))
     }
 
     fn figures(&self, summary: &[u8]) -> Option<Figures> {

@@ -11,6 +11,6 @@ pub use betweenness::BetweennessKind;
 pub use matching::MatchingKind;
 
 /// All of them. A new kind of measure is one more line here.
-pub fn kinds(_: &Cluster) -> Kinds {
-    Kinds::default().with(MatchingKind).with(BetweennessKind(Effort::USUAL)).with(roundhouse_degree::DegreeKind)
+pub fn kinds(cluster: &Cluster) -> Kinds {
+    Kinds::default().with(MatchingKind::of(cluster)).with(BetweennessKind(Effort::USUAL)).with(roundhouse_degree::DegreeKind)
 }

@@ -22,7 +22,7 @@ fn restart_with(sim: &mut Simulation, kinds: Option<Kinds>) {
 fn planted(cluster: &Cluster) -> Simulation {
     let mut sim = Simulation::start(cluster, 1);
     let kinds = roundhouse_node::kinds(cluster).with(PlantedKind(BetweennessKind(Effort::USUAL)));
-    restart_with(&mut sim, Some(kinds.with(PlantedKind(MatchingKind))));
+    restart_with(&mut sim, Some(kinds.with(PlantedKind(MatchingKind::of(&Default::default())))));
     sim.await_health();
     sim
 }
