@@ -4,7 +4,7 @@ use smallvec::SmallVec;
 
 use super::calls::Agenda;
 use super::judge::{Fate, Judging};
-use super::market::{BUSY, Market};
+use super::market::{AGE_MAX, BUSY, Market};
 use super::messages::{Bid, Choice, FLEET, KEPT, MOVED, Notice, bids, choices, notices};
 use super::quotas::Quotas;
 use super::rules::{Mode, Rules, rank};
@@ -39,7 +39,7 @@ impl<W: Weight> Market<W> {
         let carrier = self.sides[Side::Right].record(link.neighbour());
         let is_open = !carrier.is(Flag::Full);
         let worth = rules.worth(link.weight(), carrier.ask(), is_open)?;
-        let may_win = rank(worth + 2 * rules.step(link.weight()), 0) >= least;
+        let may_win = rank(worth + (knob!("NOISE", 4).div_ceil(4) + knob!("ROOM", 256).div_ceil(256)) * rules.step(link.weight()), 0) >= least;
         (may_win && carrier.is_tradable() && !link.is_paired())
             .then(|| (worth, rank(worth, rules.lead(link.weight(), is_open, [load, link.neighbour()]))))
     }
@@ -75,7 +75,7 @@ impl<W: Weight> Market<W> {
                 let (choices, age) = (best.edges.len() as u8, self.sides[Side::Left].record(load).age());
                 push(
                     &mut heads,
-                    Bid { outside: outside.into(), choices, age, is_moving: (reason == Reason::Moving).into() },
+                    Bid { outside: outside.into(), choices, age, is_moving: (reason == Reason::Moving).into(), is_modest: (reason == Reason::Moving && age < AGE_MAX).into() },
                 );
                 push(&mut loads, load);
                 // A bidder takes about as much of the judges' memory as an edge.
@@ -180,6 +180,10 @@ impl<W: Weight> Market<W> {
                         self.confirm(slots, weight);
                     }
                     self.set_margin(load, BUSY);
+                    let carriers = &mut self.sides[Side::Right];
+                    if [Flag::Fleet, Flag::Full].iter().all(|&flag| carriers.record(slots[Side::Right]).is(flag)) && knob!("FULLCALL", 1) == 1 {
+                        carriers.queues.wanted.set(slots[Side::Right]);
+                    }
                     let (id, kind) = (self.sides[Side::Left].ids.id(load), if has_place { KEPT } else { MOVED });
                     push(
                         &mut agenda.notices[Side::Left],

@@ -15,7 +15,7 @@ use crate::weight::Weight;
 
 impl<W: Weight> Market<W> {
     /// Up to `most` of a fleet's unclaimed pairs in this cell, beginning with the one whose load would pay least.
-    fn weakest_seats(&self, carrier: Slot, most: usize, rules: &Rules) -> impl Iterator<Item = Seat<W>> + use<W> {
+    pub fn weakest_seats(&self, carrier: Slot, most: usize, rules: &Rules) -> impl Iterator<Item = Seat<W>> + use<W> {
         let ([loads, carriers], mut weakest) = (&self.sides, Shortlist::new(most));
         for link in carriers.adjacency.links(carrier).filter(|link| link.is_paired()) {
             let (load, full) = (loads.record(link.neighbour()), u64::from(link.weight()) * UNIT);

@@ -126,6 +126,7 @@ impl Judging {
                 count: bid.choices,
                 age: bid.age,
                 is_moving,
+                turns: bid.is_modest * TURNS_MAX,
                 ..Holder::of(sender)
             });
             for choice in all_choices.by_ref().take(bid.choices.into()) {
@@ -164,7 +165,7 @@ impl Judging {
         let holder = &mut self.holders[bidder as usize];
         (holder.standing, holder.turns) = (Standing::Out, holder.turns.saturating_add(1));
         let Holder { outside, age, is_moving, turns, .. } = *holder;
-        let may_evict = turns <= TURNS_MAX && (W::IS_STORED || !is_moving);
+        let may_evict = turns <= TURNS_MAX;
         let (edges, mut best, mut second, mut unlisted) = (holder.edges(), (0, 0, NONE, 0), outside, 0);
         for &(number, weight) in &self.edges[edges.clone()] {
             let lot = &self.lots[number as usize];
@@ -205,7 +206,7 @@ impl Judging {
     /// Seats a bidder, which pays all that the lot is `worth` over its `second` best, and a step more if it evicts.
     fn buy(&mut self, bidder: u32, number: u32, weight: u32, [worth, second]: [u64; 2], rules: &Rules) -> Option<u32> {
         let (lot, full) = (&mut self.lots[number as usize], u64::from(weight) * UNIT);
-        let (evicted, step) = if lot.spare > 0 { (NONE, 0) } else { (lot.weakest, rules.step(weight)) };
+        let (evicted, step) = if lot.spare > 0 { (NONE, 0) } else { (lot.weakest, rules.step(weight) * (knob!("EVICT", 8) + u64::from(self.holders[bidder as usize].age) * knob!("ANGER", 0)) / 8) };
         let holder = &mut self.holders[bidder as usize];
         holder.bid = (full + step - worth.min(second)).min(full);
         self.worths[bidder as usize] = [worth, if lot.is_fleet { second.min(worth) } else { second }];

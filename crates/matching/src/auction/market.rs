@@ -215,7 +215,7 @@ impl<W: Weight> Market<W> {
         let is_open = !carrier.is(Flag::Full);
         let side = match load.is(Flag::Full) {
             false if is_open => Side::Left,
-            _ if gain <= step / 2 => return,
+            _ if gain <= step * knob!("GAIN", 1) / 2 => return,
             false => Side::Left,
             true if self.margin(slots[Side::Left]) == BUSY => return,
             true if gain > self.margin(slots[Side::Left]) + step * knob!("STAY", 4) / 4 => {

@@ -93,6 +93,7 @@ packed! {
         call: u16,
         worth: Amount<W>,
         lead: Money,
+        weight: W,
         kind: u8,
     }
 }
@@ -109,8 +110,9 @@ packed! {
         outside: Amount<W>,
         choices: u8,
         age: u8,
-        /// Whether it has a pair.
+        /// Whether it has a pair, and whether it may take only a spare place.
         is_moving: u8,
+        is_modest: u8,
     }
 }
 

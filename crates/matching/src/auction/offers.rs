@@ -9,7 +9,7 @@
 use std::cmp::Reverse;
 
 use super::calls::{Agenda, Called};
-use super::market::{BUSY, Market};
+use super::market::{AGE_MAX, BUSY, Market};
 use super::messages::{KEPT, Notice, OPEN, OWN, Offer, TAKEN, UNANSWERED, offers};
 use super::quotas::Quotas;
 use super::rules::{Mode, Rules, UNIT, rank};
@@ -61,8 +61,8 @@ impl<W: Weight> Market<W> {
         let (mut left, mut made) = (quotas.rest(side, outbox) / Offer::<W>::BYTES, Vec::new());
         self.visit_calls(side, calls, |market, slot, call| {
             made.clear();
-            let mut add = |worth: u64, lead, kind| {
-                made.push(Offer { call, worth: worth.into(), lead: Money::at_least(lead), kind })
+            let mut add = |worth: u64, lead, weight, kind| {
+                made.push(Offer { call, worth: worth.into(), lead: Money::at_least(lead), weight: W::new(weight), kind })
             };
             match side {
                 Side::Left => market.offers_for_load(slot, rules, &mut add),
@@ -78,38 +78,43 @@ impl<W: Weight> Market<W> {
         });
     }
 
-    fn offers_for_load(&self, load: Slot, rules: &Rules, add: &mut impl FnMut(u64, u64, u8)) {
+    fn offers_for_load(&self, load: Slot, rules: &Rules, add: &mut impl FnMut(u64, u64, u32, u8)) {
         let [loads, carriers] = &self.sides;
         let record = loads.record(load);
         if record.is(Flag::Booked) || (record.is(Flag::Full) && (rules.mode != Mode::Open || self.margin(load) == BUSY))
         {
             return;
         }
-        let mut best = (0, 0, TAKEN);
+        let mut best = (0, 0, 0, TAKEN);
         loads.adjacency.links(load).for_each(|link| {
             let carrier = carriers.record(link.neighbour());
             if let Some((worth, rank)) = self.appraise(load, link, rules, best.0) {
-                best = best.max((rank, worth, if carrier.is(Flag::Full) { TAKEN } else { OPEN }));
+                best = best.max((rank, worth, link.weight(), if carrier.is(Flag::Full) { TAKEN } else { OPEN }));
             } else if link.is_paired() && !record.is(Flag::Reserved) {
                 // The pair counts at the price that its rivals would pay, and not at the load's own bid.
                 let at_price = (u64::from(link.weight()) * UNIT).saturating_sub(carrier.ask());
                 let at_rivals = record.ask().min(at_price + rules.step(link.weight())) + self.margin(load);
                 let worth = if carrier.is(Flag::Fleet) { at_price } else { at_price.max(at_rivals) };
-                add(worth.min(u64::from(link.weight()) * UNIT), rules.step(link.weight()), OWN);
+                add(worth.min(u64::from(link.weight()) * UNIT), 0, link.weight(), OWN);
             }
         });
-        if let (rank_of_best @ 1.., worth, kind) = best {
-            add(worth, rank_of_best - rank(worth, 0), kind);
+        if let (rank_of_best @ 1.., worth, weight, kind) = best {
+            add(worth, rank_of_best - rank(worth, 0), weight, kind);
         }
     }
 
-    fn offers_for_carrier(&self, carrier: Slot, rules: &Rules, quotas: &Quotas, add: &mut impl FnMut(u64, u64, u8)) {
-        let Some((spare, stride)) = self.spare_places(carrier, rules) else { return };
+    fn offers_for_carrier(&self, carrier: Slot, rules: &Rules, quotas: &Quotas, add: &mut impl FnMut(u64, u64, u32, u8)) {
+        let Some((spare, stride)) = self.spare_places(carrier, rules) else {
+            if self.sides[Side::Right].record(carrier).is(Flag::Fleet) && rules.mode == Mode::Open {
+                self.weakest_seats(carrier, 1, rules).for_each(|seat| add(seat.limit.get(), 0, 1, OWN));
+            }
+            return;
+        };
         let share = (2 * spare / self.layout.line_len(Side::Right) + 2).min(spare + 1);
-        for &Reverse((rank_of_load, pays, ..)) in
+        for &Reverse((rank_of_load, pays, _, weight)) in
             self.suitors(carrier, share.min(quotas.shortlist), rules).iter().step_by(stride)
         {
-            add(pays, rank_of_load - rank(pays, 0), OPEN);
+            add(pays, rank_of_load - rank(pays, 0), weight, OPEN);
         }
     }
 
@@ -125,12 +130,13 @@ impl<W: Weight> Market<W> {
         carriers.adjacency.links(carrier).for_each(|link| {
             let (slot, weight, load) = (link.neighbour(), link.weight(), loads.record(link.neighbour()));
             // It must gain a step by coming.
-            let pays = (u64::from(weight) * UNIT).saturating_sub(load.ask() + rules.step(weight));
+            let pays = (u64::from(weight) * UNIT).saturating_sub(load.ask() + rules.step(weight) * knob!("COME", 1));
             let pays = match load.is(Flag::Full) {
                 _ if link.is_paired() || !load.is_tradable() => 0,
                 false => pays.max(1),
                 true if pays == 0 || rules.mode != Mode::Open => 0,
-                true => pays.saturating_sub(self.margin(slot)),
+                true if self.margin(slot) == BUSY => 0,
+                true => pays.saturating_sub(if self.margin(slot) > knob!("MARGINMIN", 0) * rules.step(weight) || self.is_narrow([slot, carrier]) { self.margin(slot) } else { 0 }),
             };
             if pays > 0 {
                 keenest.offer(Reverse((
@@ -195,13 +201,14 @@ impl<W: Weight> Market<W> {
         quotas: &Quotas,
     ) {
         let Some(&(_, own)) = offers.iter().find(|(_, offer)| offer.kind == OWN) else { return };
-        let ((best, second), kept, step) = (best_two(offers), own.worth.get(), own.lead.parts());
+        let ((best, second), kept, step) = (best_two(offers), own.worth.get(), rules.step(own.weight.get()));
         let is_better = |&(_, offer): &(_, Offer<W>)| match offer.kind {
             OPEN => offer.worth.get() > kept + step * knob!("MOVEOPEN", 4) / 4,
-            // With equal weights, a load that has a pair could gain nothing by evicting another.
-            _ => W::IS_STORED && offer.worth.get() > kept + step * knob!("MOVETAKEN", 8) / 4,
+            // Any cycle of evictions that gains weight can begin with a load that moves to a heavier edge.
+            _ => offer.weight.get() > own.weight.get() && offer.worth.get() > kept + step * knob!("MOVETAKEN", 8) / 4,
         };
-        if let Some((winner, _)) = best.filter(is_better) {
+        if let Some((winner, offer)) = best.filter(is_better) {
+            self.sides[Side::Left].uncounted(load).set_age(if offer.kind == TAKEN { AGE_MAX } else { 1 });
             self.set_price(Side::Left, load, second.max(kept));
             self.set_margin(load, 0);
             if winner == self.here[Side::Left] {
@@ -209,20 +216,27 @@ impl<W: Weight> Market<W> {
             }
             return;
         }
+        let old_price = self.sides[Side::Left].record(load).ask();
         let elsewhere = best.map_or(0, |(_, offer)| offer.worth.get()).max(second);
         self.set_price(Side::Left, load, elsewhere);
+        let kept = if knob!("KEEPM", 0) == 1 { kept.min(elsewhere + self.margin(load)) } else { kept };
         self.set_margin(load, kept.saturating_sub(elsewhere));
         let Some(link) = self.pair_of(load) else { return };
         let (carriers, full) = (&self.sides[Side::Right], u64::from(link.weight()) * UNIT);
         let (carrier, step) = (carriers.record(link.neighbour()), rules.step(link.weight()));
         let bid = (full + step * knob!("LIFT", 4) / 4).saturating_sub(elsewhere).min(full);
-        let may_fall = rules.haste > 0 || self.is_narrow([load, link.neighbour()]);
+        let may_fall = knob!("OPENFALL", 0) == 1 && best.is_some_and(|(_, it)| it.kind == OPEN) || rules.haste > 0 || self.is_narrow([load, link.neighbour()]);
         let bid = if may_fall && bid + knob!("LOWER", 8) * step / 4 < carrier.ask() {
             bid
         } else {
             bid.max(carrier.ask().saturating_sub(step * knob!("LEAK", 0) / 4).min(full))
         };
-        if !carrier.is(Flag::Fleet) && bid != carrier.ask() && agenda.notices[Side::Right].len() < quotas.notices {
+        if carrier.is(Flag::Fleet) {
+            // Only the weakest pairs set its price.
+            if bid != carrier.ask() && full.saturating_sub(old_price) <= carrier.ask() + step * knob!("FLEETCALL", 1) || bid < carrier.ask() {
+                self.sides[Side::Right].queues.wanted.set(link.neighbour());
+            }
+        } else if bid != carrier.ask() && agenda.notices[Side::Right].len() < quotas.notices {
             let id = carriers.ids.id(link.neighbour());
             push(&mut agenda.notices[Side::Right], Notice { id, price: bid.into(), margin: Money::ZERO, kind: KEPT });
         }
@@ -232,12 +246,22 @@ impl<W: Weight> Market<W> {
     ///
     /// A load that has a pair is not invited at the first call, since a free one often turns up and then no pair need change.
     fn advertise(&mut self, carrier: Slot, offers: &mut [(Position, Offer<W>)], rules: &Rules, quotas: &Quotas) {
-        let Some((spare, stride)) = self.spare_places(carrier, rules) else { return };
+        let weakest = offers.iter().filter(|(_, offer)| offer.kind == OWN).map(|(_, offer)| offer.worth.get()).min();
+        let (spare, stride) = match (self.spare_places(carrier, rules), weakest) {
+            (Some(places), None) => places,
+            (None, Some(limit)) if limit > self.sides[Side::Right].record(carrier).ask() || knob!("FLEETFALL", 0) == 1 => {
+                let neediest = self.set_price(Side::Right, carrier, limit);
+                return self.attend_link(Side::Right, carrier, neediest);
+            }
+            // It has filled or been vacated since the offers were made, and in the latter case it has been called again.
+            _ => return,
+        };
         offers.sort_unstable_by_key(|&(position, offer)| Reverse((offer.rank(), offer.worth.get(), position)));
         let (taken, rest) = offers.split_at(spare.div_ceil(stride).min(offers.len()));
         let price = rest
             .first()
             .map_or(0, |next| taken.iter().fold(next.1.worth.get(), |least, it| least.min(it.1.worth.get())));
+        let price = price.saturating_sub(rest.first().map_or(0, |it| rules.step(it.1.weight.get())) * knob!("CUT", 0));
         let neediest = self.set_price(Side::Right, carrier, price);
         let carriers = &mut self.sides[Side::Right];
         let record = carriers.record(carrier);
@@ -249,6 +273,7 @@ impl<W: Weight> Market<W> {
             carriers.queues.moving.set(carrier);
         }
         let own = taken.iter().filter(|&&(position, _)| position == self.here[Side::Right]).count() * stride;
+        let own = if record.age() < 2 && knob!("STANDBY", 0) == 2 { own.max(1) } else { own };
         if own > 0 {
             for Reverse((_, _, load, _)) in self.suitors(carrier, own.min(quotas.shortlist), rules) {
                 let loads = &mut self.sides[Side::Left];
@@ -257,6 +282,9 @@ impl<W: Weight> Market<W> {
                     loads.uncounted(load).set_age(record.age().min(1));
                 } else if record.age() >= knob!("PATIENCE", 2) as u8 {
                     loads.queues.moving.set(load);
+                    loads.uncounted(load).set_age(1);
+                } else if knob!("STANDBY", 0) > 0 {
+                    loads.queues.wanted.set(load);
                 }
             }
         }

@@ -61,7 +61,7 @@ impl Rules {
         let worth = (u64::from(weight) * UNIT).saturating_sub(price);
         match self.mode {
             _ if is_open => Some(worth.max(1)),
-            Mode::Open => (worth > self.step(weight) / 2).then_some(worth),
+            Mode::Open => (worth > self.step(weight) * knob!("GAIN", 1) / 2).then_some(worth),
             Mode::Closing => None,
             Mode::Ascending => (worth > 0).then_some(worth),
         }
