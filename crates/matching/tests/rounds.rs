@@ -257,7 +257,8 @@ fn most_exchanges_of_storms(shape: (u16, u16)) -> u32 {
 #[test]
 fn deleting_pairs_again_and_again_takes_as_many_passes_as_fill_the_solvers() {
     side_by_side([((1, 3), 62), ((2, 2), 37), ((3, 3), 27), ((4, 6), 23), ((9, 9), 18)], |(shape, limit)| {
-        assert!(most_exchanges_of_storms(shape) <= limit, "{shape:?}");
+        let exchanges = most_exchanges_of_storms(shape);
+        assert!(exchanges <= limit, "{shape:?}: {exchanges}");
     });
 }
 

@@ -15,14 +15,19 @@ use crate::store::{Flag, Link, Slot};
 use crate::weight::Weight;
 use crate::word::Word;
 
+/// The most edges of one bid.
+const CHOICES_MAX: usize = 4;
+/// An eviction has so many loads swept, and a move so many carriers in place of loads. See [`Market::sweep`].
+const SWEEP: u32 = 8;
+
 /// A load's best edges in one cell, each with its rank and its worth, and the most that any other there is worth.
 struct Best<W> {
-    edges: SmallVec<[(u64, u64, Link<W>); 9]>,
+    edges: SmallVec<[(u64, u64, Link<W>); CHOICES_MAX + 1]>,
     rest: u64,
 }
 
 /// Why a cell may bid for a load.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Debug)]
 enum Reason {
     /// It has found a fleet full, whose weakest pairs are named in just this exchange.
     Waiting,
@@ -39,7 +44,7 @@ impl<W: Weight> Market<W> {
         let carrier = self.sides[Side::Right].record(link.neighbour());
         let is_open = !carrier.is(Flag::Full);
         let worth = rules.worth(link.weight(), carrier.ask(), is_open)?;
-        let may_win = rank(worth + (knob!("NOISE", 4).div_ceil(4) + knob!("ROOM", 256).div_ceil(256)) * rules.step(link.weight()), 0) >= least;
+        let may_win = rank(worth + 2 * rules.step(link.weight()), 0) >= least;
         (may_win && carrier.is_tradable() && !link.is_paired())
             .then(|| (worth, rank(worth, rules.lead(link.weight(), is_open, [load, link.neighbour()]))))
     }
@@ -55,14 +60,14 @@ impl<W: Weight> Market<W> {
         best
     }
 
-    /// Sends the column this cell's bids, and returns their loads in order.
-    pub fn bid(&mut self, most: usize, rules: &Rules, quotas: &Quotas, outbox: &mut Outbox) -> Vec<Slot> {
+    /// Sends the column up to `most` bids, and returns their loads in order. They share the judges' memory with so many `seats`.
+    pub fn bid(&mut self, most: usize, seats: usize, rules: &Rules, quotas: &Quotas, outbox: &mut Outbox) -> Vec<Slot> {
         let bytes = quotas.rest(Side::Right, outbox).min(quotas.share(Side::Right, 70));
-        let mut left = quotas.choices.min(bytes / (Choice::<W>::BYTES + Bid::<W>::BYTES / 2));
+        let mut left = (quotas.choices - seats * 2 / 3).min(bytes / (Choice::<W>::BYTES + Bid::<W>::BYTES / 2));
         let queues = &self.sides[Side::Left].queues;
         // In a storm, many short bids do more than a few long ones.
         let waiting = queues.bidding.count() + queues.vacated.count();
-        let length = (left / waiting.max(1) as usize).clamp(knob!("LISTMIN", 2) as usize, knob!("LIST", 4) as usize);
+        let length = (left / waiting.max(1) as usize).clamp(2, CHOICES_MAX);
         let (mut loads, mut heads) = (Vec::new(), Vec::new());
         for reason in [Reason::Waiting, Reason::Awarded, Reason::Vacated, Reason::Moving] {
             let mut lap = self.queue_of(reason).lap();
@@ -75,7 +80,13 @@ impl<W: Weight> Market<W> {
                 let (choices, age) = (best.edges.len() as u8, self.sides[Side::Left].record(load).age());
                 push(
                     &mut heads,
-                    Bid { outside: outside.into(), choices, age, is_moving: (reason == Reason::Moving).into(), is_modest: (reason == Reason::Moving && age < AGE_MAX).into() },
+                    Bid {
+                        outside: outside.into(),
+                        choices,
+                        age,
+                        is_moving: (reason == Reason::Moving).into(),
+                        is_modest: (reason == Reason::Moving && age < AGE_MAX).into(),
+                    },
                 );
                 push(&mut loads, load);
                 // A bidder takes about as much of the judges' memory as an edge.
@@ -118,9 +129,7 @@ impl<W: Weight> Market<W> {
             }
             Reason::Waiting | Reason::Awarded => {}
             Reason::Vacated => {
-                first.filter(|&&(_, worth, link)| {
-                    worth + rules.slack(link.weight()) * knob!("LOCAL", 1) / 4 >= outside
-                })?;
+                first.filter(|&&(_, worth, link)| worth + rules.slack(link.weight()) / 4 >= outside)?;
                 self.sides[Side::Left].queues.vacated.clear(load);
                 self.sides[Side::Left].queues.bidding.set(load);
             }
@@ -166,7 +175,7 @@ impl<W: Weight> Market<W> {
             market.sides[Side::Right].uncounted(carrier).set_age(1);
         };
         self.for_each_sure(Side::Right, judging.sales(), |sale| sale.carrier, sell);
-        agenda.sweep[0] += (pairs_before - self.sums.pairs.count) as u32 * knob!("SWEEP", 8) as u32;
+        agenda.sweep[Side::Left][0] += (pairs_before - self.sums.pairs.count) as u32 * SWEEP;
         agenda.demands = crate::relay::collect(|| judging.demands());
         for (&load, fate) in own.iter().zip(judging.fates_of(here)) {
             self.sides[Side::Left].queues.moving.clear(load);
@@ -178,10 +187,13 @@ impl<W: Weight> Market<W> {
                     let has_place = self.has_loose_place(load);
                     if has_place {
                         self.confirm(slots, weight);
+                    } else {
+                        agenda.sweep[Side::Right][0] += SWEEP;
+                        agenda.sweep[Side::Left][0] = agenda.sweep[Side::Left][0].saturating_sub(SWEEP);
                     }
                     self.set_margin(load, BUSY);
                     let carriers = &mut self.sides[Side::Right];
-                    if [Flag::Fleet, Flag::Full].iter().all(|&flag| carriers.record(slots[Side::Right]).is(flag)) && knob!("FULLCALL", 1) == 1 {
+                    if [Flag::Fleet, Flag::Full].iter().all(|&flag| carriers.record(slots[Side::Right]).is(flag)) {
                         carriers.queues.wanted.set(slots[Side::Right]);
                     }
                     let (id, kind) = (self.sides[Side::Left].ids.id(load), if has_place { KEPT } else { MOVED });

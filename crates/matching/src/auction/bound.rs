@@ -114,8 +114,17 @@ impl<W: Weight> Market<W> {
 
     /// Follows up an edge that [`Market::cover_edges`] has named.
     pub fn attend_link(&mut self, side: Side, slot: Slot, link: Option<Link<W>>) {
-        if let Some(link) = link.filter(|link| !link.is_paired()) {
-            self.attend(side.arrange(slot, link.neighbour()), link.weight(), false);
+        let Some(link) = link else { return };
+        let slots = side.arrange(slot, link.neighbour());
+        let [load, carrier] = self.records(slots);
+        if !link.is_paired() {
+            self.attend(slots, link.weight(), false);
+        } else if carrier.is(Flag::Fleet) && !load.is(Flag::Booked) {
+            // The row has not heard that the fleet has become cheaper.
+            let known = carrier.ask() + load.ask() + self.margin(slots[Side::Left]);
+            if known + self.method.scale.step(link.weight()) / 2 < u64::from(link.weight()) * UNIT {
+                self.sides[Side::Left].queues.wanted.set(slots[Side::Left]);
+            }
         }
     }
 

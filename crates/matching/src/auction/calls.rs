@@ -4,7 +4,7 @@ use std::io;
 
 use roundhouse_rounds::{Loader, Saver};
 
-use super::market::Market;
+use super::market::{Market, SWEPT};
 use super::messages::{CALLS, Call, Notice, VACATED};
 use super::totals::Counts;
 use crate::layout::Side;
@@ -29,8 +29,8 @@ pub struct Agenda<W> {
     pub called: [Vec<Called>; 2],
     pub notices: [Vec<Notice<W>>; 2],
     pub demands: Vec<Demand>,
-    /// How many loads with pairs are due to be called, and the slot where the search for them goes on.
-    pub sweep: [u32; 2],
+    /// For each side, how many vertices with pairs are due to be called, and the slot where the search for them goes on.
+    pub sweep: [[u32; 2]; 2],
 }
 
 impl<W: Weight> Agenda<W> {
@@ -147,21 +147,22 @@ impl<W: Weight> Market<W> {
         self.for_each_sure(side, calls.iter(), |call| call.id, again);
     }
 
-    /// Queues calls for the next few loads whose pairs are here, while fewer than `most` calls are waiting.
+    /// Queues calls for the next few vertices whose pairs are here, while fewer than `most` calls are waiting.
     ///
-    /// Each will bid afresh for its own pair. That lifts the prices of a crowded region, which would otherwise take evictions.
-    pub fn sweep(&mut self, [due, cursor]: &mut [u32; 2], most: usize) {
-        let (loads, due) = (&mut self.sides[Side::Left], u64::from(std::mem::take(due)));
-        let (slots, enough) = (loads.ids.slots(), (loads.queues.wanted.count() + due).min(most as u64));
+    /// A load will bid afresh for its own pair, which lifts the prices where carriers are scarce. A carrier will become cheaper
+    /// where loads are. Otherwise each such step of a price would undo a pair.
+    pub fn sweep(&mut self, side: Side, [due, cursor]: &mut [u32; 2], most: usize) {
+        let (vertices, due) = (&mut self.sides[side], u64::from(std::mem::take(due)));
+        let (slots, enough) = (vertices.ids.slots(), (vertices.queues.wanted.count() + due).min(most as u64));
         for _ in 0..u64::from(slots).min(64 * due) {
-            if loads.queues.wanted.count() >= enough {
+            if vertices.queues.wanted.count() >= enough {
                 break;
             }
             *cursor = if *cursor + 1 < slots { *cursor + 1 } else { 0 };
-            let record = loads.record(*cursor);
+            let record = vertices.record(*cursor);
             if record.is(Flag::Holds) && !record.is(Flag::Booked) {
-                loads.queues.wanted.set(*cursor);
-                loads.uncounted(*cursor).set_age(1);
+                vertices.queues.wanted.set(*cursor);
+                vertices.uncounted(*cursor).set_age([1, SWEPT][side]);
             }
         }
     }

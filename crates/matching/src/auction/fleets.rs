@@ -30,11 +30,11 @@ impl<W: Weight> Market<W> {
         weakest.into_sorted().into_iter().map(move |(limit, load)| Seat { carrier, limit: limit.into(), load })
     }
 
-    /// Names pairs for the bidders that are waiting, in up to `most` seats.
+    /// Names pairs for the bidders that are waiting, in up to a `quota` of seats. Returns how many of those it has used up.
     ///
     /// Each fleet is charged what a cell might send, so that all cells stop at the same one. Otherwise its price could pass an unnamed pair's limit.
-    pub fn list_seats(&self, demands: &[Demand], mut most: usize, rules: &Rules, outbox: &mut Outbox) {
-        let (carriers, rows) = (&self.sides[Side::Right], self.layout.line_len(Side::Right));
+    pub fn list_seats(&self, demands: &[Demand], quota: usize, rules: &Rules, outbox: &mut Outbox) -> usize {
+        let (carriers, rows, mut most) = (&self.sides[Side::Right], self.layout.line_len(Side::Right), quota);
         for &Demand { carrier, bidders } in demands {
             let count = (2 * bidders as usize / rows + 1).min(bidders as usize).min(most.saturating_sub(1));
             most = most.saturating_sub(count + 1);
@@ -50,6 +50,7 @@ impl<W: Weight> Market<W> {
                 }
             }
         }
+        quota - most
     }
 
     /// Names up to `most` pairs of the fleets that have too many.

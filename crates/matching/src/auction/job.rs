@@ -16,6 +16,8 @@ use crate::{Matching, Method, Summary};
 
 /// A graph of up to so many edges is solved whole after every change, which takes about a millisecond.
 const SMALL_EDGES_MAX: u64 = 8192;
+/// Every cell solves a gathered graph, so on a larger grid only a small graph is worth that.
+const SOLVING_CELLS_MAX: usize = 16;
 /// After so many jobs with no update and no progress, evictions stop so that the grid can rest.
 const IDLE_JOBS_MAX: u32 = 24;
 /// A job that is not proved by this cut doubles the auction's step, and again at each further one, up to a quarter of the weight.
@@ -238,7 +240,7 @@ impl Job {
             return Some(self.enter(Phase::Retreating, step, Order::DropUnpublished));
         }
         // Under manual batches no further job may come to give the room of deleted vertices back.
-        (measure.method == Method::ManualAuction && counts.idle > 0).then_some(Order::None)
+        (measure.method == Method::ManualAuction && self.is_forced && counts.idle > 0).then_some(Order::None)
     }
 
     /// Whether the graph fits one cell, and enough of it has changed to pay for solving it.
@@ -255,6 +257,7 @@ impl Job {
         let fits = items <= whole::edges_max::<W>(measure.budget.working_bytes(carried.items, self.inserted), 0);
         is_worth_it
             && fits
+            && (items <= SMALL_EDGES_MAX || measure.setup.grid.cell_count() <= SOLVING_CELLS_MAX)
             && totals.counts.imported == 0
             && self.mode != Mode::Ascending
             && !self.is_solved(totals, carried)
@@ -285,7 +288,7 @@ impl Job {
         let peak_bytes =
             totals.peak_stored_bytes.max(stored_bytes) + budget.working_bytes(carried.items, self.inserted);
         let gap = self.bound - pairs.weight;
-        let has_progress = counts.updates > 0 || gap < carried.gap - carried.gap / knob!("PROGRESS", 32);
+        let has_progress = counts.updates > 0 || gap < carried.gap - carried.gap / 32;
         let is_busy = counts.work + counts.idle > 0 || pairs.digest != totals.sums.pairs.digest;
         let idle_jobs = match has_progress {
             _ if gap == 0 && counts.updates == 0 => IDLE_JOBS_MAX,

@@ -180,7 +180,7 @@ impl Judging {
         }
         let (_, worth, number, weight) = best;
         // A load that an update has just left free takes whatever it can get, as someone is waiting for it.
-        let is_awaited = age == 0 && rules.mode != Mode::Ascending && knob!("SPARE", 1) == 1;
+        let is_awaited = age == 0 && rules.mode != Mode::Ascending;
         let is_content = match is_moving {
             true => worth > outside && worth + rules.slack(weight) >= second,
             false => worth + rules.slack(weight) >= if is_awaited { unlisted } else { second },
@@ -206,7 +206,7 @@ impl Judging {
     /// Seats a bidder, which pays all that the lot is `worth` over its `second` best, and a step more if it evicts.
     fn buy(&mut self, bidder: u32, number: u32, weight: u32, [worth, second]: [u64; 2], rules: &Rules) -> Option<u32> {
         let (lot, full) = (&mut self.lots[number as usize], u64::from(weight) * UNIT);
-        let (evicted, step) = if lot.spare > 0 { (NONE, 0) } else { (lot.weakest, rules.step(weight) * (knob!("EVICT", 8) + u64::from(self.holders[bidder as usize].age) * knob!("ANGER", 0)) / 8) };
+        let (evicted, step) = if lot.spare > 0 { (NONE, 0) } else { (lot.weakest, rules.step(weight)) };
         let holder = &mut self.holders[bidder as usize];
         holder.bid = (full + step - worth.min(second)).min(full);
         self.worths[bidder as usize] = [worth, if lot.is_fleet { second.min(worth) } else { second }];

@@ -4,7 +4,7 @@ use roundhouse_model::{Op, Update};
 use serde::{Deserialize, Serialize};
 
 use super::bound::Duals;
-use super::rules::{Scale, UNIT};
+use super::rules::{FALL_STEPS, Scale, UNIT};
 use crate::layout::Side;
 use crate::money::Money;
 use crate::store::{Flag, Link, Mate, Method, Record, Slot, Store, Usage, queues};
@@ -16,7 +16,11 @@ pub type Market<W> = Store<W, Auction>;
 /// The margin of a load whose bid is under way, or whose row has not heard how that ended. Nothing tempts it meanwhile.
 pub const BUSY: u64 = 1 << 41;
 pub const AGE_MAX: u8 = 7;
+/// The age with which a sweep calls a carrier.
+pub const SWEPT: u8 = AGE_MAX;
 const AGE_SHIFT: u32 = 7;
+/// See [`Market::is_narrow`].
+const NARROW_DEGREES: usize = 20;
 
 queues! {
     AuctionQueues {
@@ -34,7 +38,7 @@ queues! {
         vacated,
         /// Loads whose place this cell holds, in order to bid.
         bidding,
-        /// Loads that have a pair and may bid here for a better one, and carriers that wait for their turn to tempt those.
+        /// Loads that have a pair and may bid here for a better one.
         moving,
         /// Vertices that have a raise.
         raised,
@@ -78,7 +82,9 @@ impl<W: Weight> Record<W> {
         self.local_dual().parts()
     }
 
-    /// Of a load, how many evictions and lost bids have led to its search. Of a carrier, how often it has been called in vain.
+    /// Of a load, how many evictions and lost bids have led to its search. Of a carrier, 2 once it has been called in vain.
+    ///
+    /// It is 0 for a vertex that an update has left free, until that has had its first chance.
     #[inline]
     pub fn age(self) -> u8 {
         (self.bits >> AGE_SHIFT) as u8 & AGE_MAX
@@ -215,17 +221,17 @@ impl<W: Weight> Market<W> {
         let is_open = !carrier.is(Flag::Full);
         let side = match load.is(Flag::Full) {
             false if is_open => Side::Left,
-            _ if gain <= step * knob!("GAIN", 1) / 2 => return,
+            _ if gain <= step / 2 => return,
             false => Side::Left,
             true if self.margin(slots[Side::Left]) == BUSY => return,
-            true if gain > self.margin(slots[Side::Left]) + step * knob!("STAY", 4) / 4 => {
+            true if gain > self.margin(slots[Side::Left]) + step => {
                 if is_open {
                     Side::Right
                 } else {
                     Side::Left
                 }
             }
-            true if gain > knob!("LOWER", 8) * step / 4 && self.is_narrow(slots) => Side::Left,
+            true if gain > FALL_STEPS * step && self.is_narrow(slots) => Side::Left,
             true => return,
         };
         let vertices = &mut self.sides[side];
@@ -244,7 +250,6 @@ impl<W: Weight> Market<W> {
     pub fn is_narrow(&self, slots: [Slot; 2]) -> bool {
         let others = |side: Side| self.sides[side].adjacency.degree(slots[side]) - 1;
         let in_line = |side: Side| others(side) * self.layout.line_len(side);
-        others(Side::Left) + others(Side::Right) <= 2
-            || in_line(Side::Left) + in_line(Side::Right) <= knob!("NARROW", 20) as usize
+        others(Side::Left) + others(Side::Right) <= 2 || in_line(Side::Left) + in_line(Side::Right) <= NARROW_DEGREES
     }
 }

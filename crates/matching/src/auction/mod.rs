@@ -20,6 +20,7 @@ mod market;
 mod messages;
 mod offers;
 mod places;
+mod pricing;
 mod publish;
 mod quotas;
 mod rules;

@@ -1,21 +1,15 @@
-//! Offers: each cell of a line answers a call with the best that it has, and all draw the same conclusion.
-//!
-//! | the vertex | its new price | what follows |
-//! |---|---|---|
-//! | a free load | the second-best cell's offer | the best cell gets its place, and bids |
-//! | a load with a pair | the best other offer | it bids afresh for its pair, or the best cell bids for a much better one |
-//! | a carrier with room | just under what the first load that it has no room for would pay | the keener loads are invited |
+//! Offers: each cell of a line answers a call with the best that it has. All then draw the same conclusion, which is in `pricing`.
 
 use std::cmp::Reverse;
 
 use super::calls::{Agenda, Called};
-use super::market::{AGE_MAX, BUSY, Market};
-use super::messages::{KEPT, Notice, OPEN, OWN, Offer, TAKEN, UNANSWERED, offers};
+use super::market::{BUSY, Market, SWEPT};
+use super::messages::{OPEN, OWN, Offer, TAKEN, UNANSWERED, offers};
 use super::quotas::Quotas;
 use super::rules::{Mode, Rules, UNIT, rank};
 use crate::gauge::Shortlist;
 use crate::layout::{Position, Side};
-use crate::mail::{Inbox, Outbox, push};
+use crate::mail::{Inbox, Outbox};
 use crate::money::Money;
 use crate::store::{Flag, Slot};
 use crate::weight::Weight;
@@ -30,7 +24,7 @@ const BUNCH: usize = 128;
 type Suitor = Reverse<(u64, u64, Slot, u32)>;
 
 impl<W: Weight> Offer<W> {
-    fn rank(self) -> u64 {
+    pub fn rank(self) -> u64 {
         rank(self.worth.get(), self.lead.parts())
     }
 }
@@ -62,7 +56,13 @@ impl<W: Weight> Market<W> {
         self.visit_calls(side, calls, |market, slot, call| {
             made.clear();
             let mut add = |worth: u64, lead, weight, kind| {
-                made.push(Offer { call, worth: worth.into(), lead: Money::at_least(lead), weight: W::new(weight), kind })
+                made.push(Offer {
+                    call,
+                    worth: worth.into(),
+                    lead: Money::at_least(lead),
+                    weight: W::new(weight),
+                    kind,
+                })
             };
             match side {
                 Side::Left => market.offers_for_load(slot, rules, &mut add),
@@ -103,10 +103,25 @@ impl<W: Weight> Market<W> {
         }
     }
 
-    fn offers_for_carrier(&self, carrier: Slot, rules: &Rules, quotas: &Quotas, add: &mut impl FnMut(u64, u64, u32, u8)) {
+    fn offers_for_carrier(
+        &self,
+        carrier: Slot,
+        rules: &Rules,
+        quotas: &Quotas,
+        add: &mut impl FnMut(u64, u64, u32, u8),
+    ) {
         let Some((spare, stride)) = self.spare_places(carrier, rules) else {
-            if self.sides[Side::Right].record(carrier).is(Flag::Fleet) && rules.mode == Mode::Open {
-                self.weakest_seats(carrier, 1, rules).for_each(|seat| add(seat.limit.get(), 0, 1, OWN));
+            let record = self.sides[Side::Right].record(carrier);
+            match rules.mode {
+                Mode::Open if record.is(Flag::Fleet) && record.age() != SWEPT => {
+                    self.weakest_seats(carrier, 1, rules).for_each(|seat| add(seat.limit.get(), 0, 1, OWN));
+                }
+                Mode::Open if record.age() == SWEPT => {
+                    self.suitors(carrier, 1, rules)
+                        .iter()
+                        .for_each(|&Reverse((_, pays, _, weight))| add(pays, 0, weight, TAKEN));
+                }
+                _ => {}
             }
             return;
         };
@@ -119,24 +134,22 @@ impl<W: Weight> Market<W> {
     }
 
     /// How many places a carrier has to offer, if any, and for how many of them one offer stands.
-    fn spare_places(&self, carrier: Slot, rules: &Rules) -> Option<(usize, usize)> {
+    pub fn spare_places(&self, carrier: Slot, rules: &Rules) -> Option<(usize, usize)> {
         let spare = usize::try_from(self.sides[Side::Right].usage(carrier).spare()).ok()?;
         (spare > 0 && rules.mode != Mode::Ascending).then(|| (spare, spare.div_ceil(PLACES_QUOTED)))
     }
 
     /// Up to `most` loads of this cell that would pay most for a place of `carrier`, the keenest first.
-    fn suitors(&self, carrier: Slot, most: usize, rules: &Rules) -> Vec<Suitor> {
+    pub fn suitors(&self, carrier: Slot, most: usize, rules: &Rules) -> Vec<Suitor> {
         let ([loads, carriers], mut keenest) = (&self.sides, Shortlist::new(most));
         carriers.adjacency.links(carrier).for_each(|link| {
             let (slot, weight, load) = (link.neighbour(), link.weight(), loads.record(link.neighbour()));
-            // It must gain a step by coming.
-            let pays = (u64::from(weight) * UNIT).saturating_sub(load.ask() + rules.step(weight) * knob!("COME", 1));
+            let pays = (u64::from(weight) * UNIT).saturating_sub(load.ask());
             let pays = match load.is(Flag::Full) {
                 _ if link.is_paired() || !load.is_tradable() => 0,
                 false => pays.max(1),
                 true if pays == 0 || rules.mode != Mode::Open => 0,
-                true if self.margin(slot) == BUSY => 0,
-                true => pays.saturating_sub(if self.margin(slot) > knob!("MARGINMIN", 0) * rules.step(weight) || self.is_narrow([slot, carrier]) { self.margin(slot) } else { 0 }),
+                true => pays.saturating_sub(self.margin(slot)),
             };
             if pays > 0 {
                 keenest.offer(Reverse((
@@ -171,130 +184,12 @@ impl<W: Weight> Market<W> {
                 _ if record.is(Flag::Booked) => {}
                 Side::Left if record.is(Flag::Full) => market.reconsider(slot, &made, agenda, rules, quotas),
                 Side::Left => market.award(slot, &made),
+                Side::Right if made.iter().any(|(_, it)| it.kind == TAKEN) => {
+                    market.cheapen(slot, &made, agenda, rules, quotas)
+                }
                 Side::Right => market.advertise(slot, &mut made, rules, quotas),
             }
             true
         });
     }
-
-    /// Gives a free load's place to the cell with the best offer.
-    fn award(&mut self, load: Slot, offers: &[(Position, Offer<W>)]) {
-        let (best, second) = best_two(offers);
-        self.set_price(Side::Left, load, second);
-        let Some((winner, _)) = best else {
-            return self.sides[Side::Left].uncounted(load).set_age(1);
-        };
-        self.count_places(Side::Left, load, 1);
-        self.set_margin(load, BUSY);
-        if winner == self.here[Side::Left] {
-            self.sides[Side::Left].queues.bidding.set(load);
-        }
-    }
-
-    /// Lets a load that has a pair try for a much better one, or else bid afresh for its own.
-    fn reconsider(
-        &mut self,
-        load: Slot,
-        offers: &[(Position, Offer<W>)],
-        agenda: &mut Agenda<W>,
-        rules: &Rules,
-        quotas: &Quotas,
-    ) {
-        let Some(&(_, own)) = offers.iter().find(|(_, offer)| offer.kind == OWN) else { return };
-        let ((best, second), kept, step) = (best_two(offers), own.worth.get(), rules.step(own.weight.get()));
-        let is_better = |&(_, offer): &(_, Offer<W>)| match offer.kind {
-            OPEN => offer.worth.get() > kept + step * knob!("MOVEOPEN", 4) / 4,
-            // Any cycle of evictions that gains weight can begin with a load that moves to a heavier edge.
-            _ => offer.weight.get() > own.weight.get() && offer.worth.get() > kept + step * knob!("MOVETAKEN", 8) / 4,
-        };
-        if let Some((winner, offer)) = best.filter(is_better) {
-            self.sides[Side::Left].uncounted(load).set_age(if offer.kind == TAKEN { AGE_MAX } else { 1 });
-            self.set_price(Side::Left, load, second.max(kept));
-            self.set_margin(load, 0);
-            if winner == self.here[Side::Left] {
-                self.sides[Side::Left].queues.moving.set(load);
-            }
-            return;
-        }
-        let old_price = self.sides[Side::Left].record(load).ask();
-        let elsewhere = best.map_or(0, |(_, offer)| offer.worth.get()).max(second);
-        self.set_price(Side::Left, load, elsewhere);
-        let kept = if knob!("KEEPM", 0) == 1 { kept.min(elsewhere + self.margin(load)) } else { kept };
-        self.set_margin(load, kept.saturating_sub(elsewhere));
-        let Some(link) = self.pair_of(load) else { return };
-        let (carriers, full) = (&self.sides[Side::Right], u64::from(link.weight()) * UNIT);
-        let (carrier, step) = (carriers.record(link.neighbour()), rules.step(link.weight()));
-        let bid = (full + step * knob!("LIFT", 4) / 4).saturating_sub(elsewhere).min(full);
-        let may_fall = knob!("OPENFALL", 0) == 1 && best.is_some_and(|(_, it)| it.kind == OPEN) || rules.haste > 0 || self.is_narrow([load, link.neighbour()]);
-        let bid = if may_fall && bid + knob!("LOWER", 8) * step / 4 < carrier.ask() {
-            bid
-        } else {
-            bid.max(carrier.ask().saturating_sub(step * knob!("LEAK", 0) / 4).min(full))
-        };
-        if carrier.is(Flag::Fleet) {
-            // Only the weakest pairs set its price.
-            if bid != carrier.ask() && full.saturating_sub(old_price) <= carrier.ask() + step * knob!("FLEETCALL", 1) || bid < carrier.ask() {
-                self.sides[Side::Right].queues.wanted.set(link.neighbour());
-            }
-        } else if bid != carrier.ask() && agenda.notices[Side::Right].len() < quotas.notices {
-            let id = carriers.ids.id(link.neighbour());
-            push(&mut agenda.notices[Side::Right], Notice { id, price: bid.into(), margin: Money::ZERO, kind: KEPT });
-        }
-    }
-
-    /// Prices a carrier's spare places so that just enough loads want them, and invites those.
-    ///
-    /// A load that has a pair is not invited at the first call, since a free one often turns up and then no pair need change.
-    fn advertise(&mut self, carrier: Slot, offers: &mut [(Position, Offer<W>)], rules: &Rules, quotas: &Quotas) {
-        let weakest = offers.iter().filter(|(_, offer)| offer.kind == OWN).map(|(_, offer)| offer.worth.get()).min();
-        let (spare, stride) = match (self.spare_places(carrier, rules), weakest) {
-            (Some(places), None) => places,
-            (None, Some(limit)) if limit > self.sides[Side::Right].record(carrier).ask() || knob!("FLEETFALL", 0) == 1 => {
-                let neediest = self.set_price(Side::Right, carrier, limit);
-                return self.attend_link(Side::Right, carrier, neediest);
-            }
-            // It has filled or been vacated since the offers were made, and in the latter case it has been called again.
-            _ => return,
-        };
-        offers.sort_unstable_by_key(|&(position, offer)| Reverse((offer.rank(), offer.worth.get(), position)));
-        let (taken, rest) = offers.split_at(spare.div_ceil(stride).min(offers.len()));
-        let price = rest
-            .first()
-            .map_or(0, |next| taken.iter().fold(next.1.worth.get(), |least, it| least.min(it.1.worth.get())));
-        let price = price.saturating_sub(rest.first().map_or(0, |it| rules.step(it.1.weight.get())) * knob!("CUT", 0));
-        let neediest = self.set_price(Side::Right, carrier, price);
-        let carriers = &mut self.sides[Side::Right];
-        let record = carriers.record(carrier);
-        carriers.uncounted(carrier).set_age(record.age().max(1) + 1);
-        if taken.is_empty() {
-            return self.attend_link(Side::Right, carrier, neediest.filter(|_| rules.mode == Mode::Open));
-        }
-        if record.is(Flag::Home) {
-            carriers.queues.moving.set(carrier);
-        }
-        let own = taken.iter().filter(|&&(position, _)| position == self.here[Side::Right]).count() * stride;
-        let own = if record.age() < 2 && knob!("STANDBY", 0) == 2 { own.max(1) } else { own };
-        if own > 0 {
-            for Reverse((_, _, load, _)) in self.suitors(carrier, own.min(quotas.shortlist), rules) {
-                let loads = &mut self.sides[Side::Left];
-                if !loads.record(load).is(Flag::Full) {
-                    loads.queues.wanted.set(load);
-                    loads.uncounted(load).set_age(record.age().min(1));
-                } else if record.age() >= knob!("PATIENCE", 2) as u8 {
-                    loads.queues.moving.set(load);
-                    loads.uncounted(load).set_age(1);
-                } else if knob!("STANDBY", 0) > 0 {
-                    loads.queues.wanted.set(load);
-                }
-            }
-        }
-    }
-}
-
-/// The best offer for a load, its own pair aside, and the most that any other is worth.
-fn best_two<W: Weight>(offers: &[(Position, Offer<W>)]) -> (Option<(Position, Offer<W>)>, u64) {
-    let others = || offers.iter().copied().filter(|(_, offer)| offer.kind != OWN);
-    let best = others().max_by_key(|(_, offer)| offer.rank());
-    let rest = others().filter(|&(position, _)| best.is_some_and(|best| best.0 != position));
-    (best, rest.map(|(_, offer)| offer.worth.get()).max().unwrap_or(0))
 }

@@ -35,7 +35,7 @@ impl Quotas {
             allowance: lens.map(|len| bytes * 35 / 100 / (2 * len + 1)),
             calls: lens.map(|len| (bytes / 300).min(u16::MAX.into()) / len),
             choices: bytes / 160 / rows,
-            seats: (bytes / 800 / rows).max(4),
+            seats: (bytes / 280 / rows).max(4),
             notices: bytes / 300 / columns.min(rows),
             shortlist: bytes / 400,
             working_bytes: working_bytes as usize,

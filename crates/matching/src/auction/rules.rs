@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize};
 
 /// Prices are counted in so many parts of one unit of weight.
 pub const UNIT: u64 = 256;
+/// A full carrier's price falls only if it is too high by more than so many steps.
+pub const FALL_STEPS: u64 = 2;
 
 /// How much the graph's weights differ. Every cell has the same.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -23,7 +25,7 @@ impl Scale {
     /// The least by which an eviction over an edge of `weight` raises the price.
     #[inline]
     pub fn step(self, weight: u32) -> u64 {
-        u64::from(weight) * knob!("STEP", 8)
+        u64::from(weight) * UNIT / 32
     }
 }
 
@@ -61,7 +63,7 @@ impl Rules {
         let worth = (u64::from(weight) * UNIT).saturating_sub(price);
         match self.mode {
             _ if is_open => Some(worth.max(1)),
-            Mode::Open => (worth > self.step(weight) * knob!("GAIN", 1) / 2).then_some(worth),
+            Mode::Open => (worth > self.step(weight) / 2).then_some(worth),
             Mode::Closing => None,
             Mode::Ascending => (worth > 0).then_some(worth),
         }
@@ -71,14 +73,14 @@ impl Rules {
     #[inline]
     pub fn lead(&self, weight: u32, is_open: bool, ends: [u32; 2]) -> u64 {
         let luck = self.coin.toss((u64::from(ends[0]) << 32) | u64::from(ends[1])) >> 56;
-        let parts = luck * knob!("NOISE", 4) / 4 + if is_open { knob!("ROOM", 256) } else { 0 };
+        let parts = luck + if is_open { 256 } else { 0 };
         if self.mode == Mode::Ascending { 0 } else { self.step(weight) * parts }
     }
 
     /// How much less a bidder will take than it has seen in another column.
     #[inline]
     pub fn slack(&self, weight: u32) -> u64 {
-        if self.mode == Mode::Ascending { 0 } else { knob!("SLACK", 2) * self.step(weight) }
+        if self.mode == Mode::Ascending { 0 } else { 2 * self.step(weight) }
     }
 }
 

@@ -283,24 +283,18 @@ impl<W: Weight> Turn<'_, W> {
         for side in Side::BOTH {
             market.notify(side, &mut agenda.notices[side], quotas.share(side, 40) / Notice::<W>::BYTES, outbox);
         }
-        market.list_seats(&std::mem::take(&mut agenda.demands), quotas.seats, &rules, outbox);
+        let seats = market.list_seats(&std::mem::take(&mut agenda.demands), quotas.seats, &rules, outbox);
         self.progress.bids =
-            market.bid(quotas.notices.saturating_sub(agenda.notices[Side::Left].len()), &rules, &quotas, outbox);
+            market.bid(quotas.notices.saturating_sub(agenda.notices[Side::Left].len()), seats, &rules, &quotas, outbox);
         let calls = Side::BOTH.map(|side| self.give_back(side));
 
         let (State { market, agenda, applied, .. }, outbox) = (&mut *self.state, &mut self.outbox);
         if rules.mode != Mode::Closing {
-            let edges = (applied.updates * knob!("REVIEW", 4) / 4)
-                .max(market.sums.edges.count / knob!("REVIEWSHARE", 256))
-                + 256;
+            let edges = applied.updates.max(market.sums.edges.count / 256) + 256;
             market.review_raises(if self.progress.job.lacks_proof { usize::MAX } else { edges as usize });
         }
         if rules.mode == Mode::Open {
-            market.sweep(&mut agenda.sweep, calls[Side::Left]);
-        }
-        if rules.coin.below(u64::MAX - 1, knob!("WAIT", 4)) == 0 || rules.haste > 0 {
-            let queues = &mut market.sides[Side::Right].queues;
-            queues.wanted_next.take_all(&mut queues.moving);
+            Side::BOTH.into_iter().for_each(|side| market.sweep(side, &mut agenda.sweep[side], calls[side]));
         }
         for side in Side::BOTH {
             market.call(side, calls[side], &mut self.counts, outbox);
@@ -341,19 +335,6 @@ impl<W: Weight> Turn<'_, W> {
             idle: self.counts.idle + sum(|it| it.idle.count()),
             ..self.counts
         };
-        if knob!("TRACE", 0) == 1 && self.at.batch.0 > 1900 || self.at.round.0 > 990 {
-            use crate::store::Queues;
-            if counts.work > 0 {
-                eprintln!(
-                    "  {:?} {:?} {:?} {} {}",
-                    market.here,
-                    market.sides.each_ref().map(|s| s.queues.all().map(|q| q.count()).collect::<Vec<_>>()),
-                    agenda.called,
-                    agenda.demands.len(),
-                    progress.bids.len()
-                );
-            }
-        } // TRACE
         let (duals, peak_stored_bytes) =
             (market.sides.each_ref().map(|it| it.account().duals), progress.peak_stored_bytes);
         Totals { duals, squares: *squares, sums: market.sums, counts, inserted: applied.inserted, peak_stored_bytes }
