@@ -71,6 +71,15 @@ impl Claims {
         Side::BOTH.into_iter().filter(|&side| is_in_line[side]).for_each(|side| push(&mut self.named[side], ids[side]));
     }
 
+    /// Hands over the vertices that are claimed in this cell's lines, and the claims on its own edges.
+    pub fn take(&mut self) -> ([Vec<u64>; 2], Vec<Claim>) {
+        (std::mem::take(&mut self.named), std::mem::take(&mut self.own))
+    }
+
+    pub fn note_refusal(&mut self, refusal: Refusal) {
+        push(&mut self.refusals, refusal);
+    }
+
     pub fn own_count(&self) -> u64 {
         self.own.len() as u64
     }

@@ -66,7 +66,11 @@ impl Matching {
 
     /// The most claims that the log may let into one job.
     pub fn claims_per_job_max(&self) -> u32 {
-        self.budget.claims_max as u32
+        match self.method {
+            Method::Sampled => self.budget.claims_max as u32,
+            // Every cell of a row may have to copy the evidence about all of them for each cell of its column.
+            _ => (self.budget.claims_max * 3 / (u64::from(self.setup.grid.rows) + 2)) as u32,
+        }
     }
 
     /// The cell whose view has the entries of `vertex`.
@@ -131,6 +135,8 @@ impl Measure for Matching {
             if update.op == Op::Capacity && update.weight != 1 {
                 let column = layout.cells_of(Side::Right, layout.line(Side::Right, update.src));
                 column.for_each(|cell| cell_bytes[cell.index()] += self.budget.fleet_bytes());
+                let joins = if self.method == Method::Sampled { 0 } else { layout.line_len(Side::Right) as u64 - 1 };
+                cell_bytes[layout.home(Side::Right, update.src).index()] += joins * record_bytes[Side::Right];
             }
             if !matches!(update.op, Op::Insert | Op::Pair | Op::ClaimedPair) {
                 continue;
@@ -141,7 +147,12 @@ impl Measure for Matching {
             for side in Side::BOTH {
                 let slot = ids[side].find(ends[side]).unwrap_or_else(|| ids[side].push(ends[side])) as usize;
                 charged[side].resize(ids[side].slots() as usize, 0);
-                for position in [lines[side.other()], layout.home_position(side, ends[side])] {
+                let (copy, home) = (lines[side.other()], layout.home_position(side, ends[side]));
+                if self.method != Method::Sampled && charged[side][slot] & (1 << copy) == 0 {
+                    // The auction's jobs end before the home has seen that several new copies need only one record there.
+                    charged[side][slot] &= !(1 << home);
+                }
+                for position in [copy, home] {
                     if charged[side][slot] & (1 << position) == 0 {
                         charged[side][slot] |= 1 << position;
                         // A vertex's second link moves its first from its head into a list.

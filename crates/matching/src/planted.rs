@@ -21,6 +21,12 @@ pub enum Bug {
     PlacesAtTwoSolvers,
     /// The dual values come to half of what they should.
     BoundHalved,
+    /// The auction evicts nobody until it has started afresh.
+    NoOpenEvictions,
+    /// A cell keeps a pair whose carrier has been sold to another cell.
+    EvictionIgnored,
+    /// A cell keeps a pair whose load has moved to another cell.
+    MoveKeepsOldPair,
 }
 
 thread_local! {

@@ -77,25 +77,6 @@ fn p4_holds_when_one_column_samples_whole_and_the_others_split() {
     grid.run(&Vec::from_iter(deletes.chain(inserts((0..5000).map(|i| (i, 999_999))))));
 }
 
-/// Every third job breaks fewer pairs than the last such job, past the borders at which a line chooses its columns and its solvers.
-#[test]
-fn p4_holds_when_rows_guess_differently_about_a_job() {
-    side_by_side([(2, 3), (4, 4), (3, 1)], |shape| {
-        let mut grid = Checked::new(setup(2, shape, 6 << 20));
-        let edges = |from: u64, count| inserts((from..from + count).map(|i| (mix(i) % 30_000, mix(!i) % 30_000)));
-        grid.run(&edges(0, 120_000));
-        let mut borderline_exchanges = BTreeSet::new();
-        for job in 0..30 {
-            let share = if job % 3 == 2 { 2 + job / 3 * 2 } else { 1000 };
-            let broken = grid.pairs.iter().step_by(share).map(|&(left, right)| Update::delete(left, right));
-            let updates = Vec::from_iter(broken.chain(edges(120_000 + 1000 * job as u64, 1000)));
-            let exchanges = grid.run(&updates).exchanges;
-            borderline_exchanges.extend((job % 3 == 2).then_some(exchanges));
-        }
-        assert!([5, 9].iter().all(|count| borderline_exchanges.contains(count)), "{borderline_exchanges:?}");
-    });
-}
-
 #[test]
 fn p6_a_reloaded_cell_behaves_as_the_saved_one_would() {
     side_by_side((0..12).zip(SHAPES.into_iter().cycle()), |(seed, shape)| {
@@ -159,17 +140,6 @@ fn every_entry_is_in_the_view_of_its_vertexs_home() {
     for cell in setup.grid.cells() {
         assert!(grid.grid.view(cell).keys().all(|&key| grid.measure.home_of(key) == cell));
     }
-}
-
-#[test]
-fn a_claim_displaces_both_pairs_in_its_way_in_an_ordinary_job() {
-    let mut grid = Checked::new(setup(3, (3, 3), ROOMY));
-    grid.run(&inserts((0..10_000).flat_map(|i| [(i, i), (i, i + 1)]).filter(|&edge| edge != (9999, 10_000))));
-    grid.rest();
-    let &(left, right) = grid.pairs.iter().nth(5000).unwrap();
-    let other = if left == right { right + 1 } else { left };
-    assert_eq!(grid.run(&[Update::claim(left, other, 7), Update::on_vertex(Op::DeleteLeft, 3)]).exchanges, 5);
-    assert_eq!(grid.claims[&(left, other)], 7);
 }
 
 /// These ids share a cell and 32 bits of the seeded hash. In a table that used it, each would be compared with all others.

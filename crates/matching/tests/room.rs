@@ -41,17 +41,17 @@ impl Account {
     }
 }
 
-struct Weighed {
-    measure: Matching,
+pub struct Weighed {
+    pub measure: Matching,
     cells: Vec<(Option<Box<dyn Cell>>, Account)>,
     batch: Batch,
-    outcome: Outcome,
+    pub outcome: Outcome,
     /// What a weighing found just before the last job.
     weighed_bytes: u64,
 }
 
 impl Weighed {
-    fn new(rows: u16, columns: u16, cell_bytes_max: u64) -> Self {
+    pub fn new(rows: u16, columns: u16, cell_bytes_max: u64) -> Self {
         Self::with_weights(rows, columns, cell_bytes_max, false)
     }
 
@@ -75,7 +75,7 @@ impl Weighed {
     }
 
     /// Runs one job, and returns the most room that a cell was given for it.
-    fn run(&mut self, updates: &[Update]) -> u64 {
+    pub fn run(&mut self, updates: &[Update]) -> u64 {
         let before = self.outcome.clone();
         let mut rooms = vec![before.cell_bytes; self.cells.len()];
         updates.chunks(4096).for_each(|request| self.measure.reserve(request, &mut rooms));
@@ -135,7 +135,7 @@ impl Weighed {
         (!next[0].is_empty()).then_some(next)
     }
 
-    fn rest(&mut self) {
+    pub fn rest(&mut self) {
         while self.outcome.unfinished {
             self.run(&[]);
         }
@@ -153,9 +153,9 @@ impl Weighed {
     }
 }
 
-type Shape = fn(u64) -> (u64, u64);
+pub type Shape = fn(u64) -> (u64, u64);
 
-const SHAPES: [Shape; 6] = [
+pub const SHAPES: [Shape; 6] = [
     |i| (i, i),
     |i| (0, i),
     |i| (i, i % 3),
@@ -164,7 +164,7 @@ const SHAPES: [Shape; 6] = [
     |i| (mix(i) % 20_000, mix(!i) % (1 + mix(i + 1) % 20_000)),
 ];
 
-fn each(op: fn(u64, u64) -> Update, edges: impl Iterator<Item = (u64, u64)>) -> Vec<Update> {
+pub fn each(op: fn(u64, u64) -> Update, edges: impl Iterator<Item = (u64, u64)>) -> Vec<Update> {
     edges.map(|(left, right)| op(left, right)).collect()
 }
 
@@ -356,75 +356,6 @@ fn small_clusters_hold_what_they_must() {
     let mut one = Weighed::new(1, 1, room_bytes);
     one.run(&Workload::dense(300_000, 1).load(usize::MAX));
     assert!(one.run(&each(Update::insert, (0..200_000).map(|i| (i, i)))) < room_bytes - (2 << 20));
-}
-
-/// Under manual batches there is no other job until the client closes another batch.
-#[test]
-fn the_room_of_deletes_is_back_by_the_end_of_their_job() {
-    for (rows, columns) in [(1, 1), (1, 3), (2, 2)] {
-        for shape in [SHAPES[0], SHAPES[1], SHAPES[5]] {
-            let mut grid = Weighed::new(rows, columns, 33 << 20);
-            grid.run(&each(Update::insert, (0..50_000).map(|i| (!(mix(i) % 9000), !(mix(!i) % 9000)))));
-            let before_bytes = grid.outcome.cell_bytes;
-            grid.run(&each(Update::insert, (0..60_000).map(shape)));
-            grid.run(&each(Update::delete, (0..60_000).map(shape)));
-            assert!(grid.outcome.cell_bytes <= before_bytes, "{:?} after {before_bytes}", grid.outcome);
-        }
-    }
-}
-
-/// What the largest cell asks for after a job of `deleted_count` deletes and `inserted_count` inserts, and after one more job.
-fn needs_after_deletes(
-    grid: &mut Weighed,
-    shape: Shape,
-    [held_count, deleted_count, inserted_count]: [u64; 3],
-) -> [u64; 2] {
-    grid.run(&each(Update::insert, (0..held_count).map(shape)));
-    let inserts = each(Update::insert, (held_count..held_count + inserted_count).map(shape));
-    [[each(Update::delete, (0..deleted_count).map(shape)), inserts].concat(), Vec::new()].map(|updates| {
-        grid.run(&updates);
-        grid.outcome.cell_bytes
-    })
-}
-
-#[test]
-fn so_is_that_of_several_hundred_thousand_on_a_small_cluster() {
-    let cases = [(1, 3, SHAPES[0]), (2, 2, SHAPES[0]), (2, 2, SHAPES[1]), (1, 3, SHAPES[4])];
-    side_by_side(cases, |(rows, columns, shape)| {
-        let [at_once, later] =
-            needs_after_deletes(&mut Weighed::new(rows, columns, 28 << 20), shape, [450_000, 400_000, 0]);
-        assert!(at_once <= later, "{at_once} bytes, and then {later}");
-    });
-}
-
-#[test]
-fn so_is_that_of_deletes_among_as_many_inserts() {
-    let [at_once, later] = needs_after_deletes(&mut Weighed::new(1, 3, 28 << 20), SHAPES[0], [120_000, 5_000, 5_000]);
-    assert!(at_once <= later, "room came back a batch late: {at_once} bytes, and then {later}");
-}
-
-/// These free so little that the last vertices are moved into the gaps, one by one.
-#[test]
-fn so_is_that_of_a_few_deletes_among_inserts_of_any_shape() {
-    for shape in SHAPES {
-        let mut grid = Weighed::new(1, 1, 28 << 20);
-        let [at_once, later] = needs_after_deletes(&mut grid, shape, [60_000, 600, 600]);
-        assert!(at_once <= later, "{at_once} bytes, and then {later}");
-    }
-}
-
-#[test]
-fn so_is_the_room_of_a_few_deletes_in_a_cell_that_takes_no_more_inserts() {
-    let (mut grid, edges) = (Weighed::new(1, 3, 32 << 20), |ids: std::ops::Range<u64>| ids.map(|id| (id, id)));
-    grid.run(&each(Update::insert, edges(0..120_000)));
-    grid.rest();
-    for (deleted, inserted) in [(0..1_200, 0..0), (1_200..2_400, 0..30)] {
-        let before_bytes = grid.outcome.cell_bytes;
-        grid.run(&[each(Update::delete, edges(deleted)), each(Update::insert, edges(inserted))].concat());
-        let mut rooms = vec![grid.outcome.cell_bytes; 3];
-        grid.measure.reserve(&each(Update::insert, edges(100..200)), &mut rooms);
-        assert!(rooms.iter().all(|&bytes| bytes <= before_bytes), "{rooms:?} of {before_bytes}");
-    }
 }
 
 /// Small blocks leave holes in the heap when some of them are freed. Those stay resident, and no count of bytes shows them.

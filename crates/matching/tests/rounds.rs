@@ -5,7 +5,7 @@ use super::common::{Checked, ROOMY, inserts, setup};
 use roundhouse_model::{Op, Update, mix};
 use roundhouse_workload::{Edge, Workload, adversarial};
 
-fn at_rest(shape: (u16, u16), cell_bytes_max: u64, workload: &mut Workload) -> Checked {
+pub fn at_rest(shape: (u16, u16), cell_bytes_max: u64, workload: &mut Workload) -> Checked {
     let mut grid = Checked::with_weights(setup(5, shape, cell_bytes_max), workload.is_weighted());
     let load = workload.load(usize::MAX);
     grid.run_for(workload, &load);
@@ -16,91 +16,11 @@ fn at_rest(shape: (u16, u16), cell_bytes_max: u64, workload: &mut Workload) -> C
 }
 
 #[test]
-fn every_job_of_a_stream_takes_five_exchanges_and_matches_its_new_and_its_freed_loads() {
-    side_by_side(["dense", "weighted-dense"], |family| {
-        let mut workload = Workload::named(family, 200_000, 1).unwrap();
-        let mut grid = at_rest((3, 3), 6 << 20, &mut workload);
-        for job in 0..8 {
-            // Each job brings a load with two carriers, and takes the pair of the last one's away.
-            let (load, last) = (u64::MAX - job, u64::MAX - job.saturating_sub(1));
-            let taken =
-                grid.pairs.iter().filter(|pair| pair.0 == last).map(|&(left, right)| Update::delete(left, right));
-            let updates =
-                [workload.stream(1000), inserts([(load, load), (load, load - 100)]), taken.collect()].concat();
-            grid.pairs.retain(|pair| pair.0 < u64::MAX - 100);
-            let before = grid.pairs.clone();
-            assert_eq!(grid.run(&updates).exchanges, 5, "{family}");
-            assert!([load, last].iter().all(|&load| grid.pairs.iter().any(|pair| pair.0 == load)), "{family}");
-            before.difference(&grid.pairs).for_each(|&(left, right)| workload.unpaired(left, right));
-            let own = grid.pairs.difference(&before).filter(|pair| pair.0 < u64::MAX - 100);
-            own.for_each(|&(left, right)| workload.paired(left, right));
-        }
-    });
-}
-
-/// A batch that deletes many pairs must not set off a long chain of repairs.
-#[test]
-fn storms_take_one_pass_and_great_ones_two() {
-    let mut workload = Workload::dense(200_000, 5);
-    let mut grid = at_rest((3, 3), 4 << 20, &mut workload);
-    for (pairs, exchanges) in [(10, 5), (100, 5), (4000, 9), (4000, 9), (50, 5), (1000, 9), (4000, 9)] {
-        let storm = workload.storm(Some(pairs));
-        assert_eq!(grid.run_for(&mut workload, &storm).exchanges, exchanges, "{pairs} pairs");
-        assert!(grid.quality() >= 0.9, "{pairs} pairs: {}", grid.quality());
-    }
-}
-
-#[test]
-fn a_hub_on_either_side_arrives_is_freed_is_deleted_and_returns() {
-    let sides = [(Op::DeleteLeft, (|i| (0, i)) as fn(u64) -> Edge), (Op::DeleteRight, |i| (i, 0))];
-    side_by_side(sides, |(deletion, edge)| {
-        let mut grid = Checked::new(setup(6, (3, 3), 12 << 20));
-        grid.run(&inserts((1..2000).map(|i| (i, i))));
-        grid.rest();
-        for _ in 0..2 {
-            let arrival = grid.run(&inserts((1..30_000).map(edge)));
-            grid.rest();
-            let &(left, right) = grid.pairs.iter().find(|&&(left, right)| left == 0 || right == 0).unwrap();
-            let freeing = grid.run(&[Update::delete(left, right)]);
-            assert_eq!(grid.summary.size, 2000, "the hub has a new mate at once");
-            let departure = grid.run(&[Update::on_vertex(deletion, 0)]);
-            let exchanges = [arrival, freeing, departure].map(|job| job.exchanges);
-            // Its 28,000 new loads take several exchanges to reach their homes, and an audit to prove the bound.
-            assert!(exchanges[0] <= 12 && exchanges[1].max(exchanges[2]) <= 7, "{exchanges:?}");
-        }
-    });
-}
-
-#[test]
 fn a_large_fleet_is_outbid_many_pairs_at_a_time() {
     let mut grid = Checked::with_weights(setup(7, (2, 2), ROOMY), true);
     let bids = |loads: std::ops::Range<u64>, weight| loads.map(move |load| Update::weighted(load, 0, weight));
     grid.run(&Vec::from_iter(bids(0..1000, 10).chain([Update::capacity(0, 1000)])));
     assert!(grid.run(&Vec::from_iter(bids(1000..2000, 1000))).exchanges <= 25);
-}
-
-#[test]
-fn a_batch_that_is_too_much_for_the_solvers_is_matched_whole_in_its_own_job() {
-    let shapes = [(1, 1), (1, 3), (2, 2), (3, 3)];
-    let cases = shapes.into_iter().flat_map(|shape| [3, 16, 22, 28, 33].map(|mib| (shape, mib)));
-    side_by_side(cases, |(shape, room_mib)| {
-        let mut grid = Checked::new(setup(7, shape, room_mib << 20));
-        grid.run(&inserts((0..30_000).map(|i| (i, i))));
-        assert_eq!([grid.summary.size, grid.summary.upper_bound], [30_000; 2], "{shape:?}, {room_mib} MiB");
-    });
-}
-
-/// The second batch is large enough for the graph to be sampled whole, but the old pairs then take most of the solver.
-#[test]
-fn lone_edges_are_matched_in_their_own_job_also_beside_older_pairs() {
-    let shapes = [(1, 1), (1, 3), (2, 2), (3, 3)];
-    side_by_side(shapes.into_iter().flat_map(|shape| [16, 22, 28, 33].map(|mib| (shape, mib))), |(shape, room_mib)| {
-        let mut grid = Checked::new(setup(7, shape, room_mib << 20));
-        for edges in [0..20_000, 20_000..30_000] {
-            grid.run(&inserts(edges.map(|i| (i, i))));
-            assert_eq!(grid.waiting_count(), 0, "{shape:?}, {room_mib} MiB");
-        }
-    });
 }
 
 /// The pairs that an audit invites must leave a solver room for the edges that are to replace them.
@@ -132,21 +52,6 @@ fn an_audit_ends_when_the_bidders_have_lighter_pairs_than_those_they_outbid() {
 fn twelve_thousand_such_bids_take_under_thirty_rounds_in_small_cells() {
     let mut grid = Checked::with_weights(setup(1, (1, 3), 2 << 20), true);
     let [_, exchanges] = super::common::lighter_bidders(12_000).map(|updates| grid.run(&updates).exchanges);
-    assert!(exchanges < 29, "it takes thirty rounds or more: {exchanges} exchanges");
-}
-
-/// While the contract stands, the bids are too little to matter, so the job that deletes it has to take them all.
-///
-/// Expected to fail: see the README's known issues.
-#[test]
-#[should_panic = "thirty rounds or more"]
-fn deleting_one_pair_that_has_outweighed_a_flood_of_bids_takes_under_thirty_rounds() {
-    let (mut grid, count, other) = (Checked::with_weights(setup(1, (1, 3), 2 << 20), true), 12_000, 1 << 30);
-    let bids = |loads: std::ops::Range<u64>, weight| loads.map(move |load| Update::weighted(load, 0, weight));
-    let rest = [Update::capacity(0, count as u32), Update::weighted(other, other, u32::MAX)];
-    grid.run(&Vec::from_iter(bids(0..count, 10).chain(rest)));
-    grid.run(&Vec::from_iter(bids(count..2 * count, 1000)));
-    let exchanges = grid.run(&[Update::delete(other, other)]).exchanges;
     assert!(exchanges < 29, "it takes thirty rounds or more: {exchanges} exchanges");
 }
 
@@ -221,18 +126,6 @@ fn deleting_pairs_above_a_ladder_of_cheaper_loads_takes_under_thirty_rounds_on_a
     (0..5).for_each(|_| drop(grid.run(&[])));
     let exchanges = grid.run(&Vec::from_iter((0..count).map(|load| Update::delete(load, other + load)))).exchanges;
     assert!(exchanges < 29, "{exchanges}");
-}
-
-/// The room is that of three nodes of 64 MiB, whose one row of solvers has to take every load.
-#[test]
-fn deleting_200_000_pairs_on_three_nodes_takes_under_thirty_rounds() {
-    let mut grid = Checked::new(setup(1, (1, 3), 31 << 20));
-    let edges = inserts((0..400_000).map(|right| (right / 2, right)));
-    edges.chunks(100_000).for_each(|piece| drop(grid.run(piece)));
-    let exchanges =
-        grid.run(&Vec::from_iter(grid.pairs.iter().map(|&(left, right)| Update::delete(left, right)))).exchanges;
-    assert!(exchanges < 29, "it takes thirty rounds or more: {exchanges} exchanges");
-    assert_eq!(grid.summary.size, 200_000);
 }
 
 /// The most exchanges that any of three storms takes, each of which deletes 10,000 pairs of some hard graph.

@@ -170,6 +170,13 @@ impl<W: Weight> Market<W> {
             self.evict([load, link.neighbour()], link.weight(), age);
         }
         let sell = |market: &mut Self, carrier, sale: super::judge::Sale| {
+            #[cfg(feature = "planted-bugs")]
+            if crate::planted::is_planted(crate::planted::Bug::EvictionIgnored)
+                && own.is_empty()
+                && market.sides[Side::Right].record(carrier).is(Flag::Full)
+            {
+                return;
+            }
             (0..sale.places).for_each(|_| market.issue_carrier(carrier, sale.age));
             market.set_price(Side::Right, carrier, sale.price);
             market.sides[Side::Right].uncounted(carrier).set_age(1);
@@ -245,6 +252,10 @@ impl<W: Weight> Market<W> {
         let reservation = self.partner(Side::Left, load).filter(|_| is_own && record.is(Flag::Reserved));
         if record.is(Flag::Booked) {
             return reservation.into_iter().for_each(|_| self.give_up(load));
+        }
+        #[cfg(feature = "planted-bugs")]
+        if crate::planted::is_planted(crate::planted::Bug::MoveKeepsOldPair) && !is_own {
+            return;
         }
         self.revoke_load(load);
         match reservation {

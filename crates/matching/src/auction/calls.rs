@@ -59,7 +59,8 @@ impl<W: Weight> Market<W> {
         while count < most
             && let Some(slot) = self.sides[side].queues.vacated.next(&mut lap)
         {
-            while count < most && self.sides[side].queues.vacated.has(slot) {
+            while count < most && self.sides[side].queues.vacated.has(slot) && !self.sides[side].queues.pinned.has(slot)
+            {
                 self.take_vacated(side, slot);
                 outbox.broadcast(side, VACATED, self.call_for(side, slot, counts));
                 count += 1;

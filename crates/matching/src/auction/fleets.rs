@@ -19,7 +19,7 @@ impl<W: Weight> Market<W> {
         let ([loads, carriers], mut weakest) = (&self.sides, Shortlist::new(most));
         for link in carriers.adjacency.links(carrier).filter(|link| link.is_paired()) {
             let (load, full) = (loads.record(link.neighbour()), u64::from(link.weight()) * UNIT);
-            if !load.is(Flag::Booked) {
+            if !load.is(Flag::Booked) && !loads.queues.pinned.has(link.neighbour()) {
                 // A load that has only just won has no true price yet. It would pay the fleet's, at least.
                 let is_new = self.margin(link.neighbour()) == BUSY;
                 let limit = if is_new { carriers.record(carrier).ask() } else { full.saturating_sub(load.ask()) };

@@ -82,8 +82,9 @@ pub struct Job {
     pub inserted: u64,
     /// Whether the published pairs may change for no gain, because the graph or its claims have changed.
     pub is_forced: bool,
-    /// The step in which the first claims are sent on.
-    pub claims_at: Option<u32>,
+    /// The step in which the verdicts on claims are carried out, and whether any is a grant.
+    pub verdicts_at: Option<u32>,
+    pub has_grants: bool,
     /// No earlier cut may be published.
     first_cut: u32,
     /// The pairs that the views have, unless they are in the middle of taking others.
@@ -108,7 +109,8 @@ impl Job {
             haste: 0,
             inserted,
             is_forced: false,
-            claims_at: None,
+            verdicts_at: None,
+            has_grants: false,
             first_cut: 0,
             shown: Some(carried.pairs),
             bound: u64::MAX,
@@ -124,13 +126,22 @@ impl Job {
         let (counts, sums) = (totals.counts, totals.sums);
         assert_eq!(counts.balance, [0; 2], "the matching would be invalid: cells hold places that no line gave out");
         self.inserted = totals.inserted;
-        self.is_forced |= counts.forced + counts.excess > 0 || totals.graph_digest() != carried.graph_digest;
+        self.is_forced |=
+            self.has_grants || counts.forced + counts.excess > 0 || totals.graph_digest() != carried.graph_digest;
         let bounds = [
-            (counts.unheard == 0).then(|| Duals::bound::<W>(totals.duals).saturating_add(sums.claims.weight)),
+            (counts.unheard == 0).then(|| {
+                Duals::bound::<W>(totals.duals)
+                    .saturating_add(sums.claims.weight)
+                    .saturating_add(totals.uncovered_weight())
+            }),
             (sums.edges.count <= u32::MAX.into()).then_some(sums.edges.weight),
             (counts.updates == 0).then_some(carried.bound),
         ];
         self.bound = bounds.into_iter().flatten().fold(self.bound, u64::min);
+        #[cfg(feature = "planted-bugs")]
+        if crate::planted::is_planted(crate::planted::Bug::BoundHalved) {
+            self.bound /= 2;
+        }
         // A part of the changes can be taken only if the rest are sure to follow.
         let is_whole = counts.untold == 0 || (self.phase == Phase::Telling && step - 2 >= self.since);
         let has_gained = is_whole && self.shown.is_none_or(|shown| sums.pairs.weight > shown.weight);
@@ -164,15 +175,15 @@ impl Job {
         if counts.updates > 0 && self.mode == Mode::Closing {
             self.mode = Mode::Open;
         }
-        if counts.claims > 0 && self.claims_at.is_none() && counts.backlog + counts.unready == 0 {
-            (self.claims_at, self.first_cut) = (Some(step), step + 1);
+        if self.verdicts_at.is_none() && counts.backlog == 0 {
+            (self.verdicts_at, self.first_cut) = (Some(step), if self.has_grants { step } else { 0 });
         }
         match self.phase {
             Phase::Gathering if counts.imported > 0 => Some(self.enter(Phase::Announcing, step, Order::None)),
             Phase::Gathering
                 if cut >= self.since && counts.backlog + counts.ungathered == 0 && !self.is_solved(totals, carried) =>
             {
-                (self.has_gathered, self.first_cut) = (counts.claims == 0, self.first_cut.max(step));
+                (self.has_gathered, self.first_cut) = (true, self.first_cut.max(step));
                 Some(self.enter(Phase::Trading, step, Order::Solve))
             }
             Phase::Gathering if cut >= self.since => {
@@ -192,6 +203,19 @@ impl Job {
         }
     }
 
+    /// Ends a job that has granted claims at its first cut after all, if that is good enough with these `totals`, which include them.
+    pub fn ends_with_grants<W: Weight>(&mut self, measure: &Matching, totals: &Totals, carried: &Carried) -> bool {
+        let is_usual = measure.method == Method::Auction
+            && !self.has_gathered
+            && !self.should_gather::<W>(measure, totals, carried);
+        let ends = is_usual
+            && is_settled(totals)
+            && self.shown.is_some()
+            && self.proves(measure, totals, totals.sums.pairs.weight);
+        self.shown = if ends { Some(totals.sums.pairs) } else { self.shown };
+        ends
+    }
+
     fn enter(&mut self, phase: Phase, step: u32, order: Order) -> Order {
         if phase != self.phase {
             (self.phase, self.since) = (phase, step);
@@ -205,7 +229,7 @@ impl Job {
 
     fn trade<W: Weight>(&mut self, step: u32, measure: &Matching, totals: &Totals, carried: &Carried) -> Option<Order> {
         let (cut, counts) = (step - 2, totals.counts);
-        if counts.backlog + counts.unheard + counts.claims + counts.excess > 0 || cut < self.first_cut {
+        if !is_settled(totals) || cut < self.first_cut {
             self.nearest.1 = step;
             return Some(Order::None);
         }
@@ -248,11 +272,7 @@ impl Job {
         let (items, updates) = (totals.items(), totals.counts.updates);
         let is_worth_it = match updates {
             0 => carried.unsolved * 16 >= items,
-            _ => {
-                updates * 4 >= items && items > SMALL_EDGES_MAX
-                    || (items <= SMALL_EDGES_MAX
-                        && (measure.method == Method::ManualAuction || self.claims_at.is_none()))
-            }
+            _ => updates * 4 >= items || items <= SMALL_EDGES_MAX,
         };
         let fits = items <= whole::edges_max::<W>(measure.budget.working_bytes(carried.items, self.inserted), 0);
         is_worth_it
@@ -325,6 +345,12 @@ impl Job {
             unfinished: is_busy || (gap > 0 && idle_jobs < IDLE_JOBS_MAX),
         }
     }
+}
+
+/// Whether the cut that has these `totals` is a matching that has taken in all of the batch, with a bound that is worth publishing.
+fn is_settled(totals: &Totals) -> bool {
+    let counts = totals.counts;
+    counts.backlog + counts.unheard + counts.excess == 0 && totals.uncovered_weight() <= totals.sums.pairs.weight / 32
 }
 
 /// The most edges of a graph that is gathered as its job begins. Joins travel beside them, so they are copied for every peer.

@@ -25,6 +25,8 @@ struct Lot {
     sold: u16,
     /// How many bidders have found no holder that they could evict.
     waiting: u16,
+    /// How many of its pairs have been evicted. More bidders are then likely to follow.
+    evicted: u16,
     /// The age of the last bidder that won.
     age: u8,
     is_fleet: bool,
@@ -138,6 +140,7 @@ impl Judging {
                         spare,
                         sold: 0,
                         waiting: 0,
+                        evicted: 0,
                         age: 0,
                         is_fleet,
                         is_listed: false,
@@ -213,8 +216,7 @@ impl Judging {
         (lot.spare, lot.sold, lot.age) =
             (lot.spare.saturating_sub(1), lot.sold + u16::from(evicted == NONE), holder.age + 1);
         if let Some(loser) = self.holders.get_mut(evicted as usize) {
-            // More bidders are likely to follow, so the fleet stays listed.
-            lot.waiting = lot.waiting.saturating_add((loser.count == 0).into());
+            lot.evicted = lot.evicted.saturating_add((loser.count == 0).into());
             let [left, right] = std::mem::replace(&mut loser.below, [NONE; 2]);
             (loser.standing, loser.age) = (Standing::Out, if loser.count == 0 { lot.age } else { loser.age });
             self.lots[number as usize].weakest = self.merge(left, right);
@@ -268,9 +270,14 @@ impl Judging {
         touched.map(|(at, lot)| Sale { carrier: self.ids.id(at), price: lot.price, places: lot.sold, age: lot.age })
     }
 
+    /// The fleets whose weakest pairs should be named, beginning with those that bidders are waiting for.
     pub fn demands(&self) -> impl Iterator<Item = Demand> {
-        let wanted = (0..).zip(&self.lots).filter(|(_, lot)| lot.waiting > 0);
-        wanted.map(|(at, lot)| Demand { carrier: self.ids.id(at), bidders: lot.waiting.into() })
+        let lots = |is_awaited| (0..).zip(&self.lots).filter(move |(_, lot)| (lot.waiting > 0) == is_awaited);
+        let demand = |(at, lot): (u32, &Lot)| Demand {
+            carrier: self.ids.id(at),
+            bidders: u32::from(lot.waiting) + u32::from(lot.evicted),
+        };
+        lots(true).chain(lots(false)).map(demand).filter(|demand| demand.bidders > 0)
     }
 
     /// What has become of the bids of the cell at `position`, in their order.

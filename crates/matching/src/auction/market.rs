@@ -40,6 +40,8 @@ queues! {
         bidding,
         /// Loads that have a pair and may bid here for a better one.
         moving,
+        /// The ends of fleets' pairs that are being claimed. The cell keeps the fleet's place until the verdict.
+        pinned,
         /// Vertices that have a raise.
         raised,
     }
@@ -60,6 +62,8 @@ pub struct Account {
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Auction {
     pub scale: Scale,
+    /// The greatest weight that an edge of this cell has had.
+    pub heaviest: u32,
     /// Whether the coming job has lowered a capacity.
     pub has_cut_capacity: bool,
 }
@@ -140,6 +144,7 @@ impl Method for Auction {
             market.attend(slots, weight, true);
         }
         market.cover_edge(slots, weight);
+        market.method.heaviest = market.method.heaviest.max(weight);
     }
 
     fn pair_deleted<W: Weight>(market: &mut Market<W>, slots: [Slot; 2], weight: u32) {

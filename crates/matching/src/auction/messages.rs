@@ -31,9 +31,11 @@ pub const CALLS: Topic<Call> = Topic::new(36);
 pub const UNANSWERED: Topic<u16> = Topic::new(37);
 /// To both lines: a claim has ended.
 pub const UNBOOKED: Topic<ClaimedPair> = Topic::new(38);
-/// To both lines: the first claim on its load.
-pub const FIRST_CLAIMS: Topic<crate::messages::Claim> = Topic::new(39);
-/// To a line: a claim has begun.
+/// The evidence about claims, along the rows and then the columns.
+pub const REQUESTS: Topic<Request> = Topic::new(39);
+pub const OBSTACLES: Topic<Obstacle> = Topic::new(51);
+pub const ROOMS: Topic<Room> = Topic::new(52);
+/// To both lines: an announced pair is claimed.
 pub const BOOKED: Topic<ClaimedPair> = Topic::new(40);
 /// A fleet of a graph that is gathered whole.
 pub const WHOLE_FLEETS: Topic<WholeFleet> = Topic::new(41);
@@ -153,6 +155,29 @@ pub const ANNOUNCED: u8 = 2;
 
 packed! {
     PairChange<W> { left: u64, right: u64, weight: W, has_begun: u8 }
+}
+
+packed! {
+    /// A claim whose edge exists.
+    Request {
+        pair: ClaimedPair,
+        /// Its place among the claims of its row, and of its column.
+        ranks: [u16; 2],
+        /// The carrier surely has so many spare places.
+        spare: u16,
+        is_pair: u8,
+        is_fleet: u8,
+    }
+}
+
+packed! {
+    /// A pair of a load or an ordinary carrier that some claim names.
+    Obstacle { left: u64, right: u64, weight: u32 }
+}
+
+packed! {
+    /// A vertex has room for one more claim, plus the changes of all these records.
+    Room { id: u64, change: i32, side: u8 }
 }
 
 packed! {

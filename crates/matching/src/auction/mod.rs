@@ -26,6 +26,7 @@ mod quotas;
 mod rules;
 mod step;
 mod totals;
+mod verdicts;
 mod whole;
 
 pub use cell::AuctionCell;

@@ -40,6 +40,17 @@ impl Told {
     }
 }
 
+impl<W: Weight> PairChange<W> {
+    /// Writes it into the view of the home of its end on `side`.
+    fn show(self, side: Side, view: &mut dyn View) {
+        let Self { left, right, weight, has_begun } = self;
+        let (table, value) = [(Table::PairsByLeft, weight.get().into()), (Table::PairsByRight, 0)][side];
+        let (old, new) = if has_begun == 1 { (None, Some(value)) } else { (Some(value), None) };
+        let [id, second] = side.arrange(left, right);
+        view.record(Change { key: Key { table: table as u8, id, second }, old, new });
+    }
+}
+
 /// How many changes a cell may tell each home of a line in one exchange.
 fn changes_max<W: Weight>(side: Side, quotas: &Quotas) -> usize {
     quotas.share(side, 40) / PairChange::<W>::BYTES
@@ -134,12 +145,18 @@ impl<W: Weight> Market<W> {
     /// Writes what this home has been told into its view.
     pub fn show(inbox: &Inbox, view: &mut dyn View) {
         for side in Side::BOTH {
-            for PairChange { left, right, weight, has_begun } in inbox.read(side, changes::<W>()) {
-                let (table, value) = [(Table::PairsByLeft, weight.get().into()), (Table::PairsByRight, 0)][side];
-                let (old, new) = if has_begun == 1 { (None, Some(value)) } else { (Some(value), None) };
-                let [id, second] = side.arrange(left, right);
-                view.record(Change { key: Key { table: table as u8, id, second }, old, new });
-            }
+            inbox.read(side, changes::<W>()).for_each(|change| change.show(side, view));
+        }
+    }
+
+    /// Takes a change that all cells know of into the published pairs, as far as it concerns this one.
+    pub fn publish_directly(&mut self, change: PairChange<W>, view: &mut dyn View) {
+        let ids = [change.left, change.right];
+        let is_home = |&side: &Side| self.layout.positions(self.layout.home(side, ids[side])) == self.here;
+        Side::BOTH.into_iter().filter(is_home).for_each(|side| change.show(side, view));
+        if let Some([load, carrier]) = self.find(ids) {
+            self.set_published(load, (change.has_begun == 1).then_some((carrier, { change.weight }.get())));
+            self.sides[Side::Left].queues.changed.set(load);
         }
     }
 

@@ -33,7 +33,7 @@ impl Quotas {
         Self {
             // For each line an inbox, an outbox, and the broadcasts before they are copied.
             allowance: lens.map(|len| bytes * 35 / 100 / (2 * len + 1)),
-            calls: lens.map(|len| (bytes / 300).min(u16::MAX.into()) / len),
+            calls: lens.map(|len| (bytes / 220).min(u16::MAX.into()) / len),
             choices: bytes / 160 / rows,
             seats: (bytes / 280 / rows).max(4),
             notices: bytes / 300 / columns.min(rows),

@@ -63,6 +63,8 @@ impl Rules {
         let worth = (u64::from(weight) * UNIT).saturating_sub(price);
         match self.mode {
             _ if is_open => Some(worth.max(1)),
+            #[cfg(feature = "planted-bugs")]
+            Mode::Open if crate::planted::is_planted(crate::planted::Bug::NoOpenEvictions) => None,
             Mode::Open => (worth > self.step(weight) / 2).then_some(worth),
             Mode::Closing => None,
             Mode::Ascending => (worth > 0).then_some(worth),

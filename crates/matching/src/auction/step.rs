@@ -11,6 +11,7 @@ use super::publish::Told;
 use super::quotas::Quotas;
 use super::rules::{Mode, Rules, Scale};
 use super::totals::{self, Counts, Heard, Totals};
+use super::verdicts::{self, Verdicts};
 use super::whole::{self, Solution};
 use crate::Method;
 use crate::homes::{self, Pending};
@@ -24,6 +25,7 @@ use crate::word::Word;
 pub struct Progress {
     job: Job,
     joins: [Pending; 2],
+    verdicts: Verdicts,
     /// The loads that it has just bid for, in order.
     bids: Vec<Slot>,
     /// The changes that it has just told the homes, unless it knows that they will be taken.
@@ -57,6 +59,7 @@ impl Progress {
         Self {
             job: Job::new::<W>(measure, carried, applied.inserted),
             joins: Side::BOTH.map(|side| Pending::new(market.layout.line_len(side))),
+            verdicts: Verdicts::default(),
             bids: Vec::new(),
             told: Told::default(),
             tells_all: false,
@@ -68,10 +71,14 @@ impl Progress {
 
     pub fn step<W: Weight>(&mut self, state: &mut State<W>, at: Moment, inbox: Inbox, view: &mut dyn View) -> Step {
         let (step, heard) = (at.round.0, Heard::from(&state.market.layout, &inbox));
-        let (totals, told) = (&heard.grid, std::mem::take(&mut self.told));
+        let (totals, told) = (&mut { heard.grid }, std::mem::take(&mut self.told));
         // Bids and offers are judged by the rules that they were made under.
         let (last_rules, was_gathering) = (self.rules(state, at), self.job.is_gathering_alone());
         let mut order = Some(if self.job.phase == Phase::Gathering && step == 0 { Order::Gather } else { Order::None });
+        if step == 2 {
+            self.verdicts = Verdicts::of(&inbox, &state.market, &mut state.claims);
+            self.job.has_grants = self.verdicts.has_grants();
+        }
         if step >= 2 {
             if self.job.takes::<W>(step, totals, &state.carried) {
                 state.market.note_published(told);
@@ -89,6 +96,13 @@ impl Progress {
                 );
             } // TRACE
         }
+        if step == 2
+            && self.job.has_grants
+            && let Some(sums) = self.verdicts.added_to::<W>(totals.sums)
+            && self.job.ends_with_grants::<W>(&state.measure, &Totals { sums, ..*totals }, &state.carried)
+        {
+            (order, totals.sums) = (None, sums);
+        }
         let working_bytes = state.measure.budget.working_bytes(state.carried.items, self.job.inserted);
         let (quotas, outbox) = (Quotas::new(&state.market.layout, working_bytes), Outbox::new(inbox.peers));
         let (joined, counts) = Default::default();
@@ -99,7 +113,7 @@ impl Progress {
             if order.is_some() && !was_gathering && !turn.progress.job.is_gathering_alone() {
                 turn.tell();
             }
-            turn.hear(&last_rules, view);
+            turn.hear(&last_rules, order.is_none(), view);
         }
         let Some(order) = order else {
             let State { measure, market, claims, carried, .. } = turn.state;
@@ -133,8 +147,8 @@ impl<W: Weight> Turn<'_, W> {
     }
 
     /// Hears an exchange. Places come back before any are given out, and claims take theirs last, from whoever has them then.
-    fn hear(&mut self, rules: &Rules, view: &mut dyn View) {
-        let (progress, inbox, State { market, agenda, claims, measure, .. }) =
+    fn hear(&mut self, rules: &Rules, is_last: bool, view: &mut dyn View) {
+        let (progress, inbox, State { market, agenda, claims, measure, applied, .. }) =
             (&mut *self.progress, &self.inbox, &mut *self.state);
         let answered = Side::BOTH.map(|side| market.hear_answers(side, &mut progress.joins[side], inbox));
         self.joined = Side::BOTH.map(|side| homes::hear_joins(market, side, inbox));
@@ -145,7 +159,9 @@ impl<W: Weight> Turn<'_, W> {
         market.hear_announcements(inbox);
         market.hear_claimed(true, inbox, view);
         Side::BOTH.into_iter().for_each(|side| market.hear_notices(side, inbox));
-        progress.is_forced |= market.grant_claims(inbox, &mut self.outbox);
+        if progress.job.verdicts_at == Some(self.at.round.0) {
+            progress.verdicts.carry_out(market, is_last, view);
+        }
         Side::BOTH.into_iter().for_each(|side| market.hear_offers(side, agenda, rules, &self.quotas, inbox));
         for (side, slots) in Side::BOTH.into_iter().zip(answered) {
             for (at, &slot) in slots.iter().enumerate() {
@@ -161,7 +177,7 @@ impl<W: Weight> Turn<'_, W> {
         progress.peak_stored_bytes = progress.peak_stored_bytes.max(measure.budget.stored_bytes(market.contents()));
         let names_slots = self.joined.iter().any(|it| !it.is_empty()) || progress.joins.iter().any(|it| !it.is_empty());
         if !names_slots && !progress.may_dangle && progress.told.is_empty() {
-            market.tidy(measure.method == Method::ManualAuction);
+            market.tidy(measure.method == Method::ManualAuction || applied.updates == 0);
         }
     }
 
@@ -177,9 +193,12 @@ impl<W: Weight> Turn<'_, W> {
                 }
             }
             Order::Solve => {
-                let is_good = |it: &Solution| it.weight >= totals.sums.pairs.weight || totals.counts.excess > 0;
+                let verdicts = &self.progress.verdicts;
+                let is_good = |it: &Solution| {
+                    it.weight >= totals.sums.pairs.weight || totals.counts.excess > 0 || verdicts.has_grants()
+                };
                 if let Some(solution) =
-                    Solution::of::<W>(totals.items(), self.quotas.working_bytes, &self.inbox).filter(is_good)
+                    Solution::of::<W>(totals.items(), self.quotas.working_bytes, verdicts, &self.inbox).filter(is_good)
                 {
                     *agenda = Agenda::default();
                     market.adopt(&solution);
@@ -235,15 +254,23 @@ impl<W: Weight> Turn<'_, W> {
     /// Sends what the job must get through before it can end. Returns what the joins may add to each home.
     fn send_due(&mut self) -> [Vec<u64>; 2] {
         let rules = self.progress.rules(self.state, self.at);
-        let (State { market, claims, measure, applied, .. }, quotas, outbox) =
+        let (State { market, claims, measure, applied, carried, .. }, quotas, outbox) =
             (&mut *self.state, &self.quotas, &mut self.outbox);
+        match self.at.round.0 {
+            0 => market.give_evidence(claims, outbox),
+            1 => verdicts::pass_on(&self.inbox, outbox),
+            _ => {}
+        }
         let growth = Side::BOTH.map(|side| {
             market.answer(side, &std::mem::take(&mut self.joined[side]), outbox);
             let pending = &mut self.progress.joins[side];
             let before = Vec::from_iter(pending.counts());
             homes::join(market, side, quotas.share(side, 15) / u64::BYTES, pending, outbox);
-            self.counts.work += pending.counts().sum::<u64>();
-            self.counts.first_chances += pending.counts().sum::<u64>();
+            let unanswered = pending.counts().sum::<u64>();
+            self.counts.work += unanswered;
+            self.counts.first_chances += unanswered;
+            // A graph that has moved has only the room of its forecast, so the homes must count their records themselves.
+            self.counts.unheard += if carried.items == 0 { unanswered } else { 0 };
             pending
                 .counts()
                 .zip(before)
@@ -253,16 +280,12 @@ impl<W: Weight> Turn<'_, W> {
         let unsent = |market: &Market<W>| {
             market.sides[Side::Left].queues.released.count() + market.sides[Side::Left].queues.unannounced.count()
         };
-        self.counts.unheard = unsent(market);
+        self.counts.unheard += market.sides[Side::Left].queues.unannounced.count();
+        self.counts.released = market.sides[Side::Left].queues.released.count();
         let bytes = quotas.share(Side::Left, 30).min(quotas.share(Side::Right, 30));
-        market.send_unbooked(bytes, outbox);
+        self.counts.excess = market.send_unbooked(bytes, outbox);
         market.announce(bytes, applied.imported > 0, outbox);
         self.counts.backlog = unsent(market) + market.sides.iter().map(|side| side.queues.unasked.count()).sum::<u64>();
-        match self.progress.job.claims_at {
-            Some(step) if step == self.at.round.0 => market.send_first_claims(claims, &self.inbox, outbox),
-            None if self.at.round.0 > 0 => market.propose_claims(claims, outbox),
-            _ => {}
-        }
         market.list_surplus(quotas.share(Side::Right, 20) / Seat::<W>::BYTES, &rules, outbox);
         growth
     }
@@ -313,7 +336,7 @@ impl<W: Weight> Turn<'_, W> {
 
     /// This cell's figures at the end of the step.
     fn totals(&mut self) -> Totals {
-        let (progress, State { market, agenda, claims, applied, squares, measure, .. }) =
+        let (progress, State { market, agenda, applied, squares, measure, .. }) =
             (&mut *self.progress, &mut *self.state);
         progress.tells_all = !progress.job.is_gathering_alone() && market.has_room_to_tell(&self.quotas);
         let [loads, carriers] = &market.sides;
@@ -324,11 +347,9 @@ impl<W: Weight> Turn<'_, W> {
         let counts = Counts {
             updates: applied.updates,
             imported: applied.imported,
-            claims: claims.own_count(),
-            unready: u64::from(!claims.is_ready(market)),
             forced: progress.is_forced.into(),
             untold: u64::from(!progress.tells_all),
-            excess: carriers.excess(),
+            excess: self.counts.excess + carriers.excess(),
             work: self.counts.work + loose + queued + agenda.len() + progress.bids.len() as u64,
             first_chances: self.counts.first_chances + first_chances,
             loose,
@@ -337,6 +358,6 @@ impl<W: Weight> Turn<'_, W> {
         };
         let (duals, peak_stored_bytes) =
             (market.sides.each_ref().map(|it| it.account().duals), progress.peak_stored_bytes);
-        Totals { duals, squares: *squares, sums: market.sums, counts, inserted: applied.inserted, peak_stored_bytes }
+        Totals { duals, squares: *squares, sums: market.sums, counts, heaviest: market.method.heaviest.into(), inserted: applied.inserted, peak_stored_bytes }
     }
 }

@@ -17,7 +17,8 @@ pub struct Totals {
     pub squares: u128,
     pub sums: Sums,
     pub counts: Counts,
-    /// These two are the most of any one cell.
+    /// These three are the most of any one cell.
+    pub heaviest: u64,
     pub inserted: u64,
     pub peak_stored_bytes: u64,
 }
@@ -28,13 +29,12 @@ pub struct Counts {
     /// The job's updates, and the pairs from another grid among them.
     pub updates: u64,
     pub imported: u64,
-    /// Claims that wait to be judged, and cells that do not know the state of their ends yet.
-    pub claims: u64,
-    pub unready: u64,
     /// Joins, ends of claims and announcements that have not been sent.
     pub backlog: u64,
-    /// Ends of claims and announcements that have not been heard. Until then the bound is not to be trusted.
+    /// Announcements that have not been heard, without which the bound is not to be trusted, and the joins of a first job.
     pub unheard: u64,
+    /// Ends of claims that have not been heard. The edges of their vertices are not covered yet.
+    pub released: u64,
     /// Cells in which the published pairs cannot stay as they are.
     pub forced: u64,
     /// Cells with more changes of pairs than the next exchange has room for.
@@ -66,10 +66,16 @@ impl Totals {
         Self {
             duals: Side::BOTH.map(|side| self.duals[side].plus(other.duals[side])),
             squares: self.squares + other.squares,
+            heaviest: self.heaviest.max(other.heaviest),
             inserted: self.inserted.max(other.inserted),
             peak_stored_bytes: self.peak_stored_bytes.max(other.peak_stored_bytes),
             ..self
         }
+    }
+
+    /// The most that pairs could weigh that use the places which are not covered yet.
+    pub fn uncovered_weight(&self) -> u64 {
+        (2 * self.heaviest).saturating_mul(self.counts.released)
     }
 
     pub fn graph_digest(&self) -> u64 {

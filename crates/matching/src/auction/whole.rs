@@ -5,6 +5,7 @@
 use super::market::Market;
 use super::messages::{WHOLE_FLEETS, WholeEdge, WholeFleet, whole_edges};
 use super::rules::UNIT;
+use super::verdicts::Verdicts;
 use crate::flow::{self, NONE, Problem};
 use crate::layout::Side;
 use crate::mail::{Inbox, Outbox};
@@ -60,7 +61,7 @@ pub struct Solution {
 
 impl Solution {
     /// Solves the graph, unless some of its `items` have not come, or it has too many vertices for `working_bytes`.
-    pub fn of<W: Weight>(items: u64, working_bytes: usize, inbox: &Inbox) -> Option<Self> {
+    pub fn of<W: Weight>(items: u64, working_bytes: usize, verdicts: &Verdicts, inbox: &Inbox) -> Option<Self> {
         let (edges, fleets) =
             (|| inbox.read(Side::Right, whole_edges::<W>()), || inbox.read(Side::Right, WHOLE_FLEETS));
         let edge_count = Some(edges().count()).filter(|count| (count + fleets().count()) as u64 == items)?;
@@ -80,7 +81,8 @@ impl Solution {
         edges().for_each(|edge| starts[number(Side::Left, edge.left)] += 1);
         (0..load_count).for_each(|load| starts[load + 1] += starts[load]);
         let (mut offers, mut weight) = (vec![Offer::default(); edge_count], 0);
-        for edge in edges() {
+        for mut edge in edges() {
+            edge.state = if verdicts.carrier_of(edge.left) == Some(edge.right) { CLAIMED } else { edge.state };
             let (start, carrier) = (&mut starts[number(Side::Left, edge.left)], number(Side::Right, edge.right));
             *start -= 1;
             offers[*start as usize] = Offer { carrier: carrier as u32, weight: edge.weight.get(), state: edge.state };

@@ -1,0 +1,184 @@
+//! What a line concludes from its cells' offers for one vertex.
+//!
+//! | the vertex | its new price | what follows |
+//! |---|---|---|
+//! | a free load | the second-best cell's offer | the best cell gets its place, and bids |
+//! | a load with a pair | the best other offer | it bids afresh for its pair, or the best cell bids for a much better one |
+//! | a carrier with room | what the first load that it has no room for would pay | the keener loads are invited |
+//! | a full carrier, in a sweep | a step nearer to what its best rival would pay | its load becomes harder to lure away |
+//! | a full fleet, otherwise | what its weakest pair would pay | |
+
+use std::cmp::Reverse;
+
+use super::calls::Agenda;
+use super::market::{AGE_MAX, BUSY, Market, SWEPT};
+use super::messages::{KEPT, Notice, OPEN, OWN, Offer, TAKEN};
+use super::quotas::Quotas;
+use super::rules::{FALL_STEPS, Mode, Rules, UNIT};
+use crate::layout::{Position, Side};
+use crate::mail::push;
+use crate::money::Money;
+use crate::store::{Flag, Slot};
+use crate::weight::Weight;
+
+/// How many steps a load that has a pair must gain, to undo another's as well as its own.
+const EVICTING_MOVE_STEPS: u64 = 3;
+
+/// Each cell's offers for one vertex.
+type Offers<W> = [(Position, Offer<W>)];
+
+impl<W: Weight> Market<W> {
+    /// Gives a free load's place to the cell with the best offer.
+    pub fn award(&mut self, load: Slot, offers: &Offers<W>) {
+        let (best, second) = best_two(offers);
+        self.set_price(Side::Left, load, second);
+        let Some((winner, _)) = best else {
+            return self.sides[Side::Left].uncounted(load).set_age(1);
+        };
+        self.count_places(Side::Left, load, 1);
+        self.set_margin(load, BUSY);
+        if winner == self.here[Side::Left] {
+            self.sides[Side::Left].queues.bidding.set(load);
+        }
+    }
+
+    /// Lets a load that has a pair try for a much better one, or else bid afresh for its own.
+    pub fn reconsider(
+        &mut self,
+        load: Slot,
+        offers: &Offers<W>,
+        agenda: &mut Agenda<W>,
+        rules: &Rules,
+        quotas: &Quotas,
+    ) {
+        let Some(&(_, own)) = offers.iter().find(|(_, offer)| offer.kind == OWN) else { return };
+        let ((best, second), kept, step) = (best_two(offers), own.worth.get(), rules.step(own.weight.get()));
+        let is_better = |&(_, offer): &(_, Offer<W>)| match offer.kind {
+            OPEN => offer.worth.get() > kept + step,
+            // Any cycle of evictions that gains weight can begin with a load that moves to a heavier edge.
+            _ => offer.weight.get() > own.weight.get() && offer.worth.get() > kept + EVICTING_MOVE_STEPS * step,
+        };
+        if let Some((winner, offer)) = best.filter(is_better) {
+            self.sides[Side::Left].uncounted(load).set_age(if offer.kind == TAKEN { AGE_MAX } else { 1 });
+            self.set_price(Side::Left, load, second.max(kept));
+            self.set_margin(load, 0);
+            if winner == self.here[Side::Left] {
+                self.sides[Side::Left].queues.moving.set(load);
+            }
+            return;
+        }
+        let old_price = self.sides[Side::Left].record(load).ask();
+        let elsewhere = best.map_or(0, |(_, offer)| offer.worth.get()).max(second);
+        self.set_price(Side::Left, load, elsewhere);
+        self.set_margin(load, kept.saturating_sub(elsewhere));
+        let Some(link) = self.pair_of(load) else { return };
+        let (carrier, full) = (self.sides[Side::Right].record(link.neighbour()), u64::from(link.weight()) * UNIT);
+        let bid = (full + step).saturating_sub(elsewhere).min(full);
+        let may_fall = rules.haste > 0 || self.is_narrow([load, link.neighbour()]);
+        let falls = may_fall && bid + FALL_STEPS * step < carrier.ask();
+        if carrier.is(Flag::Fleet) {
+            // Only the weakest pairs set its price.
+            if falls || (bid > carrier.ask() && full.saturating_sub(old_price) <= carrier.ask() + step) {
+                let carriers = &mut self.sides[Side::Right];
+                carriers.queues.wanted.set(link.neighbour());
+                carriers.uncounted(link.neighbour()).set_age(if falls { SWEPT } else { 1 });
+            }
+        } else if falls || bid > carrier.ask() {
+            self.give_notice(Side::Right, link.neighbour(), [bid, 0], agenda, quotas.notices);
+        }
+    }
+
+    /// Queues a new price and margin for a vertex whose pair is here, unless `most` notices are waiting.
+    fn give_notice(&self, side: Side, slot: Slot, [price, margin]: [u64; 2], agenda: &mut Agenda<W>, most: usize) {
+        if agenda.notices[side].len() < most {
+            let (id, margin) = (self.sides[side].ids.id(slot), Money::at_least(margin));
+            push(&mut agenda.notices[side], Notice { id, price: price.into(), margin, kind: KEPT });
+        }
+    }
+
+    /// Lowers the price of a full carrier that no other load would pay nearly as much for.
+    pub fn cheapen(
+        &mut self,
+        carrier: Slot,
+        offers: &Offers<W>,
+        agenda: &mut Agenda<W>,
+        rules: &Rules,
+        quotas: &Quotas,
+    ) {
+        let rivals = offers.iter().map(|&(_, offer)| offer).filter(|offer| offer.kind == TAKEN);
+        let Some(rival) = rivals.max_by_key(|offer| offer.worth.get()) else { return };
+        let (record, pays) = (self.sides[Side::Right].record(carrier), rival.worth.get());
+        if record.is(Flag::Fleet) {
+            let price = pays.max(record.ask()).saturating_sub(rules.step(rival.weight.get()));
+            self.set_price(Side::Right, carrier, price.min(record.ask()));
+            return;
+        }
+        let Some(link) = self.partner(Side::Right, carrier) else { return };
+        let (load, step) = (self.sides[Side::Left].record(link.neighbour()), rules.step(link.weight()));
+        if load.is(Flag::Booked) || load.is(Flag::Reserved) || self.margin(link.neighbour()) == BUSY {
+            return;
+        }
+        let (old_margin, fall) =
+            (self.margin(link.neighbour()), record.ask().saturating_sub(pays + FALL_STEPS * step).min(step));
+        let margin = (u64::from(link.weight()) * UNIT).saturating_sub(pays + load.ask()).max(old_margin);
+        if fall > 0 {
+            self.give_notice(Side::Right, carrier, [record.ask() - fall, 0], agenda, quotas.notices);
+        }
+        if fall > 0 || margin > old_margin + step / 4 {
+            // Every bid needs room for a notice, so half is left for those.
+            let figures = [load.ask() + fall, margin.saturating_sub(fall)];
+            self.give_notice(Side::Left, link.neighbour(), figures, agenda, quotas.notices / 2);
+        }
+    }
+
+    /// Prices a carrier's spare places so that just enough loads want them, and invites those.
+    ///
+    /// A load that has a pair is not invited at the first call, since a free one often turns up and then no pair need change.
+    pub fn advertise(&mut self, carrier: Slot, offers: &mut Offers<W>, rules: &Rules, quotas: &Quotas) {
+        let weakest = offers.iter().filter(|(_, offer)| offer.kind == OWN).map(|(_, offer)| offer.worth.get()).min();
+        let (spare, stride) = match (self.spare_places(carrier, rules), weakest) {
+            (Some(places), None) => places,
+            (None, Some(limit)) if limit > self.sides[Side::Right].record(carrier).ask() => {
+                self.set_price(Side::Right, carrier, limit);
+                return;
+            }
+            // It has filled or been vacated since the offers were made, and in the latter case it has been called again.
+            _ => return,
+        };
+        offers.sort_unstable_by_key(|&(position, offer)| Reverse((offer.rank(), offer.worth.get(), position)));
+        let (taken, rest) = offers.split_at(spare.div_ceil(stride).min(offers.len()));
+        let pays = |(_, offer): &(Position, Offer<W>)| offer.worth.get();
+        let price = rest.first().map_or(0, |next| taken.iter().map(pays).fold(pays(next), u64::min));
+        let neediest = self.set_price(Side::Right, carrier, price);
+        let carriers = &mut self.sides[Side::Right];
+        let record = carriers.record(carrier);
+        carriers.uncounted(carrier).set_age(2);
+        if taken.is_empty() {
+            return self.attend_link(Side::Right, carrier, neediest.filter(|_| rules.mode == Mode::Open));
+        }
+        if record.is(Flag::Home) {
+            carriers.queues.wanted_next.set(carrier);
+        }
+        let own = taken.iter().filter(|&&(position, _)| position == self.here[Side::Right]).count() * stride;
+        if own > 0 {
+            for Reverse((_, _, load, _)) in self.suitors(carrier, own.min(quotas.shortlist), rules) {
+                let loads = &mut self.sides[Side::Left];
+                if !loads.record(load).is(Flag::Full) {
+                    loads.queues.wanted.set(load);
+                    loads.uncounted(load).set_age(record.age().min(1));
+                } else if record.age() >= 2 {
+                    loads.queues.moving.set(load);
+                    loads.uncounted(load).set_age(1);
+                }
+            }
+        }
+    }
+}
+
+/// The best offer for a load, its own pair aside, and the most that any other is worth.
+fn best_two<W: Weight>(offers: &Offers<W>) -> (Option<(Position, Offer<W>)>, u64) {
+    let others = || offers.iter().copied().filter(|(_, offer)| offer.kind != OWN);
+    let best = others().max_by_key(|(_, offer)| offer.rank());
+    let rest = others().filter(|&(position, _)| best.is_some_and(|best| best.0 != position));
+    (best, rest.map(|(_, offer)| offer.worth.get()).max().unwrap_or(0))
+}

@@ -1,0 +1,153 @@
+//! The exchanges of the auction in a stream, where later jobs finish what a batch has begun.
+//!
+//! These are the counterparts of `passes` and `own_job`. An update waits up to five exchanges for a sampled job to begin, and two for
+//! one of these. So a limit on all exchanges from a batch on is as strict if it is higher by three.
+
+use super::common::{Checked, ROOMY, inserts, setup};
+use super::room::{SHAPES, Weighed, each};
+use super::rounds::at_rest;
+use crate::cases::side_by_side;
+use roundhouse_model::{Op, Update, mix};
+use roundhouse_workload::{Edge, Workload};
+
+/// Runs a batch, and then empty ones until `is_done`. Returns all their exchanges.
+fn exchanges_until(grid: &mut Checked, updates: &[Update], is_done: impl Fn(&Checked) -> bool) -> u32 {
+    let mut exchanges = grid.run(updates).exchanges;
+    while !is_done(grid) {
+        assert!(grid.unfinished, "it rests too soon");
+        exchanges += grid.run(&[]).exchanges;
+    }
+    exchanges
+}
+
+#[test]
+fn every_job_of_a_stream_takes_two_exchanges_or_three_with_lower_capacities_and_new_loads_wait_for_eight() {
+    side_by_side([("dense", 2), ("weighted-dense", 3)], |(family, exchanges_max)| {
+        let mut workload = Workload::named(family, 200_000, 1).unwrap();
+        let mut grid = at_rest((3, 3), 6 << 20, &mut workload);
+        let is_own = |pair: &&Edge| pair.0 < u64::MAX - 100;
+        for turn in 0..4 {
+            // Each turn brings a load with two carriers, and takes the pair of the last one's away.
+            let (load, last, mut waited) = (u64::MAX - turn, u64::MAX - turn.saturating_sub(1), 0);
+            let taken = grid.pairs.iter().filter(|pair| pair.0 == last).map(|&(left, right)| Update::delete(left, right));
+            let mut extra = [inserts([(load, load), (load, load - 100)]), taken.collect()].concat();
+            while waited == 0 || ![load, last].iter().all(|&load| grid.pairs.iter().any(|pair| pair.0 == load)) {
+                let before = grid.pairs.clone();
+                let exchanges = grid.run(&[workload.stream(400), std::mem::take(&mut extra)].concat()).exchanges;
+                waited += exchanges;
+                assert!(exchanges <= exchanges_max && waited <= 10 - 2, "{family}: {exchanges}, and {waited} in all");
+                before.difference(&grid.pairs).filter(is_own).for_each(|&(left, right)| workload.unpaired(left, right));
+                grid.pairs.difference(&before).filter(is_own).for_each(|&(left, right)| workload.paired(left, right));
+            }
+        }
+    });
+}
+
+#[test]
+fn results_go_on_through_storms_and_soon_have_nine_tenths() {
+    let mut grid = at_rest((3, 3), 4 << 20, &mut Workload::dense(200_000, 5));
+    for (pairs, limit) in [(10, 2), (100, 2), (4000, 12), (4000, 12), (50, 8), (1000, 12), (4000, 12)] {
+        let storm = Vec::from_iter(grid.pairs.iter().take(pairs).map(|&(left, right)| Update::delete(left, right)));
+        let first = grid.run(&storm).exchanges;
+        let rest = if grid.quality() >= 0.9 { 0 } else { exchanges_until(&mut grid, &[], |it| it.quality() >= 0.9) };
+        assert!(first <= 6 && first + rest <= limit, "{pairs} pairs: {first} and {rest} more");
+    }
+}
+
+#[test]
+fn p4_holds_in_short_jobs_while_ever_smaller_shares_of_the_pairs_are_broken() {
+    side_by_side([(2, 3), (4, 4), (3, 1)], |shape| {
+        let mut grid = Checked::new(setup(2, shape, 6 << 20));
+        let edges = |from: u64, count| inserts((from..from + count).map(|i| (mix(i) % 30_000, mix(!i) % 30_000)));
+        grid.run(&edges(0, 120_000));
+        for job in 0..30 {
+            let share = if job % 3 == 2 { 2 + job / 3 * 2 } else { 1000 };
+            let broken = grid.pairs.iter().step_by(share).map(|&(left, right)| Update::delete(left, right));
+            let exchanges = grid.run(&Vec::from_iter(broken.chain(edges(120_000 + 1000 * job as u64, 1000)))).exchanges;
+            assert!(exchanges <= if job == 2 { 9 } else { 5 }, "{shape:?}, job {job}: {exchanges}");
+        }
+    });
+}
+
+#[test]
+fn a_claim_displaces_both_pairs_in_its_way_and_ends_again_in_jobs_of_two_exchanges() {
+    let mut grid = Checked::new(setup(3, (3, 3), ROOMY));
+    grid.run(&inserts((0..10_000).flat_map(|i| [(i, i), (i, i + 1)]).filter(|&edge| edge != (9999, 10_000))));
+    grid.rest();
+    let &(left, right) = grid.pairs.iter().nth(5000).unwrap();
+    let other = if left == right { right + 1 } else { left };
+    assert_eq!(grid.run(&[Update::claim(left, other, 7), Update::on_vertex(Op::DeleteLeft, 3)]).exchanges, 2);
+    assert_eq!(grid.claims[&(left, other)], 7);
+    let updates = [Update::release(left, other, 7), Update::insert(u64::MAX, other), Update::claim(u64::MAX, other, 8)];
+    assert_eq!(grid.run(&updates).exchanges, 2);
+    assert_eq!(Vec::from_iter(grid.claims), [((u64::MAX, other), 8)]);
+}
+
+/// While the contract stands, the bids are too little to matter to the bound.
+#[test]
+fn deleting_one_pair_that_has_outweighed_a_flood_of_bids_takes_under_thirty_rounds() {
+    let (mut grid, count, other) = (Checked::with_weights(setup(1, (1, 3), 2 << 20), true), 12_000, 1 << 30);
+    let bids = |loads: std::ops::Range<u64>, weight| loads.map(move |load| Update::weighted(load, 0, weight));
+    let rest = [Update::capacity(0, count as u32), Update::weighted(other, other, u32::MAX)];
+    grid.run(&Vec::from_iter(bids(0..count, 10).chain(rest)));
+    grid.run(&Vec::from_iter(bids(count..2 * count, 1000)));
+    let exchanges = grid.run(&[Update::delete(other, other)]).exchanges;
+    assert!(exchanges < 29, "it takes thirty rounds or more: {exchanges} exchanges");
+}
+
+#[test]
+fn a_hub_on_either_side_arrives_is_freed_is_deleted_and_returns() {
+    let sides = [(Op::DeleteLeft, (|i| (0, i)) as fn(u64) -> Edge), (Op::DeleteRight, |i| (i, 0))];
+    side_by_side(sides, |(deletion, edge)| {
+        let mut grid = Checked::new(setup(6, (3, 3), 12 << 20));
+        grid.run(&inserts((1..2000).map(|i| (i, i))));
+        grid.rest();
+        for _ in 0..2 {
+            let arrival = grid.run(&inserts((1..30_000).map(edge))).exchanges;
+            grid.rest();
+            let &(left, right) = grid.pairs.iter().find(|&&(left, right)| left == 0 || right == 0).unwrap();
+            let freeing = exchanges_until(&mut grid, &[Update::delete(left, right)], |it| it.summary.size == 2000);
+            let departure = grid.run(&[Update::on_vertex(deletion, 0)]).exchanges;
+            assert!(arrival <= 12 && freeing <= 10 && departure <= 7, "{:?}", [arrival, freeing, departure]);
+        }
+    });
+}
+
+#[test]
+fn lone_edges_that_overflow_the_quotas_are_all_matched_before_the_grid_rests() {
+    let shapes = [(1, 1), (1, 3), (2, 2), (3, 3)];
+    side_by_side(shapes.into_iter().flat_map(|shape| [3, 22].map(|mib| (shape, mib))), |(shape, room_mib)| {
+        let mut grid = Checked::new(setup(7, shape, room_mib << 20));
+        grid.run(&inserts((0..20_000).map(|i| (i, i))));
+        exchanges_until(&mut grid, &inserts((20_000..30_000).map(|i| (i, i))), |it| !it.unfinished);
+        assert_eq!([grid.summary.size, grid.summary.upper_bound], [30_000; 2], "{shape:?}, {room_mib} MiB");
+    });
+}
+
+#[test]
+fn all_of_200_000_deleted_pairs_on_three_nodes_are_replaced_in_under_thirty_rounds() {
+    let mut grid = Checked::new(setup(1, (1, 3), 31 << 20));
+    let edges = inserts((0..400_000).map(|right| (right / 2, right)));
+    edges.chunks(100_000).for_each(|piece| drop(grid.run(piece)));
+    grid.rest();
+    let storm = Vec::from_iter(grid.pairs.iter().map(|&(left, right)| Update::delete(left, right)));
+    let exchanges = exchanges_until(&mut grid, &storm, |it| it.summary.size == 200_000);
+    assert!(exchanges < 29, "it takes thirty rounds or more: {exchanges} exchanges");
+}
+
+#[test]
+fn the_grid_asks_for_jobs_until_the_room_of_deletes_is_back() {
+    for (rows, columns) in [(1, 1), (1, 3), (2, 2)] {
+        for shape in [SHAPES[0], SHAPES[1], SHAPES[5]] {
+            let mut grid = Weighed::new(rows, columns, 33 << 20);
+            grid.run(&each(Update::insert, (0..50_000).map(|i| (!(mix(i) % 9000), !(mix(!i) % 9000)))));
+            let before_bytes = grid.outcome.cell_bytes;
+            for count in [60_000, 600] {
+                grid.run(&each(Update::insert, (0..count).map(shape)));
+                grid.run(&each(Update::delete, (0..count).map(shape)));
+                grid.rest();
+                assert!(grid.outcome.cell_bytes <= before_bytes, "{:?} after {before_bytes}", grid.outcome);
+            }
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! What a batch's own job must get done, as under manual batches no other need follow. `exchanges` has the counterparts for a stream.
+
+use super::common::{Checked, inserts, setup};
+use super::room::{SHAPES, Shape, Weighed, each};
+use crate::cases::side_by_side;
+use roundhouse_model::{Op, Update, mix};
+use roundhouse_rounds::Measure;
+use roundhouse_workload::Edge;
+
+#[test]
+fn a_hub_on_either_side_arrives_is_freed_is_deleted_and_returns() {
+    let sides = [(Op::DeleteLeft, (|i| (0, i)) as fn(u64) -> Edge), (Op::DeleteRight, |i| (i, 0))];
+    side_by_side(sides, |(deletion, edge)| {
+        let mut grid = Checked::new(setup(6, (3, 3), 12 << 20));
+        grid.run(&inserts((1..2000).map(|i| (i, i))));
+        grid.rest();
+        for _ in 0..2 {
+            let arrival = grid.run(&inserts((1..30_000).map(edge)));
+            grid.rest();
+            let &(left, right) = grid.pairs.iter().find(|&&(left, right)| left == 0 || right == 0).unwrap();
+            let freeing = grid.run(&[Update::delete(left, right)]);
+            assert_eq!(grid.summary.size, 2000, "the hub has a new mate at once");
+            let departure = grid.run(&[Update::on_vertex(deletion, 0)]);
+            let exchanges = [arrival, freeing, departure].map(|job| job.exchanges);
+            // Its 28,000 new loads take several exchanges to reach their homes, and an audit to prove the bound.
+            assert!(exchanges[0] <= 12 && exchanges[1].max(exchanges[2]) <= 7, "{exchanges:?}");
+        }
+    });
+}
+
+#[test]
+fn a_batch_that_is_too_much_for_the_solvers_is_matched_whole_in_its_own_job() {
+    let shapes = [(1, 1), (1, 3), (2, 2), (3, 3)];
+    let cases = shapes.into_iter().flat_map(|shape| [3, 16, 22, 28, 33].map(|mib| (shape, mib)));
+    side_by_side(cases, |(shape, room_mib)| {
+        let mut grid = Checked::new(setup(7, shape, room_mib << 20));
+        grid.run(&inserts((0..30_000).map(|i| (i, i))));
+        assert_eq!([grid.summary.size, grid.summary.upper_bound], [30_000; 2], "{shape:?}, {room_mib} MiB");
+    });
+}
+
+/// The second batch is large enough for the graph to be sampled whole, but the old pairs then take most of the solver.
+#[test]
+fn lone_edges_are_matched_in_their_own_job_also_beside_older_pairs() {
+    let shapes = [(1, 1), (1, 3), (2, 2), (3, 3)];
+    side_by_side(shapes.into_iter().flat_map(|shape| [16, 22, 28, 33].map(|mib| (shape, mib))), |(shape, room_mib)| {
+        let mut grid = Checked::new(setup(7, shape, room_mib << 20));
+        for edges in [0..20_000, 20_000..30_000] {
+            grid.run(&inserts(edges.map(|i| (i, i))));
+            assert_eq!(grid.waiting_count(), 0, "{shape:?}, {room_mib} MiB");
+        }
+    });
+}
+
+/// The room is that of three nodes of 64 MiB, whose one row of solvers has to take every load.
+#[test]
+fn deleting_200_000_pairs_on_three_nodes_takes_under_thirty_rounds() {
+    let mut grid = Checked::new(setup(1, (1, 3), 31 << 20));
+    let edges = inserts((0..400_000).map(|right| (right / 2, right)));
+    edges.chunks(100_000).for_each(|piece| drop(grid.run(piece)));
+    let exchanges =
+        grid.run(&Vec::from_iter(grid.pairs.iter().map(|&(left, right)| Update::delete(left, right)))).exchanges;
+    assert!(exchanges < 29, "it takes thirty rounds or more: {exchanges} exchanges");
+    assert_eq!(grid.summary.size, 200_000);
+}
+
+/// Under manual batches there is no other job until the client closes another batch.
+#[test]
+fn the_room_of_deletes_is_back_by_the_end_of_their_job() {
+    for (rows, columns) in [(1, 1), (1, 3), (2, 2)] {
+        for shape in [SHAPES[0], SHAPES[1], SHAPES[5]] {
+            let mut grid = Weighed::new(rows, columns, 33 << 20);
+            grid.run(&each(Update::insert, (0..50_000).map(|i| (!(mix(i) % 9000), !(mix(!i) % 9000)))));
+            let before_bytes = grid.outcome.cell_bytes;
+            grid.run(&each(Update::insert, (0..60_000).map(shape)));
+            grid.run(&each(Update::delete, (0..60_000).map(shape)));
+            assert!(grid.outcome.cell_bytes <= before_bytes, "{:?} after {before_bytes}", grid.outcome);
+        }
+    }
+}
+
+/// What the largest cell asks for after a job of `deleted_count` deletes and `inserted_count` inserts, and after one more job.
+fn needs_after_deletes(
+    grid: &mut Weighed,
+    shape: Shape,
+    [held_count, deleted_count, inserted_count]: [u64; 3],
+) -> [u64; 2] {
+    grid.run(&each(Update::insert, (0..held_count).map(shape)));
+    let inserts = each(Update::insert, (held_count..held_count + inserted_count).map(shape));
+    [[each(Update::delete, (0..deleted_count).map(shape)), inserts].concat(), Vec::new()].map(|updates| {
+        grid.run(&updates);
+        grid.outcome.cell_bytes
+    })
+}
+
+#[test]
+fn so_is_that_of_several_hundred_thousand_on_a_small_cluster() {
+    let cases = [(1, 3, SHAPES[0]), (2, 2, SHAPES[0]), (2, 2, SHAPES[1]), (1, 3, SHAPES[4])];
+    side_by_side(cases, |(rows, columns, shape)| {
+        let [at_once, later] =
+            needs_after_deletes(&mut Weighed::new(rows, columns, 28 << 20), shape, [450_000, 400_000, 0]);
+        assert!(at_once <= later, "{at_once} bytes, and then {later}");
+    });
+}
+
+#[test]
+fn so_is_that_of_deletes_among_as_many_inserts() {
+    let [at_once, later] = needs_after_deletes(&mut Weighed::new(1, 3, 28 << 20), SHAPES[0], [120_000, 5_000, 5_000]);
+    assert!(at_once <= later, "room came back a batch late: {at_once} bytes, and then {later}");
+}
+
+/// These free so little that the last vertices are moved into the gaps, one by one.
+#[test]
+fn so_is_that_of_a_few_deletes_among_inserts_of_any_shape() {
+    for shape in SHAPES {
+        let mut grid = Weighed::new(1, 1, 28 << 20);
+        let [at_once, later] = needs_after_deletes(&mut grid, shape, [60_000, 600, 600]);
+        assert!(at_once <= later, "{at_once} bytes, and then {later}");
+    }
+}
+
+#[test]
+fn so_is_the_room_of_a_few_deletes_in_a_cell_that_takes_no_more_inserts() {
+    let (mut grid, edges) = (Weighed::new(1, 3, 32 << 20), |ids: std::ops::Range<u64>| ids.map(|id| (id, id)));
+    grid.run(&each(Update::insert, edges(0..120_000)));
+    grid.rest();
+    for (deleted, inserted) in [(0..1_200, 0..0), (1_200..2_400, 0..30)] {
+        let before_bytes = grid.outcome.cell_bytes;
+        grid.run(&[each(Update::delete, edges(deleted)), each(Update::insert, edges(inserted))].concat());
+        let mut rooms = vec![grid.outcome.cell_bytes; 3];
+        grid.measure.reserve(&each(Update::insert, edges(100..200)), &mut rooms);
+        assert!(rooms.iter().all(|&bytes| bytes <= before_bytes), "{rooms:?} of {before_bytes}");
+    }
+}
