@@ -18,6 +18,8 @@
 //! assert!(grid.entries(Table::PairsByLeft as u8).any(|pair| pair == (1, 11, 700)));
 //! ```
 //!
+//! A second [`Method`], an auction whose jobs take two exchanges, is described in the module `auction`.
+//!
 //! # The method
 //!
 //! Left vertices are *loads*, and right ones *carriers*. An edge lives in the cell where its load's row meets its carrier's

@@ -3,9 +3,8 @@
 //! These are the counterparts of `passes` and `own_job`. An update waits up to five exchanges for a sampled job to begin, and two for
 //! one of these. So a limit on all exchanges from a batch on is as strict if it is higher by three.
 
-use super::common::{Checked, ROOMY, inserts, setup};
+use super::common::{Checked, ROOMY, at_rest, inserts, setup};
 use super::room::{SHAPES, Weighed, each};
-use super::rounds::at_rest;
 use crate::cases::side_by_side;
 use roundhouse_model::{Op, Update, mix};
 use roundhouse_workload::{Edge, Workload};
@@ -150,4 +149,23 @@ fn the_grid_asks_for_jobs_until_the_room_of_deletes_is_back() {
             }
         }
     }
+}
+
+/// The stream has the pace and the length of 60 jobs of five exchanges and 200 updates.
+#[test]
+fn quality_holds_while_clients_book_the_published_pairs() {
+    let families = [("dense", 0.985), ("fleets", 0.98), ("weighted-dense", 0.98), ("greedy-trap", 0.97)];
+    side_by_side(families, |(family, least)| {
+        let mut workload = Workload::named(family, 100_000, 7).unwrap();
+        let mut grid = Checked::with_weights(setup(7, (3, 3), 12 << 20), workload.is_weighted());
+        let load = workload.load(usize::MAX);
+        grid.run_for(&mut workload, &load);
+        let (mut waited, mut exchanges) = (2, 0);
+        while exchanges < 300 {
+            let updates = workload.stream(40 * waited);
+            waited = grid.run_for(&mut workload, &updates).exchanges as usize;
+            exchanges += waited;
+            assert!(exchanges <= 150 || grid.quality() >= least, "{family}, exchange {exchanges}: {}", grid.quality());
+        }
+    });
 }

@@ -5,7 +5,7 @@ use super::room::{SHAPES, Shape, Weighed, each};
 use crate::cases::side_by_side;
 use roundhouse_model::{Op, Update, mix};
 use roundhouse_rounds::Measure;
-use roundhouse_workload::Edge;
+use roundhouse_workload::{Edge, Workload};
 
 #[test]
 fn a_hub_on_either_side_arrives_is_freed_is_deleted_and_returns() {
@@ -131,4 +131,20 @@ fn so_is_the_room_of_a_few_deletes_in_a_cell_that_takes_no_more_inserts() {
         grid.measure.reserve(&each(Update::insert, edges(100..200)), &mut rooms);
         assert!(rooms.iter().all(|&bytes| bytes <= before_bytes), "{rooms:?} of {before_bytes}");
     }
+}
+
+#[test]
+fn quality_holds_while_clients_book_the_published_pairs() {
+    let families = [("dense", 0.985), ("fleets", 0.98), ("weighted-dense", 0.98), ("greedy-trap", 0.97)];
+    side_by_side(families, |(family, least)| {
+        let mut workload = Workload::named(family, 100_000, 7).unwrap();
+        let mut grid = Checked::with_weights(setup(7, (3, 3), 12 << 20), workload.is_weighted());
+        let load = workload.load(usize::MAX);
+        grid.run_for(&mut workload, &load);
+        for job in 0..60 {
+            let updates = workload.stream(200);
+            grid.run_for(&mut workload, &updates);
+            assert!(job < 30 || grid.quality() >= least, "{family}, job {job}: {}", grid.quality());
+        }
+    });
 }

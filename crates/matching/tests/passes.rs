@@ -2,8 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::common::{Checked, ROOMY, inserts, setup};
-use super::rounds::at_rest;
+use super::common::{Checked, ROOMY, at_rest, inserts, setup};
 use crate::cases::side_by_side;
 use roundhouse_model::{Op, Update, mix};
 use roundhouse_workload::Workload;

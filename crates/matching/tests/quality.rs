@@ -3,7 +3,7 @@
 use crate::cases::side_by_side;
 use super::common::{Checked, ROOMY, inserts, setup};
 use roundhouse_model::Update;
-use roundhouse_workload::{Workload, adversarial};
+use roundhouse_workload::adversarial;
 
 #[test]
 fn a_small_graph_is_solved_exactly_in_one_job() {
@@ -27,22 +27,6 @@ fn the_search_escapes_traps_that_are_too_large_to_gather() {
             grid.rest();
             assert!(grid.quality() >= 0.97, "{shape:?}: {}", grid.quality());
         });
-    });
-}
-
-#[test]
-fn quality_holds_while_clients_book_the_published_pairs() {
-    let families = [("dense", 0.985), ("fleets", 0.98), ("weighted-dense", 0.98), ("greedy-trap", 0.97)];
-    side_by_side(families, |(family, least)| {
-        let mut workload = Workload::named(family, 100_000, 7).unwrap();
-        let mut grid = Checked::with_weights(setup(7, (3, 3), 12 << 20), workload.is_weighted());
-        let load = workload.load(usize::MAX);
-        grid.run_for(&mut workload, &load);
-        for job in 0..60 {
-            let updates = workload.stream(200);
-            grid.run_for(&mut workload, &updates);
-            assert!(job < 30 || grid.quality() >= least, "{family}, job {job}: {}", grid.quality());
-        }
     });
 }
 

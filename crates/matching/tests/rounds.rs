@@ -3,17 +3,7 @@
 use crate::cases::side_by_side;
 use super::common::{Checked, ROOMY, inserts, setup};
 use roundhouse_model::{Op, Update, mix};
-use roundhouse_workload::{Edge, Workload, adversarial};
-
-pub fn at_rest(shape: (u16, u16), cell_bytes_max: u64, workload: &mut Workload) -> Checked {
-    let mut grid = Checked::with_weights(setup(5, shape, cell_bytes_max), workload.is_weighted());
-    let load = workload.load(usize::MAX);
-    grid.run_for(workload, &load);
-    while grid.unfinished {
-        grid.run_for(workload, &[]);
-    }
-    grid
-}
+use roundhouse_workload::{Edge, adversarial};
 
 #[test]
 fn a_large_fleet_is_outbid_many_pairs_at_a_time() {

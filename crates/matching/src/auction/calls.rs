@@ -9,7 +9,7 @@ use super::messages::{CALLS, Call, Notice, VACATED};
 use super::totals::Counts;
 use crate::layout::Side;
 use crate::mail::{Inbox, Outbox};
-use crate::store::{Flag, Marks, Slot};
+use crate::store::{Flag, Slot};
 use crate::weight::Weight;
 use crate::word::packed;
 
@@ -62,7 +62,7 @@ impl<W: Weight> Market<W> {
             while count < most && self.sides[side].queues.vacated.has(slot) && !self.sides[side].queues.pinned.has(slot)
             {
                 self.take_vacated(side, slot);
-                outbox.broadcast(side, VACATED, self.call_for(side, slot, counts));
+                outbox.broadcast(side, VACATED, self.call_for(side, slot, true, counts));
                 count += 1;
             }
         }
@@ -80,7 +80,7 @@ impl<W: Weight> Market<W> {
                     // The home would not know the vertex. The copy's edges are reviewed when its answer comes.
                     self.sides[side].queues.wanted.clear(slot);
                 } else if self.sides[side].record(slot).is(Flag::Full) == is_full {
-                    outbox.broadcast(side, CALLS, self.call_for(side, slot, counts));
+                    outbox.broadcast(side, CALLS, self.call_for(side, slot, false, counts));
                     most -= 1;
                 }
             }
@@ -89,12 +89,12 @@ impl<W: Weight> Market<W> {
         queues.wanted.take_all(&mut queues.wanted_next);
     }
 
-    fn call_for(&mut self, side: Side, slot: Slot, counts: &mut Counts) -> Call {
+    fn call_for(&mut self, side: Side, slot: Slot, is_vacated: bool, counts: &mut Counts) -> Call {
         let vertices = &mut self.sides[side];
         vertices.queues.wanted.clear(slot);
         let age = vertices.record(slot).age();
         counts.work += 1;
-        counts.first_chances += u64::from(age == 0);
+        counts.first_chances += u64::from(age == 0 && (is_vacated || !vertices.record(slot).is(Flag::Full)));
         Call { id: vertices.ids.id(slot), age }
     }
 
@@ -103,8 +103,9 @@ impl<W: Weight> Market<W> {
         let of_side = |side: Side| {
             let (vertices, it) = (&self.sides[side], &self.sides[side].queues);
             let called = agenda.called[side].iter().filter_map(|call| vertices.ids.find(call.id));
-            let queued = [&it.wanted, &it.wanted_next, &it.vacated, &it.bidding].into_iter().flat_map(Marks::iter);
-            queued.chain(called).filter(|&slot| vertices.record(slot).age() == 0).count() as u64
+            let wanted = it.wanted.iter().chain(it.wanted_next.iter()).chain(called);
+            let free = wanted.filter(|&slot| !vertices.record(slot).is(Flag::Full)).chain(it.vacated.iter());
+            free.chain(it.bidding.iter()).filter(|&slot| vertices.record(slot).age() == 0).count() as u64
         };
         of_side(Side::Left) + of_side(Side::Right)
     }

@@ -250,7 +250,9 @@ impl Job {
         let count = totals.sums.pairs.count;
         self.fullest = Some(self.fullest.filter(|&(most, _)| most >= count).unwrap_or((count, step)));
         let is_filling = self.fullest.is_some_and(|(_, since)| step <= since + CHANCE_EXCHANGES);
-        let has_chances = counts.first_chances > 0 && counts.imported == 0 && is_filling;
+        // After a great batch, the auction goes on stirring up vertices that were left free long ago.
+        let stragglers = if cut > 2 * CHANCE_EXCHANGES { counts.work / 256 } else { 0 };
+        let has_chances = counts.first_chances > stragglers && counts.imported == 0 && is_filling;
         if measure.method == Method::ManualAuction
             && (has_chances || (counts.work > 0 && cut < 3 && !self.has_gathered))
         {

@@ -1,11 +1,45 @@
-//! A matching by an auction that never stops.
-
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static V: std::sync::OnceLock<u64> = std::sync::OnceLock::new();
-        *V.get_or_init(|| std::env::var($name).map_or($default, |v| v.parse().unwrap()))
-    }};
-}
+//! A matching by an auction that never stops. A job is two of its exchanges, so results keep coming however much is left to repair.
+//!
+//! Every carrier has a price. A free load takes the edge that leaves it most after that price, evicts whoever had the carrier, and
+//! raises the price by all that it would lose by going elsewhere, and a *step* more (`rules`). That is Bertsekas's auction. Carriers that
+//! stay free lower their prices and invite loads, which is the same auction in reverse.
+//!
+//! # One load's way
+//!
+//! Every exchange carries all of these stages, for different vertices.
+//!
+//! | exchange | along | what travels | |
+//! |---|---|---|---|
+//! | 1 | the row | a *call*: this load is free, or has a promising edge | `calls` |
+//! | 2 | the row | each cell's *offer*: what its best edge would leave the load | `offers`, `pricing` |
+//! | 3 | a column | the best cell's *bid*: a seeded sample of the load's best edges there | `bids` |
+//! | 4 | the row | a *notice* of the load's new price. For a load that was evicted, this is exchange 1 | `bids` |
+//!
+//! Every cell of the column runs the same auction among all the bids that it has heard, for as many phases as that takes (`judge`).
+//! So the phases are compressed into one round, and no answer need be sent back.
+//!
+//! # One job
+//!
+//! ```text
+//! apply the batch: end the pairs that it breaks, and queue calls for what it frees or brings     market
+//! repeat:                                                                                        step
+//!     hear the exchange: take places back, judge the bids, and conclude from the offers
+//!     if the totals of two steps ago prove that cut's pairs within 2 + ε: publish them, and end  job, publish
+//!     send notices, bids, calls and offers, as far as the quotas go, and this cell's totals      quotas, totals
+//! ```
+//!
+//! Claims are judged in the same two exchanges (`verdicts`). A graph that fits one cell is gathered there and solved exactly (`whole`).
+//!
+//! # What holds
+//!
+//! - **Valid.** A pair needs a *place* of each end, and lines give out no more than there are (`places`). Every cell checks that
+//!   the places add up before any reports the result.
+//! - **Within 2+ε.** The prices are dual values, so their sum bounds every matching (`bound`). A job that is not proved at once
+//!   takes larger steps. If it stalls, it starts an ascending auction from prices of zero. There each eviction raises a price by a
+//!   step, and no price passes a weight, so that ends; and it ends with every load within a step of its best edge.
+//! - **Steady.** Readers see the auction's pairs only if the batch has changed something, or the weight has risen (`publish`).
+//! - **Bounded.** Everything that is sent has a quota, and every queue is one bit a vertex.
+//! - **Repeatable.** Every choice is a hash of the seed, the batch and the item.
 
 mod bids;
 mod bound;

@@ -144,7 +144,8 @@ impl<W: Weight> Market<W> {
         let ([loads, carriers], mut keenest) = (&self.sides, Shortlist::new(most));
         carriers.adjacency.links(carrier).for_each(|link| {
             let (slot, weight, load) = (link.neighbour(), link.weight(), loads.record(link.neighbour()));
-            let pays = (u64::from(weight) * UNIT).saturating_sub(load.ask());
+            // It must gain something by coming, or among equal loads none would.
+            let pays = (u64::from(weight) * UNIT).saturating_sub(load.ask() + rules.step(weight) / 2);
             let pays = match load.is(Flag::Full) {
                 _ if link.is_paired() || !load.is_tradable() => 0,
                 false => pays.max(1),

@@ -25,7 +25,8 @@ impl Scale {
     /// The least by which an eviction over an edge of `weight` raises the price.
     #[inline]
     pub fn step(self, weight: u32) -> u64 {
-        u64::from(weight) * UNIT / 32
+        let coarsest = u64::from(weight) * UNIT / 32;
+        if self.deviation == 0 { coarsest } else { (self.deviation * UNIT / 2).clamp(coarsest / 4, coarsest) }
     }
 }
 

@@ -85,16 +85,6 @@ impl Progress {
                 Market::<W>::show(&inbox, view);
             }
             order = self.job.advance::<W>(step, &state.measure, totals, &state.carried);
-            if knob!("TRACE", 0) == 1 && state.market.here == [0, 0] {
-                eprintln!(
-                    "{at:?} {:?} {:?} {order:?} w={} b={} {:?}",
-                    self.job.phase,
-                    self.job.mode,
-                    totals.sums.pairs.weight,
-                    super::bound::Duals::bound::<W>(totals.duals),
-                    totals.counts
-                );
-            } // TRACE
         }
         if step == 2
             && self.job.has_grants
@@ -358,6 +348,14 @@ impl<W: Weight> Turn<'_, W> {
         };
         let (duals, peak_stored_bytes) =
             (market.sides.each_ref().map(|it| it.account().duals), progress.peak_stored_bytes);
-        Totals { duals, squares: *squares, sums: market.sums, counts, heaviest: market.method.heaviest.into(), inserted: applied.inserted, peak_stored_bytes }
+        Totals {
+            duals,
+            squares: *squares,
+            sums: market.sums,
+            counts,
+            heaviest: market.method.heaviest.into(),
+            inserted: applied.inserted,
+            peak_stored_bytes,
+        }
     }
 }

@@ -33,6 +33,17 @@ pub fn lighter_bidders(count: u64) -> [Vec<Update>; 2] {
     [pairs.collect(), (0..count).map(|i| Update::weighted(i, count + i, 1000)).collect()]
 }
 
+/// A grid that has taken the whole graph of `workload`, and has come to rest.
+pub fn at_rest(shape: (u16, u16), cell_bytes_max: u64, workload: &mut Workload) -> Checked {
+    let mut grid = Checked::with_weights(setup(5, shape, cell_bytes_max), workload.is_weighted());
+    let load = workload.load(usize::MAX);
+    grid.run_for(workload, &load);
+    while grid.unfinished {
+        grid.run_for(workload, &[]);
+    }
+    grid
+}
+
 pub struct Checked {
     pub grid: Lockstep,
     pub measure: Matching,
