@@ -25,6 +25,8 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 
 | the measures | |
 |---|---|
+| [auction](auction.md) | a continuous auction in jobs of two exchanges, and what keeps it from being the default |
+| [auction-claims](auction-claims.md) | judging claims within those two exchanges |
 | [matching-priced](matching-priced.md) | one method for counts, weights and capacities, and how it came to beat the first |
 | [matching-exchanges](matching-exchanges.md) | five exchanges that all repair, and what storms cost |
 | [matching-claims](matching-claims.md) | judging claims in those exchanges, and keeping them in no memory |

@@ -224,7 +224,8 @@ impl Kind for Reseeded {
     }
 
     fn build(&self, is_weighted: bool, layout: &Layout) -> Arc<dyn Measure> {
-        MatchingKind::of(&Cluster::default()).build(is_weighted, &Layout { setup: Setup { seed: self.0, ..layout.setup }, ..*layout })
+        MatchingKind::of(&Cluster::default())
+            .build(is_weighted, &Layout { setup: Setup { seed: self.0, ..layout.setup }, ..*layout })
     }
 
     fn figures(&self, summary: &[u8]) -> Option<Figures> {

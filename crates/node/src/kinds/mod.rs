@@ -12,5 +12,8 @@ pub use matching::MatchingKind;
 
 /// All of them. A new kind of measure is one more line here.
 pub fn kinds(cluster: &Cluster) -> Kinds {
-    Kinds::default().with(MatchingKind::of(cluster)).with(BetweennessKind(Effort::USUAL)).with(roundhouse_degree::DegreeKind)
+    Kinds::default()
+        .with(MatchingKind::of(cluster))
+        .with(BetweennessKind(Effort::USUAL))
+        .with(roundhouse_degree::DegreeKind)
 }
