@@ -20,8 +20,9 @@ serial ids often equal the first loads'. A survey of the first 200,000 records c
 
 - A key that is a hash of the edge is refused although it is sound, and needs `--trust-keys`.
 - If the key does not suit compaction, every transaction's marker is fetched again. How much that slows a feed was not measured. Tansu sends more than it is asked for, so there
-  a marker may look like a hole, and such a topic needs the flag too. That is why walking the gaps was rejected before. A refusal is still better than a wrong graph.
+  a marker looks like a hole, and such a topic needs the flag too. That is why walking the gaps was rejected before. A refusal is still better than a wrong graph.
 
 ## What it cannot see
 
-One key in two partitions, as after partitions were added, or with two partitioners. And records without a key that a broker's cleaner has dropped.
+One key in two partitions, as after partitions were added or with two partitioners, is noticed only within one session, by a table of two million hashes.
+Records without a key that a cleaner has dropped are noticed only if they leave a gap of two offsets or more, and the topic's settings can be read.

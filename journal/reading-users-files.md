@@ -28,6 +28,8 @@ Such names now count only if no other column could be an end.
 | now, with `--repeats last` | 7.6, 6.5 | 13 |
 | now | 17.1, 14.7 | 517 |
 
+A real load does not show it. Three million of those edges into one node on the same cores took 13.5, 14.0 and 13.4 s, and with `--repeats last` 13.8, 14.6 and 13.8 s.
+
 ## What cannot be told
 
 pandas' default header `0,1` is also the commonest first edge, so it stays an edge unless `--header true` is given. A matrix of three columns without a

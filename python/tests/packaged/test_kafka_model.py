@@ -331,6 +331,27 @@ def test_several_partitions_are_read_if_debezium_keys_them_by_the_ends(
     eventually("the edge", lambda: client.matching().graph_digest == digest([(2, 2**64 - 1)]))
 
 
+def test_nothing_is_saved_of_a_topic_that_has_one_key_in_two_partitions(
+    cluster: Cluster, broker: ModelBroker, connect: Connect
+) -> None:
+    """As after partitions were added."""
+    broker.create("offers", 2)
+    for partition, op in enumerate(["delete", "insert"]):
+        write_to(broker, partition, [12, 40], {"op": op, "src": 12, "dst": 40})
+    assert "in another partition too" in connect(cluster, "from-kafka", *on(broker, "offers")).failure()
+    assert cluster.saved_updates() == 0
+
+
+def test_nothing_is_saved_of_a_topic_whose_records_without_keys_were_compacted_away(
+    cluster: Cluster, broker: ModelBroker, connect: Connect
+) -> None:
+    broker.create("offers")
+    broker.topics["offers"][0].end = 10
+    broker.write("offers", inserts(10, 1))
+    assert "has lost records" in connect(cluster, "from-kafka", *on(broker, "offers"), "--format", "csv").failure()
+    assert cluster.saved_updates() == 0
+
+
 def test_a_restart_does_not_let_through_a_key_of_another_kind(
     cluster: Cluster, broker: ModelBroker, connect: Connect
 ) -> None:

@@ -81,6 +81,12 @@ impl Keying {
         *self == Self::default()
     }
 
+    /// Whether the edges' records so far give the same graph in any order.
+    #[cfg(feature = "kafka")]
+    pub fn needs_no_order(self) -> bool {
+        self.0 & (1 << Scheme::Any as u8) == 0
+    }
+
     /// What both have shown.
     pub fn and(self, other: Self) -> Self {
         Self(self.0 | other.0, self.1.or(other.1))

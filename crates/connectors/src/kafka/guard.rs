@@ -1,8 +1,11 @@
 //! Refusing a topic whose partitions or compaction would leave a wrong graph. [`crate::inward::keys`] has the rules.
 
+use std::hash::{DefaultHasher, Hasher};
+
 use anyhow::Result;
 use rdkafka::message::BorrowedMessage;
 use rdkafka::{Message, Offset};
+use roundhouse_client::Op;
 
 use super::brokers::{BrokerFlags, COMMITTED};
 use super::gaps::Gaps;
@@ -13,6 +16,8 @@ use crate::sessions::fatal;
 
 /// A survey ends after this many records, which take about a second. Later ones are checked as they are read.
 const SURVEY_RECORDS_MAX: usize = 200_000;
+/// How many keys' partitions are remembered, in 8 bytes each. A new key takes the place of an old one.
+const KEY_SLOTS: usize = 1 << 21;
 
 /// Checks a topic's records, in the order in which they are read.
 pub struct Guard {
@@ -20,11 +25,29 @@ pub struct Guard {
     pub keying: Keying,
     pub retention: Retention,
     pub gaps: Gaps,
+    /// Hashes of keys, whose last byte is replaced by the partition.
+    recent_keys: Vec<u64>,
 }
 
 impl Guard {
     pub fn new(partition_count: usize, keying: Keying) -> Self {
-        Self { partition_count, keying, retention: Retention::default(), gaps: Gaps::default() }
+        Self {
+            partition_count,
+            keying,
+            retention: Retention::default(),
+            gaps: Gaps::default(),
+            recent_keys: vec![0; KEY_SLOTS],
+        }
+    }
+
+    /// Notes a key's partition, and says whether it was last seen in another.
+    fn has_moved(&mut self, key: &[u8], partition: u8) -> bool {
+        let mut hasher = DefaultHasher::new();
+        hasher.write(key);
+        let entry = (hasher.finish() << 8) | u64::from(partition);
+        let earlier =
+            std::mem::replace(&mut self.recent_keys[hasher.finish().rotate_left(8) as usize % KEY_SLOTS], entry);
+        earlier != entry && earlier >> 8 == entry >> 8
     }
 
     /// Checks the records that a topic has from `offsets` on, so that none is saved if the topic will be refused.
@@ -46,8 +69,8 @@ impl Guard {
         if count > SURVEY_RECORDS_MAX { Ok(()) } else { outcome.map(drop) }
     }
 
-    /// Fails if the key of `record` does not suit the topic. Otherwise it says what is lost, if that is so of the records from
-    /// the `expected` offset up to this one.
+    /// Fails if the key of `record` does not suit the topic. Otherwise it says what is lost, if anything:
+    /// the records from the `expected` offset up to this one, or the order of its key's.
     pub fn check(
         &mut self,
         brokers: &BrokerFlags,
@@ -62,8 +85,11 @@ impl Guard {
             Some(key) => format!("the key `{key:.80}` at offset {offset} of partition {partition}"),
             None => format!("the missing key at offset {offset} of partition {partition}"),
         };
+        let compacted = || {
+            format!("{topic} must not be compacted, but has lost records before {}. {}", key(), decoder.how_to_key())
+        };
         if !decoder.may_be_compacted(record.key(), updates) {
-            if self.retention.is_compacted(brokers)? {
+            if self.retention.is_compacted(brokers)? == Some(true) {
                 fatal!(
                     "{topic} must not be compacted, as {} does not name what its record sets. {}",
                     key(),
@@ -72,12 +98,16 @@ impl Guard {
             }
             // A topic's settings have no history, so only the gap itself shows that it was compacted once.
             if offset > expected && self.gaps.has_lost_records(brokers, partition as usize, expected..offset)? {
-                let how = decoder.how_to_key();
-                return Ok(Some(format!(
-                    "{topic} must not be compacted, but has lost records before {}. {how}",
-                    key()
-                )));
+                return Ok(Some(compacted()));
             }
+        }
+        // Kafka's cleaner drops whole segments of records without a key. A gap of one is a marker, and not worth a fetch.
+        if record.key().is_none()
+            && offset > expected + 1
+            && self.retention.is_compacted(brokers)?.is_some()
+            && self.gaps.has_lost_records(brokers, partition as usize, expected..offset)?
+        {
+            return Ok(Some(compacted()));
         }
         if count > 1 {
             let Some(keying) = decoder.keying_after(self.keying, record.key(), updates) else {
@@ -89,6 +119,14 @@ impl Guard {
                 )
             };
             self.keying = keying;
+            let needs_order = updates.iter().any(|(_, update)| update.op == Op::Capacity || !keying.needs_no_order());
+            if record.key().is_some_and(|key| self.has_moved(key, partition as u8)) && needs_order {
+                return Ok(Some(format!(
+                    "{topic} has {} in another partition too, so the order of its updates is unknown. Use a new topic, \
+                     with one partitioner for all producers, and add no partitions while records are unread",
+                    key()
+                )));
+            }
         }
         Ok(None)
     }

@@ -33,9 +33,9 @@ impl Retention {
         Ok(age > RETENTION_MIN && self.get(brokers)?.is_some_and(|retention| age > retention))
     }
 
-    /// Whether the topic is known to be compacted.
-    pub fn is_compacted(&mut self, brokers: &BrokerFlags) -> Result<bool> {
-        Ok(self.get(brokers)?.is_some_and(|retention| retention < Duration::MAX))
+    /// Whether the topic is compacted, if its settings can be read.
+    pub fn is_compacted(&mut self, brokers: &BrokerFlags) -> Result<Option<bool>> {
+        Ok(self.get(brokers)?.map(|retention| retention < Duration::MAX))
     }
 
     /// A topic's settings may be changed at any time, so an answer is good for only a moment.
