@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use arrow_array::{
-    ArrayRef, Float64Array, Int32Array, Int64Array, LargeStringArray, RecordBatch, StringArray, UInt64Array,
+    ArrayRef, Decimal128Array, Float64Array, Int32Array, Int64Array, LargeStringArray, RecordBatch, StringArray,
+    StringViewArray, UInt64Array,
 };
 use arrow_ipc::writer::StreamWriter;
 use proptest::prelude::*;
@@ -66,6 +67,27 @@ fn capacities_and_owners_have_columns_and_numbers_may_be_strings() {
     assert_eq!(updates, [Update::weighted(12, 40, 950), Update::capacity(40, 3), Update::release(12, 40, u64::MAX)]);
 }
 
+fn views_and_decimals(cents: i128) -> Vec<u8> {
+    stream([
+        ("op", Arc::new(StringViewArray::from(vec!["insert", "delete_vertex", "insert"]))),
+        ("src", Arc::new(StringViewArray::from(vec!["18446744073709551615", "7", "1"]))),
+        ("dst", Arc::new(StringViewArray::from(vec![Some("9"), None, Some("2")]))),
+        (
+            "weight",
+            Arc::new(Decimal128Array::from(vec![Some(cents), None, None]).with_precision_and_scale(38, 2).unwrap()),
+        ),
+    ])
+}
+
+#[test]
+fn string_views_and_whole_decimals_are_read() {
+    let updates = [Update::weighted(u64::MAX, 9, 900), Update::on_vertex(Op::DeleteVertex, 7), Update::insert(1, 2)];
+    assert_eq!(parse(&views_and_decimals(90_000)), Ok(updates.into()));
+    for cents in [90_050, -100] {
+        assert!(parse(&views_and_decimals(cents)).unwrap_err().starts_with("row 1: "));
+    }
+}
+
 #[test]
 fn what_is_wrong_is_named() {
     let whole = all_columns(false);
@@ -90,11 +112,12 @@ proptest! {
         is_large: bool,
         damage in prop::collection::vec((any::<prop::sample::Index>(), prop_oneof![any::<u8>(), Just(0), Just(0x7f), Just(0xff)]), 1..5),
     ) {
-        let mut body = all_columns(is_large);
-        for (at, byte) in damage {
-            *at.get_mut(&mut body) = byte;
+        for mut body in [all_columns(is_large), views_and_decimals(100)] {
+            for (at, byte) in &damage {
+                *at.get_mut(&mut body) = *byte;
+            }
+            let _ = parse(&body);
         }
-        let _ = parse(&body);
     }
 }
 

@@ -10,6 +10,7 @@
 //! ```
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod decimal;
 mod generation;
 mod grid;
 mod hash;
@@ -18,6 +19,7 @@ mod records;
 mod shape;
 mod update;
 
+pub use decimal::Decimal;
 pub use generation::Generation;
 pub use grid::Grid;
 pub use hash::{Coin, mix};

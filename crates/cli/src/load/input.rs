@@ -9,6 +9,7 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use flate2::read::MultiGzDecoder;
 use indicatif::{ProgressBar, ProgressStyle};
+use roundhouse_model::Decimal;
 
 use super::csv::{CsvTable, Dialect};
 use super::layout::Layout;
@@ -77,6 +78,7 @@ pub enum Field<'a> {
     Text(&'a [u8]),
     Integer(i128),
     Real(f64),
+    Decimal(Decimal),
 }
 
 impl fmt::Display for Field<'_> {
@@ -85,6 +87,7 @@ impl fmt::Display for Field<'_> {
             Self::Missing => write!(f, "missing"),
             Self::Text(text) => write!(f, "`{}`", text[..text.len().min(QUOTE_BYTES_MAX)].escape_ascii()),
             Self::Integer(integer) => write!(f, "{integer}"),
+            Self::Decimal(number) => write!(f, "`{number}`"),
             Self::Real(real) => write!(f, "{real:?}"),
         }
     }

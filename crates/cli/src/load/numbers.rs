@@ -14,6 +14,7 @@ pub fn whole(role: &str, field: Field, has_decimal_point: bool) -> Result<u64> {
         Field::Missing => None,
         Field::Text(text) => whole_number(text),
         Field::Integer(integer) => integer.try_into().ok(),
+        Field::Decimal(number) => number.whole(),
         Field::Real(real) => {
             (real.fract() == 0. && (0. ..REAL_EXACT_BELOW as f64).contains(&real)).then_some(real as u64)
         }

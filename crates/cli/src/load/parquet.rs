@@ -10,6 +10,7 @@ use parquet::column::reader::{ColumnReader, ColumnReaderImpl};
 use parquet::data_type::{ByteArray, DataType};
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::schema::types::ColumnDescriptor;
+use roundhouse_model::Decimal;
 
 use super::input::{Field, Heading, Table};
 use super::layout::Layout;
@@ -34,8 +35,8 @@ pub struct ParquetTable {
 struct Column {
     /// Parquet keeps unsigned integers in the bits of signed ones.
     is_unsigned: bool,
-    /// A decimal is kept as an integer, this many times as large.
-    decimal_unit: Option<i128>,
+    /// A decimal is kept as an integer, with this many places.
+    places: Option<u8>,
     reader: Option<ColumnReader>,
     slice: Vec<Value>,
 }
@@ -81,11 +82,11 @@ impl Column {
     /// Refuses the kinds of column whose stored numbers are not the ones that they mean, such as dates.
     fn of(descriptor: &ColumnDescriptor) -> Option<Self> {
         use ConvertedType::{DECIMAL, INT_8, INT_16, INT_32, INT_64, NONE, UINT_8, UINT_16, UINT_32, UINT_64, UTF8};
-        let mut decimal_unit = None;
+        let mut places = None;
         let is_unsigned = match (descriptor.logical_type_ref(), descriptor.converted_type()) {
             (Some(LogicalType::Integer(integer)), _) => !integer.is_signed,
             (Some(LogicalType::Decimal { .. }), _) | (None, DECIMAL) => {
-                decimal_unit = Some(10i128.checked_pow(descriptor.type_scale().try_into().ok()?)?);
+                places = Some(descriptor.type_scale().try_into().ok().filter(|&places| places <= 38)?);
                 false
             }
             (None, UINT_8 | UINT_16 | UINT_32 | UINT_64) => true,
@@ -93,29 +94,25 @@ impl Column {
             (Some(LogicalType::String | LogicalType::Enum | LogicalType::Unknown), _) => false,
             _ => return None,
         };
-        let is_known = decimal_unit.is_some()
+        let is_known = places.is_some()
             || [Physical::INT32, Physical::INT64, Physical::DOUBLE, Physical::BYTE_ARRAY]
                 .contains(&descriptor.physical_type());
         let is_flat = descriptor.max_rep_level() == 0 && descriptor.max_def_level() <= 1;
-        (is_known && is_flat).then_some(Self { is_unsigned, decimal_unit, reader: None, slice: Vec::new() })
+        (is_known && is_flat).then_some(Self { is_unsigned, places, reader: None, slice: Vec::new() })
     }
 
     fn read(&mut self, rows: usize) -> Result<()> {
-        let unit = self.decimal_unit;
-        let number = |stored: i128| match unit {
-            None => Value::Other(Field::Integer(stored)),
-            Some(unit) if stored % unit == 0 => Value::Other(Field::Integer(stored / unit)),
-            Some(unit) => {
-                let (sign, places) = (if stored < 0 { "-" } else { "" }, unit.ilog10() as usize);
-                Value::Text(
-                    format!("{sign}{}.{:0places$}", (stored / unit).abs(), (stored % unit).abs()).as_str().into(),
-                )
-            }
+        let decimal = |number: Decimal| match number.whole() {
+            Some(whole) => Value::Other(Field::Integer(whole.into())),
+            None => Value::Other(Field::Decimal(number)),
         };
-        let integer =
-            |signed: i64, unsigned: u64| number(if self.is_unsigned { unsigned.into() } else { signed.into() });
-        let bytes = |bytes: ByteArray| match unit {
-            Some(_) => big_endian(bytes.data()).map_or(Value::Other(Field::Real(f64::INFINITY)), number),
+        let integer = |signed: i64, unsigned: u64| match self.places {
+            Some(places) => decimal(Decimal::of(signed, places)),
+            None => Value::Other(Field::Integer(if self.is_unsigned { unsigned.into() } else { signed.into() })),
+        };
+        let bytes = |bytes: ByteArray| match self.places {
+            Some(places) => Decimal::from_be_bytes(bytes.data().iter().copied(), places)
+                .map_or(Value::Other(Field::Real(f64::INFINITY)), decimal),
             None => Value::Text(bytes),
         };
         self.slice = match &mut self.reader {
@@ -136,12 +133,6 @@ impl Column {
         }?;
         Ok(())
     }
-}
-
-/// The signed number in `bytes`, if it fits.
-fn big_endian(bytes: &[u8]) -> Option<i128> {
-    let (first, rest) = bytes.split_first()?;
-    rest.iter().try_fold(i128::from(first.cast_signed()), |high, &byte| Some(high.checked_mul(256)? + i128::from(byte)))
 }
 
 fn read_values<T: DataType>(

@@ -2,7 +2,7 @@
 
 use arrow_ipc::{Endianness, Field, Message, RecordBatch, Type, root_as_message_with_opts};
 use flatbuffers::VerifierOptions;
-use roundhouse_model::{Fields, Op, Shape, Update, op_named};
+use roundhouse_model::{Decimal, Fields, Op, Shape, Update, op_named};
 
 use super::CONTINUATION;
 use crate::write::{BAD_NUMBER, Fault, decimal};
@@ -11,11 +11,26 @@ const NAMES: [&str; 6] = ["op", "src", "dst", "weight", "capacity", "owner"];
 const DAMAGED: Fault = "this is not a whole, sound Arrow IPC stream";
 /// About as many as the densest CSV has, so that a request is no larger in the log for being written in Arrow.
 const ROWS_MAX: usize = 100_000;
+/// Views may overlap, so without a cap every row could name the same megabyte of digits.
+const VIEW_BYTES_MAX: usize = 128;
+/// Writers fill 8 KiB or more of each, so a body has far fewer.
+const TEXT_BUFFERS_MAX: i64 = 1024;
 
 #[derive(Clone, Copy)]
 enum Kind {
-    Integer { width: usize, is_signed: bool },
-    Text { offset_width: usize },
+    Integer {
+        width: usize,
+        is_signed: bool,
+    },
+    Text {
+        offset_width: usize,
+    },
+    /// Polars' strings. Each has 16 bytes: its length, and then its text or where that is.
+    TextView,
+    Decimal {
+        width: usize,
+        places: u8,
+    },
 }
 
 struct Column<'a> {
@@ -24,6 +39,8 @@ struct Column<'a> {
     present: Option<&'a [u8]>,
     offsets: &'a [u8],
     values: &'a [u8],
+    /// What the views of long texts point into.
+    texts: Vec<&'a [u8]>,
 }
 
 /// In the order of [`NAMES`].
@@ -74,11 +91,16 @@ fn describe(field: Field) -> Result<(usize, Kind), Fault> {
         _ if field.dictionary().is_some() => None,
         (_, Type::Utf8, _) => Some(Kind::Text { offset_width: 4 }),
         (_, Type::LargeUtf8, _) => Some(Kind::Text { offset_width: 8 }),
-        ("op", ..) | (.., None) => None,
+        (_, Type::Utf8View, _) => Some(Kind::TextView),
+        ("op", ..) => None,
+        (.., None) => field.type_as_decimal().and_then(|decimal| {
+            let (width, places) = (decimal.bitWidth() as usize / 8, decimal.scale().try_into().ok()?);
+            matches!(decimal.bitWidth(), 32 | 64 | 128 | 256).then_some(Kind::Decimal { width, places })
+        }),
         (.., Some(int)) => matches!(int.bitWidth(), 32 | 64)
             .then(|| Kind::Integer { width: int.bitWidth() as usize / 8, is_signed: int.is_signed() }),
     };
-    Ok((place, kind.ok_or("a column has strings or large strings or, unless it is op, integers of 32 or 64 bits")?))
+    Ok((place, kind.ok_or("a column has strings or, unless it is op, decimals or integers of 32 or 64 bits")?))
 }
 
 fn columns<'a>(fields: &[(usize, Kind)], batch: RecordBatch, body: &'a [u8]) -> Result<Columns<'a>, Fault> {
@@ -90,12 +112,19 @@ fn columns<'a>(fields: &[(usize, Kind)], batch: RecordBatch, body: &'a [u8]) -> 
         let buffer = buffers.next()?;
         body.get(usize::try_from(buffer.offset()).ok()?..)?.get(..usize::try_from(buffer.length()).ok()?)
     };
+    let mut text_counts = batch.variadicBufferCounts().into_iter().flatten();
     let mut columns = [const { None }; NAMES.len()];
     for &(place, kind) in fields {
         let node = nodes.next().filter(|node| node.length() == batch.length()).ok_or(DAMAGED)?;
         let present = Some(next_buffer().ok_or(DAMAGED)?).filter(|_| node.null_count() != 0);
         let offsets = if matches!(kind, Kind::Text { .. }) { next_buffer().ok_or(DAMAGED)? } else { &[] };
-        let column = Column { kind, present, offsets, values: next_buffer().ok_or(DAMAGED)? };
+        let values = next_buffer().ok_or(DAMAGED)?;
+        let text_count = if matches!(kind, Kind::TextView) { text_counts.next().ok_or(DAMAGED)? } else { 0 };
+        if text_count > TEXT_BUFFERS_MAX {
+            return Err("a column of string views has too many buffers");
+        }
+        let texts = (0..text_count).map(|_| next_buffer()).collect::<Option<_>>().ok_or(DAMAGED)?;
+        let column = Column { kind, present, offsets, values, texts };
         if columns[place].replace(column).is_some() {
             return Err("two columns have the same name");
         }
@@ -116,7 +145,8 @@ impl Column<'_> {
     /// The bytes of one row's value, unless it is null.
     fn bytes(&self, row: usize) -> Result<Option<&[u8]>, Fault> {
         let range = match self.kind {
-            Kind::Integer { width, .. } => row * width..(row + 1) * width,
+            Kind::Integer { width, .. } | Kind::Decimal { width, .. } => row * width..(row + 1) * width,
+            Kind::TextView => row * 16..(row + 1) * 16,
             Kind::Text { offset_width } => {
                 let offset = |row| word(self.offsets, offset_width, row).map(|offset| offset as usize).ok_or(DAMAGED);
                 offset(row)?..offset(row + 1)?
@@ -131,13 +161,29 @@ impl Column<'_> {
         {
             return Ok(None);
         }
-        self.values.get(range).map(Some).ok_or(DAMAGED)
+        let bytes = self.values.get(range).ok_or(DAMAGED)?;
+        if matches!(self.kind, Kind::TextView) { self.viewed(bytes).map(Some) } else { Ok(Some(bytes)) }
+    }
+
+    fn viewed<'a>(&'a self, view: &'a [u8]) -> Result<&'a [u8], Fault> {
+        let [length, _, buffer, start] = std::array::from_fn(|at| word(view, 4, at).unwrap_or_default() as usize);
+        match length {
+            ..=12 => Ok(&view[4..4 + length]),
+            13..=VIEW_BYTES_MAX => {
+                self.texts.get(buffer).and_then(|text| text.get(start..start + length)).ok_or(DAMAGED)
+            }
+            _ => Err("a string is too long"),
+        }
     }
 
     fn number(&self, row: usize) -> Result<Option<u64>, Fault> {
         match (self.kind, self.bytes(row)?) {
             (Kind::Integer { is_signed: true, .. }, Some([.., 0x80..=0xff])) => Err("a number is negative"),
-            (Kind::Text { .. }, Some(digits)) => decimal(digits).map(Some).ok_or(BAD_NUMBER),
+            (Kind::Text { .. } | Kind::TextView, Some(digits)) => decimal(digits).map(Some).ok_or(BAD_NUMBER),
+            (Kind::Decimal { places, .. }, Some(bytes)) => {
+                let number = Decimal::from_be_bytes(bytes.iter().rev().copied(), places);
+                number.and_then(Decimal::whole).map(Some).ok_or(BAD_NUMBER)
+            }
             (_, bytes) => Ok(bytes.and_then(|bytes| word(bytes, bytes.len(), 0))),
         }
     }
