@@ -11,10 +11,10 @@ use anyhow::{Context, Error, Result, anyhow, ensure};
 use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{Certificate, ClientOptions, ObjectStore, ObjectStoreExt, PutMode};
 use roundhouse_client::{Body, Definition, Graph};
 use roundhouse_model::{Batch, Update};
 use serde::{Deserialize, Serialize};
@@ -112,11 +112,8 @@ impl Archive {
             let store = LocalFileSystem::new_with_prefix(place)?.with_fsync(true);
             return Ok(Self { store: Arc::new(store), prefix: Path::default(), run: None });
         };
-        // It fails only if the process has chosen its ciphers already.
-        let _ = roundhouse_keys::cryptography().as_ref().clone().install_default();
         let (bucket, prefix) = rest.split_once('/').unwrap_or((rest, ""));
-        let store = AmazonS3Builder::from_env().with_bucket_name(bucket).build()?;
-        Ok(Self { store: Arc::new(store), prefix: Path::parse(prefix)?, run: None })
+        Ok(Self { store: Arc::new(s3(bucket)?), prefix: Path::parse(prefix)?, run: None })
     }
 
     /// The same, in a folder that is made if it is missing.
@@ -131,6 +128,9 @@ impl Archive {
     pub async fn manifest(&self) -> Result<Option<Manifest>> {
         let found = match self.store.get(&self.path(MANIFEST)).await {
             Err(object_store::Error::NotFound { .. }) => return Ok(None),
+            Err(error @ object_store::Error::PermissionDenied { .. }) => {
+                return Err(Error::new(error).context("there is no whole backup there, or these keys may not read it"));
+            }
             found => found?,
         };
         let damaged = || format!("{MANIFEST} is damaged");
@@ -142,6 +142,18 @@ impl Archive {
         let manifest: Manifest = serde_json::from_slice(&bytes).with_context(damaged)?;
         ensure!(!manifest.graphs.is_empty(), "{}: it lists no graphs", damaged());
         Ok(Some(manifest))
+    }
+
+    /// Whether a backup is seen here. To keys that may not list the bucket, S3 answers 403 for a file that is missing.
+    ///
+    /// If it answers so for one that is there, [`Self::begin`] names the parts apart, and the manifest is not written over.
+    pub(crate) async fn is_taken(&self) -> Result<bool> {
+        match self.manifest().await {
+            Err(error) if matches!(error.downcast_ref(), Some(object_store::Error::PermissionDenied { .. })) => {
+                Ok(false)
+            }
+            found => Ok(found?.is_some()),
+        }
     }
 
     /// The same place, for reading the parts that `manifest` speaks of.
@@ -160,10 +172,7 @@ impl Archive {
         let archive = Self { run: (!is_first).then_some(run as u32), ..self.clone() };
         let draft = Draft { archive, part_counts: Mutex::default() };
         // Only now: the last to have made that file removes it once its manifest is there.
-        match self.manifest().await? {
-            None => Ok(draft),
-            Some(_) => Err(draft.abandon(anyhow!(TAKEN)).await),
-        }
+        if self.is_taken().await? { Err(draft.abandon(anyhow!(TAKEN)).await) } else { Ok(draft) }
     }
 
     /// Writes a file unless there is one of that name. Not every store heeds the condition, so this also looks first.
@@ -171,6 +180,8 @@ impl Archive {
         let path = self.path(name);
         match self.store.head(&path).await {
             Err(object_store::Error::NotFound { .. }) => {}
+            // The parts have been read back by now, so this is how the store says that the file is missing.
+            Err(object_store::Error::PermissionDenied { .. }) if name == MANIFEST => {}
             Err(error) => return Err(error),
             Ok(_) => return Err(object_store::Error::AlreadyExists { path: path.into(), source: TAKEN.into() }),
         }
@@ -210,6 +221,28 @@ impl Archive {
     fn path(&self, name: &str) -> Path {
         self.prefix.clone().join(name)
     }
+}
+
+/// A bucket, as the `AWS_` variables say to reach it.
+fn s3(bucket: &str) -> Result<AmazonS3> {
+    // It fails only if the process has chosen its ciphers already.
+    let _ = roundhouse_keys::cryptography().as_ref().clone().install_default();
+    let issuers = roundhouse_keys::public_issuers().into_iter().filter_map(|der| Certificate::from_der(&der).ok());
+    let options = issuers.fold(ClientOptions::new(), ClientOptions::with_root_certificate);
+    let mut builder = AmazonS3Builder::new().with_client_options(options.with_no_system_certificates(true));
+    for (name, value) in std::env::vars_os() {
+        let name = name.to_string_lossy();
+        if let (true, Ok(key)) = (name.starts_with("AWS_"), name.to_lowercase().parse()) {
+            builder = builder.with_config(key, value.to_string_lossy());
+        }
+    }
+    let keys = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
+    let endpoint = keys.iter().find_map(|key| builder.get_config_value(key));
+    // Whoever writes `http://` has asked for it.
+    if endpoint.is_some_and(|url| url.starts_with("http://")) && std::env::var_os("AWS_ALLOW_HTTP").is_none() {
+        builder = builder.with_allow_http(true);
+    }
+    Ok(builder.with_bucket_name(bucket).build()?)
 }
 
 /// A backup that has no manifest yet.

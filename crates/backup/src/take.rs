@@ -63,7 +63,7 @@ pub struct Source {
 impl Source {
     /// Copies the graphs as of `batch`, or else as of one that has all updates that are saved now, an open manual batch aside.
     pub async fn back_up(&self, batch: Option<Batch>, archive: &Archive) -> Result<Manifest> {
-        ensure!(archive.manifest().await?.is_none(), TAKEN);
+        ensure!(!archive.is_taken().await?, TAKEN);
         let (began, mut attempt_count) = (Instant::now(), 0);
         loop {
             let outcome = self.attempt(batch, attempt_count, archive).await;

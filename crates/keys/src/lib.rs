@@ -26,7 +26,7 @@ mod tokens;
 
 use std::path::{Path, PathBuf};
 
-pub use tls::{NodeTls, client_tls, cryptography};
+pub use tls::{NodeTls, client_tls, cryptography, public_issuers};
 pub use tokens::{Grant, Right, Tokens};
 
 const NODE_FILE: &str = "node.pem";

@@ -78,6 +78,14 @@ pub fn client_tls(ca_file: Option<&Path>) -> Result<ClientConfig, KeyError> {
     Ok(client(issuers).with_no_client_auth())
 }
 
+/// The issuers that this machine trusts, or those in `SSL_CERT_FILE`. Where it has no such list, as in the image, Mozilla's.
+pub fn public_issuers() -> Vec<CertificateDer<'static>> {
+    let mut found = rustls_native_certs::load_native_certs().certs;
+    found.retain(|certificate| RootCertStore::empty().add(certificate.clone()).is_ok());
+    let is_chosen = ["SSL_CERT_FILE", "SSL_CERT_DIR"].iter().any(|name| std::env::var_os(name).is_some());
+    if found.is_empty() && !is_chosen { webpki_root_certs::TLS_SERVER_ROOT_CERTS.to_vec() } else { found }
+}
+
 /// The ciphers, for any other library that speaks TLS.
 #[expect(
     deprecated,

@@ -1,0 +1,119 @@
+"""Backups against MinIO, over plain HTTP. It is in conda-forge, as `minio-server`."""
+
+import json
+import shutil
+import socket
+import subprocess
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from http.client import HTTPConnection
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+import pytest
+import urllib3
+from conftest import PATIENCE_S, Cluster, eventually
+
+PLACE = "s3://bucket/monday"
+
+
+@pytest.fixture
+def minio(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[str]:
+    """The address of a server with s3://bucket. The environment says how to reach it."""
+    if not (program := shutil.which("minio")):
+        pytest.skip("there is no minio on the path")
+    (tmp_path / "store/bucket").mkdir(parents=True)
+    # It stays bound, so that nobody else is given the port. MinIO can still listen on it.
+    with socket.socket() as holder:
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        holder.bind(("127.0.0.1", 0))
+        address = f"127.0.0.1:{holder.getsockname()[1]}"
+        keys = {"AWS_ACCESS_KEY_ID": "keeper", "AWS_SECRET_ACCESS_KEY": "the-secret"}
+        for name, value in {**keys, "AWS_ENDPOINT": f"http://{address}", "NO_PROXY": "127.0.0.1"}.items():
+            monkeypatch.setenv(name, value)
+        settings = {"ROOT_USER": "keeper", "ROOT_PASSWORD": "the-secret", "UPDATE": "off", "BROWSER": "off"}
+        environment = {f"MINIO_{name}": value for name, value in settings.items()} | {"HOME": str(tmp_path)}
+
+        def is_ready() -> bool:
+            with suppress(urllib3.exceptions.HTTPError):
+                return urllib3.request("GET", f"http://{address}/minio/health/cluster", retries=False).status == 200
+            return False
+
+        words = [program, "server", "--quiet", "--address", address, "store"]
+        with subprocess.Popen(words, cwd=tmp_path, env=environment) as server:
+            try:
+                eventually("MinIO", is_ready)
+                yield address
+            finally:
+                server.kill()
+
+
+@contextmanager
+def denying(address: str, statuses: set[int]) -> Iterator[str]:
+    """A proxy that answers reads with 403 in place of `statuses`. Amazon does so for 404, unless the keys may list."""
+
+    class Proxy(BaseHTTPRequestHandler):
+        def forward(self) -> None:
+            connection = HTTPConnection(address, timeout=PATIENCE_S)
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            connection.request(self.command, self.path, body, dict(self.headers))
+            answer = connection.getresponse()
+            if self.command in ("GET", "HEAD") and answer.status in statuses:
+                self.send_error(403)
+            else:
+                self.send_response_only(answer.status)
+                for name, value in [*answer.getheaders(), ("Connection", "close")]:
+                    self.send_header(name, value)
+                self.end_headers()
+                self.wfile.write(answer.read())
+            connection.close()
+
+        do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = forward
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        yield f"http://127.0.0.1:{proxy.server_port}"
+        proxy.shutdown()
+
+
+def assert_a_backup_comes_back(cluster: Cluster) -> None:
+    client = cluster.client()
+    expected = client.matching(after=client.insert("compat", [(1, 2), (3, 4)])).graph_digest
+    cluster.run("backup", PLACE)
+    assert b"there already" in cluster.run("backup", PLACE, fails=True).stderr
+    assert b"no whole backup" in cluster.run("restore", "s3://bucket/tuesday", fails=True).stderr
+    client.drop_graph("compat")
+    cluster.run("restore", PLACE, "--graph", "compat")
+    assert json.loads(cluster.run("matching", "--json").stdout)["graph_digest"] == expected
+
+
+@pytest.mark.usefixtures("minio")
+def test_an_http_endpoint_needs_no_other_setting_and_no_certificates(
+    cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    (empty := tmp_path / "no-certificates").mkdir()
+    monkeypatch.setenv("SSL_CERT_DIR", str(empty))
+    monkeypatch.delenv("SSL_CERT_FILE", raising=False)
+    assert_a_backup_comes_back(cluster)
+
+
+def test_a_backup_needs_no_right_to_list_the_bucket(
+    cluster: Cluster, minio: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with denying(minio, {404}) as endpoint:
+        monkeypatch.setenv("AWS_ENDPOINT", endpoint)
+        assert_a_backup_comes_back(cluster)
+
+
+def test_keys_that_may_only_write_do_no_harm_to_the_backup_that_they_cannot_see(
+    cluster: Cluster, minio: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    assert_a_backup_comes_back(cluster)
+    cluster.client().insert("compat", [(5, 6)])
+    with denying(minio, {200, 404}) as endpoint, monkeypatch.context() as patch:
+        patch.setenv("AWS_ENDPOINT", endpoint)
+        assert b"403" in cluster.run("backup", PLACE, fails=True).stderr
+    cluster.client().drop_graph("compat")
+    cluster.run("restore", PLACE, "--graph", "compat")
+    assert cluster.client().matching().edges == 2
