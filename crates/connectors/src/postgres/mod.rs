@@ -3,6 +3,7 @@
 mod audit;
 mod changes;
 mod history;
+mod login;
 mod origin;
 mod server;
 mod sink;
@@ -10,6 +11,7 @@ mod source;
 mod stamp;
 mod table;
 mod tally;
+mod tls;
 mod tunnel;
 
 pub use sink::ToPostgres;

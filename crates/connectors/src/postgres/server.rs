@@ -1,7 +1,7 @@
 //! Connecting to Postgres.
 //!
 //! Queries and replication have a library each. Both are handed a stream that is made here, so that they agree on TLS and
-//! both notice a server that has vanished. The replication library's own TLS would also build a second library of ciphers.
+//! logins, and both notice a server that has vanished. The replication library's own TLS would also build a second library of ciphers.
 
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
@@ -12,14 +12,16 @@ use std::{env, fs};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use pgwire_replication::{Lsn, ReplicationClient, ReplicationConfig};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, duplex};
 use tokio::net::{TcpStream, UnixListener, UnixStream};
 use tokio::time::{sleep, timeout};
-use tokio_postgres::config::{Host, SslMode};
+use tokio_postgres::config::Host;
 use tokio_postgres::{Client, Config, NoTls};
 use tokio_rustls::TlsConnector;
 
 use super::history::{Mark, Sign};
+use super::login::log_in;
+use super::tls::{Mode, Tls, end_point};
 use super::tunnel::relay;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(15);
@@ -30,11 +32,14 @@ const FEEDBACK_EVERY: Duration = Duration::from_millis(500);
 /// The message that asks a server for TLS: its length, and its code.
 const TLS_REQUEST: [u32; 2] = [8, 80_877_103];
 
+/// How much may be on its way between the query library and its connection.
+const RELAY_BYTES: usize = 256 << 10;
+
 /// Which server to talk to.
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Postgres")]
 pub struct ServerFlags {
-    /// Such as postgres://USER@HOST:5432/DATABASE. It has no password, since other users can read flags.
+    /// Such as postgres://USER@HOST:5432/DATABASE?sslmode=verify-full. It has no password, since other users can read flags.
     #[arg(long, value_name = "URL")]
     postgres: String,
     /// A file with the password. [default: the password in PGPASSWORD]
@@ -45,14 +50,17 @@ pub struct ServerFlags {
     postgres_ca_file: Option<PathBuf>,
 }
 
-trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
+pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 
 impl ServerFlags {
     /// A connection for queries. It ends when the client is dropped.
     pub async fn connect(&self) -> Result<Client> {
-        let config = self.config()?;
-        let connecting = async { anyhow::Ok(config.connect_raw(self.dial(&config).await?, NoTls).await?) };
+        let connecting = async {
+            let (library, near_end) = duplex(RELAY_BYTES);
+            tokio::spawn(relay(near_end, self.session(&[("client_encoding", "UTF8")]).await?, true));
+            anyhow::Ok(Config::new().user("unused").connect_raw(library, NoTls).await?)
+        };
         let (client, connection) = in_time(connecting).await.context("cannot connect to Postgres")?;
         tokio::spawn(connection);
         Ok(client)
@@ -97,64 +105,85 @@ impl ServerFlags {
         has_messages: bool,
         is_raw: bool,
     ) -> Result<ReplicationClient> {
-        let config = self.config()?;
-        let user = config.get_user().expect("it was checked");
-        let password = String::from_utf8_lossy(config.get_password().unwrap_or_default());
+        // With this encoding, the server converts no text.
+        let encoding = if is_raw { "SQL_ASCII" } else { "UTF8" };
+        let server = self.session(&[("replication", "database"), ("client_encoding", encoding)]).await?;
         // The library takes no stream, only an address. So it gets a socket in a folder that nobody else can enter.
         let folder = tempfile::Builder::new().permissions(fs::Permissions::from_mode(0o700)).tempdir()?;
-        let (path, database) = (folder.path().to_string_lossy(), config.get_dbname().unwrap_or(user));
-        let settings = ReplicationConfig::unix(path, 5432, user, password, database, slot, super::quoted(publication))
+        let path = folder.path().to_string_lossy();
+        let settings = ReplicationConfig::unix(path, 5432, "unused", "", "unused", slot, super::quoted(publication))
             .with_start_lsn(start)
             .with_ack_lsn(Lsn::from_u64(0))
             .with_status_interval(FEEDBACK_EVERY)
-            .with_wakeup_interval(FEEDBACK_EVERY)
-            .with_application_name("roundhouse");
+            .with_wakeup_interval(FEEDBACK_EVERY);
         let listener = UnixListener::bind(settings.unix_socket_path())?;
-        let server = self.dial(&config).await?;
         let client = ReplicationClient::connect_gated(settings).await?;
         let (library, _) = listener.accept().await?;
-        tokio::spawn(relay(library, server, has_messages, is_raw));
+        tokio::spawn(relay(library, server, has_messages));
         Ok(client)
     }
 
-    /// It is made anew for each connection, so that a password in a file can be changed.
-    fn config(&self) -> Result<Config> {
-        let mut config: Config = self.postgres.parse().context("--postgres is no URL that is understood here")?;
+    /// A connection on which the user is logged in. Its settings are read anew, so that a password in a file can be changed.
+    async fn session(&self, parameters: &[(&str, &str)]) -> Result<Box<dyn Stream>> {
+        let (tls, address) = Tls::take_from(&self.postgres, self.postgres_ca_file.as_deref())?;
+        let mut config: Config = address.parse().context("--postgres is no URL that is understood here")?;
         ensure!(config.get_password().is_none(), "put the password in PGPASSWORD or --postgres-password-file");
-        ensure!(config.get_user().is_some(), "--postgres names no user");
-        ensure!(
-            config.get_ssl_mode() != SslMode::Require || self.postgres_ca_file.is_some(),
-            "for TLS, give --postgres-ca-file, such as /etc/ssl/certs/ca-certificates.crt"
-        );
         let read = |path: &PathBuf| fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()));
         let password = self.postgres_password_file.as_ref().map(read).transpose()?.or(env::var("PGPASSWORD").ok());
         if let Some(password) = password {
             config.password(password.trim_end_matches(['\r', '\n']));
         }
-        config.ssl_mode(SslMode::Disable).application_name("roundhouse");
-        Ok(config)
-    }
-
-    async fn dial(&self, config: &Config) -> Result<Box<dyn Stream>> {
-        let port = config.get_ports().first().copied().unwrap_or(5432);
-        let host = match config.get_hosts() {
-            [Host::Tcp(host)] => host,
-            [Host::Unix(folder)] => {
-                return Ok(Box::new(UnixStream::connect(folder.join(format!(".s.PGSQL.{port}"))).await?));
+        let (mut server, host) = dial(&config).await?;
+        let mut refusal = None;
+        if let Some(host) = host.filter(|_| tls.mode != Mode::Disable) {
+            server.write_all(TLS_REQUEST.map(u32::to_be_bytes).as_flattened()).await?;
+            if server.read_u8().await? == b'S' {
+                match encrypted(server, host, &tls, &config, parameters).await {
+                    // A server may offer TLS, and let this user in only without it.
+                    Err(error) if tls.mode == Mode::Prefer => refusal = Some(error),
+                    outcome => return outcome,
+                }
+                (server, _) = dial(&config).await?;
             }
-            _ => bail!("--postgres must name one host"),
-        };
-        let mut tcp = TcpStream::connect((host.as_str(), port)).await.with_context(|| format!("{host}:{port}"))?;
-        tcp.set_nodelay(true)?;
-        let probes = TcpKeepalive::new().with_time(SILENCE_MAX / 3).with_interval(SILENCE_MAX / 6);
-        SockRef::from(&tcp).set_tcp_keepalive(&probes)?;
-        SockRef::from(&tcp).set_tcp_user_timeout(Some(SILENCE_MAX))?;
-        let Some(ca_file) = &self.postgres_ca_file else { return Ok(Box::new(tcp)) };
-        tcp.write_all(TLS_REQUEST.map(u32::to_be_bytes).as_flattened()).await?;
-        ensure!(tcp.read_u8().await? == b'S', "the server does not offer TLS");
-        let tls = TlsConnector::from(Arc::new(roundhouse_keys::client_tls(Some(ca_file))?));
-        Ok(Box::new(tls.connect(rustls::pki_types::ServerName::try_from(host.clone())?, tcp).await?))
+            ensure!(tls.mode == Mode::Prefer, "the server does not offer TLS");
+        }
+        match (log_in(&mut server, &config, parameters, None).await, refusal) {
+            (Err(error), Some(refusal)) => bail!("with TLS: {refusal:#}; without: {error:#}"),
+            (outcome, _) => outcome.map(|()| server),
+        }
     }
+}
+
+/// A plain connection, and the name of its host unless it is a Unix socket.
+async fn dial(config: &Config) -> Result<(Box<dyn Stream>, Option<&str>)> {
+    let port = config.get_ports().first().copied().unwrap_or(5432);
+    let host = match config.get_hosts() {
+        [Host::Tcp(host)] => host,
+        [Host::Unix(folder)] => {
+            return Ok((Box::new(UnixStream::connect(folder.join(format!(".s.PGSQL.{port}"))).await?), None));
+        }
+        _ => bail!("--postgres must name one host"),
+    };
+    let tcp = TcpStream::connect((host.as_str(), port)).await.with_context(|| format!("{host}:{port}"))?;
+    tcp.set_nodelay(true)?;
+    let probes = TcpKeepalive::new().with_time(SILENCE_MAX / 3).with_interval(SILENCE_MAX / 6);
+    SockRef::from(&tcp).set_tcp_keepalive(&probes)?;
+    SockRef::from(&tcp).set_tcp_user_timeout(Some(SILENCE_MAX))?;
+    Ok((Box::new(tcp), Some(host)))
+}
+
+/// Shakes hands with a server that has offered TLS, and logs in.
+async fn encrypted(
+    plain: Box<dyn Stream>,
+    host: &str,
+    tls: &Tls,
+    config: &Config,
+    parameters: &[(&str, &str)],
+) -> Result<Box<dyn Stream>> {
+    let mut server = TlsConnector::from(Arc::new(tls.config()?)).connect(host.to_owned().try_into()?, plain).await?;
+    let end_point = server.get_ref().1.peer_certificates().and_then(|chain| end_point(chain.first()?));
+    log_in(&mut server, config, parameters, end_point).await?;
+    Ok(Box::new(server))
 }
 
 /// How much of the WAL is on the disk. Only that is ever streamed.

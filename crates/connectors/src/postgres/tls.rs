@@ -1,0 +1,181 @@
+//! TLS towards Postgres, with the settings of `psql` and their meanings.
+
+use std::collections::BTreeMap;
+use std::env;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use percent_encoding::percent_decode_str;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{verify_server_cert_signed_by_trust_anchor, verify_server_name};
+use rustls::crypto::{WebPkiSupportedAlgorithms, verify_tls12_signature, verify_tls13_signature_with_raw_key};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::ParsedCertificate;
+use rustls::{CertificateError, ClientConfig, DigitallySignedStruct, RootCertStore, SignatureScheme};
+use sha2::{Digest, Sha256, Sha384, Sha512};
+
+/// The parameters that the query library does not know, and the variables that stand in for them.
+const PARAMETERS: [(&str, &str); 4] =
+    [("sslmode", "PGSSLMODE"), ("sslrootcert", "PGSSLROOTCERT"), ("sslcert", "PGSSLCERT"), ("sslkey", "PGSSLKEY")];
+
+/// `sslmode`, from the weakest.
+#[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
+pub enum Mode {
+    Disable,
+    Prefer,
+    Require,
+    VerifyCa,
+    VerifyFull,
+}
+
+pub struct Tls {
+    pub mode: Mode,
+    /// Without a file, the public issuers count.
+    issuers: Option<PathBuf>,
+    /// The files of the client's own certificate and key.
+    identity: Option<(String, String)>,
+}
+
+impl Tls {
+    /// Splits a URL, or a list of `name=value`, into what it says of TLS and the rest.
+    pub fn take_from(address: &str, ca_file: Option<&Path>) -> Result<(Self, String)> {
+        let variables = PARAMETERS.iter().filter_map(|&(name, variable)| Some((name, env::var(variable).ok()?)));
+        let mut found = BTreeMap::from_iter(variables);
+        let is_url = ["postgres://", "postgresql://"].iter().any(|scheme| address.starts_with(scheme));
+        let (start, separator) =
+            if is_url { (address.find('?').map_or(address.len(), |at| at + 1), "&") } else { (0, " ") };
+        let mut rest = Vec::new();
+        for pair in address[start..].split(separator) {
+            match pair.split_once('=').filter(|(name, _)| PARAMETERS.iter().any(|known| known.0 == *name)) {
+                Some((name, value)) if is_url => {
+                    drop(found.insert(name, percent_decode_str(value).decode_utf8()?.into()))
+                }
+                Some((name, value)) => drop(found.insert(name, value.trim_matches('\'').into())),
+                None => rest.push(pair),
+            }
+        }
+        let mut take = |name| found.remove(name).filter(|value| !value.is_empty());
+        let root = take("sslrootcert");
+        let is_public = root.as_deref() == Some("system");
+        let issuers = ca_file.map(Into::into).or(root.filter(|_| !is_public).map(Into::into));
+        let mode = match take("sslmode").as_deref() {
+            Some("disable") => Mode::Disable,
+            None | Some("allow" | "prefer") => Mode::Prefer,
+            Some("require") => Mode::Require,
+            Some("verify-ca") => Mode::VerifyCa,
+            Some("verify-full") => Mode::VerifyFull,
+            Some(_) => bail!("sslmode is disable, allow, prefer, require, verify-ca or verify-full"),
+        };
+        let mode = match mode {
+            Mode::VerifyCa | Mode::VerifyFull => mode,
+            _ if ca_file.is_some() || is_public => Mode::VerifyFull,
+            Mode::Prefer | Mode::Require if issuers.is_some() => Mode::VerifyCa,
+            _ => mode,
+        };
+        // Anyone can get a certificate from a public issuer, for a name of their own.
+        ensure!(mode != Mode::VerifyCa || issuers.is_some(), "sslmode=verify-ca needs sslrootcert=FILE");
+        let identity = take("sslcert").map(|chain| (chain.clone(), take("sslkey").unwrap_or(chain)));
+        Ok((Self { mode, issuers, identity }, address[..start].to_owned() + &rest.join(separator)))
+    }
+
+    pub fn config(&self) -> Result<ClientConfig> {
+        let cryptography = roundhouse_keys::cryptography();
+        let trusted = match &self.issuers {
+            _ if self.mode < Mode::VerifyCa => Vec::new(),
+            Some(path) => certificates(path)?,
+            None => roundhouse_keys::public_issuers(),
+        };
+        let verifier =
+            Verifier { mode: self.mode, trusted, algorithms: cryptography.signature_verification_algorithms };
+        let builder = ClientConfig::builder_with_provider(cryptography).with_safe_default_protocol_versions()?;
+        let builder = builder.dangerous().with_custom_certificate_verifier(Arc::new(verifier));
+        let Some((chain, key)) = &self.identity else { return Ok(builder.with_no_client_auth()) };
+        let key = PrivateKeyDer::from_pem_file(key).with_context(|| format!("cannot read {key}"))?;
+        Ok(builder.with_client_auth_cert(certificates(chain.as_ref())?, key)?)
+    }
+}
+
+fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
+    let found = CertificateDer::pem_file_iter(path).and_then(Iterator::collect);
+    found.with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Checks as much of a certificate as the mode asks for.
+#[derive(Debug)]
+struct Verifier {
+    mode: Mode,
+    trusted: Vec<CertificateDer<'static>>,
+    algorithms: WebPkiSupportedAlgorithms,
+}
+
+impl ServerCertVerifier for Verifier {
+    fn verify_server_cert(
+        &self,
+        certificate: &CertificateDer,
+        chain: &[CertificateDer],
+        name: &ServerName,
+        _: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        if self.mode >= Mode::VerifyCa {
+            let (parsed, mut issuers) = (ParsedCertificate::try_from(certificate)?, RootCertStore::empty());
+            issuers.add_parsable_certificates(self.trusted.clone());
+            verify_server_cert_signed_by_trust_anchor(&parsed, &issuers, chain, now, self.algorithms.all)?;
+            if self.mode == Mode::VerifyFull {
+                verify_server_name(&parsed, name)?;
+            }
+        }
+        Ok(ServerCertVerified::assertion())
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        verify_tls12_signature(message, certificate, signature, &self.algorithms)
+    }
+
+    /// The library reads no certificate of version 1, which the commands in Postgres's manual make. So it gets only the key.
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        let key = public_key(certificate).ok_or(CertificateError::BadEncoding)?;
+        verify_tls13_signature_with_raw_key(message, &key.into(), signature, &self.algorithms)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.algorithms.supported_schemes()
+    }
+}
+
+/// The element at `index` of a sequence in DER.
+fn element(sequence: &[u8], index: usize) -> Option<Vec<u8>> {
+    yasna::parse_der(sequence, |all| all.collect_sequence_of(|each| each.read_der())).ok()?.into_iter().nth(index)
+}
+
+fn public_key(certificate: &[u8]) -> Option<Vec<u8>> {
+    let signed = element(certificate, 0)?;
+    let has_version = element(&signed, 0)?.starts_with(&[0xa0]);
+    element(&signed, 5 + usize::from(has_version))
+}
+
+/// What channel binding knows a server by (RFC 5929): its certificate's hash, of the kind that its signature has.
+pub fn end_point(certificate: &[u8]) -> Option<Vec<u8>> {
+    let algorithm = yasna::parse_der(&element(&element(certificate, 1)?, 0)?, |it| it.read_oid()).ok()?;
+    Some(match algorithm.components()[..] {
+        // RSA, and ECDSA.
+        [1, 2, 840, 113549, 1, 1, 4 | 5 | 11] | [1, 2, 840, 10045, 4, 1] | [1, 2, 840, 10045, 4, 3, 2] => {
+            Sha256::digest(certificate).to_vec()
+        }
+        [1, 2, 840, 113549, 1, 1, 12] | [1, 2, 840, 10045, 4, 3, 3] => Sha384::digest(certificate).to_vec(),
+        [1, 2, 840, 113549, 1, 1, 13] | [1, 2, 840, 10045, 4, 3, 4] => Sha512::digest(certificate).to_vec(),
+        _ => return None,
+    })
+}
