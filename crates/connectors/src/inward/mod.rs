@@ -1,9 +1,11 @@
 //! What the connectors that feed graphs share.
 
 mod backlog;
+// The tests of this, `keys` and `records` need no Kafka client.
+#[cfg(any(feature = "kafka", test))]
+mod debezium_decimals;
 mod feed;
 mod groups;
-// The tests of these two need no Kafka client.
 #[cfg(any(feature = "kafka", test))]
 pub mod keys;
 #[cfg(any(feature = "kafka", test))]

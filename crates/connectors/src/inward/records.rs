@@ -10,6 +10,7 @@ use roundhouse_model::{Fields, op_named};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
+use super::debezium_decimals::spelt_out;
 use super::keys::{Key, Keying};
 use crate::graphs::{Graph, signed_or_not, unsigned};
 
@@ -100,6 +101,18 @@ impl Decoder {
 
     /// Makes `updates` those of one record. After a flaw, none of them is to be applied, unless it says so.
     pub fn decode(&mut self, key: Option<&[u8]>, value: Option<&[u8]>, updates: &mut Vec<Routed>) -> Result<(), Flaw> {
+        let outcome = self.decode_plain(key, value, updates);
+        // Base64 is no number, so only a record that has failed needs the slow look at its schema.
+        let Some(value) = value.filter(|_| outcome.is_err()).and_then(spelt_out) else { return outcome };
+        self.decode_plain(key.and_then(spelt_out).as_deref().or(key), Some(&value), updates)
+    }
+
+    fn decode_plain(
+        &mut self,
+        key: Option<&[u8]>,
+        value: Option<&[u8]>,
+        updates: &mut Vec<Routed>,
+    ) -> Result<(), Flaw> {
         updates.clear();
         // Debezium's transform that unwraps rows leaves this text for a delete.
         match (self.mapping.format, value.filter(|value| *value != b"null")) {
@@ -308,7 +321,9 @@ impl Decoder {
 
 /// A weight or the like, which a column of `float8` or `numeric` gives as `900.0`.
 fn amount(name: &str, text: &[u8]) -> Result<u64, String> {
-    whole_number(text).map_or_else(|| unsigned(name, text), Ok)
+    let may_be_base64 = text.len().is_multiple_of(4) && text.first().is_some_and(u8::is_ascii_alphabetic);
+    let advice = if may_be_base64 { ". Without schemas, Debezium needs decimal.handling.mode=string" } else { "" };
+    whole_number(text).map_or_else(|| unsigned(name, text).map_err(|why| why + advice), Ok)
 }
 
 fn text(bytes: &[u8]) -> Result<&str, &'static str> {

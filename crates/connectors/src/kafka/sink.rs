@@ -111,6 +111,19 @@ fn create_topic(brokers: &BrokerFlags) -> Result<()> {
     }
 }
 
+/// Waits for the brokers to have all records. The library's own wait looks only every 100 ms whether they do.
+fn flush(producer: &ThreadedProducer<Listener>) -> Result<(), KafkaError> {
+    let deadline = Instant::now() + 6 * TIMEOUT;
+    loop {
+        match producer.flush(Duration::ZERO) {
+            Err(KafkaError::Flush(RDKafkaErrorCode::OperationTimedOut)) if Instant::now() < deadline => {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
 /// Repeats a request to `end` a transaction. Only its answer tells whether another connector has taken over, from which a new
 /// session would take the topic back.
 ///
@@ -265,8 +278,7 @@ impl TopicSink {
         let sink = self.clone();
         let outcome = spawn_blocking(move || {
             let (producer, expiry) = (&sink.producer, Instant::now() + sink.transaction_timeout);
-            let outcome =
-                producer.begin_transaction().and_then(|()| send(&sink)).and_then(|()| producer.flush(6 * TIMEOUT));
+            let outcome = producer.begin_transaction().and_then(|()| send(&sink)).and_then(|()| flush(producer));
             // Only an attempt to abort makes the library sure that it is fenced.
             outcome
                 .and_then(|()| if sink.listener().has_gone_back() { Err(KafkaError::Canceled) } else { Ok(()) })

@@ -186,3 +186,17 @@ proptest! {
         prop_assert_eq!(updates.len(), 2);
     }
 }
+
+#[test]
+fn a_numeric_price_is_read_in_each_of_debeziums_forms_that_says_its_scale() {
+    let change =
+        |weight: &str| format!(r#"{{"op":"c","after":{{"src":18446744073709551615,"dst":2,"weight":{weight}}}}}"#);
+    let column = r#"{"field":"weight","name":"org.apache.kafka.connect.data.Decimal","parameters":{"scale":"2"}}"#;
+    let schema = format!(r#"{{"fields":[{{"field":"after","fields":[{column}]}}]}}"#);
+    let with_schema = format!(r#"{{"schema":{schema},"payload":{}}}"#, change(r#""AV+Q""#));
+    for value in ["900.0", r#""900.00""#, r#"{"scale":2,"value":"AV+Q"}"#].map(change).into_iter().chain([with_schema])
+    {
+        assert_eq!(decode("--format debezium", None, &value), "insert,18446744073709551615,2,900", "{value}");
+    }
+    assert!(decode("--format debezium", None, &change(r#""AV+Q""#)).contains("decimal.handling.mode=string"));
+}
