@@ -13,6 +13,7 @@ nodes: 3
 memoryMiB: 1024
 cpu: "1"
 
+# Fixed too. To grow the volumes later, raise the size of their claims with kubectl.
 volume:
   size: 20Gi
   storageClass: null
@@ -26,7 +27,7 @@ insecure: false
 # Further fields of the configuration, from docs/machines.md.
 config: {}
 
-# The connectors, by name. `secret` is optional: its keys are both variables and files in /etc/connector. For example:
+# The connectors, by names of a-z, 0-9 and -. `secret` is optional: its keys are both variables and files in /etc/connector. For example:
 #
 #   offers:
 #     args: [from-postgres, --postgres, "postgres://feed@db/freight", --table, offers]

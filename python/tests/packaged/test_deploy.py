@@ -109,10 +109,10 @@ def test_the_compose_file_runs_the_image_and_keeps_the_data(podman: Podman) -> N
     eventually("health", is_healthy)
 
 
-def render(values: dict[str, Any], folder: Path = CHART) -> list[Any]:
+def render(values: dict[str, Any], folder: Path = CHART, name: str = "freight") -> list[Any]:
     with helm.Chart.load(folder) as chart:
         chart.validate_schema(values)
-        files = chart.render(values, name="freight", namespace="prod")
+        files = chart.render(values, name=name, namespace="prod")
     return [each for text in files.values() for each in yaml.safe_load_all(text) if each]
 
 
@@ -138,6 +138,29 @@ def test_the_chart_is_valid_and_its_pods_are_the_configurations_nodes(values: di
 def test_the_chart_refuses_doubtful_values(values: dict[str, Any]) -> None:
     with pytest.raises(helm.HelmError):
         render(values)
+
+
+@pytest.mark.parametrize(
+    ("name", "values", "words"),
+    [
+        ("freight-exchange-roundhouse", {"zones": ["northamerica-northeast1-a"]}, "name by 1"),
+        ("freight.eu", {}, "no dot"),
+        ("freight", {"connectors": {"load_offers": {"args": ["to-kafka"]}}}, "load_offers"),
+    ],
+)
+def test_the_chart_refuses_names_that_kubernetes_would_fail_on(name: str, values: dict[str, Any], words: str) -> None:
+    with pytest.raises(helm.HelmError, match=words):
+        render({"insecure": True} | values, name=name)
+
+
+def test_an_upgrade_that_changes_the_volumes_is_told_how_to_grow_them(tmp_path: Path) -> None:
+    installed = json.dumps(json.dumps(of_kind(render(ZONED), "StatefulSet")[0]))
+    template = shutil.copytree(CHART, tmp_path / "chart") / "templates/nodes.yaml"
+    lookup = 'lookup "apps/v1" "StatefulSet" $.Release.Namespace $name'
+    template.write_text(template.read_text().replace(lookup, f"fromJson {installed}"))
+    assert of_kind(render(ZONED | {"memoryMiB": 128}, tmp_path / "chart"), "StatefulSet")
+    with pytest.raises(helm.HelmError, match="To grow the volumes"):
+        render(ZONED | {"volume": {"storageClass": "fast", "size": "40Gi"}}, tmp_path / "chart")
 
 
 def test_an_upgrade_may_not_give_the_nodes_other_pods(tmp_path: Path) -> None:

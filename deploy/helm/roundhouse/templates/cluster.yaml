@@ -1,3 +1,6 @@
+{{- if not (regexMatch "^[a-z][a-z0-9-]*$" .Release.Name) }}
+{{- fail "the release's name is that of a Service, so it begins with a letter and has no dot" }}
+{{- end }}
 {{- /* Other zones mean other pods, with new volumes. An empty cluster would then answer at the same Service. */}}
 {{- with lookup "v1" "ConfigMap" .Release.Namespace .Release.Name }}
 {{- $before := include "roundhouse.addresses" (index .data "config.json") }}

@@ -1,12 +1,25 @@
 {{- $zones := .Values.zones | default (list "") }}
 {{- range $index, $zone := $zones }}
 {{- $name := printf "%s-%s" $.Release.Name ($zone | default "node") }}
+{{- /* Kubernetes takes a longer name, but makes no pods: it adds 11 characters for a label, which may have 63. */}}
+{{- if gt (len $name) 52 }}
+{{- fail (printf "%s has over 52 characters, which Kubernetes cannot run: shorten the release's name by %d" $name (sub (len $name) 52)) }}
+{{- end }}
+{{- /* Kubernetes lets nobody change this part of a StatefulSet, and would stop an upgrade halfway. */}}
+{{- $volume := toJson (dict "size" $.Values.volume.size "storageClass" $.Values.volume.storageClass) }}
+{{- with lookup "apps/v1" "StatefulSet" $.Release.Namespace $name }}
+{{- $before := dig "metadata" "annotations" "roundhouse/volume" $volume . }}
+{{- if ne $before $volume }}
+{{- fail (printf "volume must stay %s. To grow the volumes, raise spec.resources.requests.storage of each claim data-%s-N with kubectl" $before $name) }}
+{{- end }}
+{{- end }}
 ---
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
   name: {{ $name }}
   labels: {{- include "roundhouse.labels" $ | nindent 4 }}
+  annotations: {roundhouse/volume: {{ quote $volume }}}
 spec:
   serviceName: {{ $.Release.Name }}-nodes
   replicas: {{ div (sub (add (int $.Values.nodes) (len $zones)) (add1 $index)) (len $zones) }}
