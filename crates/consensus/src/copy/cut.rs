@@ -26,6 +26,12 @@ impl LocalCopy {
         self.memory.lock().cut.clone()
     }
 
+    /// Moves the cut in memory only.
+    #[cfg(test)]
+    pub fn assume_cut(&self, cut: Point) {
+        self.memory.lock().cut = cut;
+    }
+
     /// The index of the last entry that the cut replaces.
     pub fn cut_index(&self) -> u64 {
         self.memory.lock().cut.id.index
