@@ -35,3 +35,4 @@ A name of over 52 characters could be cut short with a hash. Pods' names are the
 ## openraft
 
 Its suite needs node ids of 64 bits and a store without an entry 0, so it runs through an adapter. 22 cases apply. The others drive a state machine with entries that are in no log.
+It found one fault: the read for replication gave one entry for an empty range.

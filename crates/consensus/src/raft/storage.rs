@@ -34,7 +34,7 @@ impl RaftLogReader<Types> for LogStore {
 
     /// The read for replication, and so the one with the commands.
     async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
-        self.0.read(start..end).await
+        if start < end { self.0.read(start..end).await } else { Ok(Vec::new()) }
     }
 
     async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
