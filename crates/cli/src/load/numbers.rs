@@ -8,6 +8,9 @@ use super::input::Field;
 /// From here on, a spreadsheet rounds a number when it writes it with an exponent.
 const SPREADSHEET_EXACT_BELOW: u64 = 100_000_000_000;
 
+/// No id is padded to more, and a message about padding spells its ids out.
+const ID_BYTES_MAX: usize = 128;
+
 /// The number in `field`, which an error calls `role`.
 pub fn whole(role: &str, field: Field, has_decimal_point: bool) -> Result<u64> {
     let number = match field {
@@ -57,6 +60,7 @@ pub struct Padding {
 impl Padding {
     pub fn check(&mut self, field: Option<Field>, id: u64) -> Result<()> {
         let Some(Field::Text(text)) = field else { return Ok(()) };
+        ensure!(text.len() <= ID_BYTES_MAX, "an id has over {ID_BYTES_MAX} characters");
         let this = (text.len(), id);
         let shortest = self.shortest.map_or(this, |shortest| shortest.min(this));
         let padded = self.padded.max(matches!(text, [b'0', b'0'..=b'9', ..]).then_some(this));
