@@ -82,6 +82,12 @@ pub struct Contents {
     pub graph_digest: String,
 }
 
+impl Contents {
+    pub(crate) fn decimals(&self) -> Option<u8> {
+        self.definition.as_ref()?.decimals
+    }
+}
+
 /// The parts that are numbered together.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) enum Series {
@@ -301,13 +307,14 @@ impl Draft {
 pub(crate) struct Parts<'a> {
     draft: &'a Draft,
     series: Series,
+    decimals: Option<u8>,
     unwritten: Vec<Update>,
     count: u64,
 }
 
 impl<'a> Parts<'a> {
-    pub fn new(draft: &'a Draft, series: Series) -> Self {
-        Self { draft, series, unwritten: Vec::new(), count: 0 }
+    pub fn new(draft: &'a Draft, series: Series, decimals: Option<u8>) -> Self {
+        Self { draft, series, decimals, unwritten: Vec::new(), count: 0 }
     }
 
     pub async fn extend(&mut self, updates: impl Iterator<Item = Update>) -> Result<()> {
@@ -329,7 +336,7 @@ impl<'a> Parts<'a> {
     }
 
     async fn write(&mut self) -> Result<()> {
-        self.draft.write(self.series, self.count, Body::new(&self.unwritten).as_ref()).await?;
+        self.draft.write(self.series, self.count, Body::with_decimals(&self.unwritten, self.decimals).as_ref()).await?;
         self.unwritten.clear();
         self.count += 1;
         Ok(())

@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use roundhouse_model::mix;
+use roundhouse_model::{Decimal, mix};
 
 use crate::claims::Reclaim;
 use crate::{Archive, Contents};
@@ -16,8 +16,8 @@ pub(crate) async fn check(archive: &Archive, contents: &Contents, is_undirected:
     let mut parts = stream::iter(0..contents.parts).map(|number| archive.part(graph, number)).buffered(PARTS_AHEAD);
     while let Some(part) = parts.try_next().await? {
         for line in str::from_utf8(part.as_ref())?.lines() {
-            let term =
-                term(line, is_undirected, is_weighted).with_context(|| format!("{graph} has the line {line}"))?;
+            let term = term(line, is_undirected, is_weighted, contents.decimals().unwrap_or(0))
+                .with_context(|| format!("{graph} has the line {line}"))?;
             edges += u64::from(line.starts_with("insert"));
             digest = digest.wrapping_add(term);
         }
@@ -28,10 +28,11 @@ pub(crate) async fn check(archive: &Archive, contents: &Contents, is_undirected:
 }
 
 /// What a line adds to the contract's `graph_digest`.
-fn term(line: &str, is_undirected: bool, is_weighted: bool) -> Option<u64> {
+fn term(line: &str, is_undirected: bool, is_weighted: bool, places: u8) -> Option<u64> {
     let (op, numbers) = line.split_once(',')?;
-    let mut numbers = numbers.split(',').map(|number| number.parse::<u64>().ok());
-    let (one, other, weight) = (numbers.next()??, numbers.next()??, numbers.next().unwrap_or(Some(1))?);
+    let mut numbers = numbers.split(',');
+    let (one, other): (u64, u64) = (numbers.next()?.parse().ok()?, numbers.next()?.parse().ok()?);
+    let weight = Decimal::parse(numbers.next().unwrap_or("1").as_bytes())?.scaled(places)?;
     let with = |first, second| mix(mix(first).wrapping_add(second));
     let edge = if is_undirected { with(one.min(other), one.max(other)) } else { with(one, other) };
     match op {

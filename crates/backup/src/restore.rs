@@ -93,8 +93,8 @@ impl Restore {
             dropped?;
         }
         for (contents, placing) in manifest.graphs.iter().zip(placings) {
-            let Definition { measure, weighted } = definition(contents)?;
-            let body = json!({ "measure": measure, "weighted": weighted, "placing": placing });
+            let mut body = json!(definition(contents)?);
+            body["placing"] = json!(placing);
             match client.create_graph_by(contents.graph, &body).await {
                 Ok(_) => {}
                 // The rest are created in their turn, wherever there is room.

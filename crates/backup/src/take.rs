@@ -150,10 +150,11 @@ impl Source {
         (mut contents, claims, positions): Described,
         makings: Makings<'_>,
     ) -> Result<Contents> {
-        let (mut parts, is_undirected) = (Parts::new(draft, Series::Updates(contents.graph)), makings.is_undirected);
+        let (mut parts, is_undirected) =
+            (Parts::new(draft, Series::Updates(contents.graph), contents.decimals()), makings.is_undirected);
         makings.write(&mut parts, self.host.disk()).await?;
         contents.parts = parts.finish().await?;
-        let mut parts = Parts::new(draft, Series::Claims(contents.graph));
+        let mut parts = Parts::new(draft, Series::Claims(contents.graph), None);
         parts.extend(claims.into_iter()).await?;
         contents.claim_parts = parts.finish().await?;
         contents.sources = sources::store(draft, &contents, positions).await?;
@@ -352,6 +353,7 @@ impl Source {
             definition: Some(Definition {
                 measure: graph.definition.measure.clone(),
                 weighted: graph.definition.is_weighted,
+                decimals: graph.definition.decimals,
             }),
             parts: 0,
             claim_parts: 0,

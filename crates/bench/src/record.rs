@@ -45,7 +45,12 @@ pub struct PlantedRun {
 
 /// What a result is worth. The baseline commit gives only its size.
 pub fn weight(result: &Matching) -> u64 {
-    if result.weight == 0 { result.size } else { result.weight }
+    if result.weight == 0 { result.size } else { whole(result.weight) }
+}
+
+/// A weight or a bound. The benchmark's graphs have no decimals, and 0 passes no check.
+pub fn whole(number: roundhouse_client::Decimal) -> u64 {
+    number.whole().unwrap_or(0)
 }
 
 /// A result, and when a client first read it.

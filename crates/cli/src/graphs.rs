@@ -26,8 +26,9 @@ impl ListGraphs {
         }
         let width = name_width(graphs.iter().map(|graph| graph.name.name()));
         writeln!(out, "{:width$}  measure       weights", "graph")?;
-        for Listed { name, definition: Definition { measure, weighted } } in graphs {
-            writeln!(out, "{name:width$}  {measure:12}  {}", if weighted { "yes" } else { "no" })?;
+        for Listed { name, definition: Definition { measure, weighted, decimals } } in graphs {
+            let places = decimals.map(|places| format!(", with {places} decimals")).unwrap_or_default();
+            writeln!(out, "{name:width$}  {measure:12}  {}{places}", if weighted { "yes" } else { "no" })?;
         }
         Ok(())
     }
@@ -52,6 +53,9 @@ pub struct CreateGraph {
     // more than others. See journal/matching-priced.md.
     #[arg(long)]
     weighted: bool,
+    /// Lets weights have fractions, which are rounded to this many places, from 0 to 6.
+    #[arg(long, value_name = "PLACES")]
+    decimals: Option<u8>,
     /// Prints JSON.
     #[arg(long)]
     json: bool,
@@ -61,7 +65,11 @@ pub struct CreateGraph {
 
 impl CreateGraph {
     pub async fn run(self, out: &mut impl Write) -> Result<()> {
-        let batch = self.connect.client()?.create_graph(self.graph, &define(self.measure, self.weighted)).await?;
+        let batch = self
+            .connect
+            .client()?
+            .create_graph(self.graph, &define(self.measure, self.weighted, self.decimals))
+            .await?;
         Ok(match self.json {
             true => write_json(out, &serde_json::json!({ "batch": batch })),
             false => writeln!(out, "The graph {} exists, since batch {batch}.", self.graph),
@@ -70,9 +78,9 @@ impl CreateGraph {
 }
 
 /// The definition that a user means. Only a matching may be without weights: the others' graphs are undirected.
-pub fn define(measure: String, weighted: bool) -> Definition {
-    let asked = Definition { measure, weighted };
-    Definition { weighted: weighted || !asked.is_matching(), ..asked }
+pub fn define(measure: String, weighted: bool, decimals: Option<u8>) -> Definition {
+    let asked = Definition { measure, weighted, decimals };
+    Definition { weighted: weighted || decimals.is_some() || !asked.is_matching(), ..asked }
 }
 
 /// The flags of `roundhouse drop`.

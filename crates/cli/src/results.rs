@@ -140,14 +140,19 @@ pub fn write_summary(out: &mut impl Write, matching: &Matching, json: bool) -> i
     if json {
         return write_json(out, matching);
     }
-    let [size, edges, bound] = [matching.size, matching.edges, matching.upper_bound].map(HumanCount);
+    let [size, edges] = [matching.size, matching.edges].map(HumanCount);
+    let [weight, bound] = [matching.weight, matching.upper_bound].map(|total| {
+        let text = total.to_string();
+        let (whole, fraction) = text.split_at(text.find('.').unwrap_or(text.len()));
+        whole.parse().map_or(text.clone(), |whole| format!("{}{fraction}", HumanCount(whole)))
+    });
     let claimed =
         if matching.claimed > 0 { format!(", {} of them claimed,", HumanCount(matching.claimed)) } else { "".into() };
     write!(out, "Batch {}: {size} pairs{claimed} among {edges} edges. ", matching.batch)?;
     let rival = if matching.claimed > 0 { "matching that keeps the claims" } else { "matching" };
-    match matching.weight {
-        weight if weight == matching.size => writeln!(out, "No {rival} has more than {bound}."),
-        weight => writeln!(out, "They weigh {}, and no {rival} more than {bound}.", HumanCount(weight)),
+    match matching.weight == matching.size {
+        true => writeln!(out, "No {rival} has more than {bound}."),
+        false => writeln!(out, "They weigh {weight}, and no {rival} more than {bound}."),
     }
 }
 

@@ -1,6 +1,6 @@
 //! The cluster's answers, as the contract defines them.
 
-use roundhouse_model::{Batch, NodeId, mix};
+use roundhouse_model::{Batch, Decimal, NodeId, mix};
 use serde::{Deserialize, Serialize};
 
 /// Proof that a request is saved. Receipts sort in the order in which their requests apply.
@@ -33,12 +33,12 @@ pub struct Matching {
     pub size: u64,
     /// Their total weight, which is `size` in a graph without weights.
     #[serde(default)]
-    pub weight: u64,
+    pub weight: Decimal,
     /// How many of them are claimed.
     #[serde(default)]
     pub claimed: u64,
     /// No matching of this graph that keeps the claimed pairs weighs more.
-    pub upper_bound: u64,
+    pub upper_bound: Decimal,
     /// How many edges the graph has.
     pub edges: u64,
     /// The digest of those edges.
@@ -74,7 +74,7 @@ pub struct Lookup {
     pub right: Option<u64>,
     /// The pair's weight, if a left vertex was asked about and is matched.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub weight: Option<u32>,
+    pub weight: Option<Decimal>,
     /// Who holds the pair, if a left vertex was asked about and is claimed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub owner: Option<u64>,

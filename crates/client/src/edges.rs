@@ -3,7 +3,7 @@
 use roundhouse_model::Batch;
 use serde::{Deserialize, Serialize};
 
-use crate::{At, Client, Error, Graph, Lookup};
+use crate::{At, Client, Decimal, Error, Graph, Lookup};
 
 /// A vertex of any graph.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,7 +35,7 @@ pub struct Edge {
     /// Its other end.
     pub dst: u64,
     /// 1 in a graph without weights.
-    pub weight: u32,
+    pub weight: Decimal,
 }
 
 /// A vertex's partner, and what else it could have. Prices and capacities may be a little newer than the batch.
@@ -64,7 +64,7 @@ pub struct Alternative {
     /// Its right end.
     pub right: u64,
     /// Its weight.
-    pub weight: u32,
+    pub weight: Decimal,
     /// The other end's price: the matching's running estimate of what it is worth.
     pub price: Option<f64>,
     /// How many pairs the other end may be in.

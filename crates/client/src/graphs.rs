@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use reqwest::Method;
-use roundhouse_model::Batch;
+use roundhouse_model::{Batch, Rules, Shape};
 use serde::{Deserialize, Serialize};
 
 use crate::call::{Call, Repeat};
@@ -114,17 +114,25 @@ pub struct Definition {
     pub measure: String,
     /// Whether its edges have weights.
     pub weighted: bool,
+    /// To how many places weights are rounded, from 0 to 6. Without it, they must be whole.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub decimals: Option<u8>,
 }
 
 impl Definition {
     /// A bipartite graph, whose matching has the most pairs or the most weight.
     pub fn matching(weighted: bool) -> Self {
-        Self { measure: "matching".into(), weighted }
+        Self { measure: "matching".into(), weighted, decimals: None }
     }
 
     /// An undirected graph with weights, and its betweenness.
     pub fn betweenness() -> Self {
-        Self { measure: "betweenness".into(), weighted: true }
+        Self { measure: "betweenness".into(), weighted: true, decimals: None }
+    }
+
+    /// The gateways' own rules for its updates.
+    pub fn rules(&self) -> Rules {
+        Rules { shape: Shape::of(self.is_matching(), self.weighted), decimals: self.decimals }
     }
 
     /// Whether its measure is a matching.

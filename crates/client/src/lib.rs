@@ -50,6 +50,6 @@ pub use graphs::{Definition, Graph, GraphState, Listed, Name};
 pub use numbers::{REAL_EXACT_BELOW, whole_number};
 pub use producer::{Body, Producer};
 pub use reads::At;
-pub use roundhouse_model::{Batch, Op, Update};
+pub use roundhouse_model::{Batch, Decimal, Op, Update};
 pub use rows::{Row, Rows};
 pub use sources::Source;

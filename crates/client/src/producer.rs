@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::hash::{BuildHasher, RandomState};
+use std::io::Write;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
@@ -9,7 +10,7 @@ use roundhouse_model::Update;
 use serde::de::DeserializeOwned;
 
 use crate::call::{Call, Repeat};
-use crate::{Client, Error, Graph, Receipt};
+use crate::{Client, Decimal, Error, Graph, Op, Receipt};
 
 /// A cluster may forget a producer after an hour, and then refuses its next `seq`. So one that is idle for this long,
 /// and whose name does not matter, starts afresh.
@@ -38,12 +39,21 @@ impl Body {
 
     /// Writes `updates` as CSV.
     pub fn new(updates: &[Update]) -> Self {
+        Self::with_decimals(updates, None)
+    }
+
+    /// The same for weights that are in a graph's smallest unit: with two `decimals`, 950 is written as 9.50.
+    pub fn with_decimals(updates: &[Update], decimals: Option<u8>) -> Self {
         let (mut csv, mut digits) = (Vec::with_capacity(updates.len() * Self::LINE_BYTES_MAX), itoa::Buffer::new());
         for update in updates {
             csv.extend_from_slice(update.op.name().as_bytes());
-            for field in update.fields() {
+            let weight = decimals.filter(|_| update.op == Op::Insert).map(|places| Decimal::of(update.weight, places));
+            for field in update.fields().take(if weight.is_some() { 2 } else { 3 }) {
                 csv.push(b',');
                 csv.extend_from_slice(digits.format(field).as_bytes());
+            }
+            if let Some(weight) = weight {
+                write!(csv, ",{weight}").expect("a vector takes all");
             }
             csv.push(b'\n');
         }

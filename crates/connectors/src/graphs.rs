@@ -1,8 +1,8 @@
 //! What a connector must know of a graph, and how a record's fields make an update of it.
 
 use anyhow::{Context, Result};
-use roundhouse_client::{At, Client, Definition, Op, Update};
-use roundhouse_model::{Fields, Shape};
+use roundhouse_client::{At, Client, Definition, Op, Update, whole_number};
+use roundhouse_model::{Decimal, Fields};
 
 /// How much of a bad field an error shows.
 const QUOTE_CHARS_MAX: usize = 40;
@@ -43,7 +43,18 @@ impl Graph {
 
     /// Checks an update by the gateway's own rules, so that one bad record never has a whole request refused.
     pub fn update(&self, op: Op, src: u64, fields: Fields) -> Result<Update, String> {
-        Ok(Shape::of(self.definition.is_matching(), self.is_weighted()).update_of(op, src, fields)?)
+        Ok(self.definition.rules().shape.update_of(op, src, fields)?)
+    }
+
+    /// The [`Fields::weight`] of an insert whose field `name` has `text`.
+    pub fn weight(&self, name: &str, text: Option<&[u8]>) -> Result<Option<u64>, String> {
+        let rules = self.definition.rules();
+        let written = text.map(|text| match (Decimal::parse(text), rules.decimals) {
+            (Some(weight), Some(_)) => Ok(weight),
+            (Some(_), None) => amount(name, text).map(Into::into).map_err(|why| why + ". The graph has no decimals"),
+            (None, _) => amount(name, text).map(Into::into),
+        });
+        Ok(rules.weight(Op::Insert, written.transpose()?)?)
     }
 }
 
@@ -63,4 +74,11 @@ pub fn signed_or_not(name: &str, text: &[u8]) -> Result<u64, String> {
         Some(id) => Ok(id.cast_unsigned()),
         None => unsigned(name, text),
     }
+}
+
+/// A weight or the like, which a column of `float8` or `numeric` gives as `900.0`.
+pub fn amount(name: &str, text: &[u8]) -> Result<u64, String> {
+    let may_be_base64 = text.len().is_multiple_of(4) && text.first().is_some_and(u8::is_ascii_alphabetic);
+    let advice = if may_be_base64 { ". Without schemas, Debezium needs decimal.handling.mode=string" } else { "" };
+    whole_number(text).map_or_else(|| unsigned(name, text).map_err(|why| why + advice), Ok)
 }

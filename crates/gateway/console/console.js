@@ -24,6 +24,7 @@ const route = (measure) => `/v1/graphs/${encodeURIComponent(SHOWN[measure])}/${m
 const MATCHING = route("matching");
 const LOOK_UP = /^#(left|right)\/(\d+)$/;
 
+const amount = (number) => number.toLocaleString("en", { maximumFractionDigits: 6 });
 const mebibytes = (bytes) => `${(bytes / 2 ** 20).toFixed(0)} MiB`;
 const sum = (numbers) => numbers.reduce((total, more) => total + more, 0);
 const samples = [];
@@ -109,7 +110,7 @@ function showFigures({ freshnessMs, rate, saved, error, batch, rounds, size, wei
   } else if (!error) {
     show("#rounds", rounds, `${SHOWN.matching} · batch ${count(batch)} · ${count(edges)} edges`);
     const share = bound === 0 ? 100 : Math.floor((1000 * weight) / bound) / 10;
-    const notes = [weight !== size && `weight ${count(weight)}`, `${share}% of the proved bound, ${count(bound)}`];
+    const notes = [weight !== size && `weight ${amount(weight)}`, `${share}% of the proved bound, ${amount(bound)}`];
     show("#size", count(size), [...notes, claimed > 0 && `${count(claimed)} booked`].filter(Boolean).join(" · "));
   }
   chart("#freshness", (sample) => sample.freshnessMs, () => DEADLINE_MS.matching);

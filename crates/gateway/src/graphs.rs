@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use roundhouse_matching::Matching;
-use roundhouse_model::{MeasureId, NodeId, Shape};
+use roundhouse_model::{MeasureId, NodeId, Rules, Shape};
 use roundhouse_protocol::{GraphEntry, LogClient, LogIndex, Watch, Watched};
 use roundhouse_rounds::{Kind, Kinds, Measure};
 use tokio::time::{Instant, sleep};
@@ -252,7 +252,8 @@ impl Graphs {
             (true, true) => Shape::WeightedBipartite,
             (false, _) => Shape::Undirected,
         };
-        let packer = Packer::new(shape, id, &entry.name, measure.clone());
+        let packer =
+            Packer::new(Rules { shape, decimals: entry.definition.decimals }, id, &entry.name, measure.clone());
         let pager = if kind.is_urgent() { &self.urgent_pager } else { &self.other_pager }.clone();
         let (successor, is_superseded) = Default::default();
         Some(Arc::new(Graph { id, entry, kind, measure, packer, results, pager, successor, is_superseded }))

@@ -1,7 +1,9 @@
-//! Numbers with a decimal point, which never pass through a double.
+//! Numbers with a decimal point.
 
 use std::cmp::Ordering;
 use std::fmt;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// A text's further digits only say whether anything follows these.
 const DIGITS_MAX: i128 = 10i128.pow(30);
@@ -65,8 +67,8 @@ impl Decimal {
         }
     }
 
-    /// The shortest number that gives this double. So 2.675 is a half, although the double is a little less.
-    pub fn from_f64(real: f64) -> Option<Self> {
+    /// The shortest number that gives this float. So 2.675 is a half, although the float is a little less.
+    pub fn from_real(real: impl ryu::Float) -> Option<Self> {
         Self::parse(ryu::Buffer::new().format(real).as_bytes())
     }
 
@@ -97,6 +99,11 @@ impl Decimal {
         self.digits as f64 / 10i128.pow(self.places.into()) as f64
     }
 
+    /// How many places it takes to write it exactly.
+    pub fn places_needed(self) -> u8 {
+        self.shortest().1
+    }
+
     fn shortest(self) -> (i128, u8) {
         let Self { mut digits, mut places } = self;
         while places > 0 && digits % 10 == 0 {
@@ -113,6 +120,43 @@ impl PartialEq for Decimal {
 }
 
 impl Eq for Decimal {}
+
+impl PartialEq<u64> for Decimal {
+    fn eq(&self, other: &u64) -> bool {
+        self.whole() == Some(*other)
+    }
+}
+
+impl From<u64> for Decimal {
+    fn from(whole: u64) -> Self {
+        Self::of(whole, 0)
+    }
+}
+
+/// As a number of JSON. One with places keeps 15 digits.
+impl Serialize for Decimal {
+    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        match self.whole() {
+            Some(whole) if self.places == 0 => out.serialize_u64(whole),
+            _ => out.serialize_f64(self.to_f64()),
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for Decimal {
+    fn deserialize<D: Deserializer<'de>>(json: D) -> Result<Self, D::Error> {
+        #[derive(Deserialize)]
+        #[serde(untagged)]
+        enum Number {
+            Whole(u64),
+            Real(f64),
+        }
+        match Number::deserialize(json)? {
+            Number::Whole(whole) => Ok(whole.into()),
+            Number::Real(real) => Self::from_real(real).ok_or_else(|| serde::de::Error::custom("it is out of range")),
+        }
+    }
+}
 
 impl fmt::Display for Decimal {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -147,7 +191,7 @@ mod tests {
         for (text, cents) in [("0.125", 12), ("0.135", 14), (&long, 13), ("0.005", 0), (".5", 50), ("125E-3", 12)] {
             assert_eq!(scaled(text, 2), Some(cents), "{text}");
         }
-        assert_eq!(Decimal::from_f64(2.675).unwrap().scaled(2), Some(268));
+        assert_eq!(Decimal::from_real(2.675).unwrap().scaled(2), Some(268));
     }
 
     #[test]

@@ -25,5 +25,5 @@ pub use grid::Grid;
 pub use hash::{Coin, mix};
 pub use ids::{Batch, CellId, MeasureId, NodeId, Round};
 pub use records::{Lane, LaneSet, Record, Records, RecordsBuilder};
-pub use shape::{Fields, Shape, op_named};
+pub use shape::{Fields, Rules, Shape, op_named};
 pub use update::{Op, Update};

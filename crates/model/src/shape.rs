@@ -1,6 +1,6 @@
 //! Which updates each kind of graph takes.
 
-use crate::{Op, Update};
+use crate::{Decimal, Op, Update};
 
 /// The operation called `name`.
 #[inline]
@@ -28,12 +28,45 @@ pub enum Shape {
     Undirected,
 }
 
+/// All that decides how a graph's updates are written.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Rules {
+    /// Which updates it takes.
+    pub shape: Shape,
+    /// To how many places its weights are rounded. Without that, they must be whole.
+    pub decimals: Option<u8>,
+}
+
+impl From<Shape> for Rules {
+    fn from(shape: Shape) -> Self {
+        Self { shape, decimals: None }
+    }
+}
+
+impl Rules {
+    /// The most places that weights may have.
+    pub const DECIMALS_MAX: u8 = 6;
+
+    /// The [`Fields::weight`] of an update whose weight is `written` so. With two decimals, 9.5 is 950, and no weight is 100.
+    pub fn weight(self, op: Op, written: Option<Decimal>) -> Result<Option<u64>, &'static str> {
+        let Some(places) = self.decimals.filter(|_| op == Op::Insert) else {
+            let fault = "a weight is a whole number from 1 to 4294967295, unless the graph is created with decimals";
+            return written.map(|weight| weight.whole().ok_or(fault)).transpose();
+        };
+        match written.unwrap_or(1.into()).scaled(places) {
+            Some(0) => Err("the weight rounds to 0 with the graph's decimals"),
+            Some(weight) if weight <= u32::MAX.into() => Ok(Some(weight)),
+            _ => Err("a weight times 10 to the power of the graph's decimals is from 1 to 4294967295"),
+        }
+    }
+}
+
 /// An update's numbers after `src`, in a format that names them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Fields {
     /// The other end of an edge.
     pub dst: Option<u64>,
-    /// An inserted edge's weight.
+    /// An inserted edge's weight, in the graph's smallest unit.
     pub weight: Option<u64>,
     /// The capacity that is set.
     pub capacity: Option<u64>,

@@ -190,8 +190,7 @@ impl Plan {
     /// One of the first two graphs.
     pub fn first_graph(&self, measure: MeasureId) -> GraphEntry {
         let (name, kind, is_weighted) = FIRST_GRAPHS[measure.index()];
-        let definition =
-            Definition { measure: kind.into(), is_weighted: is_weighted || self.cluster.is_compat_weighted };
+        let definition = Definition::new(kind, is_weighted || self.cluster.is_compat_weighted);
         GraphEntry::new(name.into(), definition, self.layout(measure), Batch(0))
     }
 

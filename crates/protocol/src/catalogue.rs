@@ -114,7 +114,8 @@ pub struct Created {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum CreateError {
     /// Another definition has the name.
-    #[error("it exists with \"measure\": \"{}\" and \"weighted\": {}", .0.measure, .0.is_weighted)]
+    #[error("it exists with \"measure\": \"{}\" and \"weighted\": {}{}", .0.measure, .0.is_weighted,
+        .0.decimals.map_or(", without decimals".into(), |places| format!(", and with {places} decimals")))]
     Taken(Definition),
     /// The leader's program lacks the kind.
     #[error("the log's leader does not know that measure")]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use roundhouse_model::Grid;
 use serde::{Deserialize, Serialize};
 
-use crate::{Measure, Setup};
+use crate::{Definition, Measure, Setup};
 
 /// A kind of measure, such as the matching: all that the rest of the engine knows about it.
 pub trait Kind: Send + Sync {
@@ -51,15 +51,6 @@ pub struct ClaimsTable {
     pub table: u8,
     /// How many entries that has in all cells together.
     pub count: u64,
-}
-
-/// What a client chooses when it creates a graph.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Definition {
-    /// The [name](Kind::name) of its kind of measure.
-    pub measure: String,
-    /// Whether its edges have weights.
-    pub is_weighted: bool,
 }
 
 /// What the cluster chooses for a graph. Results depend on it, so it is in the log.
@@ -117,7 +108,7 @@ impl Kinds {
         let kind = self.get(measure).ok_or_else(|| format!("the measure is one of: {}", names()))?;
         match (kind.is_weighted(), is_weighted) {
             (Some(fixed), Some(asked)) if fixed != asked => Err(format!("weighted is always {fixed} for {measure}")),
-            (fixed, asked) => Ok(Definition { measure: measure.into(), is_weighted: fixed.or(asked) == Some(true) }),
+            (fixed, asked) => Ok(Definition::new(measure, fixed.or(asked) == Some(true))),
         }
     }
 

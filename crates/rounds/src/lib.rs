@@ -25,6 +25,7 @@
 //! ```
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod definition;
 mod edges;
 mod kind;
 mod lockstep;
@@ -36,8 +37,9 @@ mod saved;
 mod scratch;
 mod view;
 
+pub use definition::Definition;
 pub use edges::{EDGES_TABLE, EdgeChange, EdgeSource, Neighbour, Side};
-pub use kind::{ClaimsTable, Definition, Figures, Kind, Kinds, Layout};
+pub use kind::{ClaimsTable, Figures, Kind, Kinds, Layout};
 pub use lockstep::{JobReport, Lockstep};
 pub use measure::{Cell, Measure, Moment, Outcome, Setup, Step};
 pub use need::{Need, Ramp, Slope};

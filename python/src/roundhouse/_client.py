@@ -123,15 +123,20 @@ class Client:
         listed = self._gateways.call("/v1/graphs", BaseHTTPResponse.json)["graphs"]
         return {graph["name"]: Definition._of(graph) for graph in listed}
 
-    def create_graph(self, graph: Graph, measure: str = "matching", *, weighted: bool | None = None) -> int:
+    def create_graph(
+        self, graph: Graph, measure: str = "matching", *, weighted: bool | None = None, decimals: int | None = None
+    ) -> int:
         """Creates a graph, unless it exists with that definition, and returns the batch at which it was empty.
 
         Args:
             graph: Its name: 1 to 64 of `a-z0-9_-`.
             measure: `matching`, `betweenness`, or another that the cluster's program has.
             weighted: Whether a matching's edges have weights, whose total it then maximises.
+            decimals: Gives it weights with fractions, which are rounded to this many places, from 0 to 6.
         """
-        body = json.dumps({"measure": measure} | ({} if weighted is None else {"weighted": weighted})).encode()
+        weighted = True if weighted is None and decimals is not None else weighted
+        fields = {"measure": measure, "weighted": weighted, "decimals": decimals}
+        body = json.dumps({name: value for name, value in fields.items() if value is not None}).encode()
         return int(self._change_catalogue("PUT", graph, body)["batch"])
 
     def drop_graph(self, graph: Graph) -> None:

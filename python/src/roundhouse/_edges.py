@@ -22,9 +22,11 @@ class VertexEdges(_Tabular):
 
     @classmethod
     def _of(cls, answer: Mapping[str, Any]) -> Self:
-        return super()._of({**answer, "table": pa.Table.from_pylist(answer["edges"], _EDGES)})
+        has_decimals = any(isinstance(edge["weight"], float) for edge in answer["edges"])
+        schema = _EDGES.set(2, pa.field("weight", pa.float64())) if has_decimals else _EDGES
+        return super()._of({**answer, "table": pa.Table.from_pylist(answer["edges"], schema)})
 
-    def __iter__(self) -> Iterator[tuple[Vertex, Vertex, int]]:
+    def __iter__(self) -> Iterator[tuple[Vertex, Vertex, float]]:
         return self._rows()
 
 
@@ -44,7 +46,7 @@ class Option(_Answer):
 
     left: Vertex
     right: Vertex
-    weight: int
+    weight: float
     price: float | None
     """The matching's running estimate of what the other end is worth."""
     capacity: int | None

@@ -30,6 +30,8 @@ class Definition(_Answer):
 
     measure: str
     weighted: bool
+    decimals: int | None = None
+    """To how many places its weights are rounded. They are floats if it has any, and otherwise integers."""
 
 
 @dataclass(frozen=True, order=True)
@@ -49,9 +51,9 @@ class Matching(_Answer):
 
     batch: int
     size: int
-    weight: int
+    weight: float
     claimed: int
-    upper_bound: int
+    upper_bound: float
     edges: int
     graph_digest: str
     matching_digest: str
@@ -65,7 +67,7 @@ class Partner(_Answer):
     batch: int
     left: Vertex | None
     right: Vertex | None
-    weight: int | None = None
+    weight: float | None = None
     """For a left vertex, the weight of its pair."""
     owner: int | None = None
     """For a left vertex, who has claimed its pair."""

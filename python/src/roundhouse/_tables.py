@@ -129,7 +129,8 @@ def edge_updates(rows: Rows, definition: Callable[[], Definition]) -> pa.Table:
     """The updates that `rows` are for one graph. Its `definition` is asked for only if it matters."""
     table = rows.table(definition)
     if (weights := rows.weights.for_graph(definition)) is not None:
-        table = table.append_column("weight", weights if rows.op else weights.cast(pa.uint32()))
+        is_narrowed = rows.op is None and weights.type != pa.float64()
+        table = table.append_column("weight", weights.cast(pa.uint32()) if is_narrowed else weights)
         if weights.null_count:
             at = pc.index(pc.and_(pc.equal(table["op"], "insert"), pc.is_null(weights)), True).as_py()
             if at >= 0 and definition().weighted:
@@ -141,7 +142,7 @@ def edge_updates(rows: Rows, definition: Callable[[], Definition]) -> pa.Table:
         warnings.warn(f"self-loops left out, as they are on no shortest path: {count}", stacklevel=4)
         table = table.filter(pc.invert(loops))
     if weights is not None and len(table) > 1:
-        table = one_weight_each(table, rows.repeats, definition().measure != "matching")
+        table = one_weight_each(table, rows.repeats, definition())
     return table if rows.op == "insert" else _with_op(rows.op, table)
 
 
@@ -217,11 +218,27 @@ def _weights(spare: Mapping[str, Any], weight: str | Literal[False] | None, may_
     if len(names) != 1:
         return Weights(names)
     try:
+        # A generator can be gone through only once.
+        spare = {names[0]: _column(spare, names[0])}
         return Weights(names, _ids(spare, names[0], may_be_null), is_chosen=bool(weight))
     except (TypeError, ValueError, pa.ArrowException) as error:
+        if isinstance(error, ValueError) and (fractions := _fractions(spare, names[0], may_be_null)) is not None:
+            return Weights(names, error, is_chosen=bool(weight), fractions=fractions)
         if weight:
             raise
         return Weights(names, error)
+
+
+def _fractions(columns: Mapping[str, Any], name: str, may_be_null: bool) -> pa.Array | None:
+    """A copy of a column as doubles, if it has only positive numbers."""
+    with suppress(TypeError, ValueError, pa.ArrowException):
+        values = _column(columns, name)
+        # By way of text, a decimal or a narrow float becomes the double that is nearest to how it is written.
+        values = values if values.type == pa.float64() else values.cast(pa.string()).cast(pa.float64())
+        are_positive = pc.all(pc.and_(pc.is_finite(values), pc.greater_equal(values, 0))).as_py()
+        if are_positive and (may_be_null or not values.null_count):
+            return _own(values)
+    return None
 
 
 def _may_be_weights(name: str, values: Any) -> bool:

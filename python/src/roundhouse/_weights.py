@@ -25,6 +25,8 @@ class Weights:
     is_chosen: bool = False
     """Weights that the caller asked for go to a graph without weights too, which refuses them."""
     is_third_field: bool = False
+    fractions: pa.Array | None = None
+    """The values, if all that is wrong with them is that they are not whole."""
 
     def for_graph(self, definition: Callable[[], Definition]) -> pa.Array | None:
         """The weights to send. It raises where the alternative is to make them all 1 unasked."""
@@ -42,19 +44,39 @@ class Weights:
                     f"the graph has weights, which may be in {' or '.join(map(repr, self.names))}: name one 'weight', "
                     "or give `insert` its name as weight=, or weight=False to make every weight 1"
                 )
+        if self.fractions is not None:
+            if (decimals := definition().decimals) is None:
+                raise ValueError(f"{self.values}. For fractions, create the graph with decimals=")
+            units = _in_smallest_units(self.fractions, decimals)
+            if (at := pc.index(pc.or_(pc.less(units, 1), pc.greater(units, 2**32 - 1)), True).as_py()) >= 0:
+                limits = f"from {1 / 10**decimals} to {(2**32 - 1) / 10**decimals}"
+                raise ValueError(f"{self.names[0]!r} is {self.fractions[at]} at position {at}, and not {limits}")
+            return self.fractions
         if isinstance(self.values, Exception):
             raise self.values
         return self.values
 
 
-def one_weight_each(edges: pa.Table, rule: Repeats | None, is_undirected: bool) -> pa.Table:
+def _in_smallest_units(weights: pa.Array, decimals: int) -> pa.Array:
+    """What the cluster rounds doubles to. It takes 2.675 for a half, which 2.675 * 100 is not."""
+    scale = 10.0**decimals
+    below = pc.floor(pc.multiply(weights, scale))
+    half = pc.add(below, 0.5)
+    side = pc.sign(pc.subtract(weights, pc.divide(half, scale)))
+    return pc.round(pc.add(half, pc.multiply(side, 0.5)), round_mode="half_to_even")
+
+
+def one_weight_each(edges: pa.Table, rule: Repeats | None, definition: Definition) -> pa.Table:
     """`edges`, of which no two give one edge different weights."""
     if rule == "last" or len(edges) < 2:
         return edges
-    ends = [edges["src"], edges["dst"]]
-    if is_undirected:
+    ends, weights = [edges["src"], edges["dst"]], edges["weight"]
+    if weights.type == pa.float64():
+        decimals = definition.decimals or 0
+        weights = pc.divide(_in_smallest_units(weights, decimals), 10.0**decimals)
+    if is_undirected := definition.measure != "matching":
         ends = [pc.min_element_wise(*ends), pc.max_element_wise(*ends)]
-    groups = pa.table([*ends, edges["weight"]], ["src", "dst", "weight"]).group_by(["src", "dst"], use_threads=False)
+    groups = pa.table([*ends, weights], ["src", "dst", "weight"]).group_by(["src", "dst"], use_threads=False)
     if rule is not None:
         return groups.aggregate([("weight", rule)]).rename_columns(["src", "dst", "weight"])
     spans = groups.aggregate([("weight", "min"), ("weight", "max")])

@@ -549,3 +549,13 @@ def test_it_keeps_a_foreign_table(cluster: Cluster, client: Client, postgres: Po
     connect(cluster, "to-postgres", "--postgres", postgres.url, "--table", "pairs")
     client.insert("compat", [(1, 2)])
     eventually("its pair", lambda: postgres.sql("SELECT left_id, right_id FROM kept") == [(1, 2)])
+
+
+def test_numeric_prices_keep_their_cents(cluster: Cluster, postgres: Postgres, connect: Connect) -> None:
+    client = cluster.client()
+    client.create_graph("bids", decimals=2)
+    postgres.sql(f"{EDGES}; ALTER TABLE edges ADD weight numeric(10, 3); INSERT INTO edges VALUES (1, 2, 9.505)")
+    connect(cluster, *feeding(postgres, "--graph", "bids"))
+    eventually("the copy", lambda: client.matching(graph="bids").graph_digest == digest([(1, 2, 950)]))
+    postgres.sql("UPDATE edges SET weight = 0.01")
+    eventually("the change", lambda: client.matching(graph="bids").graph_digest == digest([(1, 2, 1)]))

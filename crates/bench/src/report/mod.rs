@@ -109,7 +109,7 @@ impl Report {
         let quality: Vec<Quality> = samples.spaced.iter().map(|&batch| Quality::at(batch, record, verified)).collect();
         let stream = Stream::new(record, milestones.stream_start, verified, quality.get(1..).unwrap_or_default());
         let known = quality.first().map(|first| first.maximum).or(verified.planted.first().map(|first| first.1));
-        let maximum = known.unwrap_or(milestones.loaded.matching.upper_bound);
+        let maximum = known.unwrap_or(crate::record::whole(milestones.loaded.matching.upper_bound));
         Self {
             graph,
             nodes: readings.as_ref().map(|readings| readings.nodes),

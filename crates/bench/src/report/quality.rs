@@ -7,7 +7,7 @@ use roundhouse_client::{Batch, Matching};
 use serde::Serialize;
 
 use super::{Spread, ratio};
-use crate::record::{Milestones, Record, Seen, weight};
+use crate::record::{Milestones, Record, Seen, weight, whole};
 use crate::verify::Verified;
 
 /// The batches to solve exactly.
@@ -51,7 +51,7 @@ impl Samples {
 
 /// The share of the optimum that a result proves for itself.
 fn proved(result: &Matching) -> f64 {
-    ratio(weight(result), result.upper_bound)
+    ratio(weight(result), whole(result.upper_bound))
 }
 
 /// One result against the exact optimum.
@@ -74,7 +74,7 @@ impl Quality {
         let result = record.result(batch).expect("samples were seen");
         let sample = verified.maxima.iter().position(|&(solved, _)| solved == batch).expect("and solved");
         let (weight, maximum) = (weight(result), verified.maxima[sample].1);
-        let (quality, bound_tightness) = (ratio(weight, maximum), ratio(result.upper_bound, maximum));
+        let (quality, bound_tightness) = (ratio(weight, maximum), ratio(whole(result.upper_bound), maximum));
         let greedy = verified.greedy[sample].map(|greedy| ratio(greedy, maximum));
         Self { batch, size: result.size, weight, maximum, quality, bound_tightness, greedy }
     }

@@ -235,9 +235,9 @@ mod tests {
             let matching = Matching {
                 batch,
                 size: 1,
-                weight: 1,
+                weight: 1.into(),
                 claimed: 0,
-                upper_bound: 1,
+                upper_bound: 1.into(),
                 edges: 1,
                 graph_digest: 0,
                 matching_digest: 0,

@@ -47,7 +47,7 @@ impl Tally {
 }
 
 fn listed(read: &EdgeRead) -> impl Iterator<Item = WeightedEdge> {
-    read.answer.edges.iter().map(|edge| (edge.src, edge.dst, edge.weight))
+    read.answer.edges.iter().map(|edge| (edge.src, edge.dst, crate::record::whole(edge.weight).try_into().unwrap_or(0)))
 }
 
 /// Returns how many reads could be checked: those of a batch that was seen, and of a vertex whose edges are all known.

@@ -19,7 +19,7 @@ use anyhow::{Result, bail, ensure};
 use roundhouse_client::{Batch, Matching, Pair};
 use roundhouse_workload::reference::{Indexed, Problem};
 
-use crate::record::{Record, Sent, weight};
+use crate::record::{Record, Sent, weight, whole};
 use pairs::check_pairs;
 use replay::{Share, replay};
 pub use waits::Waits;
@@ -129,7 +129,7 @@ fn solve_samples(
     let solved = in_parallel(samples.len(), threads().min((EDGES_SOLVED_AT_ONCE_MAX / edges).max(1) as usize), solve);
     for (&batch, (maximum, greedy)) in samples.iter().zip(solved) {
         let result = record.result(batch).expect("samples were seen");
-        let (weight, upper_bound) = (weight(result), result.upper_bound);
+        let (weight, upper_bound) = (weight(result), whole(result.upper_bound));
         ensure!(
             (weight..=upper_bound).contains(&maximum),
             "batch {batch} has weight {weight} and upper_bound {upper_bound}, but its maximum is {maximum}"
@@ -153,7 +153,7 @@ pub fn in_parallel<T: Send>(count: usize, threads: usize, work: impl Fn(usize) -
 }
 
 fn check_bound(result: &Matching, epsilon: f64) -> Result<()> {
-    let (&Matching { batch, upper_bound, .. }, weight) = (result, weight(result));
+    let (batch, upper_bound, weight) = (result.batch, whole(result.upper_bound), weight(result));
     let is_in_range = weight <= upper_bound && upper_bound as f64 <= (2.0 + epsilon) * weight as f64 + ROUNDING;
     ensure!(is_in_range, "batch {batch} has weight {weight}, which its upper_bound of {upper_bound} does not fit");
     Ok(())

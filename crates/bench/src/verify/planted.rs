@@ -25,6 +25,7 @@ pub fn check_optima(record: &Record, totals: &[Totals]) -> Result<Vec<(Batch, u6
     let results = record.seen.iter().map(|seen| seen.matching).zip(totals);
     let check = |(result, totals): (Matching, &Totals)| {
         let (Matching { batch, upper_bound, .. }, weight) = (result, crate::record::weight(&result));
+        let upper_bound = crate::record::whole(upper_bound);
         let (least, optimum) = (totals.optimum.saturating_sub(totals.cut_weight), totals.optimum);
         // Claims can only lower the optimum.
         ensure!(

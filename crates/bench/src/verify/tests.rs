@@ -20,9 +20,9 @@ fn seen(batch: u64, edges: &[Pair], pairs: &[Pair]) -> Seen {
     let matching = Matching {
         batch: Batch(batch),
         size,
-        weight: size,
+        weight: size.into(),
         claimed: 0,
-        upper_bound: 2 * size,
+        upper_bound: (2 * size).into(),
         edges,
         graph_digest,
         matching_digest,
@@ -87,10 +87,10 @@ fn every_planted_lie_is_caught() {
         (|record| record.sent[1].receipt.batch = Batch(1), "batch 1 claims 4 edges"),
         (|record| record.seen[1].matching.graph_digest ^= 1, "batch 1 claims 4 edges"),
         (|record| record.seen[2].matching.size = 3, "claims 3 pairs"),
-        (|record| record.seen[2].matching.weight = 3, "its pairs weigh 2"),
+        (|record| record.seen[2].matching.weight = 3.into(), "its pairs weigh 2"),
         (|record| record.sent[1].updates.push(Update::capacity(10, 0)), "its receipts give 3"),
-        (|record| record.seen[2].matching.upper_bound = 5, "does not fit"),
-        (|record| record.seen[1].matching.upper_bound = 2, "its maximum is 3"),
+        (|record| record.seen[2].matching.upper_bound = 5.into(), "does not fit"),
+        (|record| record.seen[1].matching.upper_bound = 2.into(), "its maximum is 3"),
         (|record| republish(record, &FIRST_PAIRS), "(3, 30), which is not an edge"),
         (|record| republish(record, &[(1, 10), (2, 20)]), "(2, 20), which is not an edge"),
         (|record| republish(record, &[(1, 10), (2, 10)]), "already matched"),
@@ -164,7 +164,8 @@ fn a_claimed_pair_must_stay_until_its_edge_goes_or_its_owner_releases_it() {
 #[test]
 fn a_read_of_edges_must_have_the_degree_and_the_edges_of_its_batch_in_order() {
     let is_accepted = |degree, lefts: &[u64]| {
-        let (mut record, edges) = (true_record(), lefts.iter().map(|&src| Edge { src, dst: 10, weight: 1 }).collect());
+        let (mut record, edges) =
+            (true_record(), lefts.iter().map(|&src| Edge { src, dst: 10, weight: 1.into() }).collect());
         let answer = Edges { batch: Batch(3), degree, edges };
         record.edge_reads.push(EdgeRead { latency: Duration::ZERO, vertex: Vertex::Right(10), answer });
         verify(&record, &[], 0.1).is_ok()

@@ -62,7 +62,8 @@ impl Choice {
                 .map(|flag| chosen(flag.as_ref()));
         self.ignore.iter().try_for_each(|name| chosen(Some(name)).map(drop))?;
         let mut layout = Layout {
-            shape: Shape::of(definition.is_matching(), definition.weighted),
+            shape: definition.rules().shape,
+            decimals: definition.decimals,
             usual_op: if self.delete { Op::Delete } else { Op::Insert },
             src: src?.unwrap_or_default(),
             dst: dst?,

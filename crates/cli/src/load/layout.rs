@@ -2,15 +2,16 @@
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use roundhouse_client::{Graph, Op, Update};
-use roundhouse_model::{Fields, Shape};
+use roundhouse_model::{Fields, Rules, Shape};
 
 use super::input::{Field, Heading, Table};
 use super::names::op_spelt;
-use super::numbers::{Padding, whole};
+use super::numbers::{Padding, weight, whole};
 
 /// The positions of the chosen columns, from 0.
 pub struct Layout {
     pub shape: Shape,
+    pub decimals: Option<u8>,
     /// What a row does if there is no column to say so.
     pub usual_op: Op,
     pub op: Option<usize>,
@@ -96,8 +97,12 @@ impl Layout {
         if self.is_undirected() && dst == Some(src) && matches!(op, Op::Insert | Op::Delete) {
             return Ok(None);
         }
-        let weight = number("weight", self.weight)?;
-        if op == Op::Insert && weight.is_none() && self.weight.is_some() && self.shape != Shape::Bipartite {
+        let written = field(self.weight).filter(|field| !matches!(field, Field::Missing));
+        let weight = match op {
+            Op::Insert => weight(Rules { shape: self.shape, decimals: self.decimals }, written, has_decimal_point)?,
+            _ => number("weight", self.weight)?,
+        };
+        if op == Op::Insert && written.is_none() && self.weight.is_some() && self.shape != Shape::Bipartite {
             // In the API's lines, `insert,1,2` has the weight 1.
             ensure!(matches!(table.heading(), Heading::Updates) && field(self.weight).is_none(), "weight is missing");
         }

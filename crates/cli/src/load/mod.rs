@@ -5,6 +5,7 @@
 
 mod columns;
 mod csv;
+mod decimals;
 mod formats;
 mod input;
 mod layout;
@@ -23,7 +24,7 @@ use std::io::Write;
 
 use anyhow::{Context, Result};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
-use roundhouse_client::{At, Client, Definition, Update};
+use roundhouse_client::{At, Client, Decimal, Definition, Update};
 
 use self::report::{Doubt, Report};
 use self::send::Sender;
@@ -88,7 +89,10 @@ impl Load {
         let mut sender = Sender::new(&client, graph, report, progress.clone())?;
         let outcome = async {
             let definition = sender.stop.unless(prepare(&client, &self.source)).await??;
-            sender.send_all(self.source.start(definition.clone(), progress.clone())).await.map(|()| definition)
+            sender
+                .send_all(self.source.start(definition.clone(), progress.clone()), definition.decimals)
+                .await
+                .map(|()| definition)
         };
         let outcome = outcome.await;
         progress.finish_and_clear();
@@ -110,11 +114,29 @@ impl Load {
 /// Creates the graph if that is asked for, and says what it is.
 async fn prepare(client: &Client, source: &Source) -> Result<Definition> {
     let graph = source.graph;
-    if let Some(definition) = source.asked_definition() {
+    if let Some(mut definition) = source.asked_definition() {
+        if definition.weighted && definition.decimals.is_none() {
+            match client.definition(graph).await? {
+                Some(existing) => definition.decimals = existing.decimals,
+                None => definition.decimals = choose_decimals(source.clone(), definition.clone()).await,
+            }
+        }
         return Ok(client.create_graph(graph, &definition).await.map(|_| definition)?);
     }
     let advice = || format!("there is no graph {graph}: add --create matching or --create betweenness to make it");
     client.definition(graph).await?.with_context(advice)
+}
+
+/// Looks through the file on a thread that nothing waits for after a signal, and says what it has found.
+async fn choose_decimals(source: Source, definition: Definition) -> Option<u8> {
+    let (answer, answered) = tokio::sync::oneshot::channel();
+    std::thread::spawn(move || answer.send(source.decimals_needed(&definition)));
+    let places = answered.await.ok()??;
+    let most = Decimal::of(u32::MAX, places);
+    remark!(
+        "The weights have fractions, so the graph gets --decimals {places}: they are rounded to that, and at most {most}."
+    );
+    Some(places)
 }
 
 #[cfg(test)]

@@ -1,7 +1,8 @@
-//! From a field to a whole number, unless its spelling leaves a doubt about which.
+//! From a field to a number, unless its spelling leaves a doubt about which.
 
-use anyhow::{Context, Result, ensure};
-use roundhouse_client::{REAL_EXACT_BELOW, Update, whole_number};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use roundhouse_client::{Decimal, Op, REAL_EXACT_BELOW, Update, whole_number};
+use roundhouse_model::Rules;
 
 use super::input::Field;
 
@@ -46,6 +47,33 @@ pub fn whole(role: &str, field: Field, has_decimal_point: bool) -> Result<u64> {
         );
     }
     Ok(number)
+}
+
+/// The number in `field`, with its fraction.
+pub fn decimal(field: Field) -> Option<Decimal> {
+    match field {
+        Field::Missing => None,
+        Field::Text(text) => Decimal::parse(text.strip_prefix(b"+").unwrap_or(text)),
+        Field::Integer(integer) => Some(Decimal::of(integer, 0)),
+        Field::Real(real) => Decimal::from_real(real),
+        Field::Decimal(number) => Some(number),
+    }
+}
+
+/// An insert's weight, in its graph's smallest unit.
+pub fn weight(rules: Rules, field: Option<Field>, has_decimal_point: bool) -> Result<Option<u64>> {
+    let Some(field) = field else { return rules.weight(Op::Insert, None).map_err(|fault| anyhow!(fault)) };
+    if rules.decimals.is_none() {
+        return match whole("weight", field, has_decimal_point) {
+            Err(error) if decimal(field).is_some_and(|number| number.places_needed() > 0) => {
+                bail!("{error}. For fractions, create the graph with --decimals")
+            }
+            number => number.map(Some),
+        };
+    }
+    let advice = || format!("weight is {field}: write it like 1234.5, with no comma, unit or sign");
+    let written = decimal(field).with_context(advice)?;
+    rules.weight(Op::Insert, Some(written)).map_err(|fault| anyhow!("weight is {field}, and {fault}"))
 }
 
 /// How the ids of one side are padded with zeros. If all are padded alike, no two spellings are one number.

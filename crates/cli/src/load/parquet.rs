@@ -95,7 +95,7 @@ impl Column {
             _ => return None,
         };
         let is_known = places.is_some()
-            || [Physical::INT32, Physical::INT64, Physical::DOUBLE, Physical::BYTE_ARRAY]
+            || [Physical::INT32, Physical::INT64, Physical::FLOAT, Physical::DOUBLE, Physical::BYTE_ARRAY]
                 .contains(&descriptor.physical_type());
         let is_flat = descriptor.max_rep_level() == 0 && descriptor.max_def_level() <= 1;
         (is_known && is_flat).then_some(Self { is_unsigned, places, reader: None, slice: Vec::new() })
@@ -125,6 +125,10 @@ impl Column {
             Some(ColumnReader::DoubleColumnReader(reader)) => {
                 read_values(reader, rows, |real| Value::Other(Field::Real(real)))
             }
+            // Widened as it is, 0.1 would get eight more digits.
+            Some(ColumnReader::FloatColumnReader(reader)) => read_values(reader, rows, |real| {
+                Decimal::from_real(real).map_or(Value::Other(Field::Real(real.into())), decimal)
+            }),
             Some(ColumnReader::ByteArrayColumnReader(reader)) => read_values(reader, rows, bytes),
             Some(ColumnReader::FixedLenByteArrayColumnReader(reader)) => {
                 read_values(reader, rows, |fixed| bytes(fixed.into()))
@@ -156,10 +160,6 @@ impl Table for ParquetTable {
 
     fn sample(&self, position: usize) -> Option<String> {
         let descriptor = self.file.metadata().file_metadata().schema_descr().column(position);
-        // Narrow floats are refused if they are chosen, and must not be passed over either.
-        if descriptor.physical_type() == Physical::FLOAT {
-            return Some(String::new());
-        }
         let mut column = Column::of(&descriptor)?;
         let group = self.file.metadata().row_groups().iter().position(|group| group.num_rows() > 0)?;
         column.reader = Some(self.file.get_row_group(group).ok()?.get_column_reader(position).ok()?);
@@ -174,6 +174,8 @@ impl Table for ParquetTable {
         for position in layout.columns() {
             let descriptor = self.file.metadata().file_metadata().schema_descr().column(position);
             let refusal = || format!("the column {} does not hold plain integers, doubles or text", descriptor.path());
+            // A narrow float may be what is left of an id.
+            ensure!(descriptor.physical_type() != Physical::FLOAT || layout.weight == Some(position), refusal());
             self.columns.insert(position, Column::of(&descriptor).with_context(refusal)?);
         }
         Ok(())

@@ -36,6 +36,8 @@ impl Stop {
 pub struct Sender {
     producer: Producer,
     graph: Graph,
+    /// Those of the graph, in whose smallest unit the rows have their weights.
+    decimals: Option<u8>,
     progress: ProgressBar,
     started: Instant,
     pub stop: Stop,
@@ -51,11 +53,12 @@ impl Sender {
         // This may be the second run of a load that was killed with a request on its way.
         let producer = producer.taking_over();
         let stop = Stop([signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?]);
-        Ok(Self { producer, graph, progress, started: Instant::now(), stop, report })
+        Ok(Self { producer, graph, decimals: None, progress, started: Instant::now(), stop, report })
     }
 
     /// Sends every update up to the first error. A request takes whatever has been read, so a slow pipe is not held up.
-    pub async fn send_all(&mut self, mut rows: Receiver<Result<Row>>) -> Result<()> {
+    pub async fn send_all(&mut self, mut rows: Receiver<Result<Row>>, decimals: Option<u8>) -> Result<()> {
+        self.decimals = decimals;
         if let Some(doubt) = self.report.in_doubt.clone() {
             let mut request = Vec::new();
             while request.len() < doubt.rows {
@@ -83,7 +86,7 @@ impl Sender {
             return Ok(());
         }
         let (outcome, signalled) = {
-            let mut request = pin!(post(&mut self.producer, self.graph, &updates));
+            let mut request = pin!(post(&mut self.producer, self.graph, &updates, self.decimals));
             match self.stop.unless(&mut request).await {
                 Ok(outcome) => (Some(outcome), Ok(())),
                 Err(signal) => (timeout(GRACE, request).await.ok(), Err(signal)),
@@ -114,9 +117,14 @@ impl Sender {
 }
 
 /// Sends one request. A file's rows are all claims, or none is.
-async fn post(producer: &mut Producer, graph: Graph, updates: &[Update]) -> Result<Receipt, Error> {
+async fn post(
+    producer: &mut Producer,
+    graph: Graph,
+    updates: &[Update],
+    decimals: Option<u8>,
+) -> Result<Receipt, Error> {
     if updates[0].op != Op::Claim {
-        return producer.send(graph, updates).await;
+        return producer.send_body(graph, Body::with_decimals(updates, decimals)).await;
     }
     let claims = updates.iter().map(|update| Claim { left: update.src, right: update.dst, owner: update.owner });
     producer.import_claims(graph, &Vec::from_iter(claims)).await

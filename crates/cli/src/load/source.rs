@@ -32,6 +32,9 @@ pub struct Source {
     // It is `create --weighted`, which graphs.rs explains, as does journal/matching-priced.md.
     #[arg(long, requires = "create")]
     weighted: bool,
+    /// To how many places the graph that is created rounds its weights. [default: as many as the file needs]
+    #[arg(long, value_name = "PLACES", requires = "create")]
+    decimals: Option<u8>,
     #[command(flatten)]
     choice: Choice,
     #[command(flatten)]
@@ -66,13 +69,28 @@ impl Row {
 impl Source {
     /// What the graph is to be, if the user has said so.
     pub fn asked_definition(&self) -> Option<Definition> {
-        self.create.clone().map(|measure| define(measure, self.weighted || self.choice.has_weight()))
+        self.create.clone().map(|measure| define(measure, self.weighted || self.choice.has_weight(), self.decimals))
     }
 
     /// What the graph is, as far as that can be told without a cluster.
     pub fn likely_definition(&self) -> Result<Definition> {
-        let definition = self.asked_definition().or_else(|| self.graph.first_definition());
+        let fitted = |asked: Definition| Definition {
+            decimals: asked.decimals.or_else(|| self.decimals_needed(&asked)),
+            ..asked
+        };
+        let definition = self.asked_definition().map(fitted).or_else(|| self.graph.first_definition());
         definition.with_context(|| format!("say what kind of graph {} is with --create", self.graph))
+    }
+
+    /// The decimals that a new graph needs for the file's weights. A pipe cannot be read twice, and gets none.
+    pub fn decimals_needed(&self, definition: &Definition) -> Option<u8> {
+        if !definition.weighted || self.file.as_os_str() == "-" || !self.file.is_file() {
+            return None;
+        }
+        let mut table = input::open(&self.file, &self.dialect, &ProgressBar::hidden()).ok()?;
+        let layout = self.choice.layout(&*table, definition).ok()?;
+        table.select(&layout).ok()?;
+        super::decimals::needed(&mut *table, layout.weight?, self.dialect.decimal_point)
     }
 
     /// Reads on a thread of its own. Nothing waits for that, since it may be stuck on a quiet pipe.

@@ -352,3 +352,26 @@ fn a_delete_in_a_later_row_of_an_ignored_column_is_not_saved_as_an_insert() {
         ("--ignore kind", text, "insert,1,2 insert,1,3"),
     ]);
 }
+
+#[test]
+fn a_new_graph_gets_the_decimals_that_its_file_needs() {
+    let new = "--graph g --create betweenness";
+    let two = &*format!("{new} --decimals 2");
+    check(&[
+        (new, "1,2,5\n2,3,7.0\n", "insert,1,2,5 insert,2,3,7"),
+        (new, "1,2,5\n2,3,7.5\n", "insert,1,2,500 insert,2,3,750"),
+        (new, "1,2,0.125\n2,3,1.250\n", "insert,1,2,125 insert,2,3,1250"),
+        (new, "1,2,81.1234567\n2,3,5000\n", "insert,1,2,811235 insert,2,3,50000000"),
+        (two, "1,2,2.675\n2,3,2.665\n", "insert,1,2,268 insert,2,3,266"),
+        (two, "1,2\n", "insert,1,2,100"),
+    ]);
+    for (flags, text, cause) in [
+        (new, "1;2;1.250\n2;3;950\n", "create the graph with --decimals"),
+        (new, "1,2,9999999999\n2,3,9.55\n", "to the power of the graph's decimals"),
+        (two, "1;2;12,50\n", "with no comma"),
+        (two, "1,2,0.004\n", "rounds to 0"),
+    ] {
+        let outcome = read(flags, text.as_bytes());
+        assert!(outcome.starts_with("! line 1") && outcome.contains(cause), "{outcome}");
+    }
+}

@@ -5,14 +5,14 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use csv_core::ReadRecordResult;
-use roundhouse_client::{Body, Op, Update, whole_number};
+use roundhouse_client::{Body, Op, Update};
 use roundhouse_model::{Fields, op_named};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
 use super::debezium_decimals::spelt_out;
 use super::keys::{Key, Keying};
-use crate::graphs::{Graph, signed_or_not, unsigned};
+use crate::graphs::{Graph, amount, signed_or_not, unsigned};
 
 const NO_OLD_ROW: &str = "has no old row, and its key lacks an end, so it does not say which edge went. \
     The table needs REPLICA IDENTITY FULL";
@@ -308,8 +308,7 @@ impl Decoder {
         };
         match op {
             Op::Insert if graph.is_weighted() => {
-                fields.weight =
-                    chosen(&mapping.weight, "weight")?.map(|text| amount("the weight", text)).transpose()?;
+                fields.weight = graph.weight("the weight", chosen(&mapping.weight, "weight")?)?;
             }
             Op::Capacity => fields.capacity = number("capacity", &mapping.dst)?,
             Op::Release => fields.owner = number("owner", "weight")?,
@@ -317,13 +316,6 @@ impl Decoder {
         }
         Ok((index, graph.update(op, src, fields)?))
     }
-}
-
-/// A weight or the like, which a column of `float8` or `numeric` gives as `900.0`.
-fn amount(name: &str, text: &[u8]) -> Result<u64, String> {
-    let may_be_base64 = text.len().is_multiple_of(4) && text.first().is_some_and(u8::is_ascii_alphabetic);
-    let advice = if may_be_base64 { ". Without schemas, Debezium needs decimal.handling.mode=string" } else { "" };
-    whole_number(text).map_or_else(|| unsigned(name, text).map_err(|why| why + advice), Ok)
 }
 
 fn text(bytes: &[u8]) -> Result<&str, &'static str> {

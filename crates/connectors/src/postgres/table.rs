@@ -8,7 +8,7 @@ use tokio::time::sleep;
 use tokio_postgres::Client;
 
 use super::quoted;
-use crate::graphs::{Graph, signed_or_not, unsigned};
+use crate::graphs::{Graph, signed_or_not};
 use crate::inward::IDLE_TICK;
 use crate::sessions::{Fatal, fatal};
 
@@ -264,8 +264,11 @@ impl Table {
     pub fn update(&self, op: Op, row: &Row, signs: &mut Signs) -> Result<Update, String> {
         let mut new_signs = *signs;
         let (src, dst) = (self.id(row, 0, &mut new_signs)?, Some(self.id(row, 1, &mut new_signs)?));
-        let has_weight = op == Op::Insert && self.has_weights();
-        let weight = has_weight.then(|| unsigned(&self.columns[2], self.text(row, 2)?)).transpose()?;
+        let weight = match self.columns.get(2) {
+            _ if op != Op::Insert => None,
+            Some(column) => self.graph.weight(column, Some(self.text(row, 2)?))?,
+            None => self.graph.weight("", None)?,
+        };
         let update = self.graph.update(op, src, Fields { dst, weight, ..Fields::default() })?;
         if op == Op::Insert {
             *signs = new_signs;

@@ -1,11 +1,11 @@
 //! Updates as the columns `src`, and where needed `op` (else all are inserts), `dst`, `weight`, `capacity` and `owner`.
 
-use arrow_ipc::{Endianness, Field, Message, RecordBatch, Type, root_as_message_with_opts};
+use arrow_ipc::{Endianness, Field, Message, Precision, RecordBatch, Type, root_as_message_with_opts};
 use flatbuffers::VerifierOptions;
-use roundhouse_model::{Decimal, Fields, Op, Shape, Update, op_named};
+use roundhouse_model::{Decimal, Fields, Op, Rules, Update, op_named};
 
 use super::CONTINUATION;
-use crate::write::{BAD_NUMBER, Fault, decimal};
+use crate::write::{BAD_NUMBER, BAD_WEIGHT, Fault, decimal, written_weight};
 
 const NAMES: [&str; 6] = ["op", "src", "dst", "weight", "capacity", "owner"];
 const DAMAGED: Fault = "this is not a whole, sound Arrow IPC stream";
@@ -27,6 +27,9 @@ enum Kind {
     },
     /// Polars' strings. Each has 16 bytes: its length, and then its text or where that is.
     TextView,
+    Real {
+        width: usize,
+    },
     Decimal {
         width: usize,
         places: u8,
@@ -46,7 +49,7 @@ struct Column<'a> {
 /// In the order of [`NAMES`].
 type Columns<'a> = [Option<Column<'a>>; NAMES.len()];
 
-pub(crate) fn parse(shape: Shape, mut stream: &[u8], mut sink: impl FnMut(Update)) -> Result<(), String> {
+pub(crate) fn parse(rules: Rules, mut stream: &[u8], mut sink: impl FnMut(Update)) -> Result<(), String> {
     // A sound row takes eight bytes at least. Columns that overlap must not make a small body into a large request.
     let sound_rows_max = stream.len() / 8;
     let schema = next_message(&mut stream)?.and_then(|(message, _)| message.header_as_schema());
@@ -61,7 +64,7 @@ pub(crate) fn parse(shape: Shape, mut stream: &[u8], mut sink: impl FnMut(Update
             if row_count > ROWS_MAX.min(sound_rows_max) {
                 return Err(format!("row {row_count}: a request has at most {ROWS_MAX} rows, of 8 bytes or more"));
             }
-            sink(update(shape, &columns, row).map_err(|fault| format!("row {row_count}: {fault}"))?);
+            sink(update(rules, &columns, row).map_err(|fault| format!("row {row_count}: {fault}"))?);
         }
     }
     if stream.is_empty() { Ok(()) } else { Err(DAMAGED.into()) }
@@ -93,6 +96,11 @@ fn describe(field: Field) -> Result<(usize, Kind), Fault> {
         (_, Type::LargeUtf8, _) => Some(Kind::Text { offset_width: 8 }),
         (_, Type::Utf8View, _) => Some(Kind::TextView),
         ("op", ..) => None,
+        ("weight", Type::FloatingPoint, _) => match field.type_as_floating_point().map(|real| real.precision()) {
+            Some(Precision::SINGLE) => Some(Kind::Real { width: 4 }),
+            Some(Precision::DOUBLE) => Some(Kind::Real { width: 8 }),
+            _ => None,
+        },
         (.., None) => field.type_as_decimal().and_then(|decimal| {
             let (width, places) = (decimal.bitWidth() as usize / 8, decimal.scale().try_into().ok()?);
             matches!(decimal.bitWidth(), 32 | 64 | 128 | 256).then_some(Kind::Decimal { width, places })
@@ -132,20 +140,22 @@ fn columns<'a>(fields: &[(usize, Kind)], batch: RecordBatch, body: &'a [u8]) -> 
     Ok(columns)
 }
 
-fn update(shape: Shape, columns: &Columns, row: usize) -> Result<Update, Fault> {
+fn update(rules: Rules, columns: &Columns, row: usize) -> Result<Update, Fault> {
     let [op, src, dst, weight, capacity, owner] = columns;
     let op = op.as_ref().map_or(Ok(Op::Insert), |op| op_named(op.bytes(row)?.ok_or("op is missing")?))?;
     let number = |column: &Option<Column>| column.as_ref().map_or(Ok(None), |column| column.number(row));
-    let fields =
-        Fields { dst: number(dst)?, weight: number(weight)?, capacity: number(capacity)?, owner: number(owner)? };
-    shape.update_of(op, number(src)?.ok_or("src is missing")?, fields)
+    let weight = rules.weight(op, weight.as_ref().map_or(Ok(None), |column| column.weight(rules, row))?)?;
+    let fields = Fields { dst: number(dst)?, weight, capacity: number(capacity)?, owner: number(owner)? };
+    rules.shape.update_of(op, number(src)?.ok_or("src is missing")?, fields)
 }
 
 impl Column<'_> {
     /// The bytes of one row's value, unless it is null.
     fn bytes(&self, row: usize) -> Result<Option<&[u8]>, Fault> {
         let range = match self.kind {
-            Kind::Integer { width, .. } | Kind::Decimal { width, .. } => row * width..(row + 1) * width,
+            Kind::Integer { width, .. } | Kind::Real { width } | Kind::Decimal { width, .. } => {
+                row * width..(row + 1) * width
+            }
             Kind::TextView => row * 16..(row + 1) * 16,
             Kind::Text { offset_width } => {
                 let offset = |row| word(self.offsets, offset_width, row).map(|offset| offset as usize).ok_or(DAMAGED);
@@ -174,6 +184,20 @@ impl Column<'_> {
             }
             _ => Err("a string is too long"),
         }
+    }
+
+    fn weight(&self, rules: Rules, row: usize) -> Result<Option<Decimal>, Fault> {
+        let Some(bytes) = self.bytes(row)? else { return Ok(None) };
+        let weight = match self.kind {
+            Kind::Integer { .. } => self.number(row)?.map(Into::into),
+            Kind::Text { .. } | Kind::TextView => Some(written_weight(rules, bytes)?),
+            Kind::Real { width: 4 } => {
+                word(bytes, 4, 0).and_then(|bits| Decimal::from_real(f32::from_bits(bits as u32)))
+            }
+            Kind::Real { .. } => word(bytes, 8, 0).and_then(|bits| Decimal::from_real(f64::from_bits(bits))),
+            Kind::Decimal { places, .. } => Decimal::from_be_bytes(bytes.iter().rev().copied(), places),
+        };
+        weight.map(Some).ok_or(BAD_WEIGHT)
     }
 
     fn number(&self, row: usize) -> Result<Option<u64>, Fault> {

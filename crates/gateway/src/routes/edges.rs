@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::extract::{GraphName, Params, ReadErrors, Segment};
+use super::weight::Weight;
 use super::{Shared, labelled};
 use crate::error::Error;
 use crate::graphs::Graph;
@@ -50,7 +51,7 @@ pub(super) struct Edge {
     /// Its other end.
     dst: u64,
     /// 1 in a graph without weights.
-    weight: u32,
+    weight: Weight,
 }
 
 /// The heaviest edges of one vertex.
@@ -83,8 +84,8 @@ pub(super) async fn edges(
     }
     let found = gateway.edges.read(&graph, wanted, EdgesOf { side, vertex, limit, wants_terms: false }).await?;
     let edge = |&Neighbour { id, weight }: &Neighbour| match side {
-        Side::Left => Edge { src: vertex, dst: id, weight },
-        Side::Right => Edge { src: id, dst: vertex, weight },
+        Side::Left => Edge { src: vertex, dst: id, weight: Weight::of(&graph, weight) },
+        Side::Right => Edge { src: id, dst: vertex, weight: Weight::of(&graph, weight) },
     };
     let (batch, edges) = (found.result.batch, found.neighbours.iter().map(edge).collect());
     Ok(labelled(batch, Json(VertexEdges { batch: batch.0, degree: found.degree, edges })))

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::partners::{first_entries, pair_in};
+use super::weight::Weight;
 use crate::Gateway;
 use crate::error::Error;
 use crate::graphs::Graph;
@@ -48,7 +49,7 @@ pub(super) struct Explanation {
 struct Alternative {
     left: u64,
     right: u64,
-    weight: u32,
+    weight: Weight,
     /// The other end's price: the matching's running estimate of what it is worth.
     price: Option<f64>,
     /// How many pairs the other end may be in.
@@ -86,11 +87,12 @@ pub(super) async fn explained(
             Side::Left => (vertex, id, pairs_of_right(gateway, graph, batch, id).await?),
             Side::Right => (id, vertex, (Vec::from_iter(pair_of_left(gateway, graph, batch, id).await?), false)),
         };
+        let (weight, price) = (Weight::of(graph, weight), Weight::price(graph, price));
         Ok::<_, Error>(Alternative { left, right, weight, price, capacity, held_by, held_by_more })
     };
     let options = try_join_all(found.neighbours.iter().map(option)).await?;
     let (Terms { price, capacity }, degree) = (found.own_terms, found.degree);
-    let explanation = Explanation { known: degree > 0, degree, price, capacity, options };
+    let explanation = Explanation { known: degree > 0, degree, price: Weight::price(graph, price), capacity, options };
     Ok(with_fields(pair_in(gateway, graph, &found.result, (side, vertex), Patience::USUAL).await?, &explanation))
 }
 

@@ -33,6 +33,9 @@ pub(super) struct Definition {
     measure: String,
     /// Whether edges have weights. A matching has none unless it is asked to, and betweenness always has.
     weighted: Option<bool>,
+    /// To how many places weights are rounded, with halves to even. Without it, they must be whole.
+    #[schema(maximum = 6)]
+    decimals: Option<u8>,
     /// For `roundhouse restore`: the grid, the nodes and the memory that the graph had in an equal cluster.
     #[schema(value_type = Option<Object>)]
     placing: Option<Placing>,
@@ -74,9 +77,14 @@ pub(super) async fn create_graph(
     let _turn = is_long.then(|| gateway.graphs.long_definition.try_acquire()).transpose().map_err(busy)?;
     let bytes_max = if is_long { LONG_DEFINITION_BYTES_MAX } else { DEFINITION_BYTES_MAX };
     let body = to_bytes(body, bytes_max).await.map_err(unread)?;
-    let Definition { measure, weighted, placing } =
+    let Definition { measure, weighted, decimals, placing } =
         serde_json::from_slice(&body).map_err(|error| Error::bad_request(format!("{example}: {error}")))?;
-    let definition = gateway.graphs.kinds.define(&measure, weighted).map_err(Error::bad_request)?;
+    let definition = gateway
+        .graphs
+        .kinds
+        .define(&measure, weighted)
+        .and_then(|it| it.with_decimals(decimals))
+        .map_err(Error::bad_request)?;
     let shown = match ticket {
         Some(Ticket::Held(ticket)) => Some(ticket),
         Some(_) => return Err(Error::bad_request("only a write can renew a ticket")),
@@ -178,11 +186,18 @@ pub(super) struct Listed {
     name: String,
     measure: String,
     weighted: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    decimals: Option<u8>,
 }
 
 impl From<&GraphEntry> for Listed {
     fn from(GraphEntry { name, definition, .. }: &GraphEntry) -> Self {
-        Self { name: name.clone(), measure: definition.measure.clone(), weighted: definition.is_weighted }
+        Self {
+            name: name.clone(),
+            measure: definition.measure.clone(),
+            weighted: definition.is_weighted,
+            decimals: definition.decimals,
+        }
     }
 }
 
@@ -228,6 +243,8 @@ pub(super) struct Held {
     id: u64,
     measure: String,
     weighted: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    decimals: Option<u8>,
     /// How many updates and claims it has been given since its creation.
     saved_updates: u64,
     /// How many of them its newest result lacks.
@@ -254,5 +271,14 @@ pub(super) async fn graph_state(State(gateway): Shared, Segment(name): Segment) 
     let state = gateway.log.ask(&GetGraph(name.clone()), LOG_TIMEOUT).await?.ok_or_else(|| Error::no_graph(&name))?;
     let GraphState { id, definition, saved_updates, unpublished_updates, sources, claims_through } = state;
     let (measure, weighted, claims_through) = (definition.measure, definition.is_weighted, claims_through.0);
-    Ok(Json(Held { id, measure, weighted, saved_updates, unpublished_updates, sources, claims_through }))
+    Ok(Json(Held {
+        id,
+        measure,
+        weighted,
+        decimals: definition.decimals,
+        saved_updates,
+        unpublished_updates,
+        sources,
+        claims_through,
+    }))
 }

@@ -14,6 +14,7 @@ use utoipa::ToSchema;
 use super::explain::{Explain, explained};
 use super::extract::{GraphName, Params, ReadErrors, Segment, Sought, Which};
 use super::partners::{LeftVertex, RightVertex, pair_in};
+use super::weight::Weight;
 use super::{Shared, hex, labelled};
 use crate::Gateway;
 use crate::error::Error;
@@ -32,11 +33,11 @@ pub(super) struct MatchingSummary {
     /// How many pairs the matching has.
     size: u64,
     /// Their total weight, which is `size` in a graph without weights.
-    weight: u64,
+    weight: Weight,
     /// How many of them are claimed.
     claimed: u64,
     /// No matching of that graph that keeps the claimed pairs weighs more. It is proved, and at most (2+ε) × `weight`.
-    upper_bound: u64,
+    upper_bound: Weight,
     /// How many edges the graph has.
     edges: u64,
     /// The digest of the edges, in 16 hex digits.
@@ -48,15 +49,15 @@ pub(super) struct MatchingSummary {
 }
 
 impl MatchingSummary {
-    pub fn of(result: &Published) -> Result<Self, Error> {
+    pub fn of(graph: &Graph, result: &Published) -> Result<Self, Error> {
         let Summary { size, weight, claimed, upper_bound, edges, graph_digest, matching_digest, .. } = figures(result)?;
         let (graph_digest, matching_digest) = (hex(graph_digest), hex(matching_digest));
         Ok(Self {
             batch: result.batch.0,
             size,
-            weight,
+            weight: Weight::of(graph, weight),
             claimed,
-            upper_bound,
+            upper_bound: Weight::of(graph, upper_bound),
             edges,
             graph_digest,
             matching_digest,
@@ -77,7 +78,7 @@ pub(super) fn figures(result: &Published) -> Result<Summary, Error> {
 pub(super) async fn summary(sought: Sought, wanted: Wanted) -> Result<Response, Error> {
     let graph = sought.graph(wanted).await?;
     let result = graph.results.choose(wanted).await?;
-    Ok(labelled(result.batch, Json(MatchingSummary::of(&result)?)))
+    Ok(labelled(result.batch, Json(MatchingSummary::of(&graph, &result)?)))
 }
 
 /// The mate of a left vertex, such as a load.

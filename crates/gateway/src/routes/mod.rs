@@ -22,6 +22,7 @@ mod sources;
 mod streams;
 mod subscribe;
 mod updates;
+mod weight;
 
 use std::sync::Arc;
 

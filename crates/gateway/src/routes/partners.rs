@@ -17,6 +17,7 @@ use utoipa::ToSchema;
 
 use super::labelled;
 use super::matching::figures;
+use super::weight::Weight;
 use crate::Gateway;
 use crate::error::Error;
 use crate::graphs::Graph;
@@ -37,7 +38,7 @@ pub(super) struct LeftVertex {
     /// `null` if it is unmatched.
     right: Option<u64>,
     /// The pair's weight; `null` if it is unmatched.
-    weight: Option<u64>,
+    weight: Option<Weight>,
     /// Who has claimed the pair; `null` if nobody has.
     owner: Option<u64>,
 }
@@ -71,6 +72,7 @@ pub(super) async fn pair_in(
     let [pair, claim] =
         if has_pairs { first_entries(gateway, graph, batch, side, starts, patience).await? } else { [None; 2] };
     let ((right, weight), owner) = (pair.unzip(), claim.map(|(_, owner)| owner));
+    let weight = weight.map(|stored| Weight::of(graph, stored));
     Ok(labelled(batch, Json(LeftVertex { batch: batch.0, left: id, right, weight, owner })))
 }
 

@@ -111,7 +111,7 @@ impl Subscriber {
         match &mut self.step {
             Step::Snapshot => {
                 self.step = Step::Send(self.diff(Subject::Pairs)?);
-                Ok(event("snapshot", None, &MatchingSummary::of(&self.result)?))
+                Ok(event("snapshot", None, &MatchingSummary::of(&self.graph, &self.result)?))
             }
             Step::Send(diff) => {
                 let lines = diff.fetch_lines(Patience::LONG, ["data: -,", "data: +,"]).await?;
@@ -125,7 +125,7 @@ impl Subscriber {
             }
             Step::Conclude => {
                 self.step = Step::Wait;
-                Ok(event("batch", Some(self.result.batch), &MatchingSummary::of(&self.result)?))
+                Ok(event("batch", Some(self.result.batch), &MatchingSummary::of(&self.graph, &self.result)?))
             }
             Step::Wait => {
                 let Ok(next) = timeout(QUIET_MAX, results.after(self.result.batch)).await else {

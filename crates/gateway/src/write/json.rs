@@ -3,14 +3,15 @@
 use std::borrow::Cow;
 use std::fmt;
 
-use roundhouse_model::{Fields, Shape, Update, op_named};
+use roundhouse_model::{Fields, Rules, Update, op_named};
 use serde::de::{DeserializeSeed, Error, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
+use serde_json::value::RawValue;
 
-use super::parse::{BAD_NUMBER, decimal};
+use super::parse::{BAD_NUMBER, Fault, decimal, written_weight};
 
-pub(super) fn parse(shape: Shape, body: &[u8], sink: impl FnMut(Update)) -> Result<(), String> {
-    let mut list = List { shape, sink, current: None };
+pub(super) fn parse(rules: Rules, body: &[u8], sink: impl FnMut(Update)) -> Result<(), String> {
+    let mut list = List { rules, sink, current: None };
     let body = super::json_bounds::shortened(body)?;
     let mut json = serde_json::Deserializer::from_slice(&body);
     json.deserialize_map(Document(&mut list)).and_then(|()| json.end()).map_err(|error| match list.current {
@@ -47,7 +48,7 @@ impl<'de, F: FnMut(Update)> Visitor<'de> for Document<'_, F> {
 
 /// The list of updates.
 struct List<F> {
-    shape: Shape,
+    rules: Rules,
     sink: F,
     /// Which update is being read, from 1.
     current: Option<usize>,
@@ -71,11 +72,8 @@ impl<'de, F: FnMut(Update)> Visitor<'de> for &mut List<F> {
     fn visit_seq<A: SeqAccess<'de>>(self, mut entries: A) -> Result<(), A::Error> {
         for number in 1.. {
             self.current = Some(number);
-            let Some(Entry { op, src, dst, weight, capacity, owner }) = entries.next_element()? else { break };
-            let [dst, weight, capacity, owner] = [dst, weight, capacity, owner].map(|field| field.map(|it| it.0));
-            let fields = Fields { dst, weight, capacity, owner };
-            let update = op_named(op.as_bytes()).and_then(|op| self.shape.update_of(op, src.0, fields));
-            (self.sink)(update.map_err(A::Error::custom)?);
+            let Some(entry) = entries.next_element::<Entry>()? else { break };
+            (self.sink)(entry.update(self.rules).map_err(A::Error::custom)?);
         }
         self.current = None;
         Ok(())
@@ -90,9 +88,24 @@ struct Entry<'a> {
     op: Cow<'a, str>,
     src: Number,
     dst: Option<Number>,
-    weight: Option<Number>,
+    /// As it is written, since a double would have rounded it already.
+    #[serde(borrow)]
+    weight: Option<&'a RawValue>,
     capacity: Option<Number>,
     owner: Option<Number>,
+}
+
+impl Entry<'_> {
+    fn update(self, rules: Rules) -> Result<Update, Fault> {
+        let op = op_named(self.op.as_bytes())?;
+        let written = self.weight.map(RawValue::get).map(|json| match json.starts_with('"') {
+            true => written_weight(rules, serde_json::from_str::<String>(json).map_err(|_| BAD_NUMBER)?.as_bytes()),
+            false => written_weight(rules, json.as_bytes()),
+        });
+        let weight = rules.weight(op, written.transpose()?)?;
+        let [dst, capacity, owner] = [self.dst, self.capacity, self.owner].map(|field| field.map(|it| it.0));
+        rules.shape.update_of(op, self.src.0, Fields { dst, weight, capacity, owner })
+    }
 }
 
 /// A number, or a string of digits for the sake of languages whose numbers stop at 2^53.

@@ -24,7 +24,7 @@ use crate::lender::outdated;
 
 pub(crate) use json::Number;
 pub(crate) use pack::{Packer, claim_lines};
-pub(crate) use parse::{BAD_NUMBER, Fault, decimal};
+pub(crate) use parse::{BAD_NUMBER, BAD_WEIGHT, Fault, decimal, written_weight};
 pub use parse::{Format, parse_updates};
 
 /// How long a request waits for memory before it is sent away.

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use roundhouse_model::{CellId, MeasureId, Op, RecordsBuilder, Shape, Update};
+use roundhouse_model::{CellId, MeasureId, Op, RecordsBuilder, Rules, Update};
 use roundhouse_protocol::{Producer, Request};
 use roundhouse_rounds::Measure;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
@@ -29,14 +29,14 @@ pub(crate) fn claim_lines(claims: &[Update]) -> String {
 pub(crate) struct Packer {
     pub id: MeasureId,
     name: Arc<str>,
-    shape: Shape,
+    rules: Rules,
     measure: Arc<dyn Measure>,
     /// For each lane, the diagonals that are handed its updates, as a set of bits.
     diagonals: Arc<[u32]>,
 }
 
 impl Packer {
-    pub fn new(shape: Shape, id: MeasureId, name: &str, measure: Arc<dyn Measure>) -> Self {
+    pub fn new(rules: Rules, id: MeasureId, name: &str, measure: Arc<dyn Measure>) -> Self {
         let grid = measure.setup().grid;
         let mut diagonals = Vec::new();
         for cell in grid.cells() {
@@ -45,7 +45,7 @@ impl Packer {
                 diagonals[lane] |= 1 << grid.diagonal(cell);
             }
         }
-        Self { id, name: name.into(), shape, measure, diagonals: diagonals.into() }
+        Self { id, name: name.into(), rules, measure, diagonals: diagonals.into() }
     }
 
     /// The memory that a request needs whatever its size.
@@ -60,7 +60,7 @@ impl Packer {
 
     /// The request that `body` makes, or what is wrong with it.
     pub fn pack(&self, format: Format, body: &[u8]) -> Result<Request, String> {
-        self.pack_each(None, |sink| parse_updates(format, self.shape, body, sink))
+        self.pack_each(None, |sink| parse_updates(format, self.rules, body, sink))
     }
 
     /// The request that makes `claims`, of which a job takes `claims_per_job_max`.

@@ -1,6 +1,6 @@
 //! What makes an update valid, whatever it is written in.
 
-use roundhouse_model::{Shape, Update};
+use roundhouse_model::{Decimal, Rules, Update};
 
 use super::{csv, json};
 use crate::arrow;
@@ -26,16 +26,21 @@ impl Format {
 }
 
 /// Hands each update of `body` to `sink`, in order, and stops with a message that names the first bad line.
-pub fn parse_updates(format: Format, shape: Shape, body: &[u8], mut sink: impl FnMut(Update)) -> Result<(), String> {
-    let mut is_empty = true;
+pub fn parse_updates(
+    format: Format,
+    rules: impl Into<Rules>,
+    body: &[u8],
+    mut sink: impl FnMut(Update),
+) -> Result<(), String> {
+    let (rules, mut is_empty) = (rules.into(), true);
     let sink = |update| {
         is_empty = false;
         sink(update);
     };
     match format {
-        Format::Csv => csv::parse(shape, body, sink)?,
-        Format::Json => json::parse(shape, body, sink)?,
-        Format::Arrow => arrow::parse(shape, body, sink)?,
+        Format::Csv => csv::parse(rules, body, sink)?,
+        Format::Json => json::parse(rules, body, sink)?,
+        Format::Arrow => arrow::parse(rules, body, sink)?,
     }
     if is_empty { Err("the body has no updates".into()) } else { Ok(()) }
 }
@@ -44,6 +49,16 @@ pub fn parse_updates(format: Format, shape: Shape, body: &[u8], mut sink: impl F
 pub(crate) type Fault = &'static str;
 
 pub(crate) const BAD_NUMBER: Fault = "ids and weights are whole decimal numbers from 0 to 18446744073709551615";
+
+pub(crate) const BAD_WEIGHT: Fault = "a weight is a number such as 12.5, without a sign";
+
+/// The weight that `text` spells. A graph without decimals takes only digits.
+pub(crate) fn written_weight(rules: Rules, text: &[u8]) -> Result<Decimal, Fault> {
+    match rules.decimals {
+        Some(_) => Decimal::parse(text).ok_or(BAD_WEIGHT),
+        None => decimal(text).map(Into::into).ok_or(BAD_NUMBER),
+    }
+}
 
 /// The number that `digits` spell, and nothing but digits: `str::parse` would take a sign too.
 #[inline]

@@ -17,7 +17,7 @@ fn claim() -> Request {
 
 fn create(bench: &mut Bench, name: &str) {
     let (layout, policy) = bench.ledger.first_shape(&bench.plan, true);
-    let definition = Definition { measure: "matching".into(), is_weighted: false };
+    let definition = Definition::new("matching", false);
     let new =
         NewGraph { name: name.into(), definition, layout, policy, empty: outcome(0), ticket: None, placing: None };
     assert!(matches!(bench.commit(Command::Create(Box::new(new), Vec::new())), Answer::Created(Ok(_))));

@@ -23,7 +23,7 @@ pub fn graphs_in(cluster: Cluster, count: u32) -> Bench {
     let mut bench = Bench::new(cluster);
     for number in 2..count {
         let (layout, policy) = bench.plan.shape(true, Grid::new(1, 1));
-        let definition = Definition { measure: "matching".into(), is_weighted: false };
+        let definition = Definition::new("matching", false);
         let new = NewGraph {
             name: format!("g{number}"),
             definition,

@@ -200,3 +200,11 @@ fn a_numeric_price_is_read_in_each_of_debeziums_forms_that_says_its_scale() {
     }
     assert!(decode("--format debezium", None, &change(r#""AV+Q""#)).contains("decimal.handling.mode=string"));
 }
+
+#[test]
+fn a_graph_with_decimals_gets_weights_in_its_smallest_unit() {
+    let (mut decoder, mut updates) = (decoder(""), Vec::new());
+    decoder.graphs[0].definition.decimals = Some(2);
+    decoder.decode(None, Some(br#"{"src":1,"dst":2,"weight":9.505} {"src":1,"dst":3}"#), &mut updates).unwrap();
+    assert_eq!(updates, [(0, Update::weighted(1, 2, 950)), (0, Update::weighted(1, 3, 100))]);
+}

@@ -1,0 +1,39 @@
+//! How many decimals a new graph needs for a file's weights.
+
+use roundhouse_model::Rules;
+
+use super::input::{Field, Table};
+use super::numbers::decimal;
+
+/// If this many rows have no fraction, the rest of the file is not read twice to look for one.
+const WHOLE_ROWS_MAX: u64 = 100_000;
+/// A file of halves may be followed by one of cents.
+const DECIMALS_MIN: u8 = 2;
+/// If weights must be rounded anyway, later ones may be this many times as large.
+const HEADROOM: f64 = 10.;
+
+/// Enough decimals for all weights in `column` to be exact, as far as the largest allows. None if they are whole.
+///
+/// Bad rows are left for the load itself to name.
+pub fn needed(table: &mut dyn Table, column: usize, has_decimal_point: bool) -> Option<u8> {
+    let (mut places, mut largest, mut is_sure, mut count) = (0, 0f64, false, 0);
+    while (is_sure || count < WHOLE_ROWS_MAX) && table.advance().unwrap_or(false) {
+        count += 1;
+        let Some((field, weight)) = table.field(column).and_then(|field| Some((field, decimal(field)?))) else {
+            continue;
+        };
+        (places, largest) = (places.max(weight.places_needed()), largest.max(weight.to_f64()));
+        is_sure |= weight.places_needed() > 0 && (has_decimal_point || !may_be_thousands(field));
+    }
+    let fits = |places: u8, weight: f64| weight * 10f64.powi(places.into()) <= u32::MAX.into();
+    let exact =
+        [places.max(DECIMALS_MIN), places].into_iter().find(|&it| it <= Rules::DECIMALS_MAX && fits(it, largest));
+    let rounded = (0..=Rules::DECIMALS_MAX).rfind(|&places| fits(places, HEADROOM * largest));
+    // One stray large value must not cost all the others their cents. The load then fails at that one.
+    is_sure.then(|| exact.unwrap_or(rounded.unwrap_or(0).max(DECIMALS_MIN)))
+}
+
+/// Whether it is like `1.250`, which in many countries is a whole number.
+fn may_be_thousands(field: Field) -> bool {
+    matches!(field, Field::Text(text @ [b'1'..=b'9', .., b'.', _, _, _]) if text.len() <= 7)
+}

@@ -1,0 +1,79 @@
+//! What a client chooses when it creates a graph.
+
+use roundhouse_model::Rules;
+use serde::{Deserialize, Serialize};
+
+/// What a graph is. It never changes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredDefinition", into = "StoredDefinition")]
+pub struct Definition {
+    /// The [name](crate::Kind::name) of its kind of measure.
+    pub measure: String,
+    /// Whether its edges have weights.
+    pub is_weighted: bool,
+    /// How many places clients write its weights with. Beyond the gateways, a weight is that number without its point.
+    pub decimals: Option<u8>,
+}
+
+impl Definition {
+    /// One with no further settings.
+    pub fn new(measure: &str, is_weighted: bool) -> Self {
+        Self { measure: measure.into(), is_weighted, decimals: None }
+    }
+
+    /// The same with `decimals`, or what is wrong with that.
+    pub fn with_decimals(self, decimals: Option<u8>) -> Result<Self, String> {
+        match decimals {
+            Some(_) if !self.is_weighted => Err(r#"decimals are for weights: add "weighted": true"#.into()),
+            Some(places) if places > Rules::DECIMALS_MAX => {
+                Err(format!("decimals is from 0 to {}", Rules::DECIMALS_MAX))
+            }
+            _ => Ok(Self { decimals, ..self }),
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredDefinition {
+    measure: String,
+    choices: Choices,
+}
+
+/// The first two have the bytes of the `bool` that 0.1.0 stored here.
+#[derive(Serialize, Deserialize)]
+enum Choices {
+    Unweighted,
+    Weighted,
+    More { is_weighted: bool, settings: Vec<Setting> },
+}
+
+/// A field of a definition that is stored only if it is set. A new one is a variant at the end.
+#[derive(Serialize, Deserialize)]
+enum Setting {
+    Decimals(u8),
+}
+
+impl From<Definition> for StoredDefinition {
+    fn from(Definition { measure, is_weighted, decimals }: Definition) -> Self {
+        let settings = Vec::from_iter(decimals.map(Setting::Decimals));
+        let choices = match is_weighted {
+            _ if !settings.is_empty() => Choices::More { is_weighted, settings },
+            false => Choices::Unweighted,
+            true => Choices::Weighted,
+        };
+        Self { measure, choices }
+    }
+}
+
+impl From<StoredDefinition> for Definition {
+    fn from(StoredDefinition { measure, choices }: StoredDefinition) -> Self {
+        let (is_weighted, settings) = match choices {
+            Choices::Unweighted => (false, Vec::new()),
+            Choices::Weighted => (true, Vec::new()),
+            Choices::More { is_weighted, settings } => (is_weighted, settings),
+        };
+        settings.into_iter().fold(Self::new(&measure, is_weighted), |definition, setting| match setting {
+            Setting::Decimals(places) => Self { decimals: Some(places), ..definition },
+        })
+    }
+}
