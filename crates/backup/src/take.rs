@@ -82,7 +82,7 @@ impl Source {
     }
 
     pub(crate) fn measure(&self, graph: &GraphEntry) -> Result<Arc<dyn Measure>> {
-        Ok(self.kind(graph)?.build(graph.definition.is_weighted, &graph.layout))
+        Ok(self.kind(graph)?.build(&graph.definition, &graph.layout))
     }
 
     async fn attempt(&self, named: Option<Batch>, earlier_count: usize, archive: &Archive) -> Result<Manifest> {
@@ -117,7 +117,8 @@ impl Source {
         let (mut graphs, gathered) = (Vec::new(), described.into_iter().zip(checkpoints).zip(updates));
         let storing = async {
             for (&(_, MeasureBoard { graph, .. }), ((described, checkpoints), updates)) in chosen.iter().zip(gathered) {
-                let (measure, is_undirected) = (&*self.measure(graph)?, !self.kind(graph)?.is_bipartite());
+                let (measure, is_undirected) =
+                    (&*self.measure(graph)?, !self.kind(graph)?.is_bipartite() && !graph.definition.is_directed);
                 graphs.push(
                     self.store(&draft, described, Makings { measure, is_undirected, checkpoints, updates }).await?,
                 );
@@ -354,6 +355,8 @@ impl Source {
                 measure: graph.definition.measure.clone(),
                 weighted: graph.definition.is_weighted,
                 decimals: graph.definition.decimals,
+                directed: graph.definition.is_directed,
+                refresh_ms: graph.definition.refresh_ms as u32,
             }),
             parts: 0,
             claim_parts: 0,

@@ -5,13 +5,13 @@
 #[path = "../tests/support/mod.rs"]
 mod support;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
 use clap::Parser;
 use roundhouse_betweenness::Effort;
 use roundhouse_rounds::{Measure, Revision};
-use roundhouse_workload::reference::{Network, recall};
+use roundhouse_workload::reference::{Arcs, Network, recall};
 use roundhouse_workload::routes::{self, Route, Traffic};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -44,6 +44,12 @@ struct Arguments {
     /// Compute as release 0.1.0 did.
     #[arg(long)]
     first_revision: bool,
+    /// Make the graph directed, with so many percent of its edges one way. It takes `exact` or a file as --truth.
+    #[arg(long)]
+    one_way: Option<u64>,
+    /// Load the graph in jobs of so many edges.
+    #[arg(long, default_value_t = usize::MAX)]
+    chunk: usize,
     /// The cells, as ROWSxCOLUMNS.
     #[arg(long, default_value = "1x3")]
     grid: String,
@@ -83,7 +89,7 @@ fn graph(arguments: &Arguments) -> Result<Vec<Route>> {
         },
     };
     routes.extend(support::tail(vertices as u64, tail));
-    Ok(routes)
+    Ok(arguments.one_way.map(|percent| routes::one_way(&routes, percent, 1)).unwrap_or(routes))
 }
 
 fn scores(source: &str, seed: u64, mut traffic: Traffic) -> Result<BTreeMap<u64, f64>> {
@@ -173,7 +179,15 @@ fn main() -> Result<()> {
         return Ok(());
     }
     let (rows, columns) = arguments.grid.split_once('x').context("a grid is written like 4x5")?;
-    let mut truth = truth(&arguments.truth, &routes)?;
+    let exact = (arguments.truth == ["exact"]).then(|| {
+        let mut arcs = Arcs::new(arguments.one_way.is_some());
+        arcs.extend(Traffic::new(routes.clone(), 1).load(usize::MAX));
+        arcs.betweenness()
+    });
+    let mut truth = match &exact {
+        Some(exact) => Some(exact.vertices.clone()),
+        None => truth(&arguments.truth, &routes)?,
+    };
     for seed in (arguments.first_seed..).take(arguments.seeds as usize) {
         let mut measure = support::measure(rows.parse()?, columns.parse()?, seed);
         if let Some(samples) = arguments.samples {
@@ -181,6 +195,9 @@ fn main() -> Result<()> {
         }
         if arguments.no_pairs {
             measure = measure.with_effort(Effort { pairs_max: 0, ..Effort::USUAL });
+        }
+        if arguments.one_way.is_some() {
+            measure = measure.directed();
         }
         if arguments.own_nodes {
             measure = measure.on_own_nodes();
@@ -195,15 +212,28 @@ fn main() -> Result<()> {
         let revision = if arguments.first_revision { Revision::First } else { Revision::NEWEST };
         let (mut rig, traffic) = (Rig::new(measure).at_revision(revision), Traffic::new(routes.clone(), 1));
         let mut traffic = if arguments.graph.contains("tiered") { traffic.with_closing_hub(0) } else { traffic };
-        let result = run(&mut rig, &traffic.load(usize::MAX));
+        let load = traffic.load(usize::MAX);
+        let mut result =
+            load.chunks(arguments.chunk).fold(None, |_, chunk| Some(run(&mut rig, chunk))).context("no edges")?;
         truth.iter().for_each(|truth| judge(&result, truth));
+        if let Some(exact) = &exact {
+            eprintln!(
+                "  recall of edges {:.3}",
+                recall(result.top_edges.iter().map(|edge| edge.ends), &exact.edges, 1_000)
+            );
+        }
         truth.get_or_insert_with(|| result.top.iter().map(|ranked| (ranked.vertex, ranked.score)).collect());
         if arguments.print_scores || arguments.make_truth.is_some() {
             let numbers: BTreeMap<u64, u64> =
                 routes.iter().flat_map(|&(a, b, _)| [a, b]).map(|it| (traffic.id(it), it)).collect();
             result.top.iter().for_each(|ranked| println!("{},{}", numbers[&ranked.vertex], ranked.score));
         }
-        arguments.updates.iter().for_each(|&count| drop(run(&mut rig, &traffic.stream(count))));
+        for &count in &arguments.updates {
+            let best =
+                |result: &Published| BTreeSet::from_iter(result.top.iter().take(1_000).map(|ranked| ranked.vertex));
+            let before = best(&std::mem::replace(&mut result, run(&mut rig, &traffic.stream(count))));
+            eprintln!("  {} are new in the top 1,000", best(&result).difference(&before).count());
+        }
     }
     Ok(())
 }

@@ -14,7 +14,7 @@ use crate::link::{Link, Mailbox, Rounds};
 use crate::paged::Result;
 use crate::share::Share;
 use crate::store::Road;
-use crate::{Betweenness, ranking, weight};
+use crate::{Betweenness, weight};
 
 /// A job owns the cell's share while it runs.
 type Job = Rounds<'static, (Share, Result<Ending>)>;
@@ -80,13 +80,15 @@ impl Cell for RoutesCell {
             self.mailbox.lock().inbox = Some(inbox);
         }
         let job = self.running.as_mut().expect("a cell rests or runs");
-        let Poll::Ready((share, ending)) = job.as_mut().poll(&mut Context::from_waker(Waker::noop())) else {
+        let Poll::Ready((mut share, ending)) = job.as_mut().poll(&mut Context::from_waker(Waker::noop())) else {
             return Step::Send(self.mailbox.lock().outbox.take().expect("a job waits only for an exchange"));
         };
         // After a failure of the disk, or if the job was abandoned, the runtime drops the cell and this step.
         let Ok(ending) = ending else { return Step::Send(Vec::new()) };
-        if let Some(old) = ending.replaced {
-            ranking::publish(&old, &share.ranking, view);
+        if let Some(scores) = ending.scores {
+            let published = scores.publish(&share.ranking, share.summary.has_details(), view);
+            let Ok(ranking) = published else { return Step::Send(Vec::new()) };
+            share.ranking = ranking;
         }
         let outcome = share.layout.room.outcome(&share.summary, share.shape);
         (self.resting, self.running) = (Some(share), None);

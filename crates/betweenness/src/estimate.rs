@@ -1,7 +1,7 @@
 //! What every way of searching comes to.
 
 use crate::Method;
-use crate::ranking::Ranked;
+use crate::scores::Scores;
 
 /// The probability that is claimed for an error bound.
 pub(crate) const CONFIDENCE: f64 = 0.9;
@@ -16,9 +16,9 @@ pub(crate) const UNSEEN_CHANCE: f64 = 0.03;
 /// Up to this many vertices every one is a source, whatever it costs.
 pub(crate) const EXACT_VERTICES_MAX: u64 = 4_096;
 
-/// The result of a search. All cells have the same figures, and one has the ranking.
+/// The result of a search. All cells have the same figures, and each has its own scores.
 pub(crate) struct Estimate {
-    pub ranking: Vec<Ranked>,
+    pub scores: Scores,
     pub method: Method,
     pub samples: u64,
     /// Zero if the scores are exact.
@@ -30,9 +30,9 @@ pub(crate) struct Estimate {
 }
 
 impl Estimate {
-    pub fn exact(ranking: Vec<Ranked>, vertices: u64) -> Self {
+    pub fn exact(scores: Scores, vertices: u64) -> Self {
         Self {
-            ranking,
+            scores,
             method: Method::Exact,
             samples: vertices,
             error_bound: 0.0,

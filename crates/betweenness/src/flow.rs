@@ -19,6 +19,10 @@ pub(crate) struct Flow {
 }
 
 impl Flow {
+    pub fn times(&self, times: f64) -> Self {
+        Self { pairs: self.pairs * times, noise: self.noise.map(|noise| noise * times as f32) }
+    }
+
     /// Adds `times` × `other`.
     #[inline]
     pub fn add(&mut self, other: &Self, times: f64) {

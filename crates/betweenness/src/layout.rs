@@ -5,6 +5,7 @@ use roundhouse_model::{Coin, mix};
 use crate::Effort;
 use crate::room::Room;
 use crate::table::HASHED_SHELVES;
+use crate::way::Ways;
 
 /// What the cluster's coin is tossed for.
 #[derive(Clone, Copy)]
@@ -31,6 +32,7 @@ pub(crate) struct Layout {
     pub cells: usize,
     pub room: Room,
     pub effort: Effort,
+    pub ways: Ways,
     pub coins: Coins,
 }
 
@@ -38,7 +40,14 @@ impl Layout {
     pub fn new(seed: u64, cells: usize, room: Room) -> Self {
         let coin = Coin::new(seed).with(u64::from_be_bytes(*b"routes\0\0"));
         let [home, shelf] = [Purpose::Home, Purpose::Shelf].map(|purpose| coin.with(purpose as u64));
-        Self { me: 0, cells, room, effort: Effort::USUAL, coins: Coins { all: coin, home, shelf } }
+        Self {
+            me: 0,
+            cells,
+            room,
+            effort: Effort::USUAL,
+            ways: Ways::Undirected,
+            coins: Coins { all: coin, home, shelf },
+        }
     }
 
     pub fn coin(&self, purpose: Purpose) -> Coin {

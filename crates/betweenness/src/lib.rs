@@ -1,4 +1,4 @@
-//! The most central vertices of a changing weighted graph, in a few rounds a batch.
+//! The most central vertices and edges of a changing weighted graph, in a few rounds a batch.
 //!
 //! A round for each hop would be thousands of rounds on a road network, so the hops are compressed away:
 //!
@@ -13,6 +13,9 @@
 //! 2,000 edges it takes one, as does any job that changes nothing. A graph that does not contract is searched as it is,
 //! by every cell alone and with the help of its disk: a small world between random pairs, and a grid from random sources.
 //!
+//! In a directed graph each sampled source is searched forward and backward, which is what one search does in an undirected
+//! graph. So the estimates and their bounds are the same for both.
+//!
 //! | modules, in the order to read them | |
 //! |---|---|
 //! | `measure`, `cell`, `link` | what the runtime sees, and how a job comes to be straight-line code |
@@ -20,14 +23,14 @@
 //! | `job`, `census` | one job, and how all cells choose the same way to search |
 //! | `order`, `regions`, `gathered`, `flow` | the five steps above |
 //! | `plain`, `paged` | graphs that are searched as they are, and arrays that overflow to the disk |
-//! | `estimate`, `ranking`, `summary` | the result |
+//! | `estimate`, `ranking`, `scores`, `summary` | the result |
 //! | `room`, `weight`, `allowance`, `effort` | the limits of memory and of work |
-//! | `count`, `fold`, `queue`, `table` | small structures whose size is known |
+//! | `count`, `fold`, `queue`, `table`, `way` | small structures whose size is known |
 //!
 //! ```
 //! use std::sync::Arc;
 //!
-//! use roundhouse_betweenness::{Betweenness, RANKING_TABLE, Ranked, Summary};
+//! use roundhouse_betweenness::{Betweenness, RANKING_TABLE, Rank, Ranked, Summary};
 //! use roundhouse_model::{Batch, Grid, Update};
 //! use roundhouse_rounds::{Lockstep, Setup};
 //!
@@ -64,13 +67,16 @@ mod queue;
 mod ranking;
 mod regions;
 mod room;
+mod scores;
 mod share;
 mod store;
 mod summary;
 mod table;
+mod way;
 mod weight;
 
 pub use effort::Effort;
 pub use measure::Betweenness;
-pub use ranking::{ENTRIES_PER_RANK, RANKING_CELL, RANKING_TABLE, RANKS_MAX, Ranked};
+pub use ranking::{RANKING_CELL, RANKING_TABLE, RANKS_MAX, Rank, Ranked, RankedEdge};
+pub use scores::score_key;
 pub use summary::{Method, Summary};

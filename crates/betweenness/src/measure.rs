@@ -4,12 +4,14 @@ use std::io::{self, Read};
 
 use bytes::Bytes;
 use roundhouse_model::{CellId, Lane, Op, Update};
-use roundhouse_rounds::{Cell, EDGES_TABLE, EdgeSource, Key, Measure, Need, Outcome, Setup};
+use roundhouse_rounds::{Cell, EDGES_TABLE, EdgeSource, INCOMING_TABLE, Key, Measure, Need, Outcome, Setup};
 
 use crate::cell::RoutesCell;
 use crate::layout::Layout;
 use crate::room::{Room, Shape};
+use crate::scores::SPREAD_SCORES_TABLE;
 use crate::share::Share;
+use crate::way::Ways;
 use crate::{Effort, RANKING_CELL, Summary, weight};
 
 /// The measure of the `routes` graph.
@@ -28,6 +30,11 @@ impl Betweenness {
     /// The same measure with another balance of time and accuracy.
     pub fn with_effort(self, effort: Effort) -> Self {
         Self { layout: Layout { effort, ..self.layout }, ..self }
+    }
+
+    /// The same measure on a graph whose edges go from `src` to `dst` only.
+    pub fn directed(self) -> Self {
+        Self { layout: Layout { ways: Ways::Directed, ..self.layout }, ..self }
     }
 
     /// The same measure for cells that have their nodes to themselves, and so take their room sooner.
@@ -81,11 +88,15 @@ impl Measure for Betweenness {
     }
 
     fn home_of(&self, key: Key) -> CellId {
-        if key.table == EDGES_TABLE { CellId(self.layout.store_of(key.id, key.second) as u16) } else { RANKING_CELL }
+        match key.table {
+            EDGES_TABLE | INCOMING_TABLE => CellId(self.layout.store_of(key.id, key.second) as u16),
+            SPREAD_SCORES_TABLE => CellId(self.layout.home(key.id) as u16),
+            _ => RANKING_CELL,
+        }
     }
 
     fn edge_source(&self) -> Option<EdgeSource> {
-        Some(EdgeSource::View)
+        Some(if self.layout.ways.is_directed() { EdgeSource::DirectedView } else { EdgeSource::View })
     }
 
     fn reserve(&self, request: &[Update], cell_bytes: &mut [u64]) {

@@ -237,6 +237,33 @@ impl<T: Pod> Paged<T> {
     }
 }
 
+/// Records that are appended, and then read in order.
+pub(crate) struct Sequence<T> {
+    records: Paged<T>,
+    len: usize,
+}
+
+impl<T: Pod> Sequence<T> {
+    /// One of up to `len_max` records, which takes at most `percent` of the `memory` that is free.
+    pub fn new(len_max: usize, memory: &Memory, percent: usize) -> Result<Self> {
+        Ok(Self { records: Paged::new(len_max, Access::Sequential, memory, percent)?, len: 0 })
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    #[inline]
+    pub fn push(&mut self, record: T) -> Result<()> {
+        (*self.records.get_mut(self.len)?, self.len) = (record, self.len + 1);
+        Ok(())
+    }
+
+    pub fn into_records(mut self) -> impl Iterator<Item = Result<T>> {
+        (0..self.len).map(move |at| self.records.get(at).copied())
+    }
+}
+
 /// A temporary file of bytes, which is written at its end and read anywhere.
 pub(crate) struct Spill {
     bytes: Paged<u8>,
@@ -264,6 +291,13 @@ impl Spill {
         let mut records = vec![T::zeroed(); bytes.len() / size_of::<T>()];
         self.position = bytes.start;
         self.read_exact(cast_slice_mut(&mut records)).map(|()| records).map_err(|_| ScratchFailed)
+    }
+
+    /// The record that begins at the byte `at`.
+    pub fn record<T: Pod>(&mut self, at: usize) -> Result<T> {
+        let mut record = T::zeroed();
+        self.position = at;
+        self.read_exact(bytemuck::bytes_of_mut(&mut record)).map(|()| record).map_err(|_| ScratchFailed)
     }
 
     /// Where in memory the `count` bytes from `at` on are, as far as they lie in one page.

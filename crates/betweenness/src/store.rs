@@ -13,7 +13,7 @@ use roundhouse_rounds::{Loader, Saver};
 use crate::layout::Layout;
 use crate::table::{HASHED_SHELVES, Keyed, Table};
 
-/// An edge, with the lower id first.
+/// An edge. Unless it is directed, the lower id comes first.
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, packed(4))]
 pub(crate) struct Road {
@@ -137,7 +137,7 @@ impl Store {
     }
 
     pub fn apply(&mut self, update: Update) {
-        let (a, b) = (update.src.min(update.dst), update.src.max(update.dst));
+        let [a, b] = self.layout.ways.ordered([update.src, update.dst]);
         let shelf = self.layout.shelf(self.layout.edge_key(a, b));
         match update.op {
             Op::Insert if a != b && update.weight > 0 => {

@@ -12,7 +12,7 @@ fn assert_exact(result: &Published, network: &Network) {
     let counts = (summary.vertices as usize, summary.edges as usize, summary.graph_digest);
     assert_eq!(counts, (truth.len(), network.edge_count(), network.digest()));
     assert_eq!((summary.samples, summary.error_bound, summary.confidence), (summary.vertices, 0.0, 1.0));
-    assert!(result.top.is_sorted());
+    assert!(result.is_sorted());
     for ranked in &result.top {
         assert!((ranked.score - truth[&ranked.vertex]).abs() < 1e-11, "{ranked:?} is not {}", truth[&ranked.vertex]);
     }
@@ -114,7 +114,7 @@ fn so_do_those_of_mirror_images_in_a_grid() {
                 assert_eq!(*score, scores[image as usize], "{at} and {image} in a grid of {side}");
             }
         }
-        assert!(top.is_sorted());
+        assert!(top.is_sorted_by_key(|it| (-it.score, it.vertex)));
     }
 }
 

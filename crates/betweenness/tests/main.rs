@@ -1,7 +1,9 @@
 //! The measure on metered cells, against exact scores.
 
+mod details;
 mod exact;
 mod failing_disk;
+mod first_revision;
 mod misses;
 mod mixtures;
 mod plain;

@@ -22,9 +22,12 @@ pub struct ShowEdges {
     /// A right vertex of a matching's graph.
     #[arg(long, value_name = "ID", group = "whose")]
     right: Option<u64>,
-    /// A vertex of an undirected graph.
+    /// A vertex of a graph without sides.
     #[arg(long, value_name = "ID", group = "whose")]
     vertex: Option<u64>,
+    /// In a directed graph, lists the edges that reach the vertex, and not those that leave it.
+    #[arg(long, conflicts_with_all = ["left", "right"])]
+    incoming: bool,
     /// How many edges to list, up to 10,000.
     #[arg(long, default_value_t = 100)]
     limit: usize,
@@ -41,7 +44,9 @@ pub struct ShowEdges {
 impl ShowEdges {
     pub async fn run(self, out: &mut impl Write) -> Result<()> {
         let vertex = self.left.map(Vertex::Left).or(self.right.map(Vertex::Right));
-        let vertex = vertex.or(self.vertex.map(Vertex::Undirected)).expect("one of them is required");
+        let vertex = vertex
+            .or(self.vertex.map(if self.incoming { Vertex::Dst } else { Vertex::Src }))
+            .expect("one of them is required");
         let client = self.graph.into_iter().fold(self.connect.client()?, |client, graph| client.on(graph));
         let found = client.edges(vertex, self.limit, self.min_batch.map(Batch).map_or(At::Latest, At::AtLeast)).await?;
         if self.json {

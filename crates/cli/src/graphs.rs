@@ -26,9 +26,10 @@ impl ListGraphs {
         }
         let width = name_width(graphs.iter().map(|graph| graph.name.name()));
         writeln!(out, "{:width$}  measure       weights", "graph")?;
-        for Listed { name, definition: Definition { measure, weighted, decimals } } in graphs {
+        for Listed { name, definition: Definition { measure, weighted, decimals, directed, .. } } in graphs {
+            let note = if directed { ", directed" } else { "" };
             let places = decimals.map(|places| format!(", with {places} decimals")).unwrap_or_default();
-            writeln!(out, "{name:width$}  {measure:12}  {}{places}", if weighted { "yes" } else { "no" })?;
+            writeln!(out, "{name:width$}  {measure:12}  {}{places}{note}", if weighted { "yes" } else { "no" })?;
         }
         Ok(())
     }
@@ -56,6 +57,8 @@ pub struct CreateGraph {
     /// Lets weights have fractions, which are rounded to this many places, from 0 to 6.
     #[arg(long, value_name = "PLACES")]
     decimals: Option<u8>,
+    #[command(flatten)]
+    settings: Settings,
     /// Prints JSON.
     #[arg(long)]
     json: bool,
@@ -68,7 +71,7 @@ impl CreateGraph {
         let batch = self
             .connect
             .client()?
-            .create_graph(self.graph, &define(self.measure, self.weighted, self.decimals))
+            .create_graph(self.graph, &self.settings.define(&self.measure, self.weighted, self.decimals))
             .await?;
         Ok(match self.json {
             true => write_json(out, &serde_json::json!({ "batch": batch })),
@@ -77,10 +80,30 @@ impl CreateGraph {
     }
 }
 
-/// The definition that a user means. Only a matching may be without weights: the others' graphs are undirected.
-pub fn define(measure: String, weighted: bool, decimals: Option<u8>) -> Definition {
-    let asked = Definition { measure, weighted, decimals };
-    Definition { weighted: weighted || decimals.is_some() || !asked.is_matching(), ..asked }
+/// The further flags that define a graph.
+#[derive(Clone, Copy, clap::Args)]
+pub struct Settings {
+    /// In a new graph of betweenness, has an edge lead from src to dst only. A two-way street is then two edges.
+    // Paths then obey one-way streets. It is off because an edge has no direction unless the user says so, and a job takes
+    // twice as long. Turn it on if any edge is one-way, or differs by direction. See journal/betweenness-routes.md.
+    #[arg(long)]
+    directed: bool,
+    /// How long a new graph of betweenness may put a result off to save work, while no reader waits for it. [default: 10000]
+    #[arg(long, value_name = "MS")]
+    refresh_ms: Option<u32>,
+}
+
+impl Settings {
+    /// The definition that a user means. Only a matching may be without weights.
+    pub fn define(self, measure: &str, weighted: bool, decimals: Option<u8>) -> Definition {
+        let usual = Definition::new(measure, weighted || decimals.is_some() || measure != "matching");
+        Definition {
+            decimals,
+            directed: self.directed,
+            refresh_ms: self.refresh_ms.unwrap_or(usual.refresh_ms),
+            ..usual
+        }
+    }
 }
 
 /// The flags of `roundhouse drop`.

@@ -4,7 +4,9 @@ use std::io::{self, Write};
 
 use anyhow::Result;
 use indicatif::HumanCount;
-use roundhouse_client::{At, Batch, Betweenness, Claim, Explanation, Graph, Lookup, Matching, Pair, Rows};
+use roundhouse_client::{
+    At, Batch, Betweenness, Claim, EdgeScore, Explanation, Graph, Lookup, Matching, Pair, Rows, Score, VertexScore,
+};
 use serde_json::json;
 
 use crate::connect::Connect;
@@ -183,9 +185,15 @@ pub struct ShowTop {
     /// The graph.
     #[arg(long, default_value = "routes")]
     graph: Graph,
-    /// How many vertices to list, up to 10,000.
+    /// How many to list, up to 10,000.
     #[arg(short, default_value_t = 10)]
     k: usize,
+    /// Ranks the edges, and not the vertices.
+    #[arg(long)]
+    edges: bool,
+    /// Prints this vertex's score, whatever its rank.
+    #[arg(long, value_name = "ID", conflicts_with_all = ["k", "edges"])]
+    vertex: Option<u64>,
     #[command(flatten)]
     which: Which,
     /// Prints JSON.
@@ -197,12 +205,34 @@ pub struct ShowTop {
 
 impl ShowTop {
     pub async fn run(self, out: &mut impl Write) -> Result<()> {
-        let result = self.connect.client()?.on(self.graph).betweenness(self.k, self.which.at()).await?;
-        Ok(if self.json { write_json(out, &result) } else { describe_top(out, &result) }?)
+        let (client, at) = (self.connect.client()?.on(self.graph), self.which.at());
+        if let Some(vertex) = self.vertex {
+            let found @ VertexScore { batch, score, error_bound, .. } = client.score(vertex, at).await?;
+            let within = if error_bound > 0.0 { format!(", give or take {error_bound:.6}") } else { String::new() };
+            let words = format!("Batch {batch}: vertex {vertex} has a betweenness of {score:.6}{within}.");
+            return Ok(if self.json { write_json(out, &found) } else { writeln!(out, "{words}") }?);
+        }
+        if self.edges {
+            let result = client.edge_betweenness(self.k, at).await?;
+            let row = |edge: &EdgeScore| ([edge.src, edge.dst], edge.score);
+            return Ok(if self.json {
+                write_json(out, &result)
+            } else {
+                describe_top(out, &result, ["src", "dst"], row)
+            }?);
+        }
+        let (result, row) = (client.betweenness(self.k, at).await?, |each: &Score| ([each.vertex], each.score));
+        Ok(if self.json { write_json(out, &result) } else { describe_top(out, &result, ["vertex"], row) }?)
     }
 }
 
-fn describe_top(out: &mut impl Write, result: &Betweenness) -> io::Result<()> {
+/// Each `row` has an id under each of the `titles`, and a score.
+fn describe_top<T, const IDS: usize>(
+    out: &mut impl Write,
+    result: &Betweenness<T>,
+    titles: [&str; IDS],
+    row: impl Fn(&T) -> ([u64; IDS], f64),
+) -> io::Result<()> {
     let Betweenness { batch, vertices, edges, error_bound, confidence, top, .. } = result;
     write!(out, "Batch {batch}: {} vertices and {} edges. ", HumanCount(*vertices), HumanCount(*edges))?;
     if *error_bound == 0. {
@@ -216,7 +246,10 @@ fn describe_top(out: &mut impl Write, result: &Betweenness) -> io::Result<()> {
             "Warning: this ranking is rough, as that is over half of the best score. `roundhouse status` says what would help."
         )?;
     }
-    let width = top.iter().map(|each| each.vertex.to_string().len()).fold("vertex".len(), usize::max);
-    writeln!(out, "\n rank  {:>width$}  betweenness", "vertex")?;
-    (1..).zip(top).try_for_each(|(rank, each)| writeln!(out, "{rank:5}  {:width$}  {:11.6}", each.vertex, each.score))
+    let lengths = top.iter().flat_map(|each| row(each).0).map(|id| id.to_string().len());
+    let width = lengths.chain(titles.map(str::len)).max().unwrap_or(0);
+    writeln!(out, "\n rank  {}  betweenness", titles.map(|title| format!("{title:>width$}")).join("  "))?;
+    (1..).zip(top.iter().map(row)).try_for_each(|(rank, (ids, score))| {
+        writeln!(out, "{rank:5}  {}  {score:11.6}", ids.map(|id| format!("{id:width$}")).join("  "))
+    })
 }

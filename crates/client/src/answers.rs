@@ -85,7 +85,7 @@ pub struct Lookup {
 
 /// The most central vertices of a graph.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Betweenness {
+pub struct Betweenness<T = Score> {
     /// The last batch that it reflects.
     pub batch: Batch,
     /// How many vertices the graph has.
@@ -110,7 +110,7 @@ pub struct Betweenness {
     /// How many exchanges between nodes it had to wait for.
     pub rounds: u32,
     /// Best first.
-    pub top: Vec<Score>,
+    pub top: Vec<T>,
 }
 
 /// One vertex's betweenness.
@@ -120,6 +120,30 @@ pub struct Score {
     pub vertex: u64,
     /// The share of shortest paths that pass through it.
     pub score: f64,
+}
+
+/// One edge's betweenness.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EdgeScore {
+    /// Where it starts, or in an undirected graph its lesser end.
+    pub src: u64,
+    /// Its other end.
+    pub dst: u64,
+    /// The share of shortest paths that use it.
+    pub score: f64,
+}
+
+/// One vertex's betweenness at one batch.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct VertexScore {
+    /// The last batch that it reflects.
+    pub batch: Batch,
+    /// Its id.
+    pub vertex: u64,
+    /// The share of shortest paths that pass through it. It is 0 for an unknown vertex.
+    pub score: f64,
+    /// How far from the truth that may be.
+    pub error_bound: f64,
 }
 
 /// How the cluster is.

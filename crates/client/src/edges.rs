@@ -14,6 +14,10 @@ pub enum Vertex {
     Right(u64),
     /// Of an undirected graph.
     Undirected(u64),
+    /// Of a directed graph, for the edges that leave it.
+    Src(u64),
+    /// Of a directed graph, for the edges that reach it.
+    Dst(u64),
 }
 
 /// One vertex's edges.
@@ -30,7 +34,7 @@ pub struct Edges {
 /// One edge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Edge {
-    /// Its left end, or in an undirected graph the vertex that was asked about.
+    /// Its left end, or where it starts, or in an undirected graph the vertex that was asked about.
     pub src: u64,
     /// Its other end.
     pub dst: u64,
@@ -94,7 +98,8 @@ impl Client {
         let (usual, name, id) = match vertex {
             Vertex::Left(id) => (Graph::Compat, "left", id),
             Vertex::Right(id) => (Graph::Compat, "right", id),
-            Vertex::Undirected(id) => (Graph::Routes, "vertex", id),
+            Vertex::Undirected(id) | Vertex::Src(id) => (Graph::Routes, "vertex", id),
+            Vertex::Dst(id) => (Graph::Routes, "incoming=true&vertex", id),
         };
         self.read(usual, &format!("edges?{name}={id}&limit={limit}&"), at).await
     }

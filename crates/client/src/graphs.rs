@@ -117,22 +117,46 @@ pub struct Definition {
     /// To how many places weights are rounded, from 0 to 6. Without it, they must be whole.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub decimals: Option<u8>,
+    /// For betweenness: whether an edge leads from its `src` to its `dst` only.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub directed: bool,
+    /// For betweenness: how long a result may be put off to save work, while no reader waits for it. At most 60,000.
+    #[serde(default = "usual_refresh_ms", skip_serializing_if = "is_usual_refresh")]
+    pub refresh_ms: u32,
+}
+
+fn usual_refresh_ms() -> u32 {
+    10_000
+}
+
+fn is_usual_refresh(ms: &u32) -> bool {
+    *ms == usual_refresh_ms()
 }
 
 impl Definition {
+    /// A graph of any measure, with the defaults for all else.
+    pub fn new(measure: &str, weighted: bool) -> Self {
+        Self { measure: measure.into(), weighted, decimals: None, directed: false, refresh_ms: usual_refresh_ms() }
+    }
+
+    /// Which updates it takes.
+    pub fn shape(&self) -> Shape {
+        Shape::of(self.is_matching(), self.weighted, self.directed)
+    }
+
     /// A bipartite graph, whose matching has the most pairs or the most weight.
     pub fn matching(weighted: bool) -> Self {
-        Self { measure: "matching".into(), weighted, decimals: None }
+        Self::new("matching", weighted)
     }
 
     /// An undirected graph with weights, and its betweenness.
     pub fn betweenness() -> Self {
-        Self { measure: "betweenness".into(), weighted: true, decimals: None }
+        Self::new("betweenness", true)
     }
 
     /// The gateways' own rules for its updates.
     pub fn rules(&self) -> Rules {
-        Rules { shape: Shape::of(self.is_matching(), self.weighted), decimals: self.decimals }
+        Rules { shape: self.shape(), decimals: self.decimals }
     }
 
     /// Whether its measure is a matching.

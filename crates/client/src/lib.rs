@@ -38,7 +38,8 @@ mod sources;
 
 pub use access::Access;
 pub use answers::{
-    Betweenness, Change, Headline, Lookup, Matching, Member, Pair, Receipt, Score, Status, Vitals, digest_after,
+    Betweenness, Change, EdgeScore, Headline, Lookup, Matching, Member, Pair, Receipt, Score, Status, VertexScore,
+    Vitals, digest_after,
 };
 pub use claims::{Claim, ClaimOutcome, Reason};
 pub use client::{Client, Options};

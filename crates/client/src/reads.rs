@@ -8,7 +8,10 @@ use serde::de::DeserializeOwned;
 
 use crate::call::Call;
 use crate::seen::Asked;
-use crate::{Betweenness, Change, Claim, Client, Error, Graph, Headline, Lookup, Matching, Pair, Receipt, Row, Rows};
+use crate::{
+    Betweenness, Change, Claim, Client, EdgeScore, Error, Graph, Headline, Lookup, Matching, Pair, Receipt, Row, Rows,
+    VertexScore,
+};
 
 /// How often a stream that is cut off is fetched from its start.
 const STREAM_ATTEMPTS: usize = 5;
@@ -53,6 +56,16 @@ impl Client {
     /// The `k` most central vertices.
     pub async fn betweenness(&self, k: usize, at: At) -> Result<Betweenness, Error> {
         self.read(Graph::Routes, &format!("betweenness?k={k}&"), at).await
+    }
+
+    /// The `k` most central edges.
+    pub async fn edge_betweenness(&self, k: usize, at: At) -> Result<Betweenness<EdgeScore>, Error> {
+        self.read(Graph::Routes, &format!("betweenness/edges?k={k}&"), at).await
+    }
+
+    /// Any vertex's betweenness.
+    pub async fn score(&self, vertex: u64, at: At) -> Result<VertexScore, Error> {
+        self.read(Graph::Routes, &format!("betweenness/vertex/{vertex}?"), at).await
     }
 
     /// The whole matching, as a stream.

@@ -9,10 +9,10 @@
 //! ```
 //! use roundhouse_degree::DegreeKind;
 //! use roundhouse_model::{Batch, Grid, Update};
-//! use roundhouse_rounds::{Kind, Layout, Lockstep, Setup};
+//! use roundhouse_rounds::{Definition, Kind, Layout, Lockstep, Setup};
 //!
 //! let setup = Setup { seed: 7, grid: Grid::new(2, 2), cell_bytes_max: 44 << 20, epsilon_thousandths: 100 };
-//! let mut cells = Lockstep::new(DegreeKind.build(true, &Layout::alone(setup)));
+//! let mut cells = Lockstep::new(DegreeKind.build(&Definition::new("degree", true), &Layout::alone(setup)));
 //! cells.run(Batch(1), &[Update::insert(1, 2), Update::insert(2, 3)]);
 //! let best = Vec::from_iter(cells.table(0).map(|(_, value)| value).take(2));
 //! assert_eq!(best, [2, 2.0_f64.to_bits()]);
@@ -24,7 +24,7 @@ mod measure;
 
 use std::sync::Arc;
 
-use roundhouse_rounds::{Figures, Kind, Layout, Measure};
+use roundhouse_rounds::{Definition, Figures, Kind, Layout, Measure};
 use serde::{Deserialize, Serialize};
 
 /// How many vertices a result lists at most.
@@ -50,7 +50,7 @@ impl Kind for DegreeKind {
         false
     }
 
-    fn build(&self, _is_weighted: bool, layout: &Layout) -> Arc<dyn Measure> {
+    fn build(&self, _: &Definition, layout: &Layout) -> Arc<dyn Measure> {
         Arc::new(measure::Degree { setup: layout.setup })
     }
 

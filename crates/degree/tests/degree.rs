@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use roundhouse_degree::{DegreeKind, RANKS_MAX};
 use roundhouse_model::{Batch, CellId, Grid, Op, Update, mix};
-use roundhouse_rounds::{Figures, Kind, Layout, Lockstep, Setup};
+use roundhouse_rounds::{Definition, Figures, Kind, Layout, Lockstep, Setup};
 use roundhouse_workload::reference::Network;
 
 fn layout(rows: u16, columns: u16) -> Layout {
@@ -24,8 +24,10 @@ fn update(number: u64) -> Update {
 #[test]
 fn every_grid_gives_the_true_ranking_also_after_a_cell_is_saved_and_loaded() {
     for (rows, columns) in [(1, 1), (1, 3), (4, 5), (12, 12)] {
-        let (mut cells, mut network) =
-            (Lockstep::new(DegreeKind.build(true, &layout(rows, columns))), Network::default());
+        let (mut cells, mut network) = (
+            Lockstep::new(DegreeKind.build(&Definition::new("degree", true), &layout(rows, columns))),
+            Network::default(),
+        );
         for batch in 1..=6 {
             let updates = Vec::from_iter((batch * 1_000..).take(1_000).map(update));
             let summary = cells.run(Batch(batch), &updates).outcome.summary;
@@ -54,7 +56,7 @@ fn every_grid_gives_the_true_ranking_also_after_a_cell_is_saved_and_loaded() {
 /// Ids in order leave a B-tree's nodes at their emptiest.
 #[test]
 fn a_cell_takes_no_more_memory_than_was_reserved() {
-    let measure = DegreeKind.build(true, &layout(1, 1));
+    let measure = DegreeKind.build(&Definition::new("degree", true), &layout(1, 1));
     let (inserts, mut reserved_bytes) = (Vec::from_iter((0..50_000).map(|id| Update::insert(2 * id, 2 * id + 1))), [0]);
     measure.reserve(&inserts, &mut reserved_bytes);
     let taken = allocation_counter::measure(|| measure.new_cell(CellId(0)).apply(&inserts));

@@ -196,7 +196,9 @@ impl Graphs {
     async fn refresh(&self, wait: Duration) -> bool {
         let call = {
             let heard = self.heard.lock();
+            let resting = heard.by_id.iter().filter(|(_, graph)| !graph.kind.is_urgent());
             Watch {
+                awaited: resting.filter_map(|(&id, graph)| Some((id, graph.results.awaited()?))).collect(),
                 gateway: self.gateway,
                 after: heard.through,
                 version: heard.version,
@@ -247,11 +249,7 @@ impl Graphs {
             None => Arc::new(Results::new(self.confirmer.clone(), self.long_polls.clone())),
         };
         let (kind, measure) = (self.kinds.get(&entry.definition.measure)?.clone(), entry.measure(&self.kinds)?);
-        let shape = match (kind.is_bipartite(), entry.definition.is_weighted) {
-            (true, false) => Shape::Bipartite,
-            (true, true) => Shape::WeightedBipartite,
-            (false, _) => Shape::Undirected,
-        };
+        let shape = Shape::of(kind.is_bipartite(), entry.definition.is_weighted, entry.definition.is_directed);
         let packer =
             Packer::new(Rules { shape, decimals: entry.definition.decimals }, id, &entry.name, measure.clone());
         let pager = if kind.is_urgent() { &self.urgent_pager } else { &self.other_pager }.clone();

@@ -1,6 +1,6 @@
 //! Which [`Revision`] of the measures' algorithms each job is run with.
 
-use roundhouse_model::Batch;
+use roundhouse_model::{Batch, MeasureId};
 use roundhouse_rounds::Revision;
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +31,12 @@ impl Ledger {
     /// Whether the cluster has been upgraded, and has yet to take up this program's revision.
     pub(crate) fn is_revision_due(&self) -> bool {
         self.revisions.at(self.open_batch) < Revision::NEWEST
+    }
+
+    /// Whether `measure` skips batches, and its newest job is of an older revision, which may lack parts of a result.
+    pub(crate) fn lacks_revised_job(&self, measure: MeasureId) -> bool {
+        let (newest, created) = (self.newest_job(measure), self.board().measures[&measure].graph.created);
+        !self.is_urgent(measure) && newest > created && self.revisions.at(newest) < Revision::NEWEST
     }
 
     /// Takes up `revision` from the open batch on.

@@ -15,6 +15,8 @@ const BLOCK_OVERHEAD_BYTES: i64 = 16;
 struct NoView;
 
 impl View for NoView {
+    fn clear(&mut self, _: u8) {}
+
     fn record(&mut self, _: Change) {}
 }
 

@@ -49,6 +49,8 @@ fn a_bug_that_would_make_the_matching_invalid_stops_the_job() {
 struct Unread;
 
 impl View for Unread {
+    fn clear(&mut self, _: u8) {}
+
     fn record(&mut self, _: Change) {}
 }
 

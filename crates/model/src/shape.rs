@@ -26,6 +26,8 @@ pub enum Shape {
     WeightedBipartite,
     /// Edges have weights, and two different ends.
     Undirected,
+    /// The same, and they lead from `src` to `dst` only.
+    Directed,
 }
 
 /// All that decides how a graph's updates are written.
@@ -75,13 +77,24 @@ pub struct Fields {
 }
 
 impl Shape {
-    /// The shape of a graph with two sides or one, and with weights or none.
-    pub fn of(is_bipartite: bool, is_weighted: bool) -> Self {
+    /// The shape of a graph with two sides or one, with weights or none, and with directions or none.
+    pub fn of(is_bipartite: bool, is_weighted: bool, is_directed: bool) -> Self {
         match (is_bipartite, is_weighted) {
             (true, false) => Self::Bipartite,
             (true, true) => Self::WeightedBipartite,
+            (false, _) if is_directed => Self::Directed,
             (false, _) => Self::Undirected,
         }
+    }
+
+    /// Whether left 7 and right 7 are different vertices.
+    pub fn has_sides(self) -> bool {
+        matches!(self, Self::Bipartite | Self::WeightedBipartite)
+    }
+
+    /// An edge's ends in the one order that stands for it.
+    pub fn ordered(self, src: u64, dst: u64) -> (u64, u64) {
+        if self == Self::Undirected { (src.min(dst), src.max(dst)) } else { (src, dst) }
     }
 
     /// The update whose line of CSV has these numbers, if this kind of graph takes it.
@@ -100,18 +113,18 @@ impl Shape {
     #[inline]
     pub fn update_of(self, op: Op, src: u64, fields: Fields) -> Result<Update, &'static str> {
         let (Fields { dst, capacity, owner, .. }, weight) = (fields, fields.weight.unwrap_or(1));
-        let is_undirected = self == Self::Undirected;
+        let has_sides = self.has_sides();
         match (op, dst) {
             (Op::Claim | Op::Pair | Op::ClaimedPair, _) => Err("a pair is claimed by the route matching/claims"),
-            (Op::DeleteVertex, _) if !is_undirected => Err("this graph takes delete_left and delete_right instead"),
-            (Op::DeleteLeft | Op::DeleteRight, _) if is_undirected => Err("this graph takes delete_vertex instead"),
-            (Op::Capacity | Op::Release, _) if is_undirected => Err("only a matching has capacities and claims"),
+            (Op::DeleteVertex, _) if has_sides => Err("this graph takes delete_left and delete_right instead"),
+            (Op::DeleteLeft | Op::DeleteRight, _) if !has_sides => Err("this graph takes delete_vertex instead"),
+            (Op::Capacity | Op::Release, _) if !has_sides => Err("only a matching has capacities and claims"),
             _ if weight != 1 && self == Self::Bipartite => Err("this graph has no weights other than 1"),
             _ if weight != 1 && op != Op::Insert => Err("only an insert has a weight"),
             _ if capacity.is_some() && op != Op::Capacity => Err("only the op capacity has a capacity"),
             _ if owner.is_some() && op != Op::Release => Err("only a release has an owner"),
             (Op::Insert | Op::Delete | Op::Release, None) => Err("dst is missing"),
-            (Op::Insert | Op::Delete, Some(dst)) if is_undirected && dst == src => Err("the graph has no self-loops"),
+            (Op::Insert | Op::Delete, Some(dst)) if !has_sides && dst == src => Err("the graph has no self-loops"),
             (Op::Insert | Op::Delete, Some(dst)) => match u32::try_from(weight) {
                 Ok(weight @ 1..) => Ok(Update { op, ..Update::weighted(src, dst, weight) }),
                 _ => Err("a weight is from 1 to 4294967295"),

@@ -114,8 +114,7 @@ pub struct Created {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum CreateError {
     /// Another definition has the name.
-    #[error("it exists with \"measure\": \"{}\" and \"weighted\": {}{}", .0.measure, .0.is_weighted,
-        .0.decimals.map_or(", without decimals".into(), |places| format!(", and with {places} decimals")))]
+    #[error("it exists with {0}")]
     Taken(Definition),
     /// The leader's program lacks the kind.
     #[error("the log's leader does not know that measure")]
@@ -191,6 +190,8 @@ pub struct Watch {
     pub version: u64,
     /// How long the leader may wait for there to be a new result or another catalogue.
     pub wait_ms: u32,
+    /// The batches that its readers are waiting for, of the graphs that may put a result off.
+    pub awaited: Vec<(MeasureId, Batch)>,
 }
 call!(32, Watch => FromLeader<Watched>);
 

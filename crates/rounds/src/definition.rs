@@ -1,7 +1,11 @@
 //! What a client chooses when it creates a graph.
 
+use std::fmt;
+
 use roundhouse_model::Rules;
 use serde::{Deserialize, Serialize};
+
+const USUAL_REFRESH_MS: u64 = 10_000;
 
 /// What a graph is. It never changes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,12 +17,16 @@ pub struct Definition {
     pub is_weighted: bool,
     /// How many places clients write its weights with. Beyond the gateways, a weight is that number without its point.
     pub decimals: Option<u8>,
+    /// Whether an edge leads from its `src` to its `dst` only.
+    pub is_directed: bool,
+    /// How long a result that is not urgent may be put off to save work.
+    pub refresh_ms: u64,
 }
 
 impl Definition {
     /// One with no further settings.
     pub fn new(measure: &str, is_weighted: bool) -> Self {
-        Self { measure: measure.into(), is_weighted, decimals: None }
+        Self { measure: measure.into(), is_weighted, decimals: None, is_directed: false, refresh_ms: USUAL_REFRESH_MS }
     }
 
     /// The same with `decimals`, or what is wrong with that.
@@ -30,6 +38,18 @@ impl Definition {
             }
             _ => Ok(Self { decimals, ..self }),
         }
+    }
+}
+
+impl fmt::Display for Definition {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let fields = [
+            Some(format!(r#""measure": "{}" and "weighted": {}"#, self.measure, self.is_weighted)),
+            self.is_directed.then(|| r#""directed": true"#.into()),
+            (self.refresh_ms != USUAL_REFRESH_MS).then(|| format!(r#""refresh_ms": {}"#, self.refresh_ms)),
+            Some(self.decimals.map_or("without decimals".into(), |places| format!("and with {places} decimals"))),
+        ];
+        out.write_str(&Vec::from_iter(fields.into_iter().flatten()).join(", "))
     }
 }
 
@@ -51,11 +71,15 @@ enum Choices {
 #[derive(Serialize, Deserialize)]
 enum Setting {
     Decimals(u8),
+    Directed,
+    RefreshMs(u64),
 }
 
 impl From<Definition> for StoredDefinition {
-    fn from(Definition { measure, is_weighted, decimals }: Definition) -> Self {
-        let settings = Vec::from_iter(decimals.map(Setting::Decimals));
+    fn from(Definition { measure, is_weighted, decimals, is_directed, refresh_ms }: Definition) -> Self {
+        let mut settings = Vec::from_iter(decimals.map(Setting::Decimals));
+        settings.extend(is_directed.then_some(Setting::Directed));
+        settings.extend((refresh_ms != USUAL_REFRESH_MS).then_some(Setting::RefreshMs(refresh_ms)));
         let choices = match is_weighted {
             _ if !settings.is_empty() => Choices::More { is_weighted, settings },
             false => Choices::Unweighted,
@@ -74,6 +98,8 @@ impl From<StoredDefinition> for Definition {
         };
         settings.into_iter().fold(Self::new(&measure, is_weighted), |definition, setting| match setting {
             Setting::Decimals(places) => Self { decimals: Some(places), ..definition },
+            Setting::Directed => Self { is_directed: true, ..definition },
+            Setting::RefreshMs(refresh_ms) => Self { refresh_ms, ..definition },
         })
     }
 }

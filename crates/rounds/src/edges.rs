@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 
 /// The table of a view that has the edges of an [`EdgeSource::View`]: the weight, by one end and then the other.
 pub const EDGES_TABLE: u8 = u8::MAX;
+/// In an [`EdgeSource::DirectedView`] that table has each edge by its `src` only, and this one has it by its `dst`.
+pub const INCOMING_TABLE: u8 = u8::MAX - 1;
 
 /// Where the runtime finds a vertex's edges as of a published batch, when the cell has long gone on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -16,9 +18,18 @@ pub enum EdgeSource {
     /// In [`EDGES_TABLE`], which it fills from [`Cell::changed_edges`](crate::Cell::changed_edges). For an undirected
     /// graph. It asks less of a cell, and costs each update more.
     View,
+    /// The same for a directed graph.
+    DirectedView,
 }
 
-/// One of the two ends of an edge in a bipartite graph.
+impl EdgeSource {
+    /// The table of a view that has the edges by their end on `side`.
+    pub fn table(self, side: Side) -> u8 {
+        if (self, side) == (Self::DirectedView, Side::Right) { INCOMING_TABLE } else { EDGES_TABLE }
+    }
+}
+
+/// One of the two ends of an edge in a bipartite or a directed graph.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Side {
     /// An update's `src`.

@@ -7,12 +7,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Definition, Measure, Setup};
 
+const REFRESH_MS_MAX: u64 = 60_000;
+
 /// A kind of measure, such as the matching: all that the rest of the engine knows about it.
 pub trait Kind: Send + Sync {
     /// What clients call it, in a graph's definition and in the path of its result.
     fn name(&self) -> &'static str;
 
-    /// Whether edges go from a left vertex to a right one. If not, they are undirected.
+    /// Whether edges go from a left vertex to a right one. If not, both ends are of one kind.
     fn is_bipartite(&self) -> bool;
 
     /// Whether edges have weights. `None` if each graph says so for itself.
@@ -21,8 +23,13 @@ pub trait Kind: Send + Sync {
     /// Whether readers count the milliseconds. Its cells then run on two nodes, and get a job as soon as they are free.
     fn is_urgent(&self) -> bool;
 
+    /// Whether its graphs may be defined with this optional field, such as `directed`.
+    fn takes(&self, _field: &str) -> bool {
+        false
+    }
+
     /// The measure of one graph. Every node builds its own, so it must depend on nothing but the arguments.
-    fn build(&self, is_weighted: bool, layout: &Layout) -> Arc<dyn Measure>;
+    fn build(&self, definition: &Definition, layout: &Layout) -> Arc<dyn Measure>;
 
     /// What an [`Outcome::summary`](crate::Outcome::summary) says, or `None` if it is not this kind's.
     fn figures(&self, summary: &[u8]) -> Option<Figures>;
@@ -112,8 +119,33 @@ impl Kinds {
         }
     }
 
+    /// As [`Kind::takes`].
+    pub fn takes(&self, measure: &str, field: &str) -> bool {
+        self.get(measure).is_some_and(|kind| kind.takes(field))
+    }
+
+    /// `plain` with the fields that only some kinds take, or what is wrong with those.
+    pub fn refine(
+        &self,
+        plain: Definition,
+        directed: Option<bool>,
+        refresh_ms: Option<u64>,
+    ) -> Result<Definition, String> {
+        for (field, is_given) in [("directed", directed.is_some()), ("refresh_ms", refresh_ms.is_some())] {
+            if is_given && !self.takes(&plain.measure, field) {
+                return Err(format!("{field} does not apply to {}", plain.measure));
+            }
+        }
+        match refresh_ms.unwrap_or(plain.refresh_ms) {
+            refresh_ms @ ..=REFRESH_MS_MAX => {
+                Ok(Definition { is_directed: directed == Some(true), refresh_ms, ..plain })
+            }
+            _ => Err(format!("refresh_ms is from 0 to {REFRESH_MS_MAX}")),
+        }
+    }
+
     /// The measure of a graph, unless this program lacks its kind.
     pub fn build(&self, definition: &Definition, layout: &Layout) -> Option<Arc<dyn Measure>> {
-        Some(self.get(&definition.measure)?.build(definition.is_weighted, layout))
+        Some(self.get(&definition.measure)?.build(definition, layout))
     }
 }

@@ -38,7 +38,7 @@ mod scratch;
 mod view;
 
 pub use definition::Definition;
-pub use edges::{EDGES_TABLE, EdgeChange, EdgeSource, Neighbour, Side};
+pub use edges::{EDGES_TABLE, EdgeChange, EdgeSource, INCOMING_TABLE, Neighbour, Side};
 pub use kind::{ClaimsTable, Figures, Kind, Kinds, Layout};
 pub use lockstep::{JobReport, Lockstep};
 pub use measure::{Cell, Measure, Moment, Outcome, Setup, Step};

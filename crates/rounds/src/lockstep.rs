@@ -45,6 +45,10 @@ impl View for CheckedView {
         };
         assert_eq!(old, change.old, "a change to {:?} names the wrong old value", change.key);
     }
+
+    fn clear(&mut self, table: u8) {
+        self.0.retain(|key, _| key.table != table);
+    }
 }
 
 impl Lockstep {

@@ -11,11 +11,11 @@ use serde::{Deserialize, Serialize};
 pub enum Revision {
     /// That of release 0.1.0.
     First,
-    /// Betweenness finishes the sampled pairs whose search outgrows its memory, where the first left them out.
-    FinishesPairs,
+    /// That of release 0.2.0. Betweenness leaves out no sampled pair, keeps every score, and ranks edges.
+    Second,
 }
 
 impl Revision {
     /// That of all new jobs.
-    pub const NEWEST: Self = Self::FinishesPairs;
+    pub const NEWEST: Self = Self::Second;
 }

@@ -3,6 +3,8 @@
 //! Each cell keeps a share of it, as a map from keys to numbers. The cell only says what changed. The runtime keeps the
 //! map and its recent past on disk, and answers readers without disturbing the cell.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 /// A place in a cell's view.
@@ -38,10 +40,23 @@ pub struct Change {
 pub trait View {
     /// Notes one change, whose `old` must be the key's latest value.
     fn record(&mut self, change: Change);
+
+    /// Removes all entries of `table`. So a cell need not remember a table that every job writes anew.
+    fn clear(&mut self, table: u8);
 }
 
 impl View for Vec<Change> {
     fn record(&mut self, change: Change) {
         self.push(change);
+    }
+
+    fn clear(&mut self, table: u8) {
+        let mut latest = BTreeMap::new();
+        latest.extend(self.iter().filter(|change| change.key.table == table).map(|change| (change.key, change.new)));
+        self.extend(latest.into_iter().filter(|(_, old)| old.is_some()).map(|(key, old)| Change {
+            key,
+            old,
+            new: None,
+        }));
     }
 }

@@ -49,7 +49,7 @@ async fn create(
         None => Some(ledger.first_shape(&log_node.plan, kind.is_urgent())),
     })?;
     let Some((layout, policy)) = shape else { return Ok(Err(CreateError::Room)) };
-    let empty = kind.build(definition.is_weighted, &layout).empty();
+    let empty = kind.build(&definition, &layout).empty();
     let new = NewGraph { name, definition, layout, policy, empty, ticket, placing };
     let is_room_due = new.placing.is_some() || log_node.read(|ledger| ledger.winding_down().next().is_some());
     let deadline = Instant::now() + if is_room_due { LONG_ROOM_WAIT } else { ROOM_WAIT };
@@ -141,7 +141,12 @@ async fn wake_relays(log_node: Arc<LogNode>) {
 }
 
 async fn watch(log_node: Arc<LogNode>, call: Watch) -> FromLeader<Watched> {
-    log_node.lead(|_, tenure| tenure.watchers.insert(call.gateway, (call.version, Instant::now())))?;
+    log_node.lead(|ledger, tenure| {
+        tenure.watchers.insert(call.gateway, (call.version, Instant::now()));
+        if tenure.roll.hear_readers(ledger, &call.awaited) {
+            log_node.close_asked.notify_one();
+        }
+    })?;
     let deadline = Instant::now() + Duration::from_millis(call.wait_ms.into()).min(WATCH_WAIT_MAX);
     log_node.lead_until(deadline, |ledger, _| ledger.has_news(&call)).await?;
     log_node.vouch().await?;

@@ -76,9 +76,10 @@ async fn close_batches(log_node: Arc<LogNode>) {
             let now_ms = tenure.now_ms();
             let wants_room = tenure.wanted_room_ms.is_some_and(|at_ms| now_ms < at_ms + WANTS_ROOM_MS);
             let (pause_ms, wants_slack) = (log_node.plan.cluster().batch_pause_ms, tenure.roll.wants_slack());
+            let has_held_writes = tenure.held_write_ms.is_some_and(|at_ms| now_ms < at_ms + WANTS_ROOM_MS);
             let is_asked = tenure.asked_batch == Some(ledger.open_batch());
-            let turn =
-                Pace { wants_room, pause_ms, wants_slack, is_asked, roll: Some(&tenure.roll) }.turn(ledger, now_ms);
+            let turn = Pace { wants_room, has_held_writes, pause_ms, wants_slack, is_asked, roll: Some(&tenure.roll) }
+                .turn(ledger, now_ms);
             (if let Turn::Close(closing) = turn { Turn::Close(heed_order(tenure, closing)) } else { turn }, now_ms)
         });
         let pause = match turn {

@@ -91,6 +91,8 @@ pub(crate) struct Tenure {
     pub watchers: BTreeMap<NodeId, (u64, Instant)>,
     /// When an insert last found room that only a checkpoint can free.
     pub wanted_room_ms: Option<u64>,
+    /// When a write last met an obstacle.
+    pub held_write_ms: Option<u64>,
     /// The last batch that a client has asked the leader to close.
     pub asked_batch: Option<Batch>,
     /// The checkpoints that a backup is about to order.
@@ -114,6 +116,7 @@ impl Tenure {
             waiters: Waiters::default(),
             watchers: BTreeMap::new(),
             wanted_room_ms: None,
+            held_write_ms: None,
             asked_batch: None,
             order: None,
             growth: Growth::default(),

@@ -133,6 +133,10 @@ fn judge(log_node: &LogNode, ledger: &Ledger, tenure: &mut Tenure, request: &Req
         verdict => verdict,
     };
     if let Verdict::Refuse(obstacle) = verdict {
+        let now_ms = tenure.now_ms();
+        if tenure.held_write_ms.replace(now_ms).is_none_or(|at_ms| at_ms + HOLD.as_millis() as u64 <= now_ms) {
+            log_node.close_asked.notify_one();
+        }
         if obstacle == Obstacle::Past {
             tenure.wanted_room_ms = Some(tenure.now_ms());
             tenure.roll.log_holds.clear();

@@ -9,7 +9,7 @@ use roundhouse_betweenness::Effort;
 use roundhouse_model::{Generation, NodeId};
 use roundhouse_node::{BetweennessKind, Departure, MatchingKind, Node, Sequencer, kinds};
 use roundhouse_plan::{Cluster, Plan};
-use roundhouse_rounds::{Figures, Kind, Kinds, Layout, Measure, Setup};
+use roundhouse_rounds::{Definition, Figures, Kind, Kinds, Layout, Measure, Setup};
 use roundhouse_sim_machine::{Task, Weather, World};
 
 use crate::{Answer, Ask, Layouts, Record, Reply, http};
@@ -223,9 +223,9 @@ impl Kind for Reseeded {
         true
     }
 
-    fn build(&self, is_weighted: bool, layout: &Layout) -> Arc<dyn Measure> {
+    fn build(&self, definition: &Definition, layout: &Layout) -> Arc<dyn Measure> {
         MatchingKind::of(&Cluster::default())
-            .build(is_weighted, &Layout { setup: Setup { seed: self.0, ..layout.setup }, ..*layout })
+            .build(definition, &Layout { setup: Setup { seed: self.0, ..layout.setup }, ..*layout })
     }
 
     fn figures(&self, summary: &[u8]) -> Option<Figures> {

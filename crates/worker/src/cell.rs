@@ -227,9 +227,11 @@ impl RunningCell<'_> {
                         None => state.history.begin(job.batch),
                     }
                     let State { cell, history, .. } = state;
-                    cell.changed_edges(&mut |ends, was_present, weight| {
-                        record_edge(history, ends, was_present, weight)
-                    });
+                    if let Some(source) = handle.definition.edge_source() {
+                        cell.changed_edges(&mut |ends, was_present, weight| {
+                            record_edge(history, source, ends, was_present, weight)
+                        });
+                    }
                     handle.outbox.trim(stable);
                 }
                 let step = state.cell.step(Moment { batch: job.batch, round }, inbox, &mut state.history);

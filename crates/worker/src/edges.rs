@@ -57,7 +57,7 @@ struct LastHub {
 #[derive(Clone)]
 pub(crate) enum Source {
     Cell(Weak<Mutex<State>>),
-    View(Results),
+    View(Results, u8),
 }
 
 impl EdgeReader {
@@ -127,7 +127,7 @@ impl Source {
             heaviest.count(edge, 1);
         };
         match self {
-            Self::View(results) => results.neighbours(view.batch, vertex, add).map_err(Failure::Disk)?,
+            Self::View(results, table) => results.neighbours(view.batch, *table, vertex, add).map_err(Failure::Disk)?,
             Self::Cell(state) => {
                 let since = with_state(state, |State { cell, undo, .. }| {
                     undo.as_mut()?.since(view.batch).inspect(|_| cell.neighbours(side, vertex, &mut add))

@@ -201,8 +201,8 @@ impl Server {
         let _waiting = self.edge_reads_waiting.try_acquire().map_err(|_| ReadError::Unable)?;
         let source = match handle.definition.edge_source().ok_or(ReadError::Unable)? {
             EdgeSource::Cell => Source::Cell(handle.edges.state.lock().clone()),
-            EdgeSource::View if results.remembers(call.view.batch) => Source::View(results),
-            EdgeSource::View => return Err(ReadError::Forgotten),
+            view if results.remembers(call.view.batch) => Source::View(results, view.table(call.side)),
+            _ => return Err(ReadError::Forgotten),
         };
         handle.edges.read(&self.shared.host, &self.hub_turn, source, call).await.map_err(|failure| match failure {
             Failure::Declined(error) => error,

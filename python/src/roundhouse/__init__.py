@@ -12,7 +12,20 @@ from ._edges import Explanation, Holder, Option, VertexEdges
 from ._errors import Forgotten, HistoryChanged, Refused, RoundhouseError, Unavailable, Unreachable
 from ._local import LocalClient, local
 from ._names import Vertex
-from ._results import Betweenness, Changes, ClaimOutcome, Claims, Definition, Matching, Pairs, Partner, Receipt, Status
+from ._results import (
+    Betweenness,
+    Changes,
+    ClaimOutcome,
+    Claims,
+    Definition,
+    EdgeBetweenness,
+    Matching,
+    Pairs,
+    Partner,
+    Receipt,
+    Score,
+    Status,
+)
 from ._tables import Capacities, Edges, Graph
 
 __all__ = [
@@ -24,6 +37,7 @@ __all__ = [
     "Claims",
     "Client",
     "Definition",
+    "EdgeBetweenness",
     "Edges",
     "Explanation",
     "Forgotten",
@@ -38,6 +52,7 @@ __all__ = [
     "Receipt",
     "Refused",
     "RoundhouseError",
+    "Score",
     "Status",
     "Unavailable",
     "Unreachable",

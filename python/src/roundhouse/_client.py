@@ -26,7 +26,20 @@ from ._folders import gateways_in
 from ._gateways import ARROW, FIRST_TIMEOUT_S, Gateways, graph_path
 from ._names import Names, Vertex
 from ._producer import Claim, Producer
-from ._results import Betweenness, Changes, ClaimOutcome, Claims, Definition, Matching, Pairs, Partner, Receipt, Status
+from ._results import (
+    Betweenness,
+    Changes,
+    ClaimOutcome,
+    Claims,
+    Definition,
+    EdgeBetweenness,
+    Matching,
+    Pairs,
+    Partner,
+    Receipt,
+    Score,
+    Status,
+)
 from ._seen import Seen
 from ._tables import (
     ArrowStream,
@@ -60,6 +73,7 @@ _CATALOGUE_TIMEOUT_S = 10.0
 
 _RESUBSCRIBE_PAUSE_S = 0.1
 _SCORES = pa.schema({"vertex": pa.uint64(), "score": pa.float64()})
+_EDGE_SCORES = pa.schema({"src": pa.uint64(), "dst": pa.uint64(), "score": pa.float64()})
 
 
 class At(TypedDict, total=False):
@@ -124,7 +138,14 @@ class Client:
         return {graph["name"]: Definition._of(graph) for graph in listed}
 
     def create_graph(
-        self, graph: Graph, measure: str = "matching", *, weighted: bool | None = None, decimals: int | None = None
+        self,
+        graph: Graph,
+        measure: str = "matching",
+        *,
+        weighted: bool | None = None,
+        decimals: int | None = None,
+        directed: bool | None = None,
+        refresh_ms: int | None = None,
     ) -> int:
         """Creates a graph, unless it exists with that definition, and returns the batch at which it was empty.
 
@@ -133,9 +154,12 @@ class Client:
             measure: `matching`, `betweenness`, or another that the cluster's program has.
             weighted: Whether a matching's edges have weights, whose total it then maximises.
             decimals: Gives it weights with fractions, which are rounded to this many places, from 0 to 6.
+            directed: For betweenness, whether an edge leads from `src` to `dst` only.
+            refresh_ms: For betweenness, how long a result may be put off to save work, while no reader waits for it.
         """
         weighted = True if weighted is None and decimals is not None else weighted
         fields = {"measure": measure, "weighted": weighted, "decimals": decimals}
+        fields |= {"directed": directed, "refresh_ms": refresh_ms}
         body = json.dumps({name: value for name, value in fields.items() if value is not None}).encode()
         return int(self._change_catalogue("PUT", graph, body)["batch"])
 
@@ -331,19 +355,23 @@ class Client:
         vertex: Vertex,
         limit: int = 100,
         *,
+        incoming: bool = False,
         graph: Graph | None = None,
         **at: Unpack[At],
     ) -> VertexEdges:
         """Up to 10,000 of a vertex's edges, heaviest first. It takes no `batch`.
 
-        The vertex is on one side of a matching's graph (by default `compat`), or in an undirected one (`routes`).
+        The vertex is on one side of a matching's graph (by default `compat`), or in one without sides (`routes`).
+        In a directed graph they are those that leave it, or with `incoming` those that reach it.
         """
         if kind not in ("left", "right", "routes"):
             raise ValueError(f'the kind is "left", "right" or "routes", not {kind!r}')
         usual, name = ("routes", "vertex") if kind == "routes" else ("compat", kind)
         graph = usual if graph is None else graph
         names = self._names[graph]
-        query = {name: names.id("right" if kind == "right" else "left", vertex), "limit": limit}
+        query: dict[str, int | str] = {name: names.id("right" if kind == "right" else "left", vertex), "limit": limit}
+        if incoming:
+            query["incoming"] = "true"
         return names.restore(VertexEdges._of(json.loads(self._read(graph, "edges", at, query)[1])))
 
     def pairs(self, *, graph: Graph = "compat", **at: Unpack[At]) -> Pairs:
@@ -362,16 +390,29 @@ class Client:
 
     def betweenness(self, k: int = 1000, *, graph: Graph = "routes", **at: Unpack[At]) -> Betweenness:
         """The `k` most central vertices, except for any with a score of zero. It warns if the result is `rough`."""
-        answer = json.loads(self._read(graph, "betweenness", at, {"k": k})[1])
+        return self._names[graph].restore(Betweenness._of(self._ranking(graph, "betweenness", k, at, _SCORES)))
+
+    def edge_betweenness(self, k: int = 1000, *, graph: Graph = "routes", **at: Unpack[At]) -> EdgeBetweenness:
+        """The same for edges. In an undirected graph, `src` is the end with the lesser id."""
+        answer = self._ranking(graph, "betweenness/edges", k, at, _EDGE_SCORES)
+        return self._names[graph].restore(EdgeBetweenness._of(answer))
+
+    def score(self, vertex: Vertex, *, graph: Graph = "routes", **at: Unpack[At]) -> Score:
+        """Any vertex's betweenness, whatever its rank."""
+        names = self._names[graph]
+        _, body = self._read(graph, f"betweenness/vertex/{names.id('left', vertex)}", at)
+        return names.restore(Score._of(json.loads(body)))
+
+    def _ranking(self, graph: Graph, route: str, k: int, at: At, schema: pa.Schema) -> dict[str, Any]:
+        answer = json.loads(self._read(graph, route, at, {"k": k})[1])
         if answer["rough"]:
             warnings.warn(
                 f"the betweenness of {graph} is rough: its error bound of {answer['error_bound']:.2g} is over half of "
                 "the best score, so the ranking may say little. The cluster's status says what would help",
                 RuntimeWarning,
-                stacklevel=2,
+                stacklevel=3,
             )
-        table = pa.Table.from_pylist(answer["top"], _SCORES)
-        return self._names[graph].restore(Betweenness._of({**answer, "table": table}))
+        return {**answer, "table": pa.Table.from_pylist(answer["top"], schema)}
 
     def subscribe(
         self, since: int | None = None, *, graph: Graph = "compat", claims: bool = False

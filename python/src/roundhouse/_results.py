@@ -32,6 +32,10 @@ class Definition(_Answer):
     weighted: bool
     decimals: int | None = None
     """To how many places its weights are rounded. They are floats if it has any, and otherwise integers."""
+    directed: bool = False
+    """For betweenness: whether an edge leads from `src` to `dst` only."""
+    refresh_ms: int = 10_000
+    """For betweenness: how long a result may be put off to save work."""
 
 
 @dataclass(frozen=True, order=True)
@@ -179,14 +183,7 @@ class Changes:
 
 
 @dataclass(frozen=True)
-class Betweenness(_Tabular):
-    """The most central vertices, best first, with the columns `vertex` and `score`.
-
-    With probability `confidence`, every score is within `error_bound` of the truth. A score is divided by n(n - 1), so
-    it is (n - 2) / n of NetworkX's normalised one. The result is `rough` if the bound is over half of the best score.
-    `method` is `exact`, or says how it was sampled: by `contraction`, from `sources` or between `pairs`.
-    """
-
+class _Ranking(_Tabular):
     vertices: int
     edges: int
     graph_digest: str
@@ -197,5 +194,33 @@ class Betweenness(_Tabular):
     confidence: float
     rounds: int
 
+
+@dataclass(frozen=True)
+class Betweenness(_Ranking):
+    """The most central vertices, best first, with the columns `vertex` and `score`.
+
+    With probability `confidence`, every score is within `error_bound` of the truth. A score is divided by n(n - 1), so
+    it is (n - 2) / n of NetworkX's normalised one. The result is `rough` if the bound is over half of the best score.
+    `method` is `exact`, or says how it was sampled: by `contraction`, from `sources` or between `pairs`.
+    """
+
     def __iter__(self) -> Iterator[tuple[Vertex, float]]:
         return self._rows()
+
+
+@dataclass(frozen=True)
+class EdgeBetweenness(_Ranking):
+    """As `Betweenness`, for edges, with the columns `src`, `dst` and `score`. A score is NetworkX's normalised one."""
+
+    def __iter__(self) -> Iterator[tuple[Vertex, Vertex, float]]:
+        return self._rows()
+
+
+@dataclass(frozen=True)
+class Score(_Answer):
+    """One vertex's betweenness, which is 0 if the graph does not have it."""
+
+    batch: int
+    vertex: Vertex
+    score: float
+    error_bound: float

@@ -74,6 +74,8 @@ class Rows:
     """All columns but the weights."""
     weights: Weights
     repeats: Repeats | None
+    is_two_way: bool = False
+    """Whether each row is two edges of a directed graph, as in an undirected graph of NetworkX."""
 
 
 def read_edges(
@@ -93,7 +95,7 @@ def read_edges(
         given, sides = list(network.edges(data=True)), dict(network.nodes(data="bipartite"))
         pairs = [(one, other) for one, other, _ in given]
         ends = partial(_graph_ends, pairs, sides, network.is_directed(), repeats is not None or op != "insert", names)
-        return Rows(op, ends, _weights(_attributes(given, weight), weight), repeats)
+        return Rows(op, ends, _weights(_attributes(given, weight), weight), repeats, not network.is_directed())
     columns = _columns(edges, ends=(src, dst))
     if (src is None) != (dst is None):
         raise ValueError("give both src and dst, or neither")
@@ -141,6 +143,9 @@ def edge_updates(rows: Rows, definition: Callable[[], Definition]) -> pa.Table:
     if (count := pc.sum(loops).as_py()) and definition().measure != "matching":
         warnings.warn(f"self-loops left out, as they are on no shortest path: {count}", stacklevel=4)
         table = table.filter(pc.invert(loops))
+    if rows.is_two_way and definition().directed:
+        back = table.rename_columns(["dst", "src", *table.column_names[2:]]).select(table.column_names)
+        table = pa.concat_tables([table, back])
     if weights is not None and len(table) > 1:
         table = one_weight_each(table, rows.repeats, definition())
     return table if rows.op == "insert" else _with_op(rows.op, table)
@@ -463,7 +468,11 @@ def _graph_ends(
     """The ids of a NetworkX graph's edges. `sides` has each node's attribute `bipartite`."""
     if definition().measure == "matching":
         edges = _bipartite_edges(pairs, sides, is_directed, names)
-    elif is_directed and not may_lose_directions and set(pairs) != {(other, one) for one, other in pairs}:
+    elif (
+        is_directed
+        and not (definition().directed or may_lose_directions)
+        and set(pairs) != {(other, one) for one, other in pairs}
+    ):
         raise ValueError("some edges go one way, and the graph is not directed: to take them both ways, give repeats=")
     else:
         ids = {node: names.learn_undirected(node) for node in sides}

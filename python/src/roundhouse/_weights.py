@@ -74,7 +74,7 @@ def one_weight_each(edges: pa.Table, rule: Repeats | None, definition: Definitio
     if weights.type == pa.float64():
         decimals = definition.decimals or 0
         weights = pc.divide(_in_smallest_units(weights, decimals), 10.0**decimals)
-    if is_undirected := definition.measure != "matching":
+    if is_undirected := definition.measure != "matching" and not definition.directed:
         ends = [pc.min_element_wise(*ends), pc.max_element_wise(*ends)]
     groups = pa.table([*ends, weights], ["src", "dst", "weight"]).group_by(["src", "dst"], use_threads=False)
     if rule is not None:

@@ -38,7 +38,7 @@ impl Tally {
         };
         match read.vertex {
             Vertex::Left(left) => graph.rights_of(left).for_each(|(right, weight)| count((left, right, weight))),
-            Vertex::Right(right) | Vertex::Undirected(right) => {
+            Vertex::Right(right) | Vertex::Undirected(right) | Vertex::Src(right) | Vertex::Dst(right) => {
                 graph.lefts_of(right).for_each(|left| count((left, right, graph.weight(left, right).unwrap_or(0))));
             }
         }

@@ -6,6 +6,7 @@ use crate::count::Count;
 use crate::flow::Flow;
 use crate::paged::{Access, Memory, Paged, Result};
 use crate::queue::Queue;
+use crate::way::Way;
 
 const UNREACHED: u64 = u64::MAX;
 
@@ -62,10 +63,10 @@ impl Search {
     }
 
     /// Adds `unit` to `flows` for each target whose paths from `source` pass there, in proportion to those paths.
-    pub fn run(&mut self, source: u32, unit: &Flow, flows: &mut Flows) -> Result<()> {
+    pub fn run(&mut self, source: u32, way: Way, unit: &Flow, flows: &mut Flows) -> Result<()> {
         // The numbers of paths matter only for sharing out between tied parents, and most road networks have few ties.
-        let last_tie = self.descend(source)?;
-        self.count_paths(last_tie)?;
+        let last_tie = self.descend(source, way)?;
+        self.count_paths(last_tie, way)?;
         let Self { graph: Graph { lists, counts, masses }, distances, parents, paths, beyond, settled, .. } = self;
         for &vertex in settled[1..].iter().rev() {
             let vertex = vertex as usize;
@@ -80,7 +81,7 @@ impl Search {
                 flows.edges.get_mut(parent.edge as usize).map(|flow| flow.add(unit, targets))
             };
             match parents[vertex] {
-                TIED => for_tied_parents(lists, distances, vertex, |parent| {
+                TIED => for_tied_parents(lists, way, distances, vertex, |parent| {
                     hand_up(parent, carried * paths_over(counts, paths, parent)?.share_of(paths[vertex]))
                 })?,
                 parent => hand_up(parent, carried)?,
@@ -92,7 +93,7 @@ impl Search {
     }
 
     /// Dijkstra's algorithm. Returns the place in `settled` of the last vertex with tied parents, or zero.
-    fn descend(&mut self, source: u32) -> Result<usize> {
+    fn descend(&mut self, source: u32, way: Way) -> Result<usize> {
         let (Self { graph, distances, parents, settled, queue, .. }, mut last_tie) = (self, 0);
         distances[source as usize] = 0;
         queue.offer(source, 0);
@@ -101,7 +102,7 @@ impl Search {
                 last_tie = settled.len();
             }
             settled.push(vertex);
-            graph.lists.for_each(vertex as usize, |hop| {
+            graph.lists.for_each(vertex as usize, way, |hop| {
                 let (to, offered) = (hop.to as usize, distance + hop.length);
                 if offered < distances[to] {
                     (distances[to], parents[to]) = (offered, Parent { vertex, edge: hop.edge });
@@ -116,13 +117,13 @@ impl Search {
     }
 
     /// Counts the shortest paths to the settled vertices through the place `last`.
-    fn count_paths(&mut self, last: usize) -> Result<()> {
+    fn count_paths(&mut self, last: usize, way: Way) -> Result<()> {
         let Self { graph: Graph { lists, counts, .. }, distances, parents, paths, settled, .. } = self;
         paths[settled[0] as usize] = Count::ONE;
         for &vertex in &settled[1..=last] {
             let mut sum = Count::ZERO;
             match parents[vertex as usize] {
-                TIED => for_tied_parents(lists, distances, vertex as usize, |parent| {
+                TIED => for_tied_parents(lists, way, distances, vertex as usize, |parent| {
                     paths_over(counts, paths, parent).map(|count| sum += count)
                 })?,
                 parent => sum = paths_over(counts, paths, parent)?,
@@ -136,11 +137,12 @@ impl Search {
 #[inline]
 fn for_tied_parents(
     lists: &mut Lists,
+    way: Way,
     distances: &[u64],
     vertex: usize,
     mut visit: impl FnMut(Parent) -> Result<()>,
 ) -> Result<()> {
-    lists.for_each(vertex, |hop| {
+    lists.for_each(vertex, way.opposite(), |hop| {
         let is_tight = distances[hop.to as usize].saturating_add(hop.length) == distances[vertex];
         if is_tight { visit(Parent { vertex: hop.to, edge: hop.edge }) } else { Ok(()) }
     })

@@ -4,6 +4,7 @@ use bytemuck::{Pod, Zeroable};
 
 use crate::count::Count;
 use crate::paged::{Access, Memory, Paged, Result};
+use crate::way::{Way, Ways};
 
 /// One way along a shortcut.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -31,37 +32,50 @@ pub(super) struct Graph {
 }
 
 pub(super) struct Lists {
-    /// Where the hops of each vertex begin, and where the last ones end.
+    ways: Ways,
+    /// Where each list begins, and where the last one ends.
     starts: Vec<u32>,
     hops: Paged<Hop>,
 }
 
 impl Graph {
-    pub const VERTEX_BYTES: usize = 8;
     pub const EDGE_BYTES: usize = 2 * size_of::<Hop>() + size_of::<Count>();
 
-    pub fn new(mut spans: Paged<Span>, counts: Paged<Count>, masses: Vec<u32>, memory: &Memory) -> Result<Self> {
-        let mut starts = vec![0; masses.len() + 1];
+    pub fn vertex_bytes(ways: Ways) -> usize {
+        (1 + ways.count()) * size_of::<u32>()
+    }
+
+    pub fn new(
+        mut spans: Paged<Span>,
+        counts: Paged<Count>,
+        masses: Vec<u32>,
+        ways: Ways,
+        memory: &Memory,
+    ) -> Result<Self> {
+        let mut starts = vec![0; ways.count() * masses.len() + 1];
+        let lists =
+            |[a, b]: [u32; 2]| [(ways.list(a as usize, Way::Forward), b), (ways.list(b as usize, Way::Backward), a)];
         for edge in 0..spans.len() {
-            spans.get(edge)?.ends.iter().for_each(|&end| starts[end as usize] += 1);
+            lists(spans.get(edge)?.ends).iter().for_each(|&(list, _)| starts[list] += 1);
         }
-        (1..starts.len()).for_each(|vertex| starts[vertex] += starts[vertex - 1]);
+        (1..starts.len()).for_each(|list| starts[list] += starts[list - 1]);
         // Each list is filled from its end.
         let mut hops = Paged::new(2 * spans.len(), Access::Random, memory, 60)?;
         for edge in 0..spans.len() {
-            let Span { ends: [a, b], length } = *spans.get(edge)?;
-            for (from, to) in [(a, b), (b, a)] {
-                starts[from as usize] -= 1;
-                *hops.get_mut(starts[from as usize] as usize)? = Hop { to, edge: edge as u32, length };
+            let Span { ends, length } = *spans.get(edge)?;
+            for (list, to) in lists(ends) {
+                starts[list] -= 1;
+                *hops.get_mut(starts[list] as usize)? = Hop { to, edge: edge as u32, length };
             }
         }
-        Ok(Self { lists: Lists { starts, hops }, counts, masses })
+        Ok(Self { lists: Lists { ways, starts, hops }, counts, masses })
     }
 }
 
 impl Lists {
     #[inline(always)]
-    pub fn for_each(&mut self, vertex: usize, visit: impl FnMut(Hop) -> Result<()>) -> Result<()> {
-        self.hops.for_each(self.starts[vertex] as usize..self.starts[vertex + 1] as usize, visit)
+    pub fn for_each(&mut self, vertex: usize, way: Way, visit: impl FnMut(Hop) -> Result<()>) -> Result<()> {
+        let list = self.ways.list(vertex, way);
+        self.hops.for_each(self.starts[list] as usize..self.starts[list + 1] as usize, visit)
     }
 }

@@ -24,8 +24,9 @@ use crate::flow::{Errors, Flow, Peaks};
 use crate::layout::Layout;
 use crate::link::Link;
 use crate::paged::{Access, Memory, Paged, Result, VISITS_PER_TRANSFER};
-use crate::ranking::Best;
-use crate::regions::{Listed, Regions, Shortcut};
+use crate::regions::{Listed, Passed, Regions, Shortcut};
+use crate::room::Shape;
+use crate::scores::Found;
 
 /// The most that the tree from ids to numbers takes for a vertex. In a hash table, chosen ids could all collide.
 const NUMBERING_BYTES: usize = 40;
@@ -40,6 +41,8 @@ pub(crate) struct Windows {
     core_bytes: usize,
     flows_bytes: usize,
     best_bytes: usize,
+    /// The memory for the scores of all vertices, on their way to their homes.
+    scores_bytes: usize,
 }
 
 /// What a cell has found among its own vertices.
@@ -54,8 +57,10 @@ struct Findings {
 /// One search of the core.
 pub(crate) struct Gathering {
     layout: Layout,
-    /// Of the whole graph, eliminated ones included.
-    vertices: u64,
+    /// The whole graph, and how many of its vertices this cell is the home of.
+    graph: Shape,
+    residents: usize,
+    has_details: bool,
     /// Where each cell's vertices and edges begin in the core, and at last its size.
     starts: Vec<Part>,
     /// The most that any cell takes to pass the flows down through its regions.
@@ -63,9 +68,10 @@ pub(crate) struct Gathering {
 }
 
 impl Gathering {
-    pub fn new(layout: Layout, censuses: &Censuses) -> Self {
+    pub fn new(layout: Layout, censuses: &Censuses, has_details: bool) -> Self {
         let (starts, expansion_bytes) = (censuses.starts(|cell| cell.core), censuses.max(|cell| cell.expansion_bytes));
-        Self { layout, vertices: censuses.vertices(), starts, expansion_bytes }
+        let residents = censuses.0[layout.me].stored.vertices as usize;
+        Self { layout, graph: censuses.shape(), residents, has_details, starts, expansion_bytes }
     }
 
     fn total(&self) -> Part {
@@ -83,8 +89,8 @@ impl Gathering {
         let (cells, vertices, edges) = (self.layout.cells, self.total().vertices as usize, self.total().edges as usize);
         let sums_bytes = (0..cells).map(|cell| self.flow_count(cell)).max().unwrap_or(0) * size_of::<Flow>();
         let allowance = allowance.less(vertices * size_of::<u32>());
-        let searching = allowance
-            .less(vertices * (Graph::VERTEX_BYTES + Search::VERTEX_BYTES + Strata::VERTEX_BYTES + size_of::<Flow>()));
+        let vertex_bytes = Graph::vertex_bytes(self.layout.ways) + Search::VERTEX_BYTES + Strata::VERTEX_BYTES;
+        let searching = allowance.less(vertices * (vertex_bytes + size_of::<Flow>()));
         let cache_bytes = (!searching.fits(self.edges_bytes())).then_some(searching.free_bytes());
         if cache_bytes
             .is_some_and(|bytes| !may_use_disk || bytes < self.edges_bytes() / EDGES_PER_CACHED_EDGE_MAX + (128 << 10))
@@ -94,12 +100,16 @@ impl Gathering {
         let held_bytes = |edge_bytes: usize| cache_bytes.map_or(edges * edge_bytes, |bytes| bytes / 2);
         let arriving_bytes = vertices * (NUMBERING_BYTES + 4) + held_bytes(size_of::<Span>() + size_of::<Count>());
         let flows_bytes = vertices * size_of::<Flow>() + held_bytes(size_of::<Flow>());
-        Some(Windows {
-            cache_bytes,
-            core_bytes: allowance.inbox_beside(arriving_bytes, cells)?,
-            flows_bytes: allowance.window_beside((flows_bytes + sums_bytes).max(self.expansion_bytes))?,
-            best_bytes: allowance.inbox_beside(0, cells)?,
-        })
+        let core_bytes = allowance.inbox_beside(arriving_bytes, cells)?;
+        let details_bytes = if self.has_details { Found::details_bytes(self.graph) } else { 0 };
+        let flows_bytes =
+            allowance.window_beside((flows_bytes + sums_bytes).max(self.expansion_bytes + details_bytes))?;
+        let scores_bytes = (flows_bytes - allowance.narrowest_window_bytes().min(flows_bytes)) / 2;
+        let best_bytes = match self.has_details {
+            true => allowance.window_beside(details_bytes + scores_bytes)?,
+            false => allowance.inbox_beside(0, cells)?,
+        };
+        Some(Windows { cache_bytes, core_bytes, flows_bytes, best_bytes, scores_bytes })
     }
 
     /// What the edges take during the search.
@@ -116,7 +126,7 @@ impl Gathering {
         regions: &mut Regions,
         listed: &[Listed],
     ) -> Result<Estimate> {
-        let memory = Memory::new(scratch, windows.cache_bytes.unwrap_or(usize::MAX / 100));
+        let memory = Memory::new(scratch.clone(), windows.cache_bytes.unwrap_or(usize::MAX / 100));
         // A source moves each page that is not cached about three times. Only one counts as work, so that a cell that is
         // short of memory gives up more time than sources.
         let uncached_bytes = windows.cache_bytes.map_or(0, |bytes| self.edges_bytes() - bytes);
@@ -127,26 +137,35 @@ impl Gathering {
         link.set_window(windows.flows_bytes);
         let own_flows = self.return_flows(link, flows, numbers).await?;
 
-        let (mut best, mut peaks, mut errors) = (Best::new(self.vertices), Peaks::default(), Errors::default());
-        let mut credit = |vertex: u64, flow: &Flow| {
-            let score = flow.pairs / pair_count(self.vertices);
-            best.offer(vertex, score);
-            errors.note(score, flow);
+        let memory = Memory::new(scratch, windows.scores_bytes);
+        let members = listed.iter().map(|vertex| vertex.mass as usize).sum();
+        let (mut found, mut outcome) = (Found::new(self.graph, self.has_details, members, &memory)?, Ok(()));
+        let (mut peaks, mut errors) = (Peaks::default(), Errors::default());
+        let mut credit = |passed: Passed, flow: &Flow| {
+            let score = flow.pairs / pair_count(self.graph.vertices);
             peaks.note(flow.noise);
+            match passed {
+                Passed::Edge(ends) => found.note_edge(ends, score),
+                Passed::Vertex(vertex) => {
+                    errors.note(score, flow);
+                    outcome = outcome.and_then(|()| found.note_vertex(vertex, score));
+                }
+            }
         };
         let (vertex_flows, edge_flows) = own_flows.split_at(listed.len());
-        listed.iter().zip(vertex_flows).for_each(|(vertex, flow)| credit(vertex.id, flow));
-        regions.expand(edge_flows, &mut credit)?;
+        listed.iter().zip(vertex_flows).for_each(|(vertex, flow)| credit(Passed::Vertex(vertex.id), flow));
+        regions.expand(edge_flows, &mut credit).and(outcome)?;
         drop(own_flows);
         link.set_window(windows.best_bytes);
-        link.post(Findings { peaks, errors, best_score: best.score_max() });
-        let ranking = best.merge(link).await;
+        link.post(Findings { peaks, errors, best_score: found.score_max() });
+        let scores = found.merge_and_spread(link, &self.layout, self.residents, &memory).await?;
         let findings: Vec<Findings> = link.notices();
-        let error_bound = spread.error_bound(self.vertices, Peaks::ceiling(findings.iter().map(|cell| cell.peaks)));
+        let error_bound =
+            spread.error_bound(self.graph.vertices, Peaks::ceiling(findings.iter().map(|cell| cell.peaks)));
         let best_score = findings.iter().map(|cell| cell.best_score).fold(0.0, f64::max);
         let relative_error = Errors::at_last_rank(findings.iter().map(|cell| cell.errors));
         Ok(Estimate {
-            ranking,
+            scores,
             method: Method::Contraction,
             samples: spread.sources,
             error_bound,
@@ -194,7 +213,7 @@ impl Gathering {
         .await;
         drop(known);
         outcome?;
-        Ok((Graph::new(spans, counts, masses, memory)?, numbers))
+        Ok((Graph::new(spans, counts, masses, self.layout.ways, memory)?, numbers))
     }
 
     /// Follows this cell's share of the sources, which are drawn for the order that was made at `batch`.
@@ -206,14 +225,17 @@ impl Gathering {
         disk_visits: u64,
         memory: &Memory,
     ) -> Result<(Flows, Spread)> {
-        let (Layout { me, cells, .. }, core_size) = (self.layout, self.total().size() as u64 + disk_visits);
+        let (Layout { me, cells, ways, .. }, Part { vertices, edges }) = (self.layout, self.total());
+        // A directed graph needs as many sources as its streets would without directions, and takes twice as long for them.
+        let core_size = vertices + (edges + disk_visits) / ways.count() as u64;
         let strata = Strata::new(numbers, &mut graph.masses, core_size, self.layout, batch);
         let (mut flows, mut search) = (Flows::new(&graph, memory)?, Search::new(graph));
         for at in me * strata.count / cells..(me + 1) * strata.count / cells {
             memory.ensure_wanted()?;
-            search.run(strata.source(at), &strata.unit(at), &mut flows)?;
+            let unit = strata.unit(at).times(1.0 / ways.count() as f64);
+            ways.each().try_for_each(|way| search.run(strata.source(at), way, &unit, &mut flows))?;
         }
-        Ok((flows, strata.spread(self.vertices)))
+        Ok((flows, strata.spread(self.graph.vertices)))
     }
 
     /// Adds up all cells' flows for what this one gave: its vertices, and then its edges.

@@ -30,7 +30,7 @@ impl Job<'_> {
         let (bytes_max, mut listed) = (self.allowance.less(share.vital_bytes()).free_bytes(), Vec::new());
         if let Some(regions) = &mut share.regions
             && regions.begin_job(&self.scratch).is_ok()
-            && let Some(contracted) = regions.contract(bytes_max, &*self.scratch)
+            && let Some(contracted) = regions.contract(bytes_max, self.summary.has_details(), &*self.scratch)
         {
             (own.work, listed) = contracted;
             own.is_contracted = 1;
@@ -50,7 +50,7 @@ impl Job<'_> {
     /// Searches the core, if all cells have contracted and it fits.
     async fn search_core(&mut self, censuses: &Censuses, listed: &[Listed]) -> Option<Result<Estimate>> {
         let (core, regions) = (censuses.core()?, self.share.regions.as_mut()?);
-        let gathering = Gathering::new(self.share.layout, censuses);
+        let gathering = Gathering::new(self.share.layout, censuses, self.summary.has_details());
         let windows = gathering.windows(left_of(self.allowance, censuses), regions.cut.spills == 1)?;
         self.summary.core_edges = core.edges;
         if regions.cut.spills == 0 {
@@ -86,14 +86,14 @@ impl Job<'_> {
     /// If room is short it first turns to the disk, and only then to fewer samples.
     pub(super) async fn search_anew(&mut self, bare: &Censuses) -> Option<Result<Estimate>> {
         self.renew(bare).await?;
-        let (Layout { cells, effort, .. }, mut may_raise) = (self.share.layout, true);
+        let (Layout { cells, effort, ways, .. }, mut may_raise) = (self.share.layout, true);
         loop {
             let (censuses, listed) = self.contract().await;
             let cut = &mut self.share.regions.as_mut()?.cut;
             let samples = u64::from(cut.strata) * cells as u64;
             if let Some(core) = censuses.core().filter(|_| std::mem::take(&mut may_raise)) {
                 // A larger core is hardly cheaper to search than the graph, in which every vertex can be a target.
-                if core.edges > (self.total.edges / 2).max(CORE_EDGES_PER_SAMPLE * samples) {
+                if core.edges > (self.total.edges / 2).max(CORE_EDGES_PER_SAMPLE * ways.count() as u64 * samples) {
                     return None;
                 }
                 if let factor @ 2.. = effort.samples_factor(samples, core.size() as u64, bare, cells as u64) {

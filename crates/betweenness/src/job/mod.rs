@@ -27,6 +27,7 @@ use crate::link::Link;
 use crate::paged::Result;
 use crate::plain::Plain;
 use crate::ranking::{Best, Ranked};
+use crate::scores::Scores;
 use crate::share::Share;
 use crate::store::{Road, Tally};
 
@@ -35,8 +36,8 @@ const EDGES_PER_PATIENCE: u64 = 4;
 
 /// What a job leaves besides the cell's share.
 pub(crate) struct Ending {
-    /// The old ranking, unless nothing has changed.
-    pub replaced: Option<Vec<Ranked>>,
+    /// What is to be published, unless nothing has changed.
+    pub scores: Option<Scores>,
     /// The most that any cell can have taken.
     pub peak_bytes: u64,
 }
@@ -54,7 +55,7 @@ struct Job<'a> {
     summary: Summary,
 }
 
-/// Brings the summary and the ranking of `share` up to date.
+/// Brings `share` up to date, but for its ranking.
 pub(crate) async fn run(
     share: &mut Share,
     link: &mut Link,
@@ -62,32 +63,40 @@ pub(crate) async fn run(
     batch: Batch,
     revision: Revision,
 ) -> Result<Ending> {
+    let has_details = revision > Revision::First;
+    // The regions of the first revision cannot tell the flows on their edges.
+    let is_upgraded = has_details && !share.summary.has_details();
     let opening = Opening::close(share);
+    share.regions.take_if(|_| is_upgraded);
     link.post(opening);
     let roads = small::exchange(share, link, opening.tally.edges).await;
     let openings = Openings::new(link.notices(), share);
     let total = openings.total;
-    if total.changed == 0 {
+    if total.changed == 0 && !is_upgraded {
         share.summary.contraction_work = 0;
-        return Ok(Ending { replaced: None, peak_bytes: openings.peak_bytes(share.shape) });
+        return Ok(Ending { scores: None, peak_bytes: openings.peak_bytes(share.shape) });
     }
     share.patience = share.patience.saturating_sub(total.changed);
-    let summary = Summary { edges: total.edges, graph_digest: total.digest, ..Summary::default() };
+    let summary = Summary {
+        edges: total.edges,
+        graph_digest: total.digest,
+        has_details: has_details.into(),
+        ..Summary::default()
+    };
     let allowance = openings.lasting();
     let mut job = Job { share, link, scratch, batch: batch.0, revision, total, allowance, summary };
 
-    let Estimate { ranking, method, samples, error_bound, best_score, .. } = job.estimate(&openings, roads).await?;
+    let Estimate { scores, method, samples, error_bound, best_score, .. } = job.estimate(&openings, roads).await?;
     let confidence = if error_bound == 0.0 { 1.0 } else { CONFIDENCE };
     let (vertices, method, is_rough) =
-        (job.share.shape.vertices, method as u32, (error_bound > best_score / 2.0).into());
+        (job.share.shape.vertices, method as u16, (error_bound > best_score / 2.0).into());
     share.summary = Summary { vertices, samples, error_bound, confidence, method, is_rough, ..job.summary };
-    let replaced = Some(std::mem::replace(&mut share.ranking, ranking));
-    Ok(Ending { replaced, peak_bytes: openings.peak_bytes(share.shape) })
+    Ok(Ending { scores: Some(scores), peak_bytes: openings.peak_bytes(share.shape) })
 }
 
 /// What `allowance` leaves free on the fullest cell, but for picking the best.
 fn left_of(allowance: Allowance, censuses: &Censuses) -> Allowance {
-    allowance.less(censuses.max(|cell| cell.held_bytes) + Best::bytes(censuses.vertices()))
+    allowance.less(censuses.max(|cell| cell.held_bytes) + Best::<Ranked>::bytes(censuses.vertices()))
 }
 
 impl Job<'_> {

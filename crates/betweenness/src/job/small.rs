@@ -16,6 +16,7 @@ use crate::paged::{Memory, Result};
 use crate::plain::Exact;
 use crate::ranking::RANKING_CELL;
 use crate::room::Shape;
+use crate::scores::Scores;
 use crate::share::Share;
 use crate::store::Road;
 use crate::table::{grow, grown_bytes};
@@ -53,11 +54,11 @@ impl Job<'_> {
 
     /// For a graph whose `roads` have all come with the first exchange.
     pub(super) fn search_alone(&mut self, roads: Vec<Road>) -> Result<Estimate> {
-        let (ids, mut ranking) = (self.take_in(&roads), Vec::new());
+        let (ids, mut scores) = (self.take_in(&roads), Scores::default());
         if self.link.me == RANKING_CELL.index() && !roads.is_empty() {
-            ranking = Exact::search(ids, roads, [0, 1], &self.free_memory())?.into_ranking();
+            scores = self.search_exactly(ids, roads, [0, 1])?.into_scores();
         }
-        Ok(Estimate::exact(ranking, self.share.shape.vertices))
+        Ok(Estimate::exact(scores, self.share.shape.vertices))
     }
 
     /// Sends all edges to all cells. If they have too many vertices for exact scores, that has only mended the directory.
@@ -69,14 +70,15 @@ impl Job<'_> {
         if samples > EXACT_VERTICES_MAX {
             return Ok(None);
         }
-        let sums = Exact::search(ids, roads, [self.link.me, self.link.cells], &self.free_memory())?;
-        Ok(Some(Estimate::exact(sums.add_up(self.link).await.into_ranking(), samples)))
+        let sums = self.search_exactly(ids, roads, [self.link.me, self.link.cells])?;
+        Ok(Some(Estimate::exact(sums.add_up(self.link).await.into_scores(), samples)))
     }
 
-    /// What this cell has free, once it knows the shape of the graph.
-    fn free_memory(&self) -> Memory {
+    /// As [`Exact::search`], in what this cell has free, now that it knows the shape of the graph.
+    fn search_exactly(&self, ids: Vec<u64>, roads: Vec<Road>, sources: [usize; 2]) -> Result<Exact> {
         let allowance = Allowance::new(self.share.layout.room.bytes(self.share.shape)).less(self.share.vital_bytes());
-        Memory::new(self.scratch.clone(), allowance.free_bytes())
+        let memory = Memory::new(self.scratch.clone(), allowance.free_bytes());
+        Exact::search(ids, roads, self.share.layout.ways, self.summary.has_details(), sources, &memory)
     }
 
     /// Brings the share up to date, given all `roads` of the graph. Returns their ends, in order and each once.

@@ -1,59 +1,81 @@
 //! The exact scores of a small graph that every cell has been sent.
 
-use bytemuck::{Pod, Zeroable};
-
-use super::lists::Sorter;
+use super::edges::HopSums;
+use super::lists::{EDGE, Sorter};
 use super::reduced::Reduced;
 use super::sources::{Scaling, Search};
 use crate::link::Link;
 use crate::paged::{Access, Memory, Result};
-use crate::ranking::{Best, RANKING_CELL, Ranked};
+use crate::ranking::{Best, RANKING_CELL, Ranked, RankedEdge};
+use crate::scores::Scores;
 use crate::store::Road;
+use crate::way::{Way, Ways};
 
-/// The id of each vertex, and the shares that the sources of this cell have given it.
-pub(crate) struct Exact(Vec<Sum>);
-
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C)]
-struct Sum {
-    id: u64,
-    shares: f64,
+/// A graph, and the shares that the sources of this cell have given it.
+pub(crate) struct Exact {
+    ids: Vec<u64>,
+    roads: Vec<Road>,
+    /// Those of the vertices, and then those of the edges if they are ranked.
+    sums: Vec<f64>,
 }
 
 impl Exact {
     /// What it takes for a vertex once the search is over, with its rank.
-    pub const VERTEX_BYTES: usize = size_of::<Sum>() + size_of::<Ranked>();
+    pub const VERTEX_BYTES: usize = size_of::<(u64, f64)>() + size_of::<Ranked>();
 
     /// Follows every `step`-th source from `first` on. `ids` are the ends of `roads`, in order and each once.
-    pub fn search(ids: Vec<u64>, roads: Vec<Road>, [first, step]: [usize; 2], memory: &Memory) -> Result<Self> {
-        let _ids = memory.lease(ids.capacity() * size_of::<u64>(), 100);
-        let roads_lease = memory.lease(roads.capacity() * size_of::<Road>(), 100);
+    pub fn search(
+        ids: Vec<u64>,
+        roads: Vec<Road>,
+        ways: Ways,
+        ranks_edges: bool,
+        [first, step]: [usize; 2],
+        memory: &Memory,
+    ) -> Result<Self> {
+        let _graph = memory.lease(ids.capacity() * size_of::<u64>() + roads.capacity() * size_of::<Road>(), 100);
         let number = |id| ids.binary_search(&id).expect("every end is listed") as u32;
-        let mut sorter = Sorter::new(2 * roads.len(), memory, 80)?;
-        roads.into_iter().try_for_each(|road| sorter.join({ road.ends }.map(number), road.weight, 0))?;
-        drop(roads_lease);
+        let mut sorter = Sorter::new(2 * roads.len(), ways, memory, 80)?;
+        (EDGE..).zip(&roads).try_for_each(|(edge, road)| sorter.join({ road.ends }.map(number), road.weight, edge))?;
         let graph = Reduced::unchanged(sorter.into_lists(ids.len(), Access::Random, memory)?, memory)?;
         let mut search = Search::new(graph, memory)?;
-        (first..ids.len()).step_by(step).try_for_each(|source| search.run(source as u32, Scaling::Even))?;
-        let (mut moments, mut sums) = ({ search }.moments, Vec::new());
-        sums.reserve_exact(ids.len());
-        for (vertex, id) in ids.into_iter().enumerate() {
-            sums.push(Sum { id, shares: moments.get(vertex)?.mean(1.0) });
+        let mut hop_sums = ranks_edges.then(|| HopSums::new(&search.graph, memory)).transpose()?;
+        for source in (first..ids.len()).step_by(step) {
+            search.run_with(source as u32, Way::Forward, Scaling::Even, &mut hop_sums)?;
         }
-        Ok(Self(sums))
+        let (mut graph, mut moments) = search.end();
+        let sum_count = ids.len() + if ranks_edges { roads.len() } else { 0 };
+        if memory.part_bytes(100) < sum_count * size_of::<f64>() {
+            graph.kept.refit(0)?;
+        }
+        let mut sums = vec![0.0; sum_count];
+        let (of_vertices, of_edges) = sums.split_at_mut(ids.len());
+        for (vertex, sum) in of_vertices.iter_mut().enumerate() {
+            *sum = moments.get(vertex)?.mean(1.0);
+        }
+        if let Some(hop_sums) = hop_sums {
+            hop_sums.drain(graph, |edge, sum| {
+                of_edges[(edge - EDGE) as usize] += sum;
+                Ok(())
+            })?;
+        }
+        Ok(Self { ids, roads, sums })
     }
 
-    /// Adds up the sums of all cells at the one that keeps the ranking. The others are left with none. One round.
+    /// Adds up the sums of all cells at the one that keeps the ranking. The others are left with none. Mostly one round.
     pub async fn add_up(mut self, link: &mut Link) -> Self {
-        let sent = if link.me == RANKING_CELL.index() { Vec::new() } else { std::mem::take(&mut self.0) };
-        let stream_for = |cell| sent.iter().map(|sum| sum.shares).filter(move |_| cell == RANKING_CELL.index());
-        link.scatter(stream_for, |at, shares| self.0[at].shares += shares).await;
+        let sent = if link.me == RANKING_CELL.index() { Vec::new() } else { std::mem::take(&mut self.sums) };
+        let stream_for = |cell| sent.iter().copied().filter(move |_| cell == RANKING_CELL.index());
+        link.scatter(stream_for, |at, shares| self.sums[at] += shares).await;
         self
     }
 
-    pub fn into_ranking(self) -> Vec<Ranked> {
-        let mut best = Best::new(self.0.len() as u64);
-        self.0.iter().for_each(|sum| best.offer(sum.id, sum.shares / self.0.len() as f64));
-        best.into_ranking()
+    pub fn into_scores(self) -> Scores {
+        let Self { ids, roads, sums } = self;
+        let (count, mut vertices) = (ids.len() as f64, Best::new(ids.len() as u64));
+        let mut scores = sums.into_iter().map(|sum| sum / count);
+        ids.into_iter().zip(&mut scores).for_each(|(vertex, score)| vertices.offer(Ranked { vertex, score }));
+        let (ranking, mut edges) = (vertices.into_ranking(), Best::new(roads.len() as u64));
+        roads.into_iter().zip(scores).for_each(|(road, score)| edges.offer(RankedEdge { ends: road.ends, score }));
+        Scores { ranking, edges: edges.into_ranking(), spread: None }
     }
 }

@@ -7,6 +7,10 @@ use std::ops::Range;
 use bytemuck::{Pod, Zeroable};
 
 use crate::paged::{Access, Lease, Memory, Paged, Result};
+use crate::way::{Way, Ways};
+
+/// Where vertices and edges are numbered together, an edge has this added to its number.
+pub(super) const EDGE: u32 = 1 << 31;
 
 /// One way along an edge.
 #[derive(Clone, Copy, Pod, Zeroable)]
@@ -18,16 +22,18 @@ pub(super) struct Hop {
 
 /// Each list is sorted, the lightest hop first.
 pub(super) struct Lists {
+    pub ways: Ways,
     /// Where each list begins, and where the last one ends.
     starts: Paged<u32>,
     pub hops: Paged<Hop>,
-    /// For each hop, the vertex that it bypasses, or zero. Only the hops of a shortest path are looked up.
+    /// For each hop, the vertex that it bypasses, or else its edge, or zero if edges are not ranked.
+    /// Only the hops of a shortest path are looked up.
     pub vias: Paged<u32>,
 }
 
 impl Lists {
     pub fn count(&self) -> usize {
-        self.starts.len() - 1
+        (self.starts.len() - 1) / self.ways.count()
     }
 
     /// As [`Paged::refit`].
@@ -38,24 +44,41 @@ impl Lists {
 
     /// Where the hops of `vertex` are.
     #[inline(always)]
-    pub fn places(&mut self, vertex: u32) -> Result<Range<usize>> {
-        Ok(*self.starts.get(vertex as usize)? as usize..*self.starts.get(vertex as usize + 1)? as usize)
+    pub fn places(&mut self, vertex: u32, way: Way) -> Result<Range<usize>> {
+        let list = self.ways.list(vertex as usize, way);
+        Ok(*self.starts.get(list)? as usize..*self.starts.get(list + 1)? as usize)
     }
 
     #[inline(always)]
-    pub fn for_each(&mut self, vertex: u32, visit: impl FnMut(Hop) -> Result<()>) -> Result<()> {
-        self.places(vertex).and_then(|places| self.hops.for_each(places, visit))
+    pub fn for_each(&mut self, vertex: u32, way: Way, visit: impl FnMut(Hop) -> Result<()>) -> Result<()> {
+        self.places(vertex, way).and_then(|places| self.hops.for_each(places, visit))
     }
 
     /// Copies the hops of a vertex into `buffer`, unless it has too many.
     #[inline(always)]
-    pub fn short<'a>(&mut self, vertex: u32, buffer: &'a mut [Hop]) -> Result<Option<&'a [Hop]>> {
-        let places = self.places(vertex)?;
+    pub fn short<'a>(&mut self, vertex: u32, way: Way, buffer: &'a mut [Hop]) -> Result<Option<&'a [Hop]>> {
+        let places = self.places(vertex, way)?;
         let Some(buffer) = buffer.get_mut(..places.len()) else { return Ok(None) };
         for (hop, at) in buffer.iter_mut().zip(places) {
             *hop = *self.hops.get(at)?;
         }
         Ok(Some(buffer))
+    }
+
+    /// The same for both ways: `way`, and then its opposite.
+    #[inline(always)]
+    pub fn both_short<'a, const MAX: usize>(
+        &mut self,
+        vertex: u32,
+        way: Way,
+        [first, second]: &'a mut [[Hop; MAX]; 2],
+        len_max: usize,
+    ) -> Result<Option<[&'a [Hop]; 2]>> {
+        let Some(onward) = self.short(vertex, way, &mut first[..len_max])? else { return Ok(None) };
+        if !self.ways.is_directed() {
+            return Ok(Some([onward; 2]));
+        }
+        Ok(self.short(vertex, way.opposite(), &mut second[..len_max])?.map(|back| [onward, back]))
     }
 }
 
@@ -64,6 +87,7 @@ type Entry = u128;
 
 /// Takes hops in any order. Those that overflow its buffer go to disk in sorted runs, which are merged at the end.
 pub(super) struct Sorter {
+    ways: Ways,
     buffer: Vec<Entry>,
     runs: Paged<Entry>,
     /// How many hops are in the runs. Each but the last is as long as the buffer.
@@ -73,26 +97,33 @@ pub(super) struct Sorter {
 
 impl Sorter {
     /// One for up to `hops_max`, which takes at most `percent` of the `memory` that is free.
-    pub fn new(hops_max: usize, memory: &Memory, percent: usize) -> Result<Self> {
+    pub fn new(hops_max: usize, ways: Ways, memory: &Memory, percent: usize) -> Result<Self> {
         let lease = memory.lease(hops_max * size_of::<Entry>(), percent);
         // Merging needs a place in the buffer for each run.
         let capacity = (lease.bytes / size_of::<Entry>()).max(hops_max.isqrt() + 1);
         let runs = Paged::new(if capacity < hops_max { hops_max } else { 0 }, Access::Sequential, memory, 0)?;
-        Ok(Self { buffer: Vec::with_capacity(capacity), runs, spilled: 0, _lease: lease })
+        Ok(Self { ways, buffer: Vec::with_capacity(capacity), runs, spilled: 0, _lease: lease })
     }
 
     #[inline]
-    pub fn push(&mut self, from: u32, Hop { weight, to }: Hop, via: u32) -> Result<()> {
+    pub fn push(&mut self, from: u32, way: Way, Hop { weight, to }: Hop, via: u32) -> Result<()> {
+        let parts = [self.ways.list(from as usize, way) as u32, weight, to, via];
+        self.push_entry(parts.into_iter().fold(0, |entry, part| entry << 32 | Entry::from(part)))
+    }
+
+    #[inline]
+    pub fn push_entry(&mut self, entry: Entry) -> Result<()> {
         if self.buffer.len() == self.buffer.capacity() {
             self.spill()?;
         }
-        self.buffer.push([from, weight, to, via].into_iter().fold(0, |entry, part| entry << 32 | Entry::from(part)));
+        self.buffer.push(entry);
         Ok(())
     }
 
+    /// Adds both hops of an edge from `a` to `b`.
     pub fn join(&mut self, [a, b]: [u32; 2], weight: u32, via: u32) -> Result<()> {
-        self.push(a, Hop { weight, to: b }, via)?;
-        self.push(b, Hop { weight, to: a }, via)
+        self.push(a, Way::Forward, Hop { weight, to: b }, via)?;
+        self.push(b, Way::Backward, Hop { weight, to: a }, via)
     }
 
     fn spill(&mut self) -> Result<()> {
@@ -106,7 +137,7 @@ impl Sorter {
 
     /// The lists of `count` vertices.
     pub fn into_lists(mut self, count: usize, access: Access, memory: &Memory) -> Result<Lists> {
-        let hop_count = self.spilled + self.buffer.len();
+        let (count, hop_count) = (count * self.ways.count(), self.spilled + self.buffer.len());
         let mut starts = Paged::new(count + 1, access, memory, 25)?;
         let mut hops = Paged::new(hop_count, access, memory, 50)?;
         let (mut vias, mut started, mut filled) = (Paged::new(hop_count, Access::Random, memory, 5)?, 0, 0);
@@ -122,11 +153,11 @@ impl Sorter {
             Ok(())
         })?;
         (started..=count).try_for_each(|vertex| starts.get_mut(vertex).map(|start| *start = filled as u32))?;
-        Ok(Lists { starts, hops, vias })
+        Ok(Lists { ways: self.ways, starts, hops, vias })
     }
 
     /// Hands out all hops in order.
-    fn drain(&mut self, mut receive: impl FnMut(Entry) -> Result<()>) -> Result<()> {
+    pub fn drain(&mut self, mut receive: impl FnMut(Entry) -> Result<()>) -> Result<()> {
         if self.spilled == 0 {
             self.buffer.sort_unstable();
             return self.buffer.drain(..).try_for_each(receive);

@@ -11,10 +11,11 @@ use std::collections::binary_heap::{BinaryHeap, PeekMut};
 
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
-use super::lists::{Hop, Lists};
+use super::lists::{EDGE, Hop, Lists};
 use super::reduced::Reduced;
 use crate::count::Count;
-use crate::paged::{Lease, Memory, Paged, Result};
+use crate::paged::{Lease, Memory, Result};
+use crate::way::Way;
 
 /// Longer than any path, and less than half the key of a side that has run out.
 const UNREACHED: u64 = 1 << 60;
@@ -41,7 +42,7 @@ impl Label {
 
 struct Parent {
     label: u32,
-    /// Where the hop from there is, unless it is one of the fringe.
+    /// The hop from there, as [`Reduced::via`] counts them.
     hop: u32,
     next: u32,
 }
@@ -112,7 +113,7 @@ impl Meeting {
         }
     }
 
-    /// Finds all shortest paths between `ends`, or that there are none. Returns false if it outgrew its memory first.
+    /// Finds all shortest paths from the first of `ends` to the second, or that there are none. Returns false if it outgrew its memory first.
     pub fn run(&mut self, graph: &mut Reduced, ends: [u32; 2]) -> Result<bool> {
         self.begin(graph, ends)?;
         while self.sides[0].next_key() + self.sides[1].next_key() <= 2 * self.best {
@@ -140,10 +141,12 @@ impl Meeting {
         for (side, end) in ends.into_iter().enumerate() {
             match end.checked_sub(graph.kept.count() as u32) {
                 // No hop leads to the fringe, so an end that is in it must cross all its edges itself.
-                Some(end) => graph.fringe.for_each(end, |Hop { weight, to }| {
-                    self.reach(side, [side as u32, NONE], to, weight.into());
-                    Ok(())
-                })?,
+                Some(end) => {
+                    for place in graph.fringe.places(end, Way::BOTH[side])? {
+                        let Hop { weight, to } = *graph.fringe.hops.get(place)?;
+                        self.reach(side, [side as u32, (graph.kept.hops.len() + place) as u32], to, weight.into());
+                    }
+                }
                 None => self.sides[side].queue.push(Event::new(self.lightest, side as u32, OPEN)),
             }
         }
@@ -162,7 +165,7 @@ impl Meeting {
             // The vertex was reached a second time.
             OPEN if label.ends[side] > 0 => NONE,
             OPEN => {
-                let places = graph.places(label.vertex)?;
+                let places = graph.places(label.vertex, Way::BOTH[side])?;
                 label.ends[side] = places.end as u32;
                 places.start as u32
             }
@@ -200,9 +203,14 @@ impl Meeting {
         }
     }
 
-    /// After the sides have met, gives each vertex between the ends its share of the shortest paths.
-    pub fn credit(&mut self, graph: &mut Reduced, mut credit: impl FnMut(u32, f64) -> Result<()>) -> Result<()> {
-        let edges = self.path_edges(&mut graph.kept.vias)?;
+    /// After the sides have met, gives each vertex between the ends its share of the shortest paths, and if asked each edge.
+    pub fn credit(
+        &mut self,
+        graph: &mut Reduced,
+        ranks_edges: bool,
+        mut credit: impl FnMut(u32, f64) -> Result<()>,
+    ) -> Result<()> {
+        let edges = self.path_edges(graph)?;
         let mut paths = vec![[Count::ZERO; 2]; self.labels.len()];
         (paths[0][0], paths[1][1]) = (Count::ONE, Count::ONE);
         for &(_, from, to, _) in &edges {
@@ -212,7 +220,13 @@ impl Meeting {
             paths[from as usize][1] = paths[from as usize][1] + paths[to as usize][1];
         }
         for &(_, from, to, via) in edges.iter().filter(|edge| edge.3 > 0) {
-            credit(via, (paths[from as usize][0] * paths[to as usize][1]).share_of(paths[1][0]))?;
+            let share = (paths[from as usize][0] * paths[to as usize][1]).share_of(paths[1][0]);
+            credit(via, share)?;
+            if ranks_edges && via < EDGE {
+                for (way, end) in [(Way::Backward, from), (Way::Forward, to)] {
+                    credit(graph.fringe_edge(via, way, self.labels[end as usize].vertex)?, share)?;
+                }
+            }
         }
         for label in edges.chunk_by(|x, y| x.1 == y.1).map(|run| run[0].1 as usize).skip(1) {
             credit(self.labels[label].vertex, (paths[label][0] * paths[label][1]).share_of(paths[1][0]))?;
@@ -221,7 +235,7 @@ impl Meeting {
     }
 
     /// The edges of the shortest paths as (how far along, from, to, via), in order. It uses up the lists of parents.
-    fn path_edges(&mut self, vias: &mut Paged<u32>) -> Result<Vec<(u64, u32, u32, u32)>> {
+    fn path_edges(&mut self, graph: &mut Reduced) -> Result<Vec<(u64, u32, u32, u32)>> {
         let Self { labels, parents, best, .. } = self;
         let (mut edges, mut waiting) = (Vec::with_capacity(parents.len()), Vec::with_capacity(2 * labels.len()));
         for side in (0..2).filter(|_| *best < UNREACHED) {
@@ -230,7 +244,7 @@ impl Meeting {
             while let Some(label) = waiting.pop() {
                 let mut next = std::mem::replace(&mut labels[label as usize].parents[side], NONE);
                 while let Some(parent) = parents.get(next as usize) {
-                    let via = if parent.hop == NONE { 0 } else { *vias.get(parent.hop as usize)? };
+                    let via = graph.via(parent.hop as usize)?;
                     edges.push(match side {
                         0 => (labels[parent.label as usize].distances[0], parent.label, label, via),
                         _ => (*best - labels[label as usize].distances[1], label, parent.label, via),
@@ -247,61 +261,4 @@ impl Meeting {
 }
 
 #[cfg(test)]
-mod tests {
-    use std::collections::BTreeMap;
-    use std::sync::Arc;
-
-    use roundhouse_model::Update;
-    use roundhouse_rounds::MemoryScratch;
-    use roundhouse_workload::reference::Network;
-    use roundhouse_workload::routes;
-
-    use super::*;
-    use crate::paged::Access;
-    use crate::plain::lists::Sorter;
-    use crate::plain::outgrown::{Budget, Outgrown};
-
-    const VERTICES: u32 = 60;
-
-    #[test]
-    fn all_pairs_add_up_to_the_exact_scores_whether_searched_from_both_ends_or_from_one() -> Result<()> {
-        for (seed, weight_max) in [1, 2, 5, u32::MAX / 2].into_iter().enumerate() {
-            let mut routes = routes::small_world(VERTICES as usize - 3, 2, weight_max, seed as u64);
-            routes.extend([(57, 58, 1), (58, 59, 1)]);
-            routes.iter_mut().for_each(|route| route.2 *= 2);
-            let mut network = Network::default();
-            network.extend(routes.iter().map(|&(a, b, weight)| Update { weight, ..Update::insert(a, b) }));
-            let memory = Memory::new(Arc::new(MemoryScratch), 1 << 20);
-            let mut sorter = Sorter::new(2 * routes.len(), &memory, 0)?;
-            routes.iter().try_for_each(|&(a, b, weight)| sorter.join([a as u32, b as u32], weight, 0))?;
-            let graph = sorter.into_lists(VERTICES as usize, Access::Random, &memory)?;
-            let (mut graph, mut numbers) = Reduced::new(graph, true, &memory)?;
-
-            let (mut meeting, mut sums) = (Meeting::new(&memory, 2), BTreeMap::new());
-            let mut outgrown = Outgrown::new((VERTICES * VERTICES).into(), &memory)?;
-            for ends in (0..VERTICES).flat_map(|first| (0..first).map(move |second| [first, second])) {
-                outgrown.push(ends).and(outgrown.push([ends[1], ends[0]]))?;
-                assert!(meeting.run(&mut graph, ends)?);
-                meeting.credit(&mut graph, |vertex, share| {
-                    *sums.entry(u64::from(*numbers.get(vertex as usize)?)).or_insert(0.0) += share;
-                    Ok(())
-                })?;
-            }
-            let moments = Paged::new(VERTICES as usize, Access::Random, &memory, 100)?;
-            let budget = Budget { visits_max: u64::MAX, finished_min: 2 };
-            let (mut moments, _) = outgrown.finish(graph, moments, budget, &memory)?;
-            for vertex in 0..VERTICES as usize {
-                let from_both_ends = sums.get(&u64::from(*numbers.get(vertex)?)).unwrap_or(&0.0);
-                assert!((moments.get(vertex)?.mean(2.0) - from_both_ends).abs() < 1e-9, "weights to {weight_max}");
-            }
-            for (vertex, score) in network.betweenness() {
-                let found = sums.get(&vertex).unwrap_or(&0.0) / f64::from(VERTICES * (VERTICES - 1) / 2);
-                assert!(
-                    (found - score).abs() < 1e-12,
-                    "weights to {weight_max}, vertex {vertex}: {found}, not {score}"
-                );
-            }
-        }
-        Ok(())
-    }
-}
+mod tests;

@@ -7,6 +7,7 @@
 //! costs about the root of what a source does in a small world, and nearly as much in a grid. No statistic of the
 //! degrees tells the two apart, so some pairs are simply tried.
 
+mod edges;
 mod exact;
 mod frontier;
 mod lists;
@@ -22,8 +23,9 @@ use std::sync::Arc;
 use roundhouse_model::Coin;
 use roundhouse_rounds::{Revision, Scratch};
 
+use self::edges::{EdgeShares, HopSums};
 pub(crate) use self::exact::Exact;
-use self::lists::{Lists, Sorter};
+use self::lists::{EDGE, Lists, Sorter};
 use self::meet::Meeting;
 use self::moments::{Drawn, Moments, Shares};
 use self::numbering::Numbering;
@@ -40,6 +42,7 @@ use crate::link::Link;
 use crate::paged::{Access, Memory, Paged, Result, VISITS_PER_TRANSFER};
 use crate::share::Share;
 use crate::store::Store;
+use crate::way::{Way, Ways};
 
 /// How many pairs are tried, on every cell alike, to choose between pairs and sources.
 const TRIAL_PAIRS: u64 = 64;
@@ -75,6 +78,10 @@ impl<'a> Plain<'a> {
         Self { layout, store, censuses, numbering, vertices, edges, lightest, coin, revision }
     }
 
+    fn has_details(&self) -> bool {
+        self.revision > Revision::First
+    }
+
     /// `allowance` is what is free on the fullest cell.
     pub async fn search(&self, link: &mut Link, allowance: Allowance, scratch: Arc<dyn Scratch>) -> Result<Estimate> {
         let memory = Memory::new(scratch, allowance.free_bytes());
@@ -87,13 +94,12 @@ impl<'a> Plain<'a> {
             (graph, numbers) = (reduced, Some(old_numbers));
             takes_pairs = self.are_pairs_cheap(&mut graph, &memory)?;
         }
-        let (moments, drawn) = if takes_pairs {
+        let shares = if takes_pairs {
             self.search_pairs(graph, &memory)?
         } else {
             self.search_sources(link, graph, &memory).await?
         };
-        let shares = Shares { moments, numbers };
-        moments::conclude(self, link, allowance, shares, drawn).await
+        moments::conclude(self, link, allowance, &memory, shares, numbers).await
     }
 
     /// Asks the homes for the numbers of the ends, and sends every edge to every cell.
@@ -105,14 +111,19 @@ impl<'a> Plain<'a> {
 
         let window_bytes = allowance.window_beside_vital(allowance.free_bytes() - memory.part_bytes(60));
         let window_lease = memory.lease(window_bytes + 2 * window_bytes / link.cells, 100);
-        let (mut sorter, mut outcome) = (Sorter::new(2 * self.edges, memory, 100)?, Ok(()));
+        let (mut sorter, mut outcome) = (Sorter::new(2 * self.edges, self.layout.ways, memory, 100)?, Ok(()));
         let edges = self.store.table().iter().map(|edge| {
             let [a, b] = ends.of(edge);
             [a, b, edge.weight]
         });
         link.set_window(window_bytes);
-        link.broadcast(edges, |_, [a, b, weight]| outcome = outcome.and_then(|()| sorter.join([a, b], weight, 0)))
-            .await;
+        let mut next_edges = self.numbering.first_edges().to_vec();
+        link.broadcast(edges, |store, [a, b, weight]| {
+            let edge = if self.has_details() { next_edges[store] } else { 0 };
+            next_edges[store] += 1;
+            outcome = outcome.and_then(|()| sorter.join([a, b], weight, edge));
+        })
+        .await;
         drop((ends, ends_lease, window_lease));
         outcome.and_then(|()| sorter.into_lists(self.vertices, Access::Random, memory))
     }
@@ -154,8 +165,9 @@ impl<'a> Plain<'a> {
     }
 
     /// Searches between this cell's pairs.
-    fn search_pairs(&self, mut graph: Reduced, memory: &Memory) -> Result<(Paged<Moments>, Drawn)> {
+    fn search_pairs(&self, mut graph: Reduced, memory: &Memory) -> Result<Shares> {
         let Layout { me, cells, effort, .. } = self.layout;
+        let mut edges = self.has_details().then(|| EdgeShares::new(memory)).transpose()?;
         let mut meeting = Meeting::new(memory, self.lightest);
         graph.fringe.refit(0)?;
         graph.kept.refit(95)?;
@@ -169,8 +181,9 @@ impl<'a> Plain<'a> {
             memory.ensure_wanted()?;
             let ends = self.pair(me, count);
             if meeting.run(&mut graph, ends)? {
-                meeting.credit(&mut graph, |vertex, share| {
-                    moments.get_mut(vertex as usize).map(|moments| moments.note(share))
+                meeting.credit(&mut graph, edges.is_some(), |number, share| match (number, &mut edges) {
+                    (EDGE.., Some(edges)) => edges.push(number, share),
+                    _ => moments.get_mut(number as usize).map(|moments| moments.note(share)),
                 })?;
             } else if self.revision == Revision::First {
                 left_out += 1;
@@ -182,19 +195,14 @@ impl<'a> Plain<'a> {
         drop(meeting);
         let finished_min = effort.sources_min.div_ceil(cells as u64).max(2);
         let budget = Budget { visits_max: visits * OUTGROWN_PERCENT / 100, finished_min };
-        let (moments, weight) = outgrown.finish(graph, moments, budget, memory)?;
+        let (moments, weight) = outgrown.finish(graph, moments, edges.as_mut(), budget, memory)?;
         // Where one pair stands for many, as many times more can hide. Summed over the cells, this has their mean weight.
         let unseen = (UNSEEN_SAMPLES * (weight - 1.0) / cells as f64).ceil() as u64;
-        Ok((moments, Drawn::of_pairs(count, unseen + left_out)))
+        Ok(Shares { moments, edges, drawn: Drawn::of_pairs(count, unseen + left_out), searches: 1 })
     }
 
     /// Searches from this cell's sources.
-    async fn search_sources(
-        &self,
-        link: &mut Link,
-        graph: Reduced,
-        memory: &Memory,
-    ) -> Result<(Paged<Moments>, Drawn)> {
+    async fn search_sources(&self, link: &mut Link, graph: Reduced, memory: &Memory) -> Result<Shares> {
         let (Layout { me, cells, effort, .. }, vertices) = (self.layout, self.vertices as u64);
         // A far hop waits for main memory, which takes as long as a whole visit does on a map.
         let far_visits = if self.whole(&graph).pays_for_far_hops() { graph.far_hops } else { 0 };
@@ -203,19 +211,25 @@ impl<'a> Plain<'a> {
         let affordable = |visits: u64| (visits_max / visits).max(1) * cells as u64;
         let is_exact = vertices <= EXACT_VERTICES_MAX || affordable(source_visits) >= vertices;
         let mut sources = evenly_spread(vertices, self.coin).enumerate().skip(me).step_by(cells);
-        let mut count = vertices;
+        let (scaling, ways) =
+            if is_exact { (Scaling::Even, Ways::Undirected) } else { (Scaling::Cubic, self.layout.ways) };
+        let mut hop_sums = self.has_details().then(|| HopSums::new(&search.graph, memory)).transpose()?;
+        let mut run =
+            |(_, source)| ways.each().try_for_each(|way: Way| search.run_with(source, way, scaling, &mut hop_sums));
+        let (mut count, searches) = (vertices, ways.count() as u64);
         if !is_exact {
             // Only a search shows how often it goes to the disk. The first is never left out, which would be a bias.
             let before = memory.transfers();
-            sources.next().into_iter().try_for_each(|(_, source)| search.run(source, Scaling::Cubic))?;
+            sources.next().into_iter().try_for_each(&mut run)?;
             let transfers = link.share(memory.transfers() - before).await.into_iter().max().unwrap_or(0);
-            let affordable = affordable(source_visits + transfers * VISITS_PER_TRANSFER).max(effort.sources_min);
+            let affordable =
+                affordable(searches * source_visits + transfers * VISITS_PER_TRANSFER).max(effort.sources_min);
             count = affordable.min(effort.samples_max).max(cells as u64).min(vertices);
         }
-        let scaling = if is_exact { Scaling::Even } else { Scaling::Cubic };
-        sources.take_while(|&(at, _)| at < count as usize).try_for_each(|(_, source)| search.run(source, scaling))?;
-        let own_count = count.saturating_sub(me as u64).div_ceil(cells as u64);
-        Ok((search.moments, Drawn::of_sources(own_count)))
+        sources.take_while(|&(at, _)| at < count as usize).try_for_each(run)?;
+        let ((graph, moments), own_count) = (search.end(), count.saturating_sub(me as u64).div_ceil(cells as u64));
+        let edges = hop_sums.map(|sums| sums.into_shares(graph, memory)).transpose()?;
+        Ok(Shares { moments, edges, drawn: Drawn::of_sources(own_count), searches })
     }
 }
 

@@ -4,14 +4,16 @@
 
 use bytemuck::{Pod, Zeroable};
 
+use super::edges::{EdgeShare, EdgeShares};
+use super::lists::EDGE;
 use super::sources::Scaling;
 use super::{Plain, evenly_spread};
 use crate::Method;
 use crate::allowance::Allowance;
 use crate::estimate::{CONFIDENCE, Estimate, UNSEEN_SAMPLES};
 use crate::link::Link;
-use crate::paged::{Paged, Result};
-use crate::ranking::Best;
+use crate::paged::{Memory, Paged, Result, Sequence};
+use crate::scores::Found;
 
 /// So many numbers in a row are sent before another home has its turn.
 const STRETCH: usize = 512;
@@ -41,26 +43,20 @@ impl Moments {
     }
 }
 
-/// The moments that one cell's samples gave all vertices.
+/// What one cell's samples gave the vertices and the edges.
 pub(super) struct Shares {
     pub moments: Paged<Moments>,
-    /// Which vertex each is of, unless they are in the order of their numbers.
-    pub numbers: Option<Paged<u32>>,
-}
-
-impl Shares {
-    /// The vertex and the moments at one place, if it got any share.
-    fn get(&mut self, at: usize) -> Result<Option<Credit>> {
-        let moments = *self.moments.get(at)?;
-        let vertex = self.numbers.as_mut().map_or(Ok(at as u32), |numbers| numbers.get(at).copied())?;
-        Ok((moments.sum > 0.0).then_some(Credit { vertex, moments }))
-    }
+    pub edges: Option<EdgeShares>,
+    pub drawn: Drawn,
+    /// How many searches each sample had. Their variance is no less than that of their mean.
+    pub searches: u64,
 }
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 struct Credit {
-    vertex: u32,
+    /// Of a vertex or an edge.
+    number: u32,
     moments: Moments,
 }
 
@@ -90,41 +86,62 @@ impl Drawn {
     }
 }
 
-/// Adds up the `shares` of all cells at the homes of their vertices, and ranks those.
+/// Adds up the `shares` of all cells at the homes of their vertices and the stores of their edges, and ranks those.
+///
+/// `numbers` says which vertex each of the moments is of, unless they are in order.
 pub(super) async fn conclude(
     plain: &Plain<'_>,
     link: &mut Link,
     allowance: Allowance,
-    mut shares: Shares,
-    drawn: Drawn,
+    memory: &Memory,
+    Shares { mut moments, edges, drawn, searches }: Shares,
+    mut numbers: Option<Paged<u32>>,
 ) -> Result<Estimate> {
-    shares.moments.refit(25)?;
-    let (own, mut outcome) = (plain.numbering.of(link.me), Ok(()));
-    let mut sums = vec![Moments::default(); own.len()];
-    let sums_bytes = plain.censuses.max(|cell| cell.stored.vertices) * size_of::<Moments>();
-    link.set_window(allowance.window_beside_vital(allowance.free_bytes() * 3 / 8 + sums_bytes));
+    moments.refit(25)?;
+    let (edges, has_details) = (edges.map(|edges| edges.add_up(memory)).transpose()?, plain.has_details());
+    let (own, first_edge) = (plain.numbering.of(link.me), plain.numbering.first_edges()[link.me]);
+    let (mut sums, mut outcome) = (vec![Moments::default(); own.len()], Ok(()));
+    let mut edge_sums = vec![0.0; if has_details { plain.store.table().len() } else { 0 }];
+    let mut held_bytes =
+        allowance.free_bytes() * 3 / 8 + plain.censuses.max(|cell| cell.stored.vertices) * size_of::<Moments>();
+    if has_details {
+        held_bytes += allowance.free_bytes() / 10 + plain.censuses.max(|cell| cell.stored.edges) * size_of::<f64>();
+    }
+    link.set_window(allowance.window_beside_vital(held_bytes));
     link.post(drawn);
     // Neighbouring numbers have the same home, whose message would be full while all the others are empty.
     let stretches = evenly_spread(plain.vertices.div_ceil(STRETCH) as u64, plain.coin).map(|at| at as usize * STRETCH);
-    let places = stretches.flat_map(|start| start..plain.vertices.min(start + STRETCH));
-    let credits = places.map_while(|at| shares.get(at).map_err(|error| outcome = Err(error)).ok());
-    let records = credits.flatten().map(|credit| (plain.numbering.home(credit.vertex), credit));
-    link.shuffle(records, |_, credit| sums[credit.vertex as usize - own.start].merge(credit.moments)).await;
+    let of_vertices = stretches.flat_map(|start| start..plain.vertices.min(start + STRETCH)).map(move |at| {
+        let number = numbers.as_mut().map_or(Ok(at as u32), |numbers| numbers.get(at).copied())?;
+        Ok(Credit { number, moments: *moments.get(at)? })
+    });
+    let of_edge = |EdgeShare { edge, share }| Credit { number: edge, moments: Moments { sum: share, squares: 0.0 } };
+    let of_edges = edges.into_iter().flat_map(Sequence::into_records).map(move |share| share.map(of_edge));
+    let credits = of_vertices.chain(of_edges).map_while(|credit| credit.map_err(|error| outcome = Err(error)).ok());
+    let records = credits.filter(|it| it.moments.sum > 0.0).map(|it| (plain.numbering.home(it.number), it));
+    link.shuffle(records, |_, Credit { number, moments }| match number {
+        EDGE.. => edge_sums[(number - first_edge) as usize] += moments.sum,
+        _ => sums[number as usize - own.start].merge(moments),
+    })
+    .await;
     outcome?;
-    drop(shares);
 
     let drawn = link.notices().into_iter().fold(Drawn::default(), Drawn::add);
-    let (mut best, samples) = (Best::new(plain.vertices as u64), drawn.sources + drawn.pairs);
+    let (graph, samples) = (plain.censuses.shape(), drawn.sources + drawn.pairs);
+    let _sums_and_messages = memory.lease(usize::MAX, 60);
+    let details_bytes = if has_details { Found::details_bytes(graph) + allowance.free_bytes() / 5 } else { 0 };
+    let (mut found, count) = (Found::new(graph, has_details, own.len(), memory)?, (samples * searches) as f64);
     let (mut variance_max, mut variance_sum) = (0f64, 0.0);
     for (resident, moments) in plain.numbering.residents().zip(sums) {
-        let score = moments.mean(samples as f64);
-        let variance = (f64::from(moments.squares) / samples as f64 - score * score).max(0.0);
+        let score = moments.mean(count);
+        let variance = (f64::from(moments.squares) / count - score * score).max(0.0);
         (variance_max, variance_sum) = (variance_max.max(variance), variance_sum + variance);
-        best.offer(resident.id, score);
+        found.note_vertex(resident.id, score)?;
     }
-    link.set_window(allowance.window_beside_vital(0));
-    link.post([variance_max, variance_sum, best.score_max()]);
-    let ranking = best.merge(link).await;
+    plain.store.table().iter().zip(edge_sums).for_each(|(edge, sum)| found.note_edge([edge.a, edge.b], sum / count));
+    link.set_window(allowance.window_beside_vital(details_bytes));
+    link.post([variance_max, variance_sum, found.score_max()]);
+    let scores = found.merge(link).await?;
     let join = |[a, b, c]: [f64; 3], [x, y, z]: [f64; 3]| [a.max(x), b + y, c.max(z)];
     let [variance_max, variance_sum, best_score] = link.notices().into_iter().fold([0.0; 3], join);
     let method = match drawn.sources {
@@ -133,7 +150,7 @@ pub(super) async fn conclude(
         _ => Method::Sources,
     };
     let error_bound = error_bound(drawn, plain.vertices, variance_max, variance_sum);
-    Ok(Estimate { ranking, method, samples, error_bound, best_score, relative_error: 0.0 })
+    Ok(Estimate { scores, method, samples, error_bound, best_score, relative_error: 0.0 })
 }
 
 /// A union bound over normal tails. Those fall so fast with the variance that all vertices together are no more likely

@@ -1,7 +1,9 @@
-//! Numbers from 0 for the vertices of one job: home after home, each in the order of its directory.
+//! Numbers from 0 for the vertices of one job: home after home, each in the order of its directory. Edges are numbered
+//! likewise, store after store, from [`EDGE`] on.
 
 use std::ops::Range;
 
+use super::lists::EDGE;
 use crate::census::Censuses;
 use crate::directory::{Directory, Ends, Resident};
 use crate::layout::Layout;
@@ -14,6 +16,8 @@ pub(super) struct Numbering<'a> {
     directory: &'a Directory,
     /// The first number of each home, and then the count of all.
     home_starts: Vec<u32>,
+    /// The same for the edges of each store.
+    store_starts: Vec<u32>,
     /// The first number on each shelf of this cell's directory.
     shelf_starts: Vec<u32>,
 }
@@ -23,7 +27,14 @@ impl<'a> Numbering<'a> {
         let home_starts: Vec<u32> = censuses.starts(|cell| cell.stored).iter().map(|it| it.vertices as u32).collect();
         let lengths = (0..HASHED_SHELVES).map(|shelf| directory.table().shelf(shelf).count() as u32);
         let advance = |start: &mut u32, length| Some(std::mem::replace(start, *start + length));
-        Self { layout, directory, shelf_starts: lengths.scan(home_starts[layout.me], advance).collect(), home_starts }
+        let store_starts = censuses.starts(|cell| cell.stored).iter().map(|it| EDGE + it.edges as u32).collect();
+        Self {
+            layout,
+            directory,
+            store_starts,
+            shelf_starts: lengths.scan(home_starts[layout.me], advance).collect(),
+            home_starts,
+        }
     }
 
     /// The numbers of the vertices that `home` is the home of.
@@ -31,9 +42,16 @@ impl<'a> Numbering<'a> {
         self.home_starts[home] as usize..self.home_starts[home + 1] as usize
     }
 
+    /// The number of the first edge of each store.
+    pub fn first_edges(&self) -> &[u32] {
+        &self.store_starts
+    }
+
+    /// The home of a vertex, or the store of an edge.
     #[inline]
-    pub fn home(&self, vertex: u32) -> usize {
-        self.home_starts.partition_point(|&start| start <= vertex) - 1
+    pub fn home(&self, number: u32) -> usize {
+        let starts = if number < EDGE { &self.home_starts } else { &self.store_starts };
+        starts.partition_point(|&start| start <= number) - 1
     }
 
     /// This cell's own vertices, in the order of their numbers.

@@ -6,10 +6,13 @@
 //! A search from one end has no such limit, since it overflows to the disk. It costs as much as hundreds of pairs, though. So
 //! if there are many, the first few are finished and stand for all. Pairs are drawn independently, so that adds no bias.
 
+use super::edges::EdgeShares;
+use super::lists::EDGE;
 use super::moments::Moments;
 use super::reduced::Reduced;
 use super::sources::{Scaling, Search};
 use crate::paged::{Access, Memory, Paged, Result, VISITS_PER_TRANSFER};
+use crate::way::Way;
 
 pub(super) struct Outgrown {
     pairs: Paged<[u32; 2]>,
@@ -34,11 +37,12 @@ impl Outgrown {
         Ok(())
     }
 
-    /// Adds their shares to `moments`. Also returns the most pairs that any one has stood for.
+    /// Adds their shares to `moments` and `edges`. Also returns the most pairs that any one has stood for.
     pub fn finish(
         mut self,
         graph: Reduced,
         mut moments: Paged<Moments>,
+        mut edges: Option<&mut EdgeShares>,
         budget: Budget,
         memory: &Memory,
     ) -> Result<(Paged<Moments>, f64)> {
@@ -50,7 +54,13 @@ impl Outgrown {
         let mut search = Search::adding_to(graph, memory, || Ok(moments))?;
         let mut finish = |at: usize, weight: f64| {
             let [source, target] = *self.pairs.get(at)?;
-            search.run(source, Scaling::Only { target, weight })
+            let scaling = Scaling::Only { target, weight };
+            search.run(source, Way::Forward, scaling)?;
+            let Some(edges) = &mut edges else { return Ok(()) };
+            search.credit_hops(source, Way::Forward, scaling, |graph, hop, share| match graph.via(hop)? {
+                edge @ EDGE.. => edges.push(edge, share),
+                _ => Ok(()),
+            })
         };
         // The first shows what one costs. It stands only for itself, so that no pair's weight depends on its own search.
         let before = memory.transfers();

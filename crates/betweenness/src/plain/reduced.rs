@@ -14,6 +14,7 @@ use bytemuck::Zeroable;
 
 use super::lists::{Hop, Lists, Sorter};
 use crate::paged::{Access, Memory, Paged, Result};
+use crate::way::Way;
 
 /// A vertex of a higher degree would be replaced by far more hops than it has.
 pub(super) const FRINGE_DEGREE_MAX: usize = 4;
@@ -43,7 +44,7 @@ pub(super) struct Reduced {
 impl Reduced {
     /// The graph with no fringe, and with its own numbers.
     pub fn unchanged(graph: Lists, memory: &Memory) -> Result<Self> {
-        let fringe = Sorter::new(0, memory, 0)?.into_lists(0, Access::Sequential, memory)?;
+        let fringe = Sorter::new(0, graph.ways, memory, 0)?.into_lists(0, Access::Sequential, memory)?;
         Ok(Self { kept: graph, fringe, inner_fringe: 0, far_hops: 0 })
     }
 
@@ -64,24 +65,33 @@ impl Reduced {
 
         let Numbering { mut marks, old_numbers, .. } = numbering;
         graph.refit(10)?;
-        let mut kept = Sorter::new(graph.hops.len() - 2 * hops + bypasses, memory, 50)?;
-        let (mut fringe, kept_count) = (Sorter::new(hops, memory, 80)?, kept_count as u32);
+        let ways = graph.ways;
+        let mut kept = Sorter::new(graph.hops.len() - 2 * hops + bypasses, ways, memory, 50)?;
+        let (mut fringe, kept_count) = (Sorter::new(hops, ways, memory, 80)?, kept_count as u32);
         let (mut own, mut far_hops) = (Vec::with_capacity(FRINGE_DEGREE_MAX), 0);
         let is_far = |one: u32, other: u32| u64::from(one.abs_diff(other) >= NEAR_VERTICES);
         for vertex in 0..graph.count() as u32 {
             let from = marks.get(vertex as usize)? - NUMBERED;
             own.clear();
-            graph.for_each(vertex, |Hop { weight, to }| {
-                let hop = Hop { weight, to: marks.get(to as usize)? - NUMBERED };
-                if from < kept_count {
-                    far_hops += if hop.to < kept_count { is_far(from, hop.to) } else { 0 };
-                    return if hop.to < kept_count { kept.push(from, hop, 0) } else { Ok(()) };
+            for way in ways.each() {
+                for place in graph.places(vertex, way)? {
+                    let (Hop { weight, to }, edge) = (*graph.hops.get(place)?, *graph.vias.get(place)?);
+                    let hop = Hop { weight, to: marks.get(to as usize)? - NUMBERED };
+                    if from >= kept_count {
+                        // A bypass comes by this hop, and leaves by an earlier one.
+                        let can_come = !ways.is_directed() || way == Way::Backward;
+                        for other in own.iter().filter(|other: &&Hop| can_come && other.to != hop.to) {
+                            far_hops += 2 * is_far(hop.to, other.to);
+                            kept.join([hop.to, other.to], weight + other.weight, from)?;
+                        }
+                        own.extend((way == Way::Forward).then_some(hop));
+                        fringe.push(from - kept_count, way, hop, edge)?;
+                    } else if hop.to < kept_count {
+                        far_hops += is_far(from, hop.to);
+                        kept.push(from, way, hop, edge)?;
+                    }
                 }
-                far_hops += own.iter().map(|other: &Hop| 2 * is_far(hop.to, other.to)).sum::<u64>();
-                own.iter().try_for_each(|other: &Hop| kept.join([hop.to, other.to], weight + other.weight, from))?;
-                own.push(hop);
-                fringe.push(from - kept_count, hop, 0)
-            })?;
+            }
         }
         drop((graph, marks));
         let kept = kept.into_lists(kept_count as usize, Access::Random, memory)?;
@@ -92,6 +102,28 @@ impl Reduced {
     /// About what a search from one source to all targets costs, apart from the disk and from its far hops.
     pub fn source_visits(&self) -> u64 {
         (3 * self.kept.count() + (self.kept.hops.len() + 2 * self.fringe.hops.len()) / 3) as u64
+    }
+
+    /// How many hops it has. Those of the fringe count on from the kept ones.
+    pub fn hop_count(&self) -> usize {
+        self.kept.hops.len() + self.fringe.hops.len()
+    }
+
+    /// What [`Lists::vias`] has for any hop.
+    pub fn via(&mut self, hop: usize) -> Result<u32> {
+        match hop.checked_sub(self.kept.hops.len()) {
+            Some(place) => self.fringe.vias.get(place).copied(),
+            None => self.kept.vias.get(hop).copied(),
+        }
+    }
+
+    /// The edge that joins `vertex`, of the fringe, to a neighbour in one `way`.
+    pub fn fringe_edge(&mut self, vertex: u32, way: Way, neighbour: u32) -> Result<u32> {
+        let mut place = self.fringe.places(vertex - self.kept.count() as u32, way)?.start;
+        while self.fringe.hops.get(place)?.to != neighbour {
+            place += 1;
+        }
+        self.fringe.vias.get(place).copied()
     }
 
     pub fn vertex_count(&self) -> usize {
@@ -111,21 +143,26 @@ struct Fringe {
 impl Fringe {
     /// Marks the fringe greedily, the leaves first.
     fn choose(graph: &mut Lists, marks: &mut Paged<u32>) -> Result<Self> {
-        let (mut size, mut buffer) = (Self::default(), [Hop::zeroed(); FRINGE_DEGREE_MAX]);
+        let (mut size, mut buffer) = (Self::default(), [[Hop::zeroed(); FRINGE_DEGREE_MAX]; 2]);
         for (class, degree_max) in [(LEAF, 1), (FRINGE, FRINGE_DEGREE_MAX)] {
             for vertex in 0..graph.count() {
-                let Some(hops) = graph.short(vertex as u32, &mut buffer[..degree_max])? else { continue };
+                let Some(lists) = graph.both_short(vertex as u32, Way::Forward, &mut buffer, degree_max)? else {
+                    continue;
+                };
+                let bypasses =
+                    lists[1].iter().flat_map(|a| lists[0].iter().filter(|b| a.to != b.to).map(move |b| [a, b]));
                 // A hop that replaces two must still have a weight of 32 bits.
-                let overflows = matches!(hops, [.., a, b] if a.weight.checked_add(b.weight).is_none());
-                if overflows || *marks.get(vertex)? != UNDECIDED {
+                let is_unfit = bypasses.clone().any(|[a, b]| class == LEAF || a.weight.checked_add(b.weight).is_none());
+                if is_unfit || *marks.get(vertex)? != UNDECIDED {
                     continue;
                 }
                 *marks.get_mut(vertex)? = class;
-                hops.iter().try_for_each(|hop| marks.get_mut(hop.to as usize).map(|mark| *mark = KEPT))?;
+                for hop in lists[..graph.ways.count()].iter().copied().flatten() {
+                    (*marks.get_mut(hop.to as usize)?, size.hops) = (KEPT, size.hops + 1);
+                }
                 size.count += 1;
                 size.leaves += usize::from(class == LEAF);
-                size.hops += hops.len();
-                size.bypasses += hops.len() * (hops.len() - 1);
+                size.bypasses += bypasses.count() * graph.ways.count();
             }
         }
         Ok(size)
@@ -162,7 +199,7 @@ impl Numbering {
             tile.push_back(first);
             let mut size = 1;
             while let Some(vertex) = tile.pop_front() {
-                graph.for_each(vertex, |Hop { to, .. }| {
+                let mut visit = |Hop { to, .. }| {
                     let mark = *self.marks.get(to as usize)?;
                     if mark < NUMBERED && size < TILE_VERTICES {
                         self.assign(to)?;
@@ -173,7 +210,8 @@ impl Numbering {
                         queued.end += 1;
                     }
                     Ok(())
-                })?;
+                };
+                graph.ways.each().try_for_each(|way| graph.for_each(vertex, way, &mut visit))?;
             }
         }
     }

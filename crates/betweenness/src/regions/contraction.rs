@@ -10,6 +10,7 @@ use super::eliminate::{Region, Standing};
 use crate::count::Count;
 use crate::flow::Flow;
 use crate::paged::{Result, Spill};
+use crate::way::Ways;
 
 const UNUSED: u32 = u32::MAX;
 
@@ -52,7 +53,7 @@ pub(super) struct Contraction {
     pub output: Vec<Shortcut>,
     /// The last elimination comes first.
     splits: Vec<Split>,
-    /// One for each input, unless the inputs are the graph's own edges.
+    /// One for each input, if their flows are wanted.
     feeds: Vec<Feed>,
     slot_count: u32,
     /// It outlasts the output.
@@ -64,23 +65,24 @@ pub(super) struct Contraction {
 impl Contraction {
     /// Eliminates what it can of the vertices that are free, within `bytes_max`. Also returns the work that it took.
     ///
-    /// A region that is too large is left as it is, for no work. Only a leaf's inputs need no flows of their own.
+    /// A region that is too large is left as it is, for no work.
     pub fn new(
         input: Vec<Shortcut>,
         standing: impl Fn(u64) -> Standing,
-        is_leaf: bool,
+        ways: Ways,
+        feeds_inputs: bool,
         bytes_max: usize,
     ) -> (Self, u64) {
         let mut ids: Vec<u64> = input.iter().flat_map(|edge| edge.ends).collect();
         ids.sort_unstable();
         ids.dedup();
         ids.shrink_to_fit();
-        let fed_count = if is_leaf { 0 } else { input.len() };
+        let fed_count = if feeds_inputs { input.len() } else { 0 };
         if Region::bytes(input.len(), ids.len()) > bytes_max {
             return (Self::as_it_is(input, fed_count), 0);
         }
 
-        let mut region = Region::new(ids.len(), input.len());
+        let mut region = Region::new(ids.len(), input.len(), ways);
         let number = |id: u64| ids.binary_search(&id).expect("every end was listed") as u32;
         let joined: Vec<u32> = input.iter().map(|edge| region.add_input({ edge.ends }.map(number), edge)).collect();
         region.eliminate(&mut ids.iter().map(|&id| standing(id)).collect::<Vec<_>>());
@@ -151,6 +153,11 @@ impl Contraction {
     pub fn restored(&self, tapes: &mut Spill) -> Result<Self> {
         let (splits, feeds) = (tapes.records(&self.spilled[0])?, tapes.records(&self.spilled[1])?);
         Ok(Self { splits, feeds, slot_count: self.slot_count, output_count: self.output_count, ..Self::default() })
+    }
+
+    /// Where its tape ends on the disk.
+    pub fn spilled_end(&self) -> usize {
+        self.spilled[1].end
     }
 
     pub fn output_count(&self) -> usize {

@@ -3,12 +3,15 @@
 //! A vertex is replaced by a shortcut between each two of its neighbours, which carries the length and the number of the
 //! paths through it. This is the step of contraction hierarchies (Geisberger, Sanders, Schultes, Delling 2008), except
 //! that a shortcut is left out only for a *strictly* shorter witness, as ties must be counted.
+//!
+//! In a directed graph a street is mostly two edges, so the limits on degrees are twice as high.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use super::contraction::Shortcut;
 use crate::count::Count;
+use crate::way::Ways;
 
 /// A vertex with more neighbours stays, and so does one whose shortcuts would outnumber its edges.
 const DEGREE_MAX: usize = 10;
@@ -61,6 +64,8 @@ pub(super) struct Region {
     pub origins: Vec<Origin>,
     /// How many edges have been looked at.
     pub work: u64,
+    ways: Ways,
+    /// Each edge is listed at both its ends, whichever way it goes.
     hops: Vec<Vec<Hop>>,
     /// Whether anything has happened near a vertex that might have given one of its edges a witness.
     is_stirred: Vec<bool>,
@@ -78,8 +83,9 @@ impl Region {
         edges * EDGE_BYTES + vertices * VERTEX_BYTES
     }
 
-    pub fn new(vertex_count: usize, input_count: usize) -> Self {
+    pub fn new(vertex_count: usize, input_count: usize, ways: Ways) -> Self {
         Self {
+            ways,
             edges: Vec::with_capacity(Self::edges_max(input_count)),
             origins: Vec::with_capacity(Self::origins_max(input_count)),
             work: input_count as u64,
@@ -108,11 +114,17 @@ impl Region {
 
     fn find(&self, [a, b]: [u32; 2]) -> Option<u32> {
         let (from, to) = if self.hops[a as usize].len() <= self.hops[b as usize].len() { (a, b) } else { (b, a) };
-        self.hops[from as usize].iter().find(|hop| hop.to == to).map(|hop| hop.edge)
+        self.hops[from as usize].iter().find(|hop| hop.to == to && self.leads_to(hop.edge, b)).map(|hop| hop.edge)
+    }
+
+    /// Whether a path may follow `edge` to this `end` of it.
+    #[inline]
+    fn leads_to(&self, edge: u32, end: u32) -> bool {
+        !self.ways.is_directed() || self.edges[edge as usize].ends[1] == end
     }
 
     fn add(&mut self, new: Edge) -> u32 {
-        let new = Edge { ends: [new.ends[0].min(new.ends[1]), new.ends[0].max(new.ends[1])], ..new };
+        let new = Edge { ends: self.ways.ordered(new.ends), ..new };
         if let Some(edge) = self.find(new.ends) {
             let old = &mut self.edges[edge as usize];
             if new.length < old.length {
@@ -148,7 +160,7 @@ impl Region {
         let mut settled = 0;
         while let Some(Reverse((distance, vertex))) = self.queue.pop().filter(|_| settled < SETTLED_MAX) {
             let hops = &self.hops[vertex as usize];
-            if distance > self.distances[vertex as usize] || hops.len() > SEARCHED_DEGREE_MAX {
+            if distance > self.distances[vertex as usize] || hops.len() > SEARCHED_DEGREE_MAX * self.ways.count() {
                 continue;
             }
             settled += 1;
@@ -156,7 +168,7 @@ impl Region {
             for hop in hops {
                 let (offered, known) =
                     (distance + self.edges[hop.edge as usize].length, self.distances[hop.to as usize]);
-                if offered < known.min(length_max) {
+                if offered < known.min(length_max) && self.leads_to(hop.edge, hop.to) {
                     self.reached.extend((known == u64::MAX).then_some(hop.to));
                     self.distances[hop.to as usize] = offered;
                     self.queue.push(Reverse((offered, hop.to)));
@@ -165,20 +177,36 @@ impl Region {
         }
     }
 
+    /// The `second` hop of `vertex`, if a path that comes by the `first` can go on by it. An undirected path counts once.
+    #[inline]
+    fn onward(&self, vertex: u32, [first, second]: [usize; 2]) -> Option<Hop> {
+        let (from, to) = (self.hops[vertex as usize][first], self.hops[vertex as usize][second]);
+        let is_path = match self.ways {
+            Ways::Undirected => first < second,
+            Ways::Directed => from.to != to.to && self.leads_to(from.edge, vertex) && self.leads_to(to.edge, to.to),
+        };
+        is_path.then_some(to)
+    }
+
     /// Finds the shortcuts that would replace `vertex`, and returns whether they are few enough.
     fn plan(&mut self, vertex: u32) -> bool {
         let (degree, mut new_count) = (self.hops[vertex as usize].len(), 0);
         self.needed.clear();
         self.work += degree as u64;
-        for first in 0..degree.saturating_sub(1) {
+        let hops = &self.hops[vertex as usize];
+        let mut others = hops.iter().filter(|hop| hop.to != hops[0].to);
+        // Between two neighbours, a shortcut is a gain anyway.
+        let is_crossing = others.next().is_some_and(|second| others.any(|hop| hop.to != second.to));
+        for first in 0..degree {
             let from = self.hops[vertex as usize][first];
-            let farthest = self.hops[vertex as usize][first + 1..].iter().map(|&hop| self.length(hop)).max();
-            // One shortcut for two edges is a gain anyway.
-            if degree > 2 {
-                self.search(from.to, self.length(from) + farthest.unwrap_or(0));
+            let onward = (0..degree).filter_map(|second| self.onward(vertex, [first, second]));
+            let Some(farthest) = onward.map(|hop| self.length(hop)).max() else { continue };
+            if is_crossing {
+                self.search(from.to, self.length(from) + farthest);
             }
-            for &to in &self.hops[vertex as usize][first + 1..] {
-                if degree == 2 || self.distances[to.to as usize] >= self.length(from) + self.length(to) {
+            for second in 0..degree {
+                let Some(to) = self.onward(vertex, [first, second]) else { continue };
+                if !is_crossing || self.distances[to.to as usize] >= self.length(from) + self.length(to) {
                     self.needed.push((from, to));
                     new_count += usize::from(self.find([from.to, to.to]).is_none());
                 }
@@ -210,18 +238,19 @@ impl Region {
     pub fn eliminate(&mut self, standings: &mut [Standing]) {
         // Shortcuts would otherwise keep absorbing their neighbours in one place, and grow dense there.
         let mut depths = vec![0u32; self.hops.len()];
-        let cost = |degree: usize, depth: u32| 4 * degree as u32 + depth;
+        let ways = self.ways.count();
+        let cost = |degree: usize, depth: u32| (4 * degree / ways) as u32 + depth;
         let mut waiting = BinaryHeap::with_capacity(self.hops.len());
         let free = (0..self.hops.len()).filter(|&vertex| standings[vertex] == Standing::Untried);
         waiting.extend(free.map(|vertex| Reverse((cost(self.hops[vertex].len(), 0), vertex as u32))));
         while let Some(Reverse((queued_cost, vertex))) = waiting.pop() {
             let (degree, depth) = (self.hops[vertex as usize].len(), depths[vertex as usize]);
-            if degree > 2 && cost(degree, depth) > queued_cost {
+            if degree > 2 * ways && cost(degree, depth) > queued_cost {
                 waiting.push(Reverse((cost(degree, depth), vertex)));
                 continue;
             }
             (standings[vertex as usize], self.is_stirred[vertex as usize]) = (Standing::Tried, true);
-            if degree > DEGREE_MAX || !self.plan(vertex) {
+            if degree > DEGREE_MAX * ways || !self.plan(vertex) {
                 continue;
             }
             for &Hop { to, .. } in &self.hops[vertex as usize] {
@@ -239,13 +268,14 @@ impl Region {
     pub fn survivors(&mut self) -> Vec<u32> {
         for vertex in 0..self.hops.len() as u32 {
             let hops = &self.hops[vertex as usize];
-            if !self.is_stirred[vertex as usize] || !(2..=SEARCHED_DEGREE_MAX).contains(&hops.len()) {
+            if !self.is_stirred[vertex as usize] || !(2..=SEARCHED_DEGREE_MAX * self.ways.count()).contains(&hops.len())
+            {
                 continue;
             }
             self.search(vertex, hops.iter().map(|&hop| self.length(hop)).max().unwrap_or(0));
             for at in (0..self.hops[vertex as usize].len()).rev() {
                 let hop = self.hops[vertex as usize][at];
-                if self.distances[hop.to as usize] < self.length(hop) {
+                if self.distances[hop.to as usize] < self.length(hop) && self.leads_to(hop.edge, hop.to) {
                     self.hops[vertex as usize].swap_remove(at);
                     self.unlink(hop.to, hop.edge);
                 }

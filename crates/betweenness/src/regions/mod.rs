@@ -19,9 +19,10 @@ use bytemuck::{Pod, Zeroable};
 use roundhouse_rounds::{Format, Loader, Saver, Scratch, ScratchFailed};
 
 pub(crate) use contraction::Shortcut;
+pub(crate) use tree::Passed;
 
 use self::eliminate::Standing;
-use self::tree::Tree;
+use self::tree::{Manner, Tree};
 use crate::flow::Flow;
 use crate::layout::{Layout, Purpose};
 use crate::order::Place;
@@ -191,7 +192,12 @@ impl Regions {
 
     /// Contracts what has changed, within `bytes_max` in all. Returns the work that it took, and the members that are
     /// left: first the samples, in the order of their strata.
-    pub fn contract(&mut self, bytes_max: usize, scratch: &dyn Scratch) -> Option<(u64, Vec<Listed>)> {
+    pub fn contract(
+        &mut self,
+        bytes_max: usize,
+        feeds_edges: bool,
+        scratch: &dyn Scratch,
+    ) -> Option<(u64, Vec<Listed>)> {
         if self.has_overflowed {
             return None;
         }
@@ -205,7 +211,8 @@ impl Regions {
         };
         let tables_bytes = members.bytes() + roads.bytes() + self.cut.strata as usize * size_of::<Listed>();
         let edges_of = |leaf| roads.shelf(leaf).map(edge);
-        let work = tree.contract(edges_of, standing, bytes_max.checked_sub(tables_bytes)?, scratch)?;
+        let manner = Manner { ways: layout.ways, feeds_edges };
+        let work = tree.contract(edges_of, standing, manner, bytes_max.checked_sub(tables_bytes)?, scratch)?;
 
         // The list may be copied as it grows.
         let listed_max = (bytes_max - tables_bytes - tree.bytes()) / (2 * size_of::<Listed>());
@@ -226,9 +233,9 @@ impl Regions {
         self.tree.output()
     }
 
-    /// Given the flows on [`Regions::core_edges`], credits each eliminated vertex that they reach once.
-    pub fn expand(&mut self, flows: &[Flow], credit: &mut impl FnMut(u64, &Flow)) -> Result<()> {
-        self.tree.expand(flows, credit)
+    /// Given the flows on [`Regions::core_edges`], credits each eliminated vertex that they reach once, and each edge that is fed.
+    pub fn expand(&mut self, flows: &[Flow], credit: &mut impl FnMut(Passed, &Flow)) -> Result<()> {
+        self.tree.expand(flows, |leaf| self.roads.shelf(leaf).map(|road| road.ends), credit)
     }
 
     pub fn save(&self, saver: &mut Saver) -> io::Result<()> {

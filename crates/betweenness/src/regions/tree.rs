@@ -1,7 +1,8 @@
 //! The nested regions of one cell. Each is contracted from the outputs of its parts, and only when one has changed.
 //!
 //! Keeping them all takes more memory than the graph does. A cell that is short of room *spills* instead: it writes each
-//! region's tape to the disk, frees each output once the region around it is made, and starts afresh in every job.
+//! region's tape to the disk, frees each output once the region around it is made, and starts afresh in every job. A leaf's
+//! tape is followed by the ends of its edges, as the graph's copy is not in memory when their flows come back.
 
 use std::io;
 use std::ops::Range;
@@ -12,6 +13,7 @@ use super::contraction::{Contraction, Shortcut};
 use super::eliminate::Standing;
 use crate::flow::Flow;
 use crate::paged::{Result, Spill};
+use crate::way::Ways;
 
 /// A region has up to two parts. With four, a small batch redoes a quarter more, as the top regions are larger.
 pub(super) struct Tree {
@@ -21,8 +23,24 @@ pub(super) struct Tree {
     tapes: Option<Spill>,
 }
 
+/// How regions are contracted.
+#[derive(Clone, Copy)]
+pub(super) struct Manner {
+    pub ways: Ways,
+    /// Whether flows are to reach the graph's own edges.
+    pub feeds_edges: bool,
+}
+
+/// A vertex, or an edge by its ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Passed {
+    Vertex(u64),
+    Edge([u64; 2]),
+}
+
 /// What is left for one contraction of a tree, and what it has taken.
 struct Progress<'a> {
+    manner: Manner,
     scratch: &'a dyn Scratch,
     free_bytes: usize,
     work: u64,
@@ -87,10 +105,11 @@ impl Tree {
         &mut self,
         edges_of: impl Fn(usize) -> I,
         standing: impl Fn(u64, u8) -> Standing,
+        manner: Manner,
         bytes_max: usize,
         scratch: &dyn Scratch,
     ) -> Option<u64> {
-        let mut progress = Progress { scratch, free_bytes: bytes_max.checked_sub(self.bytes())?, work: 0 };
+        let mut progress = Progress { manner, scratch, free_bytes: bytes_max.checked_sub(self.bytes())?, work: 0 };
         self.update(self.levels.len() - 1, 0, &edges_of, &standing, &mut progress).map(|_| progress.work)
     }
 
@@ -127,11 +146,21 @@ impl Tree {
                 progress.free_bytes += size_of_val(&std::mem::take(output)[..]);
             }
         }
-        let (mut contraction, work) =
-            Contraction::new(input, |id| standing(id, level as u8), level == 0, progress.free_bytes);
+        let Manner { ways, feeds_edges } = progress.manner;
+        let (mut contraction, work) = Contraction::new(
+            input,
+            |id| standing(id, level as u8),
+            ways,
+            level > 0 || feeds_edges,
+            progress.free_bytes,
+        );
         match &mut self.tapes {
             // If the disk fails, this step is thrown away whatever it returns.
-            Some(tapes) => contraction.spill(tapes).ok()?,
+            Some(tapes) => {
+                contraction.spill(tapes).ok()?;
+                let mut fed = (level == 0 && feeds_edges).then_some(index).into_iter().flat_map(edges_of);
+                fed.try_for_each(|edge| tapes.append(&[edge.ends]).map(drop)).ok()?;
+            }
             // Spilling is better than leaving a region as it is.
             None if work == 0 && count > 0 => return None,
             None => {}
@@ -143,27 +172,43 @@ impl Tree {
         Some(has_changed)
     }
 
-    /// Given the flows on [`Tree::output`], credits each eliminated vertex that they reach once.
-    pub fn expand(&mut self, flows: &[Flow], credit: &mut impl FnMut(u64, &Flow)) -> Result<()> {
-        self.expand_region(self.levels.len() - 1, 0, flows, credit)
+    /// Given the flows on [`Tree::output`], credits each eliminated vertex that they reach once, and each edge that is fed.
+    pub fn expand<I: Iterator<Item = [u64; 2]>>(
+        &mut self,
+        flows: &[Flow],
+        ends_of: impl Fn(usize) -> I,
+        credit: &mut impl FnMut(Passed, &Flow),
+    ) -> Result<()> {
+        self.expand_region(self.levels.len() - 1, 0, flows, &ends_of, credit)
     }
 
-    fn expand_region(
+    fn expand_region<I: Iterator<Item = [u64; 2]>>(
         &mut self,
         level: usize,
         index: usize,
         flows: &[Flow],
-        credit: &mut impl FnMut(u64, &Flow),
+        ends_of: &impl Fn(usize) -> I,
+        credit: &mut impl FnMut(Passed, &Flow),
     ) -> Result<()> {
+        let of_vertex = &mut |vertex, flow: &Flow| credit(Passed::Vertex(vertex), flow);
         let region = &self.levels[level][index].contraction;
         let input_flows = match &mut self.tapes {
-            Some(tapes) => region.restored(tapes)?.expand(flows, credit),
-            None => region.expand(flows, credit),
+            Some(tapes) => region.restored(tapes)?.expand(flows, of_vertex),
+            None => region.expand(flows, of_vertex),
         };
+        match &mut self.tapes {
+            _ if level > 0 => {}
+            Some(tapes) => {
+                for (at, flow) in (region.spilled_end()..).step_by(size_of::<[u64; 2]>()).zip(&input_flows) {
+                    credit(Passed::Edge(tapes.record(at)?), flow);
+                }
+            }
+            None => ends_of(index).zip(&input_flows).for_each(|(ends, flow)| credit(Passed::Edge(ends), flow)),
+        }
         let mut rest = &input_flows[..];
         self.parts(level, index).try_for_each(|part| {
             let own = rest.split_off(..self.region(level - 1, part).output_count()).expect("each input has a flow");
-            self.expand_region(level - 1, part, own, credit)
+            self.expand_region(level - 1, part, own, ends_of, credit)
         })
     }
 
@@ -229,16 +274,22 @@ mod tests {
                 let is_free = !ENDS.contains(&id) && common_level(leaves[0], leaves[1]) <= level;
                 if is_free { Standing::Untried } else { Standing::Kept }
             };
-            tree.contract(edges_of, standing, 1 << 20, &roundhouse_rounds::MemoryScratch).unwrap();
+            let manner = Manner { ways: Ways::Undirected, feeds_edges: true };
+            tree.contract(edges_of, standing, manner, 1 << 20, &roundhouse_rounds::MemoryScratch).unwrap();
             assert_eq!(tree.output().len(), 1);
 
             let mut shares = BTreeMap::new();
             let one_pair = Flow { pairs: 1.0, ..Flow::default() };
-            tree.expand(&[one_pair], &mut |vertex, flow| assert_eq!(shares.insert(vertex, flow.pairs), None)).unwrap();
+            let ends_of = |leaf| edges_of(leaf).map(|edge| edge.ends);
+            tree.expand(&[one_pair], ends_of, &mut |passed, flow| assert_eq!(shares.insert(passed, flow.pairs), None))
+                .unwrap();
             let insert =
                 |Shortcut { ends, length, .. }| Update { weight: length as u32, ..Update::insert(ends[0], ends[1]) };
             for (vertex, share) in true_shares((0..leaf_count).flat_map(edges_of).map(insert)) {
-                assert!((shares.get(&vertex).unwrap_or(&0.0) - share).abs() < 1e-5, "job {job}, vertex {vertex}");
+                let of_edges =
+                    shares.iter().filter(|(it, _)| matches!(it, Passed::Edge(ends) if ends.contains(&vertex)));
+                let found = [*shares.get(&Passed::Vertex(vertex)).unwrap_or(&0.0), of_edges.map(|it| it.1 / 2.0).sum()];
+                assert!(found.iter().all(|found| (found - share).abs() < 1e-5), "job {job}, vertex {vertex}");
             }
         }
     }

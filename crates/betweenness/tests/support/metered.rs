@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use roundhouse_betweenness::{ENTRIES_PER_RANK, RANKS_MAX};
 use roundhouse_model::{CellId, Lane, Update};
 use roundhouse_rounds::{
     Cell, Change, Key, Measure, Moment, Need, Outcome, Revision, Scratch, ScratchFailed, ScratchFile, Setup, Step, View,
@@ -86,6 +85,19 @@ impl MeteredCell {
     }
 }
 
+/// A node keeps a view on its disk.
+struct Unmetered<'a>(&'a mut dyn View);
+
+impl View for Unmetered<'_> {
+    fn record(&mut self, change: Change) {
+        allocation_counter::opt_out(|| self.0.record(change));
+    }
+
+    fn clear(&mut self, table: u8) {
+        allocation_counter::opt_out(|| self.0.clear(table));
+    }
+}
+
 fn copy(messages: &[Bytes]) -> Vec<Bytes> {
     messages.iter().map(|message| Bytes::copy_from_slice(message)).collect()
 }
@@ -111,9 +123,7 @@ impl Cell for MeteredCell {
         let (what, inbox_bytes) = (format!("{at:?}"), inbox.iter().map(Bytes::len).sum::<usize>() as i64);
         self.check(&format!("the exchange before {what}"), self.held_bytes + self.outbox_bytes + inbox_bytes);
         // Messages are copied across the meter's edge, so that each is charged to the cell that holds it.
-        let mut changes: Vec<Change> = Vec::with_capacity(RANKS_MAX * ENTRIES_PER_RANK);
-        let step = self.run(&what, |cell| cell.as_mut().unwrap().step(at, copy(&inbox), &mut changes));
-        changes.into_iter().for_each(|change| view.record(change));
+        let step = self.run(&what, |cell| cell.as_mut().unwrap().step(at, copy(&inbox), &mut Unmetered(view)));
         let copied = match &step {
             Step::Send(outbox) => {
                 assert!(outbox.iter().all(|message| message.len() <= MESSAGE_BYTES_MAX));

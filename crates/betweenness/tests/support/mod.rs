@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use roundhouse_betweenness::{Betweenness, Effort, RANKING_CELL, Ranked, Summary};
+use roundhouse_betweenness::{Betweenness, Effort, RANKING_TABLE, Rank, Ranked, RankedEdge, Summary, score_key};
 use roundhouse_model::{Batch, Coin, Grid, Update};
 use roundhouse_rounds::{Lockstep, Measure, Need, Ramp, Revision, Setup};
 use roundhouse_workload::reference::Network;
@@ -27,6 +27,7 @@ pub const HASTY: Effort =
 pub struct Published {
     pub summary: Summary,
     pub top: Vec<Ranked>,
+    pub top_edges: Vec<RankedEdge>,
     pub rounds: u32,
     pub sent_bytes: u64,
 }
@@ -90,6 +91,12 @@ pub fn assert_covered(
 }
 
 impl Published {
+    /// Whether the best come first, and equal ones go by their ids.
+    pub fn is_sorted(&self) -> bool {
+        self.top.is_sorted_by_key(|it| (-it.score, it.vertex))
+            && self.top_edges.is_sorted_by_key(|it| (-it.score, it.ends))
+    }
+
     /// The largest error of any listed score.
     pub fn error(&self, truth: &BTreeMap<u64, f64>) -> f64 {
         self.top.iter().map(|ranked| (ranked.score - truth[&ranked.vertex]).abs()).fold(0.0, f64::max)
@@ -135,9 +142,17 @@ impl Rig {
         assert!(report.outcome.cell_bytes <= granted + 1, "the room grew by more than was reserved");
         self.meter.room_bytes.store(report.outcome.cell_bytes, Ordering::Relaxed);
         self.ramp = report.outcome.ramp;
-        let values: Vec<u64> = self.cells.view(RANKING_CELL).values().copied().collect();
-        let (summary, top) = (Summary::decode(&report.outcome.summary).unwrap(), Ranked::from_view(&values).collect());
-        Published { summary, top, rounds: report.exchanges + 1, sent_bytes: report.sent_bytes }
+        let [vertices, edges] =
+            [RANKING_TABLE, RankedEdge::TABLE].map(|it| Vec::from_iter(self.cells.table(it).map(|it| it.1)));
+        let (top, top_edges) = (Ranked::from_view(&vertices).collect(), RankedEdge::from_view(&edges).collect());
+        let summary = Summary::decode(&report.outcome.summary).unwrap();
+        Published { summary, top, top_edges, rounds: report.exchanges + 1, sent_bytes: report.sent_bytes }
+    }
+
+    /// A vertex's score in the last result, which has `summary`, as a gateway finds it.
+    pub fn score(&self, summary: Summary, vertex: u64) -> f64 {
+        let key = score_key(summary.vertices, vertex);
+        self.cells.view(self.measure.home_of(key)).get(&key).map_or(0.0, |&bits| f64::from_bits(bits))
     }
 
     /// Replaces every cell by what its checkpoint loads as, and returns the checkpoints.

@@ -57,4 +57,8 @@ pub enum View {
     Partners(Side, u64),
     /// At most this many edges of a vertex.
     Edges(Side, u64, usize),
+    /// The betweenness of a vertex.
+    Score(u64),
+    /// So many of the most central edges.
+    TopEdges(usize),
 }

@@ -1,25 +1,41 @@
 //! Exact betweenness, by Brandes' algorithm (2001) with Dijkstra's search from every vertex.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
-use super::routes::{Routes, Slot};
+use super::Pair;
+use super::routes::Routes;
+
+/// The scores of all vertices, and those of all edges.
+pub type Scores = (BTreeMap<u64, f64>, BTreeMap<Pair, f64>);
 
 /// Every vertex's score as the contract defines it: over ordered pairs, divided by n(n−1).
 pub fn betweenness(routes: &Routes) -> BTreeMap<u64, f64> {
-    let present = || (0..).zip(routes.neighbours()).filter(|(_, list)| !list.is_empty());
-    let index: BTreeMap<Slot, usize> = present().map(|(slot, _)| slot).zip(0..).collect();
-    let indexed = |list: &[(Slot, u32)]| list.iter().map(|(v, weight)| (index[v], u64::from(*weight))).collect();
-    let neighbours: Vec<Vec<(usize, u64)>> = present().map(|(_, list)| indexed(list)).collect();
-    let mut sums = vec![0.0; neighbours.len()];
+    let hops = (0..).zip(routes.neighbours()).flat_map(|(u, list)| list.iter().map(move |&(v, weight)| (u, v, weight)));
+    let edges = hops.filter(|(u, v, _)| u < v).map(|(u, v, weight)| ((routes.id(u), routes.id(v)), weight));
+    scores(edges.collect(), false).0
+}
+
+/// The same for any `edges`, and for those too.
+pub fn scores(edges: Vec<(Pair, u32)>, is_directed: bool) -> Scores {
+    let ids = BTreeSet::from_iter(edges.iter().flat_map(|&((u, v), _)| [u, v]));
+    let index: BTreeMap<u64, usize> = ids.iter().copied().zip(0..).collect();
+    let mut neighbours = vec![Vec::new(); ids.len()];
+    for (edge, &((u, v), weight)) in (ids.len()..).zip(&edges) {
+        neighbours[index[&u]].push((index[&v], u64::from(weight), edge));
+        neighbours[index[&v]].extend((!is_directed).then(|| (index[&u], u64::from(weight), edge)));
+    }
+    let mut sums = vec![0.0; ids.len() + edges.len()];
     for source in 0..neighbours.len() {
         add_dependencies(&neighbours, source, &mut sums);
     }
     let n = neighbours.len() as f64;
-    index.into_iter().map(|(slot, at)| (routes.id(slot), sums[at] / (n * (n - 1.0)))).collect()
+    let mut scores = sums.into_iter().map(|sum| sum / (n * (n - 1.0)));
+    (ids.into_iter().zip(&mut scores).collect(), edges.into_iter().map(|edge| edge.0).zip(scores).collect())
 }
 
-fn add_dependencies(neighbours: &[Vec<(usize, u64)>], source: usize, sums: &mut [f64]) {
+/// `sums` has those of the vertices, and then those of the edges.
+fn add_dependencies(neighbours: &[Vec<(usize, u64, usize)>], source: usize, sums: &mut [f64]) {
     let mut distance = vec![u64::MAX; neighbours.len()];
     let mut paths = vec![0.0; neighbours.len()];
     let mut settled = Vec::new();
@@ -30,7 +46,7 @@ fn add_dependencies(neighbours: &[Vec<(usize, u64)>], source: usize, sums: &mut 
             continue;
         }
         settled.push(u);
-        for &(v, weight) in &neighbours[u] {
+        for &(v, weight, _) in &neighbours[u] {
             if reached + weight < distance[v] {
                 (distance[v], paths[v]) = (reached + weight, 0.0);
                 heap.push(Reverse((distance[v], v)));
@@ -41,13 +57,15 @@ fn add_dependencies(neighbours: &[Vec<(usize, u64)>], source: usize, sums: &mut 
         }
     }
     let mut dependency = vec![0.0; neighbours.len()];
-    for &u in settled[1..].iter().rev() {
-        for &(v, weight) in &neighbours[u] {
+    for &u in settled.iter().rev() {
+        for &(v, weight, edge) in &neighbours[u] {
             if distance[u] + weight == distance[v] {
-                dependency[u] += paths[u] / paths[v] * (1.0 + dependency[v]);
+                let targets = paths[u] / paths[v] * (1.0 + dependency[v]);
+                dependency[u] += targets;
+                sums[edge] += targets;
             }
         }
-        sums[u] += dependency[u];
+        sums[u] += if u == source { 0.0 } else { dependency[u] };
     }
 }
 

@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::assignment::heaviest_matching;
+use super::brandes::{Scores, scores};
 use super::{Pair, Update, mix, pair_digest};
 
 /// A graph's definition.
@@ -17,6 +18,15 @@ pub enum Kind {
     Weighted,
     /// Betweenness.
     Undirected,
+    /// Betweenness, with edges that go one way.
+    Directed,
+}
+
+impl Kind {
+    /// Whether its measure is a matching.
+    pub fn is_matching(self) -> bool {
+        matches!(self, Kind::Unweighted | Kind::Weighted)
+    }
 }
 
 /// Which end of an edge a vertex is. In an undirected graph that makes no difference.
@@ -74,7 +84,10 @@ impl NamedGraph {
         match line {
             Line::Edges(Update::Insert(src, dst, weight)) => self.set_weight(self.key(src, dst), Some(weight)),
             Line::Edges(Update::Delete(src, dst)) => self.set_weight(self.key(src, dst), None),
-            Line::Edges(Update::DeleteLeft(id) | Update::DeleteVertex(id)) => self.delete_vertex(Side::Left, id),
+            Line::Edges(Update::DeleteVertex(id)) => {
+                [Side::Left, Side::Right].into_iter().for_each(|side| self.delete_vertex(side, id))
+            }
+            Line::Edges(Update::DeleteLeft(id)) => self.delete_vertex(Side::Left, id),
             Line::Edges(Update::DeleteRight(id)) => self.delete_vertex(Side::Right, id),
             Line::Capacity(right, capacity) => {
                 let term = |capacity| if capacity == 1 { 0 } else { pair_digest((!right, u64::from(capacity))) };
@@ -135,6 +148,11 @@ impl NamedGraph {
         };
         edges.sort_unstable_by_key(|&(src, dst, weight)| (Reverse(weight), src, dst));
         edges
+    }
+
+    /// The exact betweenness of its vertices and edges.
+    pub fn betweenness(&self) -> Scores {
+        scores(self.weights.iter().map(|(&ends, &weight)| (ends, weight)).collect(), self.kind == Kind::Directed)
     }
 
     /// An edge's weight, if it exists.

@@ -155,7 +155,7 @@ impl Choice {
             }
             _ => match (spare.named(Src)?, spare.named(Dst)?) {
                 (Some(src), Some(dst)) => {
-                    let are_sure = are_surely_ends([src, dst].map(|end| heading.name(end)), layout.is_undirected());
+                    let are_sure = are_surely_ends([src, dst].map(|end| heading.name(end)), !layout.shape.has_sides());
                     (are_sure || !spare.may_have_an_end()).then_some((src, dst))
                 }
                 (None, Some(vertex)) if is_plain && !spare.may_have_an_end() => {
@@ -242,7 +242,7 @@ impl<'a> Spare<'a> {
             }
             Shape::Bipartite => return Ok(None),
             Shape::WeightedBipartite => Role::Gain,
-            Shape::Undirected => Role::Length,
+            Shape::Undirected | Shape::Directed => Role::Length,
         };
         if let weight @ Some(_) = self.named(Role::Weight)? {
             return Ok(weight);

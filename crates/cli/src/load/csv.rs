@@ -156,7 +156,7 @@ impl Table for CsvTable {
         let format = self.opening.as_ref().map(|opening| opening.format);
         ensure!(
             layout.is_undirected() || format != Some(Format::MatrixMarket { is_symmetric: true }),
-            "a symmetric matrix lists only half of a matching's edges: write it as a general one, or choose another --graph"
+            "a symmetric matrix lists only half of the edges of a matching or a directed graph: write it as a general one, or choose another --graph"
         );
         self.has_short_rows = layout.op.is_some();
         (self.chosen, self.watched) = (layout.columns().collect(), layout.watched.clone());

@@ -35,6 +35,7 @@ impl Layout {
             Shape::Bipartite => ("a matching without weights", ["left", "right"]),
             Shape::WeightedBipartite => ("a matching with weights", ["left", "right"]),
             Shape::Undirected => ("an undirected graph with weights", ["one end", "the other"]),
+            Shape::Directed => ("a directed graph with weights", ["the start", "the end"]),
         };
         let name = |column| heading.name(column);
         if matches!(heading, Heading::Updates) {
@@ -92,9 +93,9 @@ impl Layout {
         let dst = number("dst", self.dst)?;
         sides[usize::from(matches!(op, Op::Capacity | Op::DeleteRight))].check(field(Some(self.src)), src)?;
         if let Some(dst) = dst.filter(|_| op != Op::Capacity) {
-            sides[usize::from(!self.is_undirected())].check(field(self.dst), dst)?;
+            sides[usize::from(self.shape.has_sides())].check(field(self.dst), dst)?;
         }
-        if self.is_undirected() && dst == Some(src) && matches!(op, Op::Insert | Op::Delete) {
+        if !self.shape.has_sides() && dst == Some(src) && matches!(op, Op::Insert | Op::Delete) {
             return Ok(None);
         }
         let written = field(self.weight).filter(|field| !matches!(field, Field::Missing));

@@ -12,13 +12,14 @@ use super::csv::Dialect;
 use super::input::{self, Table};
 use super::layout::Layout;
 use super::repeats::{Repeats, Rule};
-use crate::graphs::define;
+use crate::graphs::Settings;
 
 /// Further bad rows are only counted.
 const BAD_ROWS_NAMED_MAX: u64 = 20;
 
 /// Which updates to make of which file.
 #[derive(Clone, clap::Args)]
+#[command(mut_group("Settings", |group| group.requires("create")))]
 pub struct Source {
     /// CSV, Matrix Market, DIMACS or an edge list, gzipped or not, or Parquet, told apart by their first bytes. `-` is standard input.
     file: PathBuf,
@@ -35,6 +36,8 @@ pub struct Source {
     /// To how many places the graph that is created rounds its weights. [default: as many as the file needs]
     #[arg(long, value_name = "PLACES", requires = "create")]
     decimals: Option<u8>,
+    #[command(flatten)]
+    settings: Settings,
     #[command(flatten)]
     choice: Choice,
     #[command(flatten)]
@@ -69,7 +72,9 @@ impl Row {
 impl Source {
     /// What the graph is to be, if the user has said so.
     pub fn asked_definition(&self) -> Option<Definition> {
-        self.create.clone().map(|measure| define(measure, self.weighted || self.choice.has_weight(), self.decimals))
+        self.create
+            .as_ref()
+            .map(|measure| self.settings.define(measure, self.weighted || self.choice.has_weight(), self.decimals))
     }
 
     /// What the graph is, as far as that can be told without a cluster.

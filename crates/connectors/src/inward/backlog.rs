@@ -12,6 +12,7 @@ use std::collections::{HashMap, VecDeque};
 use std::mem::take;
 
 use roundhouse_client::{Body, Op, Update};
+use roundhouse_model::Shape;
 
 use super::Groups;
 
@@ -30,7 +31,7 @@ struct Waiting {
 }
 
 pub struct Backlog<P> {
-    is_bipartite: bool,
+    shape: Shape,
     /// Each request's groups that have not overtaken, and the position after them.
     requests: VecDeque<(Vec<Waiting>, P)>,
     /// Those that have overtaken.
@@ -39,8 +40,8 @@ pub struct Backlog<P> {
 }
 
 impl<P: Clone> Backlog<P> {
-    pub fn new(is_bipartite: bool) -> Self {
-        Self { is_bipartite, requests: VecDeque::new(), deletes: HashMap::new(), count: 0 }
+    pub fn new(shape: Shape) -> Self {
+        Self { shape, requests: VecDeque::new(), deletes: HashMap::new(), count: 0 }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -52,7 +53,7 @@ impl<P: Clone> Backlog<P> {
     }
 
     pub fn clear(&mut self) {
-        *self = Self::new(self.is_bipartite);
+        *self = Self::new(self.shape);
     }
 
     /// Takes the next request.
@@ -133,13 +134,15 @@ impl<P: Clone> Backlog<P> {
 
     /// Whether it is an insert that one of `deletes` comes after.
     fn is_undone(&self, &Waiting { number, update, .. }: &Waiting, deletes: &Deletes) -> bool {
-        let [left, right] = if self.is_bipartite { [Op::DeleteLeft, Op::DeleteRight] } else { [Op::DeleteVertex; 2] };
+        let [left, right] =
+            if self.shape.has_sides() { [Op::DeleteLeft, Op::DeleteRight] } else { [Op::DeleteVertex; 2] };
         let keys = [self.edge(update), (left, update.src, 0), (right, update.dst, 0)];
         update.op == Op::Insert && keys.iter().any(|key| deletes.get(key).is_some_and(|&later| later > number))
     }
 
     fn edge(&self, Update { src, dst, .. }: Update) -> (Op, u64, u64) {
-        if self.is_bipartite { (Op::Delete, src, dst) } else { (Op::Delete, src.min(dst), src.max(dst)) }
+        let (src, dst) = self.shape.ordered(src, dst);
+        (Op::Delete, src, dst)
     }
 }
 
@@ -153,9 +156,9 @@ mod tests {
 
     type Edges = BTreeMap<(u64, u64), u32>;
 
-    fn apply(edges: &mut Edges, updates: &[Update], is_bipartite: bool) {
+    fn apply(edges: &mut Edges, updates: &[Update], shape: Shape) {
         for &Update { op, src, dst, weight, .. } in updates {
-            let edge = if is_bipartite { (src, dst) } else { (src.min(dst), src.max(dst)) };
+            let edge = if shape != Shape::Undirected { (src, dst) } else { (src.min(dst), src.max(dst)) };
             match op {
                 Op::Insert => drop(edges.insert(edge, weight)),
                 Op::Delete => drop(edges.remove(&edge)),
@@ -171,16 +174,16 @@ mod tests {
         #[test]
         fn deletes_that_overtake_leave_the_same_graph(
             steps in prop::collection::vec((prop::collection::vec((0..6_usize, 0..3_u64, 0..3_u64, 1..9_u32), 0..5), any::<bool>()), 0..12),
-            is_bipartite: bool,
+            shape in prop::sample::select(&[Shape::Bipartite, Shape::Undirected, Shape::Directed]),
             crashes: bool,
             group_len in 1..5_usize,
         ) {
-            let [left, right] = if is_bipartite { [Op::DeleteLeft, Op::DeleteRight] } else { [Op::DeleteVertex; 2] };
+            let [left, right] = if shape.has_sides() { [Op::DeleteLeft, Op::DeleteRight] } else { [Op::DeleteVertex; 2] };
             let ops = [Op::Insert, Op::Insert, Op::Insert, Op::Delete, left, right];
             let update = |&(op, src, dst, weight): &(usize, _, _, _)| Update { op: ops[op], src, dst, weight, owner: 0 };
             let requests: Vec<Vec<Update>> = steps.iter().map(|(each, _)| each.iter().map(update).collect()).collect();
-            let (mut wanted, mut found, mut backlog, mut saved) = (Edges::new(), Edges::new(), Backlog::new(is_bipartite), 0);
-            apply(&mut wanted, &requests.concat(), is_bipartite);
+            let (mut wanted, mut found, mut backlog, mut saved) = (Edges::new(), Edges::new(), Backlog::new(shape), 0);
+            apply(&mut wanted, &requests.concat(), shape);
             // The graphs that some of the groups so far lead to, each taken whole and in its order.
             let mut wholes = vec![Edges::new()];
             for (index, &(_, has_room)) in steps.iter().enumerate() {
@@ -188,24 +191,24 @@ mod tests {
                 for group in requests[index].chunks(group_len) {
                     groups.push(group.iter().copied());
                     let mut with_it = wholes.clone();
-                    with_it.iter_mut().for_each(|edges| apply(edges, group, is_bipartite));
+                    with_it.iter_mut().for_each(|edges| apply(edges, group, shape));
                     wholes.extend(with_it);
                     wholes.sort_unstable();
                     wholes.dedup();
                 }
                 backlog.push(&groups, index + 1);
-                apply(&mut found, &backlog.overtakers().concat(), is_bipartite);
+                apply(&mut found, &backlog.overtakers().concat(), shape);
                 prop_assert!(wholes.contains(&found));
                 let is_last = index + 1 == steps.len() && !crashes;
                 for _ in 0..if is_last { steps.len() } else { usize::from(has_room) } {
                     let Some((updates, position)) = backlog.front() else { break };
-                    apply(&mut found, &updates, is_bipartite);
+                    apply(&mut found, &updates, shape);
                     prop_assert!(wholes.contains(&found));
                     backlog.pop_front();
                     saved = position;
                 }
             }
-            apply(&mut found, &requests[saved..].concat(), is_bipartite);
+            apply(&mut found, &requests[saved..].concat(), shape);
             prop_assert_eq!(found, wanted);
         }
     }

@@ -76,7 +76,7 @@ impl<P: Place> Feed<P> {
                 let (version, position) =
                     found.with_context(|| format!("the source {source} has just been deleted"))?;
                 let (context, graph, source) = (context.clone(), graph.clone(), source.into());
-                let (backlog, refused) = (Backlog::new(graph.definition.is_matching()), Instant::now());
+                let (backlog, refused) = (Backlog::new(graph.definition.shape()), Instant::now());
                 feeds.push(Self {
                     context,
                     graph,

@@ -101,7 +101,7 @@ impl Keying {
         }
         let is = |ids: &[u64]| self.1.or(frame) == frame && numbers.as_ref().is_some_and(|numbers| spell(numbers, ids));
         let Update { src, dst, op, .. } = *update;
-        let (src, dst) = if graph.definition.is_matching() { (src, dst) } else { (src.min(dst), src.max(dst)) };
+        let (src, dst) = graph.definition.shape().ordered(src, dst);
         let is_on_edge = matches!(op, Op::Insert | Op::Delete | Op::Release);
         let fits = |scheme| match scheme {
             Scheme::Src => (is_on_edge || op == Op::DeleteLeft) && is(&[src]),

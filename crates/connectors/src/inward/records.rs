@@ -163,7 +163,8 @@ impl Decoder {
             Format::Debezium => format!(": give Debezium message.key.columns=SCHEMA.TABLE:{fields}"),
             _ => format!(", as in `{fields}`, with one edge in a record"),
         };
-        let is_undirected = self.graphs.iter().any(|graph| !graph.definition.is_matching());
+        let is_undirected =
+            self.graphs.iter().any(|graph| !graph.definition.is_matching() && !graph.definition.directed);
         let order = if is_undirected { ", and keep the lesser end first" } else { "" };
         format!(
             "Use a new topic whose key is the edge{how}{order}. Or use one with a single partition and no compaction. \

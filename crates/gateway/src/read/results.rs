@@ -42,6 +42,8 @@ pub(crate) struct Results {
     ending: Mutex<Option<Error>>,
     /// The numbers that forced recoveries have given up.
     lost_batches: Mutex<Vec<Range<Batch>>>,
+    /// The latest batch that readers are waiting for, and until when the leader is to be told so.
+    awaited: Mutex<Option<(Batch, Instant)>>,
     confirmer: Arc<Confirmer>,
     long_polls: Places,
 }
@@ -52,6 +54,7 @@ impl Results {
             catalog: watch::Sender::default(),
             ending: Mutex::default(),
             lost_batches: Mutex::default(),
+            awaited: Mutex::default(),
             confirmer,
             long_polls,
         }
@@ -77,6 +80,18 @@ impl Results {
     /// Whether a reader who waits for `batch` or later can stop.
     fn has_reached(&self, catalog: &Catalog, batch: Batch) -> bool {
         catalog.back_to(batch).next().is_some() || self.ending().is_some()
+    }
+
+    /// The latest batch that a reader is waiting for.
+    pub fn awaited(&self) -> Option<Batch> {
+        self.awaited.lock().filter(|&(_, until)| Instant::now() < until).map(|(batch, _)| batch)
+    }
+
+    /// The leader hears of it with the gateway's next call, which a short wait may not outlast.
+    fn note_awaited(&self, batch: Batch, deadline: Instant) {
+        let (mut awaited, own) = (self.awaited.lock(), (batch, deadline + BRIEF_WAIT));
+        let others = awaited.filter(|&(_, until)| Instant::now() < until).unwrap_or(own);
+        *awaited = Some((own.0.max(others.0), own.1.max(others.1)));
     }
 
     /// The newest result that this gateway has heard of.
@@ -151,6 +166,9 @@ impl Results {
     async fn at_least(&self, batch: Batch, deadline: Instant) -> Result<Published, Error> {
         let wait = deadline.saturating_duration_since(Instant::now());
         let suitable = || self.at_hand().filter(|result| result.batch >= batch);
+        if suitable().is_none() {
+            self.note_awaited(batch, deadline);
+        }
         if suitable().is_none() && !wait.is_zero() {
             let mut news = self.catalog.subscribe();
             let arrival = news.wait_for(|catalog| self.has_reached(catalog, batch));

@@ -1,20 +1,22 @@
-//! The most central vertices. Ten thousand of them are too many to hold for every reader, so they are streamed.
+//! Scores and rankings. Ten thousand vertices or edges are too many to hold for every reader, so they are streamed.
 
 use std::sync::Arc;
 
+use axum::Json;
 use axum::body::Body;
+use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::Response;
 use futures::{StreamExt, stream};
-use roundhouse_betweenness::{ENTRIES_PER_RANK, RANKING_CELL, RANKING_TABLE, RANKS_MAX, Ranked, Summary};
+use roundhouse_betweenness::{RANKING_CELL, RANKS_MAX, Rank, Ranked, RankedEdge, Summary, score_key};
 use roundhouse_model::Batch;
-use roundhouse_protocol::{Holding, Scan, ScanPage};
+use roundhouse_protocol::{Holding, Lookup, Published, Scan, ScanPage};
 use roundhouse_rounds::Key;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::extract::{GraphName, Params, ReadErrors, Sought, Which};
-use super::{hex, labelled};
+use super::extract::{GraphName, Params, ReadErrors, Segment, Sought, Which};
+use super::{Shared, hex, labelled};
 use crate::error::Error;
 use crate::graphs::Graph;
 use crate::read::{Pager, Patience, Wanted};
@@ -26,7 +28,7 @@ const END: &[u8] = b"]}";
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub(super) struct HowMany {
-    /// How many vertices to list.
+    /// How many to list.
     #[param(minimum = 1, maximum = 10000, default = 1000)]
     k: Option<usize>,
 }
@@ -38,9 +40,9 @@ impl HowMany {
     }
 }
 
-/// The betweenness of one batch.
+/// How the scores of one batch were found.
 #[derive(Serialize, ToSchema)]
-struct Betweenness {
+struct Estimate {
     /// The result reflects exactly the graph through this batch.
     batch: u64,
     /// How many vertices have an edge.
@@ -61,6 +63,21 @@ struct Betweenness {
     confidence: f64,
     /// The exchanges between nodes that the result waited for.
     rounds: u32,
+}
+
+impl Estimate {
+    fn of(&Published { batch: Batch(batch), rounds, .. }: &Published, summary: &Summary) -> Self {
+        let &Summary { vertices, edges, graph_digest, samples, error_bound, confidence, .. } = summary;
+        let (graph_digest, method, rough) = (hex(graph_digest), summary.method().name(), summary.is_rough());
+        Self { batch, vertices, edges, graph_digest, method, samples, error_bound, rough, confidence, rounds }
+    }
+}
+
+/// The most central vertices of one batch.
+#[derive(Serialize, ToSchema)]
+struct Betweenness {
+    #[serde(flatten)]
+    estimate: Estimate,
     /// The best vertices, best first. Equal scores go by id, and scores of zero are left out.
     top: Vec<Scored>,
 }
@@ -74,6 +91,56 @@ struct Scored {
     score: f64,
 }
 
+/// The most central edges of one batch.
+#[derive(Serialize, ToSchema)]
+struct EdgeBetweenness {
+    #[serde(flatten)]
+    estimate: Estimate,
+    /// The best edges, best first. Equal scores go by `src` and then by `dst`, and scores of zero are left out.
+    top: Vec<ScoredEdge>,
+}
+
+/// An edge and its score.
+#[derive(Serialize, ToSchema)]
+struct ScoredEdge {
+    /// Where it starts, or in an undirected graph its lesser end.
+    src: u64,
+    /// Its other end.
+    dst: u64,
+    /// The share of the shortest paths that use it, as a mean over all ordered pairs, those of its own ends included.
+    score: f64,
+}
+
+/// One vertex's score.
+#[derive(Serialize, ToSchema)]
+struct VertexScore {
+    /// The result reflects exactly the graph through this batch.
+    batch: u64,
+    /// Its id.
+    vertex: u64,
+    /// As in the ranking. It is 0 for an unknown vertex.
+    score: f64,
+    /// As in the ranking.
+    error_bound: f64,
+}
+
+/// What a ranking lists.
+pub(super) trait Listed: Rank {
+    fn shown(self) -> impl Serialize;
+}
+
+impl Listed for Ranked {
+    fn shown(self) -> impl Serialize {
+        Scored { vertex: self.vertex, score: self.score }
+    }
+}
+
+impl Listed for RankedEdge {
+    fn shown(self) -> impl Serialize {
+        ScoredEdge { src: self.ends[0], dst: self.ends[1], score: self.score }
+    }
+}
+
 /// The most central vertices.
 #[utoipa::path(
     get, path = "/v1/graphs/{graph}/betweenness", tag = "betweenness", operation_id = "betweenness",
@@ -82,30 +149,71 @@ struct Scored {
 pub(super) async fn top(sought: Sought, Params(how_many): Params<HowMany>, wanted: Wanted) -> Result<Response, Error> {
     let graph = sought.graph(wanted).await?;
     let ranks = how_many.checked()?;
-    let result = graph.results.choose(wanted).await?;
-    let summary = Summary::decode(&result.summary);
-    let summary = summary.ok_or_else(|| Error::unavailable("this result is in an unknown format"))?;
-    let Summary { vertices, edges, graph_digest, samples, error_bound, confidence, .. } = summary;
-    let (method, rough) = (summary.method().name(), summary.is_rough());
-    let (batch, rounds, graph_digest, top) = (result.batch.0, result.rounds, hex(graph_digest), Vec::new());
-    let answer = Betweenness {
-        batch,
-        vertices,
-        edges,
-        graph_digest,
-        method,
-        samples,
-        error_bound,
-        rough,
-        confidence,
-        rounds,
-        top,
-    };
-    with_ranking(&graph, result.batch, answer, if vertices > 0 { ranks } else { 0 }).await
+    let (result, summary) = choose(&graph, wanted).await?;
+    let answer = Betweenness { estimate: Estimate::of(&result, &summary), top: Vec::new() };
+    with_ranking::<Ranked>(&graph, result.batch, answer, if summary.edges > 0 { ranks } else { 0 }).await
 }
 
-/// Sends `answer`, whose last field is an empty list, with the first `ranks` vertices of the graph's ranking in that.
-pub(super) async fn with_ranking(
+/// The most central edges.
+#[utoipa::path(
+    get, path = "/v1/graphs/{graph}/betweenness/edges", tag = "betweenness", operation_id = "edge_betweenness",
+    params(GraphName, HowMany, Which), responses((status = 200, description = "The result.", body = EdgeBetweenness), ReadErrors),
+)]
+pub(super) async fn top_edges(
+    sought: Sought,
+    Params(how_many): Params<HowMany>,
+    wanted: Wanted,
+) -> Result<Response, Error> {
+    let graph = sought.graph(wanted).await?;
+    let ranks = how_many.checked()?;
+    let (result, summary) = choose_detailed(&graph, wanted).await?;
+    let answer = EdgeBetweenness { estimate: Estimate::of(&result, &summary), top: Vec::new() };
+    with_ranking::<RankedEdge>(&graph, result.batch, answer, if summary.edges > 0 { ranks } else { 0 }).await
+}
+
+/// Any vertex's score.
+#[utoipa::path(
+    get, path = "/v1/graphs/{graph}/betweenness/vertex/{id}", tag = "betweenness", operation_id = "vertex_betweenness",
+    params(GraphName, ("id" = u64, Path), Which), responses((status = 200, description = "Its score.", body = VertexScore), ReadErrors),
+)]
+pub(super) async fn vertex(
+    State(gateway): Shared,
+    sought: Sought,
+    Segment(id): Segment,
+    wanted: Wanted,
+) -> Result<Response, Error> {
+    let graph = sought.graph(wanted).await?;
+    let vertex = id.parse().map_err(|_| Error::bad_request("an id is a whole number from 0 to 2^64 - 1"))?;
+    let (Published { batch, .. }, Summary { vertices, error_bound, .. }) = choose_detailed(&graph, wanted).await?;
+    let (layout, key, mut score) = (graph.readable(), score_key(vertices, vertex), 0.0);
+    if vertices > 0 {
+        let view = Holding { measure: layout.id, cell: layout.measure.home_of(key), batch };
+        let pages = gateway.cells.look_up(&Lookup { view, starts: vec![key], entries_max: 1 }, Patience::USUAL).await;
+        let pages = pages.map_err(|error| graph.results.explain(batch, error))?;
+        score = pages[0].changes.iter().find_map(|entry| entry.new).map_or(0.0, f64::from_bits);
+    }
+    Ok(labelled(batch, Json(VertexScore { batch: batch.0, vertex, score, error_bound })))
+}
+
+async fn choose(graph: &Graph, wanted: Wanted) -> Result<(Published, Summary), Error> {
+    let result = graph.results.choose(wanted).await?;
+    let summary = Summary::decode(&result.summary);
+    Ok((result, summary.ok_or_else(|| Error::unavailable("this result is in an unknown format"))?))
+}
+
+/// The same for a result that has all scores. After an upgrade, a graph gets one with its next batch.
+async fn choose_detailed(graph: &Graph, wanted: Wanted) -> Result<(Published, Summary), Error> {
+    let (result, summary) = choose(graph, wanted).await?;
+    let why = || format!("batch {} is from before the upgrade, and has only its ranking of vertices", result.batch);
+    match wanted {
+        _ if summary.has_details() => Ok((result, summary)),
+        Wanted::Exactly(_) => Err(Error::gone(why())),
+        _ => Err(Error::unavailable(why())),
+    }
+}
+
+/// Sends `answer`, whose last field is an empty list, with the first `ranks` of one of the graph's rankings in that.
+pub(super) async fn with_ranking<T: Listed>(
     graph: &Graph,
     batch: Batch,
     answer: impl Serialize,
@@ -117,14 +225,14 @@ pub(super) async fn with_ranking(
     let scan = (ranks > 0).then_some(Scan {
         view: Holding { measure: graph.readable().id, cell: RANKING_CELL, batch },
         since: Batch(0),
-        start: Key::first(RANKING_TABLE, 0),
+        start: Key::first(T::TABLE, 0),
         changes_max: ScanPage::CHANGES_MAX as u16,
     });
     let ranking = Ranking { pager: graph.pager.clone(), scan, head, values: Vec::new(), listed: 0, ranks: Some(ranks) };
-    ranking.respond(batch).await.map_err(|error| graph.results.explain(batch, error))
+    ranking.respond::<T>(batch).await.map_err(|error| graph.results.explain(batch, error))
 }
 
-/// The vertices of an answer that are still to come.
+/// The vertices or edges of an answer that are still to come.
 struct Ranking {
     pager: Arc<Pager>,
     /// The next page, if there is one.
@@ -140,18 +248,18 @@ struct Ranking {
 
 impl Ranking {
     /// The usual thousand are one page, which is fetched first. So they are answered whole, or with a plain error.
-    async fn respond(mut self, label: Batch) -> Result<Response, Error> {
-        let first = self.next(Patience::USUAL).await?.unwrap_or_default();
+    async fn respond<T: Listed>(mut self, label: Batch) -> Result<Response, Error> {
+        let first = self.next::<T>(Patience::USUAL).await?.unwrap_or_default();
         let body = match self.ranks {
             None => Body::from(first),
             Some(_) => Body::from_stream(stream::iter([Ok(first)]).chain(stream::try_unfold(self, |mut rest| async {
-                Ok::<_, Error>(rest.next(Patience::LONG).await?.map(|text| (text, rest)))
+                Ok::<_, Error>(rest.next::<T>(Patience::LONG).await?.map(|text| (text, rest)))
             }))),
         };
         Ok(labelled(label, ([(CONTENT_TYPE, "application/json")], body)))
     }
 
-    async fn next(&mut self, patience: Patience) -> Result<Option<Vec<u8>>, Error> {
+    async fn next<T: Listed>(&mut self, patience: Patience) -> Result<Option<Vec<u8>>, Error> {
         let Some(ranks) = self.ranks else { return Ok(None) };
         if let Some(scan) = self.scan.take() {
             let page = self.pager.fetch(scan.clone(), patience).await?;
@@ -159,12 +267,12 @@ impl Ranking {
             self.scan = page.next.map(|start| Scan { start, ..scan });
         }
         let mut text = std::mem::take(&mut self.head);
-        for Ranked { vertex, score } in Ranked::from_view(&self.values).take(ranks - self.listed) {
+        for ranked in T::from_view(&self.values).take(ranks - self.listed) {
             text.extend((self.listed > 0).then_some(b','));
-            serde_json::to_writer(&mut text, &Scored { vertex, score }).expect("it is plain data");
+            serde_json::to_writer(&mut text, &ranked.shown()).expect("it is plain data");
             self.listed += 1;
         }
-        self.values = self.values[self.values.len() / ENTRIES_PER_RANK * ENTRIES_PER_RANK..].to_vec();
+        self.values = self.values[self.values.len() / T::ENTRIES * T::ENTRIES..].to_vec();
         if self.listed == ranks || self.scan.is_none() {
             text.extend(END);
             self.ranks = None;

@@ -25,8 +25,12 @@ pub(super) struct Whose {
     left: Option<u64>,
     /// A right vertex of a bipartite graph.
     right: Option<u64>,
-    /// A vertex of an undirected graph.
+    /// A vertex of a graph without sides.
     vertex: Option<u64>,
+    /// In a directed graph, list the edges that reach `vertex`, and not those that leave it.
+    #[serde(default)]
+    #[param(required = false)]
+    incoming: bool,
     /// The most edges to list.
     #[param(maximum = 10000, default = 100)]
     limit: Option<u16>,
@@ -46,7 +50,7 @@ pub(super) struct VertexEdges {
 /// One edge.
 #[derive(Serialize, ToSchema)]
 pub(super) struct Edge {
-    /// Its left end, or in an undirected graph the vertex that was asked about.
+    /// Its left end, or where it starts, or in an undirected graph the vertex that was asked about.
     src: u64,
     /// Its other end.
     dst: u64,
@@ -67,12 +71,16 @@ pub(super) struct Edge {
 pub(super) async fn edges(
     State(gateway): Shared,
     Segment(name): Segment,
-    Params(Whose { left, right, vertex, limit }): Params<Whose>,
+    Params(Whose { left, right, vertex, incoming, limit }): Params<Whose>,
     wanted: Wanted,
 ) -> Result<Response, Error> {
     let suits = |graph: &Graph| graph.kind.is_bipartite() == vertex.is_none() && graph.measure.edge_source().is_some();
     let graph = gateway.graphs.get_suiting(&name, wanted.deadline(), suits).await?;
     let (side, vertex) = match (graph.kind.is_bipartite(), left, right, vertex) {
+        (true, ..) if incoming => {
+            return Err(Error::bad_request("incoming goes with vertex=ID, in a graph without sides"));
+        }
+        (false, None, None, Some(id)) if incoming && graph.entry.definition.is_directed => (Side::Right, id),
         (true, Some(id), None, None) | (false, None, None, Some(id)) => (Side::Left, id),
         (true, None, Some(id), None) => (Side::Right, id),
         (true, ..) => return Err(Error::bad_request("for this graph, give exactly one of left=ID and right=ID")),

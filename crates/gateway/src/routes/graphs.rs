@@ -12,12 +12,14 @@ use roundhouse_protocol::{
     CreateError, CreateGraph, DropAndKeep, DropError, DropGraph, GetGraph, GraphEntry, GraphState, Placing, Refusal,
     Ticket,
 };
+use roundhouse_rounds::Kinds;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
 use super::extract::{Meant, Params, Segment, Shown};
 use crate::error::{Error, ErrorBody};
+use crate::write::Number;
 
 const NAME_BYTES_MAX: usize = 64;
 const DEFINITION_BYTES_MAX: usize = 4 << 10;
@@ -36,6 +38,11 @@ pub(super) struct Definition {
     /// To how many places weights are rounded, with halves to even. Without it, they must be whole.
     #[schema(maximum = 6)]
     decimals: Option<u8>,
+    /// For betweenness: whether an edge leads from its `src` to its `dst` only.
+    directed: Option<bool>,
+    /// For betweenness: how long a result may be put off to save work, while no reader waits for it.
+    #[schema(value_type = Option<u64>, maximum = 60000, default = 10000)]
+    refresh_ms: Option<Number>,
     /// For `roundhouse restore`: the grid, the nodes and the memory that the graph had in an equal cluster.
     #[schema(value_type = Option<Object>)]
     placing: Option<Placing>,
@@ -77,13 +84,14 @@ pub(super) async fn create_graph(
     let _turn = is_long.then(|| gateway.graphs.long_definition.try_acquire()).transpose().map_err(busy)?;
     let bytes_max = if is_long { LONG_DEFINITION_BYTES_MAX } else { DEFINITION_BYTES_MAX };
     let body = to_bytes(body, bytes_max).await.map_err(unread)?;
-    let Definition { measure, weighted, decimals, placing } =
+    let Definition { measure, weighted, decimals, directed, refresh_ms, placing } =
         serde_json::from_slice(&body).map_err(|error| Error::bad_request(format!("{example}: {error}")))?;
     let definition = gateway
         .graphs
         .kinds
         .define(&measure, weighted)
         .and_then(|it| it.with_decimals(decimals))
+        .and_then(|it| gateway.graphs.kinds.refine(it, directed, refresh_ms.map(|Number(ms)| ms)))
         .map_err(Error::bad_request)?;
     let shown = match ticket {
         Some(Ticket::Held(ticket)) => Some(ticket),
@@ -184,19 +192,38 @@ pub(super) struct Catalogue {
 #[derive(Serialize, ToSchema)]
 pub(super) struct Listed {
     name: String,
+    #[serde(flatten)]
+    definition: Described,
+}
+
+impl Listed {
+    fn new(GraphEntry { name, definition, .. }: &GraphEntry, kinds: &Kinds) -> Self {
+        Self { name: name.clone(), definition: Described::new(definition, kinds) }
+    }
+}
+
+/// What a graph is.
+#[derive(Serialize, ToSchema)]
+pub(super) struct Described {
     measure: String,
     weighted: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     decimals: Option<u8>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    directed: Option<bool>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    refresh_ms: Option<u64>,
 }
 
-impl From<&GraphEntry> for Listed {
-    fn from(GraphEntry { name, definition, .. }: &GraphEntry) -> Self {
+impl Described {
+    pub fn new(definition: &roundhouse_rounds::Definition, kinds: &Kinds) -> Self {
+        let takes = |field| kinds.takes(&definition.measure, field);
         Self {
-            name: name.clone(),
             measure: definition.measure.clone(),
             weighted: definition.is_weighted,
             decimals: definition.decimals,
+            directed: takes("directed").then_some(definition.is_directed),
+            refresh_ms: takes("refresh_ms").then_some(definition.refresh_ms),
         }
     }
 }
@@ -214,7 +241,8 @@ pub(super) async fn list_graphs(
     grant: Option<Extension<Grant>>,
 ) -> Result<Json<Catalogue>, Error> {
     gateway.graphs.confirm().await?;
-    let mut graphs = Vec::from_iter(gateway.graphs.at_hand().iter().map(|graph| Listed::from(&*graph.entry)));
+    let mut graphs =
+        Vec::from_iter(gateway.graphs.at_hand().iter().map(|graph| Listed::new(&graph.entry, &gateway.graphs.kinds)));
     graphs.retain(|graph| grant.as_ref().is_none_or(|grant| grant.covers(&graph.name)));
     graphs.sort_by(|one, other| one.name.cmp(&other.name));
     Ok(Json(Catalogue { graphs }))
@@ -233,7 +261,7 @@ pub(super) async fn list_graphs(
 )]
 pub(super) async fn get_graph(State(gateway): Shared, Segment(name): Segment) -> Result<impl IntoResponse, Error> {
     let graph = gateway.graphs.get(&name).await?;
-    Ok(([("roundhouse-graph-id", graph.entry.id.to_string())], Json(Listed::from(&*graph.entry))))
+    Ok(([("roundhouse-graph-id", graph.entry.id.to_string())], Json(Listed::new(&graph.entry, &gateway.graphs.kinds))))
 }
 
 /// What the log holds of a graph, whether or not a result shows it yet.
@@ -241,10 +269,8 @@ pub(super) async fn get_graph(State(gateway): Shared, Segment(name): Segment) ->
 pub(super) struct Held {
     /// Tells it from every other graph that ever has its name.
     id: u64,
-    measure: String,
-    weighted: bool,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    decimals: Option<u8>,
+    #[serde(flatten)]
+    definition: Described,
     /// How many updates and claims it has been given since its creation.
     saved_updates: u64,
     /// How many of them its newest result lacks.
@@ -270,15 +296,6 @@ pub(super) async fn graph_state(State(gateway): Shared, Segment(name): Segment) 
     }
     let state = gateway.log.ask(&GetGraph(name.clone()), LOG_TIMEOUT).await?.ok_or_else(|| Error::no_graph(&name))?;
     let GraphState { id, definition, saved_updates, unpublished_updates, sources, claims_through } = state;
-    let (measure, weighted, claims_through) = (definition.measure, definition.is_weighted, claims_through.0);
-    Ok(Json(Held {
-        id,
-        measure,
-        weighted,
-        decimals: definition.decimals,
-        saved_updates,
-        unpublished_updates,
-        sources,
-        claims_through,
-    }))
+    let (definition, claims_through) = (Described::new(&definition, &gateway.graphs.kinds), claims_through.0);
+    Ok(Json(Held { id, definition, saved_updates, unpublished_updates, sources, claims_through }))
 }

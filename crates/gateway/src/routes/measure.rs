@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use axum::Json;
 use axum::response::Response;
+use roundhouse_betweenness::Ranked;
 use roundhouse_rounds::Figures;
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -57,7 +58,7 @@ pub(super) async fn result(
         top: graph.kind.ranks_vertices().then(Vec::new),
     };
     match answer.top {
-        Some(_) => with_ranking(&graph, result.batch, answer, if edges > 0 { ranks } else { 0 }).await,
+        Some(_) => with_ranking::<Ranked>(&graph, result.batch, answer, if edges > 0 { ranks } else { 0 }).await,
         None => Ok(labelled(result.batch, Json(answer))),
     }
 }

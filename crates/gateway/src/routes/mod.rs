@@ -78,6 +78,8 @@ pub(crate) fn all(gateway: Arc<Gateway>) -> Router {
         .routes(routes!(subscribe::subscribe))
         .routes(routes!(edges::edges))
         .routes(routes!(betweenness::top))
+        .routes(routes!(betweenness::top_edges))
+        .routes(routes!(betweenness::vertex))
         .routes(routes!(measure::result))
         .routes(routes!(operate::healthz))
         .routes(routes!(operate::readyz))

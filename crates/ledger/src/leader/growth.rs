@@ -14,7 +14,7 @@ use roundhouse_model::{Grid, MeasureId, NodeId, mix};
 use roundhouse_plan::budget::{Budget, MIB};
 use roundhouse_plan::{Plan, Policy};
 use roundhouse_protocol::{NodeEntry, Request};
-use roundhouse_rounds::{Kind, Kinds, Layout, Measure};
+use roundhouse_rounds::{Definition, Kind, Kinds, Layout, Measure};
 
 use super::{Prospect, Survey};
 use crate::needs::Depth;
@@ -129,7 +129,7 @@ impl Candidate {
 struct Subject<'a> {
     id: MeasureId,
     kind: &'a Arc<dyn Kind>,
-    is_weighted: bool,
+    definition: &'a Definition,
     layout: Layout,
     measure: Arc<dyn Measure>,
 }
@@ -227,8 +227,8 @@ impl<'a> Layouts<'a> {
             return None;
         }
         let graph = &self.survey.ledger.board().measures[&id].graph;
-        let (kind, is_weighted) = (self.kinds.get(&graph.definition.measure)?, graph.definition.is_weighted);
-        Some(Subject { id, kind, is_weighted, layout: graph.layout, measure: kind.build(is_weighted, &graph.layout) })
+        let (kind, definition) = (self.kinds.get(&graph.definition.measure)?, &graph.definition);
+        Some(Subject { id, kind, definition, layout: graph.layout, measure: kind.build(definition, &graph.layout) })
     }
 
     fn reason(&self, graph: &Subject, refused: Option<MeasureId>) -> Option<Reason> {
@@ -318,10 +318,10 @@ impl<'a> Layouts<'a> {
     }
 
     fn prospect(&self, graph: &Subject, reason: Reason, shape: (Layout, Policy), allowance_bytes: u64) -> Prospect {
-        let ((layout, policy), kind, is_weighted) = (shape, graph.kind.clone(), graph.is_weighted);
+        let ((layout, policy), kind, definition) = (shape, graph.kind.clone(), graph.definition.clone());
         let (from, track) = (graph.id, self.survey.ledger.track(graph.id));
         let marks = [track.saved_updates, track.unpublished_updates(), track.needs.settled_bytes()];
-        Prospect { from, reason, kind, is_weighted, layout, policy, allowance_bytes, budgets: Vec::new(), marks }
+        Prospect { from, reason, kind, definition, layout, policy, allowance_bytes, budgets: Vec::new(), marks }
     }
 }
 

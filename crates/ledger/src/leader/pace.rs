@@ -11,6 +11,8 @@
 //! skip it. So a large graph's long jobs hold up no small one, and a graph without updates has no jobs.
 //!
 //! A graph with claims cannot skip a batch, as they must be judged before the next one's updates. So a close waits for it a while.
+//!
+//! A graph that is not urgent rests between long jobs, for as long as its `refresh_ms` allows and nobody is waiting for it.
 
 use roundhouse_model::{Batch, MeasureId};
 
@@ -33,6 +35,8 @@ const SLACK_PAUSE_MS_MAX: u64 = 1_200;
 const CLAIMS_PAUSE_MS_MAX: u64 = 1_200;
 /// The least time between two closes for a measure that skips batches.
 const SKIPPING_PAUSE_MS: u64 = 1_000;
+/// If its `refresh_ms` allows, they are as far apart as so many of its jobs take.
+const JOBS_PER_REFRESH: u64 = 10;
 /// A checkpoint may be held up for as long as a node is down, and results must go on.
 const CHECKPOINT_WAIT_MS_MAX: u64 = 15_000;
 /// A measure counts as busy for this long after a close.
@@ -43,6 +47,8 @@ const BUSY_FOR_MS: u64 = 3_000;
 pub struct Pace<'a> {
     /// Whether an insert is waiting for room that only checkpoints can free.
     pub wants_room: bool,
+    /// Whether a write has lately been held up, which any result might have prevented.
+    pub has_held_writes: bool,
     /// The least time between two closes, if the operator has set it.
     pub pause_ms: Option<u64>,
     /// Whether a copy needs the others to rest, if it is to catch up with them.
@@ -125,6 +131,17 @@ impl Pace<'_> {
         joining.map(|measure| self.free_ms(ledger.track(measure), pause_ms)).max().unwrap_or(0)
     }
 
+    /// How long after its last close `measure` may put the next off, to save work.
+    fn rest_ms(self, ledger: &Ledger, measure: MeasureId) -> u64 {
+        let track = ledger.track(measure);
+        let is_awaited = self.roll.and_then(|roll| roll.awaited.get(&measure)) > Some(&track.newest_job());
+        if track.policy.every_batch || is_awaited || self.is_asked || self.has_held_writes {
+            return 0;
+        }
+        let refresh_ms = ledger.board().measures[&measure].graph.definition.refresh_ms;
+        refresh_ms.min(JOBS_PER_REFRESH * track.typical(|timing| timing.busy_ms))
+    }
+
     /// From when `measure` would like a job, if it has a use for one. Some reader may be waiting for the batch `awaited`.
     fn wants_job_ms(self, ledger: &Ledger, measure: MeasureId, pause_ms: u64, awaited: Batch) -> Option<u64> {
         let track = ledger.track(measure);
@@ -137,7 +154,7 @@ impl Pace<'_> {
         // would leave the cells idle for two hops in seven. That costs one empty job at the end.
         let is_asked = self.is_asked && track.policy.every_batch;
         // After a forced recovery, clients may have seen later batches than any of the old generation that is left.
-        let is_outdated = ledger.is_outdated(measure);
+        let is_outdated = ledger.is_outdated(measure) || ledger.lacks_revised_job(measure);
         let has_work = track.has_updates || track.is_unfinished || wants_checkpoint || is_asked || is_outdated;
         // A client of the first two graphs may wait, in either, for a batch that any receipt named.
         let is_behind = track.newest_job() < awaited && ledger.board().measures[&measure].graph.created == Batch(0);
@@ -148,11 +165,27 @@ impl Pace<'_> {
             _ if track.policy.every_batch && has_work => Some(self.free_ms(track, pause_ms)),
             _ if !track.in_flight.is_empty() || !(has_work || is_behind) => None,
             since_ms => {
-                let paced_ms = since_ms.map_or(0, |since_ms| since_ms + SKIPPING_PAUSE_MS.max(pause_ms));
+                let is_pressing = track.is_unfinished || wants_checkpoint || is_outdated;
+                let rest_ms = if is_pressing { 0 } else { self.rest_ms(ledger, measure) };
+                let paced_ms = since_ms.map_or(0, |since_ms| since_ms + SKIPPING_PAUSE_MS.max(pause_ms).max(rest_ms));
                 let redone_ms = self.roll.map_or(0, |roll| roll.redone_ms(measure));
                 Some(paced_ms.max(ledger.pending(measure).map_or(0, |_| checkpoint_awaited_ms(track, redone_ms))))
             }
         }
+    }
+}
+
+impl Roll {
+    /// Notes the batches that a gateway's readers are waiting for, and says whether any has yet to get its job.
+    pub fn hear_readers(&mut self, ledger: &Ledger, awaited: &[(MeasureId, Batch)]) -> bool {
+        let mut is_news = false;
+        for &(measure, batch) in awaited.iter().filter(|&&(id, batch)| ledger.has(id) && batch > ledger.newest_job(id))
+        {
+            self.awaited.retain(|&known, _| ledger.has(known));
+            self.awaited.insert(measure, batch.min(ledger.open_batch));
+            is_news = true;
+        }
+        is_news
     }
 }
 

@@ -14,7 +14,7 @@ use roundhouse_model::{Batch, CellId, Coin, MeasureId, NodeId, Update};
 use roundhouse_plan::Policy;
 use roundhouse_plan::budget::Budget;
 use roundhouse_protocol::{CountFor, Holding};
-use roundhouse_rounds::{Forecast, Kind, Layout, Measure, Need, Setup, charges};
+use roundhouse_rounds::{Definition, Forecast, Kind, Layout, Measure, Need, Setup, charges};
 
 use super::growth::{Candidate, Reason};
 use crate::needs::Depth;
@@ -34,7 +34,7 @@ pub struct Prospect {
     /// Why it would move.
     pub reason: Reason,
     pub(super) kind: Arc<dyn Kind>,
-    pub(super) is_weighted: bool,
+    pub(super) definition: Definition,
     /// The seeds that are tried follow from this one's.
     pub(super) layout: Layout,
     pub(super) policy: Policy,
@@ -170,7 +170,7 @@ impl Prospect {
     }
 
     fn measure(&self, layout: &Layout) -> Arc<dyn Measure> {
-        self.kind.build(self.is_weighted, layout)
+        self.kind.build(&self.definition, layout)
     }
 }
 

@@ -2,8 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use roundhouse_model::MeasureId;
-use roundhouse_model::NodeId;
+use roundhouse_model::{Batch, MeasureId, NodeId};
 use roundhouse_protocol::{Beacon, BoardNews, Bulletin, DatedPulse, Heartbeats, Holding, MayStop, Pulse};
 
 use super::Survey;
@@ -50,6 +49,8 @@ pub struct Roll {
     redone_ms: BTreeMap<MeasureId, u64>,
     /// The measures whose log a backup is copying, and until when that is believed.
     pub log_holds: BTreeMap<MeasureId, u64>,
+    /// The latest batch that a reader of each graph has waited for.
+    pub(super) awaited: BTreeMap<MeasureId, Batch>,
 }
 
 #[derive(Clone, Debug)]
@@ -141,6 +142,7 @@ impl Roll {
             stopping: BTreeMap::new(),
             redone_ms: BTreeMap::new(),
             log_holds: BTreeMap::new(),
+            awaited: BTreeMap::new(),
         }
     }
 

@@ -124,7 +124,8 @@ impl Story {
 
     /// Follows a forced recovery, which gives new numbers to the batches that no result proves.
     fn renumber(&mut self) {
-        let news = self.ledger().news(&Watch { gateway: NodeId(0), after: None, version: 0, wait_ms: 0 });
+        let news =
+            self.ledger().news(&Watch { gateway: NodeId(0), after: None, version: 0, wait_ms: 0, awaited: Vec::new() });
         let (lost, generation) = (news.lost_batches.last().unwrap(), self.ledger().generation());
         let unproved = self.applied.values_mut().flatten().filter(|(batch, _)| lost.contains(batch));
         unproved.for_each(|(batch, _)| *batch = batch.in_generation(generation));
@@ -293,7 +294,7 @@ impl Story {
             self.reloaded = postcard::from_bytes(&saved).unwrap();
             let survey = self.survey();
             let _only_not_to_panic = (survey.problems(), survey.warnings(&Default::default()), survey.measures());
-            self.ledger().news(&Watch { gateway: node, after: None, version: 0, wait_ms: 0 });
+            self.ledger().news(&Watch { gateway: node, after: None, version: 0, wait_ms: 0, awaited: Vec::new() });
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use roundhouse_ledger::leader::{Pace, Turn};
+use roundhouse_ledger::leader::{Pace, Roll, Turn};
 use roundhouse_ledger::{Answer, Command};
 use roundhouse_model::{Batch, MeasureId};
 use roundhouse_plan::budget::MEMORY_BYTES_MIN;
@@ -246,4 +246,27 @@ fn many_busy_graphs_on_a_small_node_never_use_up_a_minutes_results() {
         longest_wait_ms(64, 1, out_of_step),
     ];
     assert!(waits_ms.iter().all(|&wait_ms| wait_ms < 20_000), "{waits_ms:?}");
+}
+
+#[test]
+fn betweenness_rests_after_a_dear_job_unless_a_reader_or_a_writer_waits() {
+    for (busy_ms, rested_ms) in [(20, 1_000), (400, 4_000), (3_000, 10_000)] {
+        let mut bench = Bench::new(Cluster::of_size(1));
+        bench.save(delete(BETWEENNESS)).unwrap();
+        let first = bench.try_close(false).unwrap();
+        bench.commit(Command::Publish(report(MATCHING, first, 0)));
+        bench.commit(Command::Publish(Finished { busy_ms, ..report(BETWEENNESS, first, 0) }));
+        let second = bench.save(delete(BETWEENNESS)).unwrap().batch;
+        bench.commit(Command::Close(Default::default()));
+        bench.commit(Command::Publish(report(MATCHING, second, 0)));
+
+        let mut roll = Roll::new(1, None, 0);
+        let turn = |roll: &Roll, has_held_writes| {
+            Pace { roll: Some(roll), has_held_writes, ..Pace::default() }.turn(&bench.ledger, 0)
+        };
+        assert!(!roll.hear_readers(&bench.ledger, &[(BETWEENNESS, first)]));
+        assert_eq!([turn(&roll, false), turn(&roll, true)], [rested_ms, 1_000].map(Turn::WaitUntil));
+        assert!(roll.hear_readers(&bench.ledger, &[(BETWEENNESS, second)]));
+        assert_eq!(turn(&roll, false), Turn::WaitUntil(1_000));
+    }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use roundhouse_betweenness::{Betweenness, Effort, Summary};
 use roundhouse_matching::Matching;
-use roundhouse_rounds::{Figures, Kind, Layout, Measure, Setup};
+use roundhouse_rounds::{Definition, Figures, Kind, Layout, Measure, Setup};
 
 /// `{"measure": "betweenness"}`, with what its jobs may spend.
 pub struct BetweennessKind(pub Effort);
@@ -26,8 +26,13 @@ impl Kind for BetweennessKind {
         false
     }
 
-    fn build(&self, _: bool, layout: &Layout) -> Arc<dyn Measure> {
+    fn takes(&self, field: &str) -> bool {
+        ["directed", "refresh_ms"].contains(&field)
+    }
+
+    fn build(&self, definition: &Definition, layout: &Layout) -> Arc<dyn Measure> {
         let betweenness = Betweenness::new(layout.setup).with_effort(self.0);
+        let betweenness = if definition.is_directed { betweenness.directed() } else { betweenness };
         let matching = Matching::new(Setup { grid: layout.urgent_grid, ..layout.setup });
         Arc::new(match layout.shared_room_bytes {
             Some(room_bytes) => betweenness.on_shared_nodes(room_bytes, kept_bytes(&matching, room_bytes)),

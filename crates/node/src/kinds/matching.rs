@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use roundhouse_matching::{Matching, Method, Summary, Table};
 use roundhouse_plan::Cluster;
-use roundhouse_rounds::{ClaimsTable, Figures, Kind, Layout, Measure};
+use roundhouse_rounds::{ClaimsTable, Definition, Figures, Kind, Layout, Measure};
 
 /// `{"measure": "matching"}`.
 pub struct MatchingKind(pub Method);
@@ -37,8 +37,13 @@ impl Kind for MatchingKind {
         true
     }
 
-    fn build(&self, is_weighted: bool, layout: &Layout) -> Arc<dyn Measure> {
-        Arc::new(Matching::new(layout.setup).by(self.0).weighted(is_weighted).working_within(layout.working_room_bytes))
+    fn build(&self, definition: &Definition, layout: &Layout) -> Arc<dyn Measure> {
+        Arc::new(
+            Matching::new(layout.setup)
+                .by(self.0)
+                .weighted(definition.is_weighted)
+                .working_within(layout.working_room_bytes),
+        )
     }
 
     fn figures(&self, summary: &[u8]) -> Option<Figures> {

@@ -64,7 +64,7 @@ fn a_definition_is_checked_and_may_be_repeated() {
     let listed = json!({"graphs": [
         {"name": "berlin_2-b", "measure": "matching", "weighted": true},
         {"name": "compat", "measure": "matching", "weighted": false},
-        {"name": "routes", "measure": "betweenness", "weighted": true},
+        {"name": "routes", "measure": "betweenness", "weighted": true, "directed": false, "refresh_ms": 10_000},
     ]});
     assert_eq!(gateway.get("/v1/graphs").json(), listed);
     for path in ["other/matching", "routes/matching", "routes/matching/pairs", "compat/betweenness"] {

@@ -17,10 +17,10 @@ use std::sync::Arc;
 
 use roundhouse_host::Disk;
 use roundhouse_model::Batch;
-use roundhouse_rounds::{Change, View};
+use roundhouse_rounds::{Change, Key, View};
 
 pub(crate) use handover::PackedVersions;
-use merge::condense;
+use merge::{Merge, condense};
 pub use results::Results;
 use run::Run;
 use version::Version;
@@ -87,6 +87,30 @@ impl History {
         Ok(Self { results: Results::load(&*disk, through, saved)?, ..Self::new(disk) })
     }
 
+    /// The batch of the job's changes. A job that runs a batch again must not change what readers have seen of it.
+    fn date(&self) -> Batch {
+        self.job.max(self.results.through.next())
+    }
+
+    fn remove_table(&mut self, table: u8) -> io::Result<()> {
+        self.sort_into_run()?;
+        let (mut merge, batch) = (Merge::new(&self.results.runs, Key::first(table, 0))?, self.date());
+        let due = |merge: &Merge| merge.peek().map(|version| version.change).filter(|change| change.key.table == table);
+        if due(&merge).is_none() {
+            return Ok(());
+        }
+        let removals = Run::write(&*self.disk, |push| {
+            while let Some(Change { key, new: old, .. }) = due(&merge) {
+                merge.advance()?;
+                if old.is_some() && due(&merge).is_none_or(|later| later.key != key) {
+                    push(&Version { batch, change: Change { key, old, new: None } })?;
+                }
+            }
+            Ok(())
+        })?;
+        self.add_run(removals)
+    }
+
     fn sort_into_run(&mut self) -> io::Result<()> {
         let mut changes = std::mem::take(&mut self.unsorted);
         if changes.is_empty() {
@@ -94,8 +118,7 @@ impl History {
         }
         // Stable, because a key's changes must stay in order.
         changes.sort_by_key(|change| change.key);
-        // A job that runs a batch again must not change what readers have seen of it.
-        let batch = self.job.max(self.results.through.next());
+        let batch = self.date();
         let mut versions = changes.into_iter().map(|change| Version { batch, change });
         let run = Run::write(&*self.disk, |push| versions.try_for_each(|version| push(&version)))?;
         drop(versions);
@@ -127,14 +150,40 @@ impl View for History {
             self.failure = Some(error);
         }
     }
+
+    fn clear(&mut self, table: u8) {
+        if let Err(error) = self.remove_table(table) {
+            self.failure = Some(error);
+        }
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use roundhouse_rounds::Key;
     use roundhouse_sim_machine::SimDisk;
 
     use super::*;
+
+    #[test]
+    fn a_cleared_table_has_only_what_is_written_anew_and_keeps_its_past() {
+        let mut history = History::new(SimDisk::new(0).mount());
+        let value = |job: u64, id: u64| id.is_multiple_of(job).then_some(id + job / 2);
+        for job in 1..=5 {
+            history.begin(Batch(job));
+            for key in [0, 2].map(|table| Key::first(table, job)) {
+                history.record(Change { key, old: None, new: Some(job) });
+            }
+            history.clear(1);
+            let changes = (0..9_000).map(|id| Change { key: Key::first(1, id), old: None, new: value(job, id) });
+            changes.filter(|change| change.new.is_some()).for_each(|change| history.record(change));
+            history.commit().unwrap();
+        }
+        let read = |job, table, id| history.results.lookup(Batch(job), Key::first(table, id)).unwrap();
+        for job in 1..=5 {
+            assert!((0..9_000).step_by(7).all(|id| read(job, 1, id) == value(job, id)), "job {job}");
+            assert_eq!([0, 2].map(|table| read(5, table, job)), [Some(job); 2]);
+        }
+    }
 
     #[test]
     fn expired_changes_go_even_if_none_follow_them() {

@@ -1,5 +1,6 @@
 //! Slow, obvious answers to compare the engine's with. Nothing here shares logic with the engine, not even the hash.
 
+mod arcs;
 mod auction;
 mod estimate;
 mod exact;
@@ -11,6 +12,7 @@ mod pairs;
 mod problem;
 mod random_paths;
 
+pub use arcs::{Arcs, Centrality};
 pub use estimate::Estimate;
 pub use graph::Graph;
 pub use indexed::Indexed;

@@ -1,11 +1,10 @@
 //! The `routes` graph and its betweenness, straight from the contract.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::BTreeMap;
 
 use roundhouse_model::{Op, Update};
 
-use super::{Estimate, splitmix64};
+use super::{Arcs, Estimate};
 
 /// An undirected graph with weights.
 #[derive(Clone, Debug, Default)]
@@ -109,60 +108,22 @@ impl Network {
 
     /// Every vertex's score, as the mean over the paths from `sources` alone.
     pub fn betweenness_from(&self, sources: &[u64]) -> BTreeMap<u64, f64> {
-        let vertices = self.vertices();
-        let number = |id: u64| vertices.binary_search(&id).expect("it is a vertex");
-        let mut neighbours = vec![Vec::new(); vertices.len()];
-        for (&(a, b), &weight) in &self.weights {
-            neighbours[number(a)].push((number(b), u64::from(weight)));
-        }
-        let mut sums = vec![0.0; vertices.len()];
-        sources.iter().for_each(|&source| add_dependencies(&neighbours, number(source), &mut sums));
-        let pairs = sources.len() as f64 * (vertices.len() as f64 - 1.0);
-        vertices.iter().zip(sums).map(|(&vertex, sum)| (vertex, sum / pairs)).collect()
+        let mut arcs = Arcs::new(false);
+        arcs.extend(self.inserts());
+        arcs.betweenness_from(sources).vertices
     }
 }
 
 /// An edge counts once, from its lesser end.
 fn digest_term(from: u64, to: u64, weight: u32) -> u64 {
-    if from < to { splitmix64(splitmix64(splitmix64(from).wrapping_add(to)).wrapping_add(weight.into())) } else { 0 }
-}
-
-/// Path counts are kept as logarithms, as they can pass the range of `f64`.
-fn add_dependencies(neighbours: &[Vec<(usize, u64)>], source: usize, sums: &mut [f64]) {
-    let mut distances = vec![u64::MAX; neighbours.len()];
-    let (mut log_counts, mut order) = (vec![0f64; neighbours.len()], Vec::new());
-    let mut queue = BinaryHeap::from([Reverse((0, source))]);
-    distances[source] = 0;
-    while let Some(Reverse((distance, vertex))) = queue.pop() {
-        if distance > distances[vertex] {
-            continue;
-        }
-        order.push(vertex);
-        for &(next, weight) in &neighbours[vertex] {
-            if distance + weight < distances[next] {
-                (distances[next], log_counts[next]) = (distance + weight, log_counts[vertex]);
-                queue.push(Reverse((distance + weight, next)));
-            } else if distance + weight == distances[next] {
-                let (x, y) = (log_counts[next], log_counts[vertex]);
-                log_counts[next] = x.max(y) + (-(x - y).abs()).exp().ln_1p();
-            }
-        }
-    }
-    let mut dependencies = vec![0.0; neighbours.len()];
-    for &vertex in order[1..].iter().rev() {
-        let is_on_shortest_path = |&&(before, weight): &&(usize, u64)| distances[before] + weight == distances[vertex];
-        for &(before, _) in neighbours[vertex].iter().filter(is_on_shortest_path) {
-            dependencies[before] += (log_counts[before] - log_counts[vertex]).exp() * (1.0 + dependencies[vertex]);
-        }
-        sums[vertex] += dependencies[vertex];
-    }
+    if from < to { super::arcs::digest_term(from, to, weight) } else { 0 }
 }
 
 /// The share of the first `count` of `found` that score at least as the `count`-th best of `truth` does.
-pub fn recall(found: impl IntoIterator<Item = u64>, truth: &BTreeMap<u64, f64>, count: usize) -> f64 {
+pub fn recall<T: Ord>(found: impl IntoIterator<Item = T>, truth: &BTreeMap<T, f64>, count: usize) -> f64 {
     let mut scores: Vec<f64> = truth.values().copied().filter(|&score| score > 0.0).collect();
     scores.sort_by(|a, b| b.total_cmp(a));
     let Some(least) = scores[..count.min(scores.len())].last() else { return 1.0 };
-    let is_among_best = |vertex: &u64| truth.get(vertex).is_some_and(|&score| score >= least * (1.0 - 1e-9));
+    let is_among_best = |vertex: &T| truth.get(vertex).is_some_and(|&score| score >= least * (1.0 - 1e-9));
     found.into_iter().take(count).filter(is_among_best).count() as f64 / count.min(scores.len()) as f64
 }

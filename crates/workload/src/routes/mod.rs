@@ -35,6 +35,16 @@ const BUSY_STRETCHES: u64 = 20;
 /// A hub that closes is open, and then closed, for one event to so many routes: 20 s at 4M routes and 5,000 a second.
 const ROUTES_PER_HUB_EVENT: usize = 40;
 
+/// The directed edges of `routes`, of which so many `percent` go one way only, and the others both.
+pub fn one_way(routes: &[Route], percent: u64, seed: u64) -> Vec<Route> {
+    let coin = Coin::new(seed);
+    let ways = |(at, &(a, b, weight)): (u64, &Route)| {
+        let closed = (coin.below(at, 100) < percent).then(|| coin.with(1).below(at, 2));
+        (0..).zip([(a, b, weight), (b, a, weight)]).filter(move |way| Some(way.0) != closed).map(|way| way.1)
+    };
+    (0..).zip(routes).flat_map(ways).collect()
+}
+
 /// A route graph to load, and an endless stream of changes that keeps its size steady.
 ///
 /// Eight events in ten change a weight, one closes a route for a while, and one opens a temporary depot. Ids are

@@ -11,7 +11,7 @@ use crate::reference::{Kind, Line, Side, Update};
 pub fn come_and_go(mut caller: Caller, tenant: usize) {
     let (mut names, mut last_id) = (0, None);
     for generation in 0.. {
-        let kind = [Kind::Weighted, Kind::Undirected, Kind::Unweighted][caller.rng.usize(..3)];
+        let kind = [Kind::Weighted, Kind::Undirected, Kind::Unweighted, Kind::Directed][caller.rng.usize(..4)];
         let graph = Named { name: format!("tenant_{tenant}-{names}"), generation, kind };
         // A creation or drop that is still on its way could strike the next graph of that name, and rightly so.
         names += u32::from(live_once(&mut caller, &graph, &mut last_id) != Some(false));
@@ -40,11 +40,15 @@ fn live_once(caller: &mut Caller, graph: &Named, last_id: &mut Option<u64>) -> O
     for _ in 0..caller.rng.u8(..8) {
         let (lines, claim) = (market.lines(&mut caller.rng), market.claim(0, &mut caller.rng));
         saved = caller.write(graph, lines).unwrap_or(saved);
-        if graph.kind != Kind::Undirected {
+        if graph.kind.is_matching() {
             caller.claim(graph, claim).into_iter().for_each(|it| read_whole(caller, graph, it.batch));
         }
         let at = At::Min { batch: saved, wait_ms: 1000 };
         caller.read(graph, View::Summary, at);
+        if !graph.kind.is_matching() {
+            caller.read(graph, View::Score(claim.right), at);
+            caller.read(graph, View::TopEdges(20), at);
+        }
         caller.read(graph, View::Edges(Side::Left, claim.left, 100), at);
         caller.read(graph, View::Edges(Side::Right, claim.right, 5), At::Plain);
     }

@@ -18,6 +18,7 @@ pub fn wire(graph: &Named, call: &Call) -> Wire {
                 Kind::Unweighted => json!({"measure": "matching"}),
                 Kind::Weighted => json!({"measure": "matching", "weighted": true}),
                 Kind::Undirected => json!({"measure": "betweenness"}),
+                Kind::Directed => json!({"measure": "betweenness", "directed": true, "refresh_ms": "60000"}),
             };
             Wire { method: Some(Method::Put), ..Wire::post(root, JSON, definition.to_string()) }
         }
@@ -46,13 +47,16 @@ pub fn wire(graph: &Named, call: &Call) -> Wire {
 
 fn route(kind: Kind, view: View) -> (String, Option<String>) {
     let name = |side| match (kind, side) {
-        (Kind::Undirected, _) => "vertex",
+        (Kind::Directed, Side::Right) => "incoming=true&vertex",
+        (Kind::Undirected | Kind::Directed, _) => "vertex",
         (_, Side::Left) => "left",
         (_, Side::Right) => "right",
     };
     match view {
-        View::Summary if kind == Kind::Undirected => ("betweenness".to_owned(), Some("k=3".to_owned())),
+        View::Summary if !kind.is_matching() => ("betweenness".to_owned(), Some("k=3".to_owned())),
         View::Summary => ("matching".to_owned(), None),
+        View::Score(id) => (format!("betweenness/vertex/{id}"), None),
+        View::TopEdges(k) => ("betweenness/edges".to_owned(), Some(format!("k={k}"))),
         View::Pairs => ("matching/pairs".to_owned(), None),
         View::Claims => ("matching/claims".to_owned(), None),
         View::Changes(from) => ("matching/changes".to_owned(), Some(format!("from={from}"))),

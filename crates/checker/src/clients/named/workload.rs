@@ -23,7 +23,7 @@ impl Market {
     pub fn opening(self, rng: &mut Rng) -> Vec<Line> {
         let edges = (0..self.loads).flat_map(|load| (1..CHOICES).map(move |choice| self.edge(load, choice)));
         let mut lines = Vec::from_iter(edges.map(|edge| self.insert(edge, rng)));
-        let trucks = (0..self.trucks()).step_by(2).filter(|_| self.kind != Kind::Undirected);
+        let trucks = (0..self.trucks()).step_by(2).filter(|_| self.kind.is_matching());
         lines.extend(trucks.map(|truck| Line::Capacity(vertex(truck), rng.u32(2..5))));
         lines
     }
@@ -44,8 +44,8 @@ impl Market {
         let edge @ (left, right) = self.edge(rng.u64(..loads), rng.u64(..CHOICES));
         match (self.kind, rng.u8(..200)) {
             (_, 0..30) => Line::Edges(Update::Delete(left, right)),
-            (Kind::Undirected, 30..33) => Line::Edges(Update::DeleteVertex(left)),
-            (Kind::Undirected, _) | (_, 70..) => self.insert(edge, rng),
+            (Kind::Undirected | Kind::Directed, 30..33) => Line::Edges(Update::DeleteVertex(left)),
+            (Kind::Undirected | Kind::Directed, _) | (_, 70..) => self.insert(edge, rng),
             (_, 30..35) => Line::Edges(Update::DeleteLeft(left)),
             (_, 35) => Line::Edges(Update::DeleteRight(right)),
             (_, 36) => Line::Capacity(right, 1_000_000),
@@ -62,7 +62,7 @@ impl Market {
     fn edge(self, load: u64, choice: u64) -> (u64, u64) {
         let luck = mix(load * CHOICES + choice);
         let truck = luck / 16 % if load < BUSY_LOADS || luck.is_multiple_of(16) { BUSY_TRUCKS } else { self.trucks() };
-        let is_loop = self.kind == Kind::Undirected && truck == load;
+        let is_loop = !self.kind.is_matching() && truck == load;
         (vertex(load), vertex(truck + u64::from(is_loop)))
     }
 

@@ -114,7 +114,7 @@ fn check_retention(life: &Life, verdict: &mut Verdict) {
 /// One client creates, lists and drops a graph, one request after another, and lists it after the drop only if no
 /// creation can still be on its way.
 fn check_catalogue(life: &Life, verdict: &mut Verdict) {
-    let measure = if life.graph.kind == Kind::Undirected { "betweenness" } else { "matching" };
+    let measure = if life.graph.kind.is_matching() { "matching" } else { "betweenness" };
     let definition = (json!(measure), json!(life.graph.kind != Kind::Unweighted));
     let (mut born, mut is_dropped, mut is_in_doubt) = (None, false, false);
     for &(exchange, call) in

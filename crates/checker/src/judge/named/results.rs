@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::life::{Life, Read};
-use super::shown::{OfLeft, OfRight, Shown, Weighed};
+use super::shown::{OfLeft, OfRight, Scored, Shown, Weighed};
 use crate::judge::{Rule, Verdict};
 use crate::record::{Exchange, View};
 use crate::reference::{Claim, NamedGraph, Pair, pairs_digest};
@@ -78,7 +78,11 @@ impl Batch<'_> {
     fn check_read(&self, read: &Read, epsilon_thousandths: u64) -> Finding {
         match (&read.shown, read.view) {
             (Shown::Summary(summary), _) => self.check_summary(summary, epsilon_thousandths),
-            (Shown::Ranked(ranked), _) => self.check_fingerprint((ranked.graph_digest, ranked.edges)),
+            (Shown::Ranked(ranked), view) => {
+                self.check_fingerprint((ranked.graph_digest, ranked.edges))?;
+                self.check_scores(&ranked.top, view)
+            }
+            (Shown::Score(found), view) => self.check_scores(std::slice::from_ref(found), view),
             (Shown::Pairs(pairs), _) => self.check_pairs(pairs),
             (Shown::Claims(claims), _) => self.check_claims(claims),
             (Shown::Changes(changes), View::Changes(from)) => {
@@ -100,6 +104,32 @@ impl Batch<'_> {
             }
             _ => unreachable!("a read is parsed by its view"),
         }
+    }
+
+    /// Holds the scores of a small graph against the exact ones.
+    fn check_scores(&self, listed: &[Scored], view: View) -> Finding {
+        const EDGES_MAX: u64 = 500;
+        if self.graph.fingerprint().1 > EDGES_MAX {
+            return Ok(());
+        }
+        let (vertices, edges) = self.graph.betweenness();
+        let best = |mut scores: Vec<f64>, count| {
+            scores.sort_by(|a, b| b.total_cmp(a));
+            Vec::from_iter(scores.into_iter().filter(|&score| score > 0.0).take(count))
+        };
+        let expected = match view {
+            View::Score(id) => vec![vertices.get(&id).copied().unwrap_or(0.0)],
+            View::TopEdges(count) => best(edges.values().copied().collect(), count),
+            _ => best(vertices.values().copied().collect(), 3),
+        };
+        let is_right = |(found, at_rank): (&Scored, &f64)| {
+            let own =
+                found.src.zip(found.dst).and_then(|ends| edges.get(&ends)).or_else(|| vertices.get(&found.vertex?));
+            [own.unwrap_or(&0.0), at_rank].iter().all(|&truth| (found.score - truth).abs() < 1e-10)
+        };
+        require(listed.len() == expected.len() && listed.iter().zip(&expected).all(is_right), Rule::Betweenness, || {
+            format!("the true scores are {expected:?}, and not those of {listed:?}")
+        })
     }
 
     fn check_fingerprint(&self, stated: (u64, u64)) -> Finding {

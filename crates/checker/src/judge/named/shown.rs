@@ -21,6 +21,16 @@ pub struct Ranked {
     pub edges: u64,
     #[serde(deserialize_with = "digest")]
     pub graph_digest: u64,
+    pub top: Vec<Scored>,
+}
+
+/// A vertex or an edge, with its betweenness.
+#[derive(Debug, PartialEq, Deserialize)]
+pub struct Scored {
+    pub vertex: Option<u64>,
+    pub src: Option<u64>,
+    pub dst: Option<u64>,
+    pub score: f64,
 }
 
 #[derive(Debug, PartialEq, Deserialize)]
@@ -56,6 +66,7 @@ pub struct Edge {
 pub enum Shown {
     Summary(Weighed),
     Ranked(Ranked),
+    Score(Scored),
     Pairs(Vec<Pair>),
     Claims(Vec<Claim>),
     Changes(Changes),
@@ -72,7 +83,9 @@ impl Shown {
             ensure!(stated == Some(batch), "the header says batch {batch} and the body {stated:?}");
         }
         let shown = match view {
-            View::Summary if kind == Kind::Undirected => Shown::Ranked(answer.json()?),
+            View::Score(_) => Shown::Score(answer.json()?),
+            View::TopEdges(_) => Shown::Ranked(answer.json()?),
+            View::Summary if !kind.is_matching() => Shown::Ranked(answer.json()?),
             View::Summary => Shown::Summary(answer.json()?),
             View::Pairs => Shown::Pairs(sorted(lines.map(pair).collect::<Result<_>>()?)),
             View::Claims => Shown::Claims(sorted(lines.map(claim).collect::<Result<_>>()?)),

@@ -8,7 +8,9 @@ use bytes::Bytes;
 use roundhouse_host::FRAME_BYTES_MAX;
 use roundhouse_model::{CellId, Lane, Update, mix};
 use roundhouse_plan::Cluster;
-use roundhouse_rounds::{Cell, Figures, Key, Kind, Kinds, Layout, Measure, Moment, Need, Outcome, Setup, Step, View};
+use roundhouse_rounds::{
+    Cell, Definition, Figures, Key, Kind, Kinds, Layout, Measure, Moment, Need, Outcome, Setup, Step, View,
+};
 use roundhouse_sim::Simulation;
 
 use super::{Story, clique};
@@ -63,9 +65,9 @@ impl Kind for Flawed<Arc<dyn Kind>> {
         self.sound.is_urgent()
     }
 
-    fn build(&self, is_weighted: bool, layout: &Layout) -> Arc<dyn Measure> {
+    fn build(&self, definition: &Definition, layout: &Layout) -> Arc<dyn Measure> {
         let bug = Bug { is_first_layout: layout.setup.grid.cell_count() <= 3, ..self.bug.clone() };
-        Arc::new(Flawed { sound: self.sound.build(is_weighted, layout), bug })
+        Arc::new(Flawed { sound: self.sound.build(definition, layout), bug })
     }
 
     fn figures(&self, summary: &[u8]) -> Option<Figures> {

@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use axum::body::Bytes;
 use roundhouse_model::{CellId, Lane, Update};
-use roundhouse_rounds::{Cell, Figures, Key, Kind, Layout, Measure, Moment, Need, Outcome, Scratch, Setup, Step, View};
+use roundhouse_rounds::{
+    Cell, Definition, Figures, Key, Kind, Layout, Measure, Moment, Need, Outcome, Scratch, Setup, Step, View,
+};
 
 /// An edge from this vertex makes a job that never ends.
 pub const ENDLESS: u64 = 777;
@@ -44,8 +46,8 @@ impl<K: Kind> Kind for PlantedKind<K> {
         self.0.is_urgent()
     }
 
-    fn build(&self, is_weighted: bool, layout: &Layout) -> Arc<dyn Measure> {
-        Arc::new(Planted(self.0.build(is_weighted, layout)))
+    fn build(&self, definition: &Definition, layout: &Layout) -> Arc<dyn Measure> {
+        Arc::new(Planted(self.0.build(definition, layout)))
     }
 
     fn figures(&self, summary: &[u8]) -> Option<Figures> {
