@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use axum::Router;
+use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
 use axum::http::header::{AUTHORIZATION, WWW_AUTHENTICATE};
 use axum::http::{Method, StatusCode};
@@ -10,6 +11,7 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
+use futures::StreamExt;
 use roundhouse_keys::{Grant, Right, Tokens};
 
 use crate::error::Error;
@@ -45,8 +47,9 @@ async fn check(State(tokens): State<Arc<Tokens>>, mut request: Request, next: Ne
                 .into_response()
         }
         Some(grant) if grant.right >= needed => {
-            request.extensions_mut().insert(grant);
-            next.run(request).await
+            let shown = header.and_then(token_in).unwrap_or_default().into();
+            request.extensions_mut().insert(grant.clone());
+            next.run(request).await.map(|body| until_revoked(body, tokens, shown, grant))
         }
         Some(_) => Error::new(StatusCode::FORBIDDEN, "forbidden", message()).into_response(),
         None => {
@@ -54,6 +57,22 @@ async fn check(State(tokens): State<Arc<Tokens>>, mut request: Request, next: Ne
             ([(WWW_AUTHENTICATE, "Basic realm=\"Roundhouse\"")], error).into_response()
         }
     }
+}
+
+/// Cuts a stream off once the token that was `shown` is gone, or is for other graphs than its `grant`. A subscription would never end otherwise.
+fn until_revoked(body: Body, tokens: Arc<Tokens>, shown: Box<[u8]>, grant: Grant) -> Body {
+    if body.size_hint().exact().is_some() {
+        return body;
+    }
+    let mut checked = None;
+    Body::from_stream(body.into_data_stream().map(move |data| {
+        let version = tokens.version();
+        let is_honoured = || tokens.grant_of(&shown).is_some_and(|now| now.graphs == grant.graphs);
+        match checked.replace(version) == Some(version) || is_honoured() {
+            true => data,
+            false => Err(axum::Error::new("the token has been revoked")),
+        }
+    }))
 }
 
 /// Whether `path` is open to `grant`. The status, the metrics and the console tell of all graphs, and batches are everyone's.
@@ -86,13 +105,19 @@ fn needed(method: &Method, path: &str) -> Option<Right> {
 }
 
 fn granted(tokens: &Tokens, header: &str) -> Option<Grant> {
+    let grant = tokens.grant_of(&token_in(header)?)?;
+    // For the console: a browser asks for a password. It then sends it unasked, for any site, so it may only read.
+    let is_bearer = header.split_once(' ')?.0.eq_ignore_ascii_case("bearer");
+    Some(if is_bearer { grant } else { Grant { right: Right::Read, ..grant } })
+}
+
+fn token_in(header: &str) -> Option<Vec<u8>> {
     let (scheme, credentials) = header.split_once(' ')?;
     if scheme.eq_ignore_ascii_case("bearer") {
-        return tokens.grant_of(credentials.trim().as_bytes());
+        return Some(credentials.trim().into());
     }
-    // For the console: a browser asks for a password. It then sends it unasked, for any site, so it may only read.
     let login = BASE64_STANDARD.decode(credentials).ok().filter(|_| scheme.eq_ignore_ascii_case("basic"))?;
-    tokens.grant_of(login.splitn(2, |&byte| byte == b':').nth(1)?).map(|grant| Grant { right: Right::Read, ..grant })
+    login.splitn(2, |&byte| byte == b':').nth(1).map(Vec::from)
 }
 
 #[cfg(test)]

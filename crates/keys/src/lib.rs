@@ -35,6 +35,7 @@ const LIMITED_FILE: &str = "limited.tokens";
 const ISSUER_FILE: &str = "ca.pem";
 
 /// The folder.
+#[derive(Clone)]
 pub struct Keys(PathBuf);
 
 /// Why one of the folder's files is of no use.

@@ -1,7 +1,9 @@
 //! What a client may do.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
+use parking_lot::RwLock;
 use subtle::ConstantTimeEq;
 
 use crate::{Cause, KeyError, Keys, LIMITED_FILE};
@@ -57,18 +59,39 @@ impl Grant {
 }
 
 /// Every token that a gateway honours.
-pub struct Tokens(Vec<(Grant, String)>);
+pub struct Tokens {
+    honoured: RwLock<Vec<(Grant, String)>>,
+    version: AtomicU64,
+}
+
+impl PartialEq for Tokens {
+    fn eq(&self, other: &Self) -> bool {
+        *self.honoured.read() == *other.honoured.read()
+    }
+}
 
 impl Tokens {
     /// What `offered` allows. The time that it takes does not tell how near a guess was.
     pub fn grant_of(&self, offered: &[u8]) -> Option<Grant> {
-        let found = self.0.iter().filter(|(_, token)| token.as_bytes().ct_eq(offered).into());
+        let honoured = self.honoured.read();
+        let found = honoured.iter().filter(|(_, token)| token.as_bytes().ct_eq(offered).into());
         found.map(|(grant, _)| grant).max_by_key(|grant| grant.right).cloned()
     }
 
     /// The same, without the graphs.
     pub fn right_of(&self, offered: &[u8]) -> Option<Right> {
         self.grant_of(offered).map(|grant| grant.right)
+    }
+
+    /// Honours the `newer` tokens from now on, and no others.
+    pub fn replace(&self, newer: Self) {
+        *self.honoured.write() = newer.honoured.into_inner();
+        self.version.fetch_add(1, Ordering::Release);
+    }
+
+    /// How often they have been replaced.
+    pub fn version(&self) -> u64 {
+        self.version.load(Ordering::Acquire)
     }
 }
 
@@ -123,7 +146,7 @@ impl Keys {
                 .filter(|line| !line.trim().is_empty())
                 .try_for_each(|line| parse_limited(line).map(|it| tokens.push(it)))
         })?;
-        Ok(Tokens(tokens))
+        Ok(Tokens { honoured: tokens.into(), version: AtomicU64::new(0) })
     }
 }
 

@@ -77,7 +77,7 @@ pub struct MakeKeys {
     /// Makes and prints a further token with this right (read, write or admin), which is only for --graphs.
     #[arg(long, value_name = "RIGHT", requires = "graphs", conflicts_with = "host", value_parser = right_named)]
     token: Option<Right>,
-    /// Names, or beginnings of names, such as 'berlin,acme-*'. Gateways honour the token from their next start.
+    /// Names, or beginnings of names, such as 'berlin,acme-*'. A gateway honours the token once it has the changed file.
     #[arg(long, value_name = "A,B,..", requires = "token")]
     graphs: Option<String>,
 }

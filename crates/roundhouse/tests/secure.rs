@@ -267,3 +267,30 @@ async fn a_limited_token_reaches_its_graphs_and_learns_of_no_others() {
     ];
     assert!(refusals.iter().all(|error| matches!(error, Some(Error::Refused { status: 403, .. }))), "{refusals:?}");
 }
+
+#[tokio::test]
+async fn running_gateways_honour_a_new_token_and_end_its_subscription_when_it_is_revoked() {
+    let site = Site::with_keys(47);
+    let admin = site.client(Some(site.token("admin")));
+    admin.matching(At::Latest).await.unwrap();
+    let token = String::from_utf8(site.run("keys --token read --graphs compat").stdout).unwrap();
+    let reader = site.client(Some(token.clone()));
+    let until_status = async |wanted| {
+        while status(reader.matching(At::Latest).await) != wanted {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), until_status(200)).await.unwrap();
+
+    let tls = client_tls(Some(&site.dir.path().join("keys/ca.pem"))).unwrap();
+    let http = reqwest::Client::builder().tls_backend_preconfigured(tls).no_proxy().build().unwrap();
+    let url = format!("https://{}/v1/graphs/compat/matching/subscribe", site.gateway());
+    let mut stream = http.get(url).bearer_auth(token.trim()).send().await.unwrap().error_for_status().unwrap();
+    fs::write(site.dir.path().join("keys/limited.tokens"), "").unwrap();
+    tokio::time::timeout(Duration::from_secs(60), until_status(401)).await.unwrap();
+    admin.producer().send(Graph::Compat, &[Update::insert(1, 2)]).await.unwrap();
+    admin.close_batch().await.unwrap();
+    while let Ok(Some(chunk)) = stream.chunk().await {
+        assert!(!String::from_utf8_lossy(&chunk).contains("event: changes"));
+    }
+}

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use axum::Router;
@@ -14,6 +15,10 @@ use roundhouse_plan::Plan;
 use rustls::ServerConfig;
 
 use crate::security::{Security, host_names};
+
+const REREAD_PAUSE: Duration = Duration::from_secs(1);
+/// Long enough for an editor or a copy to finish a file that it has emptied.
+const SETTLE_PAUSE: Duration = Duration::from_millis(200);
 
 pub(super) struct HttpPort {
     port: Port,
@@ -33,6 +38,10 @@ impl HttpPort {
         if tls.is_none() {
             security.allow_plain(&port)?;
         }
+        if let Some((keys, tokens)) = security.keys.clone().zip(tokens.clone()) {
+            // On a thread of its own, since the folder may be on a disk that hangs.
+            std::thread::Builder::new().name("tokens".into()).spawn(move || follow_files(&keys, &tokens))?;
+        }
         Ok(Self { port, limits: Limits::of(plan, node), tokens, names, tls })
     }
 
@@ -45,4 +54,29 @@ impl HttpPort {
             None => serve(self.port.into_listener(), routes, self.tokens, self.limits, disk).await,
         }
     }
+}
+
+/// Keeps `tokens` as their files have them. While a file is missing or wrong, they stay as they are.
+fn follow_files(keys: &Keys, tokens: &Tokens) {
+    let mut complaint = None;
+    loop {
+        std::thread::sleep(REREAD_PAUSE);
+        let error = reread(keys, tokens).err().map(|error| error.to_string());
+        if let Some(error) = error.as_ref().filter(|_| error != complaint) {
+            tracing::error!("the tokens stay as they were: {error}");
+        }
+        complaint = error;
+    }
+}
+
+fn reread(keys: &Keys, tokens: &Tokens) -> Result<()> {
+    let found = keys.tokens()?;
+    if found != *tokens {
+        std::thread::sleep(SETTLE_PAUSE);
+        if found == keys.tokens()? {
+            tokens.replace(found);
+            tracing::info!("the tokens have changed");
+        }
+    }
+    Ok(())
 }
