@@ -51,3 +51,11 @@ tests:
       - {series: 'roundhouse_healthy{job="roundhouse", instance="a"}', values: "0x60"}
     promql_expr_test:
       - {expr: *firing, eval_time: 11m, exp_samples: [{labels: '{alertname="RoundhouseNoQuorum"}', value: 1}]}
+
+  - name: a healthy cluster has no room to stand in for a node
+    interval: 15s
+    input_series:
+      - {series: 'roundhouse_healthy{job="roundhouse", instance="a"}', values: "1x60"}
+      - {series: 'roundhouse_survives_node_loss{job="roundhouse", instance="a"}', values: "0x60"}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 11m, exp_samples: [{labels: '{alertname="RoundhouseSinglePointOfFailure"}', value: 1}]}

@@ -39,6 +39,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: A gateway does not answer.
+      - alert: RoundhouseSinglePointOfFailure
+        expr: max by (job) (roundhouse_survives_node_loss) == 0 and max by (job) (roundhouse_healthy) == 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: The loss of one node would stop writes or results. /v1/status says which, and what would help.
       - alert: RoundhouseNearlyFull
         expr: max by (job) (roundhouse_fullness_ratio) > 0.9
         for: 10m

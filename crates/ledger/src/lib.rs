@@ -42,6 +42,7 @@ mod needs;
 mod precedence;
 mod producers;
 mod reclaim;
+mod resilience;
 mod restore;
 mod results;
 mod revisions;

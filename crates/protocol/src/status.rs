@@ -33,6 +33,8 @@ pub struct Status {
     pub fullness: f64,
     /// The size of the log since it was last cut.
     pub log_bytes: u64,
+    /// What would stop if one more node were lost, if anything would.
+    pub single_point_of_failure: Option<String>,
 }
 
 /// Asks any log node why it takes no part in the log, if it has not since it started.

@@ -56,6 +56,14 @@ async fn status(log_node: Arc<LogNode>) -> FromLeader<Status> {
     }
     let log = log_node.status.borrow().clone();
     let lagging = BTreeSet::from_iter(log.lagging.into_iter().chain(fallen));
+    let (voter_count, sound_count) = (log.voters.len(), log.voters.iter().filter(|it| !lagging.contains(it)).count());
+    let fragile_log = (2 * sound_count <= voter_count + 2).then(|| match voter_count {
+        ..3 => "the log has under three nodes, so the loss of one stops all writes: add nodes".to_owned(),
+        _ => format!(
+            "only {sound_count} of the log's {voter_count} nodes take part, so one more loss stops all writes: start the \
+             missing node, or run `roundhouse replace` if it is gone for good"
+        ),
+    });
     let lagging = lagging.iter().map(|node| format!("log node {node} is silent or catching up"));
     let log_problems = lagging.chain(log.disk_error.map(|error| format!("the disk of the log's leader: {error}")));
     let log_problems = log_problems.chain(log_node.long_waits());
@@ -72,6 +80,7 @@ async fn status(log_node: Arc<LogNode>) -> FromLeader<Status> {
             silent: survey.silent(),
             fullness: ledger.fullness(),
             log_bytes: ledger.log_bytes(),
+            single_point_of_failure: fragile_log.or_else(|| survey.single_point_of_failure()),
         }
     })
 }

@@ -133,7 +133,8 @@ impl LogNode {
     /// The status of a cluster that cannot be founded or cannot begin its generation, if this is one.
     pub fn unfounded_status(&self) -> Option<Status> {
         let obstacle = self.inquiry.lock().obstacle.clone().filter(|_| !self.read(|ledger| self.is_current(ledger)))?;
-        Some(Status { problems: vec![obstacle], leader: self.host.id(), ..Status::default() })
+        let single_point_of_failure = Some("the cluster has not started yet".into());
+        Some(Status { problems: vec![obstacle], leader: self.host.id(), single_point_of_failure, ..Status::default() })
     }
 
     /// The entries that begin the generation, or none yet. A graph can change its checkpoint only before that: once any

@@ -75,6 +75,8 @@ pub(super) async fn metrics(State(gateway): Shared) -> impl IntoResponse {
     page.gauge("leader_reachable", "Whether this gateway can reach the log's leader", status.is_some().into());
     let version = [("version", Version::current().to_string())];
     page.gauges("build_info", "The version of this gateway, as a label", std::iter::once((version, 1.0)));
+    let survives = status.as_ref().is_some_and(|status| status.single_point_of_failure.is_none());
+    page.gauge("survives_node_loss", "Whether writes and results would go on without any one node", survives.into());
     page.results(&gateway);
     if let Some(status) = status {
         page.cluster(&gateway, &status);
@@ -125,12 +127,20 @@ impl Page {
         let each = |figure: fn(&Summary) -> u64| {
             summaries.iter().map(move |(graph, it)| (label(&graph.entry.name), figure(it) as f64))
         };
+        let weights = |figure| {
+            let scales =
+                summaries.iter().map(|(graph, _)| 10_u32.pow(graph.entry.definition.decimals.unwrap_or(0).into()));
+            each(figure).zip(scales).map(|((graph, units), scale)| (graph, units / f64::from(scale)))
+        };
         self.gauges("matching_pairs", "The size of the matching", each(|summary| summary.size));
+        self.gauges("matching_claimed_pairs", "The pairs that are claimed", each(|summary| summary.claimed));
         self.gauges(
-            "matching_upper_bound_pairs",
-            "No matching is larger than this",
-            each(|summary| summary.upper_bound),
+            "matching_weight",
+            "The pairs' total weight, or their number without weights",
+            weights(|it| it.weight),
         );
+        let help = "No matching that keeps the claimed pairs weighs more than this";
+        self.gauges("matching_upper_bound_weight", help, weights(|summary| summary.upper_bound));
         self.gauges("matching_edges", "The edges of the graph under the matching", each(|summary| summary.edges));
     }
 

@@ -70,6 +70,10 @@ pub(super) struct ClusterStatus {
     fullness: Option<f64>,
     /// The size of the log since it was last cut.
     log_bytes: Option<u64>,
+    /// Writes and results would go on if any one more node were lost.
+    survives_node_loss: bool,
+    /// If not: what would stop, and what would help.
+    single_point_of_failure: Option<String>,
 }
 
 /// How the cluster is doing.
@@ -79,8 +83,18 @@ pub(super) struct ClusterStatus {
 )]
 pub(super) async fn status(State(gateway): Shared) -> Json<ClusterStatus> {
     let version = Version::current().to_string();
-    let Some(Status { mut problems, mut warnings, leader, open_batch, measures, silent, fullness, log_bytes, .. }) =
-        gateway.status.ask().await.map(Arc::unwrap_or_clone)
+    let Some(Status {
+        mut problems,
+        mut warnings,
+        leader,
+        open_batch,
+        measures,
+        silent,
+        fullness,
+        log_bytes,
+        single_point_of_failure,
+        ..
+    }) = gateway.status.ask().await.map(Arc::unwrap_or_clone)
     else {
         let obstacles = gateway.log_obstacles.ask().await;
         let needs_operator = obstacles.iter().any(|obstacle| obstacle.needs_operator);
@@ -111,5 +125,7 @@ pub(super) async fn status(State(gateway): Shared) -> Json<ClusterStatus> {
         silent: silent.into_iter().map(|node| node.0).collect(),
         fullness: Some(fullness),
         log_bytes: Some(log_bytes),
+        survives_node_loss: single_point_of_failure.is_none(),
+        single_point_of_failure,
     })
 }

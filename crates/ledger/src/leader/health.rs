@@ -157,6 +157,11 @@ impl Survey<'_> {
         seats.duties().filter(is_saved).filter(|&duty| self.muster(duty).0.len() < wanted).count()
     }
 
+    /// What would stop if one more worker were lost, if anything would.
+    pub fn single_point_of_failure(&self) -> Option<String> {
+        self.ledger.single_point_of_failure(|node| self.is_live(node))
+    }
+
     /// How each measure is keeping up.
     pub fn measures(&self) -> BTreeMap<MeasureId, MeasureStatus> {
         self.ledger.graphs().map(|id| (id, self.ledger.track(id).status(self.ledger.name(id), self.now_ms))).collect()

@@ -15,6 +15,7 @@ mod placement;
 mod precedence;
 mod producers;
 mod reclaim;
+mod resilience;
 mod restore;
 mod results;
 mod room;
