@@ -1,9 +1,13 @@
 """What an operator can see and set: metrics, quotas, and the size of a cluster."""
 
 import signal
+from pathlib import Path
 
+import pytest
 import urllib3
 from conftest import Cluster, Start, eventually
+
+from roundhouse import Definition, Refused
 
 
 def metrics(cluster: Cluster) -> dict[str, float]:
@@ -25,3 +29,35 @@ def test_the_metrics_have_the_weight_and_the_claims_and_say_when_one_more_loss_w
     cluster.signal(signal.SIGKILL, 2)
     eventually("the reason", lambda: "only 2 of the log's 3" in str(cluster.status()["single_point_of_failure"]))
     assert metrics(cluster)["survives_node_loss"] == 0
+
+
+def test_a_graph_stops_at_its_quota_while_others_go_on_and_keeps_it_through_a_backup(
+    start: Start, tmp_path: Path
+) -> None:
+    cluster, quota = start(3), 8 << 20
+    client = cluster.client()
+    cluster.run("create", "team", "--max-bytes", "8MiB")
+    client.create_graph("team", max_bytes=quota)
+    for other, status in (None, 409), (2 * quota, 409), (8, 400):
+        with pytest.raises(Refused, match="max_bytes") as refusal:
+            client.create_graph("team", max_bytes=other)
+        assert refusal.value.status == status
+    cluster.run("load", "-", "--graph", "team", "--create", "matching", stdin=b"0,0\n")
+    with pytest.raises(Refused, match="past its max_bytes"):
+        for first in range(0, 200_000, 5_000):
+            edges = [(load, load) for load in range(first, first + 5_000)]
+            client.matching(graph="team", after=client.insert("team", edges))
+    client.insert("compat", edges)
+    assert 0.8 * quota < cluster.status()["memory_bytes"]["team"] <= quota and not cluster.status()["warnings"]
+    assert client.claim(0, 0, 7, graph="team")
+
+    cluster.run("backup", tmp_path / "backup", "--graph", "team")
+    client.drop_graph("team")
+    cluster.run("restore", tmp_path / "backup", "--graph", "team")
+    cluster.run("down")
+    cluster.run("up")
+    assert client.graphs()["team"] == Definition("matching", False, max_bytes=quota)
+    client.set_quota("team", 2 * quota)
+    client.insert("team", edges)
+    cluster.run("quota", "team", "--none")
+    assert client.graphs()["team"].max_bytes is None

@@ -349,6 +349,7 @@ impl Source {
             Some(table) => self.copy_claims((measure, board), result.batch, table).await?,
             None => Vec::new(),
         };
+        let state = self.log.ask(&GetGraph(graph.name.clone()), self.patience).await?;
         let contents = Contents {
             graph: graph.name.parse()?,
             definition: Some(Definition {
@@ -357,6 +358,7 @@ impl Source {
                 decimals: graph.definition.decimals,
                 directed: graph.definition.is_directed,
                 refresh_ms: graph.definition.refresh_ms as u32,
+                max_bytes: state.ok_or(Missed(graph.name.clone()))?.max_bytes,
             }),
             parts: 0,
             claim_parts: 0,

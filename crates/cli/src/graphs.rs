@@ -1,8 +1,9 @@
-//! `roundhouse graphs`, `create` and `drop`.
+//! `roundhouse graphs`, `create`, `quota` and `drop`.
 
 use std::io::Write;
 
 use anyhow::{Result, ensure};
+use bytesize::ByteSize;
 use roundhouse_client::{Definition, Graph, Listed};
 
 use crate::connect::Connect;
@@ -25,11 +26,16 @@ impl ListGraphs {
             return Ok(write_json(out, &serde_json::json!({ "graphs": graphs }))?);
         }
         let width = name_width(graphs.iter().map(|graph| graph.name.name()));
-        writeln!(out, "{:width$}  measure       weights", "graph")?;
-        for Listed { name, definition: Definition { measure, weighted, decimals, directed, .. } } in graphs {
+        writeln!(out, "{:width$}  measure       quota      weights", "graph")?;
+        for Listed { name, definition: Definition { measure, weighted, decimals, directed, max_bytes, .. } } in graphs {
+            let quota = max_bytes.map_or("none".into(), |bytes| ByteSize(bytes).to_string());
             let note = if directed { ", directed" } else { "" };
             let places = decimals.map(|places| format!(", with {places} decimals")).unwrap_or_default();
-            writeln!(out, "{name:width$}  {measure:12}  {}{places}{note}", if weighted { "yes" } else { "no" })?;
+            writeln!(
+                out,
+                "{name:width$}  {measure:12}  {quota:9}  {}{places}{note}",
+                if weighted { "yes" } else { "no" }
+            )?;
         }
         Ok(())
     }
@@ -59,6 +65,9 @@ pub struct CreateGraph {
     decimals: Option<u8>,
     #[command(flatten)]
     settings: Settings,
+    /// The most memory that it may take on all nodes together, such as 2GiB.
+    #[arg(long, value_name = "SIZE")]
+    max_bytes: Option<ByteSize>,
     /// Prints JSON.
     #[arg(long)]
     json: bool,
@@ -68,11 +77,9 @@ pub struct CreateGraph {
 
 impl CreateGraph {
     pub async fn run(self, out: &mut impl Write) -> Result<()> {
-        let batch = self
-            .connect
-            .client()?
-            .create_graph(self.graph, &self.settings.define(&self.measure, self.weighted, self.decimals))
-            .await?;
+        let max_bytes = self.max_bytes.map(|size| size.as_u64());
+        let definition = Definition { max_bytes, ..self.settings.define(&self.measure, self.weighted, self.decimals) };
+        let batch = self.connect.client()?.create_graph(self.graph, &definition).await?;
         Ok(match self.json {
             true => write_json(out, &serde_json::json!({ "batch": batch })),
             false => writeln!(out, "The graph {} exists, since batch {batch}.", self.graph),
@@ -103,6 +110,31 @@ impl Settings {
             refresh_ms: self.refresh_ms.unwrap_or(usual.refresh_ms),
             ..usual
         }
+    }
+}
+
+/// The flags of `roundhouse quota`.
+#[derive(clap::Args)]
+pub struct SetQuota {
+    /// Its name.
+    graph: Graph,
+    /// The most memory that it may take on all nodes together, such as 2GiB.
+    #[arg(long, value_name = "SIZE", required_unless_present = "none")]
+    max_bytes: Option<ByteSize>,
+    /// Lets it take any amount.
+    #[arg(long, conflicts_with = "max_bytes")]
+    none: bool,
+    #[command(flatten)]
+    connect: Connect,
+}
+
+impl SetQuota {
+    pub async fn run(self, out: &mut impl Write) -> Result<()> {
+        self.connect.client()?.set_quota(self.graph, self.max_bytes.map(|size| size.as_u64())).await?;
+        Ok(match self.max_bytes {
+            Some(size) => writeln!(out, "The graph {} may take up to {size}.", self.graph),
+            None => writeln!(out, "The graph {} has no quota.", self.graph),
+        }?)
     }
 }
 

@@ -34,6 +34,8 @@ pub enum Command {
     Graphs(graphs::ListGraphs),
     /// Creates an empty graph, unless it exists already.
     Create(graphs::CreateGraph),
+    /// Changes how much memory a graph may take.
+    Quota(graphs::SetQuota),
     /// Drops a graph. For a day, `undrop` brings it back.
     Drop(graphs::DropGraph),
     /// Lists the dropped graphs that can be brought back.
@@ -68,6 +70,7 @@ impl Command {
             match self {
                 Self::Graphs(list) => list.run(out).await,
                 Self::Create(create) => create.run(out).await,
+                Self::Quota(quota) => quota.run(out).await,
                 Self::Drop(drop) => drop.run(out).await,
                 Self::Dropped(list) => list.run(out).await,
                 Self::Undrop(undrop) => undrop.run(out).await,

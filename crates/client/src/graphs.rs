@@ -117,6 +117,9 @@ pub struct Definition {
     /// To how many places weights are rounded, from 0 to 6. Without it, they must be whole.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub decimals: Option<u8>,
+    /// The most memory that its cells may take, over all their copies.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_bytes: Option<u64>,
     /// For betweenness: whether an edge leads from its `src` to its `dst` only.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub directed: bool,
@@ -136,7 +139,14 @@ fn is_usual_refresh(ms: &u32) -> bool {
 impl Definition {
     /// A graph of any measure, with the defaults for all else.
     pub fn new(measure: &str, weighted: bool) -> Self {
-        Self { measure: measure.into(), weighted, decimals: None, directed: false, refresh_ms: usual_refresh_ms() }
+        Self {
+            measure: measure.into(),
+            weighted,
+            decimals: None,
+            directed: false,
+            refresh_ms: usual_refresh_ms(),
+            max_bytes: None,
+        }
     }
 
     /// Which updates it takes.
@@ -233,6 +243,16 @@ impl Client {
         let call =
             Call { method: Method::PUT, body, repeat: Repeat::InTurn, ..Call::get(format!("/v1/graphs/{graph}")) };
         Ok(self.json::<Creation>(call).await?.batch)
+    }
+
+    /// Changes the [`Definition::max_bytes`] of `graph`.
+    pub async fn set_quota(&self, graph: Graph, max_bytes: Option<u64>) -> Result<(), Error> {
+        let (method, query) = match max_bytes {
+            Some(bytes) => (Method::PUT, format!("?max_bytes={bytes}")),
+            None => (Method::DELETE, String::new()),
+        };
+        let call = Call { method, repeat: Repeat::InTurn, ..Call::get(format!("/v1/graphs/{graph}/quota{query}")) };
+        self.json::<serde::de::IgnoredAny>(call).await.map(drop)
     }
 
     /// Drops `graph`, which is kept for a day, and says whether it was there. No attempt, however late, drops a later graph

@@ -97,6 +97,7 @@ struct Heard {
     through: Option<LogIndex>,
     version: u64,
     by_id: BTreeMap<MeasureId, Arc<Graph>>,
+    quotas: BTreeMap<String, u64>,
 }
 
 impl Graphs {
@@ -156,6 +157,11 @@ impl Graphs {
         }
     }
 
+    /// The quota that the graph called `name` was last heard to have.
+    pub fn max_bytes(&self, name: &str) -> Option<u64> {
+        self.heard.lock().quotas.get(name).copied()
+    }
+
     /// The graph that was last heard to have `name`.
     pub fn known(&self, name: &str) -> Option<Arc<Graph>> {
         self.heard.lock().by_id.values().find(|graph| graph.entry.name == name).cloned()
@@ -212,7 +218,7 @@ impl Graphs {
     }
 
     /// Answers may overlap and come in any order, but each begins no later than where those before it ended.
-    fn learn(&self, Watched { through, version, ticket, graphs, results, lost_batches }: Watched) {
+    fn learn(&self, Watched { through, version, ticket, graphs, quotas, results, lost_batches }: Watched) {
         let mut heard = self.heard.lock();
         if Some(through) < heard.through {
             return;
@@ -220,6 +226,7 @@ impl Graphs {
         (heard.through, heard.version) = (Some(through), version);
         self.lender.learn(ticket);
         if let Some(entries) = graphs {
+            heard.quotas = quotas;
             let mut old = std::mem::take(&mut heard.by_id);
             for (id, entry) in entries {
                 let former = entry.former_ids.iter().rev().find_map(|id| heard.by_id.get(id).or(old.get(id))).cloned();

@@ -72,6 +72,7 @@ fn play_leader(host: &roundhouse_host::Host, graph: Arc<GraphEntry>, script: Arc
             version: 1,
             ticket: 1,
             graphs: (version != 1).then(|| [(MATCHING, graph.clone())].into()),
+            quotas: Default::default(),
             results: vec![(MATCHING, results)],
             lost_batches: Vec::new(),
         };

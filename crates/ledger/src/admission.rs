@@ -53,6 +53,8 @@ pub enum Obstacle {
     NoGraph,
     #[error("there is no room")]
     Full,
+    #[error("the graph may take only {max_bytes} bytes")]
+    Quota { max_bytes: u64 },
     #[error("the producer's latest seq is {latest}")]
     Conflict { latest: u64 },
     #[error("there are too many sources")]
@@ -71,6 +73,7 @@ impl From<Obstacle> for Refusal {
             Obstacle::Void { ticket } => Self::Void { ticket },
             Obstacle::Sources => Self::TooManySources,
             Obstacle::Full => Self::Full,
+            Obstacle::Quota { max_bytes } => Self::Quota { max_bytes },
             Obstacle::NoGraph => Self::NoGraph,
             passing => Self::Behind(passing.to_string()),
         }
@@ -243,6 +246,7 @@ impl Ledger {
         [
             (!request.reserve_bytes.is_empty() && self.is_room_unknown(request.measure)).then_some(Obstacle::Unweighed),
             self.room_obstacle(request, now_ms),
+            self.quota_obstacle(request),
             ahead.is_some_and(|first| self.is_in_the_way(request, first)).then_some(Obstacle::Reservations),
             (overfills && track.has_updates).then_some(Obstacle::OpenBatch),
             (request.job_share > 0 && !self.has_place_for_claims(track)).then_some(Obstacle::Jobs),

@@ -82,6 +82,7 @@ impl Ledger {
         Some(GraphState {
             id: graph.id,
             definition: graph.definition.clone(),
+            max_bytes: self.max_bytes(measure),
             saved_updates: track.saved_updates,
             unpublished_updates: track.unpublished_updates(),
             sources: self.source_names(measure).len() as u32,
@@ -185,6 +186,7 @@ impl Ledger {
 
     /// Takes a graph out of the catalogue, with any layout that it is leaving.
     pub(crate) fn remove_graph(&mut self, measure: MeasureId) {
+        self.quotas.remove(&self.quota_key(measure));
         let old_layout = self.board().handover_to(measure).map(|handover| handover.from);
         old_layout.into_iter().chain([measure]).for_each(|layout| self.remove_track(layout));
     }
@@ -200,10 +202,12 @@ impl Ledger {
         let version = self.board().members_version;
         let results = self.graphs().filter_map(|id| Some((id, self.track(id).results.since(call.after)?)));
         let graphs = (call.version != version).then(|| self.readable_layouts());
+        let quota = |id| Some((self.name(id).to_owned(), self.max_bytes(id)?));
         Watched {
             through: LogIndex(self.end.index),
             version,
             ticket: self.tickets.newest,
+            quotas: graphs.iter().flat_map(|_| self.graphs().filter_map(quota)).collect(),
             graphs,
             results: results.collect(),
             lost_batches: self.lost_batches.clone(),

@@ -103,6 +103,10 @@ pub enum Command {
     Undrop(Box<Undrop>, MeasureId, FirstPlacement),
     /// After an upgrade, has the jobs from the open batch on run with this revision of the measures' algorithms.
     Revise(Revision),
+    /// As [`Command::Create`], with a quota or with none. That counts as part of the definition.
+    CreateWithin(Box<NewGraph>, FirstPlacement, Option<u64>),
+    /// Sets or lifts the quota of the graph of this name. It is declined if there is none.
+    SetQuota(String, Option<u64>),
 }
 
 /// What goes with the end of a batch.

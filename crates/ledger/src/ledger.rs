@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cuts::{Cuts, Point};
 use crate::producers::Producers;
+use crate::quotas::Quotas;
 use crate::revisions::Revisions;
 use crate::revival::Numbering;
 use crate::seats::Seats;
@@ -53,6 +54,8 @@ pub struct Ledger {
     pub(crate) seats: Seats,
     #[serde(deserialize_with = "crate::appended::or_default")]
     pub(crate) revisions: Revisions,
+    #[serde(deserialize_with = "crate::appended::or_default")]
+    pub(crate) quotas: Quotas,
     #[cfg(feature = "planted-bugs")]
     pub(crate) applies_retries_twice: bool,
 }
@@ -96,6 +99,7 @@ impl Ledger {
             skips: Skips::default(),
             seats: Seats::new(plan, empty.len()),
             revisions: Revisions::newest(),
+            quotas: Quotas::new(),
             #[cfg(feature = "planted-bugs")]
             applies_retries_twice: false,
         }
@@ -133,6 +137,7 @@ impl Ledger {
         let lighter = |(&id, track): (_, &Track)| (id, track.without_sources());
         let (cuts, tracks, seats) = (self.cuts.clone(), self.tracks.iter().map(lighter).collect(), self.seats.clone());
         Self {
+            quotas: self.quotas.clone(),
             cuts,
             fences: self.fences.clone(),
             tracks,
@@ -177,6 +182,12 @@ impl Ledger {
         match &entry.command {
             command if command.measure().is_some_and(|measure| !self.has(measure)) => {}
             Command::Create(new, placement) => answer = Answer::Created(self.create(new, placement)),
+            Command::CreateWithin(new, placement, max_bytes) => {
+                answer = Answer::Created(self.create_within(new, placement, *max_bytes))
+            }
+            Command::SetQuota(name, max_bytes) => {
+                answer = if self.set_quota(name, *max_bytes) { Answer::Noted } else { Answer::Declined }
+            }
             Command::Drop(call) => answer = Answer::Dropped(self.admit_drop(call).map(|it| self.remove_graph(it))),
             Command::DropAndKeep(call) => answer = Answer::Dropped(self.drop_and_keep(call)),
             Command::WindDown(measure) => self.wind_down(*measure),

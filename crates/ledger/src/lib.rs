@@ -41,6 +41,7 @@ mod memory;
 mod needs;
 mod precedence;
 mod producers;
+mod quotas;
 mod reclaim;
 mod resilience;
 mod restore;

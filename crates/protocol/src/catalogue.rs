@@ -71,12 +71,19 @@ pub struct CreateGraph {
     pub name: String,
     /// Its definition.
     pub definition: Definition,
+    /// The most memory that it may take.
+    pub max_bytes: Option<u64>,
     /// With a [ticket](crate::Ticket), it brings back no graph that has been dropped since that was handed out.
     pub ticket: Option<u64>,
     /// How it is to lie, if a restore knows that.
     pub placing: Option<Placing>,
 }
 call!(30, CreateGraph => FromLeader<Result<Created, CreateError>>);
+
+/// Asks the leader to set or lift the quota of the graph of this name. The answer is whether there is one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetQuota(pub String, pub Option<u64>);
+call!(155, SetQuota => FromLeader<bool>);
 
 /// How a graph lay in the cluster that a backup was taken of. It shows that the graphs fit an equal one, and how.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -128,6 +135,9 @@ pub enum CreateError {
     /// The request's ticket is void. This one is honoured now.
     #[error("the request's ticket is void")]
     Void(u64),
+    /// It exists, with another quota.
+    #[error("it exists with another max_bytes, which `roundhouse quota` changes")]
+    OtherQuota,
 }
 
 /// Asks the leader to drop a graph for good.
@@ -167,6 +177,8 @@ pub struct GraphState {
     pub id: u64,
     /// What its creator asked for.
     pub definition: Definition,
+    /// The most memory that it may take.
+    pub max_bytes: Option<u64>,
     /// How many updates and claims it has been given since its creation.
     pub saved_updates: u64,
     /// How many of them its newest result lacks.
@@ -207,6 +219,8 @@ pub struct Watched {
     /// The whole catalogue, unless the asker has this version. A graph that is moving may have two layouts in it: the
     /// older is then for reading, and the newer for writing.
     pub graphs: Option<BTreeMap<MeasureId, Arc<GraphEntry>>>,
+    /// With the catalogue come the graphs' quotas, by name.
+    pub quotas: BTreeMap<String, u64>,
     /// The graphs that have published since, or whose oldest results have expired.
     pub results: Vec<(MeasureId, Publishing)>,
     /// The numbers that each forced recovery has given up. The last ends where this generation begins.

@@ -56,7 +56,8 @@ pub use abridged::{Abridged, Roster};
 pub use admin::{Admin, AdminError, Progress};
 pub use board::{Board, Checkpoint, GetBoard, Holding, MeasureBoard, NodeEntry, Roles};
 pub use catalogue::{
-    CreateError, CreateGraph, Created, DropError, DropGraph, GetGraph, GraphEntry, GraphState, Placing, Watch, Watched,
+    CreateError, CreateGraph, Created, DropError, DropGraph, GetGraph, GraphEntry, GraphState, Placing, SetQuota,
+    Watch, Watched,
 };
 pub use changes::PackedChanges;
 pub use dropped::{DropAndKeep, DroppedGraph, ListDropped, Purge, Undrop, UndropError};

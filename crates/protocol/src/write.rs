@@ -153,6 +153,15 @@ pub enum Refusal {
         /// One that is honoured now.
         ticket: u64,
     },
+    /// Its inserts could take its graph past its quota.
+    #[error(
+        "these inserts could take the graph past its max_bytes of {max_bytes}: delete edges, send fewer at once, or raise \
+         it with `roundhouse quota`"
+    )]
+    Quota {
+        /// The quota.
+        max_bytes: u64,
+    },
 }
 
 /// Asks the leader to close the open batch, even if it is empty. The answer is the batch that it closed.

@@ -8,7 +8,7 @@ use roundhouse_ledger::leader::Survey;
 use roundhouse_ledger::{Answer, Command, Ledger, NewGraph};
 use roundhouse_model::NodeId;
 use roundhouse_protocol::{
-    BoardNews, CreateError, CreateGraph, Created, FromLeader, GetGraph, NotServed, Watch, Watched,
+    BoardNews, CreateError, CreateGraph, Created, FromLeader, GetGraph, NotServed, SetQuota, Watch, Watched,
 };
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
@@ -32,6 +32,8 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
     let (server, turn) = (log_node.clone(), Arc::new(Mutex::new(())));
     log_node.serve_rare(ask_again, move |call| create(server.clone(), turn.clone(), call));
     let server = log_node.clone();
+    log_node.serve_rare(ask_again, move |call| set_quota(server.clone(), call));
+    let server = log_node.clone();
     log_node
         .serve_rare(ask_again, move |GetGraph(name)| read_confirmed(server.clone(), move |it| it.graph_state(&name)));
     let server = log_node.clone();
@@ -41,7 +43,7 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
 async fn create(
     log_node: Arc<LogNode>,
     turn: Arc<Mutex<()>>,
-    CreateGraph { name, definition, ticket, placing }: CreateGraph,
+    CreateGraph { name, definition, max_bytes, ticket, placing }: CreateGraph,
 ) -> FromLeader<Result<Created, CreateError>> {
     let Some(kind) = log_node.kinds.get(&definition.measure) else { return Ok(Err(CreateError::Measure)) };
     let shape = log_node.lead(|ledger, _| match &placing {
@@ -55,7 +57,7 @@ async fn create(
     let deadline = Instant::now() + if is_room_due { LONG_ROOM_WAIT } else { ROOM_WAIT };
     log_node.confirm().await?;
     loop {
-        match try_create(&log_node, &turn, &new).await? {
+        match try_create(&log_node, &turn, &new, max_bytes).await? {
             Err(CreateError::Room) if Instant::now() < deadline => sleep(ROOM_PAUSE).await,
             Err(CreateError::Room) if log_node.lead(may_get_room)? => return Err(NotServed::Unsure),
             Err(error) => return Ok(Err(error)),
@@ -67,21 +69,33 @@ async fn create(
     }
 }
 
+async fn set_quota(log_node: Arc<LogNode>, SetQuota(name, max_bytes): SetQuota) -> FromLeader<bool> {
+    let answer = log_node.propose(Command::SetQuota(name, max_bytes)).await?;
+    await_gateways(&log_node).await;
+    Ok(answer == Answer::Noted)
+}
+
 /// Whether finding no room now proves nothing.
 pub(crate) fn may_get_room(ledger: &Ledger, tenure: &mut Tenure) -> bool {
     ledger.winding_down().next().is_some() || Survey::new(ledger, &tenure.roll, tenure.now_ms()).is_awaiting_workers()
 }
 
 /// Graphs take their `turn`, so that each is placed knowing of the last.
-async fn try_create(log_node: &LogNode, turn: &Mutex<()>, new: &NewGraph) -> FromLeader<Result<Created, CreateError>> {
+async fn try_create(
+    log_node: &LogNode,
+    turn: &Mutex<()>,
+    new: &NewGraph,
+    max_bytes: Option<u64>,
+) -> FromLeader<Result<Created, CreateError>> {
     let _turn = turn.lock().await;
-    if let Some(answer) = log_node.lead(|ledger, _| ledger.forestall(new))? {
+    if let Some(answer) = log_node.lead(|ledger, _| ledger.forestall_within(new, max_bytes))? {
         return Ok(answer);
     }
     let placement = log_node.lead(|ledger, tenure| Survey::new(ledger, &tenure.roll, tenure.now_ms()).place(new))?;
     let Some(placement) = placement else { return Ok(Err(CreateError::Room)) };
     let workers = Vec::from_iter(placement.iter().map(|&(node, ..)| node));
-    let Answer::Created(created) = log_node.propose(Command::Create(Box::new(new.clone()), placement)).await? else {
+    let command = Command::CreateWithin(Box::new(new.clone()), placement, max_bytes);
+    let Answer::Created(created) = log_node.propose(command).await? else {
         unreachable!("a graph is created or refused");
     };
     announce(log_node, workers);

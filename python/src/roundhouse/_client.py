@@ -146,6 +146,7 @@ class Client:
         decimals: int | None = None,
         directed: bool | None = None,
         refresh_ms: int | None = None,
+        max_bytes: int | None = None,
     ) -> int:
         """Creates a graph, unless it exists with that definition, and returns the batch at which it was empty.
 
@@ -156,12 +157,18 @@ class Client:
             decimals: Gives it weights with fractions, which are rounded to this many places, from 0 to 6.
             directed: For betweenness, whether an edge leads from `src` to `dst` only.
             refresh_ms: For betweenness, how long a result may be put off to save work, while no reader waits for it.
+            max_bytes: The most memory that it may take on all nodes together. Inserts beyond that are refused.
         """
         weighted = True if weighted is None and decimals is not None else weighted
-        fields = {"measure": measure, "weighted": weighted, "decimals": decimals}
-        fields |= {"directed": directed, "refresh_ms": refresh_ms}
-        body = json.dumps({name: value for name, value in fields.items() if value is not None}).encode()
-        return int(self._change_catalogue("PUT", graph, body)["batch"])
+        asked = {"measure": measure, "weighted": weighted, "decimals": decimals, "max_bytes": max_bytes}
+        asked |= {"directed": directed, "refresh_ms": refresh_ms}
+        body = json.dumps({name: value for name, value in asked.items() if value is not None}, default=operator.index)
+        return int(self._change_catalogue("PUT", graph, body.encode())["batch"])
+
+    def set_quota(self, graph: Graph, max_bytes: int | None) -> None:
+        """Changes the most memory that a graph may take. With `None` it may take any amount."""
+        method, query = ("DELETE", "") if max_bytes is None else ("PUT", f"?max_bytes={operator.index(max_bytes)}")
+        self._change_catalogue(method, graph, None, f"/quota{query}")
 
     def drop_graph(self, graph: Graph) -> None:
         """Drops a graph, if there is one of that name. For a day, `undrop_graph` brings it back."""

@@ -26,7 +26,7 @@ class _Answer:
 
 @dataclass(frozen=True)
 class Definition(_Answer):
-    """What a graph is: its measure, such as `matching` or `betweenness`, and whether its edges have weights."""
+    """What a graph is: its measure, such as `matching`, whether its edges have weights, and its quota."""
 
     measure: str
     weighted: bool
@@ -36,6 +36,7 @@ class Definition(_Answer):
     """For betweenness: whether an edge leads from `src` to `dst` only."""
     refresh_ms: int = 10_000
     """For betweenness: how long a result may be put off to save work."""
+    max_bytes: int | None = None
 
 
 @dataclass(frozen=True, order=True)

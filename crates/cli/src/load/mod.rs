@@ -115,8 +115,10 @@ impl Load {
 async fn prepare(client: &Client, source: &Source) -> Result<Definition> {
     let graph = source.graph;
     if let Some(mut definition) = source.asked_definition() {
+        let existing = client.definition(graph).await?;
+        definition.max_bytes = existing.as_ref().and_then(|existing| existing.max_bytes);
         if definition.weighted && definition.decimals.is_none() {
-            match client.definition(graph).await? {
+            match existing {
                 Some(existing) => definition.decimals = existing.decimals,
                 None => definition.decimals = choose_decimals(source.clone(), definition.clone()).await,
             }

@@ -18,7 +18,9 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
 use super::extract::{Meant, Params, Segment, Shown};
+use super::quota::checked;
 use crate::error::{Error, ErrorBody};
+use crate::graphs::Graphs;
 use crate::write::Number;
 
 const NAME_BYTES_MAX: usize = 64;
@@ -43,6 +45,9 @@ pub(super) struct Definition {
     /// For betweenness: how long a result may be put off to save work, while no reader waits for it.
     #[schema(value_type = Option<u64>, maximum = 60000, default = 10000)]
     refresh_ms: Option<Number>,
+    /// The most memory that its cells may take, over all their copies. Inserts that could pass it get 507.
+    #[schema(value_type = Option<u64>, minimum = 1048576)]
+    max_bytes: Option<Number>,
     /// For `roundhouse restore`: the grid, the nodes and the memory that the graph had in an equal cluster.
     #[schema(value_type = Option<Object>)]
     placing: Option<Placing>,
@@ -84,7 +89,7 @@ pub(super) async fn create_graph(
     let _turn = is_long.then(|| gateway.graphs.long_definition.try_acquire()).transpose().map_err(busy)?;
     let bytes_max = if is_long { LONG_DEFINITION_BYTES_MAX } else { DEFINITION_BYTES_MAX };
     let body = to_bytes(body, bytes_max).await.map_err(unread)?;
-    let Definition { measure, weighted, decimals, directed, refresh_ms, placing } =
+    let Definition { measure, weighted, decimals, directed, refresh_ms, max_bytes, placing } =
         serde_json::from_slice(&body).map_err(|error| Error::bad_request(format!("{example}: {error}")))?;
     let definition = gateway
         .graphs
@@ -93,6 +98,7 @@ pub(super) async fn create_graph(
         .and_then(|it| it.with_decimals(decimals))
         .and_then(|it| gateway.graphs.kinds.refine(it, directed, refresh_ms.map(|Number(ms)| ms)))
         .map_err(Error::bad_request)?;
+    let max_bytes = max_bytes.map(|Number(bytes)| checked(bytes)).transpose()?;
     let shown = match ticket {
         Some(Ticket::Held(ticket)) => Some(ticket),
         Some(_) => return Err(Error::bad_request("only a write can renew a ticket")),
@@ -101,7 +107,7 @@ pub(super) async fn create_graph(
     let mut loan = gateway.graphs.lender.lend();
     let created = loop {
         let (ticket, placing) = (shown.or(Some(loan.ticket)), placing.clone());
-        let call = CreateGraph { name: name.clone(), definition: definition.clone(), ticket, placing };
+        let call = CreateGraph { name: name.clone(), definition: definition.clone(), max_bytes, ticket, placing };
         match gateway.log.ask_once(&call, LOG_TIMEOUT).await? {
             Err(CreateError::Void(ticket)) if shown.is_none() => loan.exchange(ticket)?,
             created => break created,
@@ -109,7 +115,7 @@ pub(super) async fn create_graph(
     };
     let created = created.map_err(|error| {
         let (status, code) = match error {
-            CreateError::Taken(_) => (StatusCode::CONFLICT, "conflict"),
+            CreateError::Taken(_) | CreateError::OtherQuota => (StatusCode::CONFLICT, "conflict"),
             CreateError::Void(ticket) => return Refusal::Void { ticket }.into(),
             CreateError::Measure => (StatusCode::BAD_REQUEST, "bad_request"),
             CreateError::Room | CreateError::TooMany(_) => (StatusCode::INSUFFICIENT_STORAGE, "full"),
@@ -194,11 +200,18 @@ pub(super) struct Listed {
     name: String,
     #[serde(flatten)]
     definition: Described,
+    /// Its quota, if it has one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    max_bytes: Option<u64>,
 }
 
 impl Listed {
-    fn new(GraphEntry { name, definition, .. }: &GraphEntry, kinds: &Kinds) -> Self {
-        Self { name: name.clone(), definition: Described::new(definition, kinds) }
+    fn new(GraphEntry { name, definition, .. }: &GraphEntry, graphs: &Graphs) -> Self {
+        Self {
+            name: name.clone(),
+            definition: Described::new(definition, &graphs.kinds),
+            max_bytes: graphs.max_bytes(name),
+        }
     }
 }
 
@@ -242,7 +255,7 @@ pub(super) async fn list_graphs(
 ) -> Result<Json<Catalogue>, Error> {
     gateway.graphs.confirm().await?;
     let mut graphs =
-        Vec::from_iter(gateway.graphs.at_hand().iter().map(|graph| Listed::new(&graph.entry, &gateway.graphs.kinds)));
+        Vec::from_iter(gateway.graphs.at_hand().iter().map(|graph| Listed::new(&graph.entry, &gateway.graphs)));
     graphs.retain(|graph| grant.as_ref().is_none_or(|grant| grant.covers(&graph.name)));
     graphs.sort_by(|one, other| one.name.cmp(&other.name));
     Ok(Json(Catalogue { graphs }))
@@ -261,7 +274,7 @@ pub(super) async fn list_graphs(
 )]
 pub(super) async fn get_graph(State(gateway): Shared, Segment(name): Segment) -> Result<impl IntoResponse, Error> {
     let graph = gateway.graphs.get(&name).await?;
-    Ok(([("roundhouse-graph-id", graph.entry.id.to_string())], Json(Listed::new(&graph.entry, &gateway.graphs.kinds))))
+    Ok(([("roundhouse-graph-id", graph.entry.id.to_string())], Json(Listed::new(&graph.entry, &gateway.graphs))))
 }
 
 /// What the log holds of a graph, whether or not a result shows it yet.
@@ -271,6 +284,9 @@ pub(super) struct Held {
     id: u64,
     #[serde(flatten)]
     definition: Described,
+    /// Its quota, if it has one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    max_bytes: Option<u64>,
     /// How many updates and claims it has been given since its creation.
     saved_updates: u64,
     /// How many of them its newest result lacks.
@@ -295,7 +311,7 @@ pub(super) async fn graph_state(State(gateway): Shared, Segment(name): Segment) 
         return Err(Error::no_graph(&name));
     }
     let state = gateway.log.ask(&GetGraph(name.clone()), LOG_TIMEOUT).await?.ok_or_else(|| Error::no_graph(&name))?;
-    let GraphState { id, definition, saved_updates, unpublished_updates, sources, claims_through } = state;
+    let GraphState { id, definition, max_bytes, saved_updates, unpublished_updates, sources, claims_through } = state;
     let (definition, claims_through) = (Described::new(&definition, &gateway.graphs.kinds), claims_through.0);
-    Ok(Json(Held { id, definition, saved_updates, unpublished_updates, sources, claims_through }))
+    Ok(Json(Held { id, definition, max_bytes, saved_updates, unpublished_updates, sources, claims_through }))
 }

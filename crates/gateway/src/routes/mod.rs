@@ -17,6 +17,7 @@ mod nodes;
 mod operate;
 mod parameters;
 mod partners;
+mod quota;
 mod restore;
 mod sources;
 mod streams;
@@ -59,6 +60,7 @@ pub(crate) fn all(gateway: Arc<Gateway>) -> Router {
         .routes(routes!(graphs::list_graphs))
         .routes(routes!(graphs::get_graph, graphs::create_graph, graphs::drop_graph))
         .routes(routes!(graphs::graph_state))
+        .routes(routes!(quota::set_quota, quota::lift_quota))
         .routes(routes!(dropped::list_dropped))
         .routes(routes!(dropped::undrop))
         .routes(routes!(dropped::purge))

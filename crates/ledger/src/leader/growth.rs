@@ -321,6 +321,8 @@ impl<'a> Layouts<'a> {
         let ((layout, policy), kind, definition) = (shape, graph.kind.clone(), graph.definition.clone());
         let (from, track) = (graph.id, self.survey.ledger.track(graph.id));
         let marks = [track.saved_updates, track.unpublished_updates(), track.needs.settled_bytes()];
+        let quota_bytes = self.survey.ledger.cell_quota_bytes(from, policy);
+        let allowance_bytes = allowance_bytes.min(quota_bytes.filter(|_| !reason.is_pressing()).unwrap_or(u64::MAX));
         Prospect { from, reason, kind, definition, layout, policy, allowance_bytes, budgets: Vec::new(), marks }
     }
 }

@@ -14,6 +14,7 @@ mod pace;
 mod placement;
 mod precedence;
 mod producers;
+mod quotas;
 mod reclaim;
 mod resilience;
 mod restore;

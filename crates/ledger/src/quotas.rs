@@ -1,0 +1,82 @@
+//! The most memory that a graph may take, over all copies of all its cells.
+//!
+//! A quota only keeps inserts out, and moves that the graph does not need. It sets no room aside. A restore may pass it, since
+//! the same graph can need more on another grid.
+
+use std::collections::BTreeMap;
+
+use roundhouse_model::MeasureId;
+use roundhouse_plan::Policy;
+use roundhouse_protocol::{CreateError, Created, Request};
+
+use crate::needs::Depth;
+use crate::room::is_restore;
+use crate::{FirstPlacement, Ledger, NewGraph, Obstacle};
+
+/// By a graph's id and its measure, which both outlast a move and a drop. A cluster's first two graphs share their id.
+pub(crate) type Quotas = BTreeMap<(u64, String), u64>;
+
+impl Ledger {
+    pub(crate) fn quota_key(&self, measure: MeasureId) -> (u64, String) {
+        let graph = &self.board().measures[&measure].graph;
+        (graph.id, graph.definition.measure.clone())
+    }
+
+    /// The quota of the graph under `measure`.
+    pub(crate) fn max_bytes(&self, measure: MeasureId) -> Option<u64> {
+        Some(&self.quotas).filter(|all| !all.is_empty())?.get(&self.quota_key(measure)).copied()
+    }
+
+    /// What that leaves to each copy of a cell, if the graph is run by `policy`.
+    pub(crate) fn cell_quota_bytes(&self, measure: MeasureId, policy: Policy) -> Option<u64> {
+        Some(self.max_bytes(measure)? / (policy.grid.cell_count() * policy.copies) as u64)
+    }
+
+    /// Sets or lifts the quota of the graph called `name`, and says whether there is one.
+    pub(crate) fn set_quota(&mut self, name: &str, max_bytes: Option<u64>) -> bool {
+        let Some(key) = self.find(name).map(|measure| self.quota_key(measure)) else { return false };
+        let before = match max_bytes {
+            Some(bytes) => self.quotas.insert(key, bytes),
+            None => self.quotas.remove(&key),
+        };
+        if before != max_bytes {
+            // Gateways get the quotas with the catalogue.
+            self.seats.edit_catalogue();
+        }
+        true
+    }
+
+    /// As [`Ledger::forestall`], for a graph that is to have `max_bytes`.
+    pub fn forestall_within(&self, new: &NewGraph, max_bytes: Option<u64>) -> Option<Result<Created, CreateError>> {
+        let other = self.find(&new.name).map(|measure| self.max_bytes(measure)).filter(|&bytes| bytes != max_bytes);
+        Some(self.forestall(new)?.and_then(|created| other.map_or(Ok(created), |_| Err(CreateError::OtherQuota))))
+    }
+
+    /// Creates a graph together with its quota.
+    pub(crate) fn create_within(
+        &mut self,
+        new: &NewGraph,
+        placement: &FirstPlacement,
+        max_bytes: Option<u64>,
+    ) -> Result<Created, CreateError> {
+        let created = self.forestall_within(new, max_bytes).unwrap_or_else(|| self.create(new, placement))?;
+        self.set_quota(&new.name, max_bytes);
+        Ok(created)
+    }
+
+    /// What its graph's quota has against the inserts of `request`.
+    pub(crate) fn quota_obstacle(&self, request: &Request) -> Option<Obstacle> {
+        let (max_bytes, track) = (self.max_bytes(request.measure)?, self.track(request.measure));
+        let cell_bytes_max = self.cell_quota_bytes(request.measure, track.policy)?;
+        let passes = |depth| {
+            track.needs.own_claim_bytes(track.needs.reserved_bytes(&request.reserve_bytes, depth), depth)
+                > cell_bytes_max
+        };
+        match passes(Depth::Settled) {
+            _ if request.reserve_bytes.is_empty() || is_restore(request) => None,
+            true if !self.is_manual && track.is_freeing() => Some(Obstacle::Freeing),
+            true => Some(Obstacle::Quota { max_bytes }),
+            false => passes(Depth::Reserved).then_some(Obstacle::Reservations),
+        }
+    }
+}
