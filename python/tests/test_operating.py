@@ -1,11 +1,14 @@
 """What an operator can see and set: metrics, quotas, and the size of a cluster."""
 
+import json
 import signal
+import subprocess
 from pathlib import Path
 
+import numpy as np
 import pytest
 import urllib3
-from conftest import Cluster, Start, eventually
+from conftest import PROGRAM, Cluster, Start, eventually
 
 from roundhouse import Definition, Refused
 
@@ -19,12 +22,12 @@ def metrics(cluster: Cluster) -> dict[str, float]:
 def test_the_metrics_have_the_weight_and_the_claims_and_say_when_one_more_loss_would_stop_writes(start: Start) -> None:
     cluster = start(3)
     client = cluster.client()
-    client.create_graph("priced", weighted=True)
-    client.insert("priced", [(1, 1, 900), (2, 2, 50)])
+    client.create_graph("priced", decimals=1)
+    client.insert("priced", [(1, 1, 899.5), (2, 2, 50.5)])
     assert client.claim(1, 1, 7, graph="priced")
     eventually("both pairs", lambda: metrics(cluster).get('matching_weight{graph="priced"}') == 950)
     eventually("the claim", lambda: metrics(cluster)['matching_claimed_pairs{graph="priced"}'] == 1)
-    assert metrics(cluster)['matching_upper_bound_weight{graph="priced"}'] >= 950
+    assert 950 <= metrics(cluster)['matching_upper_bound_weight{graph="priced"}'] <= 2.1 * 950
     eventually("a spare node", lambda: metrics(cluster)["survives_node_loss"] == 1)
     cluster.signal(signal.SIGKILL, 2)
     eventually("the reason", lambda: "only 2 of the log's 3" in str(cluster.status()["single_point_of_failure"]))
@@ -34,7 +37,7 @@ def test_the_metrics_have_the_weight_and_the_claims_and_say_when_one_more_loss_w
 def test_a_graph_stops_at_its_quota_while_others_go_on_and_keeps_it_through_a_backup(
     start: Start, tmp_path: Path
 ) -> None:
-    cluster, quota = start(3), 8 << 20
+    cluster, quota = start(3, "--memory", "64MiB"), 8 << 20
     client = cluster.client()
     cluster.run("create", "team", "--max-bytes", "8MiB")
     client.create_graph("team", max_bytes=quota)
@@ -61,3 +64,21 @@ def test_a_graph_stops_at_its_quota_while_others_go_on_and_keeps_it_through_a_ba
     client.insert("team", edges)
     cluster.run("quota", "team", "--none")
     assert client.graphs()["team"].max_bytes is None
+
+
+@pytest.mark.parametrize(("lefts", "rights"), [(4_000, 4_000), (90_000, 30_000)])
+def test_plan_foretells_the_memory_of_a_real_cluster_within_a_fifth(start: Start, lefts: int, rights: int) -> None:
+    cluster, random = start(4, "--memory", "64MiB"), np.random.default_rng(1)
+    client = cluster.client()
+    edges = client.matching(after=client.insert("compat", random.integers(0, [lefts, rights], (400_000, 2)))).edges
+    words = f"plan --edges {edges} --vertices {lefts + rights} --right {rights} --memory 64MiB --nodes 4 --json"
+    (planned,), status = json.loads(subprocess.check_output([PROGRAM, *words.split()]))["clusters"], cluster.status()
+    assert planned["graph_memory_bytes"] == pytest.approx(status["memory_bytes"]["compat"], rel=0.2)
+
+
+def test_plan_fails_for_a_cluster_of_half_the_size_that_it_advises() -> None:
+    words = [str(PROGRAM), "plan", "--edges=2B", "--vertices=40M", "--rate=500k", "--memory=1GiB", "--json"]
+    (advised,) = json.loads(subprocess.check_output(words))["clusters"]
+    assert advised["survives_node_loss"] and advised["fullness"] <= 0.8
+    halved = subprocess.run([*words, "--nodes", str(advised["nodes"] // 2)], capture_output=True)
+    assert halved.returncode == 1 and b"does not fit" in halved.stderr

@@ -31,7 +31,7 @@ mod target;
 mod verify;
 mod writes;
 
-pub use args::{Args, ClaimArgs, ClusterArgs, FaultArgs, GraphArgs, ReaderArgs};
+pub use args::{Args, ClaimArgs, ClusterArgs, FaultArgs, GraphArgs, ReaderArgs, parse_count};
 pub use bench::run;
 pub use neighbours::NeighbourArgs;
 pub use routes::RoutesArgs;

@@ -124,7 +124,7 @@ impl Limits {
     }
 
     /// The size of the log at which requests are told to wait.
-    pub(crate) fn log_bytes_max(self, state_bytes: u64) -> u64 {
+    pub fn log_bytes_max(self, state_bytes: u64) -> u64 {
         self.log_bytes_max.unwrap_or((4 * state_bytes).max(1024 * MIB)).max(4)
     }
 

@@ -65,6 +65,29 @@ pub fn count<W: Weight, M: Method>(store: &Store<W, M>, successor: Setup) -> Vec
     bytemuck::cast_slice(&shares).to_vec()
 }
 
+/// The sums to expect of so many `edges` at random among `vertices`. A vertex's degree in a cell then has Poisson's law.
+pub fn expect(layout: &Layout, edges: u64, vertices: [u64; 2]) -> Vec<u64> {
+    let cell_count = layout.grid.cell_count();
+    let shares = Side::BOTH.map(|side| {
+        let (links, line_len) = (edges as f64 / cell_count as f64, layout.line_len(side) as f64);
+        let vertices = vertices[side] as f64 / layout.line_len(side.other()) as f64;
+        let mean = links / vertices;
+        // This is e to the power of -mean, as (1 + mean / 2^20) to the power of -2^20.
+        let unlinked = vertices / (0..20).fold(1.0 + mean / f64::from(1 << 20), |power, _| power * power);
+        let lone = unlinked * mean;
+        Share {
+            // A vertex's home has a record of it in any case.
+            records: (vertices - unlinked + unlinked / line_len) as u64,
+            links: links as u64,
+            lists: (vertices - unlinked - lone) as u64,
+            listed_links: (links - lone) as u64,
+            vertices: vertices as u64,
+            fleets: 0,
+        }
+    });
+    bytemuck::cast_slice::<_, u64>(&shares).repeat(cell_count)
+}
+
 impl Share {
     fn list(&mut self, links: u64) {
         if links > 1 {

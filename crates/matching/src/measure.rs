@@ -176,6 +176,10 @@ impl Measure for Matching {
         forecast::need(self, sums)
     }
 
+    fn typical_need(&self, edges: u64, vertices: [u64; 2]) -> Option<Need> {
+        forecast::need(self, &forecast::expect(&self.layout, edges, vertices))
+    }
+
     fn empty(&self) -> Outcome {
         let cell_bytes = self.budget.vertices_bytes(Contents::default()) + self.budget.working_bytes(0, 0);
         Outcome {

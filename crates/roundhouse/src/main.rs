@@ -10,6 +10,7 @@ mod local;
 mod members;
 mod node;
 mod security;
+mod sizing;
 mod system;
 
 use std::process::ExitCode;
@@ -25,6 +26,8 @@ enum Command {
     Up(local::Up),
     /// Stops a cluster that `up` started. Its data stays.
     Down(local::Down),
+    /// Says how many nodes a matching needs, and of what size. It starts nothing.
+    Plan(sizing::Sizing),
     #[command(flatten)]
     Client(roundhouse_cli::Command),
     /// Feeds graphs from Kafka or Postgres, or writes their results there.
@@ -58,6 +61,7 @@ fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Up(up) => up.run(),
         Command::Down(down) => down.run().map(|count| say!("stopped {count} nodes")),
+        Command::Plan(sizing) => sizing.run(),
         Command::Client(command) => command.run(),
         Command::Connect(connector) => connector.run(),
         Command::Node(node) => node.run(),

@@ -91,6 +91,13 @@ pub trait Measure: Any + Send + Sync {
         None
     }
 
+    /// About what the fullest cell needs, if so many `edges` lie at random among so many left and right `vertices`.
+    ///
+    /// It is for sizing a cluster, and promises nothing.
+    fn typical_need(&self, _edges: u64, _vertices: [u64; 2]) -> Option<Need> {
+        None
+    }
+
     /// The outcome of batch 0, the empty graph.
     fn empty(&self) -> Outcome;
 

@@ -168,6 +168,7 @@ fn parse_count_or_zero(text: &str) -> Result<usize, &'static str> {
     count.map(|count| count.round() as usize).ok_or("it must be a count, such as 20, 500k, 1.5M or 2B")
 }
 
-pub(crate) fn parse_count(text: &str) -> Result<usize, &'static str> {
+/// Reads a count of at least 1, such as 20, 500k, 1.5M or 2B.
+pub fn parse_count(text: &str) -> Result<usize, &'static str> {
     Some(parse_count_or_zero(text)?).filter(|&count| count > 0).ok_or("it must be at least 1")
 }

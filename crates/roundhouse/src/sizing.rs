@@ -1,0 +1,186 @@
+//! `roundhouse plan`: the cluster that a matching needs, by the arithmetic with which a real one hands out its room.
+
+use anyhow::{Context, Result, ensure};
+use bytesize::ByteSize;
+use roundhouse_bench::parse_count;
+use roundhouse_ledger::{Ledger, Limits};
+use roundhouse_model::{Grid, RecordsBuilder, Update, mix};
+use roundhouse_plan::budget::MIB;
+use roundhouse_plan::{Cluster, MATCHING, Plan, Policy, REPLICAS};
+use roundhouse_rounds::{Measure, Outcome};
+use serde::Serialize;
+
+const USUAL_MEMORIES_MIB: [u64; 5] = [64, 256, 1 << 10, 4 << 10, 16 << 10];
+/// The rest is for hubs, for growth, and for what deletes free only at the next checkpoint.
+const FULLNESS_MAX: f64 = 0.8;
+/// For how long an insert has room reserved: until its batch closes, and then until its job ends.
+const RESERVED_S: f64 = 0.5;
+/// The most nodes that the widest grid can use, with three replicas.
+const NODES_MAX: u32 = 3 * (Grid::SIDE_MAX as u32).pow(2) + 200;
+const SAMPLE_UPDATES: u64 = 4096;
+
+/// The flags of `roundhouse plan`.
+#[derive(clap::Args)]
+pub struct Sizing {
+    /// How many edges the graph has, such as 50M or 2B.
+    #[arg(long, value_parser = parse_count)]
+    edges: usize,
+    /// How many vertices it has on both sides together.
+    #[arg(long, value_parser = parse_count)]
+    vertices: usize,
+    /// How many of those are right vertices, such as carriers [default: half].
+    #[arg(long, value_parser = parse_count)]
+    right: Option<usize>,
+    /// Updates a second, of which half are taken to be inserts.
+    #[arg(long, value_parser = parse_count)]
+    rate: Option<usize>,
+    /// Its edges have weights.
+    #[arg(long)]
+    weighted: bool,
+    /// The memory of each node [default: several sizes].
+    #[arg(long, value_name = "SIZE")]
+    memory: Option<ByteSize>,
+    /// Says how full so many nodes would be, and fails if the graph would not fit [default: the fewest that are enough].
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=i64::from(NODES_MAX)))]
+    nodes: Option<u32>,
+    /// On how many nodes each cell runs, from 1 to 3 [default: 2 from eight nodes up].
+    #[arg(long)]
+    replicas: Option<usize>,
+    /// Prints JSON.
+    #[arg(long)]
+    json: bool,
+}
+
+/// One cluster with the graph in it.
+#[derive(Serialize)]
+struct Fit {
+    nodes: u32,
+    node_memory_bytes: u64,
+    rows: u16,
+    columns: u16,
+    replicas: usize,
+    /// The graph's `memory_bytes` in the status.
+    graph_memory_bytes: u64,
+    /// As in the status, while updates come at the rate.
+    fullness: f64,
+    survives_node_loss: bool,
+    log_bytes_per_second: u64,
+    /// The most log that each of the log's nodes keeps on its disk.
+    log_bytes_max: u64,
+}
+
+impl Sizing {
+    pub fn run(self) -> Result<()> {
+        let [lefts, rights] = self.sides();
+        ensure!(lefts > 0 && rights > 0, "--vertices counts both sides, and each needs at least one");
+        ensure!(self.edges as u64 <= lefts.saturating_mul(rights), "so few vertices cannot have so many edges");
+        let memories = self.memory.map_or(USUAL_MEMORIES_MIB.map(|mib| mib * MIB).into(), |size| vec![size.as_u64()]);
+        let mut fits = Vec::<Fit>::new();
+        for memory_bytes in memories {
+            fits.extend(match self.nodes {
+                Some(nodes) => Some(self.fit(nodes, memory_bytes)?),
+                None if fits.last().is_some_and(|fit| fit.nodes == REPLICAS as u32) => None,
+                None => self.smallest(memory_bytes)?,
+            });
+        }
+        ensure!(!fits.is_empty(), "no number of such nodes holds this graph: give them more --memory");
+        match self.json {
+            true => say!("{}", serde_json::json!({ "clusters": fits })),
+            false => self.describe(&fits),
+        }
+        ensure!(fits.iter().any(|fit| fit.fullness <= 1.0), "the graph does not fit: take more --nodes or --memory");
+        Ok(())
+    }
+
+    fn sides(&self) -> [u64; 2] {
+        let rights = self.right.unwrap_or(self.vertices / 2);
+        [self.vertices.saturating_sub(rights) as u64, rights as u64]
+    }
+
+    /// One more node can mean less room, as when cells get twins. But that ends once all roles have nodes of their own.
+    fn smallest(&self, memory_bytes: u64) -> Result<Option<Fit>> {
+        let if_enough = |nodes| -> Result<Option<Fit>> {
+            Ok(Some(self.fit(nodes, memory_bytes)?)
+                .filter(|fit| fit.fullness <= FULLNESS_MAX && fit.survives_node_loss))
+        };
+        let (mut too_few, mut nodes) = (REPLICAS as u32 - 1, REPLICAS as u32);
+        let mut best = loop {
+            match if_enough(nodes)? {
+                Some(fit) => break fit,
+                None if nodes == NODES_MAX => return Ok(None),
+                None => {
+                    (too_few, nodes) = (nodes, if nodes < 100 { nodes + 1 } else { NODES_MAX.min(nodes + nodes / 2) })
+                }
+            }
+        };
+        while best.nodes > too_few + 1 {
+            let nodes = too_few.midpoint(best.nodes);
+            match if_enough(nodes)? {
+                Some(fit) => best = fit,
+                None => too_few = nodes,
+            }
+        }
+        Ok(Some(best))
+    }
+
+    /// Founds a ledger whose `compat` is the graph, and asks that.
+    fn fit(&self, nodes: u32, memory_bytes: u64) -> Result<Fit> {
+        let (replicas, is_compat_weighted, rate) = (self.replicas, self.weighted, self.rate.unwrap_or(0) as f64);
+        let cluster = Cluster { memory_bytes, replicas, is_compat_weighted, ..Cluster::of_size(nodes) };
+        let plan = Plan::new(&cluster)?;
+        let [matching, routes] = plan.first_measures(&roundhouse_node::kinds(&cluster));
+        let need = matching.typical_need(self.edges as u64, self.sides()).context("the matching has no estimate")?;
+        let (reserved_bytes, logged_bytes) = self.costs_of_an_insert(&*matching);
+        let cell_bytes = need.claim_bytes((reserved_bytes * rate / 2.0 * RESERVED_S) as u64);
+        let ledger = Ledger::new(&plan, &[Outcome { cell_bytes, ..Outcome::default() }, routes.empty()]);
+        let Policy { grid, copies, .. } = plan.policy(MATCHING);
+        let state_bytes = need.claim_bytes(0) * grid.cell_count() as u64;
+        Ok(Fit {
+            nodes,
+            node_memory_bytes: memory_bytes,
+            rows: grid.rows,
+            columns: grid.columns,
+            replicas: copies,
+            graph_memory_bytes: state_bytes * copies as u64,
+            fullness: ledger.fullness(),
+            survives_node_loss: ledger.fullness() <= 1.0 && ledger.single_point_of_failure(|_| true).is_none(),
+            log_bytes_per_second: (logged_bytes * rate) as u64,
+            log_bytes_max: Limits::of(&cluster).log_bytes_max(state_bytes),
+        })
+    }
+
+    /// The bytes that an insert reserves in the average cell, and takes in the log.
+    fn costs_of_an_insert(&self, measure: &dyn Measure) -> (f64, f64) {
+        let [lefts, rights] = self.sides();
+        let draw = |number| Update::insert(mix(2 * number) % lefts, mix(2 * number + 1) % rights);
+        let inserts = Vec::from_iter((0..SAMPLE_UPDATES).map(draw));
+        let (mut cell_bytes, mut records) = (vec![0; measure.setup().grid.cell_count()], RecordsBuilder::default());
+        measure.reserve(&inserts, &mut cell_bytes);
+        inserts.iter().for_each(|insert| records.push(measure.lane(insert), *insert));
+        let reserved_bytes = cell_bytes.iter().sum::<u64>() as f64 / cell_bytes.len() as f64;
+        (reserved_bytes / SAMPLE_UPDATES as f64, records.len_bytes() as f64 / SAMPLE_UPDATES as f64)
+    }
+
+    fn describe(&self, fits: &[Fit]) {
+        say!("nodes  memory each     grid  replicas  graph's memory   full  survives a loss  log a second  log's disk");
+        for fit in fits {
+            let Fit { nodes, replicas, .. } = fit;
+            let [memory, graph, written, log] =
+                [fit.node_memory_bytes, fit.graph_memory_bytes, fit.log_bytes_per_second, fit.log_bytes_max]
+                    .map(|bytes| ByteSize(bytes).to_string());
+            let (grid, percent) = (format!("{}×{}", fit.rows, fit.columns), 100.0 * fit.fullness);
+            let survives = if fit.survives_node_loss { "yes" } else { "no" };
+            say!(
+                "{nodes:5} {memory:>12} {grid:>8} {replicas:9} {graph:>15} {percent:5.0}% {survives:>16} {written:>13} {log:>11}"
+            );
+        }
+        say!("");
+        if self.nodes.is_none() {
+            say!(
+                "Each row has the fewest nodes that are at most {}% full and survive the loss of one.",
+                100.0 * FULLNESS_MAX
+            );
+        }
+        say!("Allow a core for each node. `roundhouse bench` measures how fresh the results are on your machines.");
+    }
+}
