@@ -1,13 +1,14 @@
 //! `roundhouse watch`.
 //!
 //! It asks for the latest result again and again, instead of subscribing. A person wants fewer lines than there are
-//! batches, and a plain read fails where a subscription to a gateway that is cut off would only fall quiet.
+//! batches, and a plain read fails where a subscription to a gateway that is cut off would only fall quiet. But one
+//! vertex is followed by a subscription, so that none of its changes is missed.
 
 use std::io::Write;
 use std::time::Duration;
 
 use anyhow::Result;
-use roundhouse_client::{At, Batch, Change, Client, Error, Graph, Matching, Pair, digest_after};
+use roundhouse_client::{At, Batch, Change, Client, Error, Graph, Matching, Pair, Vertex, VertexNews, digest_after};
 use serde::Serialize;
 
 use crate::connect::Connect;
@@ -26,6 +27,12 @@ pub struct Watch {
     /// Prints the pairs too: all of them at first, and then those that have left and joined.
     #[arg(long)]
     changes: bool,
+    /// Prints only the pairs of this left vertex, whenever they change.
+    #[arg(long, value_name = "ID", conflicts_with_all = ["right", "every"])]
+    left: Option<u64>,
+    /// The same for a right vertex.
+    #[arg(long, value_name = "ID", conflicts_with = "every")]
+    right: Option<u64>,
     /// How often to look for a newer result.
     #[arg(long, default_value = "1s", value_parser = humantime::parse_duration)]
     every: Duration,
@@ -56,9 +63,25 @@ struct Difference {
     added: Vec<Pair>,
 }
 
+impl Difference {
+    fn of(snapshot: bool, changes: Vec<Change>) -> Self {
+        let mut difference = Self { snapshot, ..Self::default() };
+        for change in changes {
+            match change {
+                Change::Removed(pair) => difference.removed.push(pair),
+                Change::Added(pair) => difference.added.push(pair),
+            }
+        }
+        difference
+    }
+}
+
 impl Watch {
     pub async fn run(self, out: &mut impl Write) -> Result<()> {
         let (client, mut shown, mut count) = (self.connect.client()?.on(self.graph), None, 0);
+        if let Some(vertex) = self.left.map(Vertex::Left).or(self.right.map(Vertex::Right)) {
+            return self.follow(&client, vertex, out).await;
+        }
         while self.count != Some(count) {
             if shown.is_some() {
                 tokio::time::sleep(self.every).await;
@@ -72,6 +95,22 @@ impl Watch {
                 Err(error @ (Error::Unavailable(_) | Error::CutOff(_))) if shown.is_some() => {
                     remark!("The last result may be stale: {error}");
                 }
+                Err(error) => return Err(error.into()),
+            }
+        }
+        Ok(())
+    }
+
+    async fn follow(&self, client: &Client, vertex: Vertex, out: &mut impl Write) -> Result<()> {
+        let (mut follower, mut count) = (client.follow(vertex)?, 0);
+        while self.count != Some(count) {
+            match follower.next().await {
+                Ok(VertexNews { summary, is_snapshot, pairs, .. }) if is_snapshot || !pairs.is_empty() => {
+                    self.print(out, &News { summary, difference: Some(Difference::of(is_snapshot, pairs)) })?;
+                    count += 1;
+                }
+                Ok(_) => {}
+                Err(error @ Error::Unavailable(_)) if count > 0 => remark!("The last result may be stale: {error}"),
                 Err(error) => return Err(error.into()),
             }
         }
@@ -115,14 +154,7 @@ async fn difference(client: &Client, shown: Option<Shown>, to: &Matching) -> Res
     if let Some((from, digest)) = shown {
         match client.all_changes(from, At::Exactly(to.batch)).await {
             Ok((_, changes)) if digest_after(digest, changes.iter().copied()) == to.matching_digest => {
-                let mut difference = Difference::default();
-                for change in changes {
-                    match change {
-                        Change::Removed(pair) => difference.removed.push(pair),
-                        Change::Added(pair) => difference.added.push(pair),
-                    }
-                }
-                return Ok(Some(difference));
+                return Ok(Some(Difference::of(false, changes)));
             }
             Ok(_) | Err(Error::Refused { status: 404 | 410, .. }) => {}
             Err(error) => return Err(error),

@@ -148,13 +148,13 @@ impl Client {
     }
 
     /// This comes before the request is sent, since a clone may see a later batch while the answer is on its way.
-    fn asked(&self, usual: Graph, from: Option<Batch>, at: At) -> Asked {
+    pub(crate) fn asked(&self, usual: Graph, from: Option<Batch>, at: At) -> Asked {
         let graph = self.graph.unwrap_or(usual);
         let floor = if at == At::Latest { self.shared.seen.lock().newest(graph) } else { Batch(0) };
         Asked { graph, floor, from }
     }
 
-    fn checked_label(&self, asked: Asked, headers: &HeaderMap) -> Result<Batch, Error> {
+    pub(crate) fn checked_label(&self, asked: Asked, headers: &HeaderMap) -> Result<Batch, Error> {
         let batch = headers.get("roundhouse-batch").and_then(|value| value.to_str().ok()?.parse().ok());
         let batch = batch.map(Batch).ok_or_else(|| Error::BadAnswer("it has no Roundhouse-Batch header".into()))?;
         self.shared.seen.lock().check(asked, batch, headers).map(|()| batch)

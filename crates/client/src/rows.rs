@@ -9,7 +9,7 @@ use crate::error::with_causes;
 use crate::{Change, Error, Pair};
 
 /// No line of the contract's is this long, so an unfinished one is not buffered beyond it.
-const LINE_BYTES_MAX: usize = 256;
+const LINE_BYTES_MAX: usize = 1024;
 
 /// What one line of a stream holds.
 pub trait Row: Sized {

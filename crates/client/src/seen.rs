@@ -3,10 +3,10 @@
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 
-use reqwest::header::{HeaderMap, HeaderValue};
+use reqwest::header::{HeaderMap, HeaderName, HeaderValue};
 use roundhouse_model::Batch;
 
-use crate::{Error, Graph};
+use crate::{Error, Graph, Matching};
 
 /// How many of a graph's results are remembered. A cluster keeps no more readable.
 const RESULTS_MAX: usize = 4_096;
@@ -48,6 +48,15 @@ impl Seen {
             self.contradiction = self.compare(asked, batch, headers).err();
         }
         self.contradiction.clone().map_or(Ok(()), |what| Err(Error::HistoryChanged(what)))
+    }
+
+    /// The same for a batch of a subscription. A new graph may be empty at its namesake's last batch.
+    pub fn check_event(&mut self, graph: Graph, summary: &Matching) -> Result<(), Error> {
+        let Matching { batch, edges, graph_digest, matching_digest, claimed, .. } = *summary;
+        let fingerprint = HeaderValue::try_from(format!("{graph_digest:016x},{matching_digest:016x},{claimed}"));
+        let header =
+            fingerprint.ok().filter(|_| edges > 0).map(|it| (HeaderName::from_static("roundhouse-result"), it));
+        self.check(Asked { graph, floor: Batch(0), from: None }, batch, &HeaderMap::from_iter(header))
     }
 
     fn compare(

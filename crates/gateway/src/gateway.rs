@@ -34,6 +34,8 @@ pub(crate) struct Gateway {
     pub backlogs: Backlogs,
     pub writer: Writer,
     pub claims: WaitingClaims,
+    /// For the followers of one vertex that fetch its rows themselves.
+    pub follower_turns: tokio::sync::Semaphore,
     /// `None` while the leader is out of reach, as is `vitals`.
     pub status: Coalesced<Option<Arc<Status>>>,
     pub vitals: Coalesced<Option<Arc<BTreeMap<NodeId, Vitals>>>>,
@@ -56,6 +58,7 @@ impl Gateway {
             writer: Writer::new(host, log.clone(), graphs.clone(), limits.packing_bytes),
             graphs,
             claims: WaitingClaims::within(limits),
+            follower_turns: tokio::sync::Semaphore::new(limits.reads_max.div_ceil(8)),
             traffic: Traffic::default(),
             plan,
             log,

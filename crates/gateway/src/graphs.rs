@@ -20,6 +20,7 @@ use crate::error::Error;
 use crate::lender::Lender;
 use crate::places::Places;
 use crate::read::{Cells, Confirmer, Pager, Results};
+use crate::routes::Followers;
 use crate::write::Packer;
 
 /// Short enough that the log's client does not start to doubt the leader.
@@ -35,8 +36,9 @@ pub(crate) struct Graph {
     pub measure: Arc<dyn Measure>,
     pub packer: Packer,
     pub results: Arc<Results>,
+    pub followers: Arc<Followers>,
     pub pager: Arc<Pager>,
-    /// The same graph on its next layout, once it has one. They share their `results`.
+    /// The same graph on its next layout, once it has one. They share their `results` and `followers`.
     successor: OnceLock<Arc<Graph>>,
     /// Whether readers have moved on to that too.
     is_superseded: AtomicBool,
@@ -250,10 +252,10 @@ impl Graphs {
 
     /// The graph of `entry`, with what is known of its results. `None` if this program lacks its kind of measure.
     fn graph(&self, id: MeasureId, entry: Arc<GraphEntry>, known: Option<Arc<Graph>>) -> Option<Arc<Graph>> {
-        let results = match known {
+        let (results, followers) = match known {
             Some(known) if known.entry == entry => return Some(known),
-            Some(known) => known.results.clone(),
-            None => Arc::new(Results::new(self.confirmer.clone(), self.long_polls.clone())),
+            Some(known) => (known.results.clone(), known.followers.clone()),
+            None => (Arc::new(Results::new(self.confirmer.clone(), self.long_polls.clone())), Arc::default()),
         };
         let (kind, measure) = (self.kinds.get(&entry.definition.measure)?.clone(), entry.measure(&self.kinds)?);
         let shape = Shape::of(kind.is_bipartite(), entry.definition.is_weighted, entry.definition.is_directed);
@@ -261,6 +263,6 @@ impl Graphs {
             Packer::new(Rules { shape, decimals: entry.definition.decimals }, id, &entry.name, measure.clone());
         let pager = if kind.is_urgent() { &self.urgent_pager } else { &self.other_pager }.clone();
         let (successor, is_superseded) = Default::default();
-        Some(Arc::new(Graph { id, entry, kind, measure, packer, results, pager, successor, is_superseded }))
+        Some(Arc::new(Graph { id, entry, kind, measure, packer, results, followers, pager, successor, is_superseded }))
     }
 }

@@ -13,6 +13,10 @@ use parking_lot::Mutex;
 #[derive(Clone, Copy)]
 pub(crate) struct MayAnswerLater;
 
+/// An extension of a response that is the stream of one vertex. Thousands of those wait too, and the server gives each a small task.
+#[derive(Clone, Copy)]
+pub(crate) struct OfOneVertex;
+
 /// The work that gives the real response. Whoever makes one must cap how many there are.
 pub(crate) struct Later(pub BoxFuture<'static, Response>);
 

@@ -11,6 +11,9 @@ pub const BODY_BYTES_MAX: usize = 1 << 20;
 
 /// A larger share would buy nothing, so it is left as slack.
 const USEFUL_BYTES_MAX: u64 = 32 * MIB;
+/// What a follower of one vertex takes, and what its TLS adds.
+const FOLLOWER_BYTES: u64 = 1_472;
+const TLS_BYTES: u64 = 5 << 10;
 
 /// The caps of one gateway. The figures in brackets are for a share of 8 MiB.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,6 +29,9 @@ pub struct Limits {
     pub streams_max: usize,
     /// How many of those may be subscriptions (128), with the same rule.
     pub subscriptions_max: usize,
+    /// Followers of one vertex, beside those (128, and more as the node has memory to spare). They have the open files of
+    /// idle connections. At the cap a new one gets 429.
+    pub followers_max: usize,
     /// Bodies and answers that wait in memory for a client (256 KiB). The rest wait on disk.
     pub spool_bytes: usize,
     /// Writes with a body or a position that are being worked on (96 of up to 8 KiB, and that position). More wait their turn.
@@ -57,8 +63,18 @@ impl Limits {
     /// The caps of the gateway on `node`. In a cluster with keys, half of its memory is for TLS.
     pub fn of(plan: &Plan, node: NodeId) -> Self {
         let share_count = if plan.cluster().keys.is_some() { 2 } else { 1 };
-        let limits = Self::within(plan.budget(node).gateway_bytes / share_count);
-        plan.cluster().open_files_max.map_or(limits, |count| limits.within_files(count as usize, share_count > 1))
+        let budget = plan.budget(node);
+        let mut limits = Self::within(budget.gateway_bytes / share_count);
+        // Followers have what is left of a large share. On a worker, they have the thirty-second of the room that only a restore
+        // may fill.
+        let spare_bytes = budget.gateway_bytes.saturating_sub(share_count * USEFUL_BYTES_MAX) + budget.work_bytes / 32;
+        let more_count = (spare_bytes / (FOLLOWER_BYTES + (share_count - 1) * TLS_BYTES)) as usize;
+        (limits.followers_max, limits.tls_max) = (limits.followers_max + more_count, limits.tls_max + more_count);
+        let limits =
+            plan.cluster().open_files_max.map_or(limits, |count| limits.within_files(count as usize, share_count > 1));
+        // A client has three files with TLS.
+        let followers_max = limits.followers_max.min(limits.waiting_max / 8 * 7 / (2 * share_count as usize - 1));
+        Self { followers_max, ..limits }
     }
 
     /// The same, cut down until clients cannot take the last quarter of so many files. The node needs those for its peers and its disk.
@@ -94,6 +110,7 @@ impl Limits {
             downloads_max: scaled(128),
             streams_max: scaled(160),
             subscriptions_max: scaled(128),
+            followers_max: scaled(128),
             spool_bytes: scaled(MIB / 4),
             writes_max: scaled(96),
             claims_max: scaled(1_024),

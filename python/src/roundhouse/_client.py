@@ -422,17 +422,27 @@ class Client:
         return {**answer, "table": pa.Table.from_pylist(answer["top"], schema)}
 
     def subscribe(
-        self, since: int | None = None, *, graph: Graph = "compat", claims: bool = False
+        self,
+        since: int | None = None,
+        *,
+        graph: Graph = "compat",
+        claims: bool = False,
+        left: Vertex | None = None,
+        right: Vertex | None = None,
     ) -> Generator[Changes, None, None]:
         """Follows the matching for ever: a snapshot, unless you have batch `since`, and then each batch's changes.
 
         It resumes on another gateway when one fails. A reader that falls a minute behind gets a new snapshot, and so
         does one whose batch was lost in a forced recovery. If the cluster is restored, it raises `HistoryChanged`.
-        With `claims`, it also says which claims have ended and begun.
+        With `claims`, it also says which claims have ended and begun. With `left` or `right`, it follows only that
+        vertex, and leaves out the batches that do not change it.
         """
-        last_summary = None
+        names, last_summary = self._names[graph], None
+        followed = {} if left is None else {"left": names.id("left", left)}
+        followed |= {} if right is None else {"right": names.id("right", right)}
+        wanted = followed | ({"claims": "true"} if claims else {})
         while True:
-            query = urlencode(({} if since is None else {"from": since}) | ({"claims": "true"} if claims else {}))
+            query = urlencode(({} if since is None else {"from": since}) | wanted)
             floor = self._seen.newest(graph) if since is None else 0
             try:
                 stream = self._gateways.call(
@@ -452,7 +462,8 @@ class Client:
                     self._seen.check_event(graph, summary, changes.is_snapshot and not changes.added.table.num_rows)
                     is_news = changes.batch != since or (changes.is_snapshot and summary != last_summary)
                     since, last_summary = changes.batch, summary
-                    if is_news:
+                    parts = changes.added, changes.removed, changes.claims_begun, changes.claims_ended
+                    if is_news and (not followed or changes.is_snapshot or any(part.table.num_rows for part in parts)):
                         yield self._names[graph].restore(changes)
             # Also after mere quiet, which may be that of a gateway that is cut off.
             self._gateways.move_on()

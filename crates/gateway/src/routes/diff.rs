@@ -116,14 +116,16 @@ impl Diff {
 
     /// The next rows as lines, each after the first mark if it is the older result's, else the second.
     pub async fn fetch_lines(&mut self, patience: Patience, marks: [&str; 2]) -> Result<Vec<u8>, Error> {
-        let (mut text, mut digits) = (Vec::new(), itoa::Buffer::new());
-        let push_line = |only, row: &[u64]| {
-            text.extend_from_slice(marks[only as usize].as_bytes());
-            for (place, &number) in row.iter().enumerate() {
-                text.extend_from_slice(digits.format(number).as_bytes());
-                text.push(if place + 1 < row.len() { b',' } else { b'\n' });
-            }
-        };
-        self.fetch(patience, push_line).await.map(|()| text)
+        let mut text = Vec::new();
+        self.fetch(patience, |only, row| push_line(&mut text, marks[only as usize], row)).await.map(|()| text)
+    }
+}
+
+/// Adds `row` to `text`, after `mark`.
+pub(super) fn push_line(text: &mut Vec<u8>, mark: &str, row: &[u64]) {
+    text.extend_from_slice(mark.as_bytes());
+    for (place, &number) in row.iter().enumerate() {
+        text.extend_from_slice(itoa::Buffer::new().format(number).as_bytes());
+        text.push(if place + 1 < row.len() { b',' } else { b'\n' });
     }
 }

@@ -9,6 +9,7 @@ mod edges;
 mod explain;
 mod extract;
 mod fingerprints;
+mod follow;
 mod graphs;
 mod matching;
 mod measure;
@@ -43,6 +44,7 @@ use self::parameters::{KnownParameters, refuse_unknown};
 use crate::Gateway;
 use crate::error::{Error, ErrorBody};
 
+pub(crate) use self::follow::Followers;
 pub(crate) use claims::WaitingClaims;
 pub(crate) use metrics::Traffic;
 

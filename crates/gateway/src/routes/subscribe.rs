@@ -7,12 +7,14 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::http::header::{CACHE_CONTROL, CONTENT_TYPE};
 use axum::response::Response;
 use futures::stream;
+use roundhouse_matching::Side;
 use roundhouse_model::Batch;
 use roundhouse_protocol::Published;
 use serde::{Deserialize, Serialize};
@@ -21,16 +23,21 @@ use utoipa::IntoParams;
 
 use super::diff::{Diff, Subject};
 use super::extract::{GraphName, Params, ReadErrors, Sought, Which};
+use super::follow::Interest;
 use super::matching::{MatchingSummary, figures};
 use super::{Shared, labelled};
 use crate::Gateway;
 use crate::error::{Error, ErrorBody};
 use crate::graphs::Graph;
-use crate::read::{Patience, Wanted};
+use crate::later::OfOneVertex;
+use crate::read::{Patience, Results, Wanted};
 use crate::write::decimal;
 
 /// A comment after this much quiet keeps proxies from hanging up, and finds subscribers that have gone.
-const QUIET_MAX: Duration = Duration::from_secs(10);
+pub(super) const QUIET_MAX: Duration = Duration::from_secs(10);
+pub(super) const NO_NEWS: &[u8] = b": no news\n\n";
+/// How a line begins that only the older result has, and one that only the newer has.
+pub(super) const MARKS: [&str; 2] = ["data: -,", "data: +,"];
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -42,6 +49,16 @@ pub(super) struct Resume {
     claims: bool,
 }
 
+/// With one of these, only that vertex's pairs and claims are sent, and batches that do not change them may be left out.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct Followed {
+    /// Follow only this left vertex.
+    left: Option<u64>,
+    /// Follow only this right vertex.
+    right: Option<u64>,
+}
+
 /// Follow the matching.
 ///
 /// The events are `snapshot` (start from no pairs), `changes` (lines `-,left,right` and `+,left,right`), `batch` and
@@ -51,19 +68,23 @@ pub(super) struct Resume {
 /// With `claims=true` there are also `claims` events, of lines `-,left,right,owner` for claims that have ended and
 /// `+,left,right,owner` for those that have begun. They are applied as `changes` are.
 #[utoipa::path(
-    get, path = "/v1/graphs/{graph}/matching/subscribe", tag = "matching", params(GraphName, Resume, Which),
+    get, path = "/v1/graphs/{graph}/matching/subscribe", tag = "matching", params(GraphName, Resume, Followed, Which),
     responses((status = 200, description = "Events.", content_type = "text/event-stream", body = String), ReadErrors),
 )]
 pub(super) async fn subscribe(
     State(gateway): Shared,
     sought: Sought,
     Params(Resume { from, claims }): Params<Resume>,
+    Params(Followed { left, right }): Params<Followed>,
     wanted: Wanted,
     headers: HeaderMap,
 ) -> Result<Response, Error> {
     let last_id = headers.get("last-event-id").map(|id| decimal(id.as_bytes()));
     let from = last_id.map(|id| id.ok_or_else(|| Error::bad_request("Last-Event-ID is a batch"))).transpose()?.or(from);
     drop(headers);
+    if left.is_some() && right.is_some() {
+        return Err(Error::bad_request("give left or right, not both"));
+    }
     let graph = sought.graph(wanted).await?;
     let wanted = from.map_or(wanted, |from| Wanted::Exactly(Batch(from)));
     let result = graph.results.choose(wanted).await?;
@@ -71,6 +92,12 @@ pub(super) async fn subscribe(
     // begins, and under manual batches a graph may be created at the last batch of an earlier one of its name.
     let may_be_another = figures(&result)?.edges == 0 && (graph.entry.id > 0 || result.batch > Batch(0));
     let (label, step) = (result.batch, if from.is_some() && !may_be_another { Step::Conclude } else { Step::Snapshot });
+    let head = [(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-store")];
+    if let Some(vertex) = left.map(|id| (Side::Left, id)).or(right.map(|id| (Side::Right, id))) {
+        let events =
+            Interest { gateway, graph, vertex, wants_claims: claims }.follow(label, matches!(step, Step::Snapshot));
+        return Ok(labelled(label, (head, Extension(OfOneVertex), events)));
+    }
     let subscriber = Subscriber { gateway, graph, wants_claims: claims, previous: None, result, step };
     let events = stream::unfold(Some(subscriber), |subscriber| async move {
         let mut subscriber = subscriber?;
@@ -79,7 +106,7 @@ pub(super) async fn subscribe(
             Err(error) => (Ok(event("dropped", None, &ErrorBody { error })), None),
         })
     });
-    Ok(labelled(label, ([(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-store")], Body::from_stream(events))))
+    Ok(labelled(label, (head, Body::from_stream(events))))
 }
 
 struct Subscriber {
@@ -114,7 +141,7 @@ impl Subscriber {
                 Ok(event("snapshot", None, &MatchingSummary::of(&self.graph, &self.result)?))
             }
             Step::Send(diff) => {
-                let lines = diff.fetch_lines(Patience::LONG, ["data: -,", "data: +,"]).await?;
+                let lines = diff.fetch_lines(Patience::LONG, MARKS).await?;
                 let is_of_pairs = diff.subject() == Subject::Pairs;
                 if diff.is_finished() {
                     let has_more = is_of_pairs && self.wants_claims;
@@ -129,13 +156,9 @@ impl Subscriber {
             }
             Step::Wait => {
                 let Ok(next) = timeout(QUIET_MAX, results.after(self.result.batch)).await else {
-                    return Ok(b": no news\n\n".into());
+                    return Ok(NO_NEWS.into());
                 };
-                let next = next.ok_or_else(|| {
-                    results
-                        .ending()
-                        .unwrap_or_else(|| Error::gone("too slow: your batch has expired, so subscribe afresh"))
-                })?;
+                let next = next.ok_or_else(|| too_slow(results))?;
                 self.previous = Some(std::mem::replace(&mut self.result, next));
                 self.step = Step::Send(self.diff(Subject::Pairs)?);
                 Ok(Vec::new())
@@ -144,7 +167,12 @@ impl Subscriber {
     }
 }
 
-fn event(name: &str, id: Option<Batch>, data: &impl Serialize) -> Vec<u8> {
+/// What a subscriber is told whose batch is no longer readable.
+pub(super) fn too_slow(results: &Results) -> Error {
+    results.ending().unwrap_or_else(|| Error::gone("too slow: your batch has expired, so subscribe afresh"))
+}
+
+pub(super) fn event(name: &str, id: Option<Batch>, data: &impl Serialize) -> Vec<u8> {
     let id = id.map(|batch| format!("id: {batch}\n")).unwrap_or_default();
     format!("event: {name}\n{id}data: {}\n\n", serde_json::to_string(data).expect("events are plain data")).into()
 }

@@ -7,6 +7,7 @@
 //! That is why connections are not left to hyper, which gives each its buffers for as long as it is open.
 
 mod chunks;
+mod followers;
 mod head;
 mod lobby;
 mod presence;
@@ -34,6 +35,7 @@ use tokio::task::yield_now;
 use tokio::time::Instant;
 use tower::ServiceExt;
 
+use self::followers::FollowerSlots;
 use self::head::{Framing, Manners};
 use self::lobby::{Arrival, Lobby};
 use self::presence::{Door, Newcomers};
@@ -74,6 +76,7 @@ struct Server {
     other_uploads: Places,
     downloads: Places,
     streams: Streams,
+    followers: FollowerSlots,
     /// For each [`kind`] of request.
     turns: [Turns; 3],
     /// Behind TLS, the turns for [`send::with_length`].
@@ -118,6 +121,7 @@ async fn serve_behind(
         other_uploads: Places::new(limits.uploads_max.div_ceil(ANONYMOUS_SHARE)),
         downloads: Places::new(limits.downloads_max),
         streams: Streams::within(limits),
+        followers: FollowerSlots::new(limits.followers_max),
         turns: [limits.reads_max, limits.writes_max, ANONYMOUS_TURNS]
             .map(|count| Turns::new(count, limits.heads_bytes)),
         collecting: has_tls.then(|| Semaphore::new(COLLECTING_TURNS)),
@@ -138,7 +142,7 @@ async fn serve_behind(
             biased;
             _ = entrants.recv_many(&mut sockets, usize::MAX) => {
                 let queued: usize = queues[..2].iter().map(|queue| waiting_max - queue.capacity()).sum();
-                let count_max = waiting_max.saturating_sub(queued);
+                let count_max = waiting_max.saturating_sub(queued + server.followers.taken_count());
                 sockets.drain(..).for_each(|(socket, trust)| lobby.admit(socket, trust, count_max));
             }
             arrivals = lobby.arrivals() => {
@@ -195,6 +199,14 @@ impl Server {
             if let Some(later) = Later::take_from(&mut response) {
                 self.await_answer(socket.into_std()?, trust, later, manners);
                 return Ok(());
+            }
+            match self.followers.admit(&response, manners) {
+                Some(Ok(slot)) => {
+                    followers::start(self, socket, response, manners, slot);
+                    return Ok(());
+                }
+                Some(Err(refusal)) => response = refusal.into_response(),
+                None => {}
             }
             let mut client = Client::new(&socket, trust, &self.downloads);
             response = client.admit(&self.streams, response);

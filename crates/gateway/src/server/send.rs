@@ -89,7 +89,7 @@ pub(super) async fn respond(
     Ok(())
 }
 
-fn head(mut parts: Parts, body_bytes: Option<u64>, manners: Manners) -> Vec<u8> {
+pub(super) fn head(mut parts: Parts, body_bytes: Option<u64>, manners: Manners) -> Vec<u8> {
     let mut head = format!("HTTP/1.1 {}\r\n", parts.status).into_bytes();
     head.drain(..usize::from(manners.is_answer_begun));
     match body_bytes {

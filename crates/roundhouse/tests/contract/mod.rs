@@ -6,6 +6,7 @@ mod client;
 mod cluster;
 mod edges;
 mod floods;
+mod following;
 mod graphs;
 mod growth;
 mod http;

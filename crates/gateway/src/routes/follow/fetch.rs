@@ -1,0 +1,100 @@
+//! One vertex's rows, straight from the cells: its snapshot, or its changes in a batch that has many.
+//!
+//! Between two pages only a cursor is kept, so a slow client costs no memory.
+
+use roundhouse_matching::{Side, Table};
+use roundhouse_model::{Batch, CellId, MeasureId};
+use roundhouse_protocol::{Holding, Lookup, Scan};
+use roundhouse_rounds::{Change, Key};
+
+use super::{Interest, Row};
+use crate::error::Error;
+use crate::read::Patience;
+use crate::routes::diff::Only;
+use crate::routes::matching::figures;
+use crate::routes::partners::first_entries;
+
+const PAIRS_PER_PAGE: u16 = 64;
+const CLAIMS_PER_PAGE: u16 = 256;
+
+/// What is left of the rows that lead from the batch `since`, or from nothing, to `batch`.
+#[derive(Clone, Copy)]
+pub(super) struct Cursor {
+    since: Option<Batch>,
+    pub batch: Batch,
+    start: Key,
+    /// Claims lie with their left vertices, so the changes of a right one's are sought in every cell of one layout.
+    claims_in: Option<(MeasureId, CellId)>,
+}
+
+impl Cursor {
+    pub fn new(interest: &Interest, since: Option<Batch>, batch: Batch) -> Self {
+        let (side, id) = interest.vertex;
+        let table = if side == Side::Left { Table::PairsByLeft } else { Table::PairsByRight };
+        Self { since, batch, start: Key::first(table as u8, id), claims_in: None }
+    }
+
+    /// The next rows, and what is left after them.
+    pub async fn fetch(self, interest: &Interest) -> Result<(Vec<Row>, Option<Self>), Error> {
+        match self.claims_in {
+            Some(place) => self.fetch_claims(interest, place).await,
+            None => self.fetch_pairs(interest).await,
+        }
+    }
+
+    async fn fetch_pairs(self, interest: &Interest) -> Result<(Vec<Row>, Option<Self>), Error> {
+        let (Self { since, batch, start, .. }, (side, id)) = (self, interest.vertex);
+        let (Interest { gateway, graph, wants_claims, .. }, summary) = (interest, figures(&interest.result(batch)?)?);
+        let layout = graph.readable();
+        let view = Holding { measure: layout.id, cell: layout.matching()?.home(side, id), batch };
+        let page = match since {
+            Some(since) => {
+                graph.pager.fetch(Scan { view, since, start, changes_max: PAIRS_PER_PAGE }, Patience::LONG).await?
+            }
+            None if summary.size == 0 => return Ok((Vec::new(), None)),
+            None => {
+                let lookup = Lookup { view, starts: vec![start], entries_max: PAIRS_PER_PAGE };
+                graph.pager.look_up(&lookup, Patience::LONG).await?.remove(0)
+            }
+        };
+        // A pair that has stayed, with another weight, is the same row.
+        let changes = page.changes.iter().filter(|it| it.key.id == id && it.old.is_some() != it.new.is_some());
+        let mut rows = Vec::from_iter(changes.map(|Change { key, new, .. }| {
+            let ends = if side == Side::Left { [id, key.second] } else { [key.second, id] };
+            Row::new(if new.is_some() { Only::Newer } else { Only::Older }, &ends)
+        }));
+        if *wants_claims && since.is_none() && summary.claimed > 0 {
+            for Row { fields: [left, right, _], .. } in rows.clone() {
+                let starts = [Key::first(Table::Claims as u8, left)];
+                let [claim] = first_entries(gateway, graph, batch, Side::Left, starts, Patience::LONG).await?;
+                rows.extend(claim.map(|(_, owner)| Row::new(Only::Newer, &[left, right, owner])));
+            }
+        }
+        let more_pairs = page.next.filter(|next| next.id == id).map(|start| Self { start, ..self });
+        let claims = (*wants_claims && since.is_some()).then(|| self.to_claims_in(layout.id, CellId(0)));
+        Ok((rows, more_pairs.or(claims)))
+    }
+
+    fn to_claims_in(self, layout: MeasureId, cell: CellId) -> Self {
+        Self { start: Key::first(Table::Claims as u8, 0), claims_in: Some((layout, cell)), ..self }
+    }
+
+    async fn fetch_claims(
+        self,
+        Interest { graph, vertex: (side, id), .. }: &Interest,
+        (measure, cell): (MeasureId, CellId),
+    ) -> Result<(Vec<Row>, Option<Self>), Error> {
+        let layout = Some(graph.readable()).filter(|layout| layout.id == measure);
+        let layout = layout.ok_or_else(|| Error::unavailable("the graph has just moved: resume"))?;
+        let (view, since) = (Holding { measure, cell, batch: self.batch }, self.since.unwrap_or_default());
+        let scan = Scan { view, since, start: self.start, changes_max: CLAIMS_PER_PAGE };
+        let (page, mut rows) = (graph.pager.fetch(scan, Patience::LONG).await?, Vec::new());
+        for Change { key, old, new } in page.changes.iter().filter(|it| [it.key.id, it.key.second][*side] == *id) {
+            rows.extend(old.map(|owner| Row::new(Only::Older, &[key.id, key.second, owner])));
+            rows.extend(new.map(|owner| Row::new(Only::Newer, &[key.id, key.second, owner])));
+        }
+        let next_cell = layout.measure.setup().grid.cells().nth(cell.index() + 1);
+        let rest = page.next.map(|start| Self { start, ..self });
+        Ok((rows, rest.or(next_cell.map(|cell| self.to_claims_in(measure, cell)))))
+    }
+}

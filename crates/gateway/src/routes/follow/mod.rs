@@ -1,0 +1,149 @@
+//! A subscription to one vertex. Its client is a *follower*.
+//!
+//! A gateway has thousands, which nearly always wait. So they share the fetching of changes, and one that waits keeps very
+//! little: every future that is larger than the wait itself is boxed, and takes a turn.
+
+mod dispatch;
+mod fetch;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use axum::body::Body;
+use futures::stream;
+use roundhouse_matching::Side;
+use roundhouse_model::Batch;
+use roundhouse_protocol::Published;
+
+pub(crate) use self::dispatch::Followers;
+use self::dispatch::{Item, Membership};
+use self::fetch::Cursor;
+use super::diff::{Only, push_line};
+use super::matching::MatchingSummary;
+use super::subscribe::{MARKS, NO_NEWS, event, too_slow};
+use crate::Gateway;
+use crate::error::{Error, ErrorBody};
+use crate::graphs::Graph;
+
+pub(super) type Vertex = (Side, u64);
+
+/// What a follower has asked for.
+pub(super) struct Interest {
+    pub gateway: Arc<Gateway>,
+    pub graph: Arc<Graph>,
+    pub vertex: Vertex,
+    pub wants_claims: bool,
+}
+
+/// A pair or a claim that only one of two results has.
+#[derive(Clone, Copy)]
+struct Row {
+    only: Only,
+    is_claim: bool,
+    fields: [u64; 3],
+}
+
+impl Row {
+    fn new(only: Only, fields: &[u64]) -> Self {
+        let owner = fields.get(2).copied();
+        Self { only, is_claim: owner.is_some(), fields: [fields[0], fields[1], owner.unwrap_or(0)] }
+    }
+}
+
+struct Follower {
+    interest: Interest,
+    membership: Membership,
+    /// The batch of the last `batch` event, or at first of the one to begin with.
+    concluded: Batch,
+    owes_snapshot: bool,
+    cursor: Option<Box<Cursor>>,
+    /// What it has taken and not yet sent, the last first.
+    items: Vec<Item>,
+}
+
+impl Interest {
+    /// The events from `batch` on, beginning with a snapshot unless the client has that batch.
+    pub fn follow(self, batch: Batch, owes_snapshot: bool) -> Body {
+        let membership = Membership::begin(&self.gateway, &self.graph, self.vertex, self.wants_claims, batch);
+        let items = if owes_snapshot { Vec::new() } else { vec![Item::End(batch)] };
+        let follower = Follower { interest: self, membership, concluded: batch, owes_snapshot, cursor: None, items };
+        Body::from_stream(stream::unfold(Some(Box::new(follower)), |follower| async move {
+            let mut follower = follower?;
+            Some(match follower.next().await {
+                Ok(text) => (Ok::<_, Infallible>(text), Some(follower)),
+                Err(error) => (Ok(event("dropped", None, &ErrorBody { error })), None),
+            })
+        }))
+    }
+
+    fn result(&self, batch: Batch) -> Result<Published, Error> {
+        self.graph.results.readable(batch).ok_or_else(|| too_slow(&self.graph.results))
+    }
+}
+
+impl Follower {
+    /// The next text to send, which may be empty.
+    async fn next(&mut self) -> Result<Vec<u8>, Error> {
+        if std::mem::take(&mut self.owes_snapshot) {
+            self.cursor = Some(Box::new(Cursor::new(&self.interest, None, self.concluded)));
+            return Ok(event(
+                "snapshot",
+                None,
+                &MatchingSummary::of(&self.interest.graph, &self.interest.result(self.concluded)?)?,
+            ));
+        }
+        if let Some(cursor) = self.cursor.take() {
+            let turn = Box::pin(self.interest.gateway.follower_turns.acquire()).await;
+            let (rows, rest) = Box::pin(cursor.fetch(&self.interest)).await?;
+            drop(turn);
+            self.cursor = rest.map(Box::new);
+            return if rest.is_some() { Ok(events(&rows)) } else { self.conclude(&rows, cursor.batch) };
+        }
+        if self.items.is_empty() {
+            self.items = self.membership.take().await;
+            self.items.reverse();
+        }
+        self.next_batch()
+    }
+
+    fn next_batch(&mut self) -> Result<Vec<u8>, Error> {
+        let mut rows = Vec::new();
+        let text = loop {
+            match self.items.pop() {
+                Some(Item::Row(row)) => rows.push(row),
+                Some(Item::End(batch)) => break self.conclude(&rows, batch),
+                // A client that came back with the batch of its last change might find that expired.
+                Some(Item::Quiet(batch)) if batch > self.concluded => break self.conclude(&[], batch),
+                Some(Item::Quiet(_)) => break Ok(NO_NEWS.into()),
+                Some(Item::Large(since, batch)) => {
+                    self.cursor = Some(Box::new(Cursor::new(&self.interest, Some(since), batch)));
+                    break Ok(Vec::new());
+                }
+                Some(Item::Lost) | None => break Err(too_slow(&self.interest.graph.results)),
+            }
+        };
+        self.items.shrink_to_fit();
+        text
+    }
+
+    fn conclude(&mut self, rows: &[Row], batch: Batch) -> Result<Vec<u8>, Error> {
+        self.concluded = batch;
+        let summary = MatchingSummary::of(&self.interest.graph, &self.interest.result(batch)?)?;
+        Ok([events(rows), event("batch", Some(batch), &summary)].concat())
+    }
+}
+
+fn events(rows: &[Row]) -> Vec<u8> {
+    let mut text = Vec::new();
+    for (is_claim, head) in [(false, "event: changes\n"), (true, "event: claims\n")] {
+        let mut alike = rows.iter().filter(|row| row.is_claim == is_claim).peekable();
+        if alike.peek().is_some() {
+            text.extend_from_slice(head.as_bytes());
+            alike.for_each(|row| {
+                push_line(&mut text, MARKS[row.only as usize], &row.fields[..2 + usize::from(is_claim)])
+            });
+            text.push(b'\n');
+        }
+    }
+    text
+}

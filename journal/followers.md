@@ -1,0 +1,36 @@
+# Ten thousand followers of single vertices
+
+**The problem.** A dispatch service wanted to push each driver's load to that driver. A gateway held 128 subscribers, and each fetched every change of the matching for itself.
+The target was 10,000 on a gateway of 512 MiB, who hear of a change within 100 ms of its result.
+
+| option | |
+|---|---|
+| Filter each subscriber's own stream | 10,000 calls to every cell for each batch |
+| Look each vertex up in every batch | 100,000 lookups a second, whether or not anything changed |
+| Have the cells push to the gateways | Cells would keep state that is no function of the log |
+| **Fetch a batch's changes once, and hand them out by vertex** | The cells do the work of one subscriber, or two while followers catch up |
+
+Only the last was built. Followers that resume are behind, and after a gateway's crash they all are. A second task takes them through the old batches together.
+At most eight items wait for a follower, so a fleet with more changes in one batch fetches those from its own cell, a page at a time.
+
+## Memory
+
+A stream's ordinary task takes 3 KiB, and a gateway that is also a worker has 8 MiB for everything, however large its node. So a follower's socket goes to a small task of its own,
+and whatever it does besides waiting is boxed. That came to 1,680 bytes of resident memory each. One timer for all, in place of one each, and a boxed wait for a turn made it 1,590.
+
+Taking 15 MiB from the cells' room would keep a full cluster's backup from fitting its equal. So followers use the thirty-second of the room that only a restore may fill.
+If a restore has filled it, they eat into the sixteenth that is kept for the allocator's waste. That case was not measured.
+
+## Delay
+
+Three nodes of 512 MiB and one Python reader shared six cores of a busy machine, with the dev profile. All 10,000 followers were on one gateway, with claims, and had their snapshots within 1.6 s.
+The delay is from when any client first saw the batch. Each row is three runs.
+
+| followers whose vertex changes in a batch | median, ms | 99th percentile, ms |
+|--:|--:|--:|
+| 100 | 2, 2, 2 | 3, 4, 5 |
+| 1,000 | 8, 8, 15 | 15, 14, 31 |
+| 10,000 | 57, 67, **127** | **104, 168, 278** |
+
+An earlier run, beside other tests on the same cores, had 99th percentiles of 80, 53 and 1,088 ms. When all change at once the target is missed: the node took 14 to 20 µs for each follower,
+and one thread writes to all the sockets.
