@@ -1,11 +1,14 @@
 """The console in a real Chromium, while other clients change what it shows."""
 
 import re
+import shlex
 import shutil
+import signal
 from collections.abc import Iterator
 
 import pytest
-from conftest import PATIENCE_S, Cluster
+import urllib3
+from conftest import PATIENCE_S, Cluster, Start
 from playwright.sync_api import Browser, Dialog, Locator, Page, expect, sync_playwright
 
 from roundhouse import Client
@@ -20,6 +23,11 @@ def browser() -> Iterator[Browser]:
     expect.set_options(timeout=1000 * PATIENCE_S)
     with sync_playwright() as playwright:
         yield playwright.chromium.launch(executable_path=program, args=["--no-proxy-server"])
+
+
+@pytest.fixture
+def cluster(start: Start, request: pytest.FixtureRequest) -> Cluster:
+    return start(getattr(request, "param", 1))
 
 
 @pytest.fixture
@@ -135,18 +143,18 @@ def test_a_carrier_shows_all_its_loads_and_is_not_free_without_capacity(page: Pa
 def test_a_dropped_graph_leaves_neither_its_ranking_nor_a_negative_rate(page: Page, client: Client) -> None:
     client.insert("routes", [(depot, depot + 1) for depot in range(100)])
     page.goto("/")
-    expect(page.locator("#depots tr")).to_have_count(10)
+    expect(page.locator("#depots tbody tr")).to_have_count(10)
     client.drop_graph("routes")
     expect(page.locator("#rate .note")).to_have_text("0 saved in all")
     assert page.locator("#rate .figure").inner_text() == "0"
     expect(page.locator("#depots")).to_contain_text("There is no route graph routes")
-    assert page.locator("#depots tr").count() == 0
+    assert page.locator("#depots tbody tr").count() == 0
 
 
 def test_figures_that_cannot_be_read_again_are_marked_stale(page: Page, client: Client) -> None:
     client.insert("routes", [(1, 2), (2, 3)])
     page.goto("/")
-    expect(page.locator("#depots tr")).to_have_count(1)
+    expect(page.locator("#depots tbody tr")).to_have_count(1)
     for path, card in [("/betweenness", "#depots"), ("/matching", "#size"), ("/status", "#graphs")]:
         expect(page.locator(card)).not_to_contain_class("stale")
         page.route(re.compile(path), lambda route: route.abort())
@@ -170,3 +178,83 @@ def test_a_graph_may_be_named_like_a_field_that_holds_an_id(page: Page, client: 
     client.insert("compat", [(1, 2)])
     page.goto("/")
     expect(page.locator("#rate .note")).to_have_text("3 saved in all")
+
+
+def test_the_command_that_an_empty_cluster_shows_leads_to_a_first_pair(page: Page) -> None:
+    page.goto("/")
+    expect(page.locator("#size .note")).to_have_text("the graph has no edges yet")
+    expect(page.locator("#welcome")).to_be_visible()
+    _curl, _, header, _, body, url = shlex.split(page.locator("#welcome pre").inner_text())
+    page.get_by_role("link", name="look up load 1").click()
+    name, _, value = header.partition(": ")
+    assert urllib3.request("POST", url, body=body, headers={name: value}).status == 200
+    expect(page.locator("output")).to_contain_text("Load 1 goes with carrier 40")
+    expect(page.locator("#welcome")).to_be_hidden()
+
+
+def test_a_booking_by_keyboard_and_a_slow_click_on_release_outlast_refreshes(page: Page, client: Client) -> None:
+    aim_at_booking_carrier_41(page, client)
+    page.get_by_label("Who books").press("Shift+Tab")
+    client.matching(graph="bids", after=client.insert("bids", [(1, 42, 950)]))
+    expect(option(page, 42)).to_contain_text("950")
+    page.keyboard.press("Enter")
+    expect(page.locator("#outcome")).to_have_text("Booked load 1 on carrier 42.")
+
+    page.reload()
+    page.once("dialog", lambda dialog: dialog.accept())
+    option(page, 42).get_by_role("button", name="Release").hover()
+    page.mouse.down()
+    await_refresh(page)
+    page.mouse.up()
+    expect(page.locator("#outcome")).to_have_text("Released load 1 on carrier 42.")
+
+
+def test_the_filter_of_graphs_a_selection_and_the_nodes_tiles_outlast_a_refresh(page: Page) -> None:
+    page.goto("/")
+    page.get_by_label("Filter the graphs").fill("BI")
+    expect(page.locator("#graphs tbody a:visible")).to_have_text(["bids"])
+    page.locator("#rate .note").select_text()
+    tile = page.locator(".node").first.element_handle()
+    await_refresh(page)
+    expect(page.locator("#graphs tbody a:visible")).to_have_text(["bids"])
+    assert page.evaluate("getSelection().toString()") == "0 saved in all" and tile.evaluate("it => it.isConnected")
+
+
+def test_a_load_without_a_carrier_is_told_why(page: Page, client: Client) -> None:
+    client.insert("bids", [(1, 40, 10), (2, 40, 900)])
+    page.goto("/?matching=bids#left/1")
+    expect(page.locator("output")).to_contain_text("have gone to other loads")
+    assert client.claim(2, 40, 7, graph="bids")
+    expect(page.locator("output")).to_contain_text("fully booked")
+
+
+def test_a_phone_shows_every_button_inside_its_card_and_does_not_scroll_sideways(page: Page, client: Client) -> None:
+    client.insert("bids", [(TOP, TOP - 1, 2**32 - 1), (TOP, 41, 5)])
+    client.insert("routes", [(1, TOP), (TOP, 3)])
+    assert client.claim(TOP, 41, TOP, graph="bids")
+    page.set_viewport_size({"width": 390, "height": 844})
+    page.goto(f"/?matching=bids#left/{TOP}")
+    expect(page.locator("#options button")).to_have_count(2)
+    expect(page.locator("#depots tbody tr")).to_have_count(1)
+    too_wide = "all => all.filter(it => it.scrollWidth > it.clientWidth).map(it => it.id)"
+    assert page.locator("html, section:not(#graphs), td.action").evaluate_all(too_wide) == []
+
+
+@pytest.mark.parametrize("cluster", [5], indirect=True)
+def test_each_further_loss_of_a_node_is_explained(page: Page, cluster: Cluster, client: Client) -> None:
+    client.create_graph("lanes", "betweenness")
+    page.goto("/?matching=bids&betweenness=lanes")
+    expect(page.locator("#health")).to_have_text("healthy")
+    assert set(page.locator(".node").all_inner_texts()) == set("01234")
+    problems = page.locator("#problems")
+    cluster.signal(signal.SIGKILL, 4)
+    expect(problems).to_contain_text("Node 4 does not answer. The others have taken over")
+    expect(page.locator("#grids > div", has_text="down").locator(".node")).to_have_text(["4"])
+    cluster.signal(signal.SIGKILL, 2)
+    expect(problems).to_contain_text("one more loss stops all writes")
+    cluster.signal(signal.SIGKILL, 1)
+    expect(problems).to_contain_text("the data is out of its reach")
+    cluster.signal(signal.SIGKILL, 0)
+    expect(problems).to_contain_text(re.compile(r"This gateway does not answer. The figures below are from \d"))
+    expect(problems.get_by_role("link")).to_have_text([node["http"] for node in cluster.nodes[1:3]])
+    expect(page.locator("section:not(.stale, #terms, #welcome)")).to_have_count(0)

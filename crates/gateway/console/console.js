@@ -2,11 +2,12 @@
 
 import { get, getWithIds } from "/api.js";
 import { say } from "/booking.js";
+import { showHealth } from "/health.js";
+import { showNodes } from "/nodes.js";
 import { clearOptions, notePlace, showOptions } from "/options.js";
 import { $, count, element, keyedChildren, setText } from "/page.js";
 
 const POLL_MS = 500;
-const TIMEOUT_MS = 2500;
 const SAMPLES_MAX = 120;
 /** A result is stale once a saved update has waited this long to be in one. */
 const DEADLINE_MS = { matching: 2000, betweenness: 30000 };
@@ -25,7 +26,6 @@ const MATCHING = route("matching");
 const LOOK_UP = /^#(left|right)\/(\d+)$/;
 
 const amount = (number) => number.toLocaleString("en", { maximumFractionDigits: 6 });
-const mebibytes = (bytes) => `${(bytes / 2 ** 20).toFixed(0)} MiB`;
 const sum = (numbers) => numbers.reduce((total, more) => total + more, 0);
 const samples = [];
 /** The measure of each graph, as last heard. */
@@ -52,8 +52,8 @@ function chart(card, value, limit = () => undefined) {
 }
 
 function show(card, figure, note) {
-  $(`${card} .figure`).textContent = figure;
-  if (note !== undefined) $(`${card} .note`).textContent = note;
+  setText($(`${card} .figure`), figure);
+  if (note !== undefined) setText($(`${card} .note`), note);
 }
 
 /** How many updates have been saved since the last status. A graph that was dropped takes its count with it. */
@@ -78,20 +78,18 @@ function takeSample(status, matching) {
   return samples.at(-1);
 }
 
-function showHealth(status) {
-  const isKnown = Number.isInteger(status.leader);
-  setText($("#health"), status.healthy ? "healthy" : isKnown ? "degraded" : "out of touch");
-  $("#health").classList.toggle("good", status.healthy === true);
-  $("#facts").textContent = isKnown
-    ? `node ${status.leader} leads a log of ${mebibytes(status.log_bytes)} · ${count(100 * status.fullness)}% full`
-    : "";
-  const problems = [...(status.problems ?? [status.error.message]), ...(status.warnings ?? [])];
-  keyedChildren($("#problems"), problems, (problem) => element("li", "", problem));
-  $("#problems").hidden = problems.length === 0;
+/** A cluster that has never been written to says how to begin. */
+function showFirstStep({ leader, saved_updates: saved }) {
+  if (!Number.isInteger(leader)) return;
+  $("#welcome").hidden = sum(Object.values(saved)) > 0;
+  const graph = `${location.origin}/v1/graphs/${encodeURIComponent(SHOWN.matching)}`;
+  const creation = Object.hasOwn(saved, SHOWN.matching) ? "" : `curl -X PUT -d '{"measure": "matching"}' ${graph}\n`;
+  setText($("#welcome pre"), `${creation}curl -H 'Content-Type: text/csv' -d 'insert,1,40' ${graph}/updates`);
 }
 
 /** Marks the cards whose figures may be old: updates are overdue, or the last read has failed and left them as they were. */
 function markStale(status, errors) {
+  for (const card of ["#freshness", "#rate", "#graphs"]) $(card).classList.toggle("stale", !Number.isInteger(status.leader));
   for (const [measure, deadlineMs] of Object.entries(DEADLINE_MS)) {
     const isLate = !Number.isInteger(status.leader) || status.waiting_ms[SHOWN[measure]] > deadlineMs;
     for (const card of document.querySelectorAll(`.of-${measure}`)) {
@@ -109,8 +107,10 @@ function showFigures({ freshnessMs, rate, saved, error, batch, rounds, size, wei
     for (const card of ["#rounds", "#size"]) show(card, "–", `There is no matching ${SHOWN.matching}: choose a graph below.`);
   } else if (!error) {
     show("#rounds", rounds, `${SHOWN.matching} · batch ${count(batch)} · ${count(edges)} edges`);
-    const share = bound === 0 ? 100 : Math.floor((1000 * weight) / bound) / 10;
-    const notes = [weight !== size && `weight ${amount(weight)}`, `${share}% of the proved bound, ${amount(bound)}`];
+    const quality = bound > 0
+      ? `${Math.floor((1000 * weight) / bound) / 10}% of the proved bound, ${amount(bound)}`
+      : edges === 0 ? "the graph has no edges yet" : "no pair is possible";
+    const notes = [weight !== size && `weight ${amount(weight)}`, quality];
     show("#size", count(size), [...notes, claimed > 0 && `${count(claimed)} booked`].filter(Boolean).join(" · "));
   }
   chart("#freshness", (sample) => sample.freshnessMs, () => DEADLINE_MS.matching);
@@ -119,43 +119,8 @@ function showFigures({ freshnessMs, rate, saved, error, batch, rounds, size, wei
   chart("#size", (sample) => sample.weight, (sample) => sample.upper_bound);
 }
 
-function showNodes({ error, nodes, grids, memory_bytes_max: capBytes }) {
-  $("#cluster").classList.toggle("stale", Boolean(error) || nodes[0].live === null);
-  if (error) return;
-  const byId = new Map(nodes.map((node) => [node.id, node]));
-  const tile = (id) => {
-    const { live, resident_bytes: bytes, machine, roles } = byId.get(id);
-    const state = live === null ? "unknown" : live ? "live" : "silent";
-    const made = element("span", `node ${state}`, `${id}`);
-    made.title = `node ${id} on ${machine} (${roles.join(", ")}): ${live ? mebibytes(bytes) : state}`;
-    made.style.setProperty("--used", `${(100 * bytes) / capBytes}%`);
-    return made;
-  };
-  const cell = (ids) => element("span", "cell", ...ids.map(tile));
-  const block = (title, ...rows) => element("div", "", element("h3", "", title), ...rows);
-  const group = (title, members) => members.length === 0
-    ? []
-    : [block(title, element("div", "row loose", ...members.map((node) => cell([node.id]))))];
-  const running = new Set(Object.values(grids).flat(3));
-  $("#grids").replaceChildren(
-    ...Object.entries(grids).filter(([graph]) => Object.values(SHOWN).includes(graph)).map(([graph, rows]) => block(
-      `${graph}: the nodes of ${rows.length} × ${rows[0].length} cells`,
-      ...rows.map((row) => element("div", "row", ...row.map(cell))),
-    )),
-    ...group("log", nodes.filter((node) => node.roles.includes("log"))),
-    ...group("gateways", nodes.filter((node) => node.roles.includes("gateway"))),
-    ...group("spare workers", nodes.filter((node) => node.roles.includes("worker") && !running.has(node.id))),
-  );
-  const live = nodes.filter((node) => node.live);
-  const largest = mebibytes(Math.max(0, ...live.map((node) => node.resident_bytes)));
-  $("#cluster .note").textContent = nodes[0].live === null
-    ? "Their health is unknown while the log's leader is out of reach."
-    : `${live.length} of ${nodes.length} are heard from. Bars show memory: the largest has ${largest} of ${mebibytes(capBytes)}.`;
-}
-
 /** Lists every graph. Its name leads to the cards of its measure, or to its result if that has none. */
 function showGraphs(status) {
-  $("#graphs").classList.toggle("stale", !Number.isInteger(status.leader));
   if (!Number.isInteger(status.leader)) return;
   const names = Object.keys(status.published);
   const newRow = (name) => element("tr", "", ...[element("a", "", name), "", "", "", "", ""].map((cell) => element("td", "", cell)));
@@ -169,6 +134,13 @@ function showGraphs(status) {
     const texts = [measure, count(status.published[name]), count(status.saved_updates[name]), freshness, memory];
     texts.forEach((text, at) => setText(row.cells[1 + at], text));
   });
+  filterGraphs();
+}
+
+function filterGraphs() {
+  const [rows, wanted] = [[...$("#graphs tbody").rows], $("#graphs input").value.trim().toLowerCase()];
+  rows.forEach((row) => (row.hidden = !row.dataset.key.includes(wanted)));
+  setText($("#graphs .note"), wanted ? `${rows.filter((row) => !row.hidden).length} of ${rows.length} graphs` : "");
 }
 
 /** Only the leader can list the graphs, so they are seldom asked for, and never hold up the rest. */
@@ -182,24 +154,37 @@ async function learnMeasures(status) {
 
 function showDepots({ error, batch, vertices, error_bound: bound, rough, top }) {
   if (error?.code === "not_found") {
-    $("#depots table").replaceChildren();
+    $("#depots tbody").replaceChildren();
     return setText($("#depots .note"), `There is no route graph ${SHOWN.betweenness}: choose a graph below.`);
   }
   if (error) {
-    if ($("#depots table").rows.length === 0) setText($("#depots .note"), error.message);
+    if ($("#depots tbody").rows.length === 0) setText($("#depots .note"), error.message);
     return;
   }
   const warning = rough ? " · rough: the ranking may say little" : "";
   const exactness = bound > 0 ? `within ${bound.toPrecision(2)}${warning}` : "exact";
   $("#depots .note").classList.toggle("rough", rough);
-  $("#depots .note").textContent = vertices === 0 ? "The route graph is empty." : `${SHOWN.betweenness} · batch ${count(batch)} · ${count(vertices)} depots · ${exactness}`;
-  const newRow = (vertex) => element("tr", "", element("td", "", vertex), element("td", ""));
-  const rows = keyedChildren($("#depots table"), top.map(({ vertex }) => vertex), newRow);
-  rows.forEach((row, place) => setText(row.cells[1], top[place].score.toFixed(4)));
+  setText($("#depots .note"), vertices === 0 ? "The route graph is empty." : `batch ${count(batch)} · ${count(vertices)} depots · ${exactness}`);
+  const newRow = (vertex) => element("tr", "", ...["", vertex, ""].map((text) => element("td", "", text)));
+  const rows = keyedChildren($("#depots tbody"), top.map(({ vertex }) => vertex), newRow);
+  rows.forEach((row, place) => {
+    setText(row.cells[0], place + 1);
+    setText(row.cells[2], top[place].score.toFixed(4));
+  });
 }
 
 function describeLoad({ known, left, right }) {
   return `Load ${left} ${!known ? "has no edges" : right === null ? "has no carrier" : `goes with carrier ${right}`}`;
+}
+
+/** Only the first holders of a carrier are listed, so of a large fleet it may be unknown whether it has room. */
+function whyUnmatched({ options }) {
+  const isFull = ({ capacity, held_by: holders }) => holders.length >= (capacity ?? 1);
+  if (options.some((option) => !isFull(option) && !option.held_by_more)) return "A carrier below has room, so a later batch may pair them.";
+  if (options.every((option) => isFull(option) && option.held_by.every((pair) => pair.claimed))) {
+    return "Each carrier below is fully booked, or has no capacity.";
+  }
+  return "The carriers below have gone to other loads. Booking one takes it from a load that has not booked it.";
 }
 
 function describeCarrier({ known, right, lefts, capacity }) {
@@ -224,6 +209,7 @@ async function lookUp() {
     const { batch, owner, degree, options } = found;
     setText($("#lookup output"), [
       `${side === "left" ? describeLoad(found) : describeCarrier(found)} at batch ${count(batch)}.`,
+      side === "left" && found.right === null && options.length > 0 && whyUnmatched(found),
       owner && `Owner ${owner} has booked it.`,
       degree > options.length && `The options are the ${options.length} heaviest of its ${count(degree)} edges.`,
     ].filter(Boolean).join(" "));
@@ -248,11 +234,12 @@ async function poll() {
     lookUp(),
   ]);
   setTimeout(poll, POLL_MS);
-  showHealth(status);
+  showHealth(status, layout);
+  showFirstStep(status);
   markStale(status, { matching: matching.error, betweenness: depots.error, lookUp: lookUpError });
   showFigures(takeSample(status, matching));
   notePlace();
-  showNodes(layout);
+  showNodes(layout, Object.values(SHOWN));
   showDepots(depots);
   showGraphs(status);
   learnMeasures(status);
@@ -265,6 +252,10 @@ form.addEventListener("submit", (event) => {
   history.replaceState(null, "", `#${form.side.value}/${form.vertex.value.trim()}`);
   beginLookUp();
 });
+$("#graphs input").addEventListener("input", filterGraphs);
+for (const [measure, name] of Object.entries(SHOWN)) {
+  document.querySelectorAll(`.${measure}-name`).forEach((label) => setText(label, name));
+}
 addEventListener("hashchange", beginLookUp);
 beginLookUp();
 poll();

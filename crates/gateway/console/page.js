@@ -2,6 +2,7 @@
 
 export const $ = (selector) => document.querySelector(selector);
 export const count = (number) => Math.round(number).toLocaleString("en");
+export const mebibytes = (bytes) => `${(bytes / 2 ** 20).toFixed(0)} MiB`;
 
 export function element(tag, className, ...children) {
   const made = Object.assign(document.createElement(tag), { className });

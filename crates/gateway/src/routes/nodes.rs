@@ -30,6 +30,8 @@ struct Member {
     zone: Option<String>,
     /// Any of `gateway`, `log` and `worker`.
     roles: Vec<&'static str>,
+    /// Where it serves clients; `null` if it does not, or if this node's configuration lacks it.
+    http: Option<String>,
     /// The cap on its memory.
     memory_bytes_max: u64,
     /// Whether it has been heard from lately; `null` while the log's leader is out of reach.
@@ -66,6 +68,7 @@ pub(super) async fn nodes(State(gateway): Shared) -> Result<Json<Layout>, Error>
             machine: machine.clone(),
             zone: zone.clone(),
             roles: roles.names(),
+            http: gateway.plan.cluster().node(*id).filter(|_| roles.gateway).map(|node| node.http_address()),
             memory_bytes_max: *memory_bytes,
             live: heard.is_some().then_some(vitals.is_some()),
             version: vitals.map(|vitals| vitals.version.to_string()),

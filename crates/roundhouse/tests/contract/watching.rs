@@ -170,7 +170,7 @@ fn the_console_shows_a_lost_node_and_a_stale_result_in_a_real_browser() {
         "stale",
     );
     cluster.kill(2..3);
-    await_page(&[">degraded<", "node silent", "2 of 3 are heard from"], ">healthy<");
+    await_page(&[">degraded, 1 node down<", "node silent", "2 of 3 are heard from"], ">healthy");
     cluster.kill(1..2);
     await_page(&[">out of touch<", "of-matching stale", "100% of the proved bound, 1"], "node live");
 }
