@@ -21,6 +21,7 @@ Cells that fail, or take over 90 s, fall back to the first option, and that grap
 - A manual batch may not be closed by a drop, so the last job has the number of the batch that is still open. A forced recovery took any result for proof of its close, and now leaves dropped graphs out.
 - A namesake may have shown later batches, so a graph that is back shows nothing until it has published a new one.
 - A graph whose move keeps failing kept its room for the whole day, and no other could spread. It is purged at once.
+- `routes` went on catching up with a dropped graph's last batch, which gave a new, empty namesake a needless result. Busy cores hid that, as `routes` had then caught up before the drop.
 - Workers do not note a dropped layout on their disks, or a forced recovery would revive it into room that others have taken.
 
 **Tests.** `dropped` among the ledger's and among the simulation's tests of graphs, and `python/tests/test_dropped.py`.

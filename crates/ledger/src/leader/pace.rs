@@ -84,7 +84,8 @@ impl Pace<'_> {
         let reached = |(id, track): (_, &Track)| {
             if bound.contains(id) && track.closed_ms.is_some() { track.newest_job() } else { track.touched }
         };
-        let awaited = ledger.tracks.iter().map(reached).max().unwrap_or_default();
+        let awaited =
+            ledger.tracks.iter().filter(|(id, _)| !ledger.is_dropped(**id)).map(reached).max().unwrap_or_default();
         let wants = ledger.graphs().filter_map(|id| Some((id, self.wants_job_ms(ledger, id, pause_ms, awaited)?)));
         let wants = Vec::from_iter(wants);
         let free = ledger.measures().filter(awaits).map(|measure| self.free_ms(ledger.track(measure), pause_ms));
