@@ -82,7 +82,7 @@ fn work_waits_while_the_system_has_no_thread_to_give() {
         let words = String::from_utf8_lossy(&output.stdout);
         return assert!(output.status.success() && words.contains("1 passed"), "{words}");
     }
-    EventLoop::prompt().unwrap().run(async {
+    EventLoop::prompt(1).unwrap().run(async {
         let (identity, root) = (Identity { cluster: 1, node: NodeId(0) }, tempfile::tempdir().unwrap());
         let (folder, port) = (Folder::open(root.path(), identity).unwrap(), Port::bind("127.0.0.1:0").await.unwrap());
         let (host, limit) = (start(identity, folder, port, 1 << 20, None), getrlimit(Resource::Nproc));

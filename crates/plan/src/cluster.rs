@@ -1,6 +1,7 @@
 //! The configuration file that all nodes share.
 
 use std::collections::BTreeSet;
+use std::num::NonZero;
 
 use roundhouse_model::{Generation, Grid, NodeId};
 use roundhouse_protocol::Roles;
@@ -27,6 +28,12 @@ pub struct Cluster {
     pub seed: Option<u64>,
     /// The cap on the resident memory of each node that has none of its own.
     pub memory_bytes: u64,
+    /// How many cores each worker may use. Unset, the nodes of a computer share all that it has.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cores: Option<NonZero<usize>>,
+    /// How many cores this process may run on. The node finds that out, and no file can set it.
+    #[serde(skip)]
+    pub computer_cores: Option<NonZero<usize>>,
     /// How long every message between workers is held, to stand in for a slow network.
     // It gains nothing in service, and is 0 because it only slows results: at 150 ms a matching was 2.5 to 2.7 s old, and not
     // 0.25 (BENCHMARKS.md). Set it to rehearse a slow network on one machine. See journal/far-letters.md.
@@ -41,7 +48,8 @@ pub struct Cluster {
     // pairs, and is behind on some graphs with fleets. Turn it on for a new cluster on a slow network. See journal/auction.md.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub auction: bool,
-    /// The least time between two batches. A longer one saves CPU and costs freshness. Unset, it is 100.
+    /// The least time between two batches. A longer one saves CPU and costs freshness. Unset, it is 20 to 100,
+    /// by how long jobs take.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub batch_pause_ms: Option<u64>,
     /// On how many nodes each cell of a matching runs, from 1 to 3. Unset, it is 2 from eight nodes up.
@@ -206,6 +214,8 @@ impl Default for Cluster {
             id: 0,
             seed: Some(1),
             memory_bytes: 64 * MIB,
+            cores: None,
+            computer_cores: None,
             round_delay_ms: 0,
             manual_batches: false,
             auction: false,
@@ -250,6 +260,13 @@ impl Cluster {
     /// The cap on one node's resident memory.
     pub fn memory_bytes_of(&self, id: NodeId) -> u64 {
         self.node(id).and_then(|node| node.memory_bytes).unwrap_or(self.memory_bytes)
+    }
+
+    /// How many cores `node` may use. Every computer is taken to have as many as this one.
+    pub fn cores_of(&self, node: &NodeConfig) -> usize {
+        let sharer_count = || self.present().filter(|other| other.shares_computer_with(node)).count().max(1);
+        let share = || self.computer_cores.map_or(1, |cores| (cores.get() / sharer_count()).max(1));
+        self.cores.map_or_else(share, NonZero::get)
     }
 
     /// The nodes that are meant to be running.

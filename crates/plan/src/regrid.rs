@@ -4,7 +4,15 @@ use roundhouse_model::Grid;
 use roundhouse_protocol::NodeEntry;
 use roundhouse_rounds::Layout;
 
+use crate::budget::MIB;
 use crate::{BETWEENNESS, MATCHING, Plan, Policy, shape};
+
+/// The least room for each of a worker's cells of one graph. With less, their working memory would take too much of it.
+const SPLIT_CELL_BYTES_MIN: u64 = 128 * MIB;
+/// More cells than this keep no further core busy, as one thread carries all of a node's messages.
+const CELLS_PER_WORKER_MAX: usize = 16;
+/// Beyond this, a grid's messages cost more than further cores gain.
+const SPLIT_CELLS_MAX: usize = 64;
 
 impl Plan {
     /// The plan of the same settings for a cluster of `members`.
@@ -40,7 +48,34 @@ impl Plan {
         (layout, Policy { grid, ..policy })
     }
 
-    /// The grids that such a graph can have, up to the widest.
+    /// How many cells of one graph a worker has the memory for.
+    pub fn cells_per_worker_max(&self) -> usize {
+        ((self.smallest_room_bytes() / SPLIT_CELL_BYTES_MIN) as usize).clamp(1, CELLS_PER_WORKER_MAX)
+    }
+
+    /// The layout and the policy of an urgent graph that is *split*: it has several cells on each worker, one for a core.
+    ///
+    /// A quarter of the cores is left for messages, the log and the gateway. Manual batches are for runs that must agree on
+    /// any computer, so only configured cores count there.
+    pub fn split_shape(&self) -> Option<(Layout, Policy)> {
+        let (cluster, Policy { grid: widest, copies, .. }) = (&self.cluster, self.policy(MATCHING));
+        let affordable = Some(self.cells_per_worker_max()).filter(|&count| count > 1)?;
+        if cluster.matching_grid.is_some() || (cluster.manual_batches && cluster.cores.is_none()) {
+            return None;
+        }
+        let worker = self.founders.iter().filter(|node| node.roles.worker).find_map(|node| cluster.node(node.id))?;
+        let (cores, worker_count) = (cluster.cores_of(worker), self.worker_count());
+        let count = affordable.min(cores - cores / 4) * worker_count / copies;
+        let grid =
+            Some(shape::near_square(count.min(SPLIT_CELLS_MAX))).filter(|it| it.cell_count() > widest.cell_count())?;
+        let (mut layout, policy) = self.shape(true, grid);
+        let per_worker = (grid.cell_count() * copies / worker_count).max(1) as u64;
+        layout.setup.cell_bytes_max /= per_worker;
+        layout.working_room_bytes /= per_worker;
+        Some((layout, policy))
+    }
+
+    /// The grids with at most one cell on each worker, up to the widest.
     pub fn grids(&self, is_urgent: bool) -> Vec<Grid> {
         let widest = self.widest_shape(is_urgent).1.grid;
         shape::near_squares().filter(|grid| grid.cell_count() < widest.cell_count()).chain([widest]).collect()

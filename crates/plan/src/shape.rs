@@ -98,7 +98,7 @@ fn betweenness_grid(worker_count: usize, matching_count: usize) -> Grid {
 }
 
 /// The largest of [`near_squares`] that has at most `cell_count` cells.
-fn near_square(cell_count: usize) -> Grid {
+pub(crate) fn near_square(cell_count: usize) -> Grid {
     let fitting = near_squares().filter(|grid| grid.cell_count() <= cell_count);
     fitting.max_by_key(|grid| grid.cell_count()).unwrap_or(Grid::new(1, 1))
 }

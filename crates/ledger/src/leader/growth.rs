@@ -4,7 +4,11 @@
 //! what the other graphs claim. A graph moves to the grid of most capacity that it fits, if it has a reason to move and
 //! gains enough by it. One graph moves at a time, those aside that have halted, and none while nodes are coming and going.
 //!
+//! A graph whose jobs take long is [split](splits) among its workers' cores, although that gains it no capacity.
+//!
 //! Whether it fits a layout is for [its cells to say](super::prospects).
+
+mod splits;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -56,6 +60,8 @@ impl From<&Request> for Refused {
 pub enum Reason {
     /// It is large, and should move before it is full.
     Large,
+    /// Its jobs take long, and its workers have cores to spare.
+    Busy,
     /// An insert has been refused.
     Full,
     /// Its layout was made for more workers or more memory than there is now.
@@ -73,13 +79,13 @@ impl Reason {
             Self::Large => 150,
             Self::Full | Self::Unlucky => 105,
             Self::MakesWayFor(..) => 100,
-            Self::Oversized => 0,
+            Self::Oversized | Self::Busy => 0,
         }
     }
 
     /// Whether the graph needs the move so much that it is worth a long wait for its cells, and holding up its writers.
     pub fn is_pressing(self) -> bool {
-        !matches!(self, Self::Large | Self::MakesWayFor(..))
+        !matches!(self, Self::Large | Self::Busy | Self::MakesWayFor(..))
     }
 
     /// The claims by which the new cells are placed. A graph that they make way for claims what it is to gain.
@@ -151,7 +157,7 @@ impl<'a> Layouts<'a> {
             true => Vec::from_iter(self.afresh(it.measure)),
             false => self.making_way_for(it.measure),
         });
-        due.flatten().chain(last_resorts).collect()
+        due.flatten().chain(self.splits_and_merges(full)).chain(last_resorts).collect()
     }
 
     /// The smaller grids on which another graph would leave the tightest nodes of `full`, if that gives `full` more room.
@@ -235,11 +241,11 @@ impl<'a> Layouts<'a> {
         let (track, setup) = (self.survey.ledger.track(graph.id), graph.layout.setup);
         let (widest, _) = self.plan.widest_shape(graph.kind.is_urgent());
         // A small graph does no harm with two cells on a node, unless they keep a drain from ending.
-        let cells_per_worker_max = if self.is_drain_stuck { 1 } else { 2 };
+        let split_count = if graph.kind.is_urgent() { self.plan.cells_per_worker_max() } else { 1 };
+        let cells_per_worker_max = if self.is_drain_stuck { 1 } else { 2 * split_count };
         let is_crowded = setup.grid.cell_count() * track.policy.copies
             > cells_per_worker_max * self.plan.worker_count()
             && setup.grid.cell_count() > widest.setup.grid.cell_count();
-        let large_bytes = self.plan.cluster().spread_from_bytes.unwrap_or(LARGE_BYTES.min(setup.cell_bytes_max / 6));
         let stored_bytes = track.needs.need(Depth::Settled).stored_bytes(graph.measure.empty().need());
         if is_crowded || setup.cell_bytes_max / 2 > widest.setup.cell_bytes_max {
             Some(Reason::Oversized)
@@ -247,8 +253,12 @@ impl<'a> Layouts<'a> {
             // If it still has room of its own, smaller requests will fit.
             (!track.needs.is_short_of_promise()).then_some(Reason::Full)
         } else {
-            (stored_bytes >= large_bytes && !self.survey.ledger.has_promises()).then_some(Reason::Large)
+            (stored_bytes >= self.large_bytes(graph) && !self.survey.ledger.has_promises()).then_some(Reason::Large)
         }
+    }
+
+    fn large_bytes(&self, graph: &Subject) -> u64 {
+        self.plan.cluster().spread_from_bytes.unwrap_or(LARGE_BYTES.min(graph.layout.setup.cell_bytes_max / 6))
     }
 
     /// The layouts that gain enough. The one of most capacity comes first.
@@ -308,11 +318,14 @@ impl<'a> Layouts<'a> {
         free_bytes
     }
 
+    fn shape(&self, graph: &Subject, grid: Grid) -> (Layout, Policy) {
+        self.rehashed(graph, self.plan.shape(graph.kind.is_urgent(), grid))
+    }
+
     /// A new layout is hashed afresh, so that no choice of ids made before it can fill one of its cells.
     ///
     /// But manual batches are for runs that must agree. With those, its seed follows from the last, which is as secret.
-    fn shape(&self, graph: &Subject, grid: Grid) -> (Layout, Policy) {
-        let (mut layout, policy) = self.plan.shape(graph.kind.is_urgent(), grid);
+    fn rehashed(&self, graph: &Subject, (mut layout, policy): (Layout, Policy)) -> (Layout, Policy) {
         layout.setup.seed = if self.survey.ledger.is_manual { mix(graph.layout.setup.seed) } else { self.fresh_seed };
         (layout, policy)
     }

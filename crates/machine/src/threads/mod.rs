@@ -16,8 +16,8 @@ use tokio::time::{sleep, timeout};
 pub(crate) use doze::{Doze, Watched};
 use in_place::InPlace;
 
-/// A thousand nodes must fit one machine's process table.
-const USUAL_THREADS_MAX: usize = 4;
+/// A node has this many beside one for each of its cores. A thousand nodes must fit one machine's process table.
+const FURTHER_THREADS: usize = 3;
 /// The log's one writer, its two readers, the saving of a cut and the removal of old entries.
 const LOG_THREADS_MAX: usize = 5;
 /// A new checkpoint, a copy of another's, and one to spare.
@@ -54,16 +54,16 @@ pub struct Thrift {
 }
 
 impl EventLoop {
-    /// A loop that sees to everything at once, as the log and a gateway need.
-    pub fn prompt() -> io::Result<Self> {
-        Ok(Self { runtime: Arc::new(builder().build()?), thrift: None })
+    /// A loop that sees to everything at once, as the log and a gateway need, for a node with so many `cores`.
+    pub fn prompt(cores: usize) -> io::Result<Self> {
+        Ok(Self { runtime: Arc::new(builder(cores).build()?), thrift: None })
     }
 
-    /// A loop that may let all but a round's progress wait a few milliseconds, for a node that is only a worker.
+    /// A loop that may let all but a round's progress wait a few milliseconds, for a node of one core that is only a worker.
     pub fn thrifty() -> io::Result<Self> {
         let doze = Doze::new()?;
         let between_tasks = doze.clone();
-        let runtime = Arc::new(builder().on_thread_park(move || between_tasks.sleep()).build()?);
+        let runtime = Arc::new(builder(1).on_thread_park(move || between_tasks.sleep()).build()?);
         let in_place = InPlace::start(runtime.clone(), doze.clone())?;
         Ok(Self { runtime, thrift: Some(Thrift { doze, in_place }) })
     }
@@ -144,9 +144,9 @@ fn start_on(threads: &Handle, work: impl FnOnce() + Send + 'static) {
     });
 }
 
-fn builder() -> Builder {
+fn builder(cores: usize) -> Builder {
     let mut builder = Builder::new_current_thread();
-    builder.enable_all().max_blocking_threads(USUAL_THREADS_MAX);
+    builder.enable_all().max_blocking_threads(cores + FURTHER_THREADS);
     builder
 }
 

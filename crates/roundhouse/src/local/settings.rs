@@ -1,5 +1,6 @@
 //! The flags of `up` that become the cluster's configuration.
 
+use std::num::NonZero;
 use std::time::Duration;
 
 use bytesize::ByteSize;
@@ -17,6 +18,9 @@ pub struct Settings {
     /// The cap on each node's resident memory. It can be changed on a stopped cluster [default: a share of the machine's].
     #[arg(long, value_name = "SIZE")]
     pub memory: Option<ByteSize>,
+    /// How many cores each worker may use [default: an equal share of the machine's].
+    #[arg(long)]
+    pub cores: Option<NonZero<usize>>,
     /// Holds every message between workers for this long, such as 150ms, to stand in for a slow network.
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     pub round_delay: Option<Duration>,
@@ -26,7 +30,7 @@ pub struct Settings {
     /// Keeps matchings by the auction, which is experimental. Only a new cluster can have it.
     #[arg(long)]
     pub auction: bool,
-    /// The least time between two batches, from 20ms to 1s. A longer one saves CPU and costs freshness [default: 100ms].
+    /// The least time between two batches, from 20ms to 1s. A longer one saves CPU and costs freshness [default: 20ms to 100ms, by how long jobs take].
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     pub batch_pause: Option<Duration>,
     /// On how many nodes each cell of a matching runs, from 1 to 3 [default: 2 from eight nodes up].
@@ -60,6 +64,7 @@ impl Settings {
         Cluster {
             seed: self.seed.or(cluster.seed),
             memory_bytes: bytes(self.memory).unwrap_or(cluster.memory_bytes),
+            cores: self.cores.or(cluster.cores),
             round_delay_ms: ms(self.round_delay).unwrap_or(cluster.round_delay_ms),
             manual_batches: self.manual_batches || cluster.manual_batches,
             auction: self.auction || cluster.auction,

@@ -68,12 +68,15 @@ impl Run {
         // It counts only if this node is the log's first leader.
         cluster.seed.get_or_insert_with(roundhouse_machine::random);
         cluster.open_files_max = system::open_files_max();
+        cluster.computer_cores = std::thread::available_parallelism().ok();
         let plan = Plan::new(&cluster)?;
         system::stay_under(self.id.map_or(cluster.memory_bytes, |id| cluster.memory_bytes_of(NodeId(id))));
         let is_json = plan.cluster().json_messages;
         output::begin(self.output.as_deref(), is_json)?;
         let roles = self.id.map(|id| plan.roles(NodeId(id))).unwrap_or_default();
-        let event_loop = if roles.is_only_worker() { EventLoop::thrifty()? } else { EventLoop::prompt()? };
+        let cores = self.id.and_then(|id| cluster.node(NodeId(id))).map_or(1, |node| cluster.cores_of(node));
+        let event_loop =
+            if roles.is_only_worker() && cores == 1 { EventLoop::thrifty()? } else { EventLoop::prompt(cores)? };
         let thrift = event_loop.thrift();
         let outcome: Result<()> = event_loop.run(async {
             let (terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);

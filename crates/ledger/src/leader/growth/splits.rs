@@ -1,0 +1,82 @@
+//! Giving a graph several cells on each worker, so that it uses their cores, and taking that back when memory is short.
+//!
+//! Each cell more is another copy of some vertices, and more letters in every job. So a graph is split only once its jobs take
+//! long, and only while it has memory to spare. It goes to its last grid at once, as a move costs more the later it comes.
+
+use roundhouse_model::MeasureId;
+use roundhouse_plan::Policy;
+use roundhouse_rounds::Layout;
+
+use super::{Layouts, Prospect, Reason, Subject};
+
+/// A graph is busy if its usual job takes this long, or if many updates wait for one that has taken ten times as long.
+const BUSY_JOB_MS: u64 = 25;
+/// It must also have taken as many updates as make a cell large, at this size. Slow jobs without those are a busy computer's.
+const UPDATE_BYTES: u64 = 16;
+/// A busy graph is split only if it then takes at most this share of what it could have.
+const BUSY_PERCENT_MAX: u64 = 33;
+/// A move for the sake of room must leave a tenth of it free, or free a tenth. So no graph moves to and fro.
+const ROOMIER_PERCENT_MAX: u64 = 90;
+
+impl Layouts<'_> {
+    /// The moves to and from split layouts that are worth trying, when an insert of `full` has been refused.
+    pub(super) fn splits_and_merges(&self, full: Option<MeasureId>) -> Vec<Prospect> {
+        if self.plan.cells_per_worker_max() == 1 {
+            return Vec::new();
+        }
+        let (ledger, split, widest) = (self.survey.ledger, self.plan.split_shape(), self.plan.widest_shape(true));
+        let mut prospects = Vec::new();
+        for graph in ledger.graphs().filter_map(|id| self.subject(id)).filter(|graph| graph.kind.is_urgent()) {
+            let cell_count = graph.layout.setup.grid.cell_count();
+            let merged = Some(widest).filter(|(_, policy)| policy.grid.cell_count() < cell_count);
+            let mut offer = |reason, shape, allowance_bytes| {
+                prospects.push(self.prospect(&graph, reason, self.rehashed(&graph, shape), allowance_bytes));
+            };
+            match full.filter(|&id| ledger.is_graph(id)) {
+                // Fewer cells have fewer copies of vertices, and more cells can number more of them.
+                Some(id) if id == graph.id && !ledger.track(id).needs.is_short_of_promise() => {
+                    let is_larger = |(layout, _): &(Layout, _)| {
+                        layout.setup.grid.cell_count() > cell_count
+                            || layout.setup.cell_bytes_max > graph.layout.setup.cell_bytes_max
+                    };
+                    for shape in split.filter(is_larger).into_iter().chain(merged) {
+                        offer(Reason::Full, shape, self.share_bytes(&graph, shape, ROOMIER_PERCENT_MAX));
+                    }
+                }
+                _ if ledger.has_promises() => {}
+                Some(id) => merged.into_iter().for_each(|shape| {
+                    let all_bytes = ledger.track(graph.id).needs.settled_bytes() * cell_count as u64;
+                    let allowance_bytes = all_bytes / shape.1.grid.cell_count() as u64 / 100 * ROOMIER_PERCENT_MAX;
+                    offer(Reason::MakesWayFor(id, ledger.claims().of(id)), shape, allowance_bytes);
+                }),
+                None => {
+                    let gains = |(_, policy): &(_, Policy)| 2 * policy.grid.cell_count() >= 3 * cell_count;
+                    if let Some(shape) = split.filter(|shape| gains(shape) && self.is_busy(&graph)) {
+                        offer(Reason::Busy, shape, self.share_bytes(&graph, shape, BUSY_PERCENT_MAX));
+                    }
+                }
+            }
+        }
+        prospects
+    }
+
+    /// Time must not decide anything under manual batches, and on a slow network it is not the cores that jobs wait for.
+    fn is_busy(&self, graph: &Subject) -> bool {
+        let (ledger, track) = (self.survey.ledger, self.survey.ledger.track(graph.id));
+        let running_ms = track.running_since_ms().map_or(0, |since_ms| self.survey.now_ms.saturating_sub(since_ms));
+        let is_swamped =
+            running_ms >= 10 * BUSY_JOB_MS && track.unpublished_updates() * UPDATE_BYTES >= self.large_bytes(graph);
+        !ledger.is_manual
+            && self.plan.cluster().round_delay_ms < BUSY_JOB_MS
+            && track.saved_updates * UPDATE_BYTES >= self.large_bytes(graph)
+            && (track.typical(|timing| timing.busy_ms) >= BUSY_JOB_MS || is_swamped)
+    }
+
+    /// So many `percent` of what each cell of `shape` could have.
+    fn share_bytes(&self, graph: &Subject, (layout, policy): (Layout, Policy), percent: u64) -> u64 {
+        let free_bytes = self.free_bytes(graph.id, Reason::Busy);
+        let count = policy.grid.cell_count() * policy.copies;
+        let tightest_bytes = free_bytes.last().map_or(0, |(bytes, _)| bytes / count.div_ceil(free_bytes.len()) as u64);
+        tightest_bytes.min(layout.setup.cell_bytes_max) / 100 * percent
+    }
+}
