@@ -7,7 +7,7 @@ use crate::limits::{
     ALL_JOBS_SINCE_STABLE_MAX, CHECKPOINT_EVERY_ENTRIES, CHECKPOINT_EVERY_JOBS, ENTRIES_MAX, JOBS_IN_FLIGHT_MAX,
     JOBS_SINCE_STABLE_MAX, MANUAL_JOBS_IN_FLIGHT_MAX, RESULTS_MAX, checkpoint_every_work_ms,
 };
-use crate::track::Track;
+use crate::track::{Track, Wear};
 use crate::{Closing, Ledger, Obstacle};
 
 impl Ledger {
@@ -129,17 +129,22 @@ impl Ledger {
 
     /// Whether the next job of `measure`, which should take `expected_ms`, is to end in a checkpoint.
     pub(crate) fn is_checkpoint_due(&self, measure: MeasureId, expected_ms: u64) -> bool {
+        self.is_checkpoint_due_after(self.track(measure).wear, measure, expected_ms)
+    }
+
+    /// The same if it had that `wear`.
+    pub(crate) fn is_checkpoint_due_after(&self, wear: Wear, measure: MeasureId, expected_ms: u64) -> bool {
         let track = self.track(measure);
         let state_bytes = self.state_bytes();
         // The whole log counts, not the measure's share: one update of a quiet measure would otherwise pin it for ever.
-        let pins_log = track.wear.first_update.is_some_and(|first| {
+        let pins_log = wear.first_update.is_some_and(|first| {
             self.end.bytes - first.bytes >= self.limits.checkpoint_every_bytes(state_bytes)
                 || self.end.index - first.index >= CHECKPOINT_EVERY_ENTRIES
                 || self.log_bytes() >= self.limits.log_bytes_max(state_bytes) / 2
                 || self.log_entries() >= ENTRIES_MAX / 2
         });
         let work_ms_max = checkpoint_every_work_ms(track.needs.settled_bytes(), track.policy);
-        let is_worn = track.wear.jobs >= CHECKPOINT_EVERY_JOBS || track.wear.work_ms + expected_ms >= work_ms_max;
+        let is_worn = wear.jobs >= CHECKPOINT_EVERY_JOBS || wear.work_ms + expected_ms >= work_ms_max;
         self.pending(measure).is_none() && (pins_log || is_worn || track.has_much_to_forget())
     }
 

@@ -119,7 +119,8 @@ pub struct Closing {
     /// Whether a backup will ask where the sources stood. It may do so of any manual batch.
     pub is_for_backup: bool,
     /// The measures that a backup wants checkpoints of, all at one batch. If this close is for it, each job ends in one,
-    /// unless one is pending. If not, none does although it is due, so that none is pending by then.
+    /// unless one is pending. If not, none does although it is due, so that none is pending by then. The leader also puts
+    /// off the checkpoints of frequent jobs in that way.
     pub saving: Vec<MeasureId>,
 }
 

@@ -99,7 +99,7 @@ pub(crate) struct Timing {
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Wear {
     /// That job.
-    since: Batch,
+    pub since: Batch,
     pub jobs: u32,
     pub work_ms: u64,
     /// The end of the log before the first update.

@@ -7,6 +7,9 @@
 //! for both. The next batch therefore closes one job's working time after the last one could start, if no report has
 //! come by then. Both times are measured, so the one rule serves a fast network, a slow one and busy cells.
 //!
+//! Every job costs each cell a few rounds of messages, however small it is. So between short jobs the cells rest twice as long as
+//! they work. On idle cores that gives fifty results a second, and on busy ones it falls to ten by itself.
+//!
 //! Where several graphs are urgent, a batch closes when the first of them is ready, and goes to all that are. The others
 //! skip it. So a large graph's long jobs hold up no small one, and a graph without updates has no jobs.
 //!
@@ -19,12 +22,13 @@ use roundhouse_model::{Batch, MeasureId};
 use super::Roll;
 use crate::limits::{CHECKPOINT_EVERY_JOBS, checkpoint_every_work_ms};
 use crate::results::READABLE_MS;
-use crate::track::Track;
+use crate::track::{Track, Wear};
 use crate::{Closing, DIAGONAL_UPDATES_MAX, Ledger};
 
-/// The least time between two closes, as every job costs each cell a few rounds of messages however small it is.
+/// The least time between two closes is this many times a job's, up to the second figure. Longer jobs follow each other at once.
+const PAUSE_PER_JOB: u64 = 3;
 const CLOSE_PAUSE_MS: u64 = 100;
-/// What an operator may set it to. A minute's results must fit their cap, and a second leaves time for a fault.
+/// What it can be, also if an operator sets it. A minute's results must fit their cap, and a second leaves time for a fault.
 const CLOSE_PAUSE_MS_MIN: u64 = 20;
 const CLOSE_PAUSE_MS_MAX: u64 = 1_000;
 /// The least pause while the log cannot be cut and is running out of entries.
@@ -101,11 +105,10 @@ impl Pace<'_> {
             Some(at_ms) if at_ms > now_ms => Turn::WaitUntil(at_ms),
             Some(_) => {
                 let ready = wants.into_iter().filter(|(measure, at_ms)| !bound.contains(measure) && *at_ms <= now_ms);
-                Turn::Close(Closing {
-                    joining: ready.map(|(measure, _)| measure).collect(),
-                    frees_room: self.wants_room,
-                    ..Closing::default()
-                })
+                let joining = Vec::from_iter(ready.map(|(measure, _)| measure));
+                let unworn = bound.iter().chain(&joining).filter(|&&id| self.puts_checkpoint_off(ledger, id, pause_ms));
+                let saving = unworn.copied().collect();
+                Turn::Close(Closing { joining, frees_room: self.wants_room, is_for_backup: false, saving })
             }
         }
     }
@@ -117,13 +120,35 @@ impl Pace<'_> {
         let is_busy = |track: &&Track| track.closed_ms.is_some_and(|at_ms| ledger.now_ms < at_ms + BUSY_FOR_MS);
         let busy_count = ledger.tracks.values().filter(is_busy).count() as u64;
         let sharing_ms = busy_count * READABLE_MS / (ledger.all_results_max() as u64 / 8 * 7);
-        self.pause_ms.unwrap_or(CLOSE_PAUSE_MS).clamp(least_ms, CLOSE_PAUSE_MS_MAX).max(sharing_ms)
+        self.pause_ms.unwrap_or(0).clamp(least_ms, CLOSE_PAUSE_MS_MAX).max(sharing_ms)
     }
 
     /// From when another job would find the cells of the urgent `track` free by the time it reached them.
     fn free_ms(self, track: &Track, pause_ms: u64) -> u64 {
         let slack_ms = if self.wants_slack { 2 * track.typical(|timing| timing.busy_ms) } else { 0 };
-        free_ms(track, pause_ms.max(slack_ms.min(SLACK_PAUSE_MS_MAX)))
+        free_ms(track, self.own_pause_ms(track, pause_ms).max(slack_ms.min(SLACK_PAUSE_MS_MAX)))
+    }
+
+    /// The least time between two jobs of `track`, if that of any graph is `pause_ms`.
+    fn own_pause_ms(self, track: &Track, pause_ms: u64) -> u64 {
+        let earned_ms = (PAUSE_PER_JOB * track.typical(|timing| timing.busy_ms)).min(CLOSE_PAUSE_MS);
+        if self.pause_ms.is_some() { pause_ms } else { pause_ms.max(earned_ms) }
+    }
+
+    /// Whether a checkpoint is due only because the jobs of `measure` are so many. It would hold up results, and a replay of
+    /// many small jobs takes hardly longer than one of a few large ones.
+    fn puts_checkpoint_off(self, ledger: &Ledger, measure: MeasureId, pause_ms: u64) -> bool {
+        let track = ledger.track(measure);
+        let (Wear { jobs, work_ms, .. }, pause_ms) = (track.wear, self.own_pause_ms(track, pause_ms));
+        let excess = u64::from(jobs) * CLOSE_PAUSE_MS.saturating_sub(pause_ms) / CLOSE_PAUSE_MS;
+        let work_ms = work_ms.saturating_sub(excess * track.travel_ms);
+        let (wear, expected_ms) =
+            (Wear { jobs: jobs - excess as u32, work_ms, ..track.wear }, track.typical(|it| it.ran_ms));
+        track.policy.every_batch
+            && (track.has_updates || track.is_unfinished)
+            && !self.wants_room
+            && ledger.is_checkpoint_due(measure, expected_ms)
+            && !ledger.is_checkpoint_due_after(wear, measure, expected_ms)
     }
 
     /// From when the graphs that would join a close for the sake of their claims are ready for it, unless they are far behind.
