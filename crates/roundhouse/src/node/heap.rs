@@ -3,6 +3,8 @@
 //! A cell's steps jump all over its heap, and between two of them other processes empty the processor's tables of
 //! pages. Walking those again, twice over in a virtual machine, is an eighth of a worker's time. But a huge page is
 //! resident as a whole. So a heap gets them only while it is nearly all in use and the node is far from its cap.
+//!
+//! A large node has several heaps, as its cells would otherwise queue for the lock of one.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -23,6 +25,42 @@ const FREE_BYTES_MAX: u64 = 4 * MIB;
 const HEADROOM_BYTES_MIN: u64 = 24 * MIB;
 /// The pause after a refusal doubles up to this. The heap may just have shrunk, or the kernel may never be able to.
 const REFUSAL_PAUSE_MAX: Duration = Duration::from_secs(60);
+
+/// A node has no more heaps than it has this many bytes, as each has holes and an end of its own.
+const BYTES_PER_HEAP: u64 = 256 * MIB;
+/// Several heaps get huge pages while they span at most this part of the cap, and their holes this part of that.
+const SPAN_SHARE: u64 = 2;
+const HOLES_SHARE: u64 = 8;
+
+/// How many heaps a node with so much memory and so many cores has.
+pub(super) fn count(memory_bytes: u64, cores: usize) -> u64 {
+    if cores == 1 { 1 } else { (memory_bytes / BYTES_PER_HEAP).clamp(1, 2 * cores as u64) }
+}
+
+/// Runs for ever, in place of [`look_after`] where there are several heaps.
+pub(super) async fn look_after_several(host: Host, memory_bytes: u64, is_at_rest: watch::Receiver<bool>) {
+    loop {
+        sleep(LOOK_PAUSE).await;
+        let span_bytes_max = if *is_at_rest.borrow() { 0 } else { memory_bytes / SPAN_SHARE };
+        let tend = move || {
+            let heaps = system::heaps();
+            let span_bytes: u64 = heaps.iter().map(|heap| heap.len() as u64).sum();
+            let is_affordable = span_bytes.max(roundhouse_machine::resident_bytes()) <= span_bytes_max
+                && system::heap()
+                    .is_some_and(|all| all.free_bytes <= (span_bytes_max / HOLES_SHARE).min(span_bytes / 2));
+            let pages = heaps.into_iter().map(whole_pages).filter(|pages| is_affordable && !pages.is_empty());
+            if pages.filter(|pages| system::use_huge_pages(pages.clone())).count() == 0 {
+                system::release_free_memory();
+                system::release_code_if_short(0);
+            }
+        };
+        host.blocking(tend).await;
+    }
+}
+
+fn whole_pages(Range { start, end }: Range<usize>) -> Range<usize> {
+    start.next_multiple_of(HUGE_PAGE_BYTES)..end - end % HUGE_PAGE_BYTES
+}
 
 /// Runs for ever, except while `is_at_rest`. `memory_bytes` is the node's cap.
 pub(super) async fn look_after(host: Host, memory_bytes: u64, mut is_at_rest: Option<watch::Receiver<bool>>) {
@@ -55,8 +93,7 @@ pub(super) async fn look_after(host: Host, memory_bytes: u64, mut is_at_rest: Op
 
 /// The part of `heap` that should be in huge pages, if any.
 fn huge_pages(heap: &Heap, room_bytes: impl Fn() -> u64) -> Option<Range<usize>> {
-    let Range { start, end } = heap.addresses;
-    let pages = start.next_multiple_of(HUGE_PAGE_BYTES)..end - end % HUGE_PAGE_BYTES;
+    let pages = whole_pages(heap.addresses.clone());
     let is_affordable = || heap.free_bytes <= FREE_BYTES_MAX && heap.free_bytes + HEADROOM_BYTES_MIN <= room_bytes();
     (pages.len() >= 2 * HUGE_PAGE_BYTES && is_affordable()).then_some(pages)
 }

@@ -75,6 +75,10 @@ impl Run {
         output::begin(self.output.as_deref(), is_json)?;
         let roles = self.id.map(|id| plan.roles(NodeId(id))).unwrap_or_default();
         let cores = self.id.and_then(|id| cluster.node(NodeId(id))).map_or(1, |node| cluster.cores_of(node));
+        let heap_count = self.id.map_or(1, |id| heap::count(cluster.memory_bytes_of(NodeId(id)), cores));
+        if heap_count > 1 {
+            system::allow_heaps(heap_count);
+        }
         let event_loop =
             if roles.is_only_worker() && cores == 1 { EventLoop::thrifty()? } else { EventLoop::prompt(cores)? };
         let thrift = event_loop.thrift();
@@ -139,16 +143,19 @@ impl Run {
         let identity = config::identity_on_the_network(&plan, id);
         let host = roundhouse_machine::start(identity, folder, port, plan.budget(id).network_bytes as usize, thrift);
         let (kinds, disk) = (kinds(plan.cluster()), host.disk().clone());
+        let (memory_bytes, cores) = (plan.cluster().memory_bytes_of(id), plan.cluster().cores_of(config));
         let plan = Arc::new(plan);
         tokio::spawn(priority::lower_if_local_worker(plan.clone(), id));
-        let memory_bytes = plan.cluster().memory_bytes_of(id);
         let Started { routes, is_at_rest, sighting, departure, .. } = Node { host: host.clone(), plan, kinds }.start();
         started.get_or_init(|| departure);
         if roles.log {
             old_copy::keep_note(&host, &path, sighting);
         }
         // A task, so that it also goes on during a long step. Readers keep the other roles busy even at rest.
-        tokio::spawn(heap::look_after(host, memory_bytes, roles.is_only_worker().then_some(is_at_rest)));
+        match heap::count(memory_bytes, cores) {
+            1 => tokio::spawn(heap::look_after(host, memory_bytes, roles.is_only_worker().then_some(is_at_rest))),
+            _ => tokio::spawn(heap::look_after_several(host, memory_bytes, is_at_rest)),
+        };
         let server = routes.zip(http).map(|(routes, http)| tokio::spawn(http.serve(routes, disk)));
         system::release_code();
         // Without its server a gateway would still look sound to the others, and nothing would start it again.

@@ -65,6 +65,31 @@ pub fn tune_allocator() {
     }
 }
 
+/// Lets up to `count` threads allocate at once, each from a heap of its own. Call it before there is a second thread.
+///
+/// Each may keep 2 MiB at its end. A request's body then fits a heap too, and is not mapped and unmapped each time.
+pub fn allow_heaps(count: u64) {
+    #[cfg(target_env = "gnu")]
+    for (setting, value) in
+        [(libc::M_ARENA_MAX, count as i32), (libc::M_MMAP_THRESHOLD, 2 << 20), (libc::M_TRIM_THRESHOLD, 2 << 20)]
+    {
+        // SAFETY: it only sets a number, and no other thread is allocating.
+        unsafe { libc::mallopt(setting, value) };
+    }
+}
+
+/// Where all of those heaps are. The allocator begins each but the first at a multiple of 64 MiB.
+pub fn heaps() -> Vec<Range<usize>> {
+    let heap = |line: &str| {
+        let fields = Vec::from_iter(line.split_whitespace());
+        let (start, end) = fields.first()?.split_once('-')?;
+        let addresses = usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?;
+        let is_further = fields.len() == 5 && fields[1] == "rw-p" && addresses.start.is_multiple_of(64 << 20);
+        (is_further || line.ends_with("[heap]")).then_some(addresses)
+    };
+    std::fs::read_to_string("/proc/self/maps").unwrap_or_default().lines().filter_map(heap).collect()
+}
+
 /// Hands back the free pages in the middle of the heap, which `free` never does.
 pub fn release_free_memory() {
     // SAFETY: it takes the allocator's own lock, and touches only free memory.
