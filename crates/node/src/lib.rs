@@ -27,6 +27,7 @@ use std::time::Duration;
 use axum::Router;
 use roundhouse_host::Host;
 use roundhouse_plan::Plan;
+use roundhouse_plan::budget::mail_bytes;
 use roundhouse_protocol::{Board, LogClient, Pulse};
 use roundhouse_rounds::Kinds;
 use roundhouse_worker::Worker;
@@ -92,6 +93,7 @@ impl Node {
                 is_at_rest: is_at_rest.clone(),
                 kinds: kinds.clone(),
                 round_delay: Duration::from_millis(cluster.round_delay_ms),
+                mail_bytes: mail_bytes(cluster.memory_bytes_of(host.id())) as usize,
             })
         });
 

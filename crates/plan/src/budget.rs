@@ -15,7 +15,7 @@
 //! What remains is *room*, which the log hands out to cells before it acknowledges an insert. Of any more memory, a
 //! sixteenth is for the allocator's waste and the rest is room. With less, all but the process shrink, a little faster
 //! than in proportion. Beyond 256 MiB, a quarter of that sixteenth, up to 128 MiB, buys the buffers that high rates need:
-//! half for the connections, and a quarter each for the log and the gateway.
+//! equal parts for the connections, the log, the gateway and the cells' early letters.
 //!
 //! Half of the process's 12 is for the log's state, the ledger. The program's own pages have it only until the node nears its cap,
 //! and are then unmapped. What the ledger promises clients fits that, on a node of any size. Beyond it, the ledger has *leeway*
@@ -48,6 +48,15 @@ const USUAL_MEMORY_BYTES: u64 = 64 * MIB;
 /// From here on a node has larger buffers, by at most the second figure.
 const AMPLE_FROM_BYTES: u64 = 256 * MIB;
 const AMPLE_BYTES_MAX: u64 = 128 * MIB;
+
+fn ample_bytes(memory_bytes: u64) -> u64 {
+    (memory_bytes.saturating_sub(AMPLE_FROM_BYTES) / 64).min(AMPLE_BYTES_MAX)
+}
+
+/// What a worker with `memory_bytes` has for early letters, beyond what any has.
+pub fn mail_bytes(memory_bytes: u64) -> u64 {
+    ample_bytes(memory_bytes) / 4
+}
 
 /// One node's memory, by use. A part that the node has no role for is zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -101,9 +110,9 @@ impl Budget {
         };
         let leeway_bytes = LEDGER_LEEWAY_BYTES_MAX.saturating_mul(memory_bytes - MEMORY_BYTES_MIN)
             / (USUAL_MEMORY_BYTES - MEMORY_BYTES_MIN);
-        let ample_bytes = (memory_bytes.saturating_sub(AMPLE_FROM_BYTES) / 64).min(AMPLE_BYTES_MAX);
+        let ample_bytes = ample_bytes(memory_bytes);
         Self {
-            network_bytes: network_bytes + ample_bytes / 2,
+            network_bytes: network_bytes + ample_bytes / 4,
             log_bytes: log_bytes + if roles.log { ample_bytes / 4 } else { 0 },
             ledger_leeway_bytes: match roles.log || roles.gateway {
                 true => leeway_bytes.saturating_sub(spare_bytes).min(LEDGER_LEEWAY_BYTES_MAX),

@@ -24,6 +24,10 @@ const FEED_BYTES: usize = 256 << 10;
 const READ_TIME: Duration = Duration::from_millis(20);
 /// The most feeds that are being read at once. Each may hold an entry of 2 MiB, and as much again of its own.
 const READS_MAX: usize = 2;
+/// A large worker reads one more at once for each of these that it has for the log, up to its cores.
+const LOG_BYTES_PER_READ: u64 = 4 << 20;
+/// Where there are several cores, another thread sifts a larger entry, as all of the node's messages would wait for it.
+const INLINE_BYTES_MAX: u64 = 96 << 10;
 /// How long a few updates wait for more before they are sent without a close. No job waits for that: a close ends it.
 const GATHER: Duration = Duration::from_millis(40);
 /// How long a call waits while the log moves with nothing for it. The answer shows the relay that this node is alive.
@@ -36,6 +40,7 @@ struct Feeder {
     entries: Entries,
     pipes: Pipes,
     reads: Semaphore,
+    cores: usize,
 }
 
 /// What goes with the updates and the jobs of a stretch. It is read from the same ledger, which may go back after a disk error.
@@ -51,8 +56,12 @@ struct Inherited<'a> {
 }
 
 pub(crate) fn serve(log_node: &Arc<LogNode>) {
-    let (entries, reads) = (Entries::new(log_node), Semaphore::new(READS_MAX));
-    let feeder = Arc::new(Feeder { log_node: log_node.clone(), entries, pipes: Pipes::default(), reads });
+    let (cluster, id) = (log_node.plan.cluster(), log_node.host.id());
+    let cores = cluster.node(id).map_or(1, |node| cluster.cores_of(node));
+    let read_count = cores.min((log_node.plan.budget(id).log_bytes / LOG_BYTES_PER_READ) as usize);
+    let read_count = if log_node.plan.roles(id).worker { read_count.max(READS_MAX) } else { READS_MAX };
+    let (entries, reads) = (Entries::new(log_node), Semaphore::new(read_count));
+    let feeder = Arc::new(Feeder { log_node: log_node.clone(), entries, pipes: Pipes::default(), reads, cores });
     log_node.serve(|| Err(FeedError::Unable), move |call| feeder.clone().follow(call));
 }
 
@@ -149,16 +158,23 @@ impl Feeder {
         picked: &mut RecordsBuilder,
     ) -> Result<(), FeedError> {
         let entry = self.entries.get(&self.log_node, index.0).await?;
-        let Some(Command::Save(requests)) = entry.as_ref().map(|entry| &entry.command) else { return Ok(()) };
-        let former = inherited.as_ref().and_then(|it| Some((it.stretch.former_at(index)?, &it.measure)));
-        for (_, request) in requests.iter().enumerate().filter(|(slot, _)| skipped >> slot & 1 == 0) {
-            if former.is_none() && request.measure == call.measure {
-                picked.copy_for(&call.lanes, &request.records);
-            } else if let Some((_, measure)) = former.filter(|&(id, _)| id == request.measure) {
-                let tagged = request.records.updates().map(|update| (measure.lane(&update), update));
-                tagged.filter(|&(lane, _)| call.lanes.contains(lane)).for_each(|(lane, it)| picked.push(lane, it));
+        let Some(entry) = entry else { return Ok(()) };
+        let former = inherited.as_ref().and_then(|it| Some((it.stretch.former_at(index)?, it.measure.clone())));
+        let is_large = self.cores > 1 && entry.command.weight_bytes() > INLINE_BYTES_MAX;
+        let (call, mut sifted) = (call.clone(), std::mem::take(picked));
+        let sift = move || {
+            let Command::Save(requests) = &entry.command else { return sifted };
+            for (_, request) in requests.iter().enumerate().filter(|(slot, _)| skipped >> slot & 1 == 0) {
+                if former.is_none() && request.measure == call.measure {
+                    sifted.copy_for(&call.lanes, &request.records);
+                } else if let Some((_, measure)) = former.as_ref().filter(|(id, _)| *id == request.measure) {
+                    let tagged = request.records.updates().map(|update| (measure.lane(&update), update));
+                    tagged.filter(|&(lane, _)| call.lanes.contains(lane)).for_each(|(lane, it)| sifted.push(lane, it));
+                }
             }
-        }
+            sifted
+        };
+        *picked = if is_large { self.log_node.host.blocking(sift).await } else { sift() };
         Ok(())
     }
 }

@@ -207,7 +207,7 @@ fn a_node_that_has_missed_a_drop_applies_no_update_that_was_given_the_room() {
     sim.machines.destroy(deaf);
     let worker = sim.machines.world.start(deaf, |host| {
         let (log, kinds) = (LogClient::start(host.clone(), vec![NodeId(0), NodeId(1), NodeId(2)]), kinds(&cluster));
-        Worker::start(Parts { host, log, board: heard, is_at_rest, kinds, round_delay: Duration::ZERO })
+        Worker::start(Parts { host, log, board: heard, is_at_rest, kinds, round_delay: Duration::ZERO, mail_bytes: 0 })
     });
     let has_applied = |sim: &mut Simulation, batch| {
         sim.run_for(2 * SECOND);

@@ -21,7 +21,8 @@
 //! let (_rests, is_at_rest) = tokio::sync::watch::channel(false);
 //! let worker = world.start(NodeId(1), |host| {
 //!     let log = LogClient::start(host.clone(), vec![NodeId(0)]);
-//!     Worker::start(Parts { host, log, board, is_at_rest, kinds: Default::default(), round_delay: Duration::ZERO })
+//!     let (kinds, round_delay, mail_bytes) = Default::default();
+//!     Worker::start(Parts { host, log, board, is_at_rest, kinds, round_delay, mail_bytes })
 //! });
 //! world.run_for(Duration::from_secs(1));
 //! assert!(worker.pulse().running.is_empty(), "it runs nothing until it has a board");
@@ -70,6 +71,8 @@ pub struct Parts {
     pub kinds: Kinds,
     /// How long every message between workers is held, to stand in for a slow network.
     pub round_delay: Duration,
+    /// What letters that come early may take, beyond what they may on any node.
+    pub mail_bytes: usize,
 }
 
 /// A running worker.

@@ -55,7 +55,7 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    pub(crate) fn new(Parts { host, log, board, is_at_rest, kinds, round_delay }: Parts) -> Self {
+    pub(crate) fn new(Parts { host, log, board, is_at_rest, kinds, round_delay, mail_bytes }: Parts) -> Self {
         Self {
             checkpoint_files: Arc::new(CheckpointFiles::new(host.disk().clone())),
             fetch_turns: FetchTurns::default(),
@@ -66,7 +66,7 @@ impl Shared {
             restart_wanted: Arc::default(),
             panicked: Mutex::default(),
             detours: Detours::default(),
-            early_bytes: EarlyBytes::default(),
+            early_bytes: EarlyBytes::with_further(mail_bytes),
             large_fetch: Default::default(),
             ailments: Ailments::default(),
             starvation: StarvationMeter::default(),

@@ -161,7 +161,8 @@ mod tests {
         world.run(wiped, |host| async move {
             let (log, kinds) = (LogClient::start(host.clone(), vec![source]), Default::default());
             let (board, is_at_rest) = (watch::channel(None).1, watch::channel(false).1);
-            let shared = &Shared::new(Parts { host, log, board, is_at_rest, kinds, round_delay: Duration::ZERO });
+            let shared =
+                &Shared::new(Parts { host, log, board, is_at_rest, kinds, round_delay: Duration::ZERO, mail_bytes: 0 });
             shared.checkpoint_files.take_stock(1).unwrap();
             let which = |number| Holding { measure: MeasureId(number), cell: CellId(0), batch: Batch(1) };
             let fetch = |number| async move { from_any(shared, which(number), &[source]).await.is_some() };

@@ -22,7 +22,17 @@ const OPENED_MAX: usize = 256;
 
 /// What the early letters of all of a node's cells take.
 #[derive(Clone, Default)]
-pub(crate) struct EarlyBytes(Arc<AtomicUsize>);
+pub(crate) struct EarlyBytes {
+    taken: Arc<AtomicUsize>,
+    /// What a large node adds to their room.
+    further: usize,
+}
+
+impl EarlyBytes {
+    pub(crate) fn with_further(further: usize) -> Self {
+        Self { further, ..Self::default() }
+    }
+}
 
 pub(super) struct Mailbox {
     wanted: Stamp,
@@ -112,7 +122,7 @@ impl Mailbox {
         }
         if stamp > self.wanted {
             self.early_bytes += cost(&letter);
-            self.node_early_bytes.0.fetch_add(cost(&letter), Relaxed);
+            self.node_early_bytes.taken.fetch_add(cost(&letter), Relaxed);
         } else {
             self.missing.retain(|&sender| sender != from);
         }
@@ -125,13 +135,15 @@ impl Mailbox {
 
     /// The room for its early letters, beside those of the node's other cells.
     pub(super) fn early_bytes_max(&self) -> usize {
-        let others_bytes = self.node_early_bytes.0.load(Relaxed) - self.early_bytes;
-        NODE_EARLY_BYTES_MAX.saturating_sub(others_bytes).clamp(OWN_EARLY_BYTES, EARLY_BYTES_MAX)
+        let others_bytes = self.node_early_bytes.taken.load(Relaxed) - self.early_bytes;
+        (NODE_EARLY_BYTES_MAX + self.node_early_bytes.further)
+            .saturating_sub(others_bytes)
+            .clamp(OWN_EARLY_BYTES, EARLY_BYTES_MAX)
     }
 
     fn release(&mut self, bytes: usize) {
         self.early_bytes -= bytes;
-        self.node_early_bytes.0.fetch_sub(bytes, Relaxed);
+        self.node_early_bytes.taken.fetch_sub(bytes, Relaxed);
     }
 
     /// The senders whose wanted letter is not here.

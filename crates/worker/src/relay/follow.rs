@@ -71,7 +71,8 @@ impl<'a> Follower<'a> {
 
     /// The log nodes, in the order to ask them.
     ///
-    /// Relays spread over the followers, and spare the leader, which has every write to take and to send on. Staying with
+    /// A relay's own node needs no network.
+    /// Other relays spread over the followers, and spare the leader, which has every write to take and to send on. Staying with
     /// whoever answered first would gather them all there, because a leader is the first to know that an entry is committed.
     fn preferences(&self) -> impl Iterator<Item = NodeId> {
         let leader = self.shared.log.leader();
@@ -80,10 +81,8 @@ impl<'a> Follower<'a> {
         let own_place = self.shared.host.id().index() % followers.len().max(1);
         followers.rotate_left(own_place);
         let stand_in = self.stand_in.filter(|&(_, until)| Instant::now() < until).map(|(node, _)| node);
-        stand_in
-            .filter(|node| followers.contains(node) || leader.contains(node))
-            .into_iter()
-            .chain(followers)
-            .chain(leader)
+        let is_listed = |node: &NodeId| followers.contains(node) || leader.contains(node);
+        let first = [stand_in, Some(self.shared.host.id())].map(|node| node.filter(is_listed));
+        first.into_iter().flatten().chain(followers).chain(leader)
     }
 }

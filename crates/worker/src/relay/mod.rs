@@ -18,6 +18,9 @@ use crate::shared::Shared;
 use follow::Follower;
 use pager::{Pager, Pages};
 
+/// More updates than this are cut into pages by another thread, as all of the node's messages would wait for them.
+const INLINE_BYTES_MAX: usize = 64 << 10;
+
 /// Relays everything after the checkpoint `from`, until the disk fails.
 pub(crate) async fn run(shared: &Arc<Shared>, handle: &Arc<CopyHandle>, from: Checkpoint) -> io::Result<Infallible> {
     let measure = &handle.definition;
@@ -39,12 +42,17 @@ pub(crate) async fn run(shared: &Arc<Shared>, handle: &Arc<CopyHandle>, from: Ch
                 FeedItem::Updates(..) | FeedItem::Weigh(_) => None,
                 FeedItem::Close(job, _) => Some(job),
             };
-            for Pages { stamp, bodies } in pager.take(item) {
-                let letters = handle.outbox.append(stamp, bodies)?;
-                if stamp.after >= published {
-                    poster.post(letters);
-                }
-            }
+            let is_large =
+                matches!(&item, FeedItem::Updates(records, _) if records.as_bytes().len() > INLINE_BYTES_MAX);
+            let keeper = handle.clone();
+            let cut = move || {
+                let kept =
+                    pager.take(item).into_iter().map(|Pages { stamp, bodies }| keeper.outbox.append(stamp, bodies));
+                kept.collect::<io::Result<Vec<_>>>().map(|posts| (pager, posts))
+            };
+            let posts;
+            (pager, posts) = if is_large { shared.host.blocking(cut).await } else { cut() }?;
+            posts.into_iter().filter(|letters| letters[0].stamp.after >= published).for_each(|it| poster.post(it));
             if let Some(job) = close {
                 finish(shared, handle, job).await;
             }
