@@ -41,7 +41,10 @@ pub struct Machines {
 
 impl Machines {
     pub(crate) fn new(cluster: &Cluster, seed: u64, effort: Effort) -> Self {
-        let plan = Arc::new(Plan::new(cluster).expect("the configuration is sound"));
+        // Simulated jobs take no time, so there would be five times as many. Only a cluster that is given cores pays for those.
+        let batch_pause_ms = cluster.batch_pause_ms.or(cluster.cores.is_none().then_some(100));
+        let plan =
+            Arc::new(Plan::new(&Cluster { batch_pause_ms, ..cluster.clone() }).expect("the configuration is sound"));
         let mut machines = Self {
             world: World::new(seed),
             plan,

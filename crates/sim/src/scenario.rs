@@ -3,6 +3,7 @@
 //! Each seed leaves out about half of the kinds of fault. With all of them in every run, the cluster would seldom get
 //! far enough to meet the bugs that need several of one kind.
 
+use std::num::NonZero;
 use std::time::Duration;
 
 use fastrand::Rng;
@@ -147,6 +148,14 @@ impl Scenario {
     #[must_use]
     pub fn with_auction(self) -> Self {
         Self { cluster: Cluster { auction: true, ..self.cluster }, ..self }
+    }
+
+    /// The same on large nodes with four slow cores. Graphs are split among those, and batches follow the pace of their jobs.
+    #[must_use]
+    pub fn with_cores(self) -> Self {
+        let (cores, spread_from_bytes) = (NonZero::new(4), self.cluster.spread_from_bytes.or(Some(1 << 10)));
+        let cluster = Cluster { cores, memory_bytes: 1 << 30, room_bytes_max: None, spread_from_bytes, ..self.cluster };
+        Self { cluster, slowness_ms: self.slowness_ms.max(15 * (self.seed % 2)), ..self }
     }
 
     /// The same, but half of its faults are the loss of a worker for good.

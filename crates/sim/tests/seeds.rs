@@ -62,6 +62,12 @@ fn and_while_the_cluster_grows_and_shrinks() {
 }
 
 #[test]
+fn and_while_busy_graphs_are_split_among_cores_and_batches_follow_their_jobs() {
+    let outcomes = sweep(0..12, thread_count(), |seed| Scenario::with_dispatchers(seed).with_cores().run());
+    assert!(outcomes.into_iter().map(|outcome| outcome.unwrap().handovers[0]).sum::<u64>() > 0);
+}
+
+#[test]
 fn one_seed_gives_one_trace() {
     let traces = |thread_count| {
         let outcomes = sweep(100..110, thread_count, |seed| Scenario::new(seed).run());
