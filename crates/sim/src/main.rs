@@ -45,6 +45,9 @@ struct Flags {
     /// Has a growing cluster begin as one node.
     #[arg(long, requires = "growth", conflicts_with_all = ["dispatchers", "tenants"])]
     from_one: bool,
+    /// Gives the nodes much memory and several cores, among which busy graphs are split.
+    #[arg(long)]
+    cores: bool,
     /// Makes half of the faults the loss of a worker for good.
     #[arg(long)]
     losses: bool,
@@ -74,6 +77,7 @@ fn main() -> ExitCode {
         dispatchers,
         growth,
         from_one,
+        cores,
         losses,
         tenants,
         disks,
@@ -93,6 +97,7 @@ fn main() -> ExitCode {
         _ if dispatchers => Scenario::with_dispatchers,
         _ => Scenario::new,
     };
+    let scenario = |seed| if cores { scenario(seed).with_cores() } else { scenario(seed) };
     let scenario = |seed| if losses { scenario(seed).with_losses() } else { scenario(seed) };
     let scenario = |seed| if auction { scenario(seed).with_auction() } else { scenario(seed) };
     if verbose {

@@ -85,7 +85,7 @@ impl Reason {
 
     /// Whether the graph needs the move so much that it is worth a long wait for its cells, and holding up its writers.
     pub fn is_pressing(self) -> bool {
-        !matches!(self, Self::Large | Self::Busy | Self::MakesWayFor(..))
+        !matches!(self, Self::Large | Self::MakesWayFor(..))
     }
 
     /// The claims by which the new cells are placed. A graph that they make way for claims what it is to gain.

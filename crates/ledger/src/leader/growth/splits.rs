@@ -14,7 +14,7 @@ const BUSY_JOB_MS: u64 = 25;
 /// It must also have taken as many updates as make a cell large, at this size. Slow jobs without those are a busy computer's.
 const UPDATE_BYTES: u64 = 16;
 /// A busy graph is split only if it then takes at most this share of what it could have.
-const BUSY_PERCENT_MAX: u64 = 33;
+const BUSY_PERCENT_MAX: u64 = 50;
 /// A move for the sake of room must leave a tenth of it free, or free a tenth. So no graph moves to and fro.
 const ROOMIER_PERCENT_MAX: u64 = 90;
 
