@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::io;
+use std::num::NonZero;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -479,4 +480,27 @@ fn copies_that_replay_with_no_fault_say_why() {
     let said = String::from_utf8(SAID.take()).unwrap();
     let stops = Vec::from_iter(said.lines().filter(|line| line.contains("stopping")));
     assert!(!stops.is_empty() && stops.iter().all(|line| line.contains("ordered late")), "{said}");
+}
+
+/// How many cells of `compat` each of three nodes with four cores comes to run, if every piece of work takes up to `slowness_ms`.
+fn cells_on_each(memory_bytes: u64, slowness_ms: u64) -> [usize; 3] {
+    let (cores, spread_from_bytes) = (NonZero::new(4), Some(1 << 10));
+    let mut sim = Simulation::start(&Cluster { memory_bytes, cores, spread_from_bytes, ..Cluster::of_size(3) }, 1);
+    sim.await_health();
+    (0..3).for_each(|node| sim.machines.world.set_slowness(NodeId(node), slowness_ms));
+    for step in 0..40 {
+        sim.save(lone_edges(100 * step..100 * (step + 1)));
+        sim.run_for(SECOND / 4);
+    }
+    assert_eq!(published_edges(&mut sim, "compat"), 4_000);
+    let board = sim.machines.layouts.board().unwrap();
+    let part = board.measures.values().find(|part| part.graph.name == "compat").unwrap();
+    [0, 1, 2].map(|node| part.runners.iter().filter(|runners| runners[..] == [NodeId(node)]).count())
+}
+
+#[test]
+fn a_graph_is_split_among_cores_only_if_its_jobs_take_long_and_its_nodes_are_large() {
+    assert_eq!(cells_on_each(1 << 30, 20), [3; 3]);
+    assert_eq!(cells_on_each(1 << 30, 0), [1; 3]);
+    assert_eq!(cells_on_each(64 << 20, 20), [1; 3]);
 }

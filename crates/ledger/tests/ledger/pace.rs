@@ -74,12 +74,34 @@ fn run(cells: Cells, betweenness_ms: u64) -> (Vec<(u64, u64)>, Vec<Batch>) {
 }
 
 #[test]
-fn fast_jobs_run_ten_times_a_second_whatever_betweenness_takes() {
-    for (betweenness_ms, job_count) in [(10, 21), (7_000, 4)] {
-        let (jobs, skipping) = run(FAST, betweenness_ms);
-        assert!(jobs[..200].iter().zip((0..).step_by(100)).all(|(job, at_ms)| job.0 == at_ms));
-        assert_eq!(skipping.len(), job_count);
+fn fast_jobs_run_ten_to_fifty_times_a_second_whatever_betweenness_takes() {
+    let taking = |busy_ms| Cells { busy_ms, ..FAST };
+    for (cells, pause_ms) in [(FAST, 20), (taking(|_, _| 15), 45), (taking(|_, _| 60), 100)] {
+        for (betweenness_ms, job_count) in [(10, 21), (7_000, 4)] {
+            let (jobs, skipping) = run(cells, betweenness_ms);
+            assert!(jobs[..200].iter().zip((0..).step_by(pause_ms)).all(|(job, at_ms)| job.0 == at_ms));
+            assert_eq!(skipping.len(), job_count);
+        }
     }
+}
+
+#[test]
+fn frequent_jobs_have_checkpoints_no_more_often_than_rare_ones() {
+    let checkpoint_count = |pause_ms| {
+        let (mut bench, mut count) = (Bench::new(Cluster::of_size(1)), 0);
+        while bench.now_ms < 60_000 {
+            bench.pass_ms(pause_ms);
+            bench.save(delete(MATCHING)).unwrap();
+            let pace = Pace { pause_ms: Some(pause_ms), ..Pace::default() };
+            let Turn::Close(closing) = pace.turn(&bench.ledger, bench.now_ms) else { panic!() };
+            let Answer::Closed(Ok(batch)) = bench.commit(Command::Close(closing)) else { panic!() };
+            count += u32::from(bench.ledger.board().measures[&MATCHING].pending.is_some());
+            bench.commit(Command::Publish(report(MATCHING, batch, 0)));
+            bench.commit(Command::Stabilize(MATCHING, batch));
+        }
+        count
+    };
+    assert_eq!([25, 100].map(checkpoint_count), [2, 2]);
 }
 
 /// The longest that an update waited in any job from the one numbered `first` on.
@@ -125,7 +147,7 @@ fn empty_batches_close_while_the_cells_have_work_left() {
     let mut unfinished = report(MATCHING, batch, 0);
     unfinished.outcome.unfinished = true;
     bench.commit(Command::Publish(unfinished));
-    assert_eq!(Pace::default().turn(&bench.ledger, 0), Turn::WaitUntil(100));
+    assert_eq!(Pace::default().turn(&bench.ledger, 0), Turn::WaitUntil(20));
     for (set_ms, at_ms) in [(0, 20), (250, 250), (u64::MAX, 1_000)] {
         assert_eq!(Pace { pause_ms: Some(set_ms), ..Pace::default() }.turn(&bench.ledger, 0), Turn::WaitUntil(at_ms));
     }

@@ -263,7 +263,7 @@ pub(super) mod tests {
             mailboxes.iter().flat_map(|it| it.letters.values()).map(|it| it.letter.body.len()).sum();
         assert!(kept_bytes <= NODE_EARLY_BYTES_MAX + 30 * OWN_EARLY_BYTES);
         drop(mailboxes);
-        assert_eq!(shared.0.load(Relaxed), 0);
+        assert_eq!(shared.taken.load(Relaxed), 0);
     }
 
     #[test]
