@@ -85,6 +85,7 @@ mod auction;
 mod audit;
 mod budget;
 mod cell;
+mod charged;
 mod claims;
 mod flow;
 mod forecast;

@@ -9,8 +9,8 @@ use roundhouse_rounds::{Cell, EdgeSource, Key, Measure, Need, Outcome, Setup};
 use crate::auction::AuctionCell;
 use crate::budget::{Budget, Contents};
 use crate::cell::MatchingCell;
+use crate::charged::Charged;
 use crate::layout::Layout;
-use crate::store::Ids;
 use crate::{Side, Summary, Table, forecast, probe};
 
 /// The key of the jobs' coins. The layout has 0 and 1.
@@ -130,7 +130,7 @@ impl Measure for Matching {
     fn reserve(&self, request: &[Update], cell_bytes: &mut [u64]) {
         let (layout, record_bytes) = (&self.layout, self.budget.record_bytes());
         // For each vertex, the positions in its line that have been charged for a record of it.
-        let (mut ids, mut charged): ([Ids; 2], [Vec<u32>; 2]) = Default::default();
+        let mut charged = Side::BOTH.map(|_| Charged::with_room(request.len()));
         for update in request {
             if update.op == Op::Capacity && update.weight != 1 {
                 let column = layout.cells_of(Side::Right, layout.line(Side::Right, update.src));
@@ -145,16 +145,15 @@ impl Measure for Matching {
             let lines = Side::BOTH.map(|side| layout.line(side, ends[side]));
             cell_bytes[layout.cell(Side::Left, lines[0], lines[1]).index()] += self.budget.edge_bytes();
             for side in Side::BOTH {
-                let slot = ids[side].find(ends[side]).unwrap_or_else(|| ids[side].push(ends[side])) as usize;
-                charged[side].resize(ids[side].slots() as usize, 0);
+                let positions = charged[side].positions(ends[side]);
                 let (copy, home) = (lines[side.other()], layout.home_position(side, ends[side]));
-                if self.method != Method::Sampled && charged[side][slot] & (1 << copy) == 0 {
+                if self.method != Method::Sampled && *positions & (1 << copy) == 0 {
                     // The auction's jobs end before the home has seen that several new copies need only one record there.
-                    charged[side][slot] &= !(1 << home);
+                    *positions &= !(1 << home);
                 }
                 for position in [copy, home] {
-                    if charged[side][slot] & (1 << position) == 0 {
-                        charged[side][slot] |= 1 << position;
+                    if *positions & (1 << position) == 0 {
+                        *positions |= 1 << position;
                         // A vertex's second link moves its first from its head into a list.
                         let bytes = record_bytes[side] + self.budget.links_bytes(1, 0);
                         cell_bytes[layout.cell(side, lines[side], position).index()] += bytes;
