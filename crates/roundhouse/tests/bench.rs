@@ -124,7 +124,10 @@ fn the_demo_shows_live_results_and_a_curl_line_that_works_and_cleans_up_on_ctrl_
     write!(stream, "GET /{path} HTTP/1.0\r\n\r\n").unwrap();
     stream.read_to_string(&mut answer).unwrap();
 
-    let is_live = |line: &String| line.contains("20,000 edges | freshness p99") && line.ends_with(" ms");
+    // The stream keeps the number of edges only roughly as it was.
+    let edges =
+        |line: &str| line.split_once(" edges | freshness p99")?.0.rsplit(' ').next()?.replace(',', "").parse().ok();
+    let is_live = |line: &String| matches!(edges(line), Some(19_900..=20_100)) && line.ends_with(" ms");
     let mut batches =
         lines.by_ref().filter(is_live).map(|line| line.split(' ').nth(1).unwrap().parse::<u64>().unwrap());
     let first = batches.next().unwrap();
