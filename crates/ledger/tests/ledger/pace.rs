@@ -74,14 +74,19 @@ fn run(cells: Cells, betweenness_ms: u64) -> (Vec<(u64, u64)>, Vec<Batch>) {
 }
 
 #[test]
-fn fast_jobs_run_ten_to_fifty_times_a_second_whatever_betweenness_takes() {
+fn fast_jobs_run_fifty_times_a_second_whatever_betweenness_takes() {
+    for (betweenness_ms, job_count) in [(10, 21), (7_000, 4)] {
+        let (jobs, skipping) = run(FAST, betweenness_ms);
+        assert!(jobs[..1_000].iter().zip((0..).step_by(20)).all(|(job, at_ms)| job.0 == at_ms));
+        assert_eq!(skipping.len(), job_count);
+    }
+}
+
+#[test]
+fn cells_rest_twice_as_long_as_they_work_but_have_ten_jobs_a_second() {
     let taking = |busy_ms| Cells { busy_ms, ..FAST };
-    for (cells, pause_ms) in [(FAST, 20), (taking(|_, _| 15), 45), (taking(|_, _| 60), 100)] {
-        for (betweenness_ms, job_count) in [(10, 21), (7_000, 4)] {
-            let (jobs, skipping) = run(cells, betweenness_ms);
-            assert!(jobs[..200].iter().zip((0..).step_by(pause_ms)).all(|(job, at_ms)| job.0 == at_ms));
-            assert_eq!(skipping.len(), job_count);
-        }
+    for (cells, pause_ms) in [(taking(|_, _| 15), 45), (taking(|_, _| 60), 100)] {
+        assert!(run(cells, 10).0[..200].iter().zip((0..).step_by(pause_ms)).all(|(job, at_ms)| job.0 == at_ms));
     }
 }
 

@@ -28,6 +28,7 @@ impl Layouts<'_> {
         let mut prospects = Vec::new();
         for graph in ledger.graphs().filter_map(|id| self.subject(id)).filter(|graph| graph.kind.is_urgent()) {
             let cell_count = graph.layout.setup.grid.cell_count();
+            let all_bytes = ledger.track(graph.id).needs.settled_bytes() * cell_count as u64;
             let merged = Some(widest).filter(|(_, policy)| policy.grid.cell_count() < cell_count);
             let mut offer = |reason, shape, allowance_bytes| {
                 prospects.push(self.prospect(&graph, reason, self.rehashed(&graph, shape), allowance_bytes));
@@ -45,14 +46,17 @@ impl Layouts<'_> {
                 }
                 _ if ledger.has_promises() => {}
                 Some(id) => merged.into_iter().for_each(|shape| {
-                    let all_bytes = ledger.track(graph.id).needs.settled_bytes() * cell_count as u64;
                     let allowance_bytes = all_bytes / shape.1.grid.cell_count() as u64 / 100 * ROOMIER_PERCENT_MAX;
                     offer(Reason::MakesWayFor(id, ledger.claims().of(id)), shape, allowance_bytes);
                 }),
                 None => {
                     let gains = |(_, policy): &(_, Policy)| 2 * policy.grid.cell_count() >= 3 * cell_count;
                     if let Some(shape) = split.filter(|shape| gains(shape) && self.is_busy(&graph)) {
-                        offer(Reason::Busy, shape, self.share_bytes(&graph, shape, BUSY_PERCENT_MAX));
+                        let allowance_bytes = self.share_bytes(&graph, shape, BUSY_PERCENT_MAX);
+                        // A count holds up results, so none is begun that may well be in vain.
+                        if 2 * all_bytes <= allowance_bytes * shape.1.grid.cell_count() as u64 {
+                            offer(Reason::Busy, shape, allowance_bytes);
+                        }
                     }
                 }
             }
