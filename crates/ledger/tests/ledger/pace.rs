@@ -75,7 +75,8 @@ fn run(cells: Cells, betweenness_ms: u64) -> (Vec<(u64, u64)>, Vec<Batch>) {
 
 #[test]
 fn fast_jobs_run_fifty_times_a_second_whatever_betweenness_takes() {
-    for (betweenness_ms, job_count) in [(10, 21), (7_000, 4)] {
+    // Four long jobs have updates. The fifth follows the matching, whose checkpoint falls due just after the fourth has closed.
+    for (betweenness_ms, job_count) in [(10, 21), (7_000, 5)] {
         let (jobs, skipping) = run(FAST, betweenness_ms);
         assert!(jobs[..1_000].iter().zip((0..).step_by(20)).all(|(job, at_ms)| job.0 == at_ms));
         assert_eq!(skipping.len(), job_count);
