@@ -42,6 +42,7 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 | [betweenness-bands](betweenness-bands.md) | large grids, many hops a round, since replaced; and how long a job may hold the log |
 | [betweenness-regions](betweenness-regions.md) | cutting regions without coordinates, and redoing few of them |
 | [betweenness-routes](betweenness-routes.md) | directions, every vertex's score, the ranking of edges, and resting between jobs |
+| [betweenness-even-pairs](betweenness-even-pairs.md) | pairs that are spread evenly, and nearly the same in every job |
 | [betweenness-bound](betweenness-bound.md) | an error bound from the sample itself |
 
 | the first matching, which 3acb387 is the last to have | |

@@ -74,7 +74,7 @@ fn a_graph_with_a_fringe_has_exact_details_if_all_are_sources() {
 fn sampled_details_are_within_the_bound_by_every_method() {
     let plain = Effort { samples: 0, visits_per_cell: 3_000_000, ..Effort::USUAL };
     let cases = [
-        (Method::Contraction, Effort::of_samples(1_024), routes::roads(4_300, 1)),
+        (Method::Contraction, Effort::of_samples(1_024), routes::roads(10_500, 1)),
         (Method::Sources, Effort { pairs_max: 0, ..plain }, routes::roads(4_300, 2)),
         (Method::Pairs, plain, routes::tiered(4_500, Tiers::USUAL, 1)),
     ];

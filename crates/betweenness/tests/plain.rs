@@ -1,9 +1,9 @@
 //! Graphs that do not contract: pairs and sources are unbiased and honest, in few rounds, with or without the disk.
 
 use roundhouse_betweenness::{Betweenness, Effort, Method};
-use roundhouse_model::mix;
+use roundhouse_model::{Update, mix};
 use roundhouse_workload::reference::recall;
-use roundhouse_workload::routes::{self, Route, Tiers};
+use roundhouse_workload::routes::{self, Route, Tiers, Traffic};
 
 use crate::support::{Rig, assert_covered, complete, cramped, inserts, measure, side_by_side, tail, true_scores};
 
@@ -212,4 +212,28 @@ fn the_bound_on_a_grid_of_equal_weights_is_below_the_best_score() {
     let result = Rig::new(measure(3, 4, 1).with_effort(effort)).run(&inserts(routes::grid(62_500, 1, 1)));
     let (bound, best) = (result.summary.error_bound, result.top[0].score);
     assert!(bound < best, "a bound of {bound} beside a best score of {best} says nothing of any rank");
+}
+
+#[test]
+fn a_small_change_leaves_the_ranking_by_pairs_as_it_was() {
+    let mut rig = Rig::new(measure(1, 3, 1).with_effort(Effort { visits_per_cell: 6_000_000, ..USUAL }));
+    let before = rig.run(&inserts(routes::tiered(60_000, Tiers::USUAL, 1)));
+    // New vertices shift the numbers of all the others.
+    let after = rig.run(&inserts((1..=3).map(|at| (at << 40, 59_000 + at, 5)).collect()));
+    let scores = before.top.iter().map(|ranked| (ranked.vertex, ranked.score)).collect();
+    let kept = recall(after.top.iter().map(|ranked| ranked.vertex), &scores, 1_000);
+    assert!(after.summary.method() == Method::Pairs && kept >= 0.97, "{kept}: {:?}", after.summary);
+}
+
+#[test]
+fn a_graph_is_not_contracted_again_until_its_pairs_turn_dear() {
+    let effort = Effort { samples: 512, samples_max: 512, visits_per_cell: 3_000_000, pairs_max: 20_000, ..USUAL };
+    let mut rig = Rig::new(measure(1, 3, 1).with_effort(effort));
+    let tiers = Traffic::new(routes::tiered(20_000, Tiers::USUAL, 1), 1).load(usize::MAX);
+    let heavier = Vec::from_iter(tiers.iter().map(|&edge| Update { weight: edge.weight + 1, ..edge }));
+    let deletes = tiers.iter().map(|edge| Update::delete(edge.src, edge.dst));
+    let map = Vec::from_iter(deletes.chain(inserts(routes::roads(20_000, 1))));
+    let ways =
+        [tiers, heavier, map].map(|updates| rig.run(&updates).summary).map(|it| (it.method(), it.contraction_work > 0));
+    assert_eq!(ways, [(Method::Pairs, true), (Method::Pairs, false), (Method::Contraction, true)]);
 }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 pub enum Revision {
     /// That of release 0.1.0.
     First,
-    /// That of release 0.2.0. Betweenness leaves out no sampled pair, keeps every score, and ranks edges.
+    /// That of release 0.2.0. Betweenness draws its pairs evenly and leaves none out, keeps every score, and ranks edges.
     Second,
 }
 

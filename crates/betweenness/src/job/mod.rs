@@ -18,7 +18,6 @@ use roundhouse_model::Batch;
 use roundhouse_rounds::{Revision, Scratch};
 
 use self::opening::{Opening, Openings};
-use crate::Summary;
 use crate::allowance::Allowance;
 use crate::census::Censuses;
 use crate::estimate::{CONFIDENCE, EXACT_VERTICES_MAX, Estimate};
@@ -30,9 +29,12 @@ use crate::ranking::{Best, Ranked};
 use crate::scores::Scores;
 use crate::share::Share;
 use crate::store::{Road, Tally};
+use crate::{Method, Summary};
 
 /// A graph that did not contract is tried again once one edge in this many has changed.
 const EDGES_PER_PATIENCE: u64 = 4;
+/// One that was searched by pairs is not, for as long as it can afford this part of the most pairs. No core ranks better.
+const PAIRS_MAX_PER_AMPLE: u64 = 4;
 
 /// What a job leaves besides the cell's share.
 pub(crate) struct Ending {
@@ -123,20 +125,27 @@ impl Job<'_> {
         let (bare, _) = self.contract().await;
         self.allowance = Allowance::new(self.share.layout.room.bytes(bare.shape()));
         if bare.vertices() > EXACT_VERTICES_MAX && self.share.patience == 0 && self.share.layout.effort.samples > 0 {
+            let ample = self.share.layout.effort.pairs_max / PAIRS_MAX_PER_AMPLE;
+            if self.revision > Revision::First
+                && self.share.summary.method() == Method::Pairs
+                && let Some(estimate) = self.search_as_it_is(&bare, ample).await?
+            {
+                return Ok(estimate);
+            }
             if let Some(estimate) = self.search_anew(&bare).await {
                 return estimate;
             }
             (self.share.regions, self.share.patience) = (None, self.total.edges / EDGES_PER_PATIENCE);
         }
-        self.search_as_it_is(&bare).await
+        Ok(self.search_as_it_is(&bare, 0).await?.expect("it needs no pairs"))
     }
 
-    /// `bare` is what the cells have without regions.
-    async fn search_as_it_is(&mut self, bare: &Censuses) -> Result<Estimate> {
+    /// As [`Plain::search`]. `bare` is what the cells have without regions.
+    async fn search_as_it_is(&mut self, bare: &Censuses, pairs_min: u64) -> Result<Option<Estimate>> {
         let layout = self.share.layout;
-        let coin = layout.coin(Purpose::Source).with(self.batch);
+        let coin = layout.coin(Purpose::Source).with(if self.revision == Revision::First { self.batch } else { 0 });
         let allowance = left_of(self.allowance, bare);
         let plain = Plain::new(self.share, bare, self.total.lightest as u32, coin, self.revision);
-        plain.search(self.link, allowance, self.scratch.clone()).await
+        plain.search(self.link, allowance, self.scratch.clone(), pairs_min).await
     }
 }

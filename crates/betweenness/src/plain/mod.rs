@@ -10,6 +10,7 @@
 mod edges;
 mod exact;
 mod frontier;
+mod lineup;
 mod lists;
 mod meet;
 mod moments;
@@ -25,6 +26,7 @@ use roundhouse_rounds::{Revision, Scratch};
 
 use self::edges::{EdgeShares, HopSums};
 pub(crate) use self::exact::Exact;
+use self::lineup::Lineup;
 use self::lists::{EDGE, Lists, Sorter};
 use self::meet::Meeting;
 use self::moments::{Drawn, Moments, Shares};
@@ -82,24 +84,58 @@ impl<'a> Plain<'a> {
         self.revision > Revision::First
     }
 
-    /// `allowance` is what is free on the fullest cell.
-    pub async fn search(&self, link: &mut Link, allowance: Allowance, scratch: Arc<dyn Scratch>) -> Result<Estimate> {
+    /// `allowance` is what is free on the fullest cell. It gives up unless it can afford `pairs_min` pairs.
+    pub async fn search(
+        &self,
+        link: &mut Link,
+        allowance: Allowance,
+        scratch: Arc<dyn Scratch>,
+        pairs_min: u64,
+    ) -> Result<Option<Estimate>> {
         let memory = Memory::new(scratch, allowance.free_bytes());
+        let mut hashes = self.gather_hashes(link, allowance, &memory).await?;
         let mut graph = Reduced::unchanged(self.gather(link, allowance, &memory).await?, &memory)?;
-        let (mut numbers, mut takes_pairs) = (None, false);
+        let (mut numbers, mut pairs, mut lineup) = (None, 0, None);
         if self.vertices as u64 > EXACT_VERTICES_MAX {
             // Only sources gain from tiles. But setting the fringe aside makes pairs cheaper, so they get a second trial.
-            let is_tiled = !self.are_pairs_cheap(&mut graph, &memory)?;
+            let is_tiled = self.affordable_pairs(&mut graph, &memory)? == 0;
             let (reduced, old_numbers) = Reduced::new(graph.kept, is_tiled, &memory)?;
-            (graph, numbers) = (reduced, Some(old_numbers));
-            takes_pairs = self.are_pairs_cheap(&mut graph, &memory)?;
+            graph = reduced;
+            let numbers = numbers.insert(old_numbers);
+            pairs = self.affordable_pairs(&mut graph, &memory)?;
+            if let Some(mut hashes) = hashes.take().filter(|_| pairs >= pairs_min.max(1)) {
+                hashes.refit(if is_tiled { 30 } else { 0 })?;
+                let hash_of = |vertex| hashes.get(*numbers.get(vertex)? as usize).copied();
+                lineup = Some(Lineup::new(&mut graph, hash_of, &memory)?);
+            }
         }
-        let shares = if takes_pairs {
-            self.search_pairs(graph, &memory)?
-        } else {
-            self.search_sources(link, graph, &memory).await?
+        let shares = match pairs {
+            _ if pairs < pairs_min => return Ok(None),
+            0 => self.search_sources(link, graph, &memory).await?,
+            _ => self.search_pairs(graph, lineup, &memory)?,
         };
-        moments::conclude(self, link, allowance, &memory, shares, numbers).await
+        moments::conclude(self, link, allowance, &memory, shares, numbers).await.map(Some)
+    }
+
+    /// Sends a hash of every vertex's id to every cell, if a [`Lineup`] may need them.
+    async fn gather_hashes(
+        &self,
+        link: &mut Link,
+        allowance: Allowance,
+        memory: &Memory,
+    ) -> Result<Option<Paged<u16>>> {
+        if self.revision == Revision::First || self.vertices as u64 <= EXACT_VERTICES_MAX {
+            return Ok(None);
+        }
+        let (mut hashes, mut outcome) = (Paged::new(self.vertices, Access::Random, memory, 0)?, Ok(()));
+        let (mut next, coin) = (Vec::from_iter((0..link.cells).map(|home| self.numbering.of(home).start)), self.coin);
+        link.set_window(allowance.window_beside_vital(allowance.free_bytes() / 4));
+        link.broadcast(self.numbering.residents().map(move |resident| coin.toss(resident.id) as u16), |home, hash| {
+            outcome = outcome.and_then(|()| hashes.get_mut(next[home]).map(|it| *it = hash));
+            next[home] += 1;
+        })
+        .await;
+        outcome.map(|()| Some(hashes))
     }
 
     /// Asks the homes for the numbers of the ends, and sends every edge to every cell.
@@ -144,12 +180,12 @@ impl<'a> Plain<'a> {
         self.layout.effort.visits_on_whole_graph(self.whole(graph), self.layout.cells as u64)
     }
 
-    /// Whether pairs would tell more than sources for the same work. All cells come to the same answer.
-    fn are_pairs_cheap(&self, graph: &mut Reduced, memory: &Memory) -> Result<bool> {
+    /// About how many pairs the job can afford, or none if sources would tell more. All cells come to the same answer.
+    fn affordable_pairs(&self, graph: &mut Reduced, memory: &Memory) -> Result<u64> {
         let (Layout { cells, effort, .. }, source_visits) = (self.layout, graph.source_visits());
         // The error of sources vanishes as they come to be all the vertices.
         if self.visits(graph) * cells as u64 / source_visits >= self.vertices as u64 / 2 || effort.pairs_max == 0 {
-            return Ok(false);
+            return Ok(0);
         }
         graph.kept.refit(60)?;
         let (mut meeting, visits_max) =
@@ -158,14 +194,15 @@ impl<'a> Plain<'a> {
         for at in 0..TRIAL_PAIRS {
             outgrown += u64::from(!meeting.run(graph, self.pair(cells, at))?);
             if outgrown > outgrown_max || meeting.steps * VISITS_PER_STEP > visits_max {
-                return Ok(false);
+                return Ok(0);
             }
         }
-        Ok(true)
+        let visits = effort.visits_on_pairs(self.whole(graph), cells as u64) * cells as u64;
+        Ok(1 + visits / (1 + meeting.steps * VISITS_PER_STEP / TRIAL_PAIRS))
     }
 
     /// Searches between this cell's pairs.
-    fn search_pairs(&self, mut graph: Reduced, memory: &Memory) -> Result<Shares> {
+    fn search_pairs(&self, mut graph: Reduced, mut lineup: Option<Lineup>, memory: &Memory) -> Result<Shares> {
         let Layout { me, cells, effort, .. } = self.layout;
         let mut edges = self.has_details().then(|| EdgeShares::new(memory)).transpose()?;
         let mut meeting = Meeting::new(memory, self.lightest);
@@ -179,7 +216,10 @@ impl<'a> Plain<'a> {
         let spent_max = spent(&meeting) + visits;
         while count < TRIAL_PAIRS || (count < count_max && spent(&meeting) < spent_max) {
             memory.ensure_wanted()?;
-            let ends = self.pair(me, count);
+            let ends = match &mut lineup {
+                Some(lineup) => lineup.pair(self.coin, count * cells as u64 + me as u64)?,
+                None => self.pair(me, count),
+            };
             if meeting.run(&mut graph, ends)? {
                 meeting.credit(&mut graph, edges.is_some(), |number, share| match (number, &mut edges) {
                     (EDGE.., Some(edges)) => edges.push(number, share),

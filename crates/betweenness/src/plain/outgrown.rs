@@ -4,7 +4,7 @@
 //! the pairs that cross it, and its port gets its whole score from them.
 //!
 //! A search from one end has no such limit, since it overflows to the disk. It costs as much as hundreds of pairs, though. So
-//! if there are many, the first few are finished and stand for all. Pairs are drawn independently, so that adds no bias.
+//! if there are many, the first few are finished and stand for all. Every pair is as likely at each draw, so that adds no bias.
 
 use super::edges::EdgeShares;
 use super::lists::EDGE;

@@ -1,0 +1,25 @@
+# Pairs that are spread evenly, and stay put
+
+**The problem.** Every job drew new, independent pairs. So one changed route put 30 to 50 new names into the top 1,000, all by chance. And whenever a quarter of
+the edges had changed, a network of hubs was contracted and its core searched, only to be given up for its noise. That was half the work of a load.
+
+Figures are from `accuracy tiered --vertices 100000 --seeds 2 --updates 1`, with and without `--first-revision`, on three cells of a busy machine. Each job drew about 385,000 pairs.
+
+| the ends are | two seeds agree on, of the top 1,000 | their largest difference | new names after one change | a warm job, CPU-s |
+|---|--:|--:|--:|--:|
+| independent, and drawn anew | 0.968 | 0.0020 | 34, 28 | 14.1, 13.1 |
+| **spread along a forest, and chosen by a hash of their ids** | 0.980 | 0.0007 | 0, 0 | 15.3, 16.5 |
+
+The second row's time includes [all scores and the edges](betweenness-routes.md). Independent pairs would need about 2.5 times as many for that agreement. The gain was
+kept as accuracy, since [samples had been cut](bugs/betweenness-slow-to-catch-up.md) before. The error bound still assumes independent pairs, so it is now wider than it need be.
+
+| weighed on paper | why not |
+|---|---|
+| a forest of shortest paths from some hubs | it is a search of the whole graph on every cell, which pages heavily in a large small world. Hanging each vertex on its nearest neighbour of a higher degree reads the lists in order |
+| a fixed seed alone | a new vertex shifts the numbers of the others |
+| keeping the line between jobs | it takes room, and a second way to bring it up to date |
+| keeping the pairs' paths | only this would make the work follow the change. It needs the gathered graph to outlive a job, and is not built |
+
+**Contracting again.** A graph that was searched by pairs is now contracted again only once it can afford under a quarter of the most pairs. The attempt was 13 to 18 CPU-s of a cold job's 29 to 34.
+If its pairs have turned dear, the same job tries the contraction, so a map that is loaded in scattered pieces does not end with a poor result. That job gathers the graph in vain once.
+A first job still makes the attempt, as nothing says beforehand whether a network of hubs ranks well by its core.
