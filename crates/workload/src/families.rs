@@ -1,5 +1,6 @@
 //! Every workload of a matching, by name.
 
+use crate::city::City;
 use crate::exchange::Shape;
 use crate::lots::Lots;
 use crate::prices::{Capacities, Tariff};
@@ -116,7 +117,21 @@ pub const FAMILIES: &[Family] = &[
             workload.with_tariff(Tariff::Given).with_volatility(0.0)
         },
     },
+    Family {
+        name: "city",
+        about: "Cars drive about, five to four loads, and an edge weighs a constant less the time to its pickup",
+        make: |edges, seed| city(edges, 1.25, seed),
+    },
+    Family {
+        name: "city-short",
+        about: "The same with four cars to five loads",
+        make: |edges, seed| city(edges, 0.8, seed),
+    },
 ];
+
+fn city(edges: usize, cars_per_load: f64, seed: u64) -> Workload {
+    Workload::new(City::new(edges, cars_per_load, seed), edges, seed).with_tariff(Tariff::Given).with_volatility(0.0)
+}
 
 fn trap(edges_of: fn(usize, u64) -> Vec<Edge>, edges: usize, seed: u64) -> Workload {
     Workload::fixed(edges_of(edges, seed), seed)

@@ -20,6 +20,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 pub mod adversarial;
+mod city;
 mod dice;
 mod edge_file;
 mod exchange;

@@ -229,6 +229,13 @@ impl Study {
         if self.workload.is_weighted() {
             print!("  greedy {:.4}", self.graph.problem().greedy().weight as f64 / maximum);
         }
+        if self.flags.graph.starts_with("city") {
+            let (problem, Summary { size, weight, .. }) = (self.graph.problem(), last.summary);
+            let [best, greedy] = [problem.optimum(), problem.greedy()].map(|it| (it.pairs.len() as u64, it.weight));
+            let mean = |(size, weight): (u64, u64)| (size * u64::from(u32::MAX) - weight) as f64 / size as f64;
+            print!("  cost {:.3} of the best's, with {} fewer pairs", mean((size, weight)) / mean(best), best.0 - size);
+            print!("; greedy's {:.3}, with {}", mean(greedy) / mean(best), best.0 - greedy.0);
+        }
         print!("  waiting {}", self.waiting_count());
         print!("  exchanges {}/{}", exchanges[rows.len() / 2], exchanges[rows.len() - 1]);
         print!(

@@ -182,7 +182,8 @@ impl<W: Weight> Market<W> {
             market.sides[Side::Right].uncounted(carrier).set_age(1);
         };
         self.for_each_sure(Side::Right, judging.sales(), |sale| sale.carrier, sell);
-        agenda.sweep[Side::Left][0] += (pairs_before - self.sums.pairs.count) as u32 * SWEEP;
+        agenda.sweep[Side::Left][0] += (pairs_before - self.sums.pairs.count) as u32 * (SWEEP << rules.heat);
+        self.method.undone += pairs_before - self.sums.pairs.count;
         agenda.demands = crate::relay::collect(|| judging.demands());
         for (&load, fate) in own.iter().zip(judging.fates_of(here)) {
             self.sides[Side::Left].queues.moving.clear(load);
@@ -195,7 +196,8 @@ impl<W: Weight> Market<W> {
                     if has_place {
                         self.confirm(slots, weight);
                     } else {
-                        agenda.sweep[Side::Right][0] += SWEEP;
+                        agenda.sweep[Side::Right][0] += SWEEP << rules.heat;
+                        self.method.undone += 1;
                         agenda.sweep[Side::Left][0] = agenda.sweep[Side::Left][0].saturating_sub(SWEEP);
                     }
                     self.set_margin(load, BUSY);

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::market::Market;
 use super::rules::UNIT;
+use super::scale::Scale;
 use crate::layout::Side;
 use crate::money::Money;
 use crate::store::{Flag, Link, Record, Slot};
@@ -22,6 +23,8 @@ const THRESHOLDS: usize = 16;
 #[repr(C)]
 pub struct Duals {
     sum: i128,
+    /// The room of all vertices, once the number of records is added. A copy that its home may not know yet counts as a vertex.
+    pub room: i128,
     /// How many pass just one threshold, just two, and so on.
     passing: [i64; THRESHOLDS],
 }
@@ -43,13 +46,22 @@ impl Duals {
         }
     }
 
+    pub fn with_records(self, count: u32) -> Self {
+        Self { room: self.room + i128::from(count), ..self }
+    }
+
     pub fn plus(self, other: Self) -> Self {
-        Self { sum: self.sum + other.sum, passing: std::array::from_fn(|at| self.passing[at] + other.passing[at]) }
+        Self {
+            sum: self.sum + other.sum,
+            room: self.room + other.room,
+            passing: std::array::from_fn(|at| self.passing[at] + other.passing[at]),
+        }
     }
 
     /// The bound on the unclaimed pairs' weight, by the values of all cells.
-    pub fn bound<W: Weight>([loads, carriers]: [Self; 2]) -> u64 {
-        let plain = u64::try_from((loads.sum + carriers.sum) / i128::from(UNIT)).unwrap_or(u64::MAX);
+    pub fn bound<W: Weight>([loads, carriers]: [Self; 2], scale: Scale, heaviest: u64) -> u64 {
+        let all_full = heaviest.saturating_mul(loads.room.min(carriers.room) as u64);
+        let plain = scale.weight_max((loads.sum + carriers.sum) as u128).min(all_full);
         let cover = |at: usize| carriers.passing[at..].iter().chain(&loads.passing[THRESHOLDS - 1 - at..]).sum::<i64>();
         (0..THRESHOLDS).filter(|_| !W::IS_STORED).map(|at| cover(at) as u64).fold(plain, u64::min)
     }
@@ -57,8 +69,8 @@ impl Duals {
 
 /// What an edge of `weight` needs of its other end. Claims take a vertex out of the problem, with all its edges.
 #[inline]
-fn uncovered<W: Weight>(weight: u32, end: Record<W>) -> u64 {
-    if end.is(Flag::Booked) { 0 } else { (u64::from(weight) * UNIT).saturating_sub(end.ask() + end.raise()) }
+fn uncovered<W: Weight>(weight: u32, end: Record<W>, scale: Scale) -> u64 {
+    if end.is(Flag::Booked) { 0 } else { scale.value(weight).saturating_sub(end.ask() + end.raise()) }
 }
 
 impl<W: Weight> Market<W> {
@@ -66,7 +78,7 @@ impl<W: Weight> Market<W> {
     #[inline]
     pub fn cover_edge(&mut self, slots: [Slot; 2], weight: u32) {
         let records @ [load, carrier] = self.records(slots);
-        if load.is(Flag::Booked) || uncovered(weight, carrier) <= load.ask() + load.raise() {
+        if load.is(Flag::Booked) || uncovered(weight, carrier, self.method.scale) <= load.ask() + load.raise() {
             return;
         }
         let degree = |side: Side| self.sides[side].adjacency.degree(slots[side]);
@@ -74,7 +86,7 @@ impl<W: Weight> Market<W> {
             && !carrier.is(Flag::Full)
             && (load.is(Flag::Full) || degree(Side::Right) > degree(Side::Left));
         let side = if is_carriers { Side::Right } else { Side::Left };
-        let raise = Money::at_least(uncovered(weight, records[side.other()]) - records[side].ask());
+        let raise = Money::at_least(uncovered(weight, records[side.other()], self.method.scale) - records[side].ask());
         self.sides[side].edit(slots[side], |record| record.local_dual = raise);
         self.sides[side].queues.raised.set(slots[side]);
     }
@@ -98,7 +110,7 @@ impl<W: Weight> Market<W> {
         }
         near.adjacency.links(slot).for_each(|link| {
             let other = far.record(link.neighbour());
-            let raise = uncovered(link.weight(), other).saturating_sub(record.ask());
+            let raise = uncovered(link.weight(), other, self.method.scale).saturating_sub(record.ask());
             if raise > 0 && record.is(Flag::Fleet) {
                 far.edit(link.neighbour(), |load| load.local_dual = Money::at_least(other.raise() + raise));
                 far.queues.raised.set(link.neighbour());
@@ -122,7 +134,7 @@ impl<W: Weight> Market<W> {
         } else if carrier.is(Flag::Fleet) && !load.is(Flag::Booked) {
             // The row has not heard that the fleet has become cheaper.
             let known = carrier.ask() + load.ask() + self.margin(slots[Side::Left]);
-            if known + self.method.scale.step(link.weight()) / 2 < u64::from(link.weight()) * UNIT {
+            if known + self.method.scale.step(link.weight()) / 2 < self.method.scale.value(link.weight()) {
                 self.sides[Side::Left].queues.wanted.set(slots[Side::Left]);
             }
         }

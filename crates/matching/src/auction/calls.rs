@@ -139,6 +139,17 @@ impl<W: Weight> Market<W> {
         heard.iter().map(|&(slot, number)| Called { id: vertices.ids.id(slot), number }).collect()
     }
 
+    /// Queues a call for every vertex whose home this is.
+    pub fn call_all(&mut self) {
+        for vertices in &mut self.sides {
+            for slot in 0..vertices.ids.slots() {
+                if vertices.record(slot).is(Flag::Home) {
+                    vertices.queues.wanted.set(slot);
+                }
+            }
+        }
+    }
+
     /// Has the homes make calls again that the line could not answer.
     pub fn put_off(&mut self, side: Side, calls: &[Called]) {
         let again = |market: &mut Self, slot, _| {

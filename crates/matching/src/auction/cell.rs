@@ -27,8 +27,6 @@ pub struct State<W> {
     pub claims: Claims,
     pub carried: Carried,
     pub applied: Applied,
-    /// The sum of the squares of its edges' weights.
-    pub squares: u128,
 }
 
 pub struct AuctionCell<W> {
@@ -40,14 +38,14 @@ pub struct AuctionCell<W> {
 impl<W: Weight> AuctionCell<W> {
     pub fn new(measure: Matching, id: CellId) -> Self {
         let (market, peers) = (Market::new(measure.layout, id), Peers::of(&measure.layout, id));
-        let (agenda, claims, carried, applied, squares) = Default::default();
-        Self { state: State { measure, market, agenda, claims, carried, applied, squares }, peers, job: None }
+        let (agenda, claims, carried, applied) = Default::default();
+        Self { state: State { measure, market, agenda, claims, carried, applied }, peers, job: None }
     }
 
     pub fn load(measure: Matching, id: CellId, saved: &mut dyn Read) -> io::Result<Self> {
         let (mut cell, mut loader) = (Self::new(measure, id), Loader::new(saved, FORMAT)?);
         let state = &mut cell.state;
-        (state.carried, state.market.method, state.squares) = loader.small()?;
+        (state.carried, state.market.method) = loader.small()?;
         (state.agenda, state.claims) = (Agenda::load(&mut loader)?, Claims::load(&mut loader)?);
         state.market.load(&mut loader)?;
         loader.finish()?;
@@ -62,11 +60,8 @@ impl<W: Weight> Cell for AuctionCell<W> {
     }
 
     fn apply_and_report(&mut self, updates: &[Update], report: &mut dyn FnMut(EdgeChange)) {
-        let State { market, claims, applied, squares, .. } = &mut self.state;
-        applied.apply(market, updates, &mut |change| {
-            *squares = *squares + u128::from(change.new).pow(2) - u128::from(change.old).pow(2);
-            report(change);
-        });
+        let State { market, claims, applied, .. } = &mut self.state;
+        applied.apply(market, updates, report);
         updates.iter().filter(|it| it.op == Op::Claim).for_each(|it| claims.note(&market.layout, market.here, it));
     }
 
@@ -77,7 +72,7 @@ impl<W: Weight> Cell for AuctionCell<W> {
     fn price(&self, side: roundhouse_rounds::Side, vertex: u64) -> Option<f64> {
         let vertices = &self.state.market.sides[Side::from(side)];
         let record = vertices.record(vertices.ids.find(vertex)?);
-        record.is_tradable().then(|| record.ask() as f64 / UNIT as f64)
+        record.is_tradable().then(|| self.state.market.true_price(record) as f64 / UNIT as f64)
     }
 
     fn capacity(&self, right: u64) -> Option<u32> {
@@ -101,7 +96,7 @@ impl<W: Weight> Cell for AuctionCell<W> {
 
     fn save(&self, out: &mut dyn Write) -> io::Result<()> {
         let (state, mut saver) = (&self.state, Saver::new(out, FORMAT)?);
-        saver.small(&(state.carried, state.market.method, state.squares))?;
+        saver.small(&(state.carried, state.market.method))?;
         state.agenda.save(&mut saver)?;
         state.claims.save(&mut saver)?;
         state.market.save(&mut saver)?;

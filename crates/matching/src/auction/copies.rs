@@ -53,7 +53,7 @@ impl<W: Weight> Market<W> {
             let mut usages = inbox.from(side, home, USAGES);
             for Answer { price, margin, is_full, is_booked } in inbox.from(side, home, answers::<W>()) {
                 let (slot, vertices) = (pending.pop(home), &mut self.sides[side]);
-                vertices.uncounted(slot).set(Flag::Sure, true);
+                vertices.edit(slot, |record| record.set(Flag::Sure, true));
                 // Of a pair that it has imported, this cell knows more than the home. So it does of its carrier's price.
                 if vertices.queues.unannounced.has(slot) {
                     continue;
@@ -84,7 +84,7 @@ impl<W: Weight> Market<W> {
         // The best edge is enough. If that calls its other end in vain, this one is called for the others.
         let appeal = |link: &crate::store::Link<W>| {
             let other = far.record(link.neighbour());
-            (!other.is(Flag::Full), i64::from(link.weight()) * super::rules::UNIT as i64 - other.ask() as i64)
+            (!other.is(Flag::Full), self.method.scale.value(link.weight()) as i64 - other.ask() as i64)
         };
         let usable =
             near.adjacency.links(slot).filter(|it| !it.is_paired() && far.record(it.neighbour()).is_tradable());

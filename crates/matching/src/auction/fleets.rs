@@ -5,7 +5,7 @@
 use super::calls::Demand;
 use super::market::{BUSY, Market};
 use super::messages::{Seat, UNNAMED, seats, surplus};
-use super::rules::{Rules, UNIT};
+use super::rules::Rules;
 use crate::gauge::Shortlist;
 use crate::layout::Side;
 use crate::mail::{Inbox, Outbox};
@@ -18,7 +18,7 @@ impl<W: Weight> Market<W> {
     pub fn weakest_seats(&self, carrier: Slot, most: usize, rules: &Rules) -> impl Iterator<Item = Seat<W>> + use<W> {
         let ([loads, carriers], mut weakest) = (&self.sides, Shortlist::new(most));
         for link in carriers.adjacency.links(carrier).filter(|link| link.is_paired()) {
-            let (load, full) = (loads.record(link.neighbour()), u64::from(link.weight()) * UNIT);
+            let (load, full) = (loads.record(link.neighbour()), rules.scale.value(link.weight()));
             if !load.is(Flag::Booked) && !loads.queues.pinned.has(link.neighbour()) {
                 // A load that has only just won has no true price yet. It would pay the fleet's, at least.
                 let is_new = self.margin(link.neighbour()) == BUSY;

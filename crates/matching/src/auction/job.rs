@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::bound::Duals;
 use super::rules::Mode;
+use super::scale::{Heat, Scale};
 use super::totals::Totals;
 use super::whole;
 use crate::store::Sum;
@@ -20,6 +21,8 @@ const SMALL_EDGES_MAX: u64 = 8192;
 const SOLVING_CELLS_MAX: usize = 16;
 /// After so many jobs with no update and no progress, evictions stop so that the grid can rest.
 const IDLE_JOBS_MAX: u32 = 24;
+/// Up to so many more do not count, while prices have far to go.
+const HOT_JOBS_MAX: u32 = 500;
 /// A job that is not proved by this cut doubles the auction's step, and again at each further one, up to a quarter of the weight.
 const HASTE_FROM_CUT: u32 = 4;
 const HASTE_MAX: u32 = 3;
@@ -40,10 +43,27 @@ pub struct Carried {
     bound: u64,
     /// Updates since the graph was last gathered whole.
     unsolved: u64,
+    /// Jobs since the last update.
+    quiet_jobs: u32,
     /// Jobs since the last update, or the last progress.
     idle_jobs: u32,
     /// The gap between the bound and the weight at that time.
     gap: u64,
+    pub heat: Heat,
+}
+
+impl Carried {
+    /// Whether the graph should be solved whole before the grid rests.
+    fn is_solve_due<W: Weight>(&self, measure: &Matching) -> bool {
+        let has_changed = self.unsolved > self.items / 512 && self.bound > self.pairs.weight;
+        has_changed && fits::<W>(measure, self.items, measure.budget.working_bytes(self.items, 0))
+    }
+}
+
+/// Whether a graph of so many `items` can be solved whole.
+fn fits<W: Weight>(measure: &Matching, items: u64, working_bytes: u64) -> bool {
+    items <= whole::edges_max::<W>(working_bytes, 0)
+        && (items <= SMALL_EDGES_MAX || measure.setup.grid.cell_count() <= SOLVING_CELLS_MAX)
 }
 
 #[derive(Clone, Copy, PartialEq, Debug)]
@@ -65,6 +85,7 @@ pub enum Order {
     None,
     Gather,
     Solve,
+    Rescale(Scale),
     DropUnpublished,
     RecallPublished,
     Review,
@@ -85,6 +106,8 @@ pub struct Job {
     /// The step in which the verdicts on claims are carried out, and whether any is a grant.
     pub verdicts_at: Option<u32>,
     pub has_grants: bool,
+    /// The last step that changed the scale.
+    rescaled: u32,
     /// No earlier cut may be published.
     first_cut: u32,
     /// The pairs that the views have, unless they are in the middle of taking others.
@@ -111,6 +134,7 @@ impl Job {
             is_forced: false,
             verdicts_at: None,
             has_grants: false,
+            rescaled: 0,
             first_cut: 0,
             shown: Some(carried.pairs),
             bound: u64::MAX,
@@ -130,7 +154,7 @@ impl Job {
             self.has_grants || counts.forced + counts.excess > 0 || totals.graph_digest() != carried.graph_digest;
         let bounds = [
             (counts.unheard == 0).then(|| {
-                Duals::bound::<W>(totals.duals)
+                Duals::bound::<W>(totals.duals, totals.scale, totals.heaviest)
                     .saturating_add(sums.claims.weight)
                     .saturating_add(totals.uncovered_weight())
             }),
@@ -207,6 +231,7 @@ impl Job {
     pub fn ends_with_grants<W: Weight>(&mut self, measure: &Matching, totals: &Totals, carried: &Carried) -> bool {
         let is_usual = measure.method == Method::Auction
             && !self.has_gathered
+            && self.rescaled == 0
             && !self.should_gather::<W>(measure, totals, carried);
         let ends = is_usual
             && is_settled(totals)
@@ -229,6 +254,16 @@ impl Job {
 
     fn trade<W: Weight>(&mut self, step: u32, measure: &Matching, totals: &Totals, carried: &Carried) -> Option<Order> {
         let (cut, counts) = (step - 2, totals.counts);
+        // Prices only rise in the ascending auction, which is why it ends.
+        let may_rescale = W::IS_STORED && self.phase == Phase::Trading && self.mode != Mode::Ascending;
+        if may_rescale
+            && cut >= self.rescaled
+            && let Some(scale) =
+                totals.scale.successor(totals).or((cut == 0 && carried.heat.has_cooled()).then_some(totals.scale))
+        {
+            (self.rescaled, self.first_cut) = (step, step);
+            return Some(Order::Rescale(scale));
+        }
         if !is_settled(totals) || cut < self.first_cut {
             self.nearest.1 = step;
             return Some(Order::None);
@@ -273,13 +308,11 @@ impl Job {
     fn should_gather<W: Weight>(&self, measure: &Matching, totals: &Totals, carried: &Carried) -> bool {
         let (items, updates) = (totals.items(), totals.counts.updates);
         let is_worth_it = match updates {
-            0 => carried.unsolved * 16 >= items,
+            0 => carried.unsolved * 16 >= items || (self.mode == Mode::Closing && carried.is_solve_due::<W>(measure)),
             _ => updates * 4 >= items || items <= SMALL_EDGES_MAX,
         };
-        let fits = items <= whole::edges_max::<W>(measure.budget.working_bytes(carried.items, self.inserted), 0);
         is_worth_it
-            && fits
-            && (items <= SMALL_EDGES_MAX || measure.setup.grid.cell_count() <= SOLVING_CELLS_MAX)
+            && fits::<W>(measure, items, measure.budget.working_bytes(carried.items, self.inserted))
             && totals.counts.imported == 0
             && self.mode != Mode::Ascending
             && !self.is_solved(totals, carried)
@@ -304,7 +337,13 @@ impl Job {
     }
 
     /// Ends the job at the cut that has these `totals`, at which no cell had more than `stored_bytes`.
-    pub fn finish(&self, measure: &Matching, totals: &Totals, stored_bytes: u64, carried: &mut Carried) -> Outcome {
+    pub fn finish<W: Weight>(
+        &self,
+        measure: &Matching,
+        totals: &Totals,
+        stored_bytes: u64,
+        carried: &mut Carried,
+    ) -> Outcome {
         let (budget, counts, pairs) = (measure.budget, totals.counts, self.shown.expect("the homes have been told"));
         assert!(pairs.weight <= self.bound, "the matching would be invalid: it outweighs its bound");
         let peak_bytes =
@@ -312,9 +351,11 @@ impl Job {
         let gap = self.bound - pairs.weight;
         let has_progress = counts.updates > 0 || gap < carried.gap - carried.gap / 32;
         let is_busy = counts.work + counts.idle > 0 || pairs.digest != totals.sums.pairs.digest;
+        let quiet_jobs = if counts.updates > 0 { 0 } else { carried.quiet_jobs.saturating_add(1) };
         let idle_jobs = match has_progress {
             _ if gap == 0 && counts.updates == 0 => IDLE_JOBS_MAX,
             true if self.mode != Mode::Closing => 0,
+            _ if !carried.heat.is_over() && quiet_jobs < HOT_JOBS_MAX => carried.idle_jobs,
             _ if counts.work == 0 => IDLE_JOBS_MAX,
             _ => carried.idle_jobs + 1,
         };
@@ -328,6 +369,8 @@ impl Job {
             bound: self.bound,
             unsolved: if self.has_gathered || counts.imported > 0 { 0 } else { carried.unsolved + counts.updates },
             idle_jobs,
+            quiet_jobs,
+            heat: carried.heat.after(totals),
             gap: if has_progress { gap } else { carried.gap },
         };
         let summary = Summary {
@@ -344,7 +387,7 @@ impl Job {
             cell_bytes: stored_bytes + budget.working_bytes(items, 0),
             peak_bytes,
             ramp: budget.ramp(items),
-            unfinished: is_busy || (gap > 0 && idle_jobs < IDLE_JOBS_MAX),
+            unfinished: is_busy || (gap > 0 && idle_jobs < IDLE_JOBS_MAX) || carried.is_solve_due::<W>(measure),
         }
     }
 }

@@ -5,7 +5,7 @@
 
 use super::calls::Demand;
 use super::messages::{FLEET, UNNAMED, bids, choices, seats};
-use super::rules::{Mode, Rules, UNIT, rank};
+use super::rules::{Mode, Rules, rank};
 use crate::layout::{Position, Side};
 use crate::mail::Inbox;
 use crate::store::{Ids, Slot};
@@ -208,7 +208,7 @@ impl Judging {
 
     /// Seats a bidder, which pays all that the lot is `worth` over its `second` best, and a step more if it evicts.
     fn buy(&mut self, bidder: u32, number: u32, weight: u32, [worth, second]: [u64; 2], rules: &Rules) -> Option<u32> {
-        let (lot, full) = (&mut self.lots[number as usize], u64::from(weight) * UNIT);
+        let (lot, full) = (&mut self.lots[number as usize], rules.scale.value(weight));
         let (evicted, step) = if lot.spare > 0 { (NONE, 0) } else { (lot.weakest, rules.step(weight)) };
         let holder = &mut self.holders[bidder as usize];
         holder.bid = (full + step - worth.min(second)).min(full);

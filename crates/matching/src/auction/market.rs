@@ -4,7 +4,8 @@ use roundhouse_model::{Op, Update};
 use serde::{Deserialize, Serialize};
 
 use super::bound::Duals;
-use super::rules::{FALL_STEPS, Scale, UNIT};
+use super::rules::{FALL_STEPS, UNIT};
+use super::scale::Scale;
 use crate::layout::Side;
 use crate::money::Money;
 use crate::store::{Flag, Link, Mate, Method, Record, Slot, Store, Usage, queues};
@@ -62,6 +63,8 @@ pub struct Account {
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Auction {
     pub scale: Scale,
+    /// The evictions and moves since the last totals.
+    pub undone: u64,
     /// The greatest weight that an edge of this cell has had.
     pub heaviest: u32,
     /// Whether the coming job has lowered a capacity.
@@ -125,6 +128,8 @@ impl Method for Auction {
     #[inline]
     fn count<W: Weight>(account: &mut Account, record: Record<W>, usage: Usage, sign: i64) {
         account.duals.count(record, sign * i64::from(usage.room()));
+        let room = if record.is(Flag::Home) { i64::from(usage.room()) } else { (!record.is(Flag::Sure)).into() };
+        account.duals.room += i128::from(sign * (room - 1));
         account.issued += sign * i64::from(if record.is(Flag::Home) { usage.pairs } else { 0 });
         account.reserved += sign * i64::from(record.is(Flag::Reserved));
         account.more_vacated += sign * i64::from(usage.more_vacated());
@@ -195,11 +200,18 @@ impl<W: Weight> Market<W> {
     pub fn exported(&self) -> impl Iterator<Item = Update> {
         self.pair_updates().map(|update| match self.find([update.src, update.dst]) {
             Some(slots) if update.op == Op::Pair => {
-                let [left, right] = self.records(slots).map(|record| record.ask().div_ceil(Self::EXPORTED_UNIT));
+                let [left, right] = self
+                    .records(slots)
+                    .map(|record| self.true_price(record).div_ceil(Self::EXPORTED_UNIT).min(u32::MAX.into()));
                 Update { owner: (left << 32) | right, ..update }
             }
             _ => update,
         })
+    }
+
+    /// A vertex's price in the scale of the weights themselves.
+    pub fn true_price(&self, record: Record<W>) -> u64 {
+        self.method.scale.convert(record.ask(), Scale::default())
     }
 
     /// What a load's pair is worth to it beyond its price: the part of its bid that no rival had forced.
@@ -221,8 +233,10 @@ impl<W: Weight> Market<W> {
         if load.is(Flag::Booked) || carrier.is(Flag::Booked) {
             return;
         }
-        let (step, gain) =
-            (self.method.scale.step(weight), (u64::from(weight) * UNIT).saturating_sub(load.ask() + carrier.ask()));
+        let (step, gain) = (
+            self.method.scale.step(weight),
+            self.method.scale.value(weight).saturating_sub(load.ask() + carrier.ask()),
+        );
         let is_open = !carrier.is(Flag::Full);
         let side = match load.is(Flag::Full) {
             false if is_open => Side::Left,

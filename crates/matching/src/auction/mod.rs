@@ -58,6 +58,7 @@ mod pricing;
 mod publish;
 mod quotas;
 mod rules;
+mod scale;
 mod step;
 mod totals;
 mod verdicts;

@@ -6,7 +6,7 @@ use super::calls::{Agenda, Called};
 use super::market::{BUSY, Market, SWEPT};
 use super::messages::{OPEN, OWN, Offer, TAKEN, UNANSWERED, offers};
 use super::quotas::Quotas;
-use super::rules::{Mode, Rules, UNIT, rank};
+use super::rules::{Mode, Rules, rank};
 use crate::gauge::Shortlist;
 use crate::layout::{Position, Side};
 use crate::mail::{Inbox, Outbox};
@@ -92,10 +92,10 @@ impl<W: Weight> Market<W> {
                 best = best.max((rank, worth, link.weight(), if carrier.is(Flag::Full) { TAKEN } else { OPEN }));
             } else if link.is_paired() && !record.is(Flag::Reserved) {
                 // The pair counts at the price that its rivals would pay, and not at the load's own bid.
-                let at_price = (u64::from(link.weight()) * UNIT).saturating_sub(carrier.ask());
+                let at_price = rules.scale.value(link.weight()).saturating_sub(carrier.ask());
                 let at_rivals = record.ask().min(at_price + rules.step(link.weight())) + self.margin(load);
                 let worth = if carrier.is(Flag::Fleet) { at_price } else { at_price.max(at_rivals) };
-                add(worth.min(u64::from(link.weight()) * UNIT), 0, link.weight(), OWN);
+                add(worth.min(rules.scale.value(link.weight())), 0, link.weight(), OWN);
             }
         });
         if let (rank_of_best @ 1.., worth, weight, kind) = best {
@@ -145,7 +145,7 @@ impl<W: Weight> Market<W> {
         carriers.adjacency.links(carrier).for_each(|link| {
             let (slot, weight, load) = (link.neighbour(), link.weight(), loads.record(link.neighbour()));
             // It must gain something by coming, or among equal loads none would.
-            let pays = (u64::from(weight) * UNIT).saturating_sub(load.ask() + rules.step(weight) / 2);
+            let pays = rules.scale.value(weight).saturating_sub(load.ask() + rules.step(weight) / 2);
             let pays = match load.is(Flag::Full) {
                 _ if link.is_paired() || !load.is_tradable() => 0,
                 false => pays.max(1),

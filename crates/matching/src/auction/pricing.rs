@@ -14,7 +14,7 @@ use super::calls::Agenda;
 use super::market::{AGE_MAX, BUSY, Market, SWEPT};
 use super::messages::{KEPT, Notice, OPEN, OWN, Offer, TAKEN};
 use super::quotas::Quotas;
-use super::rules::{FALL_STEPS, Mode, Rules, UNIT};
+use super::rules::{FALL_STEPS, Mode, Rules};
 use crate::layout::{Position, Side};
 use crate::mail::push;
 use crate::money::Money;
@@ -72,7 +72,7 @@ impl<W: Weight> Market<W> {
         self.set_price(Side::Left, load, elsewhere);
         self.set_margin(load, kept.saturating_sub(elsewhere));
         let Some(link) = self.pair_of(load) else { return };
-        let (carrier, full) = (self.sides[Side::Right].record(link.neighbour()), u64::from(link.weight()) * UNIT);
+        let (carrier, full) = (self.sides[Side::Right].record(link.neighbour()), rules.scale.value(link.weight()));
         let bid = (full + step).saturating_sub(elsewhere).min(full);
         let may_fall = rules.haste > 0 || self.is_narrow([load, link.neighbour()]);
         let falls = may_fall && bid + FALL_STEPS * step < carrier.ask();
@@ -118,9 +118,11 @@ impl<W: Weight> Market<W> {
         if load.is(Flag::Booked) || load.is(Flag::Reserved) || self.margin(link.neighbour()) == BUSY {
             return;
         }
-        let (old_margin, fall) =
-            (self.margin(link.neighbour()), record.ask().saturating_sub(pays + FALL_STEPS * step).min(step));
-        let margin = (u64::from(link.weight()) * UNIT).saturating_sub(pays + load.ask()).max(old_margin);
+        let (old_margin, fall) = (
+            self.margin(link.neighbour()),
+            record.ask().saturating_sub(pays + FALL_STEPS * step).min(step << rules.heat),
+        );
+        let margin = rules.scale.value(link.weight()).saturating_sub(pays + load.ask()).max(old_margin);
         if fall > 0 {
             self.give_notice(Side::Right, carrier, [record.ask() - fall, 0], agenda, quotas.notices);
         }

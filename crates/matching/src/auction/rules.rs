@@ -1,34 +1,13 @@
 //! What an edge is worth to a load, and by how much a bid must beat another.
 
 use roundhouse_model::Coin;
-use serde::{Deserialize, Serialize};
+
+use super::scale::Scale;
 
 /// Prices are counted in so many parts of one unit of weight.
 pub const UNIT: u64 = 256;
 /// A full carrier's price falls only if it is too high by more than so many steps.
 pub const FALL_STEPS: u64 = 2;
-
-/// How much the graph's weights differ. Every cell has the same.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct Scale {
-    /// Their standard deviation, or zero if they are all the same.
-    deviation: u64,
-}
-
-impl Scale {
-    /// That of `count` weights with this `sum`, and this sum of `squares`.
-    pub fn of(count: u64, sum: u64, squares: u128) -> Self {
-        let (count, sum) = (u128::from(count.max(1)), u128::from(sum));
-        Self { deviation: (squares.saturating_sub(sum * sum / count) / count).isqrt() as u64 }
-    }
-
-    /// The least by which an eviction over an edge of `weight` raises the price.
-    #[inline]
-    pub fn step(self, weight: u32) -> u64 {
-        let coarsest = u64::from(weight) * UNIT / 32;
-        if self.deviation == 0 { coarsest } else { (self.deviation * UNIT / 2).clamp(coarsest / 4, coarsest) }
-    }
-}
 
 /// Which bids the cells make. All cells are in the same mode.
 #[derive(Clone, Copy, PartialEq, Debug)]
@@ -47,13 +26,15 @@ pub struct Rules {
     pub scale: Scale,
     /// How often the step is doubled, because a job is late.
     pub haste: u32,
+    /// The same, because many pairs are being undone.
+    pub heat: u32,
     pub coin: Coin,
 }
 
 impl Rules {
     #[inline]
     pub fn step(&self, weight: u32) -> u64 {
-        self.scale.step(weight) << self.haste
+        self.scale.step(weight) << self.haste.max(self.heat)
     }
 
     /// What an edge would leave its load at this `price`, unless that is not worth a bid.
@@ -61,7 +42,7 @@ impl Rules {
     /// A spare place is always worth a little, so that no load waits beside one.
     #[inline]
     pub fn worth(&self, weight: u32, price: u64, is_open: bool) -> Option<u64> {
-        let worth = (u64::from(weight) * UNIT).saturating_sub(price);
+        let worth = self.scale.value(weight).saturating_sub(price);
         match self.mode {
             _ if is_open => Some(worth.max(1)),
             #[cfg(feature = "planted-bugs")]

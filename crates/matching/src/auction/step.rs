@@ -9,7 +9,7 @@ use super::market::Market;
 use super::messages::{Call, Notice, Seat};
 use super::publish::Told;
 use super::quotas::Quotas;
-use super::rules::{Mode, Rules, Scale};
+use super::rules::{Mode, Rules};
 use super::totals::{self, Counts, Heard, Totals};
 use super::verdicts::{self, Verdicts};
 use super::whole::{self, Solution};
@@ -17,7 +17,7 @@ use crate::Method;
 use crate::homes::{self, Pending};
 use crate::layout::{Position, Side};
 use crate::mail::{Inbox, Outbox};
-use crate::store::{Flag, Slot};
+use crate::store::Slot;
 use crate::weight::Weight;
 use crate::word::Word;
 
@@ -109,9 +109,8 @@ impl Progress {
             let State { measure, market, claims, carried, .. } = turn.state;
             claims.show_refusals(view);
             market.sides[Side::Right].dissolve_fleets();
-            market.method.scale = Scale::of(totals.sums.edges.count, totals.sums.edges.weight, totals.squares);
             let stored_bytes = totals::stored_bytes_max(&market.layout, &turn.inbox);
-            return Step::Done(turn.progress.job.finish(measure, totals, stored_bytes, carried));
+            return Step::Done(turn.progress.job.finish::<W>(measure, totals, stored_bytes, carried));
         };
         turn.obey(order, totals);
         turn.send(&heard)
@@ -119,7 +118,13 @@ impl Progress {
 
     fn rules<W: Weight>(&self, state: &State<W>, at: Moment) -> Rules {
         let coin = state.measure.job_coin(at.batch).with(at.round.0.into());
-        Rules { mode: self.job.mode, scale: state.market.method.scale, haste: self.job.haste, coin }
+        Rules {
+            mode: self.job.mode,
+            scale: state.market.method.scale,
+            haste: self.job.haste,
+            heat: if self.job.mode == Mode::Ascending { 0 } else { state.carried.heat.doublings() },
+            coin,
+        }
     }
 }
 
@@ -194,21 +199,14 @@ impl<W: Weight> Turn<'_, W> {
                     market.adopt(&solution);
                 }
             }
+            Order::Rescale(scale) => market.rescale(scale, agenda),
             Order::DropUnpublished => market.drop_unpublished(),
             Order::RecallPublished => market.recall_published(),
             Order::Review => {
                 market.review_raises(usize::MAX);
                 market.review_loads(false);
             }
-            Order::CallAll => {
-                for vertices in &mut market.sides {
-                    for slot in 0..vertices.ids.slots() {
-                        if vertices.record(slot).is(Flag::Home) {
-                            vertices.queues.wanted.set(slot);
-                        }
-                    }
-                }
-            }
+            Order::CallAll => market.call_all(),
             Order::Restart => {
                 *agenda = Agenda::default();
                 market.clear();
@@ -326,9 +324,9 @@ impl<W: Weight> Turn<'_, W> {
 
     /// This cell's figures at the end of the step.
     fn totals(&mut self) -> Totals {
-        let (progress, State { market, agenda, applied, squares, measure, .. }) =
-            (&mut *self.progress, &mut *self.state);
+        let (progress, State { market, agenda, applied, measure, .. }) = (&mut *self.progress, &mut *self.state);
         progress.tells_all = !progress.job.is_gathering_alone() && market.has_room_to_tell(&self.quotas);
+        let undone = std::mem::take(&mut market.method.undone);
         let [loads, carriers] = &market.sides;
         let sum = |count: fn(&super::market::AuctionQueues) -> u64| count(&loads.queues) + count(&carriers.queues);
         let loose = sum(|it| it.vacated.count() + it.bidding.count()) + loads.account().reserved as u64;
@@ -343,19 +341,23 @@ impl<W: Weight> Turn<'_, W> {
             work: self.counts.work + loose + queued + agenda.len() + progress.bids.len() as u64,
             first_chances: self.counts.first_chances + first_chances,
             loose,
+            undone,
             idle: self.counts.idle + sum(|it| it.idle.count()),
             ..self.counts
         };
-        let (duals, peak_stored_bytes) =
-            (market.sides.each_ref().map(|it| it.account().duals), progress.peak_stored_bytes);
+        let (duals, peak_stored_bytes) = (
+            market.sides.each_ref().map(|it| it.account().duals.with_records(it.occupied_count())),
+            progress.peak_stored_bytes,
+        );
         Totals {
             duals,
-            squares: *squares,
+            scale: market.method.scale,
             sums: market.sums,
             counts,
             heaviest: market.method.heaviest.into(),
             inserted: applied.inserted,
             peak_stored_bytes,
+            padding: 0,
         }
     }
 }

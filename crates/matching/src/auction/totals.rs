@@ -4,6 +4,7 @@ use bytemuck::{Pod, Zeroable};
 
 use super::bound::Duals;
 use super::messages::{GROWTH, LINE_GROWTH, TOTALS};
+use super::scale::Scale;
 use crate::layout::{Layout, Position, Side};
 use crate::mail::{Inbox, Outbox};
 use crate::store::{Sum, Sums};
@@ -13,14 +14,15 @@ use crate::store::{Sum, Sums};
 #[repr(C)]
 pub struct Totals {
     pub duals: [Duals; 2],
-    /// The sum of the squares of the edges' weights.
-    pub squares: u128,
+    /// That of those values.
+    pub scale: Scale,
     pub sums: Sums,
     pub counts: Counts,
     /// These three are the most of any one cell.
     pub heaviest: u64,
     pub inserted: u64,
     pub peak_stored_bytes: u64,
+    pub padding: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
@@ -45,6 +47,8 @@ pub struct Counts {
     pub work: u64,
     /// Those for vertices that an update has left free, and that have not had their first chance.
     pub first_chances: u64,
+    /// Evictions and moves since the cut before.
+    pub undone: u64,
     /// Places that are held with no pair on them.
     pub loose: u64,
     /// Cells that had too many edges to send them all.
@@ -65,7 +69,7 @@ impl Totals {
         add(&mut self.counts, other.counts);
         Self {
             duals: Side::BOTH.map(|side| self.duals[side].plus(other.duals[side])),
-            squares: self.squares + other.squares,
+            scale: other.scale,
             heaviest: self.heaviest.max(other.heaviest),
             inserted: self.inserted.max(other.inserted),
             peak_stored_bytes: self.peak_stored_bytes.max(other.peak_stored_bytes),

@@ -5,6 +5,7 @@
 use super::market::Market;
 use super::messages::{WHOLE_FLEETS, WholeEdge, WholeFleet, whole_edges};
 use super::rules::UNIT;
+use super::scale::Scale;
 use super::verdicts::Verdicts;
 use crate::flow::{self, NONE, Problem};
 use crate::layout::Side;
@@ -39,7 +40,8 @@ impl flow::Edge for Offer {
 
 /// How many edges can be gathered in `working_bytes`, if each may be held in so many more `copies` than it must.
 pub fn edges_max<W: Weight>(working_bytes: u64, copies: usize) -> u64 {
-    working_bytes * 3 / 4 / ((4 + copies) * WholeEdge::<W>::BYTES) as u64
+    // One is in the inbox, one in the broadcast, which has slack, and one in the message to the cell itself.
+    working_bytes * 7 / ((27 + 8 * copies) * WholeEdge::<W>::BYTES) as u64
 }
 
 /// Sends the column what the row has gathered.
@@ -134,10 +136,12 @@ impl<W: Weight> Market<W> {
     /// Takes over the pairs and prices of a `solution`, as every cell does in the same step. All copies must be sure.
     pub fn adopt(&mut self, Solution { ids, problem, taken, prices, .. }: &Solution) {
         self.clear();
+        let scale = self.method.scale;
+        let scaled = |price: u32| Scale::default().convert(u64::from(price) * UNIT, scale);
         let slot = |market: &Self, side: Side, number| market.sides[side].ids.find(ids[side].id(number));
         for (number, &price) in (0..).zip(prices) {
             if let Some(carrier) = slot(self, Side::Right, number) {
-                self.sides[Side::Right].edit(carrier, |record| record.set_ask(u64::from(price) * UNIT));
+                self.sides[Side::Right].edit(carrier, |record| record.set_ask(scaled(price)));
             }
         }
         for (number, &at) in (0..).zip(taken).filter(|&(_, &at)| at != NONE) {
@@ -147,7 +151,7 @@ impl<W: Weight> Market<W> {
                 slots[side].into_iter().for_each(|slot| self.count_places(side, slot, 1));
             }
             if let Some(load) = slots[Side::Left] {
-                let profit = u64::from(weight.saturating_sub(prices[carrier as usize])) * UNIT;
+                let profit = scale.value(weight).saturating_sub(scaled(prices[carrier as usize]));
                 self.sides[Side::Left].edit(load, |record| record.set_ask(profit));
             }
             if let [Some(load), Some(carrier)] = slots {

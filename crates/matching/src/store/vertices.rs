@@ -200,7 +200,7 @@ impl<W: Weight, M: Method> Vertices<W, M> {
         self.vacant.set(slot);
     }
 
-    pub(super) fn occupied_count(&self) -> Slot {
+    pub fn occupied_count(&self) -> Slot {
         self.ids.slots() - self.vacancies() as Slot
     }
 

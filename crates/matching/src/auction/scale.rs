@@ -1,0 +1,149 @@
+//! What an edge is worth to the auction, when all good edges weigh nearly the same.
+//!
+//! Who minimises a cost loads a constant less the cost. A step of a 32nd of such a weight would swamp the costs. With a step that suits
+//! them, a price would take millions of steps to reach the weight, which it must where loads are too many. So the auction shrinks the
+//! part that the weights have in common. The bound is stretched by as much, which keeps it true.
+
+use bytemuck::{Pod, Zeroable};
+use serde::{Deserialize, Serialize};
+
+use super::calls::Agenda;
+use super::market::{BUSY, Market};
+use super::rules::UNIT;
+use super::totals::Totals;
+use crate::layout::Side;
+use crate::money::Money;
+use crate::store::Flag;
+use crate::weight::Weight;
+
+/// Weights keep their differences down to so many mean costs under the top. All that lies below shrinks to twice as much, so the
+/// stretched bound is too high by half at most.
+const RANGE_COSTS: u64 = 5;
+
+/// Every cell has the same. The default takes weights as they are.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, Pod, Zeroable)]
+#[repr(C)]
+pub struct Scale {
+    /// The greatest weight, when the scale was chosen.
+    top: u32,
+    /// By how much the mean pair then weighed less.
+    cost: u32,
+    /// The part of a weight up to `floor` counts `slope` / 2^32 times.
+    floor: u32,
+    slope: u32,
+}
+
+impl Scale {
+    /// The scale for a graph that has these `totals`, unless this one will still do.
+    pub fn successor(self, totals: &Totals) -> Option<Self> {
+        let (sums, top) = (totals.sums, totals.heaviest);
+        let typical = if sums.pairs.count > 0 { sums.pairs } else { sums.edges };
+        let cost = (top - typical.weight.checked_div(typical.count)?.min(top)).max(1);
+        let (old_cost, are_equal) = (u64::from(self.cost), sums.edges.weight == top.wrapping_mul(sums.edges.count));
+        if (old_cost * 3 / 4..=old_cost * 2).contains(&cost) && top <= u64::from(self.top) + old_cost {
+            return None;
+        }
+        let floor = top.saturating_sub(RANGE_COSTS * cost);
+        let scale = match top > 16 * cost && !are_equal {
+            true => Self {
+                top: top as u32,
+                cost: cost as u32,
+                floor: floor as u32,
+                slope: ((2 * RANGE_COSTS * cost) << 32).div_ceil(floor) as u32,
+            },
+            false => Self::default(),
+        };
+        (scale != self).then_some(scale)
+    }
+
+    /// What an edge of `weight` is worth at a price of zero.
+    #[inline]
+    pub fn value(self, weight: u32) -> u64 {
+        let common = weight.min(self.floor);
+        (u64::from(common) * u64::from(self.slope)).div_ceil((1 << 32) / UNIT) + u64::from(weight - common) * UNIT
+    }
+
+    /// The most that edges can weigh whose values add up to `value`.
+    pub fn weight_max(self, value: u128) -> u64 {
+        let stretched = if self.floor == 0 { value } else { value.saturating_mul(1 << 32) / u128::from(self.slope) };
+        u64::try_from(stretched / u128::from(UNIT)).unwrap_or(u64::MAX)
+    }
+
+    /// The least by which an eviction over an edge of `weight` raises the price.
+    #[inline]
+    pub fn step(self, weight: u32) -> u64 {
+        match self.cost {
+            0 => u64::from(weight) * UNIT / 32,
+            cost => (u64::from(cost) * UNIT / 24).min(self.value(weight) / 32).max(1),
+        }
+    }
+
+    /// A `price` of this scale in a `new` one. It keeps its distance from zero, or from the greatest value if that is nearer.
+    pub fn convert(self, price: u64, new: Self) -> u64 {
+        let [old_top, new_top] = [self, new].map(|scale| scale.value(self.top.max(new.top)));
+        // Far from both ends, a price says no more than which is nearer.
+        let distance = |from: u64| if from > new_top { 0 } else { from.min(new_top / 2) };
+        match price <= old_top / 2 {
+            _ if self == new => price,
+            true => distance(price),
+            false => new_top - distance(old_top.saturating_sub(price)),
+        }
+    }
+}
+
+/// How much larger than a fine scale's own the steps are. Prices may have hundreds of those to go, when the scarce side changes.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Heat {
+    /// In quarters of a doubling, now and at the most since it was last zero.
+    quarters: u32,
+    peak: u32,
+}
+
+impl Heat {
+    pub fn doublings(self) -> u32 {
+        self.quarters / 4
+    }
+
+    /// Whether the steps have just become fine again, so that the pairs which coarse ones chose should be looked at.
+    pub fn has_cooled(self) -> bool {
+        self.quarters == 0 && self.peak >= 12
+    }
+
+    /// It rises with each job that undoes a hundredth of the pairs, and falls with each other one.
+    pub fn after(self, totals: &Totals) -> Self {
+        let is_hot = totals.scale != Scale::default() && totals.counts.undone * 100 > totals.sums.pairs.count;
+        let quarters = if is_hot { (self.quarters + 1).min(19) } else { self.quarters.saturating_sub(1) };
+        Self { quarters, peak: if self.quarters == 0 { quarters } else { self.peak.max(quarters) } }
+    }
+
+    pub fn is_over(self) -> bool {
+        self.peak == 0
+    }
+}
+
+impl<W: Weight> Market<W> {
+    /// Goes over to another scale, as every cell does in the same step, and has every vertex look round again.
+    pub fn rescale(&mut self, new: Scale, agenda: &mut Agenda<W>) {
+        let old = std::mem::replace(&mut self.method.scale, new);
+        for side in Side::BOTH {
+            for notice in &mut agenda.notices[side] {
+                (notice.price, notice.margin) = (old.convert(notice.price.get(), new).into(), Money::ZERO);
+            }
+            for slot in 0..self.sides[side].ids.slots() {
+                // A claimed load has its owner in these bytes.
+                if side == Side::Left && self.sides[side].record(slot).is(Flag::Booked) {
+                    continue;
+                }
+                self.sides[side].edit(slot, |record| {
+                    record.set_ask(old.convert(record.ask(), new));
+                    record.local_dual = Money::ZERO;
+                });
+                if side == Side::Left && self.margin(slot) != BUSY {
+                    self.set_margin(slot, 0);
+                }
+            }
+        }
+        self.review_loads(true);
+        self.call_all();
+    }
+}

@@ -1,0 +1,63 @@
+//! Weights that are a great constant less a cost. `Checked` compares every result with the sequential model.
+
+use super::common::{Checked, at_rest, setup};
+use crate::cases::side_by_side;
+use roundhouse_model::{Coin, Op, Update};
+use roundhouse_rounds::Setup;
+use roundhouse_workload::Workload;
+
+/// The mean cost of the pairs over that of the best matching's, and how many fewer they are.
+fn shortfall(grid: &Checked) -> (f64, u64) {
+    let (best, summary) = (grid.graph.problem().optimum(), grid.summary);
+    let mean = |size: u64, weight: u64| (size * u64::from(u32::MAX) - weight) as f64 / size as f64;
+    let best_size = best.pairs.len() as u64;
+    (mean(summary.size, summary.weight) / mean(best_size, best.weight), best_size - summary.size)
+}
+
+fn drive(grid: &mut Checked, workload: &mut Workload) {
+    for _ in 0..40 {
+        let updates = workload.stream(100);
+        grid.run_for(workload, &updates);
+    }
+}
+
+#[test]
+fn a_city_that_fits_one_cell_rests_at_the_least_cost_with_cars_to_spare_and_with_too_few() {
+    side_by_side(["city", "city-short"], |family| {
+        let mut workload = Workload::named(family, 20_000, 3).unwrap();
+        let mut grid = at_rest((1, 3), 44 << 20, &mut workload);
+        drive(&mut grid, &mut workload);
+        grid.rest();
+        assert_eq!(shortfall(&grid), (1.0, 0), "{family}");
+    });
+}
+
+#[test]
+fn a_larger_city_is_near_the_least_cost_and_beats_greedy_while_its_cars_move() {
+    side_by_side(["city", "city-short"], |family| {
+        let mut workload = Workload::named(family, 30_000, 3).unwrap();
+        let mut grid = at_rest((2, 2), 3 << 20, &mut workload);
+        drive(&mut grid, &mut workload);
+        assert!(shortfall(&grid).0 <= 1.04, "{family}: {:?}", shortfall(&grid));
+        assert!(grid.summary.weight >= grid.graph.problem().greedy().weight, "{family}: {:?}", shortfall(&grid));
+    });
+}
+
+#[test]
+fn p4_and_p9_hold_while_weights_go_from_nearly_equal_to_far_apart_and_back() {
+    side_by_side(0..24, |seed| {
+        let (shape, coin) = ([(1, 1), (1, 3), (3, 2)][seed as usize % 3], Coin::new(seed));
+        let setup = Setup { epsilon_thousandths: 0, ..setup(seed, shape, [1, 600 << 10][seed as usize % 2]) };
+        let mut grid = Checked::with_weights(setup, true);
+        for batch in 0..30 {
+            let era = coin.with(1).with(batch / 6);
+            let (top, spread) = ([1000, 1 << 20, u32::MAX][era.below(0, 3) as usize], 1 << era.below(1, 10));
+            let level = |it: Update| match it.op {
+                Op::Insert => Update { weight: top - it.weight % spread, ..it },
+                _ => it,
+            };
+            grid.run(&Vec::from_iter(grid.chaos(coin.with(0).with(batch), 300, 1500, seed % 4 > 1).into_iter().map(level)));
+        }
+        grid.rest();
+    });
+}
