@@ -72,7 +72,8 @@ struct Row {
     summary: Summary,
     exchanges: u32,
     updates: usize,
-    unforced: usize,
+    /// The pairs that ended with their edges, and those that ended although their edges stayed.
+    undone: [usize; 2],
     busy_s: [f64; 2],
     sent_bytes: usize,
     cell_bytes: u64,
@@ -93,7 +94,7 @@ impl Study {
         let Job { outcome, exchanges, sent_bytes, busy, slowest, changes } = self.grid.run(&updates);
         let summary = Summary::decode(&outcome.summary).context("no summary")?;
         self.graph.extend(updates.iter().copied());
-        let unforced = self.follow(&changes)?;
+        let undone @ [_, unforced] = self.follow(&changes)?;
         ensure!((summary.matching_digest, summary.graph_digest) == (self.pairs.digest(), self.graph.digest()));
         let (busy_s, cell_bytes) = (busy.map(|time| time.as_secs_f64()), outcome.cell_bytes);
         if self.flags.trace {
@@ -101,18 +102,18 @@ impl Study {
             print!("  {weight} of at most {upper_bound}, {exchanges} exchanges, {unforced} undone, {busy_s:.3?} s");
             println!(", slowest cell {:?} ms", slowest.iter().map(Duration::as_millis).collect::<Vec<_>>());
         }
-        self.rows.push(Row { summary, exchanges, updates: updates.len(), unforced, busy_s, sent_bytes, cell_bytes });
+        self.rows.push(Row { summary, exchanges, updates: updates.len(), undone, busy_s, sent_bytes, cell_bytes });
         self.unfinished = outcome.unfinished;
         Ok(())
     }
 
-    /// Checks a job's net changes to the pairs, and passes them on. Returns how many pairs were undone unforced.
-    fn follow(&mut self, changes: &[Change]) -> Result<usize> {
+    /// Checks a job's net changes to the pairs, and passes them on. Returns [`Row::undone`].
+    fn follow(&mut self, changes: &[Change]) -> Result<[usize; 2]> {
         let net: BTreeMap<_, _> = changes.iter().map(|it| ((it.key.id, it.key.second), it.new.is_some())).collect();
-        let mut unforced = 0;
+        let mut undone = [0; 2];
         for (&(left, right), _) in net.iter().filter(|&(_, &is_pair)| !is_pair) {
             if self.pairs.right_of(left) == Some(right) {
-                unforced += usize::from(self.graph.contains(left, right));
+                undone[usize::from(self.graph.contains(left, right))] += 1;
                 self.pairs.remove((left, right))?;
                 self.workload.unpaired(left, right);
             }
@@ -124,7 +125,7 @@ impl Study {
                 self.workload.paired(left, right);
             }
         }
-        Ok(unforced)
+        Ok(undone)
     }
 
     fn load(&mut self) -> Result<()> {
@@ -238,10 +239,11 @@ impl Study {
         }
         print!("  waiting {}", self.waiting_count());
         print!("  exchanges {}/{}", exchanges[rows.len() / 2], exchanges[rows.len() - 1]);
-        print!(
-            "  churn in 5 of them {:.3}%",
-            500.0 * sum(|row| row.unforced as f64) / sum(|row| (row.summary.size * u64::from(row.exchanges)) as f64)
-        );
+        let pair_exchanges = sum(|row| (row.summary.size * u64::from(row.exchanges)) as f64);
+        print!("  churn in 5 of them {:.3}%", 500.0 * sum(|row| row.undone[1] as f64) / pair_exchanges);
+        // On average a result is read a relay and one job and a half after its batch, and updates have gone on breaking its pairs.
+        let age = 1.0 + 1.5 * sum(|row| row.exchanges.into()) / rows.len() as f64;
+        print!("  broken when read {:.3}%", 100.0 * age * sum(|row| row.undone[0] as f64) / pair_exchanges);
         print!("  {:.0} MB sent  cell {:.1} MB", sum(|row| row.sent_bytes as f64) / 1e6, last.cell_bytes as f64 / 1e6);
         let (updates, busy_s) = (sum(|row| row.updates as f64), [sum(|row| row.busy_s[0]), sum(|row| row.busy_s[1])]);
         if updates > 0.0 {
