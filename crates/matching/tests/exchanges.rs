@@ -25,7 +25,7 @@ fn every_job_of_a_stream_takes_two_exchanges_or_three_with_lower_capacities_and_
         let mut workload = Workload::named(family, 200_000, 1).unwrap();
         let mut grid = at_rest((3, 3), 6 << 20, &mut workload);
         let is_own = |pair: &&Edge| pair.0 < u64::MAX - 100;
-        for turn in 0..4 {
+        for turn in 0..8 {
             // Each turn brings a load with two carriers, and takes the pair of the last one's away.
             let (load, last, mut waited) = (u64::MAX - turn, u64::MAX - turn.saturating_sub(1), 0);
             let taken = grid.pairs.iter().filter(|pair| pair.0 == last).map(|&(left, right)| Update::delete(left, right));
@@ -44,11 +44,14 @@ fn every_job_of_a_stream_takes_two_exchanges_or_three_with_lower_capacities_and_
 
 #[test]
 fn results_go_on_through_storms_and_soon_have_nine_tenths() {
-    let mut grid = at_rest((3, 3), 4 << 20, &mut Workload::dense(200_000, 5));
+    let mut workload = Workload::dense(200_000, 5);
+    let mut grid = at_rest((3, 3), 4 << 20, &mut workload);
     for (pairs, limit) in [(10, 2), (100, 2), (4000, 12), (4000, 12), (50, 8), (1000, 12), (4000, 12)] {
-        let storm = Vec::from_iter(grid.pairs.iter().take(pairs).map(|&(left, right)| Update::delete(left, right)));
-        let first = grid.run(&storm).exchanges;
-        let rest = if grid.quality() >= 0.9 { 0 } else { exchanges_until(&mut grid, &[], |it| it.quality() >= 0.9) };
+        let storm = workload.storm(Some(pairs));
+        let (first, mut rest) = (grid.run_for(&mut workload, &storm).exchanges, 0);
+        while grid.quality() < 0.9 && first + rest <= limit {
+            rest += grid.run_for(&mut workload, &[]).exchanges;
+        }
         assert!(first <= 6 && first + rest <= limit, "{pairs} pairs: {first} and {rest} more");
     }
 }
@@ -113,13 +116,17 @@ fn a_hub_on_either_side_arrives_is_freed_is_deleted_and_returns() {
 }
 
 #[test]
-fn lone_edges_that_overflow_the_quotas_are_all_matched_before_the_grid_rests() {
+fn lone_edges_that_overflow_the_quotas_are_all_matched_in_under_thirty_rounds_also_beside_older_pairs() {
     let shapes = [(1, 1), (1, 3), (2, 2), (3, 3)];
-    side_by_side(shapes.into_iter().flat_map(|shape| [3, 22].map(|mib| (shape, mib))), |(shape, room_mib)| {
-        let mut grid = Checked::new(setup(7, shape, room_mib << 20));
-        grid.run(&inserts((0..20_000).map(|i| (i, i))));
-        exchanges_until(&mut grid, &inserts((20_000..30_000).map(|i| (i, i))), |it| !it.unfinished);
-        assert_eq!([grid.summary.size, grid.summary.upper_bound], [30_000; 2], "{shape:?}, {room_mib} MiB");
+    side_by_side(shapes.into_iter().flat_map(|shape| [3, 16, 22, 28, 33].map(|mib| (shape, mib))), |(shape, room_mib)| {
+        for ends in [&[0, 30_000][..], &[0, 20_000, 30_000]] {
+            let mut grid = Checked::new(setup(7, shape, room_mib << 20));
+            for ends in ends.windows(2) {
+                let is_done = |it: &Checked| [it.summary.size, it.summary.upper_bound] == [ends[1]; 2];
+                let exchanges = exchanges_until(&mut grid, &inserts((ends[0]..ends[1]).map(|i| (i, i))), is_done);
+                assert!(exchanges < 29, "{shape:?}, {room_mib} MiB: {exchanges}");
+            }
+        }
     });
 }
 
@@ -128,7 +135,7 @@ fn all_of_200_000_deleted_pairs_on_three_nodes_are_replaced_in_under_thirty_roun
     let mut grid = Checked::new(setup(1, (1, 3), 31 << 20));
     let edges = inserts((0..400_000).map(|right| (right / 2, right)));
     edges.chunks(100_000).for_each(|piece| drop(grid.run(piece)));
-    grid.rest();
+    exchanges_until(&mut grid, &[], |it| it.summary.size == 200_000);
     let storm = Vec::from_iter(grid.pairs.iter().map(|&(left, right)| Update::delete(left, right)));
     let exchanges = exchanges_until(&mut grid, &storm, |it| it.summary.size == 200_000);
     assert!(exchanges < 29, "it takes thirty rounds or more: {exchanges} exchanges");
@@ -151,6 +158,21 @@ fn the_grid_asks_for_jobs_until_the_room_of_deletes_is_back() {
     }
 }
 
+#[test]
+fn the_room_of_deletes_comes_back_within_six_jobs_of_a_stream() {
+    let cases = [(1, 3, SHAPES[0], 400_000), (2, 2, SHAPES[1], 400_000), (1, 3, SHAPES[4], 400_000), (1, 3, SHAPES[0], 5000)];
+    side_by_side(cases, |(rows, columns, shape, deleted)| {
+        let (mut grid, inserted) = (Weighed::new(rows, columns, 28 << 20), 450_000..455_000);
+        grid.run(&each(Update::insert, (0..450_000).map(shape)));
+        grid.run(&[each(Update::delete, (0..deleted).map(shape)), each(Update::insert, inserted.clone().map(shape))].concat());
+        (0..6).for_each(|_| _ = grid.run(&each(Update::insert, inserted.clone().map(shape))));
+        let streaming_bytes = grid.outcome.cell_bytes;
+        grid.rest();
+        // A thousandth of the records may stay vacant for the next inserts.
+        assert!(streaming_bytes <= grid.outcome.cell_bytes + grid.outcome.cell_bytes / 1000, "{streaming_bytes}: {:?}", grid.outcome);
+    });
+}
+
 /// The stream has the pace and the length of 60 jobs of five exchanges and 200 updates.
 fn stream_with_quality(families: &[(&str, f64)]) {
     side_by_side(families, |&(family, least)| {
@@ -170,7 +192,7 @@ fn stream_with_quality(families: &[(&str, f64)]) {
 
 #[test]
 fn quality_holds_while_clients_book_the_published_pairs() {
-    stream_with_quality(&[("dense", 0.985), ("fleets", 0.98), ("greedy-trap", 0.97)]);
+    stream_with_quality(&[("dense", 0.985), ("fleets", 0.98), ("greedy-trap", 0.97), ("weighted-dense", 0.97)]);
 }
 
 /// Expected to fail, which is one reason why the auction is not the default: see journal/auction.md.

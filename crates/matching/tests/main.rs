@@ -18,5 +18,5 @@ macro_rules! suite {
 }
 
 suite!(sampled, Sampled: promises, quality, room, rounds, own_job, passes, #[cfg(feature = "planted-bugs")] planted, #[cfg(feature = "planted-bugs")] solvers_planted);
-suite!(manual_auction, ManualAuction: promises, quality, room, rounds, own_job, #[cfg(feature = "planted-bugs")] planted);
+suite!(manual_auction, ManualAuction: promises, quality, room, rounds, own_job, #[cfg(feature = "planted-bugs")] planted, #[cfg(feature = "planted-bugs")] bids_planted);
 suite!(auction, Auction: promises, quality, room, rounds, exchanges, costs, #[cfg(feature = "planted-bugs")] planted, #[cfg(feature = "planted-bugs")] bids_planted);

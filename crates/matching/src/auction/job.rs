@@ -106,8 +106,7 @@ pub struct Job {
     /// The step in which the verdicts on claims are carried out, and whether any is a grant.
     pub verdicts_at: Option<u32>,
     pub has_grants: bool,
-    /// The last step that changed the scale.
-    rescaled: u32,
+    has_rescaled: bool,
     /// No earlier cut may be published.
     first_cut: u32,
     /// The pairs that the views have, unless they are in the middle of taking others.
@@ -134,7 +133,7 @@ impl Job {
             is_forced: false,
             verdicts_at: None,
             has_grants: false,
-            rescaled: 0,
+            has_rescaled: false,
             first_cut: 0,
             shown: Some(carried.pairs),
             bound: u64::MAX,
@@ -231,7 +230,7 @@ impl Job {
     pub fn ends_with_grants<W: Weight>(&mut self, measure: &Matching, totals: &Totals, carried: &Carried) -> bool {
         let is_usual = measure.method == Method::Auction
             && !self.has_gathered
-            && self.rescaled == 0
+            && !self.has_rescaled
             && !self.should_gather::<W>(measure, totals, carried);
         let ends = is_usual
             && is_settled(totals)
@@ -254,14 +253,17 @@ impl Job {
 
     fn trade<W: Weight>(&mut self, step: u32, measure: &Matching, totals: &Totals, carried: &Carried) -> Option<Order> {
         let (cut, counts) = (step - 2, totals.counts);
-        // Prices only rise in the ascending auction, which is why it ends.
-        let may_rescale = W::IS_STORED && self.phase == Phase::Trading && self.mode != Mode::Ascending;
+        // A new scale leads to other pairs, and those to another scale. So a job has one at most, and a long rest none.
+        let may_rescale = W::IS_STORED
+            && self.phase == Phase::Trading
+            && self.mode == Mode::Open
+            && carried.quiet_jobs < HOT_JOBS_MAX;
         if may_rescale
-            && cut >= self.rescaled
+            && !self.has_rescaled
             && let Some(scale) =
                 totals.scale.successor(totals).or((cut == 0 && carried.heat.has_cooled()).then_some(totals.scale))
         {
-            (self.rescaled, self.first_cut) = (step, step);
+            (self.has_rescaled, self.first_cut) = (true, step);
             return Some(Order::Rescale(scale));
         }
         if !is_settled(totals) || cut < self.first_cut {

@@ -210,6 +210,7 @@ impl<W: Weight> Turn<'_, W> {
             Order::Restart => {
                 *agenda = Agenda::default();
                 market.clear();
+                market.method.scale = Default::default();
                 market.review_loads(true);
             }
         }
