@@ -29,6 +29,7 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 | the measures | |
 |---|---|
 | [auction](auction.md) | a continuous auction in jobs of two exchanges, and what keeps it from being the default |
+| [auction-scale](auction-scale.md) | steps that follow how much weights differ, for costs |
 | [auction-claims](auction-claims.md) | judging claims within those two exchanges |
 | [matching-priced](matching-priced.md) | one method for counts, weights and capacities, and how it came to beat the first |
 | [matching-exchanges](matching-exchanges.md) | five exchanges that all repair, and what storms cost |
@@ -125,6 +126,8 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [flood-of-bids](bugs/flood-of-bids.md) | Twelve thousand bids took 47 rounds on three small cells. **Fixed in part** |
 | [gains-counted-in-every-column](bugs/gains-counted-in-every-column.md) | Deleting forty pairs took 46 rounds on a wide grid |
 | [great-storm-on-few-nodes](bugs/great-storm-on-few-nodes.md) | Deleting 200,000 pairs on three nodes took over thirty rounds. **Fixed in part** |
+| [auction-price-wraps](bugs/auction-price-wraps.md) | The auction's bound was below the optimum |
+| [auction-excess-not-reloaded](bugs/auction-excess-not-reloaded.md) | A reloaded cell of the auction never ended its job |
 | [invalid-matching-published](bugs/invalid-matching-published.md) | Nothing stopped an invalid matching from being published. **Fixed but for the last step** |
 | [load-in-two-pairs](bugs/load-in-two-pairs.md) | A load was in two pairs, and the cluster then never started again |
 | [lone-edges-wait](bugs/lone-edges-wait.md) | Loads waited beside their free carriers for a job longer |

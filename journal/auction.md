@@ -35,6 +35,44 @@ One run differs from the next by about 0.005 on the graphs with weights.
 | `tenders` | 0.960 | 0.966 | 1.7% | 7.9% |
 | `windows` | 0.974 | 0.973 | 0.4% | 6.1% |
 
+The next table has the means of exchanges 300 to 600, at 150,000 edges on 4×4 cells of 2 MiB. Bold figures lose over 0.005.
+
+| graph | sampled | auction | overlapped | when read: sampled | auction | churn: sampled | auction | overlapped |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `wide` | 0.973 | 0.997 | 0.996 | 0.969 | 0.996 | 0.1% | 0.5% | 0.3% |
+| `nested` | 0.923 | **0.891** | 0.965 | 0.841 | 0.849 | 1.5% | 13.7% | 7.8% |
+| `half` | 0.990 | **0.967** | 0.993 | 0.937 | 0.942 | 0.2% | 2.5% | 0.4% |
+| `paths` | 0.910 | 0.985 | 0.954 | 0.899 | 0.979 | 0.2% | 2.2% | 0.4% |
+| `layers` | 0.925 | 0.942 | 0.982 | 0.880 | 0.920 | 1.1% | 8.9% | 2.5% |
+| `sparse` | 0.934 | 0.983 | 0.982 | 0.930 | 0.980 | 0.4% | 5.7% | 0.9% |
+| `rush` | 0.991 | **0.980** | 0.998 | 0.984 | 0.976 | 1.8% | 3.4% | 2.7% |
+| `fleets` | 0.986 | 0.985 | 0.996 | 0.974 | 0.975 | 0.7% | 1.1% | 1.2% |
+| `weighted-dense` | 0.984 | **0.978** | 0.995 | 0.978 | 0.975 | 2.7% | 4.6% | 4.7% |
+| `weighted-giant` | 0.985 | 0.984 | 0.994 | 0.979 | 0.980 | 2.4% | 3.5% | 4.1% |
+| `weighted-wide` | 0.984 | 0.997 | 0.994 | 0.981 | 0.996 | 0.3% | 0.5% | 0.4% |
+| `weighted-sparse` | 0.946 | 0.988 | 0.986 | 0.942 | 0.985 | 0.6% | 3.3% | 1.1% |
+| `weighted-fleets` | 0.970 | 0.983 | 0.992 | 0.960 | 0.976 | 1.3% | 2.4% | 2.7% |
+| `no-geometry` | 0.975 | 0.979 | 0.993 | 0.970 | 0.977 | 1.5% | 3.9% | 2.7% |
+| `magnitudes` | 0.987 | 0.988 | 0.992 | 0.981 | 0.984 | 2.4% | 4.5% | 5.4% |
+| `greedy-trap` | 0.991 | **0.969** | 0.997 | 0.963 | 0.956 | 0.3% | 3.1% | 0.5% |
+| `windows` | 0.971 | 0.979 | 0.988 | 0.961 | 0.974 | 0.6% | 2.0% | 1.9% |
+| `tenders` | 0.956 | 0.964 | 0.973 | 0.942 | 0.954 | 1.3% | 9.1% | 4.4% |
+
+*Overlapped* stands for the rival design, in which a sampled job starts in every exchange. **That design was not built.** The column is today's code
+running a whole job for each exchange's updates, with no conflicts between jobs, so a real one could only do worse. It is as good as the
+auction or better, except on `paths`. But an update would wait for the relay, five exchanges and two more that validate late proposals, which is 1.2 s before
+any work. A storm would still stop results, and it has five times as many jobs to pay for.
+
+*When read* takes off the pairs that updates have broken by the time a result is read: 8.5 hops later for a sampled job, and 4 for the auction.
+A sampled result looks better than it is, as it repairs its own batch and then grows old. An auction's result has a batch whose freed loads
+are still on their way. That is nearly all that it loses on `nested` and `half`, and no tuning can remove it.
+
+On `dense` with 1M edges for ten minutes, the sampled method climbs from 0.982 to 0.994, and the auction sinks from 0.987 to 0.983.
+At 20 ms an exchange both have 0.995, and the auction undoes four times as many pairs.
+
+When a storm deletes every pair of `dense`, the first result comes after 5 or 6 exchanges, with 0.5 to 0.6. Results then come every two.
+They have 0.90 after 13 or 14 exchanges, and 0.95 after 21 to 23.
+
 ## What was tried
 
 Each row is one change against the code as it then was, so rows cannot be added up.
@@ -54,6 +92,9 @@ Each row is one change against the code as it then was, so rows cannot be added 
 | Loads that were often evicted pause, and sweeps raise the prices | `dense` churn 1.7% to 1.5%, quality 0.989 to 0.987 | no |
 | A free carrier waits four more exchanges before it lures a load | `dense` churn 1.7% to 1.6%; `weighted-dense` 0.976 to 0.970 | no |
 | A step of 1/16, or of 1/64 | the larger halves the churn of `tenders`, and loosens bounds to 1.09; the smaller churns half as much again | 1/32 |
+| In a storm, cells keep more loads and bid for them at once | the first result comes one exchange sooner, and 0.95 five later | no |
+| A new edge between free ends is bid for without a call | `half` 0.962 to 0.964 | no |
+| Against the sinking of `dense`: prices leak, lift by half a step, or spare places lead by two steps | each gains 0.002, and the first two add a fifth to a third to the churn | no |
 | Eight edges in a bid; less luck; more slack | nothing measurable | no |
 
 **Wrong guesses.** The churn of `weighted-dense` looked like a war of evictions. Counting the bids by kind showed the opposite: sweeps lifted
@@ -63,6 +104,8 @@ quarter of the step changed nothing. It is the loads that are between two pairs 
 
 ## Why it is not the default
 
+- It loses over 0.005 on the bold families, and on `dense` after ten minutes. An augmenting path takes it three exchanges for each eviction.
+  Two leads are left: a row could remember a load's second-best cell, which saves one of the three, and the flow solver could improve in the background.
 - It undoes more pairs: on `dense` more than the 1.5 times that we allow.
 - On a small graph with drifting weights it has 0.985 where the sampled method, which sees most of such a graph, has 0.997.
   `quality_holds_with_drifting_weights_too` is expected to fail for that.

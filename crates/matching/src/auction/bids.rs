@@ -221,7 +221,8 @@ impl<W: Weight> Market<W> {
     pub fn notify(&mut self, side: Side, waiting: &mut Vec<Notice<W>>, most: usize, outbox: &mut Outbox) {
         let send = |market: &mut Self, slot, notice: Notice<W>| {
             let record = market.sides[side].record(slot);
-            if record.is(Flag::Holds) && record.is(Flag::Reserved) == (notice.kind == MOVED) {
+            if record.is(Flag::Holds) && !record.is(Flag::Fleet) && record.is(Flag::Reserved) == (notice.kind == MOVED)
+            {
                 outbox.broadcast(side, notices(), notice);
             }
         };

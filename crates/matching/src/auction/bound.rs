@@ -93,7 +93,8 @@ impl<W: Weight> Market<W> {
 
     /// Changes a price, as every copy does in the same step. Returns the edge that has most reason to notice, if any.
     pub fn set_price(&mut self, side: Side, slot: Slot, price: u64) -> Option<Link<W>> {
-        let old = self.sides[side].record(slot);
+        // A higher one would not fit its 40 bits, and covers nothing more.
+        let (old, price) = (self.sides[side].record(slot), price.min(u64::from(u32::MAX) * UNIT));
         self.sides[side].edit(slot, |record| record.set_ask(price));
         (price < old.ask() || old.raise() > 0).then(|| self.cover_edges(side, slot)).flatten()
     }

@@ -53,6 +53,11 @@ pub struct Carried {
 }
 
 impl Carried {
+    /// Whether the last job had no updates.
+    pub fn is_quiet(&self) -> bool {
+        self.quiet_jobs > 0
+    }
+
     /// Whether the graph should be solved whole before the grid rests.
     fn is_solve_due<W: Weight>(&self, measure: &Matching) -> bool {
         let has_changed = self.unsolved > self.items / 512 && self.bound > self.pairs.weight;
@@ -211,6 +216,8 @@ impl Job {
             }
             Phase::Gathering if cut >= self.since => {
                 self.enter(Phase::Trading, step, Order::None);
+                // The auction has stood still so far.
+                self.first_cut = if counts.work > 0 { step } else { self.first_cut };
                 self.trade::<W>(step, measure, totals, carried)
             }
             Phase::Retreating if cut >= self.since && counts.loose == 0 => {
@@ -229,6 +236,7 @@ impl Job {
     /// Ends a job that has granted claims at its first cut after all, if that is good enough with these `totals`, which include them.
     pub fn ends_with_grants<W: Weight>(&mut self, measure: &Matching, totals: &Totals, carried: &Carried) -> bool {
         let is_usual = measure.method == Method::Auction
+            && self.since == 0
             && !self.has_gathered
             && !self.has_rescaled
             && !self.should_gather::<W>(measure, totals, carried);
@@ -260,6 +268,7 @@ impl Job {
             && carried.quiet_jobs < HOT_JOBS_MAX;
         if may_rescale
             && !self.has_rescaled
+            && !self.has_gathered
             && let Some(scale) =
                 totals.scale.successor(totals).or((cut == 0 && carried.heat.has_cooled()).then_some(totals.scale))
         {
@@ -358,7 +367,8 @@ impl Job {
             _ if gap == 0 && counts.updates == 0 => IDLE_JOBS_MAX,
             true if self.mode != Mode::Closing => 0,
             _ if !carried.heat.is_over() && quiet_jobs < HOT_JOBS_MAX => carried.idle_jobs,
-            _ if counts.work == 0 => IDLE_JOBS_MAX,
+            // A wide gap may hide work that the review of raises has not come to yet.
+            _ if counts.work == 0 && (gap <= pairs.weight / 32 || quiet_jobs > 8) => IDLE_JOBS_MAX,
             _ => carried.idle_jobs + 1,
         };
         // Lists of work outlive the job, so the memory that they were sized for is kept until they are done.

@@ -300,9 +300,10 @@ impl<W: Weight> Turn<'_, W> {
             market.bid(quotas.notices.saturating_sub(agenda.notices[Side::Left].len()), seats, &rules, &quotas, outbox);
         let calls = Side::BOTH.map(|side| self.give_back(side));
 
-        let (State { market, agenda, applied, .. }, outbox) = (&mut *self.state, &mut self.outbox);
+        let (State { market, agenda, applied, carried, .. }, outbox) = (&mut *self.state, &mut self.outbox);
         if rules.mode != Mode::Closing {
-            let edges = applied.updates.max(market.sums.edges.count / 256) + 256;
+            let (share, least) = if carried.is_quiet() { (8, 4096) } else { (256, 256) };
+            let edges = applied.updates.max(market.sums.edges.count / share) + least;
             market.review_raises(if self.progress.job.lacks_proof { usize::MAX } else { edges as usize });
         }
         if rules.mode == Mode::Open {

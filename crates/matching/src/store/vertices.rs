@@ -288,6 +288,8 @@ impl<W: Weight, M: Method> Vertices<W, M> {
         for _ in 0..fleet_count {
             self.fleets.set(loader.record()?, loader.record()?);
         }
+        let at_home = self.fleets.iter().filter(|&(slot, _)| self.records[slot].is(Flag::Home));
+        self.excess = at_home.map(|(_, usage)| (-usage.spare()).max(0) as u64).sum();
         Ok(())
     }
 }
