@@ -138,9 +138,11 @@ impl<W: Weight> Market<W> {
     /// A load that has a pair is not invited at the first call, since a free one often turns up and then no pair need change.
     pub fn advertise(&mut self, carrier: Slot, offers: &mut Offers<W>, rules: &Rules, quotas: &Quotas) {
         let weakest = offers.iter().filter(|(_, offer)| offer.kind == OWN).map(|(_, offer)| offer.worth.get()).min();
+        let old_price = self.sides[Side::Right].record(carrier).ask();
         let (spare, stride) = match (self.spare_places(carrier, rules), weakest) {
             (Some(places), None) => places,
-            (None, Some(limit)) if limit > self.sides[Side::Right].record(carrier).ask() => {
+            // A free load takes a spare place at any price, so the weakest pair may be worth far less.
+            (None, Some(limit)) if !(old_price - old_price / 8..=old_price).contains(&limit) => {
                 self.set_price(Side::Right, carrier, limit);
                 return;
             }
