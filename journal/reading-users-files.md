@@ -30,6 +30,23 @@ Such names now count only if no other column could be an end.
 
 A real load does not show it. Three million of those edges into one node on the same cores took 13.5, 14.0 and 13.4 s, and with `--repeats last` 13.8, 14.6 and 13.8 s.
 
+## Where the time goes
+
+Three million edges with prices in cents and skewed carriers, in the dev profile, on six cores that other work kept busy. The node is one of 4 GiB.
+
+| | wall, s | the client's CPU, s | the node's CPU, s |
+|---|--:|--:|--:|
+| Polars only reads the CSV; the Parquet | 0.22; 0.08 | 0.32; 0.13 | |
+| `load --create` of the CSV; the Parquet | 5.9; 6.4 | 4.5; 4.3 | 4.9; 9.0 |
+| Python's `insert` of the frame | 6.1 | 0.9 | 8.9 |
+| `load` of 100 rows; `insert` of them, once warm | 0.03; 0.007 | 0.008; 0.004 | |
+| Python's `pairs`, 150,000; one `partner` | 0.15; 0.001 | 0.015; 0.0007 | 0.12; 0.001 |
+| `load --check` of the CSV, which woke another thread for each row | 6.5, 5.6, 6.0 | 8.7, 8.1, 7.9 | |
+| the same, counting on the reader's thread | 2.4, 2.8, 2.8 | 2.2, 2.6, 2.5 | |
+
+Into one node, `load` and Python take as long, so the node is the limit. `load` still spends 14 times Polars' CPU on CSV, and would hold a large cluster to under a million rows a second.
+Its profile is flat: the table of repeats takes about a seventh, splitting fields a tenth, and the queue a twelfth. The next step is to parse blocks of a file on several threads.
+
 ## What cannot be told
 
 pandas' default header `0,1` is also the commonest first edge, so it stays an edge unless `--header true` is given. A matrix of three columns without a

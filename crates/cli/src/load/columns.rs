@@ -64,6 +64,7 @@ impl Choice {
         let mut layout = Layout {
             shape: definition.rules().shape,
             decimals: definition.decimals,
+            mark: Default::default(),
             usual_op: if self.delete { Op::Delete } else { Op::Insert },
             src: src?.unwrap_or_default(),
             dst: dst?,

@@ -3,7 +3,7 @@
 use roundhouse_model::Rules;
 
 use super::input::{Field, Table};
-use super::numbers::decimal;
+use super::numbers::{DecimalMark, decimal};
 
 /// If this many rows have no fraction, the rest of the file is not read twice to look for one.
 const WHOLE_ROWS_MAX: u64 = 100_000;
@@ -17,13 +17,16 @@ const HEADROOM: f64 = 10.;
 /// Bad rows are left for the load itself to name.
 pub fn needed(table: &mut dyn Table, column: usize, has_decimal_point: bool) -> Option<u8> {
     let (mut places, mut largest, mut is_sure, mut count) = (0, 0f64, false, 0);
+    let mark = DecimalMark::default();
     while (is_sure || count < WHOLE_ROWS_MAX) && table.advance().unwrap_or(false) {
         count += 1;
         let Some((field, weight)) = table.field(column).and_then(|field| Some((field, decimal(field)?))) else {
             continue;
         };
+        mark.check(Some(field)).ok()?;
         (places, largest) = (places.max(weight.places_needed()), largest.max(weight.to_f64()));
         is_sure |= weight.places_needed() > 0 && (has_decimal_point || !may_be_thousands(field));
+        is_sure |= matches!(field, Field::Text(text) if text.contains(&b','));
     }
     let fits = |places: u8, weight: f64| weight * 10f64.powi(places.into()) <= u32::MAX.into();
     let exact =

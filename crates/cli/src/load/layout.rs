@@ -6,12 +6,13 @@ use roundhouse_model::{Fields, Rules, Shape};
 
 use super::input::{Field, Heading, Table};
 use super::names::op_spelt;
-use super::numbers::{Padding, weight, whole};
+use super::numbers::{DecimalMark, Padding, weight, whole};
 
 /// The positions of the chosen columns, from 0.
 pub struct Layout {
     pub shape: Shape,
     pub decimals: Option<u8>,
+    pub mark: DecimalMark,
     /// What a row does if there is no column to say so.
     pub usual_op: Op,
     pub op: Option<usize>,
@@ -99,6 +100,9 @@ impl Layout {
             return Ok(None);
         }
         let written = field(self.weight).filter(|field| !matches!(field, Field::Missing));
+        if self.decimals.is_some() {
+            self.mark.check(written)?;
+        }
         let weight = match op {
             Op::Insert => weight(Rules { shape: self.shape, decimals: self.decimals }, written, has_decimal_point)?,
             _ => number("weight", self.weight)?,

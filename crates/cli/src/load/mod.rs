@@ -28,7 +28,7 @@ use roundhouse_client::{At, Client, Decimal, Definition, Update};
 
 use self::report::{Doubt, Report};
 use self::send::Sender;
-use self::source::{Row, Source};
+use self::source::Source;
 use crate::connect::Connect;
 use crate::write_json;
 
@@ -71,11 +71,7 @@ impl Load {
     }
 
     async fn count(self, out: &mut impl Write) -> Result<()> {
-        let definition = self.source.likely_definition()?;
-        let (mut rows, mut good, mut bad) = (self.source.start(definition, ProgressBar::hidden()), 0, 0);
-        while let Some(row) = rows.recv().await.transpose()? {
-            *(if row == Row::Bad { &mut bad } else { &mut good }) += 1;
-        }
+        let [good, bad] = self.source.count().await?;
         Ok(match self.json {
             true => write_json(out, &serde_json::json!({ "good_rows": good, "bad_rows": bad })),
             false => writeln!(out, "Good rows: {}. Bad rows: {}. None is saved.", HumanCount(good), HumanCount(bad)),
@@ -120,7 +116,7 @@ async fn prepare(client: &Client, source: &Source) -> Result<Definition> {
         if definition.weighted && definition.decimals.is_none() {
             match existing {
                 Some(existing) => definition.decimals = existing.decimals,
-                None => definition.decimals = choose_decimals(source.clone(), definition.clone()).await,
+                None => definition.decimals = choose_decimals(source.clone(), definition.clone()).await?,
             }
         }
         return Ok(client.create_graph(graph, &definition).await.map(|_| definition)?);
@@ -129,16 +125,16 @@ async fn prepare(client: &Client, source: &Source) -> Result<Definition> {
     client.definition(graph).await?.with_context(advice)
 }
 
-/// Looks through the file on a thread that nothing waits for after a signal, and says what it has found.
-async fn choose_decimals(source: Source, definition: Definition) -> Option<u8> {
-    let (answer, answered) = tokio::sync::oneshot::channel();
-    std::thread::spawn(move || answer.send(source.decimals_needed(&definition)));
-    let places = answered.await.ok()??;
+/// Looks through the file, and says what it has found.
+async fn choose_decimals(source: Source, definition: Definition) -> Result<Option<u8>> {
+    let Some(places) = source.work_out(move |source| Ok(source.decimals_needed(&definition))).await? else {
+        return Ok(None);
+    };
     let most = Decimal::of(u32::MAX, places);
     remark!(
         "The weights have fractions, so the graph gets --decimals {places}: they are rounded to that, and at most {most}."
     );
-    Some(places)
+    Ok(Some(places))
 }
 
 #[cfg(test)]

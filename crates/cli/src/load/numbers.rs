@@ -1,5 +1,7 @@
 //! From a field to a number, unless its spelling leaves a doubt about which.
 
+use std::cell::Cell;
+
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use roundhouse_client::{Decimal, Op, REAL_EXACT_BELOW, Update, whole_number};
 use roundhouse_model::Rules;
@@ -53,10 +55,33 @@ pub fn whole(role: &str, field: Field, has_decimal_point: bool) -> Result<u64> {
 pub fn decimal(field: Field) -> Option<Decimal> {
     match field {
         Field::Missing => None,
-        Field::Text(text) => Decimal::parse(text.strip_prefix(b"+").unwrap_or(text)),
+        Field::Text(text) => Decimal::parse(text.strip_prefix(b"+").unwrap_or(text)).or_else(|| {
+            // Before three digits, a comma may also stand between thousands.
+            let comma = text.iter().position(|&byte| byte == b',').filter(|at| at + 4 != text.len())?;
+            Decimal::parse(&[&text[..comma], b".", &text[comma + 1..]].concat())
+        }),
         Field::Integer(integer) => Some(Decimal::of(integer, 0)),
         Field::Real(real) => Decimal::from_real(real),
         Field::Decimal(number) => Some(number),
+    }
+}
+
+/// The point or the comma that a column's numbers have. Beside `12,50`, the point of `1.250` stands between thousands.
+#[derive(Default)]
+pub struct DecimalMark(Cell<Option<u8>>);
+
+impl DecimalMark {
+    pub fn check(&self, field: Option<Field>) -> Result<()> {
+        let Some(field @ Field::Text(text)) = field else { return Ok(()) };
+        let Some(&mark) = text.iter().rfind(|byte| matches!(byte, b'.' | b',')) else { return Ok(()) };
+        if self.0.get().is_none() && decimal(field).is_some() {
+            self.0.set(Some(mark));
+        }
+        ensure!(
+            self.0.get().is_none_or(|first| first == mark),
+            "weight is {field}, so the weights have both points and commas: remove the marks between thousands"
+        );
+        Ok(())
     }
 }
 
@@ -71,7 +96,7 @@ pub fn weight(rules: Rules, field: Option<Field>, has_decimal_point: bool) -> Re
             number => number.map(Some),
         };
     }
-    let advice = || format!("weight is {field}: write it like 1234.5, with no comma, unit or sign");
+    let advice = || format!("weight is {field}: write it like 1234.5, with no unit, sign or mark between thousands");
     let written = decimal(field).with_context(advice)?;
     rules.weight(Op::Insert, Some(written)).map_err(|fault| anyhow!("weight is {field}, and {fault}"))
 }

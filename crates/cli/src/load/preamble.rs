@@ -15,7 +15,7 @@ const TITLE_LINES_MAX: usize = 20;
 /// Whether a line is empty or a comment. A spreadsheet's `#N/A,4` is a row, and so are `#12,40` and `#urgent,12,40`.
 pub fn is_no_row(line: &[u8]) -> bool {
     match line.trim_ascii() {
-        [] | [b'#' | b'%'] | [b'#' | b'%', b' ', ..] => true,
+        [] | [b'`', b'`', b'`', ..] | [b'#' | b'%'] | [b'#' | b'%', b' ', ..] => true,
         [b'#' | b'%', rest @ ..] => {
             let rest = String::from_utf8_lossy(rest);
             let first = rest.split([',', ';', '|', '\t', ' ']).next().unwrap_or_default();
@@ -78,6 +78,10 @@ fn ensure_text(first_line: &str, dialect: &Dialect) -> Result<()> {
     ensure!(
         dialect.header.is_some() || !first_line.trim_start().starts_with(['{', '[']),
         "it looks like JSON, and not CSV or Parquet. Convert it, as in: jq -r '[.src, .dst] | @csv' | roundhouse load -"
+    );
+    ensure!(
+        !["<?xml", "<graphml", "graph [", "*vertices"].iter().any(|start| first_line.to_lowercase().starts_with(start)),
+        "it looks like GraphML, GML or Pajek. Read it with NetworkX, and give the graph to Python's insert"
     );
     Ok(())
 }

@@ -98,19 +98,52 @@ impl Source {
         super::decimals::needed(&mut *table, layout.weight?, self.dialect.decimal_point)
     }
 
-    /// Reads on a thread of its own. Nothing waits for that, since it may be stuck on a quiet pipe.
+    /// Reads the rows as they come.
     pub fn start(self, definition: Definition, progress: ProgressBar) -> mpsc::Receiver<Result<Row>> {
-        let (queue, rows) = mpsc::channel(2 * Body::UPDATES_MAX);
+        self.on_a_thread(move |source, queue| {
+            let say = |words| progress.suspend(|| remark!("{words}"));
+            source.read(&definition, &progress, say, |row| queue.blocking_send(Ok(row)).is_ok())
+        })
+    }
+
+    /// How many rows are good, and how many bad.
+    pub async fn count(self) -> Result<[u64; 2]> {
+        self.work_out(|source| {
+            let mut counts = [0; 2];
+            let count = |row| {
+                counts[usize::from(row == Row::Bad)] += 1;
+                true
+            };
+            source.read(&source.likely_definition()?, &ProgressBar::hidden(), |words| remark!("{words}"), count)?;
+            Ok(counts)
+        })
+        .await
+    }
+
+    /// The outcome of `work` that reads the file.
+    pub async fn work_out<T: Send + 'static>(
+        self,
+        work: impl FnOnce(&Self) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let mut outcome = self.on_a_thread(|source, queue| work(source).map(|it| drop(queue.blocking_send(Ok(it)))));
+        outcome.recv().await.context("the file's reader has gone")?
+    }
+
+    /// Nothing waits for the thread, since it may be stuck on a quiet pipe.
+    fn on_a_thread<T: Send + 'static>(
+        self,
+        work: impl FnOnce(&Self, &mpsc::Sender<Result<T>>) -> Result<()> + Send + 'static,
+    ) -> mpsc::Receiver<Result<T>> {
+        let (queue, outcomes) = mpsc::channel(2 * Body::UPDATES_MAX);
         std::thread::spawn(move || {
             let (weak_queue, name) = (queue.downgrade(), self.file.display().to_string());
             let fail = move |error: anyhow::Error| {
                 drop(weak_queue.upgrade().map(|queue| queue.blocking_send(Err(error.context(name.clone())))));
             };
             report_panics(fail.clone());
-            let say = |words| progress.suspend(|| remark!("{words}"));
-            self.read(&definition, &progress, say, |row| queue.blocking_send(Ok(row)).is_ok()).unwrap_or_else(fail);
+            work(&self, &queue).unwrap_or_else(fail);
         });
-        rows
+        outcomes
     }
 
     /// Hands the rows to `take` in order, until it says no, the file ends or an error ends the load.

@@ -167,7 +167,11 @@ fn a_bad_row_is_reported_with_its_line() {
         ("", "src,dst,note\n1,2,\"a\nb\"\n,4,\"c\nd\"\n", "insert,1,2 ! line 4: src is missing"),
         ("", "src,dst,note\n1,2,x\n3,4,\"y\n5,6,z\n", "insert,1,2 ! line 3: a quote is never closed"),
         ("", "insert,1,2,5\n", "! line 1: this graph has no weights other than 1"),
-        ("--graph routes", "1;2;3,5\n", "! line 1: weight is `3,5`, which is not a whole number from 1 to 4294967295"),
+        (
+            "--graph routes",
+            "1;2;3,5\n",
+            "! line 1: weight is `3,5`, which is not a whole number from 1 to 4294967295. For fractions, create the graph with --decimals",
+        ),
         ("--graph routes", "1 2 3\n4  6\n", "insert,1,2,3 ! line 2: it should have 3 fields, not 2"),
         ("--graph routes", "1,2,5\n3,4,0\n", "insert,1,2,5 ! line 2: a weight is from 1 to 4294967295"),
     ]);
@@ -363,15 +367,30 @@ fn a_new_graph_gets_the_decimals_that_its_file_needs() {
         (new, "1,2,0.125\n2,3,1.250\n", "insert,1,2,125 insert,2,3,1250"),
         (new, "1,2,81.1234567\n2,3,5000\n", "insert,1,2,811235 insert,2,3,50000000"),
         (two, "1,2,2.675\n2,3,2.665\n", "insert,1,2,268 insert,2,3,266"),
+        (new, "1;2;12,50\n2;3;7\n", "insert,1,2,1250 insert,2,3,700"),
         (two, "1,2\n", "insert,1,2,100"),
     ]);
     for (flags, text, cause) in [
         (new, "1;2;1.250\n2;3;950\n", "create the graph with --decimals"),
         (new, "1,2,9999999999\n2,3,9.55\n", "to the power of the graph's decimals"),
-        (two, "1;2;12,50\n", "with no comma"),
+        (two, "1;2;1,250\n", "between thousands"),
+        (new, "1;2;1.250\n2;3;12,50\n", "not a whole number"),
         (two, "1,2,0.004\n", "rounds to 0"),
     ] {
         let outcome = read(flags, text.as_bytes());
         assert!(outcome.starts_with("! line 1") && outcome.contains(cause), "{outcome}");
+    }
+}
+
+#[test]
+fn a_point_after_decimal_commas_is_a_bad_row() {
+    let outcome = read("--graph g --create matching --decimals 2", b"1;2;12,50\n2;3;1.250\n");
+    assert!(outcome.starts_with("insert,1,2,1250 ! line 2") && outcome.contains("points and commas"), "{outcome}");
+}
+
+#[test]
+fn graph_formats_that_are_not_read_are_named() {
+    for text in ["<?xml version='1.0'?>\n<graphml>\n", "graph [\n  node [\n", "*Vertices 3\n1 2\n"] {
+        assert!(read("", text.as_bytes()).starts_with("! it looks like GraphML, GML or Pajek"), "{text}");
     }
 }
