@@ -16,7 +16,7 @@ rustls reads no certificate of version 1, which the commands in Postgres's manua
 
 ## Kafka
 
-rdkafka's `flush` polls for a full 100 ms whenever anything is outstanding. It is now called without a timeout, once a millisecond.
+rdkafka's `flush` polls for a full 100 ms whenever anything is outstanding. It is now called without a timeout, once a millisecond. Against Tansu on loopback, a transaction then takes 3 to 4 ms by strace.
 
 Debezium sends `numeric` as base64 unless it is told otherwise, with the scale in the schema. Only a record that has failed is parsed with its schema,
 so a table whose decimals are in other columns costs nothing more.
