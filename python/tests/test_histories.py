@@ -113,3 +113,20 @@ def test_no_client_shows_another_result_under_a_number_once_all_disks_are_put_ba
     with pytest.raises(HistoryChanged, match="another result"):
         next(stream)
     assert sorted(cluster.client().pairs()) == [(1, 1), (3, 3), (4, 4)]
+
+
+def test_a_dispatcher_is_not_granted_a_load_again_once_all_disks_are_put_back(start: Start, tmp_path: Path) -> None:
+    cluster = start(3)
+    writer = cluster.client()
+    writer.insert("compat", [(1, 1), (2, 2)])
+    cluster.snapshot(tmp_path / "snapshot")
+    # Each takes a batch, so that the restart's own batches do not catch up.
+    assert all(writer.claim(1, 1, 7) for _ in range(20))
+    dispatcher = cluster.client()
+    assert list(dispatcher.claims()) == [(1, 1, 7)]
+    cluster.put_back(tmp_path / "snapshot")
+    cluster.run("up")
+    for load in 1, 2:
+        with pytest.raises(HistoryChanged, match="gone back"):
+            dispatcher.claim(load, load, 8)
+    assert (2, 2, 8) not in list(cluster.client().claims())

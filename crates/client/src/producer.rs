@@ -203,7 +203,12 @@ impl Producer {
         self.unsettled.as_ref() == Some(post)
     }
 
-    /// Sends that request again.
+    /// Whether its next request may have been sent before: by itself, or under the user's name by an earlier run.
+    pub(crate) fn may_repeat(&self) -> bool {
+        self.unsettled.is_some() || self.last_used.is_none()
+    }
+
+    /// Sends the request whose outcome is unknown again.
     pub(crate) async fn repeat<T: DeserializeOwned>(&mut self, post: Post) -> Result<T, Error> {
         self.post(post, Repeat::Owed).await
     }

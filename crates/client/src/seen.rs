@@ -38,7 +38,7 @@ impl Seen {
         self.newest.get(&graph).copied().unwrap_or_default()
     }
 
-    pub fn note(&mut self, graph: Graph, batch: Batch) {
+    fn note(&mut self, graph: Graph, batch: Batch) {
         self.newest.insert(graph, batch.max(self.newest(graph)));
     }
 

@@ -254,6 +254,20 @@ async fn no_read_goes_back_before_the_outcome_of_a_claim() {
 }
 
 #[tokio::test]
+async fn a_claim_that_is_judged_before_a_batch_already_seen_fails_unless_it_may_be_a_repeat() {
+    let [late, early] =
+        [Reply::Chunks(&[r#"{"batch": 41, "granted": true}"#]), Reply::Chunks(&[r#"{"batch": 3, "granted": true}"#])];
+    let (script, client) = Script::serve(&[late, early, early], unhurried()).await;
+    let (mut producer, claim) = (client.producer(), Claim { left: 1, right: 2, owner: 7 });
+    producer.claim(Graph::Compat, claim).await.unwrap();
+    client.resume_producer("p", 1).unwrap().claim(Graph::Compat, claim).await.unwrap();
+    for _ in 0..2 {
+        assert!(matches!(producer.claim(Graph::Compat, claim).await, Err(Error::HistoryChanged(_))));
+    }
+    assert_eq!(script.seqs(), ["1", "1", "2"], "the last claim is not sent");
+}
+
+#[tokio::test]
 async fn a_proxys_own_refusal_ends_a_write_only_if_no_attempt_is_in_doubt() {
     for status in [400, 404, 409, 410, 413] {
         let replies = [Reply::Foreign(502), Reply::Foreign(status), Reply::Lookalike(status), SAVED];

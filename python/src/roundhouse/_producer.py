@@ -126,6 +126,10 @@ class Producer:
                     break
             return outcome
 
+    def may_repeat(self) -> bool:
+        """Whether its next claim may have been sent before: by itself, or under the user's name by an earlier run."""
+        return self.place.unanswered is not None or not self._is_anonymous
+
     def settle(self, claim: Claim) -> None:
         """Makes sure that `claim` is not still on its way. A release that overtook it would release nothing."""
         with self.turn, self._alone():

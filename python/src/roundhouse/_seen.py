@@ -25,9 +25,10 @@ class Seen:
         """The newest batch that a graph has shown."""
         return self._newest[graph]
 
-    def note(self, graph: str, batch: int) -> None:
-        """Notes that a graph has published a batch."""
+    def check_batch(self, graph: str, batch: int, floor: int = 0) -> None:
+        """Notes that a graph has published a batch, which must be `floor` or later."""
         with self._lock:
+            self._require(batch >= floor, f"{graph} has gone back from batch {floor} to {batch}")
             self._newest[graph] = max(self._newest[graph], batch)
 
     def check(self, graph: str, headers: Mapping[str, str], floor: int, since: int | None = None) -> int:
@@ -36,7 +37,7 @@ class Seen:
         with self._lock:
             self._history = self._history or history
             self._require(history in (None, self._history), "another cluster answers at these addresses")
-            self._require(batch >= floor, f"{graph} has gone back from batch {floor} to {batch}")
+            self.check_batch(graph, batch, floor)
             if since is not None:
                 self._compare(graph, since, headers.get("Roundhouse-From-Result"))
             self._compare(graph, batch, headers.get("Roundhouse-Result"))
@@ -55,7 +56,7 @@ class Seen:
         self._require(is_same, f"batch {batch} of {graph} now has another result")
         if len(results) > _RESULTS_MAX:
             del results[next(iter(results))]
-        self.note(graph, batch)
+        self.check_batch(graph, batch)
 
     def _require(self, holds: bool, otherwise: str) -> None:
         self._contradiction = self._contradiction or (None if holds else otherwise)
