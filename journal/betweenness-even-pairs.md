@@ -13,6 +13,9 @@ Figures are from `accuracy tiered --vertices 100000 --seeds 2 --updates 1`, with
 The second row's time includes [all scores and the edges](betweenness-routes.md). Independent pairs would need about 2.5 times as many for that agreement. The gain was
 kept as accuracy, since [samples had been cut](bugs/betweenness-slow-to-catch-up.md) before. The error bound still assumes independent pairs, so it is now wider than it need be.
 
+A small world gains little. With 200,000 vertices on cells that page, two seeds agree on 0.928 against 0.924, from 72,000 pairs against 78,000. At first it drew only 44,000:
+the line had taken a tenth of the memory, and the graph had not got its cache back before the searches took their share.
+
 | weighed on paper | why not |
 |---|---|
 | a forest of shortest paths from some hubs | it is a search of the whole graph on every cell, which pages heavily in a large small world. Hanging each vertex on its nearest neighbour of a higher degree reads the lists in order |

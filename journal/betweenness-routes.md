@@ -13,7 +13,7 @@ Every sampled estimate here uses that a path counts the same from either end. Th
 | **search each source forward and backward, at half the weight** | it is what one undirected search does, so every estimator and bound stays as it is |
 | one shortcut with two lengths | it would save memory on two-way streets, but change the stored regions, and need a second elimination |
 
-RESULTS
+Bremen with a tenth of its streets made one-way has a core of 18,900 edges against 10,800, and a cold job takes 6 CPU-s against 4.2. [BENCHMARKS.md](../BENCHMARKS.md#betweenness) has the recall.
 
 ## Every vertex's score
 
@@ -31,6 +31,7 @@ The price is disk. The view keeps each result's scores for a minute, and so do i
 
 A leaf of the regions now hands its flows on to its edges, for 8 bytes each. A graph that is searched as it is numbers its edges as they are gathered.
 A pair appends its edges' shares to a file, since an array of all hops would be paged in for a dozen entries. A source makes one more pass over the hops, in their order.
+That pass takes an exact job on 2,837 vertices from 1.5 to 1.8 CPU-s, and 1,077 sources on a grid from 6.8 to 8.5.
 Under contraction the edges' noise is part of the bound. Otherwise the bound is that of the vertices, as an edge's share is little more than its ends'.
 
 ## Resting

@@ -9,6 +9,7 @@ And one such pair among the 64 trials chose sources for the whole job.
 
 **Fix.** Such a pair is finished by a search from one end, which overflows to the disk. That costs as much as hundreds of pairs. If there are more than a quarter more
 work pays for, the first few stand for all. Pairs are drawn independently, so that adds no bias, and the bound counts their weight. Three trials of 64 may outgrow.
+The port then had a rank of 58 to 62 in eight results of eight.
 
 | other option | why not |
 |---|---|

@@ -53,13 +53,15 @@ impl Lineup {
             sorter.push_entry(u128::from(place) << 64 | (vertex as u128) << 32 | u128::from(hash_of(vertex)?))?;
         }
         drop(forest);
-        let (mut line, mut places) = (Paged::new(count, Access::Random, memory, 10)?, 0..count);
+        let (mut line, mut places) = (Paged::new(count, Access::Random, memory, 2)?, 0..count);
         sorter.drain(|entry| {
             let entrant = Entrant { vertex: (entry >> 32) as u32, hash: entry as u16 };
             places.next().into_iter().try_for_each(|place| line.get_mut(place).map(|it| *it = entrant))
         })?;
         drop(sorter);
-        line.refit(10).map(|()| Self(line))
+        // A pair reads two pages of the line, and hundreds of the graph.
+        line.refit(2)?;
+        graph.kept.refit(60).map(|()| Self(line))
     }
 
     /// Two different vertices, each such pair being as likely. The ends of any first few draws are spread evenly.
