@@ -68,6 +68,7 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 | [many-graphs](many-graphs.md) | a catalogue in the log, whom a batch waits for, and what an idle graph costs |
 | [growth](growth.md) | moving a graph to another grid while it runs, and knowing that it will fit |
 | [room](room.md) | refusing an insert before it is acknowledged, and how much fits |
+| [spare-room](spare-room.md) | admitting only what can be served with one node away |
 | [open-batch](open-batch.md) | a manual batch takes its 200,000 updates beside large graphs |
 
 | faults | |

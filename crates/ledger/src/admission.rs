@@ -198,6 +198,9 @@ impl Ledger {
         if let Some(step) = &request.source {
             track.sources.take(step, receipt);
         }
+        if crate::room::is_restore(request) {
+            self.yield_spare_room();
+        }
         if let Some(producer) = &request.producer {
             self.producers.remember(producer, receipt, self.now_ms);
         }

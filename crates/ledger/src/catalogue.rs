@@ -134,7 +134,11 @@ impl Ledger {
         }
         let measure = self.board().next_measure;
         let duties = placement.iter().map(|&(node, task, number)| (node, Duty { measure, task, number }));
-        if !self.can_place(duties.clone(), &self.claims_with(new), self.seats.members.clone()) {
+        let (claims, mut members) = (self.claims_with(new), self.seats.members.clone());
+        let must_spare = self.keeps_spare_room && new.placing.is_none();
+        if !self.can_place(duties.clone(), &claims, &mut members)
+            || (must_spare && self.indispensable(&members, &claims).is_some())
+        {
             return Err(CreateError::Room);
         }
         self.end_promises_to(|_| new.placing.is_none());
@@ -152,6 +156,7 @@ impl Ledger {
         self.track_mut(measure).created_ms = Some(self.now_ms);
         self.track_mut(measure).oldest_ticket = self.tickets.raise();
         self.seats.add_graph(measure, part, duties);
+        self.yield_spare_room();
         Ok(Created { batch: created, is_new: true })
     }
 
@@ -160,7 +165,7 @@ impl Ledger {
         &self,
         mut duties: impl Iterator<Item = (NodeId, Duty)>,
         claims: &Claims,
-        mut members: BTreeMap<NodeId, Member>,
+        members: &mut BTreeMap<NodeId, Member>,
     ) -> bool {
         duties.all(|(node, duty)| {
             let Some(member) = members.get_mut(&node).filter(|_| self.seats.is_worker(node)) else { return false };

@@ -245,13 +245,14 @@ impl Ledger {
     fn place_again(&mut self, measure: MeasureId, placement: &FirstPlacement) -> Result<(), UndropError> {
         let running = placement.iter().filter(|&&(_, task, _)| task != Task::Keep);
         let duties = running.map(|&(node, task, number)| (node, Duty { measure, task, number }));
-        if !self.can_place(duties.clone(), &self.claims(), self.seats.members.clone()) {
+        if !self.can_place(duties.clone(), &self.claims(), &mut self.seats.members.clone()) {
             return Err(UndropError::Refused(CreateError::Room));
         }
         let (kept, next_measure) = (self.board().measures[&measure].clone(), self.board().next_measure);
         let MeasureBoard { runners, relays, .. } = MeasureBoard::unplaced(kept.graph.clone(), kept.stable);
         self.seats.add_graph(measure, MeasureBoard { runners, relays, ..kept }, duties);
         self.seats.skip_to(next_measure);
+        self.yield_spare_room();
         Ok(())
     }
 

@@ -107,6 +107,8 @@ pub enum Command {
     CreateWithin(Box<NewGraph>, FirstPlacement, Option<u64>),
     /// Sets or lifts the quota of the graph of this name. It is declined if there is none.
     SetQuota(String, Option<u64>),
+    /// Begins or ends keeping room spare for the work of any one node.
+    KeepSpareRoom(bool),
 }
 
 /// What goes with the end of a batch.

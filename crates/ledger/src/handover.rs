@@ -84,8 +84,8 @@ impl Ledger {
             return false;
         }
         let claims = self.claims().with(to, need.claim_bytes(0));
-        let fits_beside = self.can_place(duties.clone(), &claims, self.seats.members.clone());
-        if !fits_beside && !self.can_place(duties.clone(), &claims, self.members_without(from)) {
+        let fits_beside = self.can_place(duties.clone(), &claims, &mut self.seats.members.clone());
+        if !fits_beside && !self.can_place(duties.clone(), &claims, &mut self.members_without(from)) {
             return false;
         }
         // Old cells that have begun on the open batch must replay before they can export. A close spares them that.

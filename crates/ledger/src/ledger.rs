@@ -56,6 +56,9 @@ pub struct Ledger {
     pub(crate) revisions: Revisions,
     #[serde(deserialize_with = "crate::appended::or_default")]
     pub(crate) quotas: Quotas,
+    /// Whether inserts must leave room for the work of any one node.
+    #[serde(deserialize_with = "crate::appended::or_default")]
+    pub(crate) keeps_spare_room: bool,
     #[cfg(feature = "planted-bugs")]
     pub(crate) applies_retries_twice: bool,
 }
@@ -100,6 +103,7 @@ impl Ledger {
             seats: Seats::new(plan, empty.len()),
             revisions: Revisions::newest(),
             quotas: Quotas::new(),
+            keeps_spare_room: false,
             #[cfg(feature = "planted-bugs")]
             applies_retries_twice: false,
         }
@@ -215,6 +219,7 @@ impl Ledger {
             Command::Weighed(measure, at, need) => self.track_mut(*measure).needs.end_weighing(at.0, *need),
             Command::Checkpoint(measure) => self.checkpoint_late(*measure),
             Command::Place(moves) => moves.iter().for_each(|&step| self.make_move(step)),
+            Command::KeepSpareRoom(is_kept) => self.keeps_spare_room = *is_kept,
             Command::Limit(limits) => self.limits = *limits,
             Command::Adopt(measure, batch, provenance) => self.adopt(*measure, *batch, provenance.as_ref()),
             Command::AdoptMoved(from, to, noted, batch, provenance) => {

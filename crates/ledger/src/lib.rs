@@ -52,6 +52,7 @@ mod room;
 mod seats;
 mod skips;
 mod sources;
+mod spare;
 mod tail;
 mod tickets;
 mod track;

@@ -34,6 +34,7 @@ impl Ledger {
     pub(crate) fn resize(&mut self, nodes: &[Resized]) -> bool {
         let can_resize = self.can_resize(nodes);
         nodes.iter().filter(|_| can_resize).for_each(|&(node, bytes, budget)| self.seats.resize(node, bytes, budget));
+        self.yield_spare_room();
         can_resize
     }
 }

@@ -81,7 +81,19 @@ impl Ledger {
             _ if overflows(member, Depth::Reserved) => Obstacle::Reservations,
             _ => Obstacle::Past,
         };
-        self.seats.members.values().filter(|member| overflows(member, Depth::Past)).map(obstacle).max()
+        let takes_spare_room = |depth: Depth| {
+            let [after, before] = &claims[depth as usize];
+            after.of(request.measure) > before.of(request.measure) && self.takes_spare_room(after)
+        };
+        let spare_room_obstacle = (!is_restore(request) && takes_spare_room(Depth::Past)).then(|| match () {
+            () if !takes_spare_room(Depth::Reserved) => Obstacle::Past,
+            () if !takes_spare_room(Depth::Settled) => Obstacle::Reservations,
+            () if self.is_moving() || self.is_cell_in_transit() => Obstacle::Moving,
+            () if is_freeing => Obstacle::Freeing,
+            () => Obstacle::Full,
+        });
+        let crowded = self.seats.members.values().filter(|member| overflows(member, Depth::Past));
+        crowded.map(obstacle).chain(spare_room_obstacle).max()
     }
 
     /// Excuses the nodes that have more than their share of the cells of `measure`, whose move has just ended.
@@ -138,7 +150,10 @@ impl Ledger {
             let shares = self.measures().filter(|&measure| cells(member, measure) > 0).count() as u64;
             is_in_the_way |= more_bytes.saturating_mul(cells(member, request.measure)) > left_bytes / shares;
         }
-        is_in_the_way
+        let all_shares_bytes =
+            more_bytes.saturating_mul(self.tracks.len() as u64).saturating_add(least.of(request.measure));
+        !self.takes_spare_room(&least)
+            && (is_in_the_way || self.takes_spare_room(&least.with(request.measure, all_shares_bytes)))
     }
 
     /// Whether room is being kept for graphs that are restored. Work then moves only if it must, as it would take up the slack.
@@ -189,7 +204,7 @@ impl Ledger {
     }
 
     /// For each measure, the claim of one of its cells once `request` is in.
-    fn claims_bytes(&self, depth: Depth, request: Option<&Request>, keeps_promises: bool) -> Claims {
+    pub(crate) fn claims_bytes(&self, depth: Depth, request: Option<&Request>, keeps_promises: bool) -> Claims {
         let more_bytes = |measure| request.filter(|request| request.measure == measure).map(|it| &it.reserve_bytes[..]);
         let claim_bytes = if keeps_promises { Needs::claim_bytes } else { Needs::own_claim_bytes };
         let claim = |measure| {

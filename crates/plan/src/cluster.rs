@@ -64,6 +64,9 @@ pub struct Cluster {
     // cluster that has the room, and must not go 2 s without a result. See journal/twins.md.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub twins: Option<bool>,
+    /// Whether inserts must leave room for the work of any one node. Unset, they must, unless batches are manual.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub spare_room: Option<bool>,
     /// The slack in the matching's guarantee, in thousandths: 100 is ε = 0.1.
     pub epsilon_thousandths: u32,
     /// How much log may pass between checkpoints. Unset, it grows with the graph.
@@ -223,6 +226,7 @@ impl Default for Cluster {
             replicas: None,
             checkpoint_replicas: None,
             twins: None,
+            spare_room: None,
             epsilon_thousandths: 100,
             checkpoint_every_bytes: None,
             log_bytes_max: None,
@@ -245,6 +249,11 @@ impl Default for Cluster {
 impl Cluster {
     /// The format that this program reads and writes.
     pub const FORMAT: u32 = 1;
+
+    /// Whether inserts must leave room for the work of any one node. A manual batch is promised more than a small cluster could spare.
+    pub fn keeps_spare_room(&self) -> bool {
+        self.spare_room.unwrap_or(!self.manual_batches)
+    }
 
     /// A cluster of default settings, whose nodes are on the hosts `node0`, `node1` and so on.
     pub fn of_size(node_count: u32) -> Self {

@@ -71,9 +71,10 @@ async fn status(log_node: Arc<LogNode>) -> FromLeader<Status> {
         let survey = Survey::new(ledger, &tenure.roll, tenure.now_ms());
         let mut measures = survey.measures();
         log_node.correct_waits(ledger, &mut measures);
+        let no_spare_room = ledger.spare_room_warning().filter(|_| log_node.plan.cluster().keeps_spare_room());
         Status {
             problems: tenure.contradiction.clone().into_iter().chain(log_problems).chain(survey.problems()).collect(),
-            warnings: survey.warnings(&log_node.kinds),
+            warnings: survey.warnings(&log_node.kinds).into_iter().chain(no_spare_room).collect(),
             leader: log_node.host.id(),
             open_batch: ledger.open_batch(),
             measures,

@@ -60,7 +60,7 @@ pub(crate) async fn makes_room(log_node: &LogNode, refused: Refused) -> FromLead
     let measure = refused.measure;
     // Another graph's move may leave this one room, but one that keeps being put off must not hide that it is full.
     let is_hopeful = |prospect: &Prospect, hindrance| match hindrance {
-        Some(Hindrance::NotYet) => prospect.from == measure,
+        Some(Hindrance::NotYet) => prospect.from == measure || prospect.reason == Reason::Full,
         other => other.is_none(),
     };
     let outlook = |ledger: &Ledger, tenure: &mut Tenure| {
@@ -126,7 +126,8 @@ async fn look(log_node: &LogNode) -> FromLeader<()> {
         let refused = refused.map(|it| it.measure);
         // Clients are waiting for the graph that is full, so its cells get no rest from a count that told nothing.
         due.retain(|(it, hindrance)| {
-            hindrance.is_none() || (*hindrance == Some(Hindrance::NotYet) && Some(it.from) == refused)
+            hindrance.is_none()
+                || (*hindrance == Some(Hindrance::NotYet) && (Some(it.from) == refused || it.reason == Reason::Full))
         });
         due.sort_by_key(|(it, _)| Some(it.from) != refused);
         if try_each(log_node, due.into_iter().map(|(prospect, _)| prospect)).await? {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use roundhouse_ledger::leader::{Pace, Survey, Turn};
 use roundhouse_ledger::{Answer, Command, Ledger, Limits, Move, Task};
+use roundhouse_plan::Cluster;
 use roundhouse_protocol::{BoardNews, Bulletin, FromLeader, GetBoard, Heartbeats, HoldLog, Holders, MayStop};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -101,7 +102,7 @@ async fn close_batches(log_node: Arc<LogNode>) {
 }
 
 async fn do_chores(log_node: Arc<LogNode>) {
-    let limits = Limits::of(log_node.plan.cluster());
+    let cluster = log_node.plan.cluster();
     let (mut upkept_ms, mut learned, mut status) = (0, (0, false), log_node.status.clone());
     loop {
         // A follower too must know where a new voter is, even if no leader is there to tell it.
@@ -117,7 +118,7 @@ async fn do_chores(log_node: Arc<LogNode>) {
         });
         log_node.note_time();
         log_node.begin_generation().await;
-        if let Ok(Some(command)) = log_node.lead(|ledger, tenure| next_chore(ledger, tenure, limits, &mut upkept_ms)) {
+        if let Ok(Some(command)) = log_node.lead(|ledger, tenure| next_chore(ledger, tenure, cluster, &mut upkept_ms)) {
             // Many graphs make more checkpoints than there are looks, and the log is cut only once all are stable.
             let may_be_one_of_many =
                 matches!(command, Command::Stabilize(..) | Command::WindDown(_) | Command::Purge(_));
@@ -165,11 +166,13 @@ async fn carry_out(log_node: &LogNode, command: Command) -> bool {
     true
 }
 
-fn next_chore(ledger: &Ledger, tenure: &mut Tenure, limits: Limits, upkept_ms: &mut u64) -> Option<Command> {
+fn next_chore(ledger: &Ledger, tenure: &mut Tenure, cluster: &Cluster, upkept_ms: &mut u64) -> Option<Command> {
     let now_ms = tenure.now_ms();
     let survey = Survey::new(ledger, &tenure.roll, now_ms);
     let place = |moves: Vec<_>| (!moves.is_empty()).then_some(Command::Place(moves));
-    let urgent = place(survey.rescues()).or_else(|| survey.chore(limits));
+    let urgent = place(survey.rescues())
+        .or_else(|| survey.chore(Limits::of(cluster)))
+        .or_else(|| ledger.spare_room_change(cluster.keeps_spare_room()));
     if urgent.is_some() || upkept_ms.abs_diff(now_ms) < UPKEEP_PAUSE_MS {
         return urgent;
     }

@@ -228,7 +228,8 @@ fn a_node_that_has_missed_a_drop_applies_no_update_that_was_given_the_room() {
 
 #[test]
 fn a_move_goes_on_when_a_worker_is_lost_in_the_middle() {
-    let mut sim = Simulation::start(&Cluster { memory_bytes: 32 << 20, ..Cluster::of_size(3) }, 1);
+    let mut sim =
+        Simulation::start(&Cluster { spare_room: Some(false), memory_bytes: 32 << 20, ..Cluster::of_size(3) }, 1);
     create(&mut sim, "g");
     let count = fill(&mut sim, "g", 0..170_000);
     sim.run_for(5 * SECOND);

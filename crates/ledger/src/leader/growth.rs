@@ -6,6 +6,9 @@
 //!
 //! A graph whose jobs take long is [split](splits) among its workers' cores, although that gains it no capacity.
 //!
+//! While [room is kept spare](crate::spare), a cell without a twin can have only what another node could take over. So a graph
+//! that has a cell on every worker may have more capacity on a smaller grid.
+//!
 //! Whether it fits a layout is for [its cells to say](super::prospects).
 
 mod splits;
@@ -106,6 +109,7 @@ pub struct Layouts<'a> {
     /// A secret number that is drawn anew for each choice.
     fresh_seed: u64,
     is_drain_stuck: bool,
+    keeps_spare_room: bool,
 }
 
 /// A layout that a graph is known to fit, and that has no nodes yet.
@@ -145,17 +149,20 @@ impl<'a> Layouts<'a> {
     pub fn new(survey: &'a Survey<'a>, plan: &Plan, kinds: &'a Kinds, fresh_seed: u64) -> Self {
         let mut draining = survey.ledger.seats.members.iter().filter(|(_, member)| member.is_draining);
         let is_drain_stuck = draining.any(|(&node, _)| survey.is_drain_stuck(node));
-        Self { survey, plan: plan.for_members(survey.ledger.staying_members()), kinds, fresh_seed, is_drain_stuck }
+        let (plan, keeps_spare_room) =
+            (plan.for_members(survey.ledger.staying_members()), survey.ledger.keeps_spare_room);
+        Self { survey, plan, kinds, fresh_seed, is_drain_stuck, keeps_spare_room }
     }
 
     /// The changes of layout to try once the cluster [is settled](Survey::is_settled), each graph's best first.
-    pub fn prospects(&self, refused: Option<Refused>) -> Vec<Prospect> {
+    pub fn prospects(mut self, refused: Option<Refused>) -> Vec<Prospect> {
+        self.keeps_spare_room &= !refused.is_some_and(|it| it.is_restore);
         let full = refused.map(|it| it.measure);
         let subjects = self.survey.ledger.graphs().filter_map(|id| self.subject(id));
         let due = subjects.filter_map(|graph| Some(self.worthwhile(&graph, self.reason(&graph, full)?)));
         let last_resorts = refused.into_iter().flat_map(|it| match it.is_restore {
             true => Vec::from_iter(self.afresh(it.measure)),
-            false => self.making_way_for(it.measure),
+            false => [self.making_way_for(it.measure), self.freeing_a_worker_for(it.measure)].concat(),
         });
         due.flatten().chain(self.splits_and_merges(full)).chain(last_resorts).collect()
     }
@@ -169,19 +176,38 @@ impl<'a> Layouts<'a> {
             return Vec::new();
         }
         let (claims, setup) = (ledger.claims().with(full, 0), |id| ledger.board().measures[&id].graph.layout.setup);
-        // What the tightest cell of `full` could have.
-        let allowance_bytes = |members: &BTreeMap<NodeId, Member>| {
-            let shares = members.values().filter_map(|member| {
-                let count = member.tenants(Task::Run).filter(|duty| duty.measure == full).count();
-                member.room_bytes().saturating_sub(claims.on(member)).checked_div(count as u64)
-            });
-            shares.fold(setup(full).cell_bytes_max, u64::min)
-        };
+        let allowance_bytes = |members: &_| self.tightest_bytes(full, &claims, members);
         let wanted_bytes = allowance_bytes(&ledger.seats.members) * Reason::Full.gain_percent_min() / 100 + 1;
         let reason = Reason::MakesWayFor(full, wanted_bytes.max(ledger.claims().of(full)));
         let is_in_the_way = |id| allowance_bytes(&ledger.members_without(id)) >= wanted_bytes;
         let others = ledger.graphs().filter(|&id| id != full && setup(id).grid.cell_count() > 1 && is_in_the_way(id));
         others.filter_map(|id| self.subject(id)).flat_map(|graph| self.worthwhile(&graph, reason)).collect()
+    }
+
+    /// What the tightest cell of `id` could have among `members`, beside the others' `claims`.
+    fn tightest_bytes(&self, id: MeasureId, claims: &Claims, members: &BTreeMap<NodeId, Member>) -> u64 {
+        let shares = members.values().filter_map(|member| {
+            let count = member.tenants(Task::Run).filter(|duty| duty.measure == id).count();
+            member.room_bytes().saturating_sub(claims.on(member)).checked_div(count as u64)
+        });
+        shares.fold(self.survey.ledger.board().measures[&id].graph.layout.setup.cell_bytes_max, u64::min)
+    }
+
+    /// Smaller grids for the other large graphs that have a cell on every worker, if `full` is short of spare room.
+    ///
+    /// Some node must have room for a second cell of each of those. On fewer cells, the worker that it leaves has that room.
+    fn freeing_a_worker_for(&self, full: MeasureId) -> Vec<Prospect> {
+        let ledger = self.survey.ledger;
+        if !self.keeps_spare_room || !ledger.is_graph(full) {
+            return Vec::new();
+        }
+        let most_bytes = self.tightest_bytes(full, &ledger.claims().with(full, 0), &ledger.seats.members);
+        let (claims, gain_bytes_min) = (ledger.claims(), most_bytes / 20);
+        let is_short = ledger.takes_spare_room(&ledger.claims().with(full, most_bytes - gain_bytes_min));
+        let is_everywhere = |Policy { grid, copies, .. }| copies == 1 && grid.cell_count() >= self.plan.worker_count();
+        let would_help = |id| is_short && claims.of(id) > gain_bytes_min && is_everywhere(ledger.track(id).policy);
+        let others = ledger.graphs().filter(|&id| id != full && would_help(id));
+        others.filter_map(|id| self.subject(id)).flat_map(|graph| self.worthwhile(&graph, Reason::Full)).collect()
     }
 
     /// A graph's own grid again: on roomier nodes if there are any, and otherwise only for a better hash.
@@ -265,16 +291,18 @@ impl<'a> Layouts<'a> {
     fn worthwhile(&self, graph: &Subject, reason: Reason) -> Vec<Prospect> {
         let (widest, policy) = self.plan.widest_shape(graph.kind.is_urgent());
         let (setup, free_bytes) = (graph.layout.setup, self.free_bytes(graph.id, reason));
-        // With more replicas than workers, the tightest node runs several.
+        // An operator who takes nodes or memory away may take the spare room too.
+        let is_sparing = self.keeps_spare_room && reason != Reason::Oversized;
         let allowance_bytes = |free_bytes: &[(u64, NodeId)], grid: Grid, copies: usize| {
-            let count = grid.cell_count() * copies;
-            let tightest_bytes = free_bytes[..count.min(free_bytes.len())].last();
-            tightest_bytes.map_or(0, |(bytes, _)| bytes / count.div_ceil(free_bytes.len()) as u64)
+            let spare_bytes = if is_sparing && copies == 1 { self.spare_bytes(free_bytes, grid) } else { u64::MAX };
+            share_bytes(free_bytes, grid, copies).min(spare_bytes)
         };
         // Where it is, it may use any node.
         let copies = self.survey.ledger.track(graph.id).policy.copies;
-        let present_bytes = allowance_bytes(&self.free_bytes(graph.id, Reason::Full), setup.grid, copies);
-        let present = setup.grid.cell_count() as u64 * present_bytes.min(setup.cell_bytes_max);
+        let here_bytes = self.free_bytes(graph.id, Reason::Full);
+        let [present, present_memory] =
+            [allowance_bytes(&here_bytes, setup.grid, copies), share_bytes(&here_bytes, setup.grid, copies)]
+                .map(|bytes| setup.grid.cell_count() as u64 * bytes.min(setup.cell_bytes_max));
         let step_max = GROWTH_MAX * setup.grid.cell_count();
         let cells_max = match reason {
             Reason::MakesWayFor(..) => setup.grid.cell_count() - 1,
@@ -284,13 +312,21 @@ impl<'a> Layouts<'a> {
         // Fewer cells seem to have more room whenever a worker is missing, which is no reason to pause a graph's results.
         let cells_min = if reason == Reason::Large { setup.grid.cell_count() + 1 } else { 1 };
         let capacity = |grid: Grid| grid.cell_count() as u64 * allowance_bytes(&free_bytes, grid, policy.copies);
+        // A graph that is not full yet also spreads for the sake of the cores, if it loses no capacity by that.
+        let (worth, present_worth): (&dyn Fn(Grid) -> u64, _) = match reason {
+            Reason::Large => {
+                (&|grid| grid.cell_count() as u64 * share_bytes(&free_bytes, grid, policy.copies), present_memory)
+            }
+            _ => (&capacity, present),
+        };
         let mut grids = self.plan.grids(graph.kind.is_urgent());
         grids.retain(|&grid| {
             (cells_min..=cells_max).contains(&grid.cell_count())
                 && (capacity(grid) > 0 || !matches!(reason, Reason::MakesWayFor(..)))
-                && 100 * capacity(grid) >= reason.gain_percent_min() * present
+                && (capacity(grid) >= present || reason != Reason::Large)
+                && 100 * worth(grid) >= reason.gain_percent_min() * present_worth
         });
-        grids.sort_by_key(|&grid| capacity(grid));
+        grids.sort_by_key(|&grid| worth(grid));
         let prospects = grids.into_iter().rev().flat_map(|grid| {
             let ((layout, policy), allowance_bytes) =
                 (self.shape(graph, grid), allowance_bytes(&free_bytes, grid, policy.copies));
@@ -301,6 +337,17 @@ impl<'a> Layouts<'a> {
             layouts.map(move |layout| self.prospect(graph, reason, (layout, policy), allowance_bytes))
         });
         prospects.take(PROSPECTS_MAX).collect()
+    }
+
+    /// How large the cells of `grid` can be if any node's are to fit on the others. One that is away is that node already.
+    fn spare_bytes(&self, free_bytes: &[(u64, NodeId)], grid: Grid) -> u64 {
+        let (count, others) = (grid.cell_count(), free_bytes.get(1..).unwrap_or_default());
+        if free_bytes.len() < self.plan.worker_count() && count <= free_bytes.len() {
+            return u64::MAX;
+        }
+        let on_a_free_node = others.get(count - 1).map(|&(bytes, _)| bytes);
+        let beside_a_sibling = others.first().map(|(bytes, _)| bytes / count.div_ceil(others.len()).max(2) as u64);
+        on_a_free_node.max(beside_a_sibling).unwrap_or(0)
     }
 
     /// What each worker could give one cell of a graph, were it rid of the present ones. The most comes first.
@@ -338,6 +385,13 @@ impl<'a> Layouts<'a> {
         let allowance_bytes = allowance_bytes.min(quota_bytes.filter(|_| !reason.is_pressing()).unwrap_or(u64::MAX));
         Prospect { from, reason, kind, definition, layout, policy, allowance_bytes, budgets: Vec::new(), marks }
     }
+}
+
+/// What the tightest cell of `grid` could have. With more replicas than workers, the tightest node runs several.
+fn share_bytes(free_bytes: &[(u64, NodeId)], grid: Grid, copies: usize) -> u64 {
+    let count = grid.cell_count() * copies;
+    let tightest_bytes = free_bytes[..count.min(free_bytes.len())].last();
+    tightest_bytes.map_or(0, |(bytes, _)| bytes / count.div_ceil(free_bytes.len()) as u64)
 }
 
 impl Survey<'_> {

@@ -22,6 +22,7 @@ mod results;
 mod room;
 mod size;
 mod sources;
+mod spare;
 mod tail;
 mod tickets;
 mod zones;

@@ -42,6 +42,9 @@ pub struct Settings {
     /// The same as `--replicas 2`, or 1.
     #[arg(long, conflicts_with = "replicas", value_name = "on|off", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
     pub twins: Option<bool>,
+    /// Refuses inserts that could not be served with one node away [default: on, unless batches are manual].
+    #[arg(long, value_name = "on|off", value_parser = BoolishValueParser::new(), hide_possible_values = true)]
+    pub spare_room: Option<bool>,
     /// The matching is within 2+ε of the maximum [default: 0.1].
     #[arg(long = "epsilon", value_name = "ε", value_parser = parse_thousandths)]
     pub epsilon_thousandths: Option<u32>,
@@ -72,6 +75,7 @@ impl Settings {
             replicas: self.replicas.or(cluster.replicas),
             checkpoint_replicas: self.checkpoint_replicas.or(cluster.checkpoint_replicas),
             twins: self.twins.or(cluster.twins),
+            spare_room: self.spare_room.or(cluster.spare_room),
             epsilon_thousandths: self.epsilon_thousandths.unwrap_or(cluster.epsilon_thousandths),
             checkpoint_every_bytes: bytes(self.checkpoint_every).or(cluster.checkpoint_every_bytes),
             log_bytes_max: bytes(self.log_max).or(cluster.log_bytes_max),

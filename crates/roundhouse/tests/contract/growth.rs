@@ -205,7 +205,7 @@ fn graphs_go_back_to_fewer_cells_if_that_lets_memory_be_lowered() {
 /// The two graphs start with eight cells on five nodes, and hold more if each has nodes of its own.
 #[test]
 fn a_graph_is_not_full_while_its_neighbour_can_make_way() {
-    let (mut cluster, mut model) = (Cluster::new(5, ""), Model::default());
+    let (mut cluster, mut model) = (Cluster::new(5, "--spare-room off"), Model::default());
     let gateway = cluster.gateway(0).clone();
     let cell_counts = || ["compat", "routes"].map(|graph| cell_count(&gateway, graph));
     (0..30).for_each(|request| model.save(&gateway, &lone_edges(request)));

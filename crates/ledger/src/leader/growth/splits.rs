@@ -76,11 +76,13 @@ impl Layouts<'_> {
             && (track.typical(|timing| timing.busy_ms) >= BUSY_JOB_MS || is_swamped)
     }
 
-    /// So many `percent` of what each cell of `shape` could have.
+    /// So many `percent` of what each cell of `shape` could have, or less if the spare room calls for that.
     fn share_bytes(&self, graph: &Subject, (layout, policy): (Layout, Policy), percent: u64) -> u64 {
         let free_bytes = self.free_bytes(graph.id, Reason::Busy);
         let count = policy.grid.cell_count() * policy.copies;
         let tightest_bytes = free_bytes.last().map_or(0, |(bytes, _)| bytes / count.div_ceil(free_bytes.len()) as u64);
-        tightest_bytes.min(layout.setup.cell_bytes_max) / 100 * percent
+        let is_sparing = self.keeps_spare_room && policy.copies == 1;
+        let spare_bytes = if is_sparing { self.spare_bytes(&free_bytes, policy.grid) } else { u64::MAX };
+        (tightest_bytes.min(layout.setup.cell_bytes_max) / 100 * percent).min(spare_bytes / 100 * ROOMIER_PERCENT_MAX)
     }
 }

@@ -7,6 +7,7 @@ mod readers;
 mod recovery;
 mod room;
 mod sources;
+mod spare;
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -28,7 +28,7 @@ fn fits(story: &mut Story, counts: [(&str, u64); 2], step: u64) -> bool {
 /// `routes` has a cell on every node. Those that also hold the log are its tightest, and `compat` can leave them.
 #[test]
 fn a_graph_on_every_node_is_not_full_while_its_neighbour_can_leave_the_tightest() {
-    let mut sim = Simulation::start(&Cluster { seed: Some(1), ..Cluster::of_size(8) }, 1);
+    let mut sim = Simulation::start(&Cluster { seed: Some(1), spare_room: Some(false), ..Cluster::of_size(8) }, 1);
     sim.await_health();
     let mut story = Story { sim, measure: "matching", edges: BTreeMap::new(), producer: "story", seq: 1, batch: 0 };
     assert!(fits(&mut story, [("compat", 60_000), ("routes", 960_000)], 20_000), "`compat` has not made way");
@@ -41,7 +41,8 @@ fn a_graph_on_every_node_is_not_full_while_its_neighbour_can_leave_the_tightest(
 #[should_panic = "the order of the writes decides what fits"]
 fn two_graphs_fit_whichever_is_written_first() {
     let fit = |counts| {
-        let cluster = Cluster { seed: Some(1), room_bytes_max: Some(4 * MIB), ..Cluster::of_size(5) };
+        let cluster =
+            Cluster { seed: Some(1), spare_room: Some(false), room_bytes_max: Some(4 * MIB), ..Cluster::of_size(5) };
         let mut story = Story::new(&cluster, 1, "matching");
         assert_eq!(story.insist(Method::PUT, "graphs/large", r#"{"measure": "matching"}"#).0, 201);
         fits(&mut story, counts, 2000)

@@ -181,20 +181,30 @@ fn insert_all(story: &mut Story, graph: usize, mut ids: std::ops::Range<u64>, mu
 
 #[test]
 fn the_graphs_of_a_full_cluster_fit_an_equal_one() {
-    restore_full_clusters(true);
+    restore_full_clusters(true, false);
 }
 
 /// Expected to fail: see the README's known issues.
 #[test]
 #[should_panic = "the graphs do not fit an equal cluster"]
 fn so_they_do_if_they_cannot_be_put_where_they_were() {
-    restore_full_clusters(false);
+    restore_full_clusters(false, false);
+}
+
+#[test]
+fn a_full_cluster_with_spare_room_fits_an_equal_one_wherever_its_graphs_are_put() {
+    restore_full_clusters(false, true);
 }
 
 /// Does as `restore` does: if `is_laid_out` it creates all graphs first, and otherwise each in its turn.
-fn restore_full_clusters(is_laid_out: bool) {
+fn restore_full_clusters(is_laid_out: bool, keeps_spare_room: bool) {
     let start = |seed| {
-        let cluster = Cluster { manual_batches: false, room_bytes_max: Some(8 * MIB), ..small(3, 1) };
+        let cluster = Cluster {
+            manual_batches: false,
+            spare_room: Some(keeps_spare_room),
+            room_bytes_max: Some(8 * MIB),
+            ..small(3, 1)
+        };
         Story::new(&cluster, seed, "matching")
     };
     let create = |story: &mut Story, graph, placing: Option<&Placing>| {
@@ -340,7 +350,13 @@ fn four_nodes_can_be_drained_to_three_with_nine_tenths_of_what_three_take() {
 
 #[test]
 fn a_drain_ends_although_more_updates_are_always_on_their_way_than_the_new_cells_could_hold() {
-    let cluster = Cluster { manual_batches: false, round_delay_ms: 150, spread_from_bytes: Some(4096), ..small(4, 1) };
+    let cluster = Cluster {
+        manual_batches: false,
+        spare_room: Some(false),
+        round_delay_ms: 150,
+        spread_from_bytes: Some(4096),
+        ..small(4, 1)
+    };
     let (mut story, edges) = (Story::new(&cluster, 1, "matching"), Vec::from_iter(lone_edges().take(70_000)));
     story.fill(edges.iter().copied());
     story.await_that("it has spread", |story| story.present_layout().setup.grid.cell_count() == 4);

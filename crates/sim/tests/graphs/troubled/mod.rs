@@ -315,7 +315,12 @@ fn press(sim: &mut Simulation, count: &mut u64) -> bool {
 
 #[test]
 fn a_stand_in_that_can_never_catch_up_keeps_no_room_from_a_drain() {
-    let full = Cluster { spread_from_bytes: Some(4096), room_bytes_max: Some(4 << 20), ..Cluster::of_size(3) };
+    let full = Cluster {
+        spare_room: Some(false),
+        spread_from_bytes: Some(4096),
+        room_bytes_max: Some(4 << 20),
+        ..Cluster::of_size(3)
+    };
     let (mut sim, compat, mut count) = (planted(&full), FIRST_GRAPHS[1], 2001);
     sim.hold_batch_open();
     enlarge(&mut sim, compat, HOMESICK);

@@ -1,0 +1,66 @@
+//! Keeping room spare for the work of any one node.
+//!
+//! Without it, a graph whose cell has no twin publishes nothing while that cell's node is away. So an insert or a new graph
+//! is refused if the others could then not take some node's cells over. A node that is away counts as if it were back, and empty.
+//!
+//! The rule is off until the leader finds that the cluster has that room. So an older log replays with its old verdicts, and
+//! a cluster that was fuller when it was upgraded goes on as before, with a warning.
+//! So it does after an operator has needed the room: to restore a graph, to drain a node or to lower memory.
+
+use std::collections::BTreeMap;
+
+use roundhouse_model::NodeId;
+
+use crate::needs::Depth;
+use crate::resilience::Hosts;
+use crate::room::Claims;
+use crate::seats::Member;
+use crate::{Command, Duty, Ledger};
+
+impl Ledger {
+    /// The entry that begins or ends the rule, if one is due. The configuration says whether it `is_wanted`.
+    pub fn spare_room_change(&self, is_wanted: bool) -> Option<Command> {
+        let has_others = self.seats.members.keys().filter(|&&node| self.seats.is_worker(node)).nth(1).is_some();
+        let goes_on = self.keeps_spare_room && !self.seats.members.values().any(|member| member.is_draining);
+        let is_kept = is_wanted && has_others && (goes_on || self.has_spare_room(&self.claims()));
+        (is_kept != self.keeps_spare_room).then_some(Command::KeepSpareRoom(is_kept))
+    }
+
+    /// What to tell an operator if the graphs are too large to be served without some node.
+    pub fn spare_room_warning(&self) -> Option<String> {
+        let node = self.indispensable(&self.seats.members, &self.claims_bytes(Depth::Settled, None, true))?;
+        (self.seats.members.len() > 1 && !self.is_cell_in_transit() && !self.is_moving()).then(|| {
+            format!(
+                "a graph would publish nothing while node {node} is away, as the others have no room for its cells: add nodes, \
+                 give them more memory, or delete edges"
+            )
+        })
+    }
+
+    /// Whether the rule is in force, and would be broken by `claims`.
+    pub(crate) fn takes_spare_room(&self, claims: &Claims) -> bool {
+        self.keeps_spare_room && !self.has_spare_room(claims)
+    }
+
+    /// Ends the rule if an operator has just taken the room.
+    pub(crate) fn yield_spare_room(&mut self) {
+        self.keeps_spare_room = self.keeps_spare_room && self.has_spare_room(&self.claims());
+    }
+
+    fn has_spare_room(&self, claims: &Claims) -> bool {
+        self.indispensable(&self.seats.members, claims).is_none()
+    }
+
+    /// One of `members` that has the only copies of more work than the others could take over.
+    pub(crate) fn indispensable(&self, members: &BTreeMap<NodeId, Member>, claims: &Claims) -> Option<NodeId> {
+        let hosts = Hosts::new(self, members, claims, |_| true);
+        // A graph that is being created has no track yet.
+        let is_alone = |duty: &Duty| match self.tracks.get(&duty.measure) {
+            Some(track) => track.policy.copies == 1,
+            None => members.values().filter(|member| member.duties.contains(duty)).count() == 1,
+        };
+        members.iter().find_map(|(&node, member)| {
+            hosts.homeless(node, member.duties.iter().copied().filter(is_alone)).map(|_| node)
+        })
+    }
+}

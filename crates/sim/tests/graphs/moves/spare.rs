@@ -1,0 +1,109 @@
+//! A cluster takes only what it could serve with one node away.
+
+use axum::http::Method;
+use roundhouse_model::NodeId;
+use roundhouse_plan::budget::MIB;
+use roundhouse_plan::{Cluster, Plan};
+use serde_json::json;
+
+use super::Story;
+use crate::cases::side_by_side;
+use crate::graphs::{SECOND, ask};
+
+fn small(node_count: u32) -> Cluster {
+    Cluster { room_bytes_max: Some(4 * MIB), ..Cluster::of_size(node_count) }
+}
+
+impl Story {
+    /// Inserts lone edges until the cluster is full, and says how many it has then.
+    fn fill_up(&mut self) -> usize {
+        let next = |count: u64| Vec::from_iter((count..count + 1500).map(|id| ((2 * id, 2 * id + 1), 1)));
+        while self.write(&next(self.edges.len() as u64)) {}
+        self.publish();
+        self.sim.run_for(5 * SECOND);
+        self.edges.len()
+    }
+
+    fn is_warned(&mut self) -> bool {
+        self.sim.await_health().warnings.iter().any(|it| it.contains("would publish nothing while node"))
+    }
+
+    /// Whether a delete is published while `node` is down.
+    fn goes_on_without(&mut self, node: NodeId, (graph, measure): (&str, &str)) -> bool {
+        self.sim.await_health();
+        self.sim.machines.world.kill(node);
+        self.sim.run_for(2 * SECOND);
+        let mut ask = |method, path: String, body| ask(&mut self.sim, (node.0 + 1) % 3, method, &path, body);
+        let batch = &ask(Method::POST, format!("graphs/{graph}/updates"), "delete,1,2").1["batch"];
+        let (status, _) = ask(Method::GET, format!("graphs/{graph}/{measure}?min_batch={batch}&wait_ms=10000"), "");
+        self.sim.machines.start(node);
+        self.sim.run_for(8 * SECOND);
+        status == 200
+    }
+}
+
+#[test]
+fn a_full_cluster_publishes_with_any_one_node_away() {
+    side_by_side([(3, "matching"), (4, "matching"), (3, "betweenness")], |(node_count, measure)| {
+        let mut story = Story::new(&small(node_count), 1, measure);
+        story.fill_up();
+        assert!(!story.is_warned());
+        for node in story.sim.machines.nodes() {
+            assert!(story.goes_on_without(node, ("g", measure)), "{measure} waits for node {node}");
+        }
+        story.publish();
+    });
+}
+
+#[test]
+fn a_graph_on_every_worker_leaves_one_so_that_its_neighbour_has_spare_room() {
+    let mut story = Story::new(&Cluster { spread_from_bytes: Some(4096), ..small(3) }, 1, "matching");
+    let (body, other) = (json!({ "measure": "betweenness" }).to_string(), ("other", "betweenness"));
+    assert_eq!(story.insist(Method::PUT, "graphs/other", &body).0, 201);
+    let cell_count = |story: &Story| {
+        let board = story.sim.machines.layouts.board().unwrap();
+        board.measures.values().rfind(|part| part.graph.name == "other").unwrap().runners.len()
+    };
+    for first in (0..2000).step_by(500) {
+        let lines = String::from_iter((first..first + 500).map(|id| format!("insert,{},{}\n", 2 * id, 2 * id + 1)));
+        assert_eq!(story.insist(Method::POST, "graphs/other/updates", &lines).0, 200);
+    }
+    story.await_that("the other graph spreads", |story| cell_count(story) == 3 && story.handover().is_none());
+    story.fill_up();
+    assert_eq!(cell_count(&story), 2);
+    for node in story.sim.machines.nodes() {
+        assert!(story.goes_on_without(node, ("g", "matching")) && story.goes_on_without(node, other), "node {node}");
+    }
+}
+
+#[test]
+fn three_nodes_give_up_under_two_fifths_of_their_edges_for_spare_room() {
+    let count = |spare_room| Story::new(&Cluster { spare_room, ..small(3) }, 1, "matching").fill_up();
+    let (sparing, all) = (count(None), count(Some(false)));
+    assert!((all * 3 / 5..all).contains(&sparing), "{sparing} of {all}");
+}
+
+/// The log is replayed at the restart, as after an upgrade.
+#[test]
+fn a_cluster_that_was_filled_without_spare_room_keeps_everything_and_warns_until_it_has_that() {
+    let mut story = Story::new(&Cluster { spare_room: Some(false), ..small(3) }, 1, "matching");
+    story.fill_up();
+    story.sim.machines.plan = Plan::new(&small(3)).unwrap().into();
+    story.sim.machines.nodes().into_iter().for_each(|node| story.sim.machines.world.kill(node));
+    story.sim.machines.start_all();
+    let some = |weight| Vec::from_iter((0..15_000).map(|id| ((2 * id, 2 * id + 1), weight)));
+    assert!(story.write(&some(0)) && story.write(&some(1)[..1000]));
+    story.publish();
+    assert!(story.is_warned());
+    story.add_workers(2);
+    story.sim.run_for(30 * SECOND);
+    assert!(!story.is_warned());
+}
+
+#[test]
+fn a_restore_may_take_the_spare_room_and_is_warned_of() {
+    let mut story = Story::new(&small(3), 1, "matching");
+    let sparing = story.fill_up();
+    (story.producer, story.seq) = (roundhouse_protocol::RESTORE_PREFIX, 1);
+    assert!(story.fill_up() > sparing * 5 / 4 && story.is_warned());
+}
