@@ -47,5 +47,9 @@ impl Departure {
         }
         // The first time, a follower may still have been recovering.
         give_up_lead().await;
+        // Without a successor, the others are stopping too. Unless they get their answers first, they wait for an election.
+        if self.log.leader() == Some(self.host.id()) {
+            sleep(3 * ASK_PAUSE).await;
+        }
     }
 }
