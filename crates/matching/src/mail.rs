@@ -51,6 +51,15 @@ pub struct Inbox<'a> {
 impl Inbox<'_> {
     /// The records of one topic from one cell of a line.
     pub fn from<T: Word>(&self, side: Side, position: Position, topic: Topic<T>) -> impl Iterator<Item = T> {
+        self.runs(side, position, topic).flat_map(|run| run.chunks_exact(T::BYTES).map(bytemuck::pod_read_unaligned))
+    }
+
+    /// The same in place, of packed records that were sent one after another.
+    pub fn slice_from<T: Word>(&self, side: Side, position: Position, topic: Topic<T>) -> &[T] {
+        self.runs(side, position, topic).next().map_or(&[], bytemuck::cast_slice)
+    }
+
+    fn runs<T: Word>(&self, side: Side, position: Position, topic: Topic<T>) -> impl Iterator<Item = &[u8]> {
         let mut rest = self.messages.get(self.peers.0[side][usize::from(position)]).map_or(&[][..], |it| it);
         let runs = std::iter::from_fn(move || {
             let ([tag, len @ ..], after) = rest.split_first_chunk::<HEAD_BYTES>()?;
@@ -58,8 +67,7 @@ impl Inbox<'_> {
             (run, rest) = after.split_at(u32::from_le_bytes(*len) as usize);
             Some((*tag, run))
         });
-        let wanted = runs.filter(move |&(tag, _)| tag == topic.tag(side));
-        wanted.flat_map(|(_, run)| run.chunks_exact(T::BYTES).map(bytemuck::pod_read_unaligned))
+        runs.filter(move |&(tag, _)| tag == topic.tag(side)).map(|(_, run)| run)
     }
 
     /// Those from the whole line, each with its sender. Every cell of the line reads a broadcast in the same order.

@@ -39,12 +39,12 @@ enum Reason {
 
 impl<W: Weight> Market<W> {
     /// The worth and the rank of an edge that a load could bid over, unless its rank is surely under `least`.
-    #[inline]
+    #[inline(always)]
     pub fn appraise(&self, load: Slot, link: Link<W>, rules: &Rules, least: u64) -> Option<(u64, u64)> {
         let carrier = self.sides[Side::Right].record(link.neighbour());
         let is_open = !carrier.is(Flag::Full);
         let worth = rules.worth(link.weight(), carrier.ask(), is_open)?;
-        let may_win = rank(worth + 2 * rules.step(link.weight()), 0) >= least;
+        let may_win = rank(worth + (rules.step(link.weight()) << u8::from(is_open)), 0) >= least;
         (may_win && carrier.is_tradable() && !link.is_paired())
             .then(|| (worth, rank(worth, rules.lead(link.weight(), is_open, [load, link.neighbour()]))))
     }

@@ -95,7 +95,10 @@ impl<W: Weight> Market<W> {
     pub fn set_price(&mut self, side: Side, slot: Slot, price: u64) -> Option<Link<W>> {
         // A higher one would not fit its 40 bits, and covers nothing more.
         let (old, price) = (self.sides[side].record(slot), price.min(u64::from(u32::MAX) * UNIT));
-        self.sides[side].edit(slot, |record| record.set_ask(price));
+        match old.is(Flag::Home) || old.raise() > 0 {
+            true => self.sides[side].edit(slot, |record| record.set_ask(price)),
+            false => self.sides[side].uncounted(slot).set_ask(price),
+        }
         (price < old.ask() || old.raise() > 0).then(|| self.cover_edges(side, slot)).flatten()
     }
 

@@ -60,7 +60,8 @@ impl Carried {
 
     /// Whether the graph should be solved whole before the grid rests.
     fn is_solve_due<W: Weight>(&self, measure: &Matching) -> bool {
-        let has_changed = self.unsolved > self.items / 512 && self.bound > self.pairs.weight;
+        let (gap, weight) = (self.bound - self.pairs.weight, self.pairs.weight);
+        let has_changed = gap > 0 && self.unsolved > if gap > weight / 64 { 0 } else { self.items / 512 };
         has_changed && fits::<W>(measure, self.items, measure.budget.working_bytes(self.items, 0))
     }
 }

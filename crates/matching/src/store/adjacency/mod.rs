@@ -82,9 +82,15 @@ impl<W: Weight> Iterator for Links<'_, W> {
     }
 
     #[inline]
-    fn fold<B, F: FnMut(B, Link<W>) -> B>(self, start: B, mut step: F) -> B {
-        let folded = self.run.copied().fold(start, &mut step);
-        self.leaves.fold(folded, |folded, leaf| leaf.iter().copied().fold(folded, &mut step))
+    fn fold<B, F: FnMut(B, Link<W>) -> B>(mut self, mut folded: B, mut step: F) -> B {
+        // `step` is called in one place only, so that it is inlined.
+        loop {
+            for &link in self.run {
+                folded = step(folded, link);
+            }
+            let Some(leaf) = self.leaves.next() else { return folded };
+            self.run = leaf.iter();
+        }
     }
 }
 
