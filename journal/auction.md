@@ -20,6 +20,30 @@ holds sparse graphs at 0.90 of their maximum.
 | Small graphs | gathered and solved by flow | the auction alone | Users expect a graph of a thousand edges to be exact |
 | Claims | [gathered evidence](auction-claims.md) | | |
 
+## At full size
+
+`bench dense --claims --seed 811` and `bench storm --seed 812`, each with `--edges 50M --nodes 128 --rate 500k --round-delay 150ms --duration 25s --settle 15s`.
+Three runs of each commit in turn on 32 cores, with every answer checked. Three of the six waited much for the host's CPUs.
+
+| | 5c9c6afd | 52025cac with `--auction` | target |
+|---|--:|--:|--:|
+| `dense`: freshness p99 | 2.35 to 2.52 s | 0.96 to 0.98 s | 1.0 s |
+| a claim's answer, p99 | 2.42 to 2.60 s | 0.98 to 0.99 s | 1.5 s |
+| pair wait p99 | 2.47 to 2.68 s | **1.71 to 1.73 s** | 1.5 s |
+| pairs undone in a second | 1.3 to 1.4% | **2.4 to 2.5%** | 1.5 times |
+| the load | 39 to 45 s | 17 to 18 s | |
+| `storm`: longest gap | 3.5 to 4.4 s | **2.0 to 3.7 s** | 1.0 s |
+| freshness p99 | 4.7 to 6.2 s | **3.1 to 5.9 s** | 1.5 s |
+| worst of three samples of the quality | 0.93 to 0.94 | 0.79 to 0.89 | |
+| CPU-s for a million updates | 16 to 18 | 26 to 29 | |
+
+No job took over 6 rounds, against 14. A storm misses by CPU: its steps use their whole quotas, in about a hundred copies of cells on 32 cores.
+Two later changes have been measured only in the study:
+
+- Reading offers in place and inlining the walks over links took a quarter off the CPU of those steps.
+- A new pair could be evicted before any result showed it. Sparing it for one exchange cut the freed loads that wait for a fourth result from 1.8% to 0.4%,
+  and sparing it in the judging too to 0.2%. That should take 0.3 s off the pair wait's p99.
+
 ## Quality and churn
 
 `study`, seed 1, with graphs and cells scaled down together, and `--edges-per-update 667`, which is 1% of the edges a second at 150 ms.

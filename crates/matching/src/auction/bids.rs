@@ -50,9 +50,12 @@ impl<W: Weight> Market<W> {
     }
 
     fn best_edges(&self, load: Slot, most: usize, rules: &Rules) -> Best<W> {
-        let mut best = Best { edges: SmallVec::new(), rest: 0 };
+        let (mut best, carriers) = (Best { edges: SmallVec::new(), rest: 0 }, &self.sides[Side::Right]);
+        let is_spared = |carrier| carriers.queues.pinned.has(carrier) && !carriers.record(carrier).is(Flag::Fleet);
         self.sides[Side::Left].adjacency.links(load).for_each(|link| {
-            if let Some((worth, rank)) = self.appraise(load, link, rules, 0) {
+            if let Some((worth, rank)) = self.appraise(load, link, rules, 0)
+                && !is_spared(link.neighbour())
+            {
                 best.edges.insert(best.edges.partition_point(|it| it.0 >= rank), (rank, worth, link));
                 best.rest = best.edges.drain(most.min(best.edges.len())..).fold(best.rest, |most, it| most.max(it.1));
             }
@@ -160,7 +163,9 @@ impl<W: Weight> Market<W> {
     }
 
     /// Judges the column's bids, as each of its cells does, and carries out what concerns this one. It has bid for `own` loads.
-    pub fn hear_bids(&mut self, own: &[Slot], agenda: &mut Agenda<W>, rules: &Rules, inbox: &Inbox) {
+    ///
+    /// If it `spares` them, the loads that an update had left free are not evicted in the next exchange, so that the next cut shows them.
+    pub fn hear_bids(&mut self, own: &[Slot], spares: bool, agenda: &mut Agenda<W>, rules: &Rules, inbox: &Inbox) {
         let here = self.here[Side::Right];
         let judging = Judging::of::<W>(self.layout.line_len(Side::Right), rules, inbox);
         let pairs_before = self.sums.pairs.count;
@@ -179,7 +184,11 @@ impl<W: Weight> Market<W> {
             }
             (0..sale.places).for_each(|_| market.issue_carrier(carrier, sale.age));
             market.set_price(Side::Right, carrier, sale.price);
-            market.sides[Side::Right].uncounted(carrier).set_age(1);
+            let carriers = &mut market.sides[Side::Right];
+            carriers.uncounted(carrier).set_age(1);
+            if spares && sale.age == 1 && !carriers.record(carrier).is(Flag::Fleet) {
+                carriers.queues.pinned.set(carrier);
+            }
         };
         self.for_each_sure(Side::Right, judging.sales(), |sale| sale.carrier, sell);
         agenda.sweep[Side::Left][0] += (pairs_before - self.sums.pairs.count) as u32 * (SWEEP << rules.heat);

@@ -174,9 +174,11 @@ impl Judging {
             let lot = &self.lots[number as usize];
             let Some(worth) = rules.worth(weight, lot.price, lot.spare > 0) else { continue };
             let mut this = (rank(worth, rules.lead(weight, lot.spare > 0, [bidder, number])), worth, number, weight);
-            if lot.spare > 0 || (may_evict && self.can_evict(lot)) {
+            // Someone is waiting for a load that an update has left free, so only another such load may take its place here.
+            let is_spared = lot.age == 1 && age > 0 && !lot.is_fleet && rules.mode == Mode::Open;
+            if lot.spare > 0 || (may_evict && self.can_evict(lot) && !is_spared) {
                 (best, this) = (best.max(this), best.min(this));
-            } else if may_evict {
+            } else if may_evict && lot.is_fleet {
                 unlisted = unlisted.max(worth);
             }
             second = second.max(this.1);

@@ -41,7 +41,8 @@ queues! {
         bidding,
         /// Loads that have a pair and may bid here for a better one.
         moving,
-        /// The ends of fleets' pairs that are being claimed. The cell keeps the fleet's place until the verdict.
+        /// Until a job's claims are judged: the ends of fleets' pairs that are being claimed, whose place the cell keeps, and the
+        /// ordinary carriers whose new loads are spared.
         pinned,
         /// Vertices that have a raise.
         raised,

@@ -150,7 +150,7 @@ impl<W: Weight> Turn<'_, W> {
         market.hear_claimed(false, inbox, view);
         let calls = Side::BOTH.map(|side| market.hear_calls(side, inbox));
         market.hear_surplus(inbox);
-        market.hear_bids(&std::mem::take(&mut progress.bids), agenda, rules, inbox);
+        market.hear_bids(&std::mem::take(&mut progress.bids), self.at.round.0 == 1, agenda, rules, inbox);
         market.hear_announcements(inbox);
         market.hear_claimed(true, inbox, view);
         Side::BOTH.into_iter().for_each(|side| market.hear_notices(side, inbox));
