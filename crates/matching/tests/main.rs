@@ -6,7 +6,7 @@ mod cases;
 
 /// Declares a module in which the named files test one method.
 macro_rules! suite {
-    ($suite:ident, $method:ident: $($(#[$attribute:meta])* $file:ident),*) => {
+    ($suite:ident, $method:ident: $($(#[$attribute:meta])* mod $file:ident;)*) => {
         #[path = "."]
         mod $suite {
             const METHOD: roundhouse_matching::Method = roundhouse_matching::Method::$method;
@@ -17,6 +17,34 @@ macro_rules! suite {
     };
 }
 
-suite!(sampled, Sampled: promises, quality, room, rounds, own_job, passes, #[cfg(feature = "planted-bugs")] planted, #[cfg(feature = "planted-bugs")] solvers_planted);
-suite!(manual_auction, ManualAuction: promises, quality, room, rounds, own_job, #[cfg(feature = "planted-bugs")] planted, #[cfg(feature = "planted-bugs")] bids_planted);
-suite!(auction, Auction: promises, quality, room, rounds, exchanges, costs, #[cfg(feature = "planted-bugs")] planted, #[cfg(feature = "planted-bugs")] bids_planted);
+suite! { sampled, Sampled:
+    mod promises;
+    mod quality;
+    mod room;
+    mod rounds;
+    mod own_job;
+    mod passes;
+    #[cfg(feature = "planted-bugs")] mod planted;
+    #[cfg(feature = "planted-bugs")] mod solvers_planted;
+}
+
+suite! { manual_auction, ManualAuction:
+    mod promises;
+    mod quality;
+    mod room;
+    mod rounds;
+    mod own_job;
+    #[cfg(feature = "planted-bugs")] mod planted;
+    #[cfg(feature = "planted-bugs")] mod bids_planted;
+}
+
+suite! { auction, Auction:
+    mod promises;
+    mod quality;
+    mod room;
+    mod rounds;
+    mod exchanges;
+    mod costs;
+    #[cfg(feature = "planted-bugs")] mod planted;
+    #[cfg(feature = "planted-bugs")] mod bids_planted;
+}
