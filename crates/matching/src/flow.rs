@@ -94,18 +94,18 @@ impl<E: Edge> Problem<E> {
         order: impl Iterator<Item = u32>,
         looks: usize,
     ) -> Vec<u32> {
-        let loads = self.run(capacities, order, looks).loads;
+        let loads = self.run(capacities, order, self.offers.len() * looks + WORK_MIN, 256 * looks).loads;
         loads.iter().map(|load| load.offer).collect()
     }
 
-    /// The same, and each carrier's potential. Unless a search was cut short, those are the prices that prove the matching best.
+    /// The same in so much `work` in all, and each carrier's potential. Unless a search was cut short, those are the prices that prove the matching best.
     pub fn solve_priced(
         &self,
         capacities: impl Iterator<Item = u32>,
         order: impl Iterator<Item = u32>,
-        looks: usize,
+        work: usize,
     ) -> (Vec<u32>, Vec<i64>) {
-        let Flow { loads, carriers, .. } = self.run(capacities, order, looks);
+        let Flow { loads, carriers, .. } = self.run(capacities, order, work, usize::MAX);
         (loads.iter().map(|load| load.offer).collect(), carriers.iter().map(|carrier| carrier.potential).collect())
     }
 
@@ -113,16 +113,16 @@ impl<E: Edge> Problem<E> {
         &self,
         capacities: impl Iterator<Item = u32>,
         order: impl Iterator<Item = u32>,
-        looks: usize,
+        mut work_left: usize,
+        search_max: usize,
     ) -> Flow<'_, E> {
         let carrier = |spare| Carrier { potential: 0, distance: i64::MAX, via: [NONE; 2], first_load: NONE, spare };
         let loads = vec![Load { offer: NONE, previous: NONE, next: NONE }; self.starts.len() - 1];
         let (carriers, (seen, queue)) = (capacities.map(carrier).collect(), Default::default());
         let mut flow = Flow { problem: self, carriers, loads, seen, queue };
-        let mut work_left = self.offers.len() * looks + WORK_MIN;
         for load in order {
             // Most searches are short, so one may take a good part of what all the rest have.
-            let work = flow.add(load, (work_left / 64).clamp(64, 256 * looks));
+            let work = flow.add(load, (work_left / 64).clamp(64, search_max));
             work_left = work_left.saturating_sub(work);
         }
         flow

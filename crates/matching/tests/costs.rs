@@ -61,3 +61,14 @@ fn p4_and_p9_hold_while_weights_go_from_nearly_equal_to_far_apart_and_back() {
         grid.rest();
     });
 }
+
+#[test]
+fn five_hundred_loads_that_each_fit_five_hundred_trucks_rest_at_the_least_distance() {
+    let (mut grid, coin) = (Checked::with_weights(setup(1, (1, 2), 400 << 20), true), Coin::new(1));
+    let apart = |load, truck, axis| coin.with(axis).below(load, 1000).abs_diff(coin.with(axis).below(500 + truck, 1000));
+    let distance = |load, truck| (apart(load, truck, 0).pow(2) + apart(load, truck, 1).pow(2)).isqrt() as u32;
+    let edge = |i: u64| Update::weighted(i / 500, i % 500, u32::MAX - distance(i / 500, i % 500));
+    [0..240_000, 240_000..250_000].into_iter().for_each(|edges| drop(grid.run(&Vec::from_iter(edges.map(edge)))));
+    grid.rest();
+    assert_eq!(shortfall(&grid), (1.0, 0));
+}

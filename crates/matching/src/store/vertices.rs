@@ -288,6 +288,7 @@ impl<W: Weight, M: Method> Vertices<W, M> {
         for _ in 0..fleet_count {
             self.fleets.set(loader.record()?, loader.record()?);
         }
+        ensure(self.fleets.iter().all(|(slot, _)| slot < slots), "a fleet has no record")?;
         let at_home = self.fleets.iter().filter(|&(slot, _)| self.records[slot].is(Flag::Home));
         self.excess = at_home.map(|(_, usage)| (-usage.spare()).max(0) as u64).sum();
         Ok(())
