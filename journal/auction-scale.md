@@ -30,5 +30,5 @@ Doubling the steps on all graphs cut the churn of `tenders` after a load from 25
   than the best of 6,000, loads on their way included. Greedy had 220 fewer.
 - The prices' bound is stretched by 1.4. The greatest weight times the smaller side is usually far nearer, so the bound is the lesser of the two.
 - The exact solver first had 1,024 looks for each edge. On a sparse graph in a large node, one step then took 12 CPU-s and more, and the outside checker
-  saw no result for over two minutes. Its work now has a cap, whatever the graph: 6 million looks in a job with updates, and 32 million at rest.
+  saw no result for over two minutes. Its work now has a cap, which falls from 64 million looks as the graph outgrows the cache.
 - A new scale looks at every edge, and calls every vertex.

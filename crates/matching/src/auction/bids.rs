@@ -232,7 +232,10 @@ impl<W: Weight> Market<W> {
             let record = market.sides[side].record(slot);
             if record.is(Flag::Holds) && !record.is(Flag::Fleet) && record.is(Flag::Reserved) == (notice.kind == MOVED)
             {
-                outbox.broadcast(side, notices(), notice);
+                // A carrier may have gone to a lighter pair since.
+                let link = (side == Side::Right).then(|| market.partner(side, slot)).flatten();
+                let most = link.map_or(u64::MAX, |link| market.method.scale.value(link.weight()));
+                outbox.broadcast(side, notices(), Notice { price: notice.price.get().min(most).into(), ..notice });
             }
         };
         self.for_each_sure(side, waiting.drain(..most.min(waiting.len())), |notice| notice.id, send);

@@ -75,13 +75,13 @@ impl<W: Weight> Market<W> {
         let (carrier, full) = (self.sides[Side::Right].record(link.neighbour()), rules.scale.value(link.weight()));
         let bid = (full + step).saturating_sub(elsewhere).min(full);
         let may_fall = rules.haste > 0 || self.is_narrow([load, link.neighbour()]);
-        let falls = may_fall && bid + FALL_STEPS * step < carrier.ask();
+        let falls = (may_fall && bid + FALL_STEPS * step < carrier.ask()) || full < carrier.ask();
         if carrier.is(Flag::Fleet) {
             // Only the weakest pairs set its price.
             if falls || (bid > carrier.ask() && full.saturating_sub(old_price) <= carrier.ask() + step) {
                 let carriers = &mut self.sides[Side::Right];
                 carriers.queues.wanted.set(link.neighbour());
-                carriers.uncounted(link.neighbour()).set_age(if falls { SWEPT } else { 1 });
+                carriers.uncounted(link.neighbour()).set_age(if falls && full >= carrier.ask() { SWEPT } else { 1 });
             }
         } else if falls || bid > carrier.ask() {
             self.give_notice(Side::Right, link.neighbour(), [bid, 0], agenda, quotas.notices);

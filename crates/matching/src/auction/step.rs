@@ -188,13 +188,12 @@ impl<W: Weight> Turn<'_, W> {
                 }
             }
             Order::Solve => {
-                let (verdicts, work) = (&self.progress.verdicts, whole::WORK[usize::from(totals.counts.updates == 0)]);
+                let verdicts = &self.progress.verdicts;
                 let is_good = |it: &Solution| {
                     it.weight >= totals.sums.pairs.weight || totals.counts.excess > 0 || verdicts.has_grants()
                 };
                 if let Some(solution) =
-                    Solution::of::<W>(totals.items(), self.quotas.working_bytes, work, verdicts, &self.inbox)
-                        .filter(is_good)
+                    Solution::of::<W>(totals.items(), self.quotas.working_bytes, verdicts, &self.inbox).filter(is_good)
                 {
                     *agenda = Agenda::default();
                     market.adopt(&solution);

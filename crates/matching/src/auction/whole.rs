@@ -21,8 +21,11 @@ const CLAIMED: u8 = 2;
 const PARTS: i64 = 1 << 20;
 /// What a load and a carrier take while the graph is solved.
 const VERTEX_BYTES: [usize; 2] = [44, 68];
-/// How many edges the solver may look at in a job with updates, and in one without. The latter can take a second.
-pub const WORK: [usize; 2] = [6 << 20, 32 << 20];
+
+/// How often the solver may look at any of so many `edges`, which can take a second. In a large graph each look misses the cache.
+fn looks_max(edges: usize) -> usize {
+    (64 << 20).min((1 << 43) / edges.max(1))
+}
 
 packed! {
     Offer { carrier: u32, weight: u32, state: u8 }
@@ -63,13 +66,7 @@ pub struct Solution {
 
 impl Solution {
     /// Solves the graph, unless some of its `items` have not come, or it has too many vertices for `working_bytes`.
-    pub fn of<W: Weight>(
-        items: u64,
-        working_bytes: usize,
-        work: usize,
-        verdicts: &Verdicts,
-        inbox: &Inbox,
-    ) -> Option<Self> {
+    pub fn of<W: Weight>(items: u64, working_bytes: usize, verdicts: &Verdicts, inbox: &Inbox) -> Option<Self> {
         let (edges, fleets) =
             (|| inbox.read(Side::Right, whole_edges::<W>()), || inbox.read(Side::Right, WHOLE_FLEETS));
         let edge_count = Some(edges().count()).filter(|count| (count + fleets().count()) as u64 == items)?;
@@ -102,7 +99,8 @@ impl Solution {
         // Loads with pairs go first, and mostly keep them at once.
         let state = |load| problem.offers_of(load).map(|at| problem.offers[at as usize].state).max();
         let in_state = |wanted| (0..load_count as u32).filter(move |&load| state(load) == Some(wanted));
-        let (taken, potentials) = problem.solve_priced(rooms.into_iter(), in_state(PUBLISHED).chain(in_state(0)), work);
+        let (taken, potentials) =
+            problem.solve_priced(rooms.into_iter(), in_state(PUBLISHED).chain(in_state(0)), looks_max(edge_count));
         let prices = potentials.iter().map(|it| u32::try_from((it + PARTS / 2) / PARTS).unwrap_or(u32::MAX)).collect();
         weight +=
             taken.iter().filter_map(|&at| problem.offers.get(at as usize)).map(|it| u64::from(it.weight)).sum::<u64>();
@@ -162,6 +160,10 @@ impl<W: Weight> Market<W> {
             if let [Some(load), Some(carrier)] = slots {
                 self.reserve([load, carrier]);
                 self.confirm([load, carrier], weight);
+                // A search that was cut short can leave a price that its pair would not pay.
+                if self.sides[Side::Right].record(carrier).ask() > scale.value(weight) {
+                    self.sides[Side::Left].queues.wanted.set(load);
+                }
             }
         }
         self.review_loads(true);
