@@ -78,6 +78,8 @@ struct Flow<'a, E> {
     loads: Vec<Load>,
     seen: Vec<u32>,
     queue: BinaryHeap<Reverse<(i64, u32)>>,
+    /// Whether a full queue drops its outdated entries, rather than ending the search at once.
+    is_thorough: bool,
 }
 
 impl<E: Edge> Problem<E> {
@@ -119,7 +121,7 @@ impl<E: Edge> Problem<E> {
         let carrier = |spare| Carrier { potential: 0, distance: i64::MAX, via: [NONE; 2], first_load: NONE, spare };
         let loads = vec![Load { offer: NONE, previous: NONE, next: NONE }; self.starts.len() - 1];
         let (carriers, (seen, queue)) = (capacities.map(carrier).collect(), Default::default());
-        let mut flow = Flow { problem: self, carriers, loads, seen, queue };
+        let mut flow = Flow { problem: self, carriers, loads, seen, queue, is_thorough: search_max == usize::MAX };
         for load in order {
             // Most searches are short, so one may take a good part of what all the rest have.
             let work = flow.add(load, (work_left / 64).clamp(64, search_max));
@@ -187,6 +189,9 @@ impl<E: Edge> Flow<'_, E> {
                     self.queue.push(Reverse((through, offer.carrier())));
                 }
             }
+        }
+        if self.is_thorough && self.queue.len() >= QUEUE_LEN_MAX {
+            self.queue.retain(|&Reverse((distance, carrier))| distance == self.carriers[carrier as usize].distance);
         }
         offers.len()
     }
