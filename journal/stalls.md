@@ -37,3 +37,41 @@ Its peers wait for it, so it is never behind, and the rule for stragglers never 
 | Blame the cell whose letters come last | The cell with a hub always does, and would be as slow on any node. |
 | Blame late heartbeats | A quota's pauses are shorter than the time between two. |
 | **Each node measures the time in which it wanted to run, less the CPU time that it got** | Chosen. The leader benches a node that is denied three quarters for 4 s, while jobs are slow and most of its peers are denied under a quarter. |
+
+A copy whose work had panicked waits for ever, and at first that counted as wanting to run. Its node was benched, and drains never ended.
+
+## Measured
+
+Real processes under load, in the test profile, on six shared cores of a 32-core machine whose load average was 50 to 190. So the times are upper bounds.
+Those of 5c9c6afd are the stress test's, and were not taken side by side. The benchmark checked every answer in its rows.
+
+| fault | 5c9c6afd | now, each run | target |
+|---|---|---|---|
+| two of five workers restart 0.3 s apart, 1.5M edges: gap, s | 7 to 36 | 1.6 to 2.3, twice; 0.7 to 4.2 beside a compiler | 2 |
+| the leader's syncs take 5 s: longest write in 130 s, s | 10 | 1.45 | 3 |
+| a worker of five runs a twentieth of the time: median delay after a minute, s | 2.3 | 0.08 | |
+| `bench dense --edges 600k --rate 30k --fault stop`, three and five nodes: gap, s | | 0.18, 0.12, 0.25, 0.13 | 0.5 |
+| the same with `--fault kill` | | 1.20, 1.13, 0.94, 0.85 | 2 |
+| `bench planted --edges 20M --rate 50k --nodes 3 --memory 1GiB --fault stop`: gap, s | | **1.19, 1.13**, 0.19 | 0.5 |
+| a rolling restart at that size, which kills each node 2 s after SIGTERM: gap, s | 9 to 40 | **3.0, 3.2, 4.3** | 2 |
+
+The checker's story `stalls` passed on five nodes, with a longest gap of 1.3 s. The simulation's `--stalls` found nothing more in 100 seeds.
+
+## Both twins, which is still missed
+
+| | gap, s |
+|---|---|
+| `bench dense --nodes 16 --edges 600k --rate 30k --fault kill --victim twins` | **2.10, 2.88**, 1.22, 1.09 |
+| the same with `--victim tenth`, which is two nodes | 0.27, 0.14 |
+| `bench planted --edges 15M --degree 9 --rate 3700 --nodes 5 --twins on --memory 256MiB --fault kill --victim twins --fault-every 33s --fault-for 8s` | **17.2, 22.6, 5.9**; and **14.1, 13.2, 12.9** at a load average of 60 |
+
+The last has cells of the size that 2 billion edges give. On idle cores, with the release profile, such a takeover took 4 s: 0.7 to notice, 0.3 to load, and 3 to replay.
+Twins checkpoint after up to 25 s of work, and a replay repeats that. We changed nothing here:
+
+| option, on paper | why not |
+|---|---|
+| A checkpoint after every second of work | One writes 640 MB for each such cell, and takes 6 s to become stable. It must get cheaper first. |
+| Start from the pending checkpoint | It saves a fifth of the longest replay. |
+| Trust a reset connection | It saves 0.6 s after a kill, and nothing after a loss of power. |
+
+`checkpoint_every_work_ms` is used while entries are applied. So a shorter time must come from the leader, or an old log would order other checkpoints.
