@@ -28,7 +28,9 @@ fn check_piece(history: &History, Follow { from, is_first }: Follow, piece: &Pie
         ensure!(snapshot.as_ref() == Some(summary), "{summary:?} follows the snapshot {snapshot:?}");
         return Ok(());
     };
-    ensure!(snapshot.is_none(), "it was sent a snapshot");
+    // Where the graph has no edges, the subscriber's number may be an earlier graph's, so it may be told to forget its pairs.
+    let may_forget = is_first && summary.batch == from && summary.edges == 0;
+    ensure!(snapshot.as_ref().is_none_or(|it| may_forget && it == summary), "it was sent a snapshot");
     // A stream that is resumed may begin by confirming where the subscriber stands.
     ensure!(summary.batch > from || (is_first && summary.batch == from), "that is not the next batch");
     let next = history.sightings.range((Graph::Compat, from + 1)..).next().map(|(&key, _)| key);

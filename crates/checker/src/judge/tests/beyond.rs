@@ -40,6 +40,15 @@ fn a_subscriber_has_to_get_every_batch_once_and_in_order() {
 }
 
 #[test]
+fn a_resumed_stream_may_begin_with_a_snapshot_only_of_its_own_batch_and_if_that_has_no_edges() {
+    let empty = [event("snapshot", summary(0, &[], &[])), batch(summary(0, &[], &[]))];
+    let full = [event("snapshot", first()), event("changes", "+,1,2\n+,2,1"), batch(first())];
+    assert_breaks(&[], &[piece(Some(0), true, &empty)]);
+    assert_breaks(&[Subscription], &[piece(Some(0), false, &empty)]);
+    assert_breaks(&[Subscription], &[piece(Some(1), true, &full)]);
+}
+
+#[test]
 fn what_a_subscriber_is_sent_is_judged_like_a_read() {
     let old = [event("snapshot", first()), event("changes", "+,1,2\n+,2,1"), batch(first())];
     let third = |edges, pairs, changes| [event("changes", changes), batch(summary(3, edges, pairs))];
