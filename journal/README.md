@@ -16,6 +16,8 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 | [between-nodes](between-nodes.md) | TCP, memory and processes |
 | [wake-ups](wake-ups.md) | what a message costs, and sleeping through most of them |
 | [cpu](cpu.md) | where the CPU goes, and what batches, huge pages and one plane of letters save |
+| [cores](cores.md) | several cells on a large node, and what that costs |
+| [pace](pace.md) | a pause between batches that follows from their jobs |
 | [followers](followers.md) | ten thousand streams of one vertex each |
 | [sizing](sizing.md) | what `roundhouse plan` counts, and how near it comes |
 | [quotas](quotas.md) | keeping one graph from filling the cluster |
