@@ -100,9 +100,7 @@ async fn live(
     }
     copy.recall(saved);
     // The state goes back first: what it has applied says nothing about this copy's entries.
-    let cut = copy.open_cut().await?;
-    node.load(cut.whole.point.id, cut.body.as_ref()).map_err(|error| copy.spoil(error))?;
-    drop(cut);
+    go_back_to_cut(node, &copy).await?;
     copy.name(node.state.history().filter(|_| copy.cut_index() > 0));
     // Others may need this node's report in order to start, so it gives one even while it rests.
     node.life.lock().copy = Some(copy.clone());
@@ -114,6 +112,11 @@ async fn live(
         ending = take_part(node, &copy) => ending,
         () = stays_unread(node, &copy) => Err(unreadable(&copy).into()),
     }
+}
+
+async fn go_back_to_cut(node: &Node, copy: &Arc<LocalCopy>) -> io::Result<()> {
+    let cut = copy.open_cut().await?;
+    node.load(cut.whole.point.id, cut.body.as_ref()).map_err(|error| copy.spoil(error))
 }
 
 /// Since when reads have been failing, and how many entries can be read `now`.
@@ -139,6 +142,11 @@ async fn take_part(node: &Arc<Node>, copy: &Arc<LocalCopy>) -> Result<Infallible
     let recovery = Recovery::new(node, copy);
     let floor = recovery.learn_floor().await?;
     *node.obstacle.lock() = None;
+    node.status.send_if_modified(|status| std::mem::take(&mut status.is_stale));
+    // It has served stale reads, and openraft applies from the cut.
+    if *node.applied.borrow() > copy.cut_index() {
+        go_back_to_cut(node, copy).await?;
+    }
     forced::give_up_if_outlived(copy, floor).await?;
     copy.settle(floor.term).await?;
     let raft = crate::raft::start(node, copy).await?;

@@ -102,6 +102,7 @@ fn observe(node: &Node, copy: &LocalCopy, confirmed: &Confirmed, expected: u64) 
         leader,
         is_leading,
         is_recovered,
+        is_stale: false,
         is_caught_up: is_recovered && (is_leading || is_following),
         lagging: voters.iter().copied().filter(|_| leader == Some(own_id)).filter(is_lagging).collect(),
         voters,

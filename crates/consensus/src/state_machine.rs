@@ -43,12 +43,18 @@ pub trait StateMachine: Serialize + DeserializeOwned + Send + Sync + 'static {
     fn history(&self) -> Option<u64> {
         Some(0)
     }
+
+    /// An index that the proposer of `command` had applied, or 0 if it does not say. A node that cannot recover shows that much.
+    fn committed_before(_command: &Self::Command) -> u64 {
+        0
+    }
 }
 
 /// A [`StateMachine`] with its types hidden, so that the rest of this crate need not be generic.
 pub(crate) trait AnyStateMachine: Send + Sync {
     fn apply(&self, index: u64, command: &[u8]) -> postcard::Result<Applied>;
     fn history(&self) -> Option<u64>;
+    fn committed_before(&self, command: &[u8]) -> u64;
     fn save(&self) -> Bytes;
     /// The same bytes, but never all in memory.
     fn save_to(&self, out: &mut dyn Write) -> io::Result<()>;
@@ -76,6 +82,10 @@ impl<M: StateMachine> AnyStateMachine for RwLock<M> {
 
     fn history(&self) -> Option<u64> {
         self.read().history()
+    }
+
+    fn committed_before(&self, command: &[u8]) -> u64 {
+        postcard::from_bytes(command).map_or(0, |command| M::committed_before(&command))
     }
 
     fn save(&self) -> Bytes {

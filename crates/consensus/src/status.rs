@@ -15,6 +15,8 @@ pub struct Status {
     pub is_recovered: bool,
     /// Whether it has recovered, is in touch with a leader, and has applied what that leader had committed lately.
     pub is_caught_up: bool,
+    /// Whether it cannot recover for want of some member, and yet has a state that this group has surely committed.
+    pub is_stale: bool,
     /// The nodes that vote.
     pub voters: Vec<NodeId>,
     /// On the leader, the voters that are silent, not recovered, or short of entries that were committed a while ago.

@@ -11,7 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use roundhouse_matching::Matching;
 use roundhouse_model::{MeasureId, NodeId, Rules, Shape};
-use roundhouse_protocol::{GraphEntry, LogClient, LogIndex, Watch, Watched};
+use roundhouse_protocol::{GraphEntry, LogClient, LogIndex, Watch, WatchStale, Watched};
 use roundhouse_rounds::{Kind, Kinds, Measure};
 use tokio::time::{Instant, sleep};
 
@@ -26,6 +26,7 @@ use crate::write::Packer;
 /// Short enough that the log's client does not start to doubt the leader.
 const FOLLOW_WAIT: Duration = Duration::from_millis(250);
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+const STALE_PAUSE: Duration = Duration::from_secs(2);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 /// One graph: the way in for its updates, and the way out for its measure's results.
@@ -127,6 +128,11 @@ impl Graphs {
         });
         let following = graphs.clone();
         tokio::spawn(async move {
+            tokio::select! {
+                biased;
+                () = async { while !following.refresh(FOLLOW_WAIT).await { sleep(RETRY_PAUSE).await } } => {}
+                () = following.follow_without_leader() => {}
+            }
             loop {
                 if !following.refresh(FOLLOW_WAIT).await {
                     sleep(RETRY_PAUSE).await;
@@ -136,7 +142,7 @@ impl Graphs {
         graphs
     }
 
-    /// Whether the leader has ever answered.
+    /// Whether the log has ever answered.
     pub fn is_known(&self) -> bool {
         self.heard.lock().through.is_some()
     }
@@ -200,19 +206,31 @@ impl Graphs {
         }
     }
 
+    /// Learns what any log node knows to be committed, for stale reads after a start. It proves nothing about what is newest.
+    async fn follow_without_leader(&self) {
+        loop {
+            sleep(STALE_PAUSE).await;
+            if let Some(news) = self.log.ask_any(&WatchStale(self.watch(Duration::ZERO)), CALL_TIMEOUT).await {
+                self.learn(news);
+            }
+        }
+    }
+
+    fn watch(&self, wait: Duration) -> Watch {
+        let heard = self.heard.lock();
+        let resting = heard.by_id.iter().filter(|(_, graph)| !graph.kind.is_urgent());
+        Watch {
+            awaited: resting.filter_map(|(&id, graph)| Some((id, graph.results.awaited()?))).collect(),
+            gateway: self.gateway,
+            after: heard.through,
+            version: heard.version,
+            wait_ms: wait.as_millis() as u32,
+        }
+    }
+
     /// Asks the leader for news, and says whether it answered.
     async fn refresh(&self, wait: Duration) -> bool {
-        let call = {
-            let heard = self.heard.lock();
-            let resting = heard.by_id.iter().filter(|(_, graph)| !graph.kind.is_urgent());
-            Watch {
-                awaited: resting.filter_map(|(&id, graph)| Some((id, graph.results.awaited()?))).collect(),
-                gateway: self.gateway,
-                after: heard.through,
-                version: heard.version,
-                wait_ms: wait.as_millis() as u32,
-            }
-        };
+        let call = self.watch(wait);
         let Ok(news) = self.log.ask(&call, wait + CALL_TIMEOUT).await else { return false };
         self.confirmer.note_answer();
         self.learn(news);

@@ -19,6 +19,7 @@
 mod departure;
 mod kinds;
 mod memory;
+mod stale_board;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -96,6 +97,8 @@ impl Node {
                 mail_bytes: mail_bytes(cluster.memory_bytes_of(host.id())) as usize,
             })
         });
+
+        tokio::spawn(stale_board::fetch(host.clone(), log.clone(), board.clone(), worker.clone()));
 
         let mut founders: Vec<_> = cluster.nodes.iter().map(|node| node.id).collect();
         founders.sort();

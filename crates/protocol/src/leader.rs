@@ -133,6 +133,16 @@ impl LogClient {
         }
     }
 
+    /// The first answer to `call` from the log's nodes in turn, whether or not they lead. Each has `timeout`.
+    pub async fn ask_any<C: Call<Reply = Option<T>>, T>(&self, call: &C, timeout: Duration) -> Option<T> {
+        for node in self.log_nodes() {
+            if let Ok(Some(answer)) = self.0.host.call(node, call, timeout).await {
+                return Some(answer);
+            }
+        }
+        None
+    }
+
     async fn attempt<C, T>(&self, call: &C, timeout: Duration) -> FromLeader<T>
     where
         C: Call<Reply = FromLeader<T>>,

@@ -48,6 +48,7 @@ mod news;
 mod pieces;
 mod read;
 mod sources;
+mod stale;
 mod status;
 mod write;
 mod zones;
@@ -76,6 +77,7 @@ pub use sources::{
     CheckpointPositions, GetSource, ListSources, Positions, PositionsAt, Provenance, SOURCE_POSITION_BYTES_MAX,
     SourceState, SourceStep,
 };
+pub use stale::{GetStaleBoard, StaleAnswer, StaleBoard, WatchStale};
 pub use status::{
     AskWitness, CheckpointWeight, GetLogObstacle, GetStatus, GetVitals, Inventory, ListCheckpoints, LogObstacle,
     MeasureStatus, NotedLayout, Status, Testimony, WeighCheckpoint,

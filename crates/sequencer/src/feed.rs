@@ -80,10 +80,10 @@ impl Feeder {
     async fn wait(&self, call: &Follow, arrived: Instant, is_behind: bool) -> Result<(Stretch, Terms), FeedError> {
         let (began, mut news) = (Instant::now(), self.log_node.news());
         loop {
-            let Status { is_recovered, is_caught_up, .. } = *self.log_node.status.borrow();
-            // Until it has recovered, this node's ledger may be of a history that was given up, or of another cluster.
+            let Status { is_recovered, is_stale, is_caught_up, .. } = *self.log_node.status.borrow();
+            // Otherwise this node's ledger may be of a history that was given up, or of another cluster.
             let (stretch, terms) =
-                self.log_node.read(|ledger| match is_recovered && self.log_node.is_current(ledger) {
+                self.log_node.read(|ledger| match (is_recovered || is_stale) && self.log_node.is_current(ledger) {
                     true => Ok((
                         ledger.stretch(call.measure, call.after)?,
                         Terms { fences: ledger.fences().clone(), revisions: ledger.revisions().clone() },

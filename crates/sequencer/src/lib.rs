@@ -34,6 +34,7 @@ mod reach;
 mod reclaim;
 mod results;
 mod sources;
+mod stale;
 mod writes;
 
 use std::sync::Arc;
@@ -89,6 +90,7 @@ impl Sequencer {
         sources::serve(&log_node);
         catalogue::serve(&log_node);
         drops::serve(&log_node);
+        stale::serve(&log_node);
         admin::serve(&log_node);
         leader::start(&log_node);
         tokio::spawn(reach::give_way_when_cut_off(log_node.clone()));

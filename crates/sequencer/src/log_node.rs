@@ -55,6 +55,10 @@ impl StateMachine for Replicated {
     fn history(&self) -> Option<u64> {
         self.0.is_founded().then(|| self.0.board().history)
     }
+
+    fn committed_before(entry: &Entry) -> u64 {
+        entry.stamp.committed
+    }
 }
 
 pub(crate) struct LogNode {

@@ -3,6 +3,7 @@
 mod ailing;
 mod cases;
 mod closes;
+mod dead_log_node;
 mod disks;
 mod feed_memory;
 mod forced;

@@ -47,10 +47,11 @@ mod starvation;
 mod supervisor;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use roundhouse_host::Host;
-use roundhouse_protocol::{Board, LogClient, Pulse};
+use roundhouse_protocol::{Board, LogClient, Pulse, StaleBoard};
 use roundhouse_rounds::Kinds;
 use tokio::sync::watch;
 
@@ -101,6 +102,12 @@ impl Worker {
             }
         });
         Self(shared)
+    }
+
+    /// Says that the next board comes from no leader.
+    pub fn note_stale(&self, stale: &StaleBoard) {
+        self.0.stale_board_version.store(stale.board.version, Ordering::Relaxed);
+        self.0.published_before_start.lock().clone_from(&stale.published);
     }
 
     /// What this node runs and holds, for its heartbeat.

@@ -43,6 +43,9 @@ impl Drop for Reporter {
 async fn send_all(shared: Arc<Shared>, mut reports: mpsc::Receiver<Finished>) {
     let mut published = Batch(0);
     while let Some(finished) = reports.recv().await {
+        // With no leader to take its reports, a long replay would stop short of the results that readers are offered.
+        published =
+            published.max(shared.published_before_start.lock().get(&finished.measure).copied().unwrap_or_default());
         if reports.len() >= REPLAY_SIGN && finished.batch > published {
             published = shared.published(finished.measure).await;
         }

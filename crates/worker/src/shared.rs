@@ -42,6 +42,9 @@ pub(crate) struct Shared {
     pub(crate) left_pins: LeftPins<Results>,
     /// The board that the supervisor last acted on.
     pub(crate) board_version: AtomicU64,
+    /// The last board that came from no leader, and the results that came with it.
+    pub(crate) stale_board_version: AtomicU64,
+    pub(crate) published_before_start: Mutex<BTreeMap<MeasureId, Batch>>,
     /// Tells the supervisor that a copy must start afresh.
     pub(crate) restart_wanted: Arc<Notify>,
     /// The copies whose work has panicked, each with the job that it had reached.
@@ -62,6 +65,8 @@ impl Shared {
             handles: Mutex::default(),
             retired: Mutex::default(),
             left_pins: LeftPins::new(),
+            stale_board_version: AtomicU64::new(0),
+            published_before_start: Mutex::default(),
             board_version: AtomicU64::new(0),
             restart_wanted: Arc::default(),
             panicked: Mutex::default(),

@@ -6,6 +6,7 @@ pub(crate) mod forced;
 pub(crate) mod history;
 mod mend;
 pub mod rule;
+mod stale;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -14,6 +15,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use roundhouse_model::NodeId;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use self::rule::{EntryId, Floor, History, Report, Sweep, Term, generation_of};
@@ -31,6 +33,9 @@ const PAUSE: Duration = Duration::from_millis(100);
 const WARNING_PERIOD: Duration = Duration::from_secs(10);
 /// How long a node that was alone asks those that may never have started.
 const UNSTARTED_PATIENCE: Duration = Duration::from_secs(5);
+
+/// How long a node waits for missing members before it serves stale reads. That costs a second replay of its log.
+const STALE_AFTER: Duration = Duration::from_secs(2);
 
 /// What this node tells one that asks.
 pub(crate) fn report(node: &Node, copy: &LocalCopy) -> Report {
@@ -73,6 +78,7 @@ pub(crate) fn report(node: &Node, copy: &LocalCopy) -> Report {
 pub(crate) struct Recovery<'a> {
     node: &'a Node,
     copy: &'a Arc<LocalCopy>,
+    may_show_stale: Notify,
 }
 
 impl<'a> Recovery<'a> {
@@ -86,7 +92,7 @@ impl<'a> Recovery<'a> {
             tracing::error!("{error}");
             node.status.send_modify(|status| status.disk_error = Some(error));
         }
-        Self { node, copy }
+        Self { node, copy, may_show_stale: Notify::new() }
     }
 
     /// Waits for a floor, by either way.
@@ -99,7 +105,13 @@ impl<'a> Recovery<'a> {
             biased;
             floor = self.sweep_twice() => floor,
             floor = self.barrier() => Ok(floor),
+            Err(error) = self.show_stale() => Err(error.into()),
         }
+    }
+
+    async fn show_stale(&self) -> std::io::Result<()> {
+        self.may_show_stale.notified().await;
+        stale::show(self.node, self.copy).await
     }
 
     /// Waits until this node's own log has reached its floor.
@@ -179,6 +191,11 @@ impl<'a> Recovery<'a> {
                 Err(missing) => (missing, None),
             };
             self.explain(self.obstacle(&reports, &missing, objection), &mut warned_at);
+            let is_held_up = !missing.is_empty() && began_at.elapsed() >= STALE_AFTER;
+            let is_forced = forced::is_due(&self.node.settings.generation, &reports);
+            if is_held_up && !is_forced && stale::may_show(self.node.host.id(), &reports) {
+                self.may_show_stale.notify_one();
+            }
             self.node.acquaintances.lock().extend(missing);
             sleep(PAUSE).await;
         }

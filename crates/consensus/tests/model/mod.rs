@@ -112,3 +112,8 @@ fn subtler_ones_fail_with_five() {
     ];
     assert_eq!(side_by_side(groups, can_lose), [true; 3]);
 }
+
+#[test]
+fn five_nodes_that_recover_without_one_member_can_lose_a_committed_entry() {
+    assert!(can_lose(Group { rule: Rule::AllButOne, ..FIVE }));
+}

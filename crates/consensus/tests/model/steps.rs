@@ -25,6 +25,8 @@ pub enum Rule {
     /// The same, and the leader must be among them, as in Viewstamped Replication.
     RecoveredMajorityWithLeader,
     OneSweep,
+    /// Both sweeps do without any one member, as they would have to if a group were to start without a dead node.
+    AllButOne,
     /// The leader answers as soon as it has appended the barrier.
     UncommittedBarrier,
     /// A sweep leaves out the log of a node that may not campaign, even if it leads.
@@ -289,7 +291,9 @@ impl Group {
             }
             _ => false,
         };
-        match self.sweep(answered | 1 << asker, seen, longest.1) {
+        let (heard, all) = (answered | 1 << asker, self.members.after(longest.1));
+        let is_excused = self.rule == Rule::AllButOne && (all & !heard).count_ones() == 1;
+        match self.sweep(if is_excused { all } else { heard }, seen, longest.1) {
             _ if is_enough => self.learn(node, floor),
             None => node.inquiry = Inquiry { answered, seen, longest, ..inquiry },
             Some(both) if inquiry.is_second_sweep || self.rule == Rule::OneSweep => {

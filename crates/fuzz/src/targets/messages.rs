@@ -43,7 +43,7 @@ pub(super) fn all() -> Target {
     }
     let plain = [
         calls![Submit, CloseBatch, Follow, Finished, Heartbeats, Holders, MayStop, Newest, GetStatus],
-        calls![AskWitness, GetLogObstacle, ListCheckpoints, WeighCheckpoint, Recheck],
+        calls![AskWitness, GetLogObstacle, ListCheckpoints, GetStaleBoard, WatchStale, WeighCheckpoint, Recheck],
         calls![WhoLeads, Admin, Lookup, Scan, Resend, FetchPiece, Forward<Resend>, Forward<FetchPiece>],
         calls![CreateGraph, DropGraph, GetGraph, Watch, ReadEdges, Probe, FetchExport, CountFor],
         calls![roundhouse_protocol::GetBoard, roundhouse_protocol::Lease, roundhouse_protocol::HoldLog],

@@ -1,6 +1,7 @@
 //! The loop that makes this node hold the checkpoints that the board asks of it, and no older ones.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use roundhouse_host::Crew;
@@ -59,7 +60,8 @@ async fn note_layouts(shared: &Shared, board: &Board, noted: &mut Vec<MeasureId>
     let kept = board.measures.iter().filter(|(_, part)| part.keepers[0].contains(&shared.host.id()));
     // A recovery must not revive a graph that has been dropped.
     let due = Vec::from_iter(kept.filter(|(_, part)| !part.graph.is_dropped()).map(|(&measure, _)| measure));
-    if due == *noted {
+    // A stale board may be older than the notes on the disk, which a forced recovery would then need.
+    if due == *noted || board.version == shared.stale_board_version.load(Ordering::Relaxed) {
         return;
     }
     let note = |&measure| NotedLayout { measure, part: board.measures[&measure].clone() };

@@ -1,0 +1,39 @@
+//! What a node that has started asks of any log node while the log has no leader, so that it can serve stale reads.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use roundhouse_model::{Batch, MeasureId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Board, Watch, Watched};
+
+/// Asks for a committed board that is later than this version.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetStaleBoard(pub u64);
+call!(88, GetStaleBoard => StaleAnswer);
+
+/// The answer to [`GetStaleBoard`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum StaleAnswer {
+    /// The log has a leader, whose board the heartbeats will bring.
+    HasLeader,
+    /// This node has no such board.
+    Nothing,
+    /// It has.
+    Found(StaleBoard),
+}
+
+/// A board that was committed, and may be far from the newest.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StaleBoard {
+    /// The board.
+    pub board: Arc<Board>,
+    /// What each measure had published by then.
+    pub published: BTreeMap<MeasureId, Batch>,
+}
+
+/// Asks at once for what a [`Watch`] would bring, as far as the node knows it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WatchStale(pub Watch);
+call!(89, WatchStale => Option<Watched>);
