@@ -13,7 +13,7 @@ use roundhouse_model::{Generation, NodeId};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, timeout};
 
-use crate::messages::AskRecovered;
+use crate::messages::{AskRecovered, AskReport};
 use crate::node::Node;
 use crate::proofs::Proofs;
 use crate::replace::Replacer;
@@ -58,6 +58,8 @@ pub struct Listing {
     pub unstarted: Vec<NodeId>,
     /// The replacements that are under way, each as the old node and the new. Both are present.
     pub replacements: Vec<[NodeId; 2]>,
+    /// The nodes that run the log only to take a dead voter's place. A node that starts asks them too.
+    pub standbys: Vec<NodeId>,
     /// The nodes that are told how far the log has come: see [`keep_sightings`](crate::keep_sightings).
     pub witnesses: Vec<NodeId>,
 }
@@ -225,7 +227,7 @@ impl<M: StateMachine> Log<M> {
         }
     }
 
-    /// Has the running node `new`, which has never voted, take the place of `old`. Only the leader can.
+    /// Has the running node `new` take the place of `old`. Only the leader can.
     ///
     /// It is safe to repeat, and must be repeated after a failure. It answers `false`, and replaces no one, if
     /// both nodes are voters or neither is. It fails, and gives `new` no vote, once `is_wanted` says no.
@@ -251,6 +253,22 @@ impl<M: StateMachine> Log<M> {
     pub fn voters(&self) -> Result<Vec<NodeId>, Failure> {
         let copy = self.0.node.life().copy.ok_or(Failure::NotLeader(None))?;
         Ok(copy.outline(|outline| outline.members().voter_ids().map(NodeId).collect()))
+    }
+
+    /// Those, and the nodes that are about to get a vote or have just lost one.
+    pub fn members(&self) -> Vec<NodeId> {
+        let copy = self.0.node.life().copy;
+        copy.map_or(Vec::new(), |copy| copy.outline(|it| it.members().nodes().map(|(&id, ())| NodeId(id)).collect()))
+    }
+
+    /// Whether `node` runs and can open its log, so that a restart of the others would not wait for it.
+    pub async fn is_answering(&self, node: NodeId) -> bool {
+        matches!(self.0.node.host.call(node, &AskReport, CALL_TIMEOUT).await, Ok(Some(_)))
+    }
+
+    /// Ends a change of members that was left halfway, while `is_abandoned`: the voters stay as they were to become, and all others go.
+    pub async fn settle_members(&self, is_abandoned: impl Fn() -> bool) -> Result<(), Failure> {
+        self.change_members(async |replacer| replacer.settle(is_abandoned).await).await
     }
 
     async fn change_members<T>(&self, change: impl AsyncFnOnce(Replacer) -> Result<T, Failure>) -> Result<T, Failure> {

@@ -75,6 +75,15 @@ impl Replacer<'_> {
         Ok(if self.is_member(node) { None } else { Some(then.await) })
     }
 
+    /// Leaves a joint configuration, and removes all learners, if the change that made them `is_abandoned`.
+    pub async fn settle(&self, is_abandoned: impl Fn() -> bool) -> Result<(), Failure> {
+        let _alone = self.node.changing_members.lock().await;
+        if self.members().get_joint_config().len() > 1 && is_abandoned() {
+            self.change(self.voters().into()).await?;
+        }
+        self.remove_learners(|_| is_abandoned()).await
+    }
+
     /// Takes this node out of the group whenever it leads without a vote, as it does if its own replacement is
     /// interrupted. It takes no writes then, and yet keeps the others from electing a leader that would.
     pub async fn leave_when_replaced(&self) -> ! {

@@ -75,7 +75,7 @@ impl Node {
         let (board_sender, board) = watch::channel(None);
         let (rest_sender, is_at_rest) = watch::channel(false);
 
-        let sequencer = roles.log.then(|| {
+        let sequencer = (roles.log || plan.log_standbys().contains(&host.id())).then(|| {
             let (host, plan, kinds) = (host.clone(), plan.clone(), kinds.clone());
             Sequencer::start(roundhouse_sequencer::Parts { host, plan, kinds })
         });
@@ -121,7 +121,7 @@ impl Node {
 
         let departure =
             Departure { host: host.clone(), log: log.clone(), sequencer: sequencer.clone(), has_begun: Arc::default() };
-        let (log_node, is_stopping) = (sequencer.clone(), departure.has_begun.clone());
+        let (log_node, is_stopping) = (sequencer.clone().filter(|_| roles.log), departure.has_begun.clone());
         // Work that comes later does not make the node unready, or a load balancer would drop those that take over from a dead one.
         let replay = worker.filter(|_| roles.gateway).map(|worker| tokio::spawn(worker.catch_up()));
         let caught_up = Arc::new(move || {

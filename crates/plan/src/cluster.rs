@@ -67,6 +67,12 @@ pub struct Cluster {
     /// Whether inserts must leave room for the work of any one node. Unset, they must, unless batches are manual.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub spare_room: Option<bool>,
+    /// How long a log node may be dead before a standby in its zone takes its vote, until it returns. Unset, none ever does.
+    // With it the log survives a restart of a second log node, or of all nodes, while one is dead. It is off because the standby then
+    // holds the log although `cluster.json` does not give it that role, and because a standby worker has a ninth less room. Set it,
+    // to about 20,000, where no operator can replace a dead node soon. See journal/dead-log-node.md.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub log_standby_after_ms: Option<u64>,
     /// The slack in the matching's guarantee, in thousandths: 100 is ε = 0.1.
     pub epsilon_thousandths: u32,
     /// How much log may pass between checkpoints. Unset, it grows with the graph.
@@ -227,6 +233,7 @@ impl Default for Cluster {
             checkpoint_replicas: None,
             twins: None,
             spare_room: None,
+            log_standby_after_ms: None,
             epsilon_thousandths: 100,
             checkpoint_every_bytes: None,
             log_bytes_max: None,

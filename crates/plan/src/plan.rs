@@ -51,6 +51,7 @@ pub struct Plan {
     pub(crate) replicas: usize,
     /// Whether it asks for replicas of the matching which have only one cell among the fewest workers. Any cluster may come to those.
     pub(crate) has_whole_replicas: bool,
+    pub(crate) log_standbys: Vec<NodeId>,
 }
 
 impl Plan {
@@ -81,7 +82,34 @@ impl Plan {
         let founders = configs.into_iter().zip(roles).map(|(node, roles)| entry(cluster, node, roles)).collect();
         let Policy { grid, copies, .. } = shape::policies(cluster, REPLICAS, REPLICAS)[MATCHING.index()];
         let has_whole_replicas = copies > 1 && grid.cell_count() == 1;
-        Ok(Self { cluster: cluster.clone(), founders, policies, replicas, has_whole_replicas })
+        let plan = Self {
+            cluster: cluster.clone(),
+            founders,
+            policies,
+            replicas,
+            has_whole_replicas,
+            log_standbys: Vec::new(),
+        };
+        Ok(Self { log_standbys: plan.choose_log_standbys(), ..plan })
+    }
+
+    /// In each zone, the first node on a machine without the log. Nodes that are added later change no choice.
+    fn choose_log_standbys(&self) -> Vec<NodeId> {
+        if self.cluster.log_standby_after_ms.is_none() {
+            return Vec::new();
+        }
+        let log_machines = Vec::from_iter(self.founders.iter().filter(|it| it.roles.log).map(|it| &*it.machine));
+        let mut by_zone = BTreeMap::new();
+        for node in self.cluster.present().filter(|it| !self.roles(it.id).log && !log_machines.contains(&it.machine()))
+        {
+            by_zone.entry(&node.zone).and_modify(|first| *first = node.id.min(*first)).or_insert(node.id);
+        }
+        by_zone.into_values().collect()
+    }
+
+    /// The nodes that are ready to take the vote of a dead log node in their zone.
+    pub fn log_standbys(&self) -> &[NodeId] {
+        &self.log_standbys
     }
 
     /// The configuration.
@@ -138,15 +166,16 @@ impl Plan {
 
     /// How a node of the configuration divides its memory.
     pub fn budget(&self, node: NodeId) -> Budget {
-        self.divide(self.cluster.memory_bytes_of(node), self.roles(node))
+        self.divide(node, self.cluster.memory_bytes_of(node), self.roles(node))
     }
 
     /// The same for any node.
     pub fn budget_for(&self, node: &NodeEntry) -> Budget {
-        self.divide(node.memory_bytes.max(MEMORY_BYTES_MIN), node.roles)
+        self.divide(node.id, node.memory_bytes.max(MEMORY_BYTES_MIN), node.roles)
     }
 
-    fn divide(&self, memory_bytes: u64, roles: Roles) -> Budget {
+    fn divide(&self, node: NodeId, memory_bytes: u64, mut roles: Roles) -> Budget {
+        roles.log |= self.log_standbys.contains(&node);
         Budget::new(memory_bytes, self.cluster.room_bytes_max, roles, self.has_whole_replicas)
     }
 

@@ -19,7 +19,13 @@ impl Plan {
     ///
     /// It has no more replicas of each cell than this one. A cluster that gained them by growing would lose room by it.
     pub fn for_members(&self, members: Vec<NodeEntry>) -> Self {
-        let mut plan = Self { cluster: self.cluster.clone(), founders: members, policies: Vec::new(), ..*self };
+        let mut plan = Self {
+            cluster: self.cluster.clone(),
+            founders: members,
+            policies: Vec::new(),
+            log_standbys: self.log_standbys.clone(),
+            ..*self
+        };
         let node_count = plan.founders.len().min(self.founders.len());
         plan.policies = shape::policies(&self.cluster, node_count, plan.worker_count());
         plan

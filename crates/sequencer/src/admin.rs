@@ -13,8 +13,8 @@ use roundhouse_protocol::{
     Status, WhoLeads,
 };
 
-use crate::growth;
 use crate::log_node::{LogNode, ask_again, not_served};
+use crate::{growth, standby};
 
 const REDO_PAUSE: Duration = Duration::from_secs(1);
 
@@ -66,7 +66,9 @@ async fn status(log_node: Arc<LogNode>) -> FromLeader<Status> {
     });
     let lagging = lagging.iter().map(|node| format!("log node {node} is silent or catching up"));
     let log_problems = lagging.chain(log.disk_error.map(|error| format!("the disk of the log's leader: {error}")));
-    let log_problems = log_problems.chain(log_node.long_waits());
+    let lent = standby::enlisted_standby(&log_node)
+        .map(|node| format!("node {node} holds the log in place of a silent log node: start that one, or replace it"));
+    let log_problems = log_problems.chain(lent).chain(log_node.long_waits());
     log_node.lead(|ledger, tenure| {
         let survey = Survey::new(ledger, &tenure.roll, tenure.now_ms());
         let mut measures = survey.measures();
@@ -214,8 +216,9 @@ async fn replace(log_node: &LogNode, old: NodeId, new: NodeEntry) -> Changed<Pro
     if old == new_id {
         return Ok(Err(AdminError::Taken(new_id)));
     }
+    let holder = vote_holder(log_node, old, new_id)?;
     // The board also lists a node whose own joining was given up, and that never voted.
-    if !log_node.log.voters().map_err(not_served)?.iter().any(|&voter| voter == old || voter == new_id) {
+    if !log_node.log.voters().map_err(not_served)?.iter().any(|&voter| voter == holder || voter == new_id) {
         return Ok(Err(AdminError::NotLogNode(old)));
     }
     let address = new.address.clone();
@@ -223,7 +226,15 @@ async fn replace(log_node: &LogNode, old: NodeId, new: NodeEntry) -> Changed<Pro
         return Ok(Err(error));
     }
     log_node.host.net().learn(new_id, &address);
-    let is_replaced = log_node.log.replace_voter(old, new_id, || holds_log(new_id)).await;
+    // A vote that was changing hands when `new` joined would stay halfway, with a member that nobody removes.
+    let is_halfway = || standby::enlisted_standby(log_node).is_some() && !log_node.log.members().contains(&new_id);
+    if is_halfway() {
+        log_node.log.settle_members(is_halfway).await.map_err(not_served)?;
+    }
+    let is_replaced = log_node.log.replace_voter(holder, new_id, || holds_log(new_id)).await;
+    if is_replaced == Ok(false) && vote_holder(log_node, old, new_id)? != holder {
+        return ask_again();
+    }
     if is_called_off(log_node, new_id)? {
         return Ok(Err(AdminError::CalledOff(new_id)));
     }
@@ -236,7 +247,18 @@ async fn replace(log_node: &LogNode, old: NodeId, new: NodeEntry) -> Changed<Pro
     }
 }
 
+/// The node that has the vote of `old`, which `new` is to get: a standby, if that surely stands in for no other.
+fn vote_holder(log_node: &LogNode, old: NodeId, new: NodeId) -> FromLeader<NodeId> {
+    let (voters, board) = (log_node.log.voters().map_err(not_served)?, log_node.read(|ledger| ledger.board().clone()));
+    let voteless = board.nodes.iter().filter(|it| it.roles.log && it.id != new && !voters.contains(&it.id));
+    Ok(standby::voting_standby(log_node).filter(|_| voteless.map(|it| it.id).eq([old])).unwrap_or(old))
+}
+
 fn progress(log_node: &LogNode, node: NodeId) -> Changed<Progress> {
+    // Whoever hears that a drain is done stops the node.
+    if standby::enlisted_standby(log_node) == Some(node) {
+        return Ok(Ok(Progress::Moving(1)));
+    }
     log_node.lead(|ledger, _| Ok(ledger.draining(node).unwrap_or(Progress::Done)))
 }
 

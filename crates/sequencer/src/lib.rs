@@ -35,9 +35,11 @@ mod reclaim;
 mod results;
 mod sources;
 mod stale;
+mod standby;
 mod writes;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use roundhouse_consensus::{Listing, Log, Settings};
 use roundhouse_host::Host;
@@ -99,6 +101,9 @@ impl Sequencer {
         if !log_node.plan.cluster().generation.is_first() {
             tokio::spawn(adopted_room::measure_latecomers(log_node.clone()));
         }
+        if let Some(patience_ms) = log_node.plan.cluster().log_standby_after_ms {
+            tokio::spawn(standby::lend_votes(log_node.clone(), Duration::from_millis(patience_ms)));
+        }
         growth::start(&log_node);
         reclaim::start(&log_node);
         Self(log_node)
@@ -135,6 +140,7 @@ fn listing(plan: &Plan) -> Listing {
         left,
         unstarted,
         replacements,
+        standbys: plan.log_standbys().to_vec(),
         witnesses,
     }
 }

@@ -63,6 +63,9 @@ struct Flags {
     /// Keeps the matchings by the auction.
     #[arg(long)]
     auction: bool,
+    /// Has standbys take the votes of silent log nodes, and aims most faults at both.
+    #[arg(long, conflicts_with_all = ["many_routes", "long_jobs", "zones", "dispatchers", "growth", "tenants", "disks", "stalls"])]
+    standbys: bool,
 }
 
 fn main() -> ExitCode {
@@ -83,8 +86,10 @@ fn main() -> ExitCode {
         disks,
         stalls,
         auction,
+        standbys,
     } = Flags::parse();
     let scenario = match (many_routes, long_jobs) {
+        _ if standbys => Scenario::with_standbys,
         _ if disks => Scenario::with_bad_disks,
         _ if from_one => Scenario::with_growth_from_one,
         _ if growth && dispatchers => Scenario::with_dispatchers_and_growth,

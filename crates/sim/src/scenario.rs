@@ -92,6 +92,20 @@ impl Scenario {
         roomy
     }
 
+    /// One in which standbys take the votes of log nodes after a moment's silence, and most faults befall those two kinds.
+    pub fn with_standbys(seed: u64) -> Self {
+        let rng = &mut Rng::with_seed(mix(seed ^ 1 << 62));
+        let mut roomy = if rng.bool() { Self::with_zones(seed) } else { Self::roomy(seed) };
+        if roomy.cluster.nodes.len() <= 3 {
+            roomy.cluster.nodes = Cluster::of_size(rng.u32(4..=6)).nodes;
+        }
+        roomy.cluster.log_standby_after_ms = Some(pick(rng, &[0, 0, 500, 3000]));
+        roomy.mischief.faults.extend([Fault::CutPower, Fault::Wipe, Fault::RollBack, Fault::Isolate].repeat(2));
+        roomy.mischief.faults.push(Fault::CutAllPower);
+        (roomy.mischief.gap_ms_max, roomy.length) = (pick(rng, &[5000, 10_000, 15_000]), Duration::from_secs(60));
+        roomy
+    }
+
     /// Makes a roomy scenario large or cramped, if its seed calls for that.
     fn resized(self) -> Self {
         match self.seed % 100 {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use roundhouse_model::{NodeId, Update};
 use roundhouse_plan::Cluster;
-use roundhouse_sim::{Answer, Ask, Content, Simulation, What, When};
+use roundhouse_sim::{Answer, Ask, Change, Content, Simulation, What, When};
 
 const SECOND: Duration = Duration::from_secs(1);
 const DEAD: NodeId = NodeId(0);
@@ -60,4 +60,91 @@ fn no_stale_read_comes_from_a_log_of_an_earlier_start_of_the_cluster() {
     let answer = sim.ask(NodeId(1), Ask::Read(What::Summary, When::AtLeast(0)));
     assert!(matches!(answer, Answer::Error(503, _)), "{answer:?}");
     sim.finish().unwrap();
+}
+
+fn with_standbys(size: u32) -> Cluster {
+    Cluster { log_standby_after_ms: Some(20_000), ..Cluster::of_size(size) }
+}
+
+fn problems(sim: &mut Simulation) -> String {
+    let Answer::Health(health) = sim.ask(NodeId(1), Ask::Status) else { panic!("there is no status") };
+    health.problems.concat()
+}
+
+/// A cluster whose first log node has been dead for 40 s, and the standby in its zone, which has its vote.
+fn with_a_lent_vote(cluster: &Cluster) -> (Simulation, NodeId) {
+    let mut sim = Simulation::start(cluster, 1);
+    publish(&mut sim, 0);
+    sim.await_health();
+    sim.machines.world.cut_power(DEAD);
+    sim.run_for(40 * SECOND);
+    let zone = |node| &cluster.node(node).unwrap().zone;
+    let standby = *sim.machines.plan.log_standbys().iter().find(|&&node| zone(node) == zone(DEAD)).unwrap();
+    let problems = problems(&mut sim);
+    assert!(problems.contains(&format!("node {standby} holds the log in place of")), "{problems}");
+    (sim, standby)
+}
+
+#[test]
+fn with_a_standby_the_log_survives_a_second_restart_and_a_whole_one_while_a_log_node_is_dead() {
+    for cluster in [with_standbys(4), with_standbys(9).in_zones(3), with_standbys(16)] {
+        let (mut sim, _) = with_a_lent_vote(&cluster);
+        sim.machines.world.kill(NodeId(1));
+        sim.machines.start(NodeId(1));
+        publish(&mut sim, 1);
+        stop_all(&mut sim);
+        start_all_but(&mut sim, DEAD);
+        publish(&mut sim, 2);
+        sim.finish().unwrap();
+    }
+}
+
+#[test]
+fn a_log_node_that_returns_with_an_old_or_empty_disk_has_its_vote_back_once_the_cluster_is_healthy() {
+    for is_emptied in [false, true] {
+        let (mut sim, standby) = with_a_lent_vote(&with_standbys(5));
+        publish(&mut sim, 1);
+        is_emptied.then(|| sim.machines.world.disk(DEAD).wipe());
+        sim.machines.start(DEAD);
+        sim.await_health();
+        stop_all(&mut sim);
+        start_all_but(&mut sim, standby);
+        publish(&mut sim, 2);
+        sim.finish().unwrap();
+    }
+}
+
+#[test]
+fn no_standby_of_another_zone_takes_the_vote_of_a_zone_that_is_down() {
+    let mut sim = Simulation::start(&with_standbys(9).in_zones(3), 1);
+    sim.await_health();
+    sim.machines.zone_of(DEAD).into_iter().for_each(|node| sim.machines.world.cut_power(node));
+    sim.run_for(60 * SECOND);
+    let problems = problems(&mut sim);
+    assert!(problems.contains("log node 0 is silent") && !problems.contains("in place of"), "{problems}");
+}
+
+#[test]
+fn an_operator_can_replace_a_log_node_whose_vote_a_standby_has() {
+    let (mut sim, _) = with_a_lent_vote(&with_standbys(5));
+    sim.make(Change::ReplaceLogNode(DEAD));
+    sim.await_health();
+    publish(&mut sim, 1);
+    sim.finish().unwrap();
+}
+
+#[test]
+fn a_forced_recovery_waits_for_a_standby_that_may_have_the_only_long_log() {
+    let (mut sim, standby) = with_a_lent_vote(&with_standbys(5));
+    publish(&mut sim, 1);
+    sim.run_for(SECOND);
+    sim.machines.force_recovery(&[1, 2].map(NodeId));
+    sim.machines.world.kill(standby);
+    start_all_but(&mut sim, standby);
+    sim.run_for(30 * SECOND);
+    sim.machines.start(standby);
+    sim.change_producer();
+    let batch = publish(&mut sim, 2);
+    assert_eq!(sim.summary_through(batch).edges, 3);
+    sim.await_health();
 }

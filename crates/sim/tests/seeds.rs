@@ -68,6 +68,11 @@ fn and_while_busy_graphs_are_split_among_cores_and_batches_follow_their_jobs() {
 }
 
 #[test]
+fn every_promise_is_kept_while_standbys_take_votes_and_hand_them_back() {
+    assert_pass_as(Scenario::with_standbys, 0..10);
+}
+
+#[test]
 fn one_seed_gives_one_trace() {
     let traces = |thread_count| {
         let outcomes = sweep(100..110, thread_count, |seed| Scenario::new(seed).run());

@@ -96,7 +96,8 @@ pub(crate) fn awaited(node: &Node, reports: &BTreeMap<NodeId, Report>) -> Vec<No
     if !is_due(generation, reports) {
         return Vec::new();
     }
-    let silent = Vec::from_iter(listing.present.iter().copied().filter(|it| !reports.contains_key(it)));
+    let silent =
+        Vec::from_iter(listing.present.iter().chain(&listing.standbys).copied().filter(|it| !reports.contains_key(it)));
     let is_excused = |it: &NodeId| excused(generation, reports).contains(it) || listing.unstarted.contains(it);
     let awaited = match listing.present.iter().find(|it| reports.get(it).is_some_and(|own| needs_a_vote(own, reports)))
     {

@@ -29,6 +29,8 @@ use crate::{Obstacle, witness};
 
 /// The pause between two rounds of questions.
 const PAUSE: Duration = Duration::from_millis(100);
+/// The pause before a standby asks for a lower floor.
+const STANDBY_PAUSE: Duration = Duration::from_secs(10);
 /// How often a node that cannot recover says why.
 const WARNING_PERIOD: Duration = Duration::from_secs(10);
 /// How long a node that was alone asks those that may never have started.
@@ -119,7 +121,9 @@ impl<'a> Recovery<'a> {
         let mut synced = self.copy.synced();
         loop {
             let later = async {
-                sleep(5 * PAUSE).await;
+                // A standby is sent no entries until it is needed, and so may be short of its floor for ever.
+                let is_standby = self.node.settings.listing.standbys.contains(&self.node.host.id());
+                sleep(if is_standby { STANDBY_PAUSE } else { 5 * PAUSE }).await;
                 self.sweep_twice().await
             };
             floor = tokio::select! {
@@ -306,7 +310,7 @@ impl<'a> Recovery<'a> {
         let mut peers = report(self.node, self.copy).members;
         peers.extend(self.node.acquaintances.lock().iter());
         let listing = &self.node.settings.listing;
-        peers.extend(&listing.present);
+        peers.extend(listing.present.iter().chain(&listing.standbys));
         peers.retain(|peer| *peer != self.node.host.id() && !listing.left.contains(peer));
         peers
     }

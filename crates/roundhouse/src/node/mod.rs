@@ -79,8 +79,9 @@ impl Run {
         if heap_count > 1 {
             system::allow_heaps(heap_count);
         }
-        let event_loop =
-            if roles.is_only_worker() && cores == 1 { EventLoop::thrifty()? } else { EventLoop::prompt(cores)? };
+        let is_standby = self.id.is_some_and(|id| plan.log_standbys().contains(&NodeId(id)));
+        let is_thrifty = roles.is_only_worker() && cores == 1 && !is_standby;
+        let event_loop = if is_thrifty { EventLoop::thrifty()? } else { EventLoop::prompt(cores)? };
         let thrift = event_loop.thrift();
         let outcome: Result<()> = event_loop.run(async {
             let (terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);

@@ -31,7 +31,10 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 pub(super) async fn lower_if_local_worker(plan: Arc<Plan>, id: NodeId) {
     let is_local_worker = |id: NodeId| {
         let roles = plan.roles(id);
-        !roles.log && !roles.gateway && plan.cluster().node(id).is_some_and(|node| node.address.starts_with("127."))
+        !roles.log
+            && !roles.gateway
+            && !plan.log_standbys().contains(&id)
+            && plan.cluster().node(id).is_some_and(|node| node.address.starts_with("127."))
     };
     if !is_local_worker(id) || !system::leads_its_session() {
         return;
