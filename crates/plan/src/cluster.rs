@@ -69,7 +69,7 @@ pub struct Cluster {
     pub spare_room: Option<bool>,
     /// How long a log node may be dead before a standby in its zone takes its vote, until it returns. Unset, none ever does.
     // With it the log survives a restart of a second log node, or of all nodes, while one is dead. It is off because the standby then
-    // holds the log although `cluster.json` does not give it that role, and because a standby worker has a ninth less room. Set it,
+    // holds the log although `cluster.json` does not give it that role, and because a standby worker has an eighth less room. Set it,
     // to about 20,000, where no operator can replace a dead node soon. See journal/dead-log-node.md.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub log_standby_after_ms: Option<u64>,

@@ -1,0 +1,62 @@
+# While a log node is dead
+
+A log node trusts nothing on its disk at a start, so it needs [a leader or all other members](recovery-rule.md). Stress runs showed two outages from that.
+With one log node dead, the mere restart of a second stopped everything. And after a restart of all nodes that one log node missed, even stale reads got 503.
+
+## Four of five may not start by themselves
+
+We gave the model the rule `AllButOne`, in which both sweeps do without any one member. It loses a committed entry in 11 steps, after 78,137 states, with a single lost disk:
+
+1. A leads, and B acknowledges its entry.
+2. B is wiped. It sweeps C, D and E twice, and none has the entry. A is slow to answer, and is left out.
+3. The entry reaches D. A counts itself, D and B's old acknowledgement, and tells the client that it is saved.
+4. B and E elect C, which lacks it.
+
+Nobody can tell a dead A from one that is cut off. Nor would it help to know that all five have restarted, though we showed that only on paper. An entry may be on A, B and D,
+and P1 lets two of five come back with old disks. If those are B and D, the four look sound, and only A has the entry. The witnesses would usually object, but they lag by 100 ms or more.
+So that stays the operator's decision, and the status now names the missing node.
+
+## Stale reads without a leader
+
+Cells need a board and gateways a list of results, and both came only from a leader. Any committed prefix of the log will do for them.
+
+| how a node knows what is committed | outcome |
+|---|---|
+| its cut | not built: the cut is older than the stable checkpoint, whose predecessor the workers have deleted |
+| a file with the commit index | not built: another write beside each sync, and the last release's folders lack it |
+| the same entry on a majority | not built: Raft may still overwrite an entry of an earlier term |
+| **the index that its last entry names as committed** | every entry has had that in its stamp all along, and a tick follows each result within a second |
+
+A node serves only if most members have answered with its history, and none with a longer log. It begins after 2 s, so an ordinary start replays its log once.
+On five real nodes with 200,000 edges, on busy cores, the summary came 4.2 s after the start (one run).
+
+Two traps showed in reading. A worker would have replaced its notes of layouts by an old board's, which a forced recovery may need next. And a replay stops after 256 reports that no leader takes.
+
+We had expected lookups to work in that run too, and they got 503. Below eight nodes the dead log node has a cell without a twin, the others' replay needs its messages, and only a leader
+can move it. A placement that is not in the log would have no fence to keep nodes under their caps, so we left that. By reading, cells also cannot load if the log's very last entry made a checkpoint stable.
+
+## A standby takes the vote
+
+| option | outcome |
+|---|---|
+| any worker replaces the dead node for good, with membership only in the log | not built. `cluster.json` would be wrong in a healthy cluster. After two replacements, two returning nodes and one wiped disk are a whole past group, which only the file's `left` keeps out today. And after a whole restart no node knows where the log is |
+| five voters everywhere | not built. It survives a second restart but not a whole one, and every write costs two more copies |
+| **a fixed standby in each zone borrows the vote** | built, with the existing steps of `replace`. No stored byte changes |
+
+The past groups are harmless because only one vote is lent at a time, and the cluster is not healthy until it is back. Every group then has most of the configured nodes, all of which were
+current at the last healthy moment. So a sweep of any group meets a log at least that new, and each later change is on a majority of the group before it. That is an argument: the model has one replacement, and no return.
+
+On five real nodes, in folders of the last release, with a patience of 20 s (one run, on busy cores):
+
+| | seconds |
+|---|--:|
+| from the kill until the standby is a member | 21.1 |
+| a second log node restarts, until a write is saved | 0.2 |
+| all nodes restart, until a write is saved | 1.2 |
+| the dead node returns with an empty disk, until healthy | 1.1 |
+
+`roundhouse-sim --standbys` aims faults at log nodes and standbys, with a patience of 0 to 3 s. Its first 400 seeds passed, but the faults were so short that a vote changed hands only about once a seed.
+SWEEP
+
+It is off by default for two reasons. The contract says that `roles` has `log` on a node that holds the log. Whoever reads that and wipes one log node and one worker may take two of three copies, while
+a vote is lent. And from 16 nodes up to 47, the standby is the smallest worker, with 43 MiB for 49, which sets every cell's room. A standby that dies while the first node is still dead has no successor.
