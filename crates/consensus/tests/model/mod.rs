@@ -117,3 +117,11 @@ fn subtler_ones_fail_with_five() {
 fn five_nodes_that_recover_without_one_member_can_lose_a_committed_entry() {
     assert!(can_lose(Group { rule: Rule::AllButOne, ..FIVE }));
 }
+
+/// P1 lets two of five lose their disks, and no node can tell how many have.
+#[test]
+fn four_of_five_nodes_that_start_after_a_blackout_survive_one_lost_disk_but_not_two() {
+    let (budget, restarting, asked) = (Budget { restarts: 5, ..LITTLE }, &[1, 2, 3], &[0b11110]);
+    let group = |lost_max| Group { rule: Rule::AllButOneAfterBlackout(lost_max), budget, restarting, asked, ..FIVE };
+    assert_eq!(side_by_side([1, 2].map(group), can_lose), [false, true]);
+}

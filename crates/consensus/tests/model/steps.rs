@@ -27,6 +27,8 @@ pub enum Rule {
     OneSweep,
     /// Both sweeps do without any one member, as they would have to if a group were to start without a dead node.
     AllButOne,
+    /// The same, but nodes only ever restart all at once, and at most so many lose their disks then.
+    AllButOneAfterBlackout(u32),
     /// The leader answers as soon as it has appended the barrier.
     UncommittedBarrier,
     /// A sweep leaves out the log of a node that may not campaign, even if it leads.
@@ -52,6 +54,8 @@ pub enum Step {
     ReplicateFromDeadLeader(u8),
     BackUp(u8),
     Restart(u8, Outcome),
+    /// All nodes restart, and these, as bits, are wiped.
+    Blackout(u8),
     /// Some nodes, as bits, answer a sweep.
     Ask {
         asker: u8,
@@ -98,8 +102,14 @@ impl Model for Group {
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         steps.extend(self.campaigning.iter().map(|&node| Step::Campaign(node)));
+        if let Rule::AllButOneAfterBlackout(lost_max) = self.rule {
+            let subsets = 0..1_u8 << self.members.size;
+            steps.extend(subsets.filter(|wiped| wiped.count_ones() <= lost_max).map(Step::Blackout));
+        }
         for &node in self.restarting {
-            steps.extend([Outcome::Kept, Outcome::Wiped, Outcome::RolledBack].map(|how| Step::Restart(node, how)));
+            if !matches!(self.rule, Rule::AllButOneAfterBlackout(_)) {
+                steps.extend([Outcome::Kept, Outcome::Wiped, Outcome::RolledBack].map(|how| Step::Restart(node, how)));
+            }
             steps.extend([Step::BackUp(node), Step::TakeBarrier(node)]);
             steps.extend(self.asked.iter().map(|&asked| Step::Ask { asker: node, asked }));
         }
@@ -182,6 +192,10 @@ impl Group {
                 state.backup = Some((own, state.nodes[own as usize].disk));
             }
             Step::Restart(own, outcome) => self.restart(state, own, outcome)?,
+            Step::Blackout(wiped) => {
+                let outcome = |own: u8| if wiped >> own & 1 == 1 { Outcome::Wiped } else { Outcome::Kept };
+                (0..self.members.size).try_for_each(|own| self.restart(state, own, outcome(own)))?;
+            }
             Step::Ask { asker, asked } => self.ask(state, asker, asked)?,
             Step::AskBarrier { asker, leader } => {
                 let Node { standing, inquiry, .. } = state.nodes[asker as usize];
@@ -292,7 +306,8 @@ impl Group {
             _ => false,
         };
         let (heard, all) = (answered | 1 << asker, self.members.after(longest.1));
-        let is_excused = self.rule == Rule::AllButOne && (all & !heard).count_ones() == 1;
+        let is_excused =
+            matches!(self.rule, Rule::AllButOne | Rule::AllButOneAfterBlackout(_)) && (all & !heard).count_ones() == 1;
         match self.sweep(if is_excused { all } else { heard }, seen, longest.1) {
             _ if is_enough => self.learn(node, floor),
             None => node.inquiry = Inquiry { answered, seen, longest, ..inquiry },
