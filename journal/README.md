@@ -322,12 +322,10 @@ the row says otherwise. What is still open is in [the README's known issues](../
 |---|---|
 | [a-move-after-a-forced-recovery-never-ends](bugs/a-move-after-a-forced-recovery-never-ends.md) | A move that began just after a forced recovery could never end |
 | [absent-node-never-finds-new-leader](bugs/absent-node-never-finds-new-leader.md) | A worker that was paused during a `replace` stayed silent for good |
-| [adopted-checkpoint-passes-the-cap](bugs/adopted-checkpoint-passes-the-cap.md) | An adopted checkpoint could take its nodes over their memory cap |
 | [adopted-checkpoint-takes-unknown-room](bugs/adopted-checkpoint-takes-unknown-room.md) | Right after a forced recovery, a full cluster took inserts for which it had no room. **Fixed in part** |
 | [adopted-graph-is-taken-for-empty](bugs/adopted-graph-is-taken-for-empty.md) | After a forced recovery, a drain moved a full graph to cells that could not hold it |
 | [adoption-leaves-sources-behind](bugs/adoption-leaves-sources-behind.md) | After a forced recovery, a connector applied records that its graph already had |
 | [adoption-panics-in-the-ledger](bugs/adoption-panics-in-the-ledger.md) | A forced recovery could make every log node panic at every start |
-| [called-off-replacement-is-made](bugs/called-off-replacement-is-made.md) | A `replace` that had been called off was made all the same, and two that overlapped undid each other |
 | [checkpoints-given-up-after-a-failed-read](bugs/checkpoints-given-up-after-a-failed-read.md) | Sound checkpoints were given up for good after reads had failed |
 | [configuration-goes-back](bugs/configuration-goes-back.md) | After a loss of power, the configuration was as before `force-recovery` |
 | [damaged-checkpoint-counts-on](bugs/damaged-checkpoint-counts-on.md) | A node that had sent a damaged checkpoint went on counting as its replica |
@@ -336,11 +334,11 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [emptied-majority-goes-back](bugs/emptied-majority-goes-back.md) | With most of the log's disks emptied, the cluster went back, said healthy, and gave old batch numbers other results |
 | [emptied-segment-unnoticed](bugs/emptied-segment-unnoticed.md) | An emptied segment of the log went unnoticed for over a minute |
 | [export-adopted-as-checkpoint](bugs/export-adopted-as-checkpoint.md) | A forced recovery took a fresh export for a checkpoint, and the graph never published again |
-| [failed-read-deletes-a-returned-log](bugs/failed-read-deletes-a-returned-log.md) | One failed read deleted the log of a node that a forced recovery had once named as lost |
-| [failed-read-ends-a-mend](bugs/failed-read-ends-a-mend.md) | A forced recovery dropped saved updates if a peer's read failed while the longest log was mended |
 | [failed-reads-cut-the-log](bugs/failed-reads-cut-the-log.md) | Two failed reads at a start cut the log short for good |
 | [first-layout-is-forgotten](bugs/first-layout-is-forgotten.md) | After a forced recovery, a graph that the cluster began with was stranded beside its whole checkpoint |
 | [folder-of-another-format](bugs/folder-of-another-format.md) | A folder of another format could be taken over if one read of its `identity` failed |
+| [recovery-gives-data-up-unasked](bugs/recovery-gives-data-up-unasked.md) | Two paths gave up saved updates without the operator's word |
+| [adopted-checkpoint-passes-the-cap](bugs/adopted-checkpoint-passes-the-cap.md) | An adopted checkpoint could take its nodes over their memory cap |
 | [forced-recovery-feeds-old-numbers](bugs/forced-recovery-feeds-old-numbers.md) | An ordinary forced recovery often ended in a cluster that published nothing |
 | [forced-recovery-older-than-checkpoints](bugs/forced-recovery-older-than-checkpoints.md) | After a forced recovery from an old log, writes were acknowledged and never published |
 | [forced-recovery-reads-go-back](bugs/forced-recovery-reads-go-back.md) | After a forced recovery plain reads went backward |
@@ -355,6 +353,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [late-workers-lose-a-graph](bugs/late-workers-lose-a-graph.md) | A forced recovery lost a whole graph if the workers were started over a minute after the log |
 | [layout-numbers-run-out](bugs/layout-numbers-run-out.md) | After 430 forced recoveries, creating a graph crashed the log's nodes |
 | [log-ends-at-its-cut](bugs/log-ends-at-its-cut.md) | After a forced recovery from a log that was damaged just after its cut, a graph never published again |
+| [pending-checkpoint-needs-cut-entries](bugs/pending-checkpoint-needs-cut-entries.md) | After a forced recovery from a log that ended at its cut, a graph took writes and never published |
 | [log-from-before-two-replacements](bugs/log-from-before-two-replacements.md) | A log from before most of its nodes were replaced could not be recovered |
 | [log-stays-down-after-failed-reads](bugs/log-stays-down-after-failed-reads.md) | After reads had failed for a while, the log stayed down and asked for a forced recovery |
 | [lone-node-on-an-old-copy](bugs/lone-node-on-an-old-copy.md) | A cluster of one that was put back from an old copy gave one batch two results. **Fixed in part** |
@@ -366,11 +365,9 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [old-majority-goes-back](bugs/old-majority-goes-back.md) | With most of the log's disks put back from old copies, the cluster went back and used batch numbers again. **Fixed in part** |
 | [once-lost-node-is-not-waited-for](bugs/once-lost-node-is-not-waited-for.md) | Long after a forced recovery, two emptied disks began a new cluster without the third |
 | [owed-job-hides-behind-an-adoption](bugs/owed-job-hides-behind-an-adoption.md) | Under manual batches, a graph could adopt a checkpoint and never publish again |
-| [pending-checkpoint-needs-cut-entries](bugs/pending-checkpoint-needs-cut-entries.md) | After a forced recovery from a log that ended at its cut, a graph took writes and never published |
 | [recovered-graph-never-publishes](bugs/recovered-graph-never-publishes.md) | After a forced recovery, a graph that had been moved or dropped took writes and never published |
 | [recovery-forgets-a-later-log-node](bugs/recovery-forgets-a-later-log-node.md) | A forced recovery lost everything if the surviving log node had come by `replace` and started last |
 | [recovery-forgets-a-new-graph](bugs/recovery-forgets-a-new-graph.md) | A forced recovery deleted a graph that was newer than the surviving log |
-| [recovery-gives-data-up-unasked](bugs/recovery-gives-data-up-unasked.md) | Two paths gave up saved updates without the operator's word |
 | [recovery-ignores-later-checkpoints](bugs/recovery-ignores-later-checkpoints.md) | A forced recovery threw away whole checkpoints, and with them acknowledged updates |
 | [recovery-in-a-move-by-disk](bugs/recovery-in-a-move-by-disk.md) | A forced recovery in the middle of a move by way of the disks lost the whole graph |
 | [recovery-in-the-middle-of-a-replacement](bugs/recovery-in-the-middle-of-a-replacement.md) | A forced recovery from a log that ends in the middle of a replacement lost everything, or never became healthy |
@@ -379,24 +376,27 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [recovery-prefers-a-damaged-checkpoint](bugs/recovery-prefers-a-damaged-checkpoint.md) | A forced recovery took a damaged checkpoint although an intact one was there |
 | [recovery-waits-for-an-unreadable-note](bugs/recovery-waits-for-an-unreadable-note.md) | A forced recovery waited for ever for a node that was running |
 | [redone-replacement-takes-the-wrong-node](bugs/redone-replacement-takes-the-wrong-node.md) | After a forced recovery, a log node stayed "catching up" for ever, and `replace` never ended |
-| [redone-replacement-waits-for-the-gone](bugs/redone-replacement-waits-for-the-gone.md) | After a forced recovery, the log stayed at two copies while it waited for a new node that never started |
-| [repeat-of-a-dropped-request](bugs/repeat-of-a-dropped-request.md) | After a forced recovery, a repeated write was acknowledged although it was in no result |
-| [replaced-lone-node-forces-a-recovery](bugs/replaced-lone-node-forces-a-recovery.md) | A lone node that restarted during its own `replace` became a second cluster, and what it acknowledged was lost |
 | [replayed-request-loses-its-position](bugs/replayed-request-loses-its-position.md) | After a forced recovery, a source went back before a request that the log then replayed |
 | [request-replayed-on-a-checkpoint-that-has-it](bugs/request-replayed-on-a-checkpoint-that-has-it.md) | A forced recovery replayed a request on a checkpoint that already had it |
 | [retired-nodes-found-a-second-log](bugs/retired-nodes-found-a-second-log.md) | Two replaced log nodes that booted again founded a second log with a wiped one |
 | [second-recovery-old-disk](bugs/second-recovery-old-disk.md) | After a second forced recovery, one old disk aborted both sound nodes |
 | [second-recovery-shows-other-pairs](bugs/second-recovery-shows-other-pairs.md) | After two forced recoveries, one batch had two results |
-| [two-additions-get-one-place](bugs/two-additions-get-one-place.md) | Two additions that waited side by side gave the log a fourth voter |
 | [two-empty-disks-start-a-second-log](bugs/two-empty-disks-start-a-second-log.md) | A cluster that had grown from one node began again, empty, when two of its three disks were lost |
 | [two-recoveries-share-a-number](bugs/two-recoveries-share-a-number.md) | A second forced recovery lost a graph that had been filled since the first |
-| [uncommitted-close-hides-a-checkpoint](bugs/uncommitted-close-hides-a-checkpoint.md) | A forced recovery passed over a newer checkpoint if the log ended in an uncommitted close of the same batch |
 | [uncommitted-entry-hides-a-checkpoint](bugs/uncommitted-entry-hides-a-checkpoint.md) | A forced recovery could miss a graph's checkpoint if the log ended in entries that were never committed |
 | [uncommitted-move-adopts-another-graph](bugs/uncommitted-move-adopts-another-graph.md) | After a forced recovery, a graph could get another graph's edges, or none |
+| [unreadable-log-is-written-over](bugs/unreadable-log-is-written-over.md) | A log that could not be read for half a minute was written over, once a recovery had ever been forced. **Fixed in part** |
+| [failed-read-deletes-a-returned-log](bugs/failed-read-deletes-a-returned-log.md) | One failed read deleted the log of a node that a forced recovery had once named as lost |
+| [two-additions-get-one-place](bugs/two-additions-get-one-place.md) | Two additions that waited side by side gave the log a fourth voter |
+| [repeat-of-a-dropped-request](bugs/repeat-of-a-dropped-request.md) | After a forced recovery, a repeated write was acknowledged although it was in no result |
+| [uncommitted-close-hides-a-checkpoint](bugs/uncommitted-close-hides-a-checkpoint.md) | A forced recovery passed over a newer checkpoint if the log ended in an uncommitted close of the same batch |
+| [waiting-replace-undoes-its-call-off](bugs/waiting-replace-undoes-its-call-off.md) | A `replace` that was still waiting undid its own call-off, and one that was repeated took a rival's success for its own |
+| [failed-read-ends-a-mend](bugs/failed-read-ends-a-mend.md) | A forced recovery dropped saved updates if a peer's read failed while the longest log was mended |
+| [replaced-lone-node-forces-a-recovery](bugs/replaced-lone-node-forces-a-recovery.md) | A lone node that restarted during its own `replace` became a second cluster, and what it acknowledged was lost |
+| [redone-replacement-waits-for-the-gone](bugs/redone-replacement-waits-for-the-gone.md) | After a forced recovery, the log stayed at two copies while it waited for a new node that never started |
 | [unreadable-first-file-starts-anew](bugs/unreadable-first-file-starts-anew.md) | A forced recovery started anew, empty, when only the log's first file could not be read |
 | [unreadable-log-gets-new-voters](bugs/unreadable-log-gets-new-voters.md) | After a recovery and its replacements, a log that could not be read for 30 s was written over |
-| [unreadable-log-is-written-over](bugs/unreadable-log-is-written-over.md) | A log that could not be read for half a minute was written over, once a recovery had ever been forced. **Fixed in part** |
-| [waiting-replace-undoes-its-call-off](bugs/waiting-replace-undoes-its-call-off.md) | A `replace` that was still waiting undid its own call-off, and one that was repeated took a rival's success for its own |
+| [called-off-replacement-is-made](bugs/called-off-replacement-is-made.md) | A `replace` that had been called off was made all the same, and two that overlapped undid each other |
 
 | moves, growth and room | |
 |---|---|

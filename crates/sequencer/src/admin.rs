@@ -210,7 +210,8 @@ async fn replace(log_node: &LogNode, old: NodeId, new: NodeEntry) -> Changed<Pro
     }
     if !holds_log(old) {
         // Another node may have taken the place while `new` was listed for it.
-        let is_made = holds_log(new_id) && log_node.log.voters().map_err(not_served)?.contains(&new_id);
+        let holder = vote_holder(log_node, new_id, old)?;
+        let is_made = holds_log(new_id) && log_node.log.voters().map_err(not_served)?.contains(&holder);
         return if is_made { progress(log_node, old) } else { Ok(Err(AdminError::NotLogNode(old))) };
     }
     if old == new_id {
@@ -247,11 +248,11 @@ async fn replace(log_node: &LogNode, old: NodeId, new: NodeEntry) -> Changed<Pro
     }
 }
 
-/// The node that has the vote of `old`, which `new` is to get: a standby, if that surely stands in for no other.
-fn vote_holder(log_node: &LogNode, old: NodeId, new: NodeId) -> FromLeader<NodeId> {
+/// The node that has the vote of `owner`: a standby, if that surely stands in for no other. `partner` is the other node of a replacement.
+fn vote_holder(log_node: &LogNode, owner: NodeId, partner: NodeId) -> FromLeader<NodeId> {
     let (voters, board) = (log_node.log.voters().map_err(not_served)?, log_node.read(|ledger| ledger.board().clone()));
-    let voteless = board.nodes.iter().filter(|it| it.roles.log && it.id != new && !voters.contains(&it.id));
-    Ok(standby::voting_standby(log_node).filter(|_| voteless.map(|it| it.id).eq([old])).unwrap_or(old))
+    let voteless = board.nodes.iter().filter(|it| it.roles.log && it.id != partner && !voters.contains(&it.id));
+    Ok(standby::voting_standby(log_node).filter(|_| voteless.map(|it| it.id).eq([owner])).unwrap_or(owner))
 }
 
 fn progress(log_node: &LogNode, node: NodeId) -> Changed<Progress> {

@@ -148,3 +148,20 @@ fn a_forced_recovery_waits_for_a_standby_that_may_have_the_only_long_log() {
     assert_eq!(sim.summary_through(batch).edges, 3);
     sim.await_health();
 }
+
+#[test]
+fn a_replacement_can_be_repeated_while_a_standby_has_the_vote_of_the_new_node() {
+    let mut sim = Simulation::start(&with_standbys(5), 1);
+    sim.await_health();
+    sim.begin(Change::ReplaceLogNode(DEAD));
+    let call = sim.interrupt();
+    sim.resume(call.clone());
+    sim.run_for(20 * SECOND);
+    sim.machines.world.cut_power(NodeId(5));
+    sim.run_for(40 * SECOND);
+    assert!(problems(&mut sim).contains("holds the log in place of"));
+    // The operator panics at a refusal.
+    sim.resume(call);
+    sim.run_for(5 * SECOND);
+    sim.finish().unwrap();
+}
