@@ -49,6 +49,7 @@ fn messages_have_their_golden_numbers_and_schema() {
     calls![Forward<Resend>, Forward<FetchPiece>, Forward<FetchExport>, CreateGraph, DropGraph, GetGraph, Watch];
     calls![ReadEdges, Probe, CountFor, GetBoard, Lease, HoldLog];
     calls![SkipPast, DropAndKeep, ListDropped, Undrop, Purge, SetQuota];
+    calls![GetStaleBoard, WatchStale];
     calls![GetSource, ListSources, PositionsAt, CheckpointPositions, GetLogObstacle, WeighCheckpoint];
     text += &format!("notices: Post {}, Posted {}, BoardNews {}\n", Post::KIND, Posted::KIND, BoardNews::KIND);
     let schema = schema.with::<Post>().with::<Posted>().with::<BoardNews>().with::<Page>();
