@@ -12,9 +12,15 @@ We gave the model the rule `AllButOne`, in which both sweeps do without any one 
 3. The entry reaches D. A counts itself, D and B's old acknowledgement, and tells the client that it is saved.
 4. B and E elect C, which lacks it.
 
-Nobody can tell a dead A from one that is cut off. Nor would it help to know that all five have restarted, though we showed that only on paper. An entry may be on A, B and D,
-and P1 lets two of five come back with old disks. If those are B and D, the four look sound, and only A has the entry. The witnesses would usually object, but they lag by 100 ms or more.
-So that stays the operator's decision, and the status now names the missing node.
+Nobody can tell a dead A from one that is cut off. So we also modelled the best case, in which nodes only ever restart all at once, and the leader then stays away.
+
+| disks lost in that restart | outcome |
+|---|---|
+| at most one | safe, in 193,214 states |
+| two, which P1 allows among five | an entry on A, B and D is lost when B and D come back empty, and A is merely late |
+
+An old copy does the same harm as an empty disk, and looks sound. The witnesses would usually object, but they lag by 100 ms or more. So starting without a node
+would make five log nodes survive one lost disk and not two. That stays the operator's decision, and the status names the missing node.
 
 ## Stale reads without a leader
 
@@ -56,7 +62,7 @@ On five real nodes, in folders of the last release, with a patience of 20 s (one
 | the dead node returns with an empty disk, until healthy | 1.1 |
 
 `roundhouse-sim --standbys` aims faults at log nodes and standbys, with a patience of 0 to 3 s. Its first 400 seeds passed, but the faults were so short that a vote changed hands only about once a seed.
-SWEEP
+With longer ones, seed 51 of 150 failed: the repeat of a finished `replace` was refused while a standby had the new node's vote. That is mended, and all 150 pass.
 
 It is off by default for two reasons. The contract says that `roles` has `log` on a node that holds the log. Whoever reads that and wipes one log node and one worker may take two of three copies, while
 a vote is lent. And from 16 nodes up to 47, the standby is the smallest worker, with 43 MiB for 49, which sets every cell's room. A standby that dies while the first node is still dead has no successor.

@@ -9,7 +9,7 @@ The command does not take it unasked: it would end with 0, and lack acknowledged
 
 To add those updates was thought through, and not built. The graph has no job of the backup's batch, so its log does not say where that batch ends, and its sources'
 positions would match no cut. No cell could vouch for the edges. And they would have to be replayed after the claims are restored, which takes a new format of backup.
-Meanwhile the cluster keeps them, with all their replicas, and a mended program publishes them.
+Meanwhile the cluster keeps them, with all their replicas, and a mended program publishes them. [A salvage](../salvage.md) of the stopped cluster has them all.
 
 **Cost.** None.
 

@@ -17,6 +17,7 @@ use object_store::path::Path;
 use object_store::{Certificate, ClientOptions, ObjectStore, ObjectStoreExt, PutMode};
 use roundhouse_client::{Body, Definition, Graph};
 use roundhouse_model::{Batch, Update};
+use roundhouse_protocol::GraphEntry;
 use serde::{Deserialize, Serialize};
 
 /// The second has a run in the names of its parts. The first is still written where that is not needed.
@@ -85,6 +86,29 @@ pub struct Contents {
 impl Contents {
     pub(crate) fn decimals(&self) -> Option<u8> {
         self.definition.as_ref()?.decimals
+    }
+
+    /// Those of `graph`, before anything is known of its size.
+    pub(crate) fn of(graph: &GraphEntry, max_bytes: Option<u64>) -> Result<Self> {
+        let definition = Definition {
+            measure: graph.definition.measure.clone(),
+            weighted: graph.definition.is_weighted,
+            decimals: graph.definition.decimals,
+            directed: graph.definition.is_directed,
+            refresh_ms: graph.definition.refresh_ms as u32,
+            max_bytes,
+        };
+        Ok(Self {
+            graph: graph.name.parse()?,
+            definition: Some(definition),
+            parts: 0,
+            claim_parts: 0,
+            sources: 0,
+            lacks_sources: false,
+            claims: 0,
+            edges: 0,
+            graph_digest: String::new(),
+        })
     }
 }
 

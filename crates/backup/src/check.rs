@@ -11,6 +11,14 @@ const PARTS_AHEAD: usize = 8;
 
 /// Fails unless the stored parts of a graph have its edges, its digest and its claims.
 pub(crate) async fn check(archive: &Archive, contents: &Contents, is_undirected: bool) -> Result<()> {
+    let (graph, expected) = (contents.graph, (contents.edges, contents.graph_digest.clone()));
+    let found = tally(archive, contents, is_undirected).await?;
+    ensure!(found == expected, "the stored edges and digest of {graph} are {found:?}, and the cluster's {expected:?}");
+    Ok(())
+}
+
+/// The number of edges and the digest of the stored parts of a graph. It fails unless they have its claims.
+pub(crate) async fn tally(archive: &Archive, contents: &Contents, is_undirected: bool) -> Result<(u64, String)> {
     let is_weighted = contents.definition.as_ref().is_some_and(|definition| definition.weighted);
     let (graph, mut edges, mut digest) = (contents.graph, 0, 0u64);
     let mut parts = stream::iter(0..contents.parts).map(|number| archive.part(graph, number)).buffered(PARTS_AHEAD);
@@ -22,9 +30,8 @@ pub(crate) async fn check(archive: &Archive, contents: &Contents, is_undirected:
             digest = digest.wrapping_add(term);
         }
     }
-    let (found, expected) = ((edges, format!("{digest:016x}")), (contents.edges, contents.graph_digest.clone()));
-    ensure!(found == expected, "the stored edges and digest of {graph} are {found:?}, and the cluster's {expected:?}");
-    Reclaim::read(archive, contents).await.map(drop)
+    let found = (edges, format!("{digest:016x}"));
+    Reclaim::read(archive, contents).await.map(|_| found)
 }
 
 /// What a line adds to the contract's `graph_digest`.

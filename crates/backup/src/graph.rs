@@ -6,13 +6,15 @@ use std::sync::Arc;
 use anyhow::Result;
 use roundhouse_host::Disk;
 use roundhouse_model::{LaneSet, Update};
+use roundhouse_protocol::Positions;
 use roundhouse_rounds::Measure;
 use roundhouse_store::checkpoint;
 
-use crate::archive::Parts;
+use crate::archive::{Draft, Parts, Series};
 use crate::checkpoints::Copied;
 use crate::net::Net;
 use crate::runs::Runs;
+use crate::{Contents, sources};
 
 /// All that a graph is made from.
 pub(crate) struct Makings<'a> {
@@ -24,8 +26,27 @@ pub(crate) struct Makings<'a> {
 }
 
 impl Makings<'_> {
+    /// Writes all parts of the graph, and counts them in `contents`.
+    pub async fn store(
+        self,
+        draft: &Draft,
+        contents: &mut Contents,
+        claims: Vec<Update>,
+        positions: Positions,
+        disk: &Arc<dyn Disk>,
+    ) -> Result<()> {
+        let mut parts = Parts::new(draft, Series::Updates(contents.graph), contents.decimals());
+        self.write(&mut parts, disk).await?;
+        (contents.parts, contents.claims) = (parts.finish().await?, claims.len() as u64);
+        let mut parts = Parts::new(draft, Series::Claims(contents.graph), None);
+        parts.extend(claims.into_iter()).await?;
+        contents.claim_parts = parts.finish().await?;
+        contents.sources = sources::store(draft, contents, positions).await?;
+        Ok(())
+    }
+
     /// Writes each edge and each capacity once.
-    pub async fn write(self, parts: &mut Parts<'_>, disk: &Arc<dyn Disk>) -> Result<()> {
+    async fn write(self, parts: &mut Parts<'_>, disk: &Arc<dyn Disk>) -> Result<()> {
         let (grid, mut heard_lanes) = (self.measure.setup().grid, BTreeSet::new());
         // Sorting the updates by diagonal first, as the relays do, reads each of them 2√N times and not N times.
         for diagonal in 0..grid.diagonal_count() {

@@ -2,7 +2,8 @@
 //!
 //! A backup is made from what a replay would start from: the stable checkpoints, and the log's updates from there to
 //! the batch. It is taken with the calls that workers use, and a lease on those checkpoints. It is kept as plain
-//! inserts, so it fits a cluster of any size, seed or version, and the graphs' digests prove a restore.
+//! inserts, so it fits a cluster of any size, seed or version, and the graphs' digests prove a restore. A [`Salvage`] makes
+//! one from the disks of a cluster that does not run.
 //!
 //! ```no_run
 //! use roundhouse_backup::{Archive, Restore};
@@ -23,12 +24,14 @@ mod layouts;
 mod net;
 mod restore;
 mod runs;
+mod salvage;
 mod sources;
 mod tail;
 mod take;
 
 pub use archive::{Archive, Contents, Manifest};
 pub use restore::Restore;
+pub use salvage::{Salvage, StoppedDisk};
 pub use take::Source;
 
 /// The cluster has replaced what was being copied by a newer checkpoint, or it is out of reach. Another try may do.

@@ -33,6 +33,8 @@ impl Net {
             Op::DeleteVertex => delete(&[0, 1]),
             Op::Insert => _ = self.edges.insert(self.ends(update), (self.count, update.weight)),
             Op::Delete => _ = self.edges.insert(self.ends(update), (self.count, 0)),
+            // An export says by this that a vertex has more claims than its capacity of 1.
+            Op::Capacity if update.weight > Update::CAPACITY_MAX => {}
             Op::Capacity => _ = self.capacities.insert(update.src, update.weight),
             // They change the matching, and not the graph.
             Op::Claim | Op::Release | Op::Pair | Op::ClaimedPair => {}

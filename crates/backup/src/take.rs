@@ -14,7 +14,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
-use roundhouse_client::{Definition, Graph};
+use roundhouse_client::Graph;
 use roundhouse_host::Host;
 use roundhouse_model::{Batch, MeasureId, Update};
 use roundhouse_protocol::{
@@ -24,13 +24,13 @@ use roundhouse_protocol::{
 use roundhouse_rounds::{Figures, Kind, Kinds, Measure};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::archive::{Draft, Parts, Series, TAKEN};
+use crate::archive::{Draft, TAKEN};
 use crate::check::check;
 use crate::graph::Makings;
 use crate::layouts::Layouts;
 use crate::runs::Runs;
 use crate::tail::Tail;
-use crate::{Archive, Contents, Manifest, Missed, sources};
+use crate::{Archive, Contents, Manifest, Missed};
 
 /// A race that is lost is run again this often at least, and then for as long as the patience lasts.
 const ATTEMPTS_MIN: usize = 5;
@@ -151,14 +151,8 @@ impl Source {
         (mut contents, claims, positions): Described,
         makings: Makings<'_>,
     ) -> Result<Contents> {
-        let (mut parts, is_undirected) =
-            (Parts::new(draft, Series::Updates(contents.graph), contents.decimals()), makings.is_undirected);
-        makings.write(&mut parts, self.host.disk()).await?;
-        contents.parts = parts.finish().await?;
-        let mut parts = Parts::new(draft, Series::Claims(contents.graph), None);
-        parts.extend(claims.into_iter()).await?;
-        contents.claim_parts = parts.finish().await?;
-        contents.sources = sources::store(draft, &contents, positions).await?;
+        let is_undirected = makings.is_undirected;
+        makings.store(draft, &mut contents, claims, positions, self.host.disk()).await?;
         check(&draft.archive, &contents, is_undirected).await.map(|()| contents)
     }
 
@@ -350,24 +344,9 @@ impl Source {
             None => Vec::new(),
         };
         let state = self.log.ask(&GetGraph(graph.name.clone()), self.patience).await?;
-        let contents = Contents {
-            graph: graph.name.parse()?,
-            definition: Some(Definition {
-                measure: graph.definition.measure.clone(),
-                weighted: graph.definition.is_weighted,
-                decimals: graph.definition.decimals,
-                directed: graph.definition.is_directed,
-                refresh_ms: graph.definition.refresh_ms as u32,
-                max_bytes: state.ok_or(Missed(graph.name.clone()))?.max_bytes,
-            }),
-            parts: 0,
-            claim_parts: 0,
-            sources: 0,
-            lacks_sources: false,
-            claims: claims.len() as u64,
-            edges,
-            graph_digest: format!("{graph_digest:016x}"),
-        };
+        let max_bytes = state.ok_or(Missed(graph.name.clone()))?.max_bytes;
+        let contents =
+            Contents { edges, graph_digest: format!("{graph_digest:016x}"), ..Contents::of(graph, max_bytes)? };
         Ok((result.batch, contents, claims))
     }
 }

@@ -63,6 +63,7 @@ mod transfer;
 mod types;
 mod witness;
 
+pub use copy::offline::{JoinedLog, StoredLog};
 pub use log::{COMMAND_BYTES_MAX, Listing, Log, Settings};
 pub use messages::decoders;
 pub use recovery::rule;

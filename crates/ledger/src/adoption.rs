@@ -6,111 +6,15 @@
 //! publish them.
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, CellId, MeasureId, NodeId};
+use roundhouse_model::{Batch, MeasureId, NodeId};
 use roundhouse_plan::Policy;
-use roundhouse_protocol::{Checkpoint, GraphEntry, Holding, Inventory, MeasureBoard, Positions, Provenance};
+use roundhouse_protocol::{Checkpoint, GraphEntry, MeasureBoard, Positions, Provenance};
 
 use crate::needs::Depth;
-use crate::{Command, Duty, Ledger, Task};
-
-/// How far a checkpoint can be relied on, the least first.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Grade {
-    /// It has failed its check. That makes it the last resort, as the fault may have been the read's.
-    Damaged,
-    /// It needs a node that was named as lost. The operator has given up what only such nodes have, so it serves only a graph
-    /// that could not go on otherwise.
-    GivenUp,
-    Sound,
-}
-
-/// What the workers' disks hold together.
-#[derive(Default)]
-pub struct Remains {
-    /// Each file, as its best copy is.
-    files: BTreeMap<Holding, Grade>,
-    layouts: BTreeMap<MeasureId, MeasureBoard>,
-    exports: BTreeSet<(MeasureId, Batch)>,
-    provenances: BTreeMap<(MeasureId, Batch), Provenance>,
-}
-
-impl Remains {
-    /// Takes in one worker's.
-    pub fn add(&mut self, inventory: Inventory) {
-        self.add_as(Grade::Sound, inventory);
-    }
-
-    /// Takes in that of a worker which was named as lost.
-    pub fn add_given_up(&mut self, inventory: Inventory) {
-        self.add_as(Grade::GivenUp, inventory);
-    }
-
-    fn add_as(
-        &mut self,
-        if_intact: Grade,
-        Inventory { checkpoints, exports, layouts, provenances, damaged, .. }: Inventory,
-    ) {
-        self.provenances.extend(provenances.into_iter().map(|(it, provenance)| ((it.measure, it.batch), provenance)));
-        for file in checkpoints {
-            let grade = if damaged.contains(&file) { Grade::Damaged } else { if_intact };
-            self.files.entry(file).and_modify(|best| *best = grade.max(*best)).or_insert(grade);
-        }
-        self.exports.extend(exports.iter().map(|it| (it.measure, it.batch)));
-        for noted in layouts.into_iter().flatten() {
-            // An old layout that has been stopped has no runners left to go by.
-            if !noted.part.runners.is_empty() {
-                self.layouts.insert(noted.measure, noted.part);
-            }
-        }
-    }
-
-    /// The sound checkpoints of all layouts that are noted.
-    pub(crate) fn noted_checkpoints(&self) -> impl Iterator<Item = (Batch, MeasureId, &MeasureBoard)> {
-        let firsts = self.files.keys().filter(|it| it.cell == CellId(0));
-        let noted = firsts.filter_map(|it| Some((it.batch, it.measure, self.layouts.get(&it.measure)?)));
-        noted.filter(|&(batch, id, part)| self.is_sound(id, part, batch) && !self.exports.contains(&(id, batch)))
-    }
-
-    /// The graph that has the layout `measure`, by the notes.
-    pub(crate) fn noted_graph(&self, measure: MeasureId) -> Option<&GraphEntry> {
-        self.layouts.get(&measure).map(|part| &*part.graph)
-    }
-
-    /// The number after those of all layouts that have left a trace.
-    pub(crate) fn first_unused(&self) -> MeasureId {
-        let used = self.files.keys().map(|it| it.measure).chain(self.layouts.keys().copied());
-        used.max().map_or(MeasureId(0), MeasureId::next)
-    }
-
-    /// What a checkpoint says of its requests, if some node can read that in its file.
-    pub fn provenance(&self, measure: MeasureId, batch: Batch) -> Option<Provenance> {
-        self.provenances.get(&(measure, batch)).cloned()
-    }
-
-    /// That of a checkpoint's worst file, or none if one is missing.
-    fn grade(&self, measure: MeasureId, part: &MeasureBoard, batch: Batch) -> Option<Grade> {
-        let cells = (0..).map(CellId).take(part.graph.layout.setup.grid.cell_count());
-        cells.map(|cell| self.files.get(&Holding { measure, cell, batch }).copied()).min().flatten()
-    }
-
-    pub(crate) fn is_whole(&self, measure: MeasureId, part: &MeasureBoard, batch: Batch) -> bool {
-        self.grade(measure, part, batch).is_some()
-    }
-
-    fn is_sound(&self, measure: MeasureId, part: &MeasureBoard, batch: Batch) -> bool {
-        self.grade(measure, part, batch) == Some(Grade::Sound)
-    }
-}
-
-/// Whether two entries are of one graph. Numbers do not tell: the last entries of a log may never have been committed, and the
-/// lost history has then given their numbers to others.
-pub(crate) fn is_same_graph(one: &GraphEntry, other: &GraphEntry) -> bool {
-    let marks = |graph: &GraphEntry| (graph.id, graph.created.in_generation(0));
-    (&one.name, &one.definition, marks(one)) == (&other.name, &other.definition, marks(other))
-}
+use crate::remains::Grade;
+use crate::{Base, Command, Duty, Fit, Ledger, Remains, Task};
 
 /// On how many nodes each cell of a layout ran. It may have been `noted` while a cell was waiting for room.
 pub(crate) fn noted_copies(noted: &MeasureBoard) -> usize {
@@ -135,35 +39,42 @@ impl Ledger {
     }
 
     fn adoptions_as_numbered(&self, remains: &Remains, cut: u64) -> Vec<Command> {
-        let mut plans = Vec::from_iter(self.graphs().filter_map(|measure| {
-            let (oldest, best) = (self.oldest_layout(measure), self.best_checkpoint(measure, remains, cut));
-            let part = &self.board().measures[&oldest];
-            let own =
-                if part.has_checkpoint() { remains.grade(oldest, part, part.stable.batch) } else { Some(Grade::Sound) };
-            let is_cut = |id| self.track(id).trail.first_needed().is_some_and(|first| first <= cut);
-            // Its own is of no use without the entries after it.
-            let own = own.filter(|_| !is_cut(measure) && !is_cut(oldest));
-            let is_better = |(batch, layout, part)| {
-                let has_more =
-                    !self.makes_again(measure, batch, layout, remains) && remains.is_sound(layout, part, batch);
-                has_more || (own == Some(Grade::Damaged) && remains.grade(layout, part, batch) > own)
-            };
-            (own.is_none() || best.is_some_and(is_better)).then_some((best, measure))
-        }));
+        let mut choices = Vec::from_iter(self.graphs().map(|measure| (self.best_base(measure, remains, cut), measure)));
+        choices.retain(|(best, _)| best.as_ref().is_none_or(|base| !base.is_stable));
         // Layouts enter the catalogue in the order of their numbers.
-        plans.sort_by_key(|&(best, _)| best.map(|(_, layout, _)| layout));
-        let command = |(best, measure): (Option<(_, _, &MeasureBoard)>, _)| match best {
-            None => self.late_stabilize(measure, remains, cut).unwrap_or(Command::Strand(measure)),
-            Some((batch, layout, part))
-                if self.is_present_layout(measure, layout, part) && self.may_adopt(measure, batch) =>
-            {
-                Command::Adopt(measure, batch, remains.provenance(layout, batch))
-            }
-            Some((batch, layout, part)) => {
-                Command::AdoptMoved(measure, layout, Box::new(part.clone()), batch, remains.provenance(layout, batch))
+        choices.sort_by_key(|(best, _)| best.as_ref().map(|base| base.layout));
+        let command = |(best, measure)| {
+            let Some(Base { batch, layout, .. }) = best else {
+                return self.late_stabilize(measure, remains, cut).unwrap_or(Command::Strand(measure));
+            };
+            let (part, provenance) = (self.noted_part(layout, remains), remains.provenance(layout, batch));
+            match self.is_present_layout(measure, layout, part) && self.may_adopt(measure, batch) {
+                true => Command::Adopt(measure, batch, provenance),
+                false => Command::AdoptMoved(measure, layout, Box::new(part.clone()), batch, provenance),
             }
         };
-        plans.into_iter().map(command).collect()
+        choices.into_iter().map(command).collect()
+    }
+
+    /// What the graph under `measure` goes on from. Only a better grade, or more requests in sound files, displace its stable checkpoint.
+    fn best_base(&self, measure: MeasureId, remains: &Remains, cut: u64) -> Option<Base> {
+        let is_adoptable = |&Base { batch, layout, .. }: &Base| {
+            let part = self.noted_part(layout, remains);
+            let may_adopt = match self.is_present_layout(measure, layout, part) {
+                true => self.may_adopt(measure, batch),
+                false => self.may_adopt_moved(measure, layout, batch),
+            };
+            !part.runners.is_empty() && (may_adopt || self.may_replay_on(measure, layout, part, batch))
+        };
+        let mut bases = self.bases(measure, remains, cut);
+        bases.retain(|base| base.fit != Fit::Behind && (base.is_stable || is_adoptable(base)));
+        let has_more = |base: &Base| (base.fit, base.grade) == (Fit::Ahead, Grade::Sound);
+        bases.into_iter().max_by_key(|base| (base.grade, has_more(base), base.is_stable, base.batch, base.layout))
+    }
+
+    /// The layout of a base, by the workers' notes or else by this log.
+    fn noted_part<'a>(&'a self, layout: MeasureId, remains: &'a Remains) -> &'a MeasureBoard {
+        remains.layouts.get(&layout).unwrap_or_else(|| &self.board().measures[&layout])
     }
 
     /// The entry that makes stable what the layout that a graph is leaving has pending, if that is whole. A lost history that
@@ -174,25 +85,9 @@ impl Ledger {
         remains.is_whole(from, &self.board().measures[&from], batch).then_some(Command::Stabilize(from, batch))
     }
 
-    /// Whether only a note can say whose checkpoints those of `measure` are.
-    pub fn needs_note(&self, measure: MeasureId) -> bool {
-        self.board().measures.get(&measure).is_none_or(|part| !part.has_checkpoint() && part.graph.needs_note())
-    }
-
-    /// The layout that the graph under `measure` is leaving, or else that one.
-    fn oldest_layout(&self, measure: MeasureId) -> MeasureId {
-        self.board().handover_to(measure).map_or(measure, |handover| handover.from)
-    }
-
     /// Whether `batch` is published, or is that of a job in flight on either layout of the graph under `measure`.
     fn has_job(&self, measure: MeasureId, batch: Batch) -> bool {
         [measure, self.oldest_layout(measure)].into_iter().any(|id| self.track(id).has_job(batch))
-    }
-
-    /// Whether that job also has the requests of the checkpoint that `layout` has at `batch`.
-    fn makes_again(&self, measure: MeasureId, batch: Batch, layout: MeasureId, remains: &Remains) -> bool {
-        let saved = remains.provenances.get(&(layout, batch));
-        [measure, self.oldest_layout(measure)].into_iter().any(|id| self.track(id).has_job_of(batch, saved))
     }
 
     /// Whether no other graph than that under `measure` has the number `layout`.
@@ -202,47 +97,6 @@ impl Ledger {
 
     pub(crate) fn is_present_layout(&self, measure: MeasureId, layout: MeasureId, part: &MeasureBoard) -> bool {
         layout == measure && part.graph.layout == self.board().measures[&measure].graph.layout
-    }
-
-    /// The newest whole checkpoint of the best grade that the graph under `measure` could go on from, and its layout.
-    fn best_checkpoint<'a>(
-        &'a self,
-        measure: MeasureId,
-        remains: &'a Remains,
-        cut: u64,
-    ) -> Option<(Batch, MeasureId, &'a MeasureBoard)> {
-        let (parts, own) = (&self.board().measures, [measure, self.oldest_layout(measure)]);
-        let unnoted = parts.iter().filter(move |&(id, _)| own.contains(id) && !remains.layouts.contains_key(id));
-        let layouts = remains.layouts.iter().chain(unnoted.filter(|&(&id, _)| !self.needs_note(id)));
-        let layouts =
-            layouts.filter(|(_, part)| is_same_graph(&part.graph, &parts[&measure].graph) && !part.runners.is_empty());
-        let checkpoints = layouts.flat_map(|(&layout, part)| {
-            let firsts = remains.files.keys().filter(move |it| (it.measure, it.cell) == (layout, CellId(0)));
-            firsts.map(move |it| (it.batch, layout, part))
-        });
-        let is_usable = |&(batch, layout, part): &(Batch, MeasureId, &MeasureBoard)| {
-            let may_adopt = match self.is_present_layout(measure, layout, part) {
-                true => self.may_adopt(measure, batch),
-                false => self.may_adopt_moved(measure, layout, batch),
-            };
-            // One that this log has never made takes the place of all its updates.
-            let is_replayed_on = !may_adopt || self.makes_again(measure, batch, layout, remains);
-            (may_adopt || self.may_replay_on(measure, layout, part, batch))
-                && !(is_replayed_on && self.replays_through(cut, measure, batch))
-                && remains.is_whole(layout, part, batch)
-                && !remains.exports.contains(&(layout, batch))
-        };
-        checkpoints
-            .filter(is_usable)
-            .max_by_key(|&(batch, layout, part)| (remains.grade(layout, part, batch), batch, layout))
-    }
-
-    /// Whether the graph under `measure` has updates after `batch` that are in the entry `cut` or an earlier one.
-    fn replays_through(&self, cut: u64, measure: MeasureId, batch: Batch) -> bool {
-        let left = Some(self.oldest_layout(measure)).filter(|&left| batch < self.newest_job(left));
-        let mut firsts =
-            left.into_iter().chain([measure]).filter_map(|id| self.track(id).trail.first_needed_after(batch));
-        firsts.any(|first| first <= cut)
     }
 
     /// The test for a lost batch also turns an entry away that comes late, after the generation has begun.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use roundhouse_model::{Batch, MeasureId, NodeId};
 use roundhouse_plan::Plan;
-use roundhouse_protocol::{AdminError, Board, FeedError, Finished, LogIndex, Progress, Publishing};
+use roundhouse_protocol::{AdminError, Board, FeedError, Finished, LogIndex, MeasureStatus, Progress, Publishing};
 use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
@@ -293,6 +293,11 @@ impl Ledger {
     /// The newest published batch of `measure`.
     pub fn newest(&self, measure: MeasureId) -> Batch {
         self.track(measure).results.newest()
+    }
+
+    /// How each graph stands at `now_ms`.
+    pub fn measure_statuses(&self, now_ms: u64) -> BTreeMap<MeasureId, MeasureStatus> {
+        self.graphs().map(|id| (id, self.track(id).status(self.name(id), now_ms))).collect()
     }
 
     /// The readable results of `measure` after some batch.

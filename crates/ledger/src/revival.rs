@@ -9,8 +9,9 @@ use roundhouse_protocol::{Checkpoint, GraphEntry, LogIndex, MeasureBoard, NotedL
 use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
-use crate::adoption::{is_same_graph, noted_copies};
+use crate::adoption::noted_copies;
 use crate::limits::GRAPHS_MAX;
+use crate::remains::is_same_graph;
 use crate::track::Track;
 use crate::{Ledger, Remains};
 
@@ -49,15 +50,11 @@ impl Numbering {
 impl Ledger {
     /// For each name, the newest whole checkpoint among the `remains` of the last graph that the lost history has given it.
     pub fn lost_graphs(&self, remains: &Remains) -> Vec<(NotedLayout, Batch)> {
-        let (mut found, numbering) = (Vec::from_iter(remains.noted_checkpoints()), self.numbering());
+        let mut found = Vec::from_iter(remains.noted_checkpoints());
         let vacated = Vec::from_iter(self.vacancies(remains).into_iter().map(|(measure, _)| measure));
         found.retain(|&(batch, measure, part)| {
             let is_free = vacated.contains(&measure) || self.is_free_for_name(measure, &part.graph);
-            // A graph that has a checkpoint from after this log's end is none that the log has dropped. But closes that were
-            // never committed may have run ahead of it.
-            let is_later =
-                batch >= self.open_batch || (numbering.has_never_had(&part.graph) && batch > self.last_proved());
-            is_free && is_later && self.may_revive(&part.graph, batch)
+            is_free && self.has_missed(&part.graph, batch)
         });
         found.sort_by_key(|&(batch, measure, part)| (part.graph.id, batch, measure));
         let newest = BTreeMap::from_iter(found.into_iter().map(|it| (&it.2.graph.name, it)));
@@ -65,6 +62,14 @@ impl Ledger {
             .into_values()
             .map(|(batch, measure, part)| (NotedLayout { measure, part: part.clone() }, batch))
             .collect()
+    }
+
+    /// Whether `graph`, which has a checkpoint at `batch`, was created after this log's last committed entry.
+    pub(crate) fn has_missed(&self, graph: &GraphEntry, batch: Batch) -> bool {
+        // A graph that has a checkpoint from after this log's end is none that the log has dropped. But closes that were
+        // never committed may have run ahead of it.
+        self.may_revive(graph, batch)
+            && (batch >= self.open_batch || (self.numbering().has_never_had(graph) && batch > self.last_proved()))
     }
 
     /// That of the log which has survived.

@@ -8,7 +8,7 @@ use roundhouse_model::{Batch, MeasureId};
 use roundhouse_plan::Policy;
 use roundhouse_protocol::MeasureBoard;
 
-use crate::adoption::is_same_graph;
+use crate::remains::is_same_graph;
 use crate::track::Track;
 use crate::{Ledger, Remains};
 

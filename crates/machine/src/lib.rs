@@ -29,7 +29,7 @@ use roundhouse_model::NodeId;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
-pub use folder::{Folder, FolderError};
+pub use folder::{Folder, FolderError, ReadOnlyFolder};
 pub use tcp::Port;
 pub use threads::{EventLoop, Thrift};
 

@@ -97,7 +97,8 @@ async fn explain_silent_log(log: LogClient) {
     }
 }
 
-fn report(deed: &str, manifest: &Manifest) {
+/// Prints what a backup holds.
+pub fn report(deed: &str, manifest: &Manifest) {
     say!("{deed} batch {}", manifest.batch);
     for contents in &manifest.graphs {
         let claims = if contents.claims > 0 { format!(", {} claims", contents.claims) } else { String::new() };

@@ -9,6 +9,7 @@ mod connect;
 mod local;
 mod members;
 mod node;
+mod salvage;
 mod security;
 mod sizing;
 mod system;
@@ -46,6 +47,8 @@ enum Command {
     Backup(backup::Backup),
     /// Loads a backup into a cluster of any size where its graphs are empty or missing, and checks their digests.
     Restore(backup::Restore),
+    /// Turns what is left in the folders of a stopped cluster into a backup. It only reads them.
+    Salvage(salvage::Salvage),
     /// Lets a log that waits for lost nodes go on without them. THIS MAY LOSE SAVED UPDATES.
     ForceRecovery(members::ForceRecovery),
     /// Shows a small cluster keeping a freight exchange matched, until Ctrl-C.
@@ -71,6 +74,7 @@ fn main() -> ExitCode {
         Command::Replace(replace) => replace.run(),
         Command::Backup(backup) => backup.run(),
         Command::Restore(restore) => restore.run(),
+        Command::Salvage(salvage) => salvage.run(),
         Command::ForceRecovery(force) => force.run(),
         Command::Demo(args) => roundhouse_bench::demo::run(args),
         Command::Bench(args) => roundhouse_bench::run(*args),

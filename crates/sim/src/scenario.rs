@@ -249,6 +249,15 @@ impl Scenario {
 
     /// The same, after `tamper` has had its way with the newly started cluster.
     pub fn run_with(&self, tamper: impl FnOnce(&mut Simulation)) -> Result<Report, Broken> {
+        self.run_watched(tamper, |_| {})
+    }
+
+    /// The same, and shows `watch` the cluster after each step of the load, unless that is the tenants'.
+    pub fn run_watched(
+        &self,
+        tamper: impl FnOnce(&mut Simulation),
+        mut watch: impl FnMut(&mut Simulation),
+    ) -> Result<Report, Broken> {
         let mut sim = Simulation::start_with(&self.cluster, self.seed, self.effort);
         sim.machines.slowness_ms = self.slowness_ms;
         sim.machines.mend();
@@ -275,6 +284,7 @@ impl Scenario {
             }
             nemesis.poll(&mut sim);
             sim.step();
+            watch(&mut sim);
         }
         nemesis.end_by(Duration::MAX, &mut sim.machines);
         sim.finish()

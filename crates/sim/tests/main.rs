@@ -16,6 +16,7 @@ mod open_batch;
 #[cfg(feature = "planted-bugs")]
 mod planted;
 mod rest;
+mod salvage;
 mod scale;
 mod seeds;
 mod stalls;

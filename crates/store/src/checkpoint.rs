@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use crate::{History, Results, damaged};
 
 const FORMAT: &str = "roundhouse checkpoint 4";
-const SUFFIX: &str = ".checkpoint";
+pub(crate) const SUFFIX: &str = ".checkpoint";
 const BUFFER_BYTES: usize = 96 << 10;
 pub(crate) const CHECKSUM_BYTES: u64 = 4;
 const FOOTER_BYTES: u64 = 16;

@@ -114,6 +114,17 @@ pub fn read_part(file: &dyn File, which: Holding, to: CellId, start: Option<Part
     Ok(part)
 }
 
+/// All updates that `file` has for the cell `to`, a part at a time.
+pub fn records(
+    file: &dyn File,
+    which: Holding,
+    to: CellId,
+) -> io::Result<impl Iterator<Item = io::Result<Vec<Records>>>> {
+    let records_of = |part: ExportPart| part.slices.iter().map(|slice| Ok(decode::<Slice>(slice)?.records)).collect();
+    let starts = read_part(file, which, to, None)?.starts.into_iter();
+    Ok(starts.map(move |start| read_part(file, which, to, Some(start)).and_then(records_of)))
+}
+
 /// Adds `part` to a new cell and its history. The parts of one export must come in order.
 pub fn import(part: &ExportPart, cell: &mut dyn Cell, history: &mut History) -> io::Result<()> {
     let mut piece: Vec<Update> = Vec::new();

@@ -1,4 +1,4 @@
-//! The file in which a node notes the layouts that its checkpoints belong to. Only a forced recovery uses it.
+//! The file in which a node notes the layouts that its checkpoints belong to. A forced recovery and a salvage use it.
 
 use std::io;
 

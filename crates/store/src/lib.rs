@@ -35,6 +35,7 @@ pub mod checkpoint;
 mod edges;
 pub mod export;
 mod history;
+pub mod inventory;
 pub mod layouts;
 mod outbox;
 mod scratch;

@@ -6,6 +6,7 @@
 mod cut;
 pub(crate) mod files;
 mod inspect;
+pub(crate) mod offline;
 mod outline;
 mod recent;
 mod record;

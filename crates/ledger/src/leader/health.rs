@@ -164,7 +164,7 @@ impl Survey<'_> {
 
     /// How each measure is keeping up.
     pub fn measures(&self) -> BTreeMap<MeasureId, MeasureStatus> {
-        self.ledger.graphs().map(|id| (id, self.ledger.track(id).status(self.ledger.name(id), self.now_ms))).collect()
+        self.ledger.measure_statuses(self.now_ms)
     }
 
     /// The memory and traffic of each member that has been heard from lately.

@@ -5,6 +5,7 @@
 
 mod file;
 mod janitor;
+mod read_only;
 mod restore;
 mod share;
 
@@ -22,6 +23,7 @@ use rustix::fs::{FlockOperation, flock};
 
 use self::file::OpenFile;
 use self::janitor::Janitor;
+pub use self::read_only::ReadOnlyFolder;
 use self::share::Share;
 use crate::Identity;
 
@@ -80,11 +82,7 @@ impl Folder {
     pub fn open(root: &Path, identity: Identity) -> Result<Self, FolderError> {
         let root = std::path::absolute(root)?;
         fs::create_dir_all(&root)?;
-        let lock = fs::File::open(&root)?;
-        flock(&lock, FlockOperation::NonBlockingLockExclusive).map_err(|error| match error.kind() {
-            ErrorKind::WouldBlock => FolderError::Locked,
-            _ => io::Error::from(error).into(),
-        })?;
+        let lock = lock(&root, FlockOperation::NonBlockingLockExclusive)?;
         claim(&root.join("identity"), identity)?;
         let files = root.join("files");
         private_folder().recursive(true).create(&files)?;
@@ -119,6 +117,24 @@ impl Folder {
     }
 }
 
+fn lock(root: &Path, how: FlockOperation) -> Result<fs::File, FolderError> {
+    let handle = fs::File::open(root)?;
+    flock(&handle, how).map_err(|error| match error.kind() {
+        ErrorKind::WouldBlock => FolderError::Locked,
+        _ => io::Error::from(error).into(),
+    })?;
+    Ok(handle)
+}
+
+fn list(files: &Path) -> io::Result<Vec<String>> {
+    let mut names = Vec::new();
+    for entry in fs::read_dir(files)? {
+        names.extend(entry?.file_name().into_string());
+    }
+    names.sort();
+    Ok(names)
+}
+
 fn open_shared(path: &Path, is_new: bool) -> io::Result<fs::File> {
     let file = OpenOptions::new().read(true).append(true).create_new(is_new).open(path)?;
     // It keeps the janitor from shortening a file that loses its name while it is read.
@@ -129,16 +145,23 @@ fn open_shared(path: &Path, is_new: bool) -> io::Result<fs::File> {
 /// A sound identity file is one short line, and a damaged one must not cost much memory.
 const IDENTITY_BYTES_MAX: u64 = 256;
 
-/// Checks the identity file, or writes it. Damage to it must not keep a node down, as it holds nothing of value.
-fn claim(path: &Path, wanted: Identity) -> Result<(), FolderError> {
+/// What the identity file says, if anything. Damage to it must not keep a node down, as it holds nothing of value.
+fn read_identity(path: &Path) -> Result<Option<Identity>, FolderError> {
     let mut bytes = Vec::new();
     let read = fs::File::open(path).and_then(|file| file.take(IDENTITY_BYTES_MAX).read_to_end(&mut bytes));
     // A read that fails says nothing of the file, which may be all that tells of another format.
     read.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(0) } else { Err(error) })?;
     match parse_identity(&bytes) {
-        Some((FORMAT, found)) if found == wanted => Ok(()),
-        Some((FORMAT, found)) => Err(FolderError::Foreign { found, wanted }),
-        Some((format, _)) => Err(FolderError::Format(format)),
+        Some((format, _)) if format != FORMAT => Err(FolderError::Format(format)),
+        found => Ok(found.map(|(_, identity)| identity)),
+    }
+}
+
+/// Checks the identity file, or writes it.
+fn claim(path: &Path, wanted: Identity) -> Result<(), FolderError> {
+    match read_identity(path)? {
+        Some(found) if found == wanted => Ok(()),
+        Some(found) => Err(FolderError::Foreign { found, wanted }),
         None => {
             let mut file = fs::File::create(path)?;
             file.write_all(identity_line(FORMAT, wanted).as_bytes())?;
@@ -184,12 +207,7 @@ impl Disk for Folder {
 
     fn list(&self) -> io::Result<Vec<String>> {
         self.restore()?;
-        let mut names = Vec::new();
-        for entry in fs::read_dir(&self.files)? {
-            names.extend(entry?.file_name().into_string());
-        }
-        names.sort();
-        Ok(names)
+        list(&self.files)
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {

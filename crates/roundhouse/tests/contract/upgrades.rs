@@ -297,6 +297,56 @@ fn released_backups_of_both_formats_restore_whole() {
     }
 }
 
+/// What a cluster shows of each graph in `record`, once all is published: its digest, its claims and its sources' positions.
+fn contents(cluster: &Cluster, record: &Record) -> Vec<Value> {
+    let describe = |(name, graph): (&String, &Graph)| {
+        let get = |tail: &str| insist(|| cluster.gateway(0).get(&format!("/v1/graphs/{name}/{tail}")));
+        eventually("results", || Some(()).filter(|()| get("state").json()["unpublished_updates"] == 0));
+        let claims = (graph.measure == "matching").then(|| get("matching/claims"));
+        let claims = claims.as_ref().map(|answer| BTreeSet::from_iter(answer.text().lines()));
+        let requests = record.writers.iter().flat_map(|writer| &writer.answered).filter(|it| it.graph == *name);
+        let sources = requests.flat_map(|request| &request.source);
+        let positions =
+            Vec::from_iter(sources.map(|it| get(&format!("sources/{}", it.name)).json()["position"].take()));
+        json!([name, get(&graph.measure).json()["graph_digest"], claims, positions])
+    };
+    with_batches(cluster, || record.graphs.iter().map(describe).collect())
+}
+
+fn is_salvaged_whole(story: &str) {
+    let ((mut old, record), new) = (stopped_cluster(story), Cluster::new(1, ""));
+    let place = new.dir.path().join("salvaged").display().to_string();
+    for (verb, cluster) in [("salvage", &old), ("restore", &new)] {
+        let output = roundhouse(&format!("{verb} {place}"), cluster.dir.path());
+        assert!(output.status.success(), "{output:?}");
+    }
+    old.up();
+    assert_eq!(contents(&new, &record), contents(&old, &record));
+    let output = roundhouse(&format!("salvage {place}-again"), old.dir.path());
+    assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains("running"), "{output:?}");
+}
+
+#[test]
+fn released_folders_with_an_open_manual_batch_are_salvaged_whole() {
+    is_salvaged_whole("manual");
+}
+
+#[test]
+fn released_folders_in_a_move_by_way_of_the_disks_are_salvaged_whole() {
+    is_salvaged_whole("saving");
+}
+
+#[test]
+fn a_salvage_of_one_folder_in_three_writes_nothing_without_the_operators_word() {
+    let dir = tempfile::tempdir().unwrap();
+    let (_, place) = (unpack("manual", dir.path()), dir.path().join("salvaged"));
+    let salvage = |flags| roundhouse(&format!("salvage {} {flags}", place.display()), &dir.path().join("node-1"));
+    let refused = salvage("");
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("the logs of nodes [0, 2] are missing"), "{refused:?}");
+    assert!(!refused.status.success() && !place.exists());
+    assert!(salvage("--accept-data-loss").status.success() && place.join("backup.json").exists());
+}
+
 #[test]
 fn the_command_the_status_the_nodes_and_the_metrics_show_the_version() {
     let (cluster, version) = (Cluster::new(1, ""), env!("CARGO_PKG_VERSION"));

@@ -10,6 +10,7 @@ use roundhouse_sim_machine::DiskCopy;
 use serde_json::Value;
 
 use super::{edges, isolate, log_of, publish, recover_from, send};
+use crate::salvage::assert_salvage_keeps_as_much;
 
 const KEPT: NodeId = NodeId(0);
 const SECOND: Duration = Duration::from_secs(1);
@@ -66,6 +67,7 @@ fn recover_without_the_other_logs(sim: &mut Simulation) {
         sim.machines.world.disk(node).restore(&files);
     }
     sim.machines.force_recovery(&[]);
+    assert_salvage_keeps_as_much(&mut sim.machines);
     sim.machines.start_all();
 }
 

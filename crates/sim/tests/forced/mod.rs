@@ -12,6 +12,8 @@ use roundhouse_protocol::{FeedItem, Follow, LogIndex};
 use roundhouse_sim::{Answer, Ask, Change, Content, Simulation, Summary, What, When};
 use roundhouse_sim_machine::DiskCopy;
 
+use crate::salvage::assert_salvage_keeps_as_much;
+
 /// Edges that share no vertex, so that a right matching is all of them.
 fn edges(ids: std::ops::Range<u64>) -> Vec<Update> {
     ids.map(|id| Update::insert(id, id)).collect()
@@ -366,6 +368,7 @@ fn recover_from(sim: &mut Simulation, node: NodeId, log: DiskCopy) {
     sim.machines.world.disk(node).restore(&files);
     let lost = Vec::from_iter(sim.machines.log_nodes().into_iter().filter(|&other| other != node));
     sim.machines.force_recovery(&lost);
+    assert_salvage_keeps_as_much(&mut sim.machines);
     sim.machines.start_all();
     sim.change_producer();
 }

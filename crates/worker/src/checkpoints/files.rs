@@ -2,8 +2,6 @@
 //!
 //! The log is cut on the strength of [`CheckpointFiles::saved`], so a checkpoint is listed only once it is checked and
 //! synced. It is made under another name and renamed after the sync, so that a crash leaves all of it or nothing.
-//!
-//! Its name has the cluster's history in it. Another cluster, or an earlier start of this one, has the same cells and batches.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -12,8 +10,8 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use roundhouse_host::{Disk, File};
-use roundhouse_protocol::{Holding, Piece, Provenance};
-use roundhouse_store::{checkpoint, export};
+use roundhouse_protocol::{Holding, Piece};
+use roundhouse_store::{checkpoint, inventory};
 
 use super::leases::Leases;
 
@@ -23,8 +21,8 @@ const UNFINISHED_SUFFIX: &str = ".checkpoint.unfinished";
 pub(crate) struct CheckpointFiles {
     pub(crate) leases: Leases,
     disk: Arc<dyn Disk>,
-    /// How the names of this history's files end. It is known from the first board, and nothing is held before that.
-    ending: OnceLock<String>,
+    /// Whose files count. It is known from the first board, and nothing is held before that.
+    history: OnceLock<u64>,
     entries: Mutex<BTreeMap<Holding, Entry>>,
     /// Files that are on the disk and do not count, as they have not been checked or have failed a check. That may have
     /// been the read's fault, so they are checked again for as long as no other copy has taken their place.
@@ -51,7 +49,7 @@ impl CheckpointFiles {
         Self {
             leases: Leases::default(),
             disk,
-            ending: OnceLock::new(),
+            history: OnceLock::new(),
             entries: Mutex::default(),
             unproved: Mutex::default(),
             is_in_doubt: AtomicBool::new(false),
@@ -97,12 +95,12 @@ impl CheckpointFiles {
     }
 
     pub(super) fn take_stock(&self, history: u64) -> io::Result<()> {
-        let ending = self.ending.get_or_init(|| ending(history));
+        let history = *self.history.get_or_init(|| history);
         for name in self.disk.list()? {
             if name.ends_with(UNFINISHED_SUFFIX) {
                 let _ = self.disk.remove(&name);
             }
-            let Some(which) = parse_name(&name, ending) else {
+            let Some((_, which)) = inventory::parse_file_name(&name).filter(|&(owner, _)| owner == history) else {
                 if name.ends_with(SUFFIX) {
                     tracing::warn!(
                         name,
@@ -163,7 +161,7 @@ impl CheckpointFiles {
     }
 
     fn name(&self, which: Holding) -> String {
-        checkpoint::name(which).replace(SUFFIX, self.ending.get().expect("stock is taken first"))
+        inventory::file_name(*self.history.get().expect("stock is taken first"), which)
     }
 
     pub(super) fn verify(&self, which: Holding) -> io::Result<Arc<dyn File>> {
@@ -208,36 +206,4 @@ impl Drop for Claim {
             self.checkpoint_files.entries.lock().remove(&self.which);
         }
     }
-}
-
-/// The checkpoints of `history` that have files on `disk`, whatever those hold.
-pub(crate) fn list(disk: &dyn Disk, history: u64) -> io::Result<Vec<Holding>> {
-    Ok(disk.list()?.iter().filter_map(|name| parse_name(name, &ending(history))).collect())
-}
-
-/// Whether the file of `which` can be read, and is an export.
-pub(crate) fn is_export(disk: &dyn Disk, history: u64, which: Holding) -> bool {
-    open(disk, history, which).and_then(|file| export::is_export(&*file)).unwrap_or(false)
-}
-
-/// Whether the file of `which` can be read, and passes its check.
-pub(crate) fn is_sound(disk: &dyn Disk, history: u64, which: Holding) -> bool {
-    open(disk, history, which).and_then(|file| checkpoint::verify(&file, which)).is_ok()
-}
-
-/// What the file of `which` says of its requests.
-pub(crate) fn provenance(disk: &dyn Disk, history: u64, which: Holding) -> io::Result<Provenance> {
-    checkpoint::read_provenance(&*open(disk, history, which)?, which)
-}
-
-pub(super) fn open(disk: &dyn Disk, history: u64, which: Holding) -> io::Result<Arc<dyn File>> {
-    disk.open(&checkpoint::name(which).replace(SUFFIX, &ending(history)))
-}
-
-fn ending(history: u64) -> String {
-    format!(".{history:016x}{SUFFIX}")
-}
-
-fn parse_name(name: &str, ending: &str) -> Option<Holding> {
-    checkpoint::parse_name(&format!("{}{SUFFIX}", name.strip_suffix(ending)?))
 }

@@ -14,9 +14,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use roundhouse_host::{File, Host};
-use roundhouse_model::CellId;
 use roundhouse_protocol::{Holding, Inventory, ListCheckpoints};
-use roundhouse_store::layouts;
+use roundhouse_store::inventory;
 use tokio::time::sleep;
 
 use crate::shared::Shared;
@@ -42,20 +41,8 @@ pub(crate) fn serve_lists(host: &Host) {
         let (host, disk) = (asked.clone(), asked.disk().clone());
         let damaged = check.get_or_init(|| find_damaged(&host, history)).get().cloned();
         let list = move || {
-            let checkpoints = files::list(&*disk, history).ok()?;
-            let exports = checkpoints.iter().copied().filter(|&it| files::is_export(&*disk, history, it)).collect();
-            let firsts = checkpoints.iter().filter(|it| it.cell == CellId(0));
-            let provenances =
-                firsts.filter_map(|&it| Some((it, files::provenance(&*disk, history, it).ok()?))).collect();
-            let (layouts, is_checking) = (layouts::read(&*disk, history).ok(), damaged.is_none());
-            Some(Inventory {
-                checkpoints,
-                exports,
-                damaged: damaged.unwrap_or_default(),
-                is_checking,
-                layouts,
-                provenances,
-            })
+            let (is_checking, found) = (damaged.is_none(), inventory::take(&*disk, history).ok()?);
+            Some(Inventory { damaged: damaged.unwrap_or_default(), is_checking, ..found })
         };
         async move { host.blocking(list).await }
     });
@@ -66,8 +53,8 @@ fn find_damaged(host: &Host, history: u64) -> Arc<OnceLock<Vec<Holding>>> {
     let found = Arc::new(OnceLock::new());
     let (host, disk, place) = (host.clone(), host.disk().clone(), found.clone());
     let check = move || {
-        let mut damaged = files::list(&*disk, history).unwrap_or_default();
-        damaged.retain(|&which| !files::is_sound(&*disk, history, which));
+        let mut damaged = inventory::list(&*disk, history).unwrap_or_default();
+        damaged.retain(|&which| inventory::open_sound(&*disk, history, which).is_err());
         place.get_or_init(|| damaged);
     };
     tokio::spawn(async move { host.blocking(check).await });

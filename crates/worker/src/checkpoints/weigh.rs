@@ -7,9 +7,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use roundhouse_host::contain_panic;
 use roundhouse_protocol::{CheckpointWeight, Holding, WeighCheckpoint};
-use roundhouse_store::checkpoint;
+use roundhouse_store::{checkpoint, inventory};
 
-use super::files;
 use crate::shared::Shared;
 
 /// Weighs one file at a time, as there may be room for only one. That can outlast a call, so the leader asks again.
@@ -39,7 +38,7 @@ pub(crate) fn serve_weights(shared: &Arc<Shared>) {
 
 fn weigh(shared: &Shared, call: &WeighCheckpoint) -> io::Result<Bytes> {
     let measure = call.graph.measure(&shared.kinds).ok_or(io::ErrorKind::Unsupported)?;
-    let file = files::open(&**shared.host.disk(), call.history, call.which)?;
+    let file = shared.host.disk().open(&inventory::file_name(call.history, call.which))?;
     let weigh = || Ok(checkpoint::read_cell(&file, call.which, &*measure, call.room_bytes)?.weigh());
     contain_panic(weigh).map_err(io::Error::other)?
 }

@@ -141,6 +141,17 @@ fn a_graph_whose_job_panics_is_named_when_the_log_is_full_and_can_be_dropped() {
 }
 
 #[test]
+fn a_salvage_has_the_updates_that_a_failing_job_has_never_published() {
+    for (name, _) in FIRST_GRAPHS {
+        let mut sim = planted(&Cluster::of_size(3));
+        [1, POISON, 2].into_iter().for_each(|src| drop(insert(&mut sim, name, src)));
+        assert_status_names(&mut sim, name);
+        let salvaged = crate::salvage::Disks::of(&mut sim.machines).salvage();
+        assert!(salvaged.graphs[name].edges == 3 && salvaged.losses.is_empty(), "{salvaged:?}");
+    }
+}
+
+#[test]
 fn a_job_that_panics_once_is_replayed() {
     let mut sim = planted(&Cluster::of_size(3));
     let batch = insert(&mut sim, "routes", UNLUCKY);

@@ -1,0 +1,102 @@
+//! One graph's way from its files and the log into a backup.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use roundhouse_host::Disk;
+use roundhouse_ledger::{Base, Command, Entry, Fit, Form, Ledger, Mark, Salvageable};
+use roundhouse_model::{Batch, MeasureId, RecordsBuilder, Update};
+use roundhouse_protocol::Holding;
+use roundhouse_rounds::{Figures, Kind, Kinds};
+use roundhouse_store::{export, inventory};
+
+use super::{Salvage, claims};
+use crate::Contents;
+use crate::archive::Draft;
+use crate::check::tally;
+use crate::checkpoints::Copied;
+use crate::graph::Makings;
+use crate::runs::Runs;
+
+impl Salvage {
+    /// Writes one graph's parts, and reads them back.
+    pub(super) async fn store_graph(
+        &self,
+        found: &Salvageable,
+        base: &Base,
+        draft: &Draft,
+        kinds: &Kinds,
+        scratch: &Arc<dyn Disk>,
+    ) -> Result<Contents> {
+        let kind = kinds.get(&base.graph.definition.measure).context("this program lacks its measure")?;
+        let log = self.ledger.as_ref().zip(found.measure).filter(|_| base.fit == Fit::Joined);
+        let last_graph = log.map_or(&base.graph, |(ledger, id)| &ledger.board().measures[&id].graph);
+        let [measure, last_measure] = [&base.graph, last_graph].map(|it| kind.build(&it.definition, &it.layout));
+
+        // The updates may have been tagged for another layout than that of the checkpoint.
+        let tagged = |updates: &mut dyn Iterator<Item = Update>| {
+            let mut records = RecordsBuilder::default();
+            updates.for_each(|update| records.push(measure.lane(&update), update));
+            records.finish()
+        };
+        let (mut checkpoints, mut updates, mut job_ends) = (Vec::new(), Runs::new(&**scratch)?, Vec::new());
+        match base.form {
+            Form::Empty => {}
+            Form::Checkpoint => checkpoints = self.files(base, base.batch)?,
+            Form::Export(batch) => {
+                for (which, file) in self.files(base, batch)? {
+                    for cell in last_measure.setup().grid.cells() {
+                        for records in export::records(&*file, which, cell)? {
+                            updates.push(&tagged(&mut records?.iter().flat_map(|it| it.updates())))?;
+                        }
+                    }
+                }
+            }
+        }
+        job_ends.push(updates.places.len());
+        for (index, mark, layout) in log.into_iter().flat_map(|(ledger, id)| ledger.marks_after(id, base.batch)) {
+            if let Mark::Closed(_) = mark {
+                job_ends.push(updates.places.len());
+            } else if let Mark::Saved { skipped } = mark
+                && let Some(Entry { command: Command::Save(requests), .. }) = self.log.command(index)?
+            {
+                let applied =
+                    (0..).zip(&requests).filter(|(slot, it)| skipped >> slot & 1 == 0 && it.measure == layout);
+                updates.push(&tagged(&mut applied.flat_map(|(_, request)| request.records.updates())))?;
+            }
+        }
+        job_ends.push(updates.places.len());
+
+        let is_undirected = !kind.is_bipartite() && !base.graph.definition.is_directed;
+        let makings = Makings { measure: &*measure, is_undirected, checkpoints, updates };
+        let claims = match kind.claims(&measure.empty().summary) {
+            Some(_) => claims::replay(&makings, &job_ends, last_measure)?,
+            None => Vec::new(),
+        };
+        let max_bytes = log.and_then(|(ledger, _)| ledger.graph_state(&base.graph.name)?.max_bytes);
+        let mut contents = Contents::of(&base.graph, max_bytes)?;
+        makings.store(draft, &mut contents, claims, found.positions.clone(), scratch).await?;
+        (contents.edges, contents.graph_digest) = tally(&draft.archive, &contents, is_undirected).await?;
+        log.into_iter().try_for_each(|(ledger, id)| hold_against_result(&contents, &**kind, ledger, id))?;
+        Ok(contents)
+    }
+
+    /// The files of all cells of `base`, which have `batch` in their names.
+    fn files(&self, base: &Base, batch: Batch) -> Result<Vec<Copied>> {
+        let files = base.graph.layout.setup.grid.cells().map(|cell| Holding { measure: base.layout, cell, batch });
+        files.map(|which| Ok((which, self.holders[&which].open(&inventory::file_name(self.history, which))?))).collect()
+    }
+}
+
+/// Fails if the cluster has published all of the graph's updates, and came to another graph.
+fn hold_against_result(contents: &Contents, kind: &dyn Kind, ledger: &Ledger, measure: MeasureId) -> Result<()> {
+    let Some(summary) = ledger.final_summary(measure) else { return Ok(()) };
+    let Figures { edges, graph_digest, .. } = kind.figures(summary).context("its last result cannot be read")?;
+    let published = (edges, format!("{graph_digest:016x}"), kind.claims(summary).map_or(0, |table| table.count));
+    let found = (contents.edges, contents.graph_digest.clone(), contents.claims);
+    ensure!(
+        found == published,
+        "its edges, digest and claims come to {found:?}, and its last result has {published:?}"
+    );
+    Ok(())
+}

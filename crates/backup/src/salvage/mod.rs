@@ -1,0 +1,188 @@
+//! Turning what is left on the disks of a stopped cluster into a backup. Nothing is written to them, and no node runs.
+//!
+//! The logs are joined and replayed into a ledger. Each graph then gets [its best checkpoint](Remains::salvageable), and the log's
+//! requests after that if the log has them. The restore does the rest, under the rules for any client's writes.
+
+mod claims;
+mod graph;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use anyhow::{Context, Result, bail, ensure};
+use roundhouse_consensus::{JoinedLog, StoredLog};
+use roundhouse_host::{Disk, is_damage};
+use roundhouse_ledger::{Command, Entry, Fit, Ledger, Remains, Salvageable};
+use roundhouse_model::{Batch, NodeId};
+use roundhouse_protocol::{Holding, Status};
+use roundhouse_rounds::Kinds;
+use roundhouse_store::inventory;
+
+use crate::archive::{Draft, TAKEN};
+use crate::layouts::Layouts;
+use crate::{Archive, Contents, Manifest};
+
+/// The disk of a stopped node.
+pub struct StoppedDisk {
+    /// What messages call it.
+    pub name: String,
+    /// Whose it was, if that is known.
+    pub node: Option<NodeId>,
+    /// Its files.
+    pub disk: Arc<dyn Disk>,
+}
+
+/// What some disks have of one cluster.
+pub struct Salvage {
+    history: u64,
+    log: JoinedLog,
+    ledger: Option<Ledger>,
+    /// The nodes whose logs have all that they had synced.
+    intact_logs: BTreeSet<NodeId>,
+    /// For each checkpoint, a disk with a sound copy.
+    holders: BTreeMap<Holding, Arc<dyn Disk>>,
+    graphs: BTreeMap<String, Salvageable>,
+}
+
+impl Salvage {
+    /// Checks all that the `disks` have. If they have files of several foundings, `history` must say which count.
+    pub fn of(disks: &[StoppedDisk], history: Option<u64>) -> Result<Self> {
+        let open = |it: &StoppedDisk| open_log(it).with_context(|| unreadable(it));
+        let logs = disks.iter().map(open).collect::<Result<Vec<_>>>()?;
+        let history = history.map_or_else(|| only_history(disks, &logs), Ok)?;
+        let logs = Vec::from_iter(disks.iter().zip(logs).filter(|(_, log)| log.history == Some(history)));
+        let intact_logs = logs.iter().filter(|(_, log)| log.is_intact).filter_map(|(disk, _)| disk.node).collect();
+        let log = JoinedLog::of(logs.into_iter().map(|(_, log)| log).collect());
+        let ledger = replay(&log).context("cannot replay the log")?;
+
+        let (mut remains, mut holders) = (Remains::default(), BTreeMap::new());
+        for stopped @ StoppedDisk { disk, .. } in disks {
+            let mut found = inventory::take(&**disk, history).with_context(|| unreadable(stopped))?;
+            ensure!(found.layouts.is_some(), "{}: a read of layouts fails", unreadable(stopped));
+            for &which in &found.checkpoints {
+                if holders.contains_key(&which) {
+                    continue;
+                }
+                match inventory::open_sound(&**disk, history, which) {
+                    Ok(_) => drop(holders.insert(which, disk.clone())),
+                    Err(error) if is_damage(&error) => found.damaged.push(which),
+                    Err(error) => return Err(error).context(unreadable(stopped)),
+                }
+            }
+            remains.add(found);
+        }
+        let graphs = remains.salvageable(ledger.as_ref().map(|ledger| (ledger, log.cut())));
+        ensure!(
+            graphs.values().any(|it| it.base.is_some()),
+            "the folders have no graph whole: give those of all nodes"
+        );
+        Ok(Self { history, log, ledger, intact_logs, holders, graphs })
+    }
+
+    /// Each reason to think that the backup would lack acknowledged updates, in words for an operator.
+    pub fn losses(&self) -> Vec<String> {
+        let of_log = self.ledger.as_ref().map_or(Some("no log is left".into()), |ledger| {
+            let log_nodes = ledger.board().nodes.iter().filter(|node| node.roles.log).map(|node| node.id.0);
+            let (intact, lacking): (Vec<_>, Vec<_>) = log_nodes.partition(|&id| self.intact_logs.contains(&NodeId(id)));
+            (intact.len() <= lacking.len()).then(|| {
+                format!(
+                    "the logs of nodes {lacking:?} are missing or damaged, and only they may have had the last updates"
+                )
+            })
+        });
+        let of_graphs = self.graphs.iter().filter_map(|(name, found)| match &found.base {
+            None => Some(format!("{name} has no whole checkpoint, and is left out")),
+            Some(base) if base.fit == Fit::Joined => None,
+            Some(base) => {
+                Some(format!("{name} ends with its checkpoint of batch {}, as no log goes on from that", base.batch))
+            }
+        });
+        of_log.into_iter().chain(of_graphs).collect()
+    }
+
+    /// Writes the backup. `scratch` needs room for one graph's part of the log, and `run` is a random number.
+    pub async fn store(&self, archive: &Archive, kinds: &Kinds, scratch: &Arc<dyn Disk>, run: u64) -> Result<Manifest> {
+        ensure!(archive.manifest().await?.is_none(), TAKEN);
+        let draft = archive.begin(run).await?;
+        match self.store_parts(&draft, kinds, scratch).await {
+            Ok(graphs) => draft.seal(self.last_batch(), graphs).await,
+            Err(error) => Err(draft.abandon(error).await),
+        }
+    }
+
+    async fn store_parts(&self, draft: &Draft, kinds: &Kinds, scratch: &Arc<dyn Disk>) -> Result<Vec<Contents>> {
+        let mut kept = Vec::from_iter(self.graphs.values().filter_map(|found| Some((found, found.base.as_ref()?))));
+        kept.sort_by_key(|(_, base)| base.graph.id);
+        let mut graphs = Vec::new();
+        for (found, base) in &kept {
+            let stored = self.store_graph(found, base, draft, kinds, scratch).await;
+            graphs.push(stored.with_context(|| format!("cannot salvage {}", base.graph.name))?);
+        }
+        // The log knows how large the graphs are only if they end where it does.
+        let joined = kept.iter().map(|(found, base)| found.measure.filter(|_| base.fit == Fit::Joined));
+        if let Some((ledger, ids)) = self.ledger.as_ref().zip(Option::<Vec<_>>::from_iter(joined)) {
+            let chosen = Vec::from_iter(ids.into_iter().map(|id| (id, &ledger.board().measures[&id])));
+            let (fullness, measures) = (ledger.fullness(), ledger.measure_statuses(ledger.stamp().at_ms));
+            if let Some(layouts) =
+                Layouts::of(&chosen, ledger.board(), &Status { fullness, measures, ..Status::default() })
+            {
+                layouts.store(draft).await?;
+            }
+        }
+        Ok(graphs)
+    }
+
+    /// No graph has an update of a later one.
+    fn last_batch(&self) -> Batch {
+        let of_bases = self.graphs.values().filter_map(|found| Some(found.base.as_ref()?.batch));
+        of_bases.chain(self.ledger.as_ref().map(Ledger::open_batch)).max().unwrap_or_default()
+    }
+}
+
+fn open_log(stopped: &StoppedDisk) -> Result<StoredLog> {
+    let mut log = StoredLog::open(stopped.disk.clone())?;
+    if log.history.is_none() {
+        log.history = log.cut_state::<Ledger>()?.map(|ledger| ledger.board().history);
+    }
+    Ok(log)
+}
+
+fn unreadable(StoppedDisk { name, .. }: &StoppedDisk) -> String {
+    format!("cannot read {name}. Mend it, give a copy of what can be read, or leave it out")
+}
+
+/// The founding that all files are of.
+fn only_history(disks: &[StoppedDisk], logs: &[StoredLog]) -> Result<u64> {
+    // How many logs and how many files of checkpoints each has.
+    let mut counts = BTreeMap::<u64, [usize; 2]>::new();
+    for (stopped, log) in disks.iter().zip(logs) {
+        log.history.into_iter().for_each(|history| counts.entry(history).or_default()[0] += 1);
+        for (history, _) in stopped.disk.list()?.iter().filter_map(|name| inventory::parse_file_name(name)) {
+            counts.entry(history).or_default()[1] += 1;
+        }
+    }
+    match Vec::from_iter(counts)[..] {
+        [] => bail!("the folders have no log and no checkpoint"),
+        [(history, _)] => Ok(history),
+        ref several => {
+            let line = |(history, [logs, files]): &(u64, [usize; 2])| {
+                format!("\n  --history {history:016x} has {logs} logs and {files} files of checkpoints")
+            };
+            let lines = String::from_iter(several.iter().map(line));
+            bail!("the folders are of several clusters, or of several starts of one. Choose:{lines}")
+        }
+    }
+}
+
+/// The ledger at the end of `log`, if that has a beginning.
+fn replay(log: &JoinedLog) -> Result<Option<Ledger>> {
+    let mut ledger = log.first_state::<Ledger>()?;
+    for index in log.replayed() {
+        let Some(entry) = log.command::<Entry>(index)? else { continue };
+        if let Command::Found(first) = &entry.command {
+            ledger.get_or_insert_with(|| Ledger::clone(first));
+        }
+        ledger.iter_mut().for_each(|ledger| drop(ledger.apply(index, &entry)));
+    }
+    Ok(ledger)
+}

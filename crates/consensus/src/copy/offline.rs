@@ -1,0 +1,121 @@
+//! Reading the log from the disks of stopped nodes, without changing them.
+//!
+//! Every record names the entry before it, and two logs that share an entry are equal up to it. So the records of all disks form
+//! one tree, and a hole in one disk's log is filled from another's.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use roundhouse_host::{Disk, is_damage};
+use serde::de::DeserializeOwned;
+
+use super::inspect::read_record;
+use super::record::Owner;
+use super::{Point, files};
+use crate::store::Store;
+use crate::types::{EntryId, ORIGIN, Payload, Term};
+
+/// What one disk has of a log.
+pub struct StoredLog {
+    disk: Arc<dyn Disk>,
+    store: Store,
+    cut: Option<(EntryId, Bytes)>,
+    /// Each entry that can be read, and the one before it.
+    links: Vec<(EntryId, EntryId)>,
+    /// The [history](crate::StateMachine::history) that it belongs to, if an entry or its term says.
+    pub history: Option<u64>,
+    /// Whether it still has all that it had synced.
+    pub is_intact: bool,
+}
+
+impl StoredLog {
+    /// Checks every record. Damage is passed over, but a read that fails is an error, as what it hides may be sound.
+    pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
+        let cut = unless_damaged(files::read::<Point>(&*disk, files::CUT))?.map(|(point, state)| (point.id, state));
+        let first_needed = cut.as_ref().map_or(0, |(id, _)| id.index) + 1;
+        let store = Store::open(disk.clone(), 0, first_needed)?;
+        if let Some(name) = store.unread_file(None) {
+            return Err(io::Error::other(format!("a read of {name} fails")));
+        }
+        let promise = unless_damaged(files::read::<(Term, Owner)>(&*disk, files::TERM))?;
+        let (extent, mut owner, mut links) = (store.extent(), promise.and_then(|((_, owner), _)| owner), Vec::new());
+        for index in extent.held.start.min(first_needed)..extent.held.end.max(extent.synced_end) {
+            if let Some(record) = unless_damaged(read_record(&*disk, &store, index))? {
+                owner = record.owner.or(owner);
+                links.push((record.entry.log_id, record.previous));
+            }
+        }
+        let needed = first_needed..extent.synced_end;
+        let is_intact = links.iter().map(|(id, _)| id.index).filter(|index| needed.contains(index)).eq(needed.clone())
+            && extent.synced_end > 0;
+        Ok(Self { disk, store, cut, links, history: owner.map(|(_, history)| history), is_intact })
+    }
+
+    /// The state at its cut, if it has one.
+    pub fn cut_state<S: DeserializeOwned>(&self) -> io::Result<Option<S>> {
+        self.cut.as_ref().map(|(_, state)| postcard::from_bytes(state).map_err(io::Error::other)).transpose()
+    }
+}
+
+fn unless_damaged<T>(read: io::Result<T>) -> io::Result<Option<T>> {
+    read.map(Some).or_else(|error| if is_damage(&error) { Ok(None) } else { Err(error) })
+}
+
+/// The newest log without a hole that some disks have together. Its last entries may never have been committed.
+pub struct JoinedLog {
+    logs: Vec<StoredLog>,
+    /// For each entry's index, which of them has it.
+    holders: BTreeMap<u64, usize>,
+    /// The oldest of their cuts that it goes through.
+    start: EntryId,
+}
+
+impl JoinedLog {
+    /// Joins `logs`, which must all be of one history.
+    pub fn of(logs: Vec<StoredLog>) -> Self {
+        let mut links = BTreeMap::new();
+        for (holder, log) in logs.iter().enumerate() {
+            links.extend(log.links.iter().map(|&(id, previous)| (id, (previous, holder))));
+        }
+        let cuts = logs.iter().filter_map(|log| Some(log.cut.as_ref()?.0)).chain([ORIGIN]);
+        // For each entry that a replay can come to, where that replay starts.
+        let mut starts = BTreeMap::from_iter(cuts.map(|cut| (cut, cut)));
+        for (&id, (previous, _)) in &links {
+            starts.extend(starts.get(previous).map(|&start| (id, start)));
+        }
+        let (mut last, start) = starts.pop_last().expect("the origin is among them");
+        let mut holders = BTreeMap::new();
+        while let Some((previous, holder)) = links.remove(&last) {
+            holders.insert(last.index, holder);
+            last = previous;
+        }
+        Self { logs, holders, start }
+    }
+
+    /// The last entry that it lacks before those that it has.
+    pub fn cut(&self) -> u64 {
+        self.holders.keys().next().map_or(self.start.index, |first| first - 1)
+    }
+
+    /// The saved state that a replay starts from, unless that is the state before any entry.
+    pub fn first_state<S: DeserializeOwned>(&self) -> io::Result<Option<S>> {
+        let holder = self.logs.iter().find(|log| log.cut.as_ref().is_some_and(|(id, _)| *id == self.start));
+        holder.map_or(Ok(None), StoredLog::cut_state)
+    }
+
+    /// The indexes of the entries after that state.
+    pub fn replayed(&self) -> impl Iterator<Item = u64> {
+        self.holders.range(self.start.index + 1..).map(|(&index, _)| index)
+    }
+
+    /// The command in the entry `index`, unless that is one of Raft's own.
+    pub fn command<C: DeserializeOwned>(&self, index: u64) -> io::Result<Option<C>> {
+        let log = &self.logs[*self.holders.get(&index).ok_or(io::ErrorKind::NotFound)?];
+        match read_record(&*log.disk, &log.store, index)?.entry.payload {
+            Payload::Normal(command) => postcard::from_bytes(&command.0).map(Some).map_err(io::Error::other),
+            _ => Ok(None),
+        }
+    }
+}

@@ -1,0 +1,114 @@
+//! What a graph can be rebuilt from, given a log and some checkpoints that need not be of the same time.
+//!
+//! A graph is a checkpoint and the requests after it. So a checkpoint stands to the log in one of three ways, which are a [`Fit`].
+//! A forced recovery and a salvage both choose by that. Nothing here changes the ledger.
+
+use std::sync::Arc;
+
+use roundhouse_model::{Batch, MeasureId};
+use roundhouse_protocol::{GraphEntry, MeasureBoard};
+
+use crate::remains::{Grade, is_same_graph};
+use crate::{Ledger, Remains};
+
+/// How a checkpoint stands to the log, the worst first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fit {
+    /// The log no longer has the requests that follow it.
+    Behind,
+    /// The log has the same requests up to it, and all that follow.
+    Joined,
+    /// It has requests that the log lacks. So the log ends before it, but for entries that were never committed.
+    Ahead,
+}
+
+/// A whole set of files that a graph can be rebuilt from.
+#[derive(Clone, Debug)]
+pub struct Base {
+    /// How they stand to the log.
+    pub fit: Fit,
+    /// The graph's last job in them.
+    pub batch: Batch,
+    /// The number of their layout.
+    pub layout: MeasureId,
+    /// The graph as it was on that.
+    pub graph: Arc<GraphEntry>,
+    /// What they are.
+    pub form: Form,
+    pub(crate) grade: Grade,
+    /// Whether they are the ones that the log starts a replay from.
+    pub(crate) is_stable: bool,
+}
+
+/// What kind of files a [`Base`] is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Form {
+    /// None, as the graph was empty.
+    Empty,
+    /// A checkpoint.
+    Checkpoint,
+    /// The export of a move, whose files have this batch in their names.
+    Export(Batch),
+}
+
+impl Base {
+    /// A sound checkpoint that the log knows nothing of.
+    pub(crate) fn unheard((batch, layout, part): (Batch, MeasureId, &MeasureBoard)) -> Self {
+        let (graph, form) = (part.graph.clone(), Form::Checkpoint);
+        Self { fit: Fit::Ahead, batch, layout, graph, form, grade: Grade::Sound, is_stable: false }
+    }
+}
+
+impl Ledger {
+    /// Whether only a note can say whose checkpoints those of `measure` are.
+    pub fn needs_note(&self, measure: MeasureId) -> bool {
+        self.board().measures.get(&measure).is_none_or(|part| !part.has_checkpoint() && part.graph.needs_note())
+    }
+
+    /// Every base among the `remains` for the graph under `measure`, on any layout, if the log is cut at the entry `cut`.
+    pub(crate) fn bases(&self, measure: MeasureId, remains: &Remains, cut: u64) -> Vec<Base> {
+        let (parts, oldest) = (&self.board().measures, self.oldest_layout(measure));
+        let part = &parts[&oldest];
+        let (stable_batch, form) = match part.runners.is_empty() {
+            true => (self.newest_job(oldest), Form::Export(part.stable.batch)),
+            false => (part.stable.batch, if part.has_checkpoint() { Form::Checkpoint } else { Form::Empty }),
+        };
+        let base = |(batch, layout, part), grade| {
+            let saved = remains.provenances.get(&(layout, batch));
+            let has_job = [measure, oldest].into_iter().any(|id| self.track(id).has_job_of(batch, saved));
+            let fit = match batch > stable_batch {
+                true if self.is_lost(batch) => Fit::Behind,
+                true if !has_job => Fit::Ahead,
+                _ if batch < stable_batch || self.replays_through(cut, measure, batch) => Fit::Behind,
+                _ => Fit::Joined,
+            };
+            Base { fit, grade, ..Base::unheard((batch, layout, part)) }
+        };
+
+        let grade =
+            if form == Form::Empty { Some(Grade::Sound) } else { remains.grade(oldest, part, part.stable.batch) };
+        let stable = grade.map(|grade| Base { form, is_stable: true, ..base((stable_batch, oldest, part), grade) });
+        // The log stands in for a missing note, if no other graph can have had the number.
+        let is_unnoted =
+            |id| [measure, oldest].contains(&id) && !remains.layouts.contains_key(&id) && !self.needs_note(id);
+        let layouts = remains.layouts.iter().chain(parts.iter().filter(|&(&id, _)| is_unnoted(id)));
+        let mut bases = Vec::from_iter(stable);
+        for (&layout, part) in layouts.filter(|(_, it)| is_same_graph(&it.graph, &parts[&measure].graph)) {
+            bases.extend(remains.checkpoints_of(layout, part).map(|(batch, grade)| base((batch, layout, part), grade)));
+        }
+        bases
+    }
+
+    /// The layout that the graph under `measure` is leaving, or else that one.
+    pub(crate) fn oldest_layout(&self, measure: MeasureId) -> MeasureId {
+        self.board().handover_to(measure).map_or(measure, |handover| handover.from)
+    }
+
+    /// Whether the graph under `measure` has updates after `batch` that are in the entry `cut` or an earlier one.
+    pub(crate) fn replays_through(&self, cut: u64, measure: MeasureId, batch: Batch) -> bool {
+        let left = Some(self.oldest_layout(measure)).filter(|&left| batch < self.newest_job(left));
+        let mut firsts =
+            left.into_iter().chain([measure]).filter_map(|id| self.track(id).trail.first_needed_after(batch));
+        firsts.any(|first| first <= cut)
+    }
+}

@@ -1,0 +1,106 @@
+//! The checkpoints that are left on the workers' disks, whatever a log says of them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use roundhouse_model::{Batch, CellId, MeasureId};
+use roundhouse_protocol::{GraphEntry, Holding, Inventory, MeasureBoard, Provenance};
+
+/// How far a checkpoint can be relied on, the least first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Grade {
+    /// It has failed its check. That makes it the last resort, as the fault may have been the read's.
+    Damaged,
+    /// It needs a node that was named as lost. The operator has given up what only such nodes have, so it serves only a graph
+    /// that could not go on otherwise.
+    GivenUp,
+    Sound,
+}
+
+/// What the workers' disks hold together.
+#[derive(Default)]
+pub struct Remains {
+    /// Each file, as its best copy is.
+    files: BTreeMap<Holding, Grade>,
+    pub(crate) layouts: BTreeMap<MeasureId, MeasureBoard>,
+    exports: BTreeSet<(MeasureId, Batch)>,
+    pub(crate) provenances: BTreeMap<(MeasureId, Batch), Provenance>,
+}
+
+impl Remains {
+    /// Takes in one worker's.
+    pub fn add(&mut self, inventory: Inventory) {
+        self.add_as(Grade::Sound, inventory);
+    }
+
+    /// Takes in that of a worker which was named as lost.
+    pub fn add_given_up(&mut self, inventory: Inventory) {
+        self.add_as(Grade::GivenUp, inventory);
+    }
+
+    fn add_as(
+        &mut self,
+        if_intact: Grade,
+        Inventory { checkpoints, exports, layouts, provenances, damaged, .. }: Inventory,
+    ) {
+        self.provenances.extend(provenances.into_iter().map(|(it, provenance)| ((it.measure, it.batch), provenance)));
+        for file in checkpoints {
+            let grade = if damaged.contains(&file) { Grade::Damaged } else { if_intact };
+            self.files.entry(file).and_modify(|best| *best = grade.max(*best)).or_insert(grade);
+        }
+        self.exports.extend(exports.iter().map(|it| (it.measure, it.batch)));
+        for noted in layouts.into_iter().flatten() {
+            // An old layout that has been stopped has no runners left to go by.
+            if !noted.part.runners.is_empty() {
+                self.layouts.insert(noted.measure, noted.part);
+            }
+        }
+    }
+
+    /// The sound checkpoints of all layouts that are noted.
+    pub(crate) fn noted_checkpoints(&self) -> impl Iterator<Item = (Batch, MeasureId, &MeasureBoard)> {
+        self.layouts.iter().flat_map(|(&id, part)| {
+            let sound = self.checkpoints_of(id, part).filter(|&(_, grade)| grade == Grade::Sound);
+            sound.map(move |(batch, _)| (batch, id, part))
+        })
+    }
+
+    /// The whole checkpoints of one layout.
+    pub(crate) fn checkpoints_of(&self, id: MeasureId, part: &MeasureBoard) -> impl Iterator<Item = (Batch, Grade)> {
+        let firsts = self.files.keys().filter(move |it| (it.measure, it.cell) == (id, CellId(0))).map(|it| it.batch);
+        let batches = firsts.filter(move |&batch| !self.exports.contains(&(id, batch)));
+        batches.filter_map(move |batch| Some((batch, self.grade(id, part, batch)?)))
+    }
+
+    /// The graph that has the layout `measure`, by the notes.
+    pub(crate) fn noted_graph(&self, measure: MeasureId) -> Option<&GraphEntry> {
+        self.layouts.get(&measure).map(|part| &*part.graph)
+    }
+
+    /// The number after those of all layouts that have left a trace.
+    pub(crate) fn first_unused(&self) -> MeasureId {
+        let used = self.files.keys().map(|it| it.measure).chain(self.layouts.keys().copied());
+        used.max().map_or(MeasureId(0), MeasureId::next)
+    }
+
+    /// What a checkpoint says of its requests, if some node can read that in its file.
+    pub fn provenance(&self, measure: MeasureId, batch: Batch) -> Option<Provenance> {
+        self.provenances.get(&(measure, batch)).cloned()
+    }
+
+    /// That of a checkpoint's worst file, or none if one is missing.
+    pub(crate) fn grade(&self, measure: MeasureId, part: &MeasureBoard, batch: Batch) -> Option<Grade> {
+        let cells = (0..).map(CellId).take(part.graph.layout.setup.grid.cell_count());
+        cells.map(|cell| self.files.get(&Holding { measure, cell, batch }).copied()).min().flatten()
+    }
+
+    pub(crate) fn is_whole(&self, measure: MeasureId, part: &MeasureBoard, batch: Batch) -> bool {
+        self.grade(measure, part, batch).is_some()
+    }
+}
+
+/// Whether two entries are of one graph. Numbers do not tell: the last entries of a log may never have been committed, and the
+/// lost history has then given their numbers to others.
+pub(crate) fn is_same_graph(one: &GraphEntry, other: &GraphEntry) -> bool {
+    let marks = |graph: &GraphEntry| (graph.id, graph.created.in_generation(0));
+    (&one.name, &one.definition, marks(one)) == (&other.name, &other.definition, marks(other))
+}

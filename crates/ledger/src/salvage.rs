@@ -1,0 +1,82 @@
+//! What a salvage makes each graph from: its newest sound [`Base`] of the best fit, and the log's requests after that.
+
+use std::collections::BTreeMap;
+
+use roundhouse_model::{Batch, MeasureId};
+use roundhouse_protocol::{LogIndex, Positions};
+
+use crate::remains::Grade;
+use crate::{Base, Fit, Ledger, Mark, Remains};
+
+/// What is left of one graph.
+#[derive(Clone, Debug)]
+pub struct Salvageable {
+    /// Its number in the log, if that has heard of it.
+    pub measure: Option<MeasureId>,
+    /// Its best files, unless no set of them is whole and sound.
+    pub base: Option<Base>,
+    /// Where its sources stand, once the log's requests are added to a base that is joined.
+    pub positions: Positions,
+}
+
+impl Remains {
+    /// What is left of each graph, by its name. With the ledger comes the entry through which its log is cut.
+    pub fn salvageable(&self, log: Option<(&Ledger, u64)>) -> BTreeMap<String, Salvageable> {
+        let saved_positions = |base: &Base| self.provenance(base.layout, base.batch).unwrap_or_default().positions;
+        let mut found = BTreeMap::new();
+        if let Some((ledger, cut)) = log {
+            for measure in ledger.graphs() {
+                let sound = ledger.bases(measure, self, cut).into_iter().filter(|base| base.grade == Grade::Sound);
+                let base = sound.max_by_key(|base| (base.fit, base.batch));
+                let positions = match &base {
+                    Some(base) if base.fit != Fit::Joined => saved_positions(base),
+                    _ => ledger.track(measure).sources.positions(),
+                };
+                found.insert(ledger.name(measure).to_owned(), Salvageable { measure: Some(measure), base, positions });
+            }
+        } else {
+            let nothing = Salvageable { measure: None, base: None, positions: Positions::new() };
+            found.extend(self.layouts.values().map(|part| (part.graph.name.clone(), nothing.clone())));
+        }
+        let mut unheard = Vec::from_iter(self.noted_checkpoints().map(Base::unheard));
+        if let Some((ledger, _)) = log {
+            // A node may have stopped before it took a dropped graph out of its notes.
+            let is_dropped = |it: &Base| ledger.is_dropped(it.layout) && it.batch <= ledger.newest_job(it.layout);
+            unheard.retain(|base| ledger.has_missed(&base.graph, base.batch) && !is_dropped(base));
+        }
+        unheard.sort_by_key(|base| (base.graph.id, base.batch));
+        for base in unheard {
+            let (name, positions) = (base.graph.name.clone(), saved_positions(&base));
+            found.insert(name, Salvageable { measure: None, base: Some(base), positions });
+        }
+        found
+    }
+}
+
+impl Ledger {
+    /// What the log has for the graph under `measure` after its job `batch`. With each mark comes the layout that its requests name.
+    pub fn marks_after(&self, measure: MeasureId, batch: Batch) -> Vec<(u64, Mark, MeasureId)> {
+        let (mut marks, mut after) = (Vec::new(), LogIndex(0));
+        for layout in [self.oldest_layout(measure), measure] {
+            // Two layouts both list the batch that was open at the move.
+            after = after.max(self.board().measures[&layout].stable.closed_at);
+            while let Some(stretch) = self.stretch(layout, after).ok().filter(|it| !it.marks.is_empty()) {
+                for &(index, mark) in &stretch.marks {
+                    match mark {
+                        Mark::Closed(job) if job.batch <= batch => marks.clear(),
+                        _ => marks.push((index.0, mark, stretch.former_at(index).unwrap_or(layout))),
+                    }
+                    after = index;
+                }
+            }
+        }
+        marks
+    }
+
+    /// The summary of the newest result of `measure`, if that has all of the graph.
+    pub fn final_summary(&self, measure: MeasureId) -> Option<&[u8]> {
+        let track = self.track(measure);
+        let is_final = track.unpublished_updates() == 0 && !track.has_updates && !self.has_adopted(measure);
+        is_final.then(|| track.results.newest_summary())
+    }
+}

@@ -1,0 +1,51 @@
+//! Finding the checkpoints on a disk.
+//!
+//! A file's name has the cluster's history in it, as another cluster, or an earlier start of this one, has the same cells and batches.
+
+use std::io;
+use std::sync::Arc;
+
+use roundhouse_host::{Disk, File};
+use roundhouse_model::CellId;
+use roundhouse_protocol::{Holding, Inventory};
+
+use crate::checkpoint::{self, SUFFIX};
+use crate::{export, layouts};
+
+/// The name under which a checkpoint of `history` is kept.
+pub fn file_name(history: u64, which: Holding) -> String {
+    checkpoint::name(which).replace(SUFFIX, &format!(".{history:016x}{SUFFIX}"))
+}
+
+/// The history and the checkpoint that a file's name stands for, if any.
+pub fn parse_file_name(name: &str) -> Option<(u64, Holding)> {
+    let (which, history) = name.strip_suffix(SUFFIX)?.split_once('.')?;
+    let parsed = (u64::from_str_radix(history, 16).ok()?, checkpoint::parse_name(&format!("{which}{SUFFIX}"))?);
+    Some(parsed).filter(|&(history, which)| file_name(history, which) == name)
+}
+
+/// The checkpoints of `history` that have files on `disk`, whatever those hold.
+pub fn list(disk: &dyn Disk, history: u64) -> io::Result<Vec<Holding>> {
+    let all = disk.list()?.into_iter().filter_map(|name| parse_file_name(&name));
+    Ok(all.filter(|&(owner, _)| owner == history).map(|(_, which)| which).collect())
+}
+
+/// The file of `which`, once it has passed its check.
+pub fn open_sound(disk: &dyn Disk, history: u64, which: Holding) -> io::Result<Arc<dyn File>> {
+    let file = disk.open(&file_name(history, which))?;
+    checkpoint::verify(&file, which).map(|()| file)
+}
+
+/// What `disk` has of `history`. It reads only the ends of the files, and so lists none as damaged.
+pub fn take(disk: &dyn Disk, history: u64) -> io::Result<Inventory> {
+    let (checkpoints, open) = (list(disk, history)?, |which| disk.open(&file_name(history, which)));
+    let is_export = |&which: &Holding| open(which).and_then(|file| export::is_export(&*file)).unwrap_or(false);
+    let provenance = |&which: &Holding| Some((which, checkpoint::read_provenance(&*open(which).ok()?, which).ok()?));
+    Ok(Inventory {
+        exports: checkpoints.iter().copied().filter(is_export).collect(),
+        provenances: checkpoints.iter().filter(|it| it.cell == CellId(0)).filter_map(provenance).collect(),
+        layouts: layouts::read(disk, history).ok(),
+        checkpoints,
+        ..Inventory::default()
+    })
+}
