@@ -53,6 +53,7 @@ mod revival;
 mod room;
 mod salvage;
 mod seats;
+mod short_list;
 mod skips;
 mod sources;
 mod spare;

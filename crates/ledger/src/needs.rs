@@ -41,10 +41,12 @@ pub(crate) struct Needs {
     /// The same since the newest published job that has a checkpoint.
     recent_peak_bytes: u64,
     /// The largest cell's reservations in each job in flight.
+    #[serde(deserialize_with = "crate::short_list::read")]
     jobs_bytes: VecDeque<u64>,
     /// The same for the part of the open batch that is being weighed.
     weighing: Option<Weighing>,
     /// Each cell's reservations in the rest of the open batch.
+    #[serde(deserialize_with = "crate::short_list::read")]
     open_bytes: Vec<u64>,
     has_open_deletes: bool,
     /// Whether `settled` also covers updates that were saved for an earlier layout, and come after the import.

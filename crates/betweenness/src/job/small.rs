@@ -34,7 +34,11 @@ pub(super) async fn exchange(share: &Share, link: &mut Link, own_count: u64) -> 
     let own = share.store.roads().take(if is_sent { usize::MAX } else { 0 });
     let mut roads = Vec::new();
     link.set_window(edges_max as usize * size_of::<Road>());
-    link.broadcast(own, |_, road| grow(&mut roads).push(road)).await;
+    let take = |_, road| {
+        assert!(roads.len() < edges_max as usize, "cells have sent more edges than a small graph has");
+        grow(&mut roads).push(road);
+    };
+    link.broadcast(own, take).await;
     roads
 }
 
@@ -65,7 +69,11 @@ impl Job<'_> {
     pub(super) async fn search_together(&mut self, window_bytes: usize) -> Result<Option<Estimate>> {
         let mut roads = Vec::with_capacity(self.total.edges as usize);
         self.link.set_window(window_bytes);
-        self.link.broadcast(self.share.store.roads(), |_, road| roads.push(road)).await;
+        let take = |_, road| {
+            assert!(roads.len() < self.total.edges as usize, "cells have sent more edges than they have counted");
+            roads.push(road);
+        };
+        self.link.broadcast(self.share.store.roads(), take).await;
         let (ids, samples) = (self.take_in(&roads), self.share.shape.vertices);
         if samples > EXACT_VERTICES_MAX {
             return Ok(None);
