@@ -226,7 +226,9 @@ def outside_names(code: str, path: str) -> dict[int, str]:
                     PROBLEMS.append(f"{path}: {name} renames its keys, so add {member['name']} to KEPT_NAMES")
                 print(f"{path}: {name} keeps the key {member['name']}")
                 inserts[member.start("start")] = f'#[serde(rename = "{member["name"]}")]\n'
-    for name, item in items_deriving(code, r"Parser|Args|Subcommand|ValueEnum|EncodeLabel\w+|Display|\w+Str|EnumString"):
+    for name, item in items_deriving(
+        code, r"Parser|Args|Subcommand|ValueEnum|EncodeLabel\w+|Display|\w+Str|EnumString"
+    ):
         shown = [it["name"] for it in members(code, item) if renamed(it["name"], path) != it["name"]]
         PROBLEMS.extend(f"{path}: users see {each} of {name}, so add it to KEPT_NAMES" for each in shown)
     for call in re.finditer(r"\b(?:trace|debug|info|warn|error)(?:_span)?!\(", code):
@@ -284,9 +286,11 @@ def with_new_names(text: str, path: str) -> str:
 def with_new_words(prose: str, path: str) -> str:
     """Prose in the new words. Blocks of code, paths, flags and the headings that links lead to stay."""
     kept, result, end = kept_places(prose), "", 0
-    for match in re.finditer(r"(?ms)^```.*?^```|^#[^\n]*|\]\([^)]*\)|`[^`\n]+`|--[\w-]+|\w[\w-]*(?:[/.][\w-]+)+|\w+", prose):
+    for match in re.finditer(
+        r"(?ms)^```.*?^```|^#[^\n]*|\]\([^)]*\)|`[^`\n]+`|--[\w-]+|\w[\w-]*(?:[/.][\w-]+)+|\w+", prose
+    ):
         old = new = match[0]
-        if old.startswith("`") and not re.search(r'```|--|/|"|\.rs', old) or re.match(r"\]\(\w+::", old):
+        if (old.startswith("`") and not re.search(r'```|--|/|"|\.rs', old)) or re.match(r"\]\(\w+::", old):
             new = re.sub(NAME, lambda name: quoted(name[0], path), old)
         elif old.isalpha() and match.start() not in kept and (word := words_in(path).get(old.lower())):
             new = (word.capitalize() if old[0].isupper() else word).replace("_", " ")
@@ -318,7 +322,7 @@ def with_new_comments(text: str, path: str, *, in_examples: bool) -> str:
 
     def mend(token: re.Match[str]) -> str:
         nonlocal is_example
-        if not token["comment"] or token[0].startswith("///") and any(token.start() in item for item in shown):
+        if not token["comment"] or (token[0].startswith("///") and any(token.start() in item for item in shown)):
             return token[0]
         is_example ^= "```" in token[0]
         if is_example != in_examples:
@@ -404,7 +408,9 @@ def main() -> None:
         if moved(path) != path:
             os.renames(path, moved(path))
     run("git", "add", "--force", "--", *map(moved, FILES))
-    commit("Group the crates in folders that show the design\n\nFiles only move, so it builds from the next commit.", {})
+    commit(
+        "Group the crates in folders that show the design\n\nFiles only move, so it builds from the next commit.", {}
+    )
     commit("Use the field's words in the code\n\nNames that users see, and stored bytes, stay.", TEXTS)
 
     prose = {path: Path(moved(path)).read_text() for path in TEXTS if path.endswith((".rs", ".md"))}
