@@ -33,7 +33,7 @@ pub(crate) struct Needs {
     ///
     /// A weighing errs a little on the safe side. Were that handed back with the result, an insert that got 507 in an
     /// open batch might be taken after the close. So full stays full until something is deleted.
-    floor: Option<Need>,
+    floor: Option<Box<Need>>,
     /// The least claim of a cell whose graph is being restored: what it needed in the cluster that it came from.
     pub promised_bytes: u64,
     /// The most that any cell needed in a published job since the stable checkpoint.
@@ -182,8 +182,9 @@ impl Needs {
             std::mem::take(&mut self.is_guess) || found.claim_bytes(open_bytes) <= granted.claim_bytes(open_bytes);
         self.settled = if is_closer { found } else { granted };
         // A smaller batch has a smaller margin.
-        let highest = self.floor.into_iter().chain([self.settled]).max_by_key(|need| need.claim_bytes(0));
-        self.floor = highest.filter(|_| !self.has_open_deletes);
+        let highest =
+            self.floor.as_deref().copied().into_iter().chain([self.settled]).max_by_key(|need| need.claim_bytes(0));
+        self.floor = highest.filter(|_| !self.has_open_deletes).map(Box::new);
     }
 
     /// Notes that the newest published job gets a checkpoint after all.
@@ -222,7 +223,7 @@ impl Needs {
     /// The same once no room is promised to it.
     pub fn own_claim_bytes(&self, reserved_bytes: u64, depth: Depth) -> u64 {
         let past_bytes = if depth == Depth::Past { self.peak_bytes } else { 0 };
-        let needs = self.floor.into_iter().chain([self.settled]);
+        let needs = self.floor.as_deref().copied().into_iter().chain([self.settled]);
         needs.map(|need| need.claim_bytes(reserved_bytes)).fold(past_bytes, u64::max)
     }
 
