@@ -130,3 +130,42 @@ def test_a_dispatcher_is_not_granted_a_load_again_once_all_disks_are_put_back(st
         with pytest.raises(HistoryChanged, match="gone back"):
             dispatcher.claim(load, load, 8)
     assert (2, 2, 8) not in list(cluster.client().claims())
+
+
+def test_claims_and_writes_raise_too_once_all_disks_are_put_back(start: Start, tmp_path: Path) -> None:
+    cluster = start(1)
+
+    def advance(beyond: int) -> int:
+        with cluster.client() as client:
+            while (batch := client.matching(after=client.insert("compat", [(1, 1), (2, 2)])).batch) <= beyond:
+                pass
+        return batch
+
+    before = advance(0)
+    cluster.snapshot(tmp_path / "snapshot")
+    seen = advance(before + 12)
+    claimant, writer = cluster.client(), cluster.client()
+    assert min(claimant.matching().batch, writer.matching().batch) >= seen
+    cluster.put_back(tmp_path / "snapshot")
+    cluster.run("up")
+
+    with pytest.raises(HistoryChanged, match="gone back"):
+        claimant.claim(3, 3, 9)
+    for edge, saved_rows in [((5, 5), 1), ((6, 6), 0)]:
+        with pytest.raises(HistoryChanged, match="gone back") as caught:
+            writer.insert("compat", [edge])
+        assert caught.value.saved_rows == saved_rows
+    assert sorted(cluster.client().pairs(min_batch=advance(0))) == [(1, 1), (2, 2), (5, 5)]
+
+
+def test_the_answers_to_writes_and_claims_name_their_history_as_reads_do(start: Start) -> None:
+    url = f"http://{start(1).nodes[0]['http']}/v1/graphs/compat"
+    updates, claim = {"updates": [{"op": "insert", "src": 1, "dst": 2}]}, {"left": 1, "right": 2, "owner": 7}
+    pool = urllib3.PoolManager(
+        timeout=PATIENCE_S, retries=urllib3.Retry(10, allowed_methods=None, status_forcelist=[503], backoff_factor=0.1)
+    )
+    saved = pool.request("POST", f"{url}/updates", json=updates)
+    granted = pool.request("POST", f"{url}/matching/claims", json=claim)
+    read = pool.request("GET", f"{url}/matching?batch={granted.json()['batch']}")
+    assert len({answer.headers["Roundhouse-History"] for answer in (saved, granted, read)}) == 1
+    assert granted.headers["Roundhouse-Result"] == read.headers["Roundhouse-Result"]

@@ -140,7 +140,7 @@ def test_a_subscriber_drops_half_a_batch_and_starts_afresh_once_it_is_too_late()
     assert [path.partition("?")[2] for path, _ in requests] == ["from=5", "from=5", ""]
 
 
-GRANTED = answer(200, b'{"batch": 8, "granted": true}')
+GRANTED = answer(200, b'{"batch": 6, "granted": true}')
 
 
 def routes(requests: list[tuple[str, bytes]]) -> list[tuple[str, str]]:
@@ -149,7 +149,7 @@ def routes(requests: list[tuple[str, bytes]]) -> list[tuple[str, str]]:
 
 
 def test_a_claim_is_repeated_while_it_is_unknown_and_made_anew_while_it_is_contended() -> None:
-    contended = answer(200, b'{"batch": 7, "granted": false, "reason": "contended"}')
+    contended = answer(200, b'{"batch": 5, "granted": false, "reason": "contended"}')
     full = answer(200, b'{"batch": 9, "granted": false, "reason": "right_full"}')
     with scripted(HANG_UP, answer(503), contended, GRANTED, full) as (client, requests):
         assert client.claim(12, 40, 7)

@@ -1,12 +1,10 @@
 //! Booking pairs.
 
 use bytes::Bytes;
-use reqwest::header::HeaderMap;
 use roundhouse_model::{Batch, Update};
 use serde::{Deserialize, Serialize};
 
 use crate::producer::Post;
-use crate::seen::Asked;
 use crate::{Error, Graph, Pair, Producer, Receipt, Row};
 
 /// How often [`Producer::book`] is judged at most. Each time, an earlier claim on the same vertex has had its turn.
@@ -82,15 +80,10 @@ impl Producer {
         let body = serde_json::to_vec(&claim).expect("a claim is plain data").into();
         let mut post = Post::new(graph, "matching/claims", body);
         post.is_slow = true;
-        let shared = self.client.shared.clone();
-        // A repeat rightly gets its first answer, however old that is.
-        let floor = if self.may_repeat() { Batch(0) } else { shared.seen.lock().newest(graph) };
-        let check = |batch| shared.seen.lock().check(Asked { graph, floor, from: None }, batch, &HeaderMap::new());
-        // A client that has noticed another history books nothing more in it.
-        check(floor)?;
         let outcome: ClaimOutcome =
             if self.is_owing(&post) { self.repeat(post).await } else { self.begin(post).await }?;
-        check(outcome.batch).map(|()| outcome)
+        self.client.shared.seen.lock().note(graph, outcome.batch);
+        Ok(outcome)
     }
 
     /// As [`Self::claim`], but it tries again for as long as the claim is only [contended](Reason::Contended).

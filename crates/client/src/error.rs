@@ -22,7 +22,8 @@ pub enum Error {
     /// A write has been in doubt for longer than the cluster remembers. It will not be applied from now on.
     #[error("after over an hour the cluster cannot say whether the request was applied; it is not sent again")]
     Forgotten,
-    /// The cluster contradicts what it has shown this client and its clones, whose reads all fail from now on.
+    /// The cluster contradicts what it has shown this client and its clones, whose reads and writes all fail from now on.
+    /// The write whose answer first shows that has been applied.
     #[error(
         "the cluster's history has changed, as after a restore: {0}. Discard what was read before, and start afresh"
     )]

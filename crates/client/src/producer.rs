@@ -6,10 +6,12 @@ use std::io::Write;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use roundhouse_model::Update;
+use roundhouse_model::{Batch, Update};
+use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use crate::call::{Call, Repeat};
+use crate::seen::Asked;
 use crate::{Client, Decimal, Error, Graph, Op, Receipt};
 
 /// A cluster may forget a producer after an hour, and then refuses its next `seq`. So one that is idle for this long,
@@ -77,6 +79,12 @@ impl Post {
     }
 }
 
+/// What every answer to a write has.
+#[derive(Deserialize)]
+struct Placed {
+    batch: Batch,
+}
+
 /// A sender of numbered requests, one at a time. To send in parallel, use several.
 pub struct Producer {
     pub(crate) client: Client,
@@ -86,6 +94,8 @@ pub struct Producer {
     unsettled: Option<Post>,
     /// When that was first sent.
     sent_at: Option<SystemTime>,
+    /// The oldest batch that may answer it.
+    floor: Batch,
     /// When it was made or last began a request that was saved, unless its name is the user's. This is the wall clock,
     /// which goes on while a machine sleeps.
     last_used: Option<SystemTime>,
@@ -104,6 +114,7 @@ impl Client {
             next_seq: 1,
             unsettled: None,
             sent_at: None,
+            floor: Batch(0),
             last_used: Some(SystemTime::now()),
             taken_over: None,
         }
@@ -122,6 +133,7 @@ impl Client {
             next_seq,
             unsettled: None,
             sent_at: None,
+            floor: Batch(0),
             last_used: None,
             taken_over: None,
         })
@@ -181,6 +193,11 @@ impl Producer {
         if self.last_used.is_some_and(|then| then + IDLE_MAX < now) {
             *self = Self { taken_over: self.taken_over.take(), ..self.client.producer() };
         }
+        self.client.shared.seen.lock().ensure_same()?;
+        // Under the user's name it may repeat another run's request, and rightly get an old answer.
+        if self.last_used.is_some() {
+            self.floor = self.client.shared.seen.lock().newest(post.graph);
+        }
         self.unsettled = Some(post.clone());
         let (graph, takes_over) =
             (post.graph, self.taken_over.as_ref().is_some_and(|done| !done.contains(&post.graph)));
@@ -203,31 +220,36 @@ impl Producer {
         self.unsettled.as_ref() == Some(post)
     }
 
-    /// Whether its next request may have been sent before: by itself, or under the user's name by an earlier run.
-    pub(crate) fn may_repeat(&self) -> bool {
-        self.unsettled.is_some() || self.last_used.is_none()
-    }
-
-    /// Sends the request whose outcome is unknown again.
+    /// Sends that request again.
     pub(crate) async fn repeat<T: DeserializeOwned>(&mut self, post: Post) -> Result<T, Error> {
         self.post(post, Repeat::Owed).await
     }
 
     async fn post<T: DeserializeOwned>(
         &mut self,
-        Post { path, body, is_slow, .. }: Post,
+        Post { graph, path, body, is_slow }: Post,
         repeat: Repeat,
     ) -> Result<T, Error> {
         let target = format!("{path}?producer={}&seq={}", self.name, self.next_seq);
         let mut client = self.client.clone();
         client.options.hedge_after *= if is_slow { 2 } else { 1 };
         let numbered = Some((self.next_seq, *self.sent_at.get_or_insert_with(SystemTime::now)));
-        let outcome = client.json(Call { numbered, ..Call::post(target, body, repeat) }).await;
+        let call = Call { numbered, ..Call::post(target, body, repeat) };
+        let read = |mut response: reqwest::Response| async move {
+            Ok((std::mem::take(response.headers_mut()), response.bytes().await?))
+        };
+        let outcome = client.call(&call, read).await.and_then(|(headers, body)| {
+            let bad = |error: serde_json::Error| Error::BadAnswer(error.to_string());
+            let Placed { batch } = serde_json::from_slice(&body).map_err(bad)?;
+            Ok((serde_json::from_slice(&body).map_err(bad)?, batch, headers))
+        });
         if matches!(outcome, Ok(_) | Err(Error::Refused { .. } | Error::Unreachable(_) | Error::Forgotten)) {
             (self.unsettled, self.sent_at) = (None, None);
             self.next_seq += u64::from(outcome.is_ok());
         }
-        outcome
+        let (answer, batch, headers) = outcome?;
+        let asked = Asked { graph, floor: self.floor, from: None };
+        self.client.shared.seen.lock().check_write(asked, batch, &headers).map(|()| answer)
     }
 }
 

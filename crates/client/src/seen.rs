@@ -23,7 +23,7 @@ pub(crate) struct Seen {
     contradiction: Option<String>,
 }
 
-/// What a read was about.
+/// What a request was about.
 #[derive(Clone, Copy)]
 pub(crate) struct Asked {
     pub graph: Graph,
@@ -38,7 +38,7 @@ impl Seen {
         self.newest.get(&graph).copied().unwrap_or_default()
     }
 
-    fn note(&mut self, graph: Graph, batch: Batch) {
+    pub fn note(&mut self, graph: Graph, batch: Batch) {
         self.newest.insert(graph, batch.max(self.newest(graph)));
     }
 
@@ -47,6 +47,22 @@ impl Seen {
         if self.contradiction.is_none() {
             self.contradiction = self.compare(asked, batch, headers).err();
         }
+        self.ensure_same()
+    }
+
+    /// The same for the answer to a write. A receipt's batch is not noted, as it may not be published yet.
+    pub fn check_write(&mut self, asked: Asked, batch: Batch, headers: &HeaderMap) -> Result<(), Error> {
+        if headers.contains_key("roundhouse-result") {
+            return self.check(asked, batch, headers);
+        }
+        if self.contradiction.is_none() {
+            self.contradiction = self.compare_place(asked, batch, headers).err();
+        }
+        self.ensure_same()
+    }
+
+    /// Fails if any answer has contradicted those before it.
+    pub fn ensure_same(&self) -> Result<(), Error> {
         self.contradiction.clone().map_or(Ok(()), |what| Err(Error::HistoryChanged(what)))
     }
 
@@ -59,9 +75,9 @@ impl Seen {
         self.check(Asked { graph, floor: Batch(0), from: None }, batch, &HeaderMap::from_iter(header))
     }
 
-    fn compare(
+    fn compare_place(
         &mut self,
-        Asked { graph, floor, from }: Asked,
+        Asked { graph, floor, .. }: Asked,
         batch: Batch,
         headers: &HeaderMap,
     ) -> Result<(), String> {
@@ -71,6 +87,12 @@ impl Seen {
         if batch < floor {
             return Err(format!("{graph} has gone back from batch {floor} to {batch}"));
         }
+        Ok(())
+    }
+
+    fn compare(&mut self, asked: Asked, batch: Batch, headers: &HeaderMap) -> Result<(), String> {
+        self.compare_place(asked, batch, headers)?;
+        let Asked { graph, from, .. } = asked;
         let results = self.results.entry(graph).or_default();
         for (batch, name) in [(from, "roundhouse-from-result"), (Some(batch), "roundhouse-result")] {
             let Some((batch, hash)) = batch.zip(headers.get(name).map(|it| self.hasher.hash_one(it))) else { continue };

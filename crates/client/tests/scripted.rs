@@ -220,7 +220,8 @@ async fn the_longest_request_fits_a_mebibyte() {
 async fn a_booking_repeats_what_is_unknown_and_tries_anew_what_is_contended() {
     let contended = Reply::Chunks(&[r#"{"batch": 41, "granted": false, "reason": "contended"}"#]);
     let granted = Reply::Chunks(&[r#"{"batch": 42, "granted": true}"#]);
-    let (script, client) = Script::serve(&[Reply::Status(503), contended, granted, SAVED], unhurried()).await;
+    let released = Reply::Chunks(&[r#"{"batch": 43, "position": 9}"#]);
+    let (script, client) = Script::serve(&[Reply::Status(503), contended, granted, released], unhurried()).await;
     let (mut producer, claim) = (client.resume_producer("p", 1).unwrap(), Claim { left: 12, right: 40, owner: 7 });
     let outcome = producer.book(Graph::Compat, claim).await.unwrap();
     assert_eq!(outcome, ClaimOutcome { batch: Batch(42), granted: true, reason: None });
@@ -283,4 +284,22 @@ async fn only_a_gateway_can_say_that_there_is_no_such_graph() {
     let replies = [Reply::Foreign(404), Reply::Chunks(&[r#"{"measure": "matching", "weighted": false}"#])];
     let (_, client) = Script::serve(&replies, unhurried()).await;
     assert!(client.definition(Graph::Compat).await.unwrap().is_some());
+}
+
+#[tokio::test]
+async fn a_write_or_claim_that_lands_before_a_batch_that_was_read_fails_and_no_other_is_sent() {
+    let old = Reply::Chunks(&[r#"{"batch": 3, "position": 7, "granted": true}"#]);
+    for is_claim in [false, true] {
+        let (script, client) = Script::serve(&[Reply::Chunks(&[""]), old, old], unhurried()).await;
+        client.all_pairs(At::Latest).await.unwrap();
+        client.resume_producer("repeats", 5).unwrap().send(Graph::Compat, ONE_EDGE).await.unwrap();
+        let mut producer = client.producer();
+        let first = match is_claim {
+            true => producer.claim(Graph::Compat, Claim { left: 1, right: 2, owner: 7 }).await.err(),
+            false => producer.send(Graph::Compat, ONE_EDGE).await.err(),
+        };
+        assert!(matches!(first, Some(Error::HistoryChanged(_))), "{first:?}");
+        assert!(matches!(producer.send(Graph::Compat, ONE_EDGE).await, Err(Error::HistoryChanged(_))));
+        assert_eq!(script.requests.lock().len(), 3);
+    }
 }

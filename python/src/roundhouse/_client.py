@@ -113,8 +113,8 @@ class Client:
         addresses = gateways.split(",") if isinstance(gateways, str) else gateways
         token, ca_file = token or os.getenv("ROUNDHOUSE_TOKEN"), ca_file or os.getenv("ROUNDHOUSE_CA_FILE")
         self._gateways = Gateways(addresses, token, ca_file, patience_s)
-        self._producer = Producer(self._gateways, producer, next_seq)
         self._seen = Seen()
+        self._producer = Producer(self._gateways, self._seen, producer, next_seq)
         self._names: defaultdict[Graph, Names] = defaultdict(Names)
 
     @classmethod
@@ -262,14 +262,8 @@ class Client:
         is made again, and one that gets no answer is repeated without being judged twice. If this raises `Unavailable`
         even so, the pair may be held: claim it again to find out, or release it.
         """
-        claim = self._claim(graph, left, right, owner)
-        with self._producer.turn:
-            # A repeat rightly gets its first answer, however old that is.
-            floor = 0 if self._producer.may_repeat() else self._seen.newest(graph)
-            # A client that has noticed another history books nothing more in it.
-            self._seen.check_batch(graph, floor, floor)
-            outcome = self._producer.claim(claim)
-        self._seen.check_batch(graph, outcome.batch, floor)
+        outcome = self._producer.claim(self._claim(graph, left, right, owner))
+        self._seen.note(graph, outcome.batch)
         return outcome
 
     def release(self, left: Vertex, right: Vertex, owner: int, *, graph: Graph = "compat") -> Receipt:

@@ -34,4 +34,7 @@ class Forgotten(RoundhouseError):
 
 
 class HistoryChanged(RoundhouseError):
-    """The cluster contradicts what it has shown this client, whose reads all fail from now on. Make a new one."""
+    """The cluster contradicts what it has shown this client, whose reads and writes all fail from now on.
+
+    Make a new one. The write or claim whose answer first shows that has been applied.
+    """

@@ -12,9 +12,10 @@ from urllib.parse import quote
 
 import pyarrow as pa
 
-from ._errors import Forgotten, Refused, RoundhouseError, Unavailable, Unreachable
+from ._errors import Forgotten, HistoryChanged, Refused, RoundhouseError, Unavailable, Unreachable
 from ._gateways import ARROW, Gateways, graph_path
 from ._results import ClaimOutcome, Receipt
+from ._seen import Seen
 
 REQUEST_ROWS_MAX = 20_000
 """With the longest op and every column, this many rows fit the 1 MiB that a request may have."""
@@ -79,8 +80,11 @@ def _encoded(rows: pa.Table) -> bytes:
 class Producer:
     """A sender of numbered requests, one at a time."""
 
-    def __init__(self, gateways: Gateways, name: str | None, next_seq: int) -> None:
+    def __init__(self, gateways: Gateways, seen: Seen, name: str | None, next_seq: int) -> None:
         self._gateways = gateways
+        self._seen = seen
+        # The oldest batch that may answer the call that is under way.
+        self._floor = 0
         self._is_anonymous = name is None
         self._process = os.getpid()
         # `resume` holds it while it makes calls that take it too.
@@ -105,7 +109,7 @@ class Producer:
         graph_path(graph)  # A bad name must not leave a write to be resumed.
         bodies = tuple(_encoded(updates.slice(at, REQUEST_ROWS_MAX)) for at in range(0, len(updates), REQUEST_ROWS_MAX))
         with self.turn, self._alone():
-            self._begin()
+            self._begin(graph)
             if not bodies:
                 return Receipt(0, 0)
             if takes_over:
@@ -119,16 +123,12 @@ class Producer:
         with self.turn, self._alone():
             for _ in range(_JUDGEMENTS_MAX):
                 if not (in_doubt := self.place.unanswered == claim and not self._owed):
-                    self._begin()
+                    self._begin(claim.graph)
                     self.place = replace(self.place, unanswered=claim)
                 outcome = self._post_claim(in_doubt)
                 if outcome.reason != "contended":
                     break
             return outcome
-
-    def may_repeat(self) -> bool:
-        """Whether its next claim may have been sent before: by itself, or under the user's name by an earlier run."""
-        return self.place.unanswered is not None or not self._is_anonymous
 
     def settle(self, claim: Claim) -> None:
         """Makes sure that `claim` is not still on its way. A release that overtook it would release nothing."""
@@ -216,8 +216,11 @@ class Producer:
     def _is_unsettled(self) -> bool:
         return self.place.unsaved is not None or self.place.unanswered is not None or bool(self._owed)
 
-    def _begin(self) -> None:
+    def _begin(self, graph: str) -> None:
         self.ensure_settled()
+        self._seen.ensure_same()
+        # Under the user's name it may repeat another run's request, and rightly get an old answer.
+        self._floor = self._seen.newest(graph) if self._is_anonymous else 0
         # A fork is a new run, perhaps in place of a killed one. The name and its numbers stay the parent's.
         if is_forked := self._process != os.getpid():
             self._process = os.getpid()
@@ -233,9 +236,9 @@ class Producer:
         place, claim, started_at = self.place, self.place.unanswered, time.time()
         assert claim is not None
         try:
-            outcome = self._gateways.call(
+            outcome, headers = self._gateways.call(
                 self._target(claim.graph, "matching/claims"),
-                lambda response: ClaimOutcome._of(response.json()),
+                lambda response: (ClaimOutcome._of(response.json()), response.headers),
                 headers={"Content-Type": "application/json"},
                 body=json.dumps({"left": claim.left, "right": claim.right, "owner": claim.owner}).encode(),
                 in_doubt=in_doubt,
@@ -249,6 +252,7 @@ class Producer:
             error.add_note("The pair may be held. Claim it again to find out, or release it.")
             raise
         self.place = _Place(place.name, place.next_seq + 1, started_at)
+        self._seen.check_write(claim.graph, outcome.batch, headers, self._floor)
         return outcome
 
     def _finish(self, in_doubt: bool) -> Receipt:
@@ -263,6 +267,8 @@ class Producer:
                 error.saved_rows = saved_rows
             if isinstance(error, Unreachable):
                 self.place = replace(self.place, unsaved=None)
+            elif isinstance(error, HistoryChanged):
+                error.add_note(f"The cluster has acknowledged the first {saved_rows} rows, and no others were sent.")
             elif isinstance(error, Forgotten):
                 self.place = replace(self.place, unsaved=None)
                 error.add_note(f"The first {saved_rows} rows are saved, and up to {REQUEST_ROWS_MAX} more may be.")
@@ -276,9 +282,9 @@ class Producer:
     def _post(self, in_doubt: bool) -> Receipt:
         place, started_at = self.place, time.time()
         assert place.unsaved is not None
-        receipt = self._gateways.call(
+        receipt, headers = self._gateways.call(
             self._target(place.graph, "updates") + ("" if place.graph_id is None else f"&graph_id={place.graph_id}"),
-            lambda response: Receipt._of(response.json()),
+            lambda response: (Receipt._of(response.json()), response.headers),
             headers={"Content-Type": ARROW},
             body=place.unsaved[0],
             in_doubt=in_doubt,
@@ -293,4 +299,10 @@ class Producer:
             unsaved=place.unsaved[1:] or None,
             saved_rows=place.saved_rows + REQUEST_ROWS_MAX,
         )
+        try:
+            self._seen.check_write(place.graph, receipt.batch, headers, self._floor)
+        except HistoryChanged:
+            rows = pa.ipc.open_stream(place.unsaved[0]).read_all().num_rows
+            self.place = replace(self.place, unsaved=None, saved_rows=place.saved_rows + rows)
+            raise
         return receipt

@@ -25,23 +25,27 @@ class Seen:
         """The newest batch that a graph has shown."""
         return self._newest[graph]
 
-    def check_batch(self, graph: str, batch: int, floor: int = 0) -> None:
-        """Notes that a graph has published a batch, which must be `floor` or later."""
+    def note(self, graph: str, batch: int) -> None:
+        """Notes that a graph has published a batch."""
         with self._lock:
-            self._require(batch >= floor, f"{graph} has gone back from batch {floor} to {batch}")
             self._newest[graph] = max(self._newest[graph], batch)
 
     def check(self, graph: str, headers: Mapping[str, str], floor: int, since: int | None = None) -> int:
         """Returns the batch of an answer, which must be `floor` or later. It may have the changes `since` a batch."""
-        batch, history = int(headers["Roundhouse-Batch"]), headers.get("Roundhouse-History")
+        batch = int(headers["Roundhouse-Batch"])
         with self._lock:
-            self._history = self._history or history
-            self._require(history in (None, self._history), "another cluster answers at these addresses")
-            self.check_batch(graph, batch, floor)
+            self._compare_place(graph, batch, headers, floor)
             if since is not None:
                 self._compare(graph, since, headers.get("Roundhouse-From-Result"))
             self._compare(graph, batch, headers.get("Roundhouse-Result"))
         return batch
+
+    def check_write(self, graph: str, batch: int, headers: Mapping[str, str], floor: int) -> None:
+        """The same for the answer to a write. A receipt's batch is not noted, as it may not be published yet."""
+        with self._lock:
+            self._compare_place(graph, batch, headers, floor)
+            if fingerprint := headers.get("Roundhouse-Result"):
+                self._compare(graph, batch, fingerprint)
 
     def check_event(self, graph: str, summary: bytes, is_empty_snapshot: bool) -> None:
         """The same for a batch of a subscription. A new graph may be empty at its namesake's last batch."""
@@ -50,16 +54,26 @@ class Seen:
         with self._lock:
             self._compare(graph, said["batch"], None if is_empty_snapshot else fingerprint)
 
+    def _compare_place(self, graph: str, batch: int, headers: Mapping[str, str], floor: int) -> None:
+        history = headers.get("Roundhouse-History")
+        self._history = self._history or history
+        self._require(history in (None, self._history), "another cluster answers at these addresses")
+        self._require(batch >= floor, f"{graph} has gone back from batch {floor} to {batch}")
+
     def _compare(self, graph: str, batch: int, fingerprint: str | None) -> None:
         results = self._results[graph]
         is_same = fingerprint is None or results.setdefault(batch, hash(fingerprint)) == hash(fingerprint)
         self._require(is_same, f"batch {batch} of {graph} now has another result")
         if len(results) > _RESULTS_MAX:
             del results[next(iter(results))]
-        self.check_batch(graph, batch)
+        self.note(graph, batch)
 
     def _require(self, holds: bool, otherwise: str) -> None:
         self._contradiction = self._contradiction or (None if holds else otherwise)
+        self.ensure_same()
+
+    def ensure_same(self) -> None:
+        """Raises if any answer has contradicted those before it."""
         if self._contradiction:
             raise HistoryChanged(
                 f"the cluster's history has changed, as after a restore: {self._contradiction}. "

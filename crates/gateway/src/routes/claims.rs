@@ -22,6 +22,7 @@ use tokio::time::{Instant, timeout_at};
 use utoipa::ToSchema;
 
 use super::extract::{GraphName, OfMeasure, Params, Segment, Shown};
+use super::fingerprints::stamp;
 use super::partners::first_entries;
 use super::updates::{Declared, Receipt, Sender, explain};
 use super::{Shared, labelled};
@@ -157,7 +158,9 @@ pub(super) async fn claim(
         let dropped = || Error::unavailable("the claim is saved, but its graph has been dropped: repeat it");
         let outcome = outcome.map_err(|error| if error.status() == StatusCode::NOT_FOUND { dropped() } else { error });
         drop(place);
-        outcome.map(|outcome| respond(receipt, outcome)).into_response()
+        let mut answer = outcome.map(|outcome| respond(receipt, outcome));
+        answer.iter_mut().for_each(|response| stamp(&gateway, &graph, None, response));
+        answer.into_response()
     };
     // A claim without a place keeps its turn, which is what caps those.
     Ok(if may_answer_later.is_some() && !is_published { Later(Box::pin(answer)).into_response() } else { answer.await })

@@ -18,17 +18,25 @@ use crate::write::decimal;
 /// Longer than any graph's name. A read keeps it while it waits.
 const NAME_BYTES_MAX: usize = 128;
 
-/// Says of every read which cluster has answered, and what that has published as the read's batch and as its `from`.
+/// Says of every read and write which cluster has answered, and what that has published as the answer's batch and as its `from`.
 pub(super) async fn identify(State(gateway): Shared, request: Request, next: Next) -> Response {
     let name = request.uri().path().strip_prefix("/v1/graphs/").and_then(|rest| rest.split('/').next());
-    let name = name.filter(|name| request.method() == Method::GET && name.len() <= NAME_BYTES_MAX).map(str::to_owned);
+    let name = name
+        .filter(|name| matches!(*request.method(), Method::GET | Method::POST) && name.len() <= NAME_BYTES_MAX)
+        .map(str::to_owned);
     let from = request.uri().query().and_then(|query| query.split('&').find_map(|it| it.strip_prefix("from=")));
     let from = from.and_then(|from| decimal(from.as_bytes()));
     let mut response = next.run(request).await;
+    if let Some(graph) = name.filter(|_| response.status().is_success()).and_then(|name| gateway.graphs.known(&name)) {
+        stamp(&gateway, &graph, from, &mut response);
+    }
+    response
+}
 
+/// Adds those headers. An answer that is given later does not pass [`identify`].
+pub(super) fn stamp(gateway: &Gateway, graph: &Graph, from: Option<u64>, response: &mut Response) {
     let batch = response.headers().get("roundhouse-batch").and_then(|batch| decimal(batch.as_bytes()));
-    let Some(graph) = batch.and(name).and_then(|name| gateway.graphs.known(&name)) else { return response };
-    let of = |batch: Option<u64>| fingerprint(&gateway, &graph, Batch(batch?));
+    let of = |batch: Option<u64>| fingerprint(gateway, graph, Batch(batch?));
     let headers = [
         ("roundhouse-history", gateway.cells.board().map(|board| hex(board.history))),
         ("roundhouse-result", of(batch)),
@@ -39,7 +47,6 @@ pub(super) async fn identify(State(gateway): Shared, request: Request, next: Nex
             response.headers_mut().insert(name, value);
         }
     }
-    response
 }
 
 /// It is made of the contract's figures, so that it stays the same through an upgrade.
