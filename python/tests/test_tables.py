@@ -1,12 +1,15 @@
 """Tables in and out."""
 
 import sqlite3
+import subprocess
 import sys
 from contextlib import closing, suppress
+from pathlib import Path
 from types import ModuleType
 from typing import Any
 
 import networkx as nx
+import numpy as np
 import pandas as pd
 import polars as pl
 import pyarrow as pa
@@ -343,3 +346,41 @@ def test_a_column_of_capacities_is_found_by_its_usual_names_in_either_place(clie
     assert client.matching(after=saved).size == 2
     with pytest.raises(ValueError, match="order"):
         client.set_capacities("compat", pd.DataFrame({"trucks": [2], "carrier": [40]}))
+
+
+def test_deletes_weights_and_matrices_in_other_forms_are_not_saved_as_plain_edges(client: Client) -> None:
+    ends = {"src": [1, 1], "dst": [2, 3]}
+    square = np.array([[1, 2, 3], [2, 5, 6], [7, 8, 9]])
+    bids = pd.DataFrame({"load": [5, 5], "carrier": [0, 1], "price": [3, 7]})
+    cases: list[tuple[Any, str]] = [
+        (pd.DataFrame({**ends, "deleted": [False, True]}), "marks rows as deleted"),
+        (pa.table({**ends, "deleted_at": [None, "2024-05-01"]}), "marks rows as deleted"),
+        (pl.DataFrame({**ends, "change": ["I", "D"]}), "not all rows are inserts"),
+        ({**ends, "sign": ["+", "-"]}, "not all rows are inserts"),
+        ({**ends, "rate": ["TBD", 900]}, "may be in 'rate'"),
+        (pd.DataFrame({**ends, "travel": pd.to_timedelta([5, 6], unit="m")}), "may be in 'travel'"),
+        (square, "may be a matrix"),
+        (square[:2], "may be a matrix"),
+        (pd.DataFrame({40: [1, 2], 41: [3, 7]}, index=[12, 13]), "may be a matrix"),
+        (bids.pivot_table(index="load", columns="carrier", values="price"), "may be a matrix"),
+        ([("007", "1"), ("003", "7")], "not padded alike"),
+    ]
+    for edges, cause in cases:
+        with pytest.raises(ValueError, match=cause):
+            client.insert("routes", edges)
+    with pytest.raises(ValueError, match="40 has the capacities 2 and 5"):
+        client.set_capacities("compat", [(40, 2), (40, 5)])
+    assert client.next_seq == 1
+
+    client.insert("routes", square, src="src", dst="dst")
+    client.insert("routes", pd.DataFrame({**ends, "deleted": [0, 0], "zone": ["B", "D"]}))
+    client.insert("compat", pd.DataFrame([(0, 1), (2, 3)], index=[4, 9]))
+    assert set(client.pairs(after=client.insert("compat", [("007", "7")]))) == {(0, 1), (2, 3), (7, 7)}
+
+
+def test_load_notices_deletes_in_later_rows_of_parquet(cluster: Cluster, tmp_path: Path) -> None:
+    marks: dict[str, Any] = {"deleted": [False, True], "change": ["I", "D"], "deleted_at": [None, pd.Timestamp(10**18)]}
+    for name, values in marks.items():
+        pd.DataFrame({"src": [1, 1], "dst": [2, 3], name: values}).to_parquet(tmp_path / "edges")
+        done = subprocess.run(cluster.words("load", tmp_path / "edges", "--check"), capture_output=True, check=False)
+        assert done.returncode == 1 and f"row 2: `{name}`" in done.stderr.decode()

@@ -3,12 +3,16 @@
 import re
 from typing import Literal, TypeAlias
 
-Role: TypeAlias = Literal["src", "dst", "op", "weight", "gain", "length", "capacity", "owner", "index", "note", "other"]
+Role: TypeAlias = Literal[
+    "src", "dst", "op", "deleted", "weight", "gain", "length", "capacity", "owner", "index", "note", "other"
+]
 """A `gain` is a weight of which more is better, as a matching has. Of a route's `length`, less is."""
 
 SURE_ENDS = [("src", "dst"), ("left", "right"), ("load", "carrier")]
 INSERTS = {"insert", "add"}
 DELETES = {"delete", "deleted", "remove", "removed"}
+OP_LETTERS = {"i", "u", "d", "c", "r"}
+"""Those of a change feed: I, U and D, or Debezium's c, r, u and d."""
 OPS = INSERTS | DELETES | {"delete_left", "delete_right", "delete_vertex", "capacity", "release"}
 
 _FILLERS = {"id", "node", "vertex", "stop", "station", "location", "edge"}
@@ -19,6 +23,7 @@ _PATTERNS: dict[Role, str] = {
     "dst": "dst|target|to|right|dest|destination|carrier|do",
     "owner": "owner",
     "op": "op|operation|action",
+    "deleted": "(.* )?(tombstone|(deleted?|removed)( at| on| flag)?)",
     "weight": "weights?",
     "gain": "(price|value|score|profit|revenue)( .*)?",
     "length": "(cost|length|distance|duration|minutes|seconds|km|miles)( .*)?",

@@ -9,7 +9,7 @@ import warnings
 from collections.abc import Callable, Iterable, Mapping, Sequence, Sized
 from contextlib import suppress
 from dataclasses import dataclass, replace
-from datetime import date
+from datetime import date, timedelta
 from functools import partial
 from typing import TYPE_CHECKING, Any, Literal, Protocol, TypeAlias, cast, get_args
 
@@ -18,7 +18,7 @@ import pyarrow.compute as pc
 
 from ._names import Names, Side, Vertex
 from ._results import Definition
-from ._roles import DELETES, INSERTS, OPS, SURE_ENDS, Role, role_of
+from ._roles import DELETES, INSERTS, OP_LETTERS, OPS, SURE_ENDS, Role, role_of
 from ._weights import Repeats, Weights, one_weight_each
 
 if TYPE_CHECKING:
@@ -55,6 +55,7 @@ _NO_END = {"op", "weight", "capacity", "owner"}
 
 
 _MISSING_TEXTS = {"", "-", "na", "n/a", "#n/a", "<na>", "nan", "null", "none", "\\n"}
+_UNSET_FLAGS = _MISSING_TEXTS | {"false", "f", "no", "n", "0", "0.0", "nat"}
 
 
 class _Triples(dict[str, Any]):
@@ -100,17 +101,25 @@ def read_edges(
     if (src is None) != (dst is None):
         raise ValueError("give both src and dst, or neither")
     if src is None or dst is None:
+        _ensure_no_matrix(edges)
         src, dst = _guess_ends({name: values for name, values in columns.items() if name != weight})
     if "capacity" in (role_of(src), role_of(dst)):
         raise ValueError("a capacity is no end of an edge: give the table to `set_capacities`")
     spare = {name: values for name, values in columns.items() if name not in (src, dst)}
     for name in spare:
         if name != weight and _has_other_ops(spare, name, INSERTS if op == "insert" else DELETES):
-            raise ValueError(f"the column {name!r} says that not all rows are {op}s: give the table to `apply`")
+            raise ValueError(
+                f"the column {name!r} says that not all rows are {op}s: give the table to `apply`, "
+                "with 'insert' or 'delete' in a column 'op', or else leave that column out"
+            )
+        if op == "insert" and role_of(name) == "deleted" and _texts(_sequence(spare, name)) - _UNSET_FLAGS:
+            raise ValueError(f"the column {name!r} marks rows as deleted: leave those out, or else that column")
     ids = _without_names(columns, names, {src: "left", dst: "right"})
+    ids = {name: _column(ids, name) for name in (src, dst)}
     table = pa.table({"src": _ids(ids, src), "dst": _ids(ids, dst)})
     weights = _weights(columns if weight else spare, weight)
-    return Rows(op, lambda _: table, replace(weights, is_third_field=isinstance(columns, _Triples)), repeats)
+    rows = Rows(op, lambda _: table, replace(weights, is_third_field=isinstance(columns, _Triples)), repeats)
+    return rows if _are_padded_alike(ids[src], ids[dst]) else replace(rows, table=partial(_for_two_sides, table))
 
 
 def read_mixed(updates: ArrowStream | pandas.DataFrame) -> Rows:
@@ -180,7 +189,14 @@ def capacity_updates(names: Names, capacities: Capacities) -> pa.Table:
     if is_misplaced and (vertex, capacity) != ("src", "dst"):
         raise ValueError(f"the columns {list(columns)} do not seem to be in the order (right vertex, capacity)")
     columns = _without_names(columns, names, {vertex: "right"})
-    return _with_op("capacity", pa.table({"src": _ids(columns, vertex), "capacity": _ids(columns, capacity)}))
+    table = pa.table({"src": _ids(columns, vertex), "capacity": _ids(columns, capacity)})
+    spans = table.group_by("src", use_threads=False).aggregate([("capacity", "min"), ("capacity", "max")])
+    for twice in spans.filter(pc.not_equal(spans["capacity_min"], spans["capacity_max"]))[:1].to_pylist():
+        raise ValueError(
+            f"the vertex {twice['src']} has the capacities {twice['capacity_min']} and {twice['capacity_max']}: "
+            "give it one, as by a groupby, or by dict(rows) for the last"
+        )
+    return _with_op("capacity", table)
 
 
 def release_update(left: int, right: int, owner: int) -> pa.Table:
@@ -252,9 +268,24 @@ def _may_be_weights(name: str, values: Any) -> bool:
     first = _first(values)
     if isinstance(first, bool | date):
         return False
-    text = str(first).lower()
-    has_digits = isinstance(first, str) and any(map(str.isdigit, text)) and text.count("-") + text.count("/") < 2
-    return isinstance(first, numbers.Number) or has_digits or text in _MISSING_TEXTS
+    if isinstance(first, numbers.Number | timedelta) or str(first).lower() in _MISSING_TEXTS:
+        return True
+    if not isinstance(first, str):
+        return False
+    # Numbers may follow a word such as "TBD".
+    return _has_digits(first) or any(_has_digits(it) for it in _texts(values) if not any(map(str.isalpha, it)))
+
+
+def _has_digits(text: str) -> bool:
+    """A date does not count."""
+    return any(map(str.isdigit, text)) and text.count("-") + text.count("/") < 2
+
+
+def _texts(values: Any) -> set[str]:
+    """A column's values, as text in lower case."""
+    if hasattr(values, "to_pylist"):
+        values = [] if pa.types.is_nested(values.type) else pc.unique(values).to_pylist()
+    return {str(value).lower() for value in values}
 
 
 def _first(values: Any) -> Any:
@@ -285,11 +316,48 @@ def _has_other_ops(columns: Mapping[str, Any], name: str, own: set[str]) -> bool
         role_of(name) == "other" and isinstance(values, Sized) and (is_blank or isinstance(first, str))
     ):
         return False
-    values = _sequence(columns, name) if holds_ops else values
-    if hasattr(values, "to_pylist"):
-        values = [] if pa.types.is_nested(values.type) else pc.unique(values).to_pylist()
-    found = {str(op).lower() for op in values}
+    found = _texts(_sequence(columns, name) if holds_ops else values)
+    if found >= {"+", "-"}:
+        return True
+    if (letters := found - _MISSING_TEXTS) <= OP_LETTERS and "d" in letters:
+        return holds_ops or own == INSERTS or letters != {"d"}
     return bool((found if holds_ops else found & (INSERTS | DELETES)) - own)
+
+
+def _ensure_no_matrix(edges: Any) -> None:
+    """A matrix of weights that is two or three columns wide has the form of a list of edges."""
+    if _is_a(edges, "numpy", "ndarray") and edges.shape in ((2, 3), (3, 3)):
+        raise ValueError(
+            f"an array of shape {edges.shape} may be a matrix. If its rows are edges, add src='src', dst='dst'. "
+            "Give a matrix of weights as scipy.sparse.coo_array(matrix), and an edge_index transposed"
+        )
+    if _is_a(edges, "pandas", "DataFrame") and [role_of(str(label)) for label in edges.columns] == ["other"] * 2:
+        labels = list(map(str, edges.columns))
+        are_ids = all(map(str.isdecimal, labels)) and labels != ["0", "1"]
+        if edges.columns.name is not None or (are_ids and not _is_a(edges.index, "pandas", "RangeIndex")):
+            raise ValueError(
+                "the table may be a matrix, as `pivot` makes it: then give table.stack().reset_index(name='weight'). "
+                f"If its rows are edges, add src={labels[0]!r}, dst={labels[1]!r}"
+            )
+
+
+def _are_padded_alike(one: Any, other: Any) -> bool:
+    """Whether no two spellings in these columns of ids are one number, given that none within a column are."""
+    texts = [column.cast(pa.large_string()) for column in (one, other) if column.type in _TEXTS]
+    return len(texts) < 2 or _is_padded_alike(pa.chunked_array(map(_own, texts)))
+
+
+def _is_padded_alike(texts: Any) -> bool:
+    lengths = pc.binary_length(texts)
+    longest_padded = pc.max(lengths.filter(pc.starts_with(texts, "0"))).as_py()
+    return not longest_padded or bool(longest_padded <= pc.min(lengths).as_py())
+
+
+def _for_two_sides(table: pa.Table, definition: Callable[[], Definition]) -> pa.Table:
+    """`table`, if its two columns hold different vertices anyway."""
+    if definition().measure != "matching":
+        raise ValueError("src and dst are not padded alike with leading zeros, and '007' and '7' are one number")
+    return table
 
 
 def _with_op(op: str, table: pa.Table) -> pa.Table:
@@ -436,9 +504,7 @@ def _ids(columns: Mapping[str, Any], name: str, may_be_null: bool = False) -> An
             values = values.cast(pa.large_string())
             if (at := pc.index(pc.ascii_is_decimal(values), False).as_py()) >= 0:
                 raise pa.ArrowInvalid(f"{values[at].as_py()!r} is none, nor a name that this client has been shown")
-            lengths = pc.binary_length(values)
-            longest_padded = pc.max(lengths.filter(pc.starts_with(values, "0"))).as_py()
-            if longest_padded and longest_padded > pc.min(lengths).as_py():
+            if not _is_padded_alike(values):
                 raise ValueError(f"{name!r} is not padded alike with leading zeros, and '007' and '7' are one number")
         return _own(values.cast(pa.uint64()))
     except pa.ArrowException as error:

@@ -9,7 +9,8 @@ use roundhouse_model::Shape;
 
 use super::input::{Heading, Table};
 use super::layout::Layout;
-use super::names::{Role, are_surely_ends, op_spelt};
+use super::names::{Role, are_surely_ends, may_be_number, op_spelt};
+use super::watch::Watched;
 
 /// The user's choice. A column is given by its name, or by its position from 1.
 #[derive(Clone, clap::Args)]
@@ -104,8 +105,10 @@ impl Choice {
         if layout.weight.is_none() && !self.delete {
             layout.weight = spare.weight(layout.shape)?;
         }
-        if layout.op.is_none() && !self.delete {
-            layout.watched = spare.columns.iter().filter(|it| it.1 == Role::Other).map(|it| it.0).collect();
+        if !self.delete {
+            let lacks_weights = layout.weight.is_none() && layout.shape != Shape::Bipartite;
+            let watch = |&(column, role): &_| Watched::of(column, role, layout.op.is_none(), lacks_weights);
+            layout.watched = spare.columns.iter().filter_map(watch).collect();
         }
         Ok(layout)
     }
@@ -253,7 +256,7 @@ impl<'a> Spare<'a> {
             _ if is_bare && column == 2 && self.is_padding(column) => true,
             Role::Gain | Role::Length => true,
             Role::Index if column == 0 || heading.name(column) != "``" => false,
-            Role::Note | Role::Owner | Role::Src | Role::Dst => false,
+            Role::Note | Role::Deleted | Role::Owner | Role::Src | Role::Dst => false,
             _ => !self.is_padding(column) && self.table.sample(column).is_some_and(|sample| may_be_number(&sample)),
         };
         match Vec::from_iter(self.columns.iter().copied().filter(may_be_weight))[..] {
@@ -266,12 +269,6 @@ impl<'a> Spare<'a> {
             ),
         }
     }
-}
-
-/// Whether a column that begins with `sample` may hold numbers: it has a digit and is no date, or it stands for a missing value.
-fn may_be_number(sample: &str) -> bool {
-    let is_missing = ["", "-", "na", "n/a", "#n/a", "nan", "null", "none", "\\n"].contains(&&*sample.to_lowercase());
-    is_missing || sample.contains(|c: char| c.is_ascii_digit()) && sample.matches(['-', '/']).count() < 2
 }
 
 /// The column with this name, in another case if need be, or else at this position.

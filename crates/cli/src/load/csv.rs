@@ -1,12 +1,11 @@
 //! The rows of a text file, each with its true line number.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 
 use super::formats::{Format, Opening};
 use super::input::{Field, Heading, Table};
 use super::layout::Layout;
 use super::lines::{Lines, ROW_BYTES_MAX};
-use super::names::says_delete;
 use super::preamble::{self, is_no_row, is_numeric};
 use super::record::{Delimiter, Record};
 
@@ -61,7 +60,6 @@ pub struct CsvTable {
     chosen: Vec<usize>,
     /// The columns that have a number in every row.
     ends: Vec<usize>,
-    watched: Vec<usize>,
 }
 
 impl CsvTable {
@@ -84,7 +82,6 @@ impl CsvTable {
             has_short_rows: false,
             chosen: Vec::new(),
             ends: Vec::new(),
-            watched: Vec::new(),
         };
         table.first = Some(table.read_row());
         Ok(table)
@@ -130,7 +127,12 @@ impl CsvTable {
         let delimiter = self.row.delimiter.byte();
         let text = Vec::from_iter(self.row.iter()).join(&delimiter);
         let is_row = |line: &&str| {
-            self.ends.iter().all(|&end| line.split(char::from(delimiter)).nth(end).is_some_and(is_numeric))
+            let fields = Vec::from_iter(line.split(char::from(delimiter)));
+            // Text before the ends may have delimiters of its own.
+            let surplus = if self.ends.contains(&0) { 0 } else { fields.len().saturating_sub(self.heading.width()) };
+            let has_ends =
+                |shift: usize| self.ends.iter().all(|end| fields.get(end + shift).is_some_and(|it| is_numeric(it)));
+            has_ends(0) || has_ends(surplus)
         };
         ensure!(
             String::from_utf8_lossy(&text).lines().filter(is_row).count() <= 1,
@@ -159,7 +161,7 @@ impl Table for CsvTable {
             "a symmetric matrix lists only half of the edges of a matching or a directed graph: write it as a general one, or choose another --graph"
         );
         self.has_short_rows = layout.op.is_some();
-        (self.chosen, self.watched) = (layout.columns().collect(), layout.watched.clone());
+        self.chosen = layout.columns().collect();
         self.ends = [layout.src].into_iter().chain(layout.dst.filter(|_| !self.has_short_rows)).collect();
         Ok(())
     }
@@ -168,10 +170,6 @@ impl Table for CsvTable {
         let has_row = self.first.take().unwrap_or_else(|| self.read_row())?;
         if has_row && self.lines.number > self.row_line && !self.trusts_quotes {
             self.ensure_one_row()?;
-        }
-        if let Some(column) = self.watched.iter().find(|&&column| self.row.get(column).is_some_and(says_delete)) {
-            let (name, at) = (self.heading.name(*column), column + 1);
-            bail!("{}: {name} seems to hold ops: add --op {at}, or --ignore {at}", self.place());
         }
         Ok(has_row)
     }

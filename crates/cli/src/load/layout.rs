@@ -7,6 +7,7 @@ use roundhouse_model::{Fields, Rules, Shape};
 use super::input::{Field, Heading, Table};
 use super::names::op_spelt;
 use super::numbers::{DecimalMark, Padding, weight, whole};
+use super::watch::Watched;
 
 /// The positions of the chosen columns, from 0.
 pub struct Layout {
@@ -21,8 +22,7 @@ pub struct Layout {
     pub weight: Option<usize>,
     pub capacity: Option<usize>,
     pub owner: Option<usize>,
-    /// Columns that are ignored unasked. If a later row has a delete in one, it held the ops after all.
-    pub watched: Vec<usize>,
+    pub watched: Vec<Watched>,
 }
 
 impl Layout {

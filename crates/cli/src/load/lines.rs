@@ -12,9 +12,11 @@ pub const ROW_BYTES_MAX: usize = 16 << 20;
 pub struct Lines {
     bytes: BufReader<Box<dyn Read>>,
     /// Whether a last line without a newline is an error.
-    may_be_cut: bool,
+    pub may_be_cut: bool,
     is_after_cr: bool,
     peeked: VecDeque<Vec<u8>>,
+    /// What went wrong after the `peeked` lines.
+    failure: Option<anyhow::Error>,
     /// That of the last line taken, from 1.
     pub number: usize,
 }
@@ -28,6 +30,7 @@ impl Lines {
             may_be_cut,
             is_after_cr: false,
             peeked: VecDeque::new(),
+            failure: None,
             number: 0,
         }
     }
@@ -61,7 +64,13 @@ impl Lines {
         Ok(Some(String::from_utf8_lossy(&self.peeked[count]).into()))
     }
 
+    /// The same, but an error waits until the lines before it are taken.
+    pub fn look_ahead(&mut self, count: usize) -> Option<String> {
+        self.peek(count).map_err(|error| self.failure = Some(error)).ok()?
+    }
+
     fn read(&mut self, line: &mut Vec<u8>) -> Result<bool> {
+        self.failure.take().map_or(Ok(()), Err)?;
         let number = self.number + self.peeked.len() + 1;
         line.clear();
         loop {

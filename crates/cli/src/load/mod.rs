@@ -6,6 +6,7 @@
 mod columns;
 mod csv;
 mod decimals;
+mod first_line;
 mod formats;
 mod input;
 mod layout;
@@ -19,6 +20,7 @@ mod repeats;
 mod report;
 mod send;
 mod source;
+mod watch;
 
 use std::io::Write;
 

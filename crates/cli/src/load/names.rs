@@ -13,6 +13,8 @@ pub enum Role {
     Src,
     Dst,
     Op,
+    /// Whether or when a row was deleted.
+    Deleted,
     Weight,
     /// A weight of which more is better, as a matching has.
     Gain,
@@ -37,6 +39,8 @@ impl Role {
             // `operation_id` and `bid_id` may well be vertices.
             _ if name.ends_with("_id") => Self::Other,
             ["op" | "operation" | "action"] => Self::Op,
+            [.., "deleted" | "removed" | "delete" | "tombstone"]
+            | [.., "deleted" | "removed" | "delete", "at" | "on" | "flag"] => Self::Deleted,
             ["weight" | "weights"] => Self::Weight,
             ["price" | "value" | "score" | "profit" | "revenue", ..] => Self::Gain,
             ["cost" | "length" | "distance" | "duration" | "minutes" | "seconds" | "km" | "miles", ..] => Self::Length,
@@ -69,7 +73,17 @@ pub fn op_spelt(text: &[u8]) -> Result<Op, &'static str> {
     })
 }
 
-/// Whether a field says that its row is a delete, as the feeds of databases spell that.
-pub fn says_delete(text: &[u8]) -> bool {
-    ["delete", "deleted", "remove", "removed"].iter().any(|word| text.eq_ignore_ascii_case(word.as_bytes()))
+/// Whether `text` is one of `words`, in any case.
+pub fn is_among(text: &[u8], words: &[&str]) -> bool {
+    words.iter().any(|word| text.eq_ignore_ascii_case(word.as_bytes()))
+}
+
+pub fn is_missing(text: &[u8]) -> bool {
+    is_among(text, &["", "-", "na", "n/a", "#n/a", "nan", "null", "none", "\\n"])
+}
+
+/// Whether a column that has `sample` may hold numbers: it has a digit and is no date, or it stands for a missing value.
+pub fn may_be_number(sample: &str) -> bool {
+    is_missing(sample.as_bytes())
+        || sample.contains(|c: char| c.is_ascii_digit()) && sample.matches(['-', '/']).count() < 2
 }

@@ -32,6 +32,7 @@ pub struct ParquetTable {
     progress: ProgressBar,
 }
 
+#[derive(Default)]
 struct Column {
     /// Parquet keeps unsigned integers in the bits of signed ones.
     is_unsigned: bool,
@@ -97,8 +98,7 @@ impl Column {
         let is_known = places.is_some()
             || [Physical::INT32, Physical::INT64, Physical::FLOAT, Physical::DOUBLE, Physical::BYTE_ARRAY]
                 .contains(&descriptor.physical_type());
-        let is_flat = descriptor.max_rep_level() == 0 && descriptor.max_def_level() <= 1;
-        (is_known && is_flat).then_some(Self { is_unsigned, places, reader: None, slice: Vec::new() })
+        (is_known && is_flat(descriptor)).then_some(Self { is_unsigned, places, reader: None, slice: Vec::new() })
     }
 
     fn read(&mut self, rows: usize) -> Result<()> {
@@ -116,6 +116,9 @@ impl Column {
             None => Value::Text(bytes),
         };
         self.slice = match &mut self.reader {
+            Some(ColumnReader::BoolColumnReader(reader)) => {
+                read_values(reader, rows, |flag| Value::Other(Field::Integer(flag.into())))
+            }
             Some(ColumnReader::Int32ColumnReader(reader)) => {
                 read_values(reader, rows, |bits| integer(bits.into(), bits.cast_unsigned().into()))
             }
@@ -137,6 +140,10 @@ impl Column {
         }?;
         Ok(())
     }
+}
+
+fn is_flat(descriptor: &ColumnDescriptor) -> bool {
+    descriptor.max_rep_level() == 0 && descriptor.max_def_level() <= 1
 }
 
 fn read_values<T: DataType>(
@@ -178,6 +185,17 @@ impl Table for ParquetTable {
             ensure!(descriptor.physical_type() != Physical::FLOAT || layout.weight == Some(position), refusal());
             self.columns.insert(position, Column::of(&descriptor).with_context(refusal)?);
         }
+        for watched in &layout.watched {
+            let descriptor = self.file.metadata().file_metadata().schema_descr().column(watched.column);
+            let can_tell = match descriptor.physical_type() {
+                Physical::INT96 => false,
+                Physical::BYTE_ARRAY => Column::of(&descriptor).is_some_and(|column| column.places.is_none()),
+                _ => watched.is_flag && is_flat(&descriptor),
+            };
+            if can_tell {
+                self.columns.insert(watched.column, Column::default());
+            }
+        }
         Ok(())
     }
 
@@ -193,7 +211,7 @@ impl Table for ParquetTable {
     }
 
     fn field(&self, column: usize) -> Option<Field<'_>> {
-        Some(match &self.columns[&column].slice[self.slice_row - 1] {
+        Some(match &self.columns.get(&column)?.slice[self.slice_row - 1] {
             Value::Text(text) => Field::Text(text.data()),
             Value::Other(field) => *field,
         })

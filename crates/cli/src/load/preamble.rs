@@ -4,6 +4,7 @@ use anyhow::{Result, ensure};
 use roundhouse_client::Op;
 
 use super::csv::Dialect;
+use super::first_line;
 use super::input::Heading;
 use super::lines::Lines;
 use super::names::{Role, op_spelt};
@@ -49,6 +50,16 @@ pub fn read(lines: &mut Lines, dialect: &Dialect) -> Result<(Heading, Delimiter)
     let delimiter = dialect.delimiter_of(&line);
     let fields = delimiter.split(&line);
     ensure!(!fields.is_empty(), "line {}: a quote is not closed within the file's first row", lines.number + 1);
+    // A pipe's first row must not wait for later ones.
+    if dialect.header.is_none() && !lines.may_be_cut && !dialect.no_final_newline {
+        first_line::ensure_edge(lines, &fields, delimiter)?;
+    }
+    if dialect.header == Some(true) && first_line::are_counts(lines, &fields, delimiter) {
+        lines.skip(1)?;
+        let mut rest = dialect.clone();
+        rest.header = Some(false);
+        return read(lines, &rest);
+    }
     let heading = if dialect.header.unwrap_or_else(|| is_header(&fields)) {
         lines.skip(1)?;
         Heading::Names(fields)

@@ -1,10 +1,12 @@
-//! Rows that give one edge several weights.
+//! Rows that give one edge several weights, or one vertex several capacities.
 //!
 //! The graph holds one weight for an edge, and the last insert sets it. But a timetable has a row for each trip, and a
 //! street map one for each direction, and their order means nothing.
 
-use anyhow::{Context, Result, bail};
-use roundhouse_client::Update;
+use std::collections::hash_map::Entry;
+
+use anyhow::{Context, Result, bail, ensure};
+use roundhouse_client::{Op, Update};
 use rustc_hash::FxHashMap;
 
 /// Which of an edge's weights counts.
@@ -34,14 +36,24 @@ impl Repeats {
     pub fn settle(&mut self, insert: &mut Update) -> Result<()> {
         let Update { src, dst, weight: new, .. } = *insert;
         let ends = if self.is_undirected { [src.min(dst), src.max(dst)] } else { [src, dst] };
-        let weight = self.weights.entry(ends.map(u64::to_le_bytes)).or_default();
+        let weight = match self.weights.entry(ends.map(u64::to_le_bytes)) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(place) => {
+                place.insert(new);
+                return Ok(());
+            }
+        };
+        let is_capacity = insert.op == Op::Capacity;
         let old = *weight;
         *weight = match self.rule {
-            _ if old == 0 => new,
             Some(Rule::Min) => old.min(new),
             Some(Rule::Max) => old.max(new),
             Some(Rule::Sum) => old.checked_add(new).context("the edge's weights add up to over 4294967295")?,
             Some(Rule::First) => old,
+            None if old != new && is_capacity => bail!(
+                "the vertex {src} has the capacity {new} here, and {old} in an earlier row. \
+                 Say which counts with --repeats min, max, sum, first or last"
+            ),
             None if old != new => bail!(
                 "the edge {src},{dst} has the weight {new} here, and {old} in an earlier row{}. \
                  Say which counts with --repeats min, max, sum, first or last",
@@ -49,6 +61,8 @@ impl Repeats {
             ),
             Some(Rule::Last) | None => new,
         };
+        let most = Update::CAPACITY_MAX;
+        ensure!(!is_capacity || *weight <= most, "the vertex's capacities add up to over {most}");
         insert.weight = *weight;
         Ok(())
     }

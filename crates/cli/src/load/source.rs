@@ -12,6 +12,7 @@ use super::csv::Dialect;
 use super::input::{self, Table};
 use super::layout::Layout;
 use super::repeats::{Repeats, Rule};
+use super::watch::ensure_same_order;
 use crate::graphs::Settings;
 
 /// Further bad rows are only counted.
@@ -42,7 +43,7 @@ pub struct Source {
     choice: Choice,
     #[command(flatten)]
     dialect: Dialect,
-    /// Which weight counts if several rows insert one edge. [default: they must agree; with a column of ops, the last]
+    /// Which weight counts if several rows insert one edge, or which capacity of one vertex. [default: they must agree; with a column of ops, the last]
     #[arg(long, value_name = "RULE")]
     repeats: Option<Rule>,
     /// Leaves out this many rows at the start, such as those that an earlier load saved. A header is not a row.
@@ -181,10 +182,15 @@ impl Source {
                 drop(repeats.settle(&mut insert));
             }
         }
-        let (mut count, mut bad_count) = (0, 0);
+        let (mut count, mut bad_count, mut watched) = (0, 0, layout.watched.clone());
         while table.advance()? {
             count += 1;
-            let row = match update(table).with_context(|| table.place()) {
+            watched.iter_mut().try_for_each(|column| column.check(table))?;
+            let outcome = update(table).with_context(|| table.place());
+            if outcome.is_err() {
+                ensure_same_order(table, layout)?;
+            }
+            let row = match outcome {
                 Ok(None) => Row::SelfLoop,
                 Ok(Some(mut update)) => {
                     if let Some(repeats) = &mut repeats {
@@ -209,14 +215,14 @@ impl Source {
         Ok(())
     }
 
-    /// What keeps track of the edges' weights, unless the last of them counts anyway.
+    /// What keeps track of the edges' weights or the vertices' capacities, unless the last of them counts anyway.
     fn repeats_for(&self, layout: &Layout) -> Result<Option<Repeats>> {
         let is_table_of_weights = layout.weight.is_some() && layout.op.is_none() && layout.usual_op == Op::Insert;
         ensure!(
             layout.op.is_none() || matches!(self.repeats, None | Some(Rule::Last)),
             "its rows name their own ops and apply in order, so --repeats does not apply"
         );
-        Ok((is_table_of_weights && self.repeats != Some(Rule::Last))
+        Ok(((is_table_of_weights || layout.usual_op == Op::Capacity) && self.repeats != Some(Rule::Last))
             .then(|| Repeats::new(self.repeats, layout.is_undirected())))
     }
 }

@@ -394,3 +394,72 @@ fn graph_formats_that_are_not_read_are_named() {
         assert!(read("", text.as_bytes()).starts_with("! it looks like GraphML, GML or Pajek"), "{text}");
     }
 }
+
+#[test]
+fn a_delete_that_is_a_flag_a_letter_or_a_sign_is_not_saved_as_an_insert() {
+    check_starts(&[
+        ("", "src,dst,deleted\n1,2,false\n1,3,true\n", "insert,1,2 ! line 3: `deleted` marks the row as deleted"),
+        (BIDS, "src,dst,__deleted\n1,2,0\n1,3,1\n", "insert,1,2 ! line 3: `__deleted` marks"),
+        ("", "src,dst,deleted_at\n1,2,NULL\n1,3,2024-05-01\n", "insert,1,2 ! line 3: `deleted_at` marks"),
+        ("--skip-bad-rows", "src,dst,change\n1,2,I\n1,2,D\n", "insert,1,2 ! line 3: `change` seems to hold ops"),
+        ("--src 2 --dst 3", "-,1,2\n", "! line 1: column 1 seems to hold ops"),
+        ("", "src,dst,sign\n1,2,+\n1,2,-\n", "insert,1,2 ! line 3: `sign` seems to hold ops"),
+    ]);
+    check(&[
+        ("", "src,dst,zone,dock\n1,2,B,-\n1,3,D,-\n", "insert,1,2 insert,1,3"),
+        ("--ignore 3", "src,dst,deleted\n1,3,true\n", "insert,1,3"),
+    ]);
+}
+
+#[test]
+fn weights_that_begin_with_text_are_not_passed_over() {
+    let text = "src,dst,rate\n1,2,TBD\n1,3,900\n";
+    check_starts(&[(BIDS, text, "insert,1,2 ! line 3: `rate` seems to hold weights: add --weight 3")]);
+    check(&[
+        (&format!("{BIDS} --weight 3 --skip-bad-rows"), text, "insert,1,3,900"),
+        ("", text, "insert,1,2 insert,1,3"),
+        (BIDS, "src,dst,day\n1,2,TBD\n1,3,2024-05-01\n", "insert,1,2 insert,1,3"),
+    ]);
+}
+
+#[test]
+fn a_first_line_of_labels_or_counts_is_told_from_an_edge_by_the_rows_after_it() {
+    let (labelled, counted, weighted) = ("0,1\n12,40\n13,41\n", "3 2\n0 1\n1 2\n", "3 2\n1 2 5\n2 3 6\n");
+    check_starts(&[
+        ("", labelled, "! line 1 looks like the numbers that pandas"),
+        (BIDS, "0,1,2\n1,2,50\n3,4,60\n", "! line 1 looks like the numbers that pandas"),
+        ("--src 2 --dst 3", ",0,1\n0,1,2\n", "! line 1 looks like the numbers that pandas"),
+        (ROUTES, counted, "! line 1 looks like the counts"),
+        (ROUTES, weighted, "! line 1 looks like the counts"),
+    ]);
+    check(&[
+        ("--header true --src 0 --dst 1", labelled, "insert,12,40 insert,13,41"),
+        ("--header false", labelled, "insert,0,1 insert,12,40 insert,13,41"),
+        ("--header true", counted, "insert,0,1 insert,1,2"),
+        ("--graph routes --header true", weighted, "insert,1,2,5 insert,2,3,6"),
+        ("", "0,1\n1,2\n3,4\n", "insert,0,1 insert,1,2 insert,3,4"),
+        (ROUTES, "0,1,2\n1,2,7\n2,3,30\n", "insert,0,1,2 insert,1,2,7 insert,2,3,30"),
+        ("", "3 2\n0 1\n1 4\n", "insert,3,2 insert,0,1 insert,1,4"),
+    ]);
+}
+
+#[test]
+fn a_vertex_with_two_capacities_needs_a_rule() {
+    let text = "carrier,capacity\n1,0\n2,3\n1,5\n";
+    check_starts(&[("", text, "capacity,1,0 capacity,2,3 ! line 4: the vertex 1 has the capacity 5 here, and 0 in")]);
+    check(&[("--repeats min", text, "capacity,1,0 capacity,2,3 capacity,1,0")]);
+}
+
+#[test]
+fn a_second_header_is_skipped_as_a_bad_row_only_if_its_order_is_the_same() {
+    for header in ["dst,src", "To,From"] {
+        let text = format!("src,dst\n1,2\n{header}\n3,7\n");
+        check_starts(&[("--skip-bad-rows", &text, "insert,1,2 ! line 3: a second header")]);
+    }
+    check(&[("--skip-bad-rows", "src,dst\n1,2\nSRC,DST\n3,7\n", "insert,1,2 insert,3,7")]);
+}
+
+#[test]
+fn a_stray_quote_before_a_comma_hides_no_row() {
+    check_starts(&[("", "note,src,dst\n\"a, b,1,2\nb\",3,4\n", "! line 2: a quote is closed only in line 3")]);
+}
