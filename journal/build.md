@@ -55,3 +55,8 @@ them. The sweeps use the cores that the builds leave idle. Packages are still in
 A wrong guess: after an aborted transaction the connector withdraws pairs that a consumer of committed records never had, on which the test's
 `del` would raise. But Tansu shows aborted records to all. A second, that Tansu takes a fenced producer's records, is wrong too: it refuses them.
 The test is unchanged. CI runs it with the static release program, which was not tried here.
+
+## Regrouping the crates
+
+`git show 712f3581:tools/reorganise.py` is a script that groups the crates in folders and renames, in four commits. It has not been applied. On e18dec59 its result
+passed `cargo check` and the tidy tests, and on an earlier commit four of the five golden tests. The fifth has not been run since its cause was mended.
