@@ -116,8 +116,8 @@ pub(crate) fn rounded(estimate: f64) -> f64 {
     f64::from_bits((estimate.min(1.0).to_bits() + (1 << (NOISY_BITS - 1))) >> NOISY_BITS << NOISY_BITS)
 }
 
-/// The best vertices or edges that one cell has seen.
-pub(crate) struct Best<T>(BinaryHeap<ByRank<T>>);
+/// The best vertices or edges that one cell has seen, and how many it keeps.
+pub(crate) struct Best<T>(BinaryHeap<ByRank<T>>, usize);
 
 impl<T: Rank> Best<T> {
     /// What picking takes among `count`.
@@ -126,7 +126,8 @@ impl<T: Rank> Best<T> {
     }
 
     pub fn new(count: u64) -> Self {
-        Self(BinaryHeap::with_capacity(RANKS_MAX.min(count as usize)))
+        let len_max = RANKS_MAX.min(count as usize);
+        Self(BinaryHeap::with_capacity(len_max), len_max)
     }
 
     /// Takes note of one that no cell has offered before.
@@ -136,7 +137,7 @@ impl<T: Rank> Best<T> {
             return;
         }
         let ranked = ByRank(ranked.with_score(score));
-        if self.0.len() < RANKS_MAX {
+        if self.0.len() < self.1 {
             self.0.push(ranked);
         } else if let Some(mut worst) = self.0.peek_mut().filter(|worst| ranked < **worst) {
             *worst = ranked;

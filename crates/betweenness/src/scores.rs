@@ -57,7 +57,6 @@ impl Scores {
 
 /// The scores that one cell has found. No other cell has one of the same vertex or edge.
 pub(crate) struct Found {
-    vertex_count: u64,
     vertices: Best<Ranked>,
     edges: Option<Best<RankedEdge>>,
     /// Those of all its vertices, if they are to be spread.
@@ -84,12 +83,7 @@ impl Found {
     pub fn new(graph: Shape, has_details: bool, own_count: usize, memory: &Memory) -> Result<Self> {
         let spread = (has_details && are_spread(graph.vertices)).then(|| Sequence::new(own_count, memory, 50));
         let edges = has_details.then(|| Best::new(graph.edges));
-        Ok(Self {
-            vertex_count: graph.vertices,
-            vertices: Best::new(graph.vertices),
-            edges,
-            spread: spread.transpose()?,
-        })
+        Ok(Self { vertices: Best::new(graph.vertices), edges, spread: spread.transpose()? })
     }
 
     pub fn note_vertex(&mut self, vertex: u64, score: f64) -> Result<()> {
@@ -153,12 +147,8 @@ impl Found {
             };
             let strays = strays.map(|(home, ranked)| sent(home, SPREAD_SCORES_TABLE, ranked));
             let records = strays.chain(vertices.map(for_ranking)).chain(edges.map(for_ranking));
-            let mut unheard = self.vertex_count;
             link.shuffle(records, |_, Sent { ends, score, table }| match (table, &mut self.spread) {
-                (SPREAD_SCORES_TABLE, Some(own)) => {
-                    unheard = unheard.checked_sub(1).expect("cells send no more scores than there are vertices");
-                    outcome = outcome.and(own.push(Ranked { vertex: ends[0], score }));
-                }
+                (SPREAD_SCORES_TABLE, Some(own)) => outcome = outcome.and(own.push(Ranked { vertex: ends[0], score })),
                 (RankedEdge::TABLE, _) => self.note_edge(ends, score),
                 _ => self.vertices.offer(Ranked { vertex: ends[0], score }),
             })
