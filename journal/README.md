@@ -132,6 +132,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [flood-of-bids](bugs/flood-of-bids.md) | Twelve thousand bids took 47 rounds on three small cells. **Fixed in part** |
 | [gains-counted-in-every-column](bugs/gains-counted-in-every-column.md) | Deleting forty pairs took 46 rounds on a wide grid |
 | [great-storm-on-few-nodes](bugs/great-storm-on-few-nodes.md) | Deleting 200,000 pairs on three nodes took over thirty rounds. **Fixed in part** |
+| [import-unreported-after-stale-board](bugs/import-unreported-after-stale-board.md) | A graph that moved while the log had no leader never published again |
 | [auction-price-wraps](bugs/auction-price-wraps.md) | The auction's bound was below the optimum |
 | [auction-excess-not-reloaded](bugs/auction-excess-not-reloaded.md) | A reloaded cell of the auction never ended its job |
 | [invalid-matching-published](bugs/invalid-matching-published.md) | Nothing stopped an invalid matching from being published. **Fixed but for the last step** |

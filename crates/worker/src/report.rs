@@ -44,8 +44,10 @@ async fn send_all(shared: Arc<Shared>, mut reports: mpsc::Receiver<Finished>) {
     let mut published = Batch(0);
     while let Some(finished) = reports.recv().await {
         // With no leader to take its reports, a long replay would stop short of the results that readers are offered.
-        published =
-            published.max(shared.published_before_start.lock().get(&finished.measure).copied().unwrap_or_default());
+        // The newest is reported all the same: an import has the number of its graph's last result, and the log still waits for it.
+        if shared.published_before_start.lock().get(&finished.measure).is_some_and(|&newest| finished.batch < newest) {
+            continue;
+        }
         if reports.len() >= REPLAY_SIGN && finished.batch > published {
             published = shared.published(finished.measure).await;
         }
