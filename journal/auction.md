@@ -38,11 +38,14 @@ Three runs of each commit in turn on 32 cores, with every answer checked. Three 
 | CPU-s for a million updates | 16 to 18 | 26 to 29 | |
 
 No job took over 6 rounds, against 14. A storm misses by CPU: its steps use their whole quotas, in about a hundred copies of cells on 32 cores.
-Two later changes have been measured only in the study:
+Two later changes were measured in the study:
 
 - Reading offers in place and inlining the walks over links took a quarter off the CPU of those steps.
 - A new pair could be evicted before any result showed it. Sparing it for one exchange cut the freed loads that wait for a fourth result from 1.8% to 0.4%,
-  and sparing it in the judging too to 0.2%. That should take 0.3 s off the pair wait's p99.
+  and sparing it in the judging too to 0.2%.
+
+I expected the latter to take 0.3 s off the pair wait's p99, and it did not. Three runs of 99b32e19, as above but with `--seed 824` and no claims, had 1.61 to 1.70 s,
+a freshness p99 of 0.91 to 0.96 s, and 0.986 to 0.987 of the maximum at worst. Why over 1% of the loads still wait for a fourth result is not known.
 
 ## Quality and churn
 

@@ -6,4 +6,4 @@ appended to the ledger. [docs/formats.md](../docs/formats.md) has the tests that
 That keeps replaced code alive, and the sampled matching cannot leave while it holds. Commit 870176d4 has the other design: each copy of a cell converts
 its old checkpoint and the log's tail with a frozen reader, and the log records the cluster's format, so that later releases are upgraded a node at a time.
 Its own version of this note has the options and the figures. It is in the history and not in the tree, as it rewrites users' data and nobody
-but its author has tried to break it. To bring it in, cherry-pick it.
+but its author has tried to break it. To bring it in, cherry-pick it and c40499da.
