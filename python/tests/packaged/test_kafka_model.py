@@ -6,6 +6,7 @@ import time
 from collections.abc import Iterator
 from typing import Any
 
+import polars as pl
 import pytest
 import urllib3
 from confluent_kafka import Message, Producer
@@ -407,7 +408,8 @@ def test_nothing_stays_of_a_result_that_was_broken_off(
     eventually("a result", lambda: pairs(broker) == {1: 40, 5: 50})
 
     broker.loses_commits = True
-    cluster.run("load", "-", stdin=b"delete,1,40\ndelete,5,50\ninsert,2,40\n")
+    # One request, and so one result. `load` may split the lines of a pipe.
+    client.apply("compat", pl.DataFrame({"op": ["delete", "delete", "insert"], "src": [1, 5, 2], "dst": [40, 50, 40]}))
     eventually("its records", lambda: pairs(broker, "read_uncommitted") == {2: 40})
     first.kill()
     seen = broker.read("pairs", isolation="read_uncommitted")
