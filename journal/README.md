@@ -106,7 +106,7 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 | [security](security.md) | keys and tokens within 64 MiB |
 | [fuzzing](fuzzing.md) | samples from the real encoders, and why a cell may stop at a letter |
 | [backups](backups.md) | a backup is updates, and not files |
-| [upgrades](upgrades.md) | old jobs run as they did, and the conversion that is to replace that |
+| [upgrades](upgrades.md) | old cells are converted in place, and the log records the format |
 
 | testing and measuring | |
 |---|---|

@@ -17,7 +17,7 @@ The port then had a rank of 58 to 62 in eight results of eight.
 | labels on the disk for the search from both ends | it would visit the whole mainland too, and every ordinary pair would pay for the paging |
 
 **The upgrade.** The jobs since the last checkpoint run again after a restart, and clients have read their results. A better algorithm would give such a batch a second
-ranking. So the log now fixes a *revision* of the algorithms for each job. The leader of an upgraded cluster raises it for the open batch, and older jobs run as they did.
-Answering 410 for those batches was the other way. It would have left a graph without any result until its next job.
+ranking. At first the log fixed a *revision* of the algorithms for each job, and older jobs ran as they did. That kept the wrong code alive, and gave way to
+[converting the old cells](../upgrades.md), after which those batches answer 410.
 
-**Test.** `the_port_of_a_remote_island_has_its_true_score` and `an_upgrade_changes_the_revision_of_no_batch_that_has_closed`.
+**Test.** `the_port_of_a_remote_island_has_its_true_score` and `an_upgrade_changes_the_format_of_no_batch_that_has_closed`.

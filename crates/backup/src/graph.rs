@@ -4,21 +4,25 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::Result;
+use roundhouse_conversion::read_graph;
 use roundhouse_host::Disk;
 use roundhouse_model::{LaneSet, Update};
 use roundhouse_protocol::Positions;
 use roundhouse_rounds::Measure;
-use roundhouse_store::checkpoint;
+use roundhouse_store::checkpoint::{self, SavedCell};
+use roundhouse_store::{Runs, RunsBuilder};
 
 use crate::archive::{Draft, Parts, Series};
 use crate::checkpoints::Copied;
 use crate::net::Net;
-use crate::runs::Runs;
 use crate::{Contents, sources};
 
 /// All that a graph is made from.
 pub(crate) struct Makings<'a> {
     pub measure: &'a dyn Measure,
+    pub is_weighted: bool,
+    /// Whether release 0.1.0 wrote the checkpoints.
+    pub is_unconverted: bool,
     pub is_undirected: bool,
     /// In the order of the cells, or none.
     pub checkpoints: Vec<Copied>,
@@ -57,12 +61,22 @@ impl Makings<'_> {
                 for records in updates.iter() {
                     records?.iter().filter(|it| lanes.contains(it.lane)).for_each(|it| net.apply(it.update));
                 }
-                if let Some((which, file)) = self.checkpoints.get(cell.index()) {
-                    let (saved, _) = checkpoint::read(file, *which, self.measure, disk.clone())?;
-                    parts.extend(saved.edges().filter(|update| net.spares(update))).await?;
-                }
                 // A whole column hears of a capacity, and in some measures two cells hear of an edge.
                 let is_news = |update: &Update| !heard_lanes.contains(&self.measure.lane(update));
+                match self.checkpoints.get(cell.index()) {
+                    Some((which, file)) if self.is_unconverted => {
+                        let (saved, mut kept) = (SavedCell::verified(file, *which)?, RunsBuilder::new(&**disk)?);
+                        read_graph(&saved, self.is_weighted, &mut |it| kept.push(it))?;
+                        for run in kept.finish()?.iter() {
+                            parts.extend(run?.updates().filter(|it| net.spares(it) && is_news(it))).await?;
+                        }
+                    }
+                    Some((which, file)) => {
+                        let (saved, _) = checkpoint::read(file, *which, self.measure, disk.clone())?;
+                        parts.extend(saved.edges().filter(|update| net.spares(update))).await?;
+                    }
+                    None => {}
+                }
                 parts.extend(net.inserts().chain(net.capacities()).filter(is_news)).await?;
                 heard_lanes.extend(self.measure.lanes_of(cell));
             }

@@ -23,7 +23,6 @@ mod graph;
 mod layouts;
 mod net;
 mod restore;
-mod runs;
 mod salvage;
 mod sources;
 mod tail;

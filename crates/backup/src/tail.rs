@@ -5,9 +5,9 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use roundhouse_model::{Batch, MeasureId, NodeId};
 use roundhouse_protocol::{Board, FeedError, FeedItem, Follow};
+use roundhouse_store::Runs;
 use tokio::time::{Instant, sleep};
 
-use crate::runs::Runs;
 use crate::{Missed, Source};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);

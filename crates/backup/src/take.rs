@@ -22,13 +22,13 @@ use roundhouse_protocol::{
     Newest, Positions,
 };
 use roundhouse_rounds::{Figures, Kind, Kinds, Measure};
+use roundhouse_store::Runs;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::archive::{Draft, TAKEN};
 use crate::check::check;
 use crate::graph::Makings;
 use crate::layouts::Layouts;
-use crate::runs::Runs;
 use crate::tail::Tail;
 use crate::{Archive, Contents, Manifest, Missed};
 
@@ -116,11 +116,18 @@ impl Source {
         let draft = archive.begin(self.run).await?;
         let (mut graphs, gathered) = (Vec::new(), described.into_iter().zip(checkpoints).zip(updates));
         let storing = async {
-            for (&(_, MeasureBoard { graph, .. }), ((described, checkpoints), updates)) in chosen.iter().zip(gathered) {
+            for (&(id, MeasureBoard { graph, .. }), ((described, checkpoints), updates)) in chosen.iter().zip(gathered)
+            {
                 let (measure, is_undirected) =
                     (&*self.measure(graph)?, !self.kind(graph)?.is_bipartite() && !graph.definition.is_directed);
+                let (is_weighted, is_unconverted) = (graph.definition.is_weighted, board.due_conversion(id).is_some());
                 graphs.push(
-                    self.store(&draft, described, Makings { measure, is_undirected, checkpoints, updates }).await?,
+                    self.store(
+                        &draft,
+                        described,
+                        Makings { measure, is_weighted, is_unconverted, is_undirected, checkpoints, updates },
+                    )
+                    .await?,
                 );
             }
             // A restore that follows them clears out the empty graphs of a new cluster, so they must cover all graphs.

@@ -9,7 +9,7 @@ use openraft::ReadPolicy;
 use openraft::errors::{ClientWriteError, LinearizableReadError, RaftError};
 use parking_lot::RwLock;
 use roundhouse_host::Host;
-use roundhouse_model::{Generation, NodeId};
+use roundhouse_model::{FormatVersion, Generation, NodeId};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, timeout};
 
@@ -18,7 +18,7 @@ use crate::node::Node;
 use crate::proofs::Proofs;
 use crate::replace::Replacer;
 use crate::timing::{CALL_TIMEOUT, PROPOSAL_TIMEOUT, ROLL_CALL};
-use crate::types::{Command, Payload, Raft, Term, Types, encode};
+use crate::types::{Command, Payload, Raft, Term, Types};
 use crate::{Failure, Obstacle, Sighting, StateMachine, Status, Unreadable, transfer};
 
 /// The largest encoded command. Proposing a larger one is a bug.
@@ -103,7 +103,7 @@ impl<M: StateMachine> Log<M> {
     ///
     /// The caller bounds how many bytes it has under way.
     pub async fn propose(&self, command: M::Command) -> Result<M::Answer, Failure> {
-        let (raft, encoded) = (self.raft()?, encode(&command));
+        let (raft, encoded) = (self.raft()?, Bytes::from(self.read(M::format).encode(&command)));
         drop(command);
         assert!(encoded.len() <= COMMAND_BYTES_MAX, "a command of {} bytes is too large", encoded.len());
         let Ok(Ok(_turn)) = self.while_leading(self.0.proposals.acquire()).await else {
@@ -187,7 +187,7 @@ impl<M: StateMachine> Log<M> {
             return Err(Unreadable::Cut);
         }
         match entry.ok_or(Unreadable::Unable)?.payload {
-            Payload::Normal(command) => postcard::from_bytes(&command.0).map(Some).map_err(|_| Unreadable::Unable),
+            Payload::Normal(command) => FormatVersion::decode(&command.0).map(Some).map_err(|_| Unreadable::Unable),
             Payload::Blank | Payload::Membership(_) => Ok(None),
         }
     }

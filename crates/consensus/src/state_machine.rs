@@ -6,10 +6,11 @@ use bytes::{Buf, Bytes};
 use parking_lot::RwLock;
 use postcard::de_flavors;
 use postcard::ser_flavors::Flavor;
+use roundhouse_model::FormatVersion;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::types::{Answer, encode};
+use crate::types::Answer;
 
 /// How much of a state is encoded before it is written.
 const BUFFER_BYTES: usize = 64 << 10;
@@ -48,6 +49,11 @@ pub trait StateMachine: Serialize + DeserializeOwned + Send + Sync + 'static {
     fn committed_before(_command: &Self::Command) -> u64 {
         0
     }
+
+    /// The version in which it is saved, and in which the next command is written. Any earlier one may have to be read.
+    fn format(&self) -> FormatVersion {
+        FormatVersion::FIRST
+    }
 }
 
 /// A [`StateMachine`] with its types hidden, so that the rest of this crate need not be generic.
@@ -55,6 +61,7 @@ pub(crate) trait AnyStateMachine: Send + Sync {
     fn apply(&self, index: u64, command: &[u8]) -> postcard::Result<Applied>;
     fn history(&self) -> Option<u64>;
     fn committed_before(&self, command: &[u8]) -> u64;
+    fn format(&self) -> FormatVersion;
     fn save(&self) -> Bytes;
     /// The same bytes, but never all in memory.
     fn save_to(&self, out: &mut dyn Write) -> io::Result<()>;
@@ -74,9 +81,13 @@ pub(crate) struct Applied {
 
 impl<M: StateMachine> AnyStateMachine for RwLock<M> {
     fn apply(&self, index: u64, command: &[u8]) -> postcard::Result<Applied> {
-        let command = postcard::from_bytes(command)?;
+        let command = FormatVersion::decode(command)?;
         let mut state = self.write();
         let answer = Answer { value: Some(Box::new(state.apply(index, &command))) };
+        // This node has gone back to its old program just as the others went on.
+        if state.format() > FormatVersion::NEWEST {
+            return Err(postcard::Error::DeserializeBadEncoding);
+        }
         Ok(Applied { answer, is_cut_point: state.cut_point() == index, cut: state.cut() })
     }
 
@@ -85,24 +96,31 @@ impl<M: StateMachine> AnyStateMachine for RwLock<M> {
     }
 
     fn committed_before(&self, command: &[u8]) -> u64 {
-        postcard::from_bytes(command).map_or(0, |command| M::committed_before(&command))
+        FormatVersion::decode(command).map_or(0, |command| M::committed_before(&command))
+    }
+
+    fn format(&self) -> FormatVersion {
+        self.read().format()
     }
 
     fn save(&self) -> Bytes {
-        encode(&*self.read())
+        let state = self.read();
+        state.format().encode(&*state).into()
     }
 
     fn save_to(&self, out: &mut dyn Write) -> io::Result<()> {
-        let spill = Spill { out, buffer: Vec::new(), outcome: Ok(()) };
-        postcard::serialize_with_flavor(&*self.read(), spill).expect("it is plain data")
+        let state = self.read();
+        let spill = Spill { out, buffer: state.format().tag(), outcome: Ok(()) };
+        state.format().applying_to(|| postcard::serialize_with_flavor(&*state, spill)).expect("it is plain data")
     }
 
     fn load(&self, first: &[u8], saved: Pieces) -> io::Result<()> {
         let undecodable = |error| io::Error::other(format!("the saved state does not decode: {error}"));
         let mut state = self.write();
-        *state = postcard::from_bytes(first).map_err(undecodable)?;
-        let mut input = postcard::Deserializer::from_flavor(Unspill::of(saved));
-        let decoded = M::deserialize(&mut input);
+        *state = FormatVersion::decode(first).map_err(undecodable)?;
+        let mut saved = Unspill::of(saved);
+        let (format, mut input) = (saved.untag(), postcard::Deserializer::from_flavor(saved));
+        let decoded = format.and_then(|format| format.applying_to(|| M::deserialize(&mut input)));
         input.finalize().map_err(undecodable)??;
         *state = decoded.map_err(undecodable)?;
         Ok(())
@@ -121,6 +139,17 @@ struct Unspill<'a> {
 impl<'a> Unspill<'a> {
     fn of(pieces: Pieces<'a>) -> Self {
         Self { pieces, unread: Bytes::new(), taken: Vec::new(), outcome: Ok(()) }
+    }
+
+    /// Reads the tag that the first piece begins with, or the first few.
+    fn untag(&mut self) -> postcard::Result<FormatVersion> {
+        let mut start = Vec::new();
+        while start.len() < FormatVersion::TAG_BYTES && self.fill().is_ok() {
+            start.extend(std::mem::take(&mut self.unread));
+        }
+        let (format, rest) = FormatVersion::untag(&start)?;
+        self.unread = Bytes::copy_from_slice(rest);
+        Ok(format)
     }
 
     /// Makes sure that something is unread.

@@ -24,6 +24,7 @@ const STATUS_TIMEOUT: Duration = Duration::from_millis(900);
 const OBSTACLE_TIMEOUT: Duration = Duration::from_millis(80);
 
 pub(crate) struct Gateway {
+    pub host: Host,
     pub plan: Arc<Plan>,
     pub log: LogClient,
     caught_up: Arc<dyn Fn() -> bool + Send + Sync>,
@@ -55,11 +56,12 @@ impl Gateway {
             edges: EdgeReader::new(cells.clone(), status.clone(), limits.edges_bytes),
             status,
             backlogs: Backlogs::new(host.disk().clone(), limits.backlog_bytes, limits.fetching_bytes),
-            writer: Writer::new(host, log.clone(), graphs.clone(), limits.packing_bytes),
+            writer: Writer::new(host.clone(), log.clone(), graphs.clone(), limits.packing_bytes),
             graphs,
             claims: WaitingClaims::within(limits),
             follower_turns: tokio::sync::Semaphore::new(limits.reads_max.div_ceil(8)),
             traffic: Traffic::default(),
+            host,
             plan,
             log,
             caught_up,

@@ -6,6 +6,8 @@ use std::io::{self, Read, Write};
 use std::sync::Arc;
 use std::time::Duration;
 
+use roundhouse_model::FormatVersion;
+
 /// A node's folder. Calls block, but only the syncs block for long.
 pub trait Disk: Send + Sync {
     /// A new, empty file, in place of any of that name.
@@ -28,6 +30,11 @@ pub trait Disk: Send + Sync {
 
     /// Makes the creations, renames and removals so far survive a loss of power.
     fn sync_names(&self) -> io::Result<()>;
+
+    /// Keeps programs that lack `format` from opening it.
+    fn require_format(&self, _format: FormatVersion) -> io::Result<()> {
+        Ok(())
+    }
 
     /// Puts back the files that something else has removed or replaced while this node ran, if the disk can.
     ///

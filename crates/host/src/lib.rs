@@ -38,8 +38,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
-use roundhouse_model::NodeId;
-use tokio::sync::oneshot;
+use roundhouse_model::{FormatVersion, NodeId};
+use tokio::sync::{oneshot, watch};
 
 pub use disk::{Disk, File, FileReader, FileWriter, is_damage};
 pub use net::{FRAME_BYTES_MAX, HUSH_MAX, Net};
@@ -102,13 +102,31 @@ struct Shared {
     machine: Machine,
     rpc: rpc::Switchboard,
     meter: vitals::Meter,
+    format: watch::Sender<FormatVersion>,
 }
 
 impl Host {
     /// The host of node `id`.
     pub fn new(id: NodeId, machine: Machine) -> Self {
         let (rpc, meter) = (rpc::Switchboard::new(machine.incarnation), vitals::Meter::default());
-        Self(Arc::new(Shared { id, machine, rpc, meter }))
+        Self(Arc::new(Shared { id, machine, rpc, meter, format: watch::Sender::default() }))
+    }
+
+    /// The format that it knows its cluster to have reached, and sends in. It learns that from the log, or from any message.
+    pub fn format(&self) -> FormatVersion {
+        *self.0.format.borrow()
+    }
+
+    /// Follows that.
+    pub fn formats(&self) -> watch::Receiver<FormatVersion> {
+        self.0.format.subscribe()
+    }
+
+    /// Notes that the cluster has reached `format`, or a later one.
+    pub fn learn_format(&self, format: FormatVersion) {
+        if format > self.format() {
+            self.0.format.send_modify(|known| *known = format.max(*known));
+        }
     }
 
     /// Which node this is.

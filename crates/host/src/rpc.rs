@@ -1,16 +1,17 @@
 //! Typed calls and notices over frames.
 //!
-//! A frame is a postcard-encoded [`Head`] and then the message. Messages to oneself take the same path, so a cluster
+//! A frame is the sender's format, a postcard-encoded [`Head`], and then the message in that format.
+//! Messages to oneself take the same path, so a cluster
 //! of one runs the same code as any other.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use roundhouse_model::NodeId;
+use roundhouse_model::{FormatVersion, NodeId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
@@ -51,11 +52,18 @@ pub(crate) struct Switchboard {
     waiting: Mutex<BTreeMap<(NodeId, u64), Caller>>,
     /// Starts at random, or a late reply to the node's previous life could pass for the answer to a new call.
     next_call: AtomicU64,
+    /// Whether a message has come in a format that this program lacks.
+    is_outdated: AtomicBool,
 }
 
 impl Switchboard {
     pub(crate) fn new(incarnation: u64) -> Self {
-        Self { handlers: RwLock::default(), waiting: Mutex::default(), next_call: AtomicU64::new(incarnation) }
+        Self {
+            handlers: RwLock::default(),
+            waiting: Mutex::default(),
+            next_call: AtomicU64::new(incarnation),
+            is_outdated: AtomicBool::default(),
+        }
     }
 }
 
@@ -82,14 +90,14 @@ impl Host {
         let caller = |body: &[u8]| drop(sender.send(postcard::from_bytes(body)));
         rpc.waiting.lock().insert((to, number), Box::new(caller));
         let _waiting = Waiting(rpc, (to, number));
-        self.send(to, C::KIND, &encode(Head::Request { kind: C::KIND, call: Some(number) }, call));
+        self.send(to, C::KIND, &self.encode(Head::Request { kind: C::KIND, call: Some(number) }, call));
         let Ok(Ok(Ok(reply))) = tokio::time::timeout(timeout, receiver).await else { return Err(NoAnswer(to)) };
         Ok(reply)
     }
 
     /// Sends `notice` once to each of some nodes.
     pub fn tell<N: Notice>(&self, to: impl IntoIterator<Item = NodeId>, notice: &N) {
-        let frame = encode(Head::Request { kind: N::KIND, call: None }, notice);
+        let frame = self.encode(Head::Request { kind: N::KIND, call: None }, notice);
         to.into_iter().for_each(|node| self.send(node, N::KIND, &frame));
     }
 
@@ -103,7 +111,8 @@ impl Host {
             let reply = handler(from, postcard::from_bytes(body)?);
             let head = Head::Reply { kind: C::KIND, call };
             tokio::spawn(async move {
-                let frame = encode(head, &reply.await);
+                let reply = reply.await;
+                let frame = host.encode(head, &reply);
                 host.send(from, C::KIND, &frame)
             });
             Ok(())
@@ -117,10 +126,19 @@ impl Host {
 
     /// Takes a frame from the network. One that makes no sense, or that no part of this node wants, is dropped.
     pub fn deliver(&self, from: NodeId, frame: &[u8]) {
-        let Ok((head, body)) = postcard::take_from_bytes::<Head>(frame) else { return };
+        let Ok(((format, head), body)) = postcard::take_from_bytes::<(FormatVersion, Head)>(frame) else { return };
+        if format <= FormatVersion::NEWEST {
+            self.learn_format(format);
+            format.applying_to(|| self.dispatch(from, head, body, frame.len()));
+        } else if !self.0.rpc.is_outdated.swap(true, Ordering::Relaxed) {
+            tracing::error!("node {from} sends format {format}, so this node cannot take part without a later program");
+        }
+    }
+
+    fn dispatch(&self, from: NodeId, head: Head, body: &[u8], frame_bytes: usize) {
         if from != self.id() {
             let (Head::Request { kind, .. } | Head::Reply { kind, .. }) = head;
-            self.0.meter.count_received(from, kind, frame.len());
+            self.0.meter.count_received(from, kind, frame_bytes);
         }
         match head {
             Head::Request { kind, call } => {
@@ -163,11 +181,13 @@ impl Host {
         self.0.meter.count_sent(to, kind, frame.len());
         self.net().send(to, frame);
     }
-}
 
-/// Measures first, because a buffer that doubles its way to a large frame holds up to three times as much.
-fn encode(head: Head, message: &impl Serialize) -> Bytes {
-    let frame = (head, message);
-    let size = postcard::experimental::serialized_size(&frame).expect("messages are plain data");
-    postcard::to_extend(&frame, Vec::with_capacity(size)).expect("messages are plain data").into()
+    /// Measures first, because a buffer that doubles its way to a large frame holds up to three times as much.
+    fn encode(&self, head: Head, message: &impl Serialize) -> Bytes {
+        let frame = (self.format(), head, message);
+        frame.0.applying_to(|| {
+            let size = postcard::experimental::serialized_size(&frame).expect("messages are plain data");
+            postcard::to_extend(&frame, Vec::with_capacity(size)).expect("messages are plain data").into()
+        })
+    }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roundhouse_model::NodeId;
+use roundhouse_model::{FormatVersion, NodeId};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -17,7 +17,7 @@ pub const READ_KIND_MIN: u8 = 128;
 /// How long another node counts as a peer after the last message to it or from it.
 const PEER_MEMORY: Duration = Duration::from_secs(10);
 
-/// One node's use of its machine. It is for operators to see, and no decision may rest on it.
+/// One node's use of its machine. The counts are for operators to see, and no decision may rest on them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vitals {
     /// How much memory the process holds.
@@ -34,6 +34,8 @@ pub struct Vitals {
     pub restored_files: u64,
     /// The program that it runs.
     pub version: Version,
+    /// The newest format which that program knows.
+    pub newest_format: FormatVersion,
 }
 
 /// Counts the messages that cross the network.
@@ -78,6 +80,7 @@ impl Meter {
             received_bytes,
             restored_files,
             version: Version::current(),
+            newest_format: FormatVersion::NEWEST,
         }
     }
 }

@@ -1,11 +1,11 @@
 //! What the log holds.
 
-use roundhouse_model::{Batch, MeasureId};
+use roundhouse_model::{Batch, FormatVersion, MeasureId};
 use roundhouse_protocol::{
     AdminError, CreateError, Created, DropError, DropGraph, Finished, LogIndex, MeasureBoard, Provenance, Receipt,
     Refusal, Request, Undrop, UndropError,
 };
-use roundhouse_rounds::{Need, Revision};
+use roundhouse_rounds::Need;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -101,8 +101,8 @@ pub enum Command {
     Purge(MeasureId),
     /// Brings it back. If its cells have stopped, they go to the given nodes.
     Undrop(Box<Undrop>, MeasureId, FirstPlacement),
-    /// After an upgrade, has the jobs from the open batch on run with this revision of the measures' algorithms.
-    Revise(Revision),
+    /// Raises the cluster's format to one that all members know.
+    Upgrade(FormatVersion),
     /// As [`Command::Create`], with a quota or with none. That counts as part of the definition.
     CreateWithin(Box<NewGraph>, FirstPlacement, Option<u64>),
     /// Sets or lifts the quota of the graph of this name. It is declined if there is none.

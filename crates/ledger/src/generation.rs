@@ -29,9 +29,9 @@ impl Ledger {
         self.open_batch.generation()
     }
 
-    /// Whether `measure` has had no job since the last forced recovery or restore.
+    /// Whether `measure` has had no job since the last forced recovery or restore, or since an upgrade withdrew its results.
     pub(crate) fn is_outdated(&self, measure: MeasureId) -> bool {
-        self.newest_job(measure).generation() < self.generation()
+        self.newest_job(measure).generation() < self.generation() || self.lacks_readable_job(measure)
     }
 
     /// Whether any cell has reported on `measure`. A graph's first result is the ledger's own, and proves nothing.

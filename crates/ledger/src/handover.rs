@@ -165,6 +165,9 @@ impl Ledger {
             member.duties.iter().filter(|it| it.measure == old).map(move |&it| (node, Duty { measure: to, ..it }))
         });
         let duties = Vec::from_iter(duties);
+        if let Some(conversion) = self.board().conversions.get(&old).cloned() {
+            self.seats.edit_whole().conversions.insert(to, conversion);
+        }
         self.remove_track(old);
         self.tracks.insert(to, track);
         self.seats.add_graph(to, part, duties.into_iter());

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, MeasureId, NodeId};
+use roundhouse_model::{Batch, MeasureId, NodeId, Since};
 use roundhouse_plan::Plan;
 use roundhouse_protocol::{AdminError, Board, FeedError, Finished, LogIndex, MeasureStatus, Progress, Publishing};
 use roundhouse_rounds::Outcome;
@@ -13,7 +13,6 @@ use serde::{Deserialize, Serialize};
 use crate::cuts::{Cuts, Point};
 use crate::producers::Producers;
 use crate::quotas::Quotas;
-use crate::revisions::Revisions;
 use crate::revival::Numbering;
 use crate::seats::Seats;
 use crate::skips::Skips;
@@ -52,12 +51,10 @@ pub struct Ledger {
     pub(crate) tracks: BTreeMap<MeasureId, Track>,
     pub(crate) skips: Skips,
     pub(crate) seats: Seats,
-    #[serde(deserialize_with = "crate::appended::or_default")]
-    pub(crate) revisions: Revisions,
-    #[serde(deserialize_with = "crate::appended::or_default")]
+    #[serde(with = "Since::<15>")]
     pub(crate) quotas: Quotas,
     /// Whether inserts must leave room for the work of any one node.
-    #[serde(deserialize_with = "crate::appended::or_default")]
+    #[serde(with = "Since::<15>")]
     pub(crate) keeps_spare_room: bool,
     #[cfg(feature = "planted-bugs")]
     pub(crate) applies_retries_twice: bool,
@@ -101,7 +98,6 @@ impl Ledger {
             tracks: (0..).map(MeasureId).zip(empty).map(track).collect(),
             skips: Skips::default(),
             seats: Seats::new(plan, empty.len()),
-            revisions: Revisions::newest(),
             quotas: Quotas::new(),
             keeps_spare_room: false,
             #[cfg(feature = "planted-bugs")]
@@ -151,7 +147,6 @@ impl Ledger {
             tickets: self.tickets.clone(),
             lost_batches: Vec::new(),
             survived: None,
-            revisions: self.revisions.clone(),
             ..*self
         }
     }
@@ -229,7 +224,7 @@ impl Ledger {
             Command::FitAdopted(generation, found) => self.fit_adopted(*generation, found),
             Command::Vacate(measure, to) => self.vacate(*measure, *to),
             Command::Strand(measure) => self.track_mut(*measure).is_stranded = true,
-            Command::Revise(revision) => self.revise(*revision),
+            Command::Upgrade(format) => self.upgrade(*format),
             Command::Begin(generation) => self.begin(*generation),
             Command::Precede(claimant) if self.may_precede(*claimant, self.now_ms) => self.precedence = Some(*claimant),
             Command::Save(_) | Command::Tick | Command::Precede(_) | Command::Found(_) => {}

@@ -55,6 +55,8 @@ impl Ledger {
     fn late_positions(&self, measure: MeasureId) -> Option<Positions> {
         let is_of_use =
             self.is_graph(measure) && self.can_free_room(measure) && self.newest(measure) > self.stable(measure);
-        is_of_use.then(|| self.positions_after_job(measure, self.newest(measure)))?
+        // No cell runs a job of 0.1.0 again, and that release may have left files under its name.
+        let is_converted = self.board().conversions.get(&measure).is_some_and(|it| it.through >= self.newest(measure));
+        (is_of_use && !is_converted).then(|| self.positions_after_job(measure, self.newest(measure)))?
     }
 }

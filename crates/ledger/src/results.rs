@@ -100,6 +100,10 @@ impl Results {
         (self.shown_from, self.changed_index) = (batch, index);
     }
 
+    pub fn is_withheld(&self, batch: Batch) -> bool {
+        batch < self.shown_from
+    }
+
     pub fn push(&mut self, result: Published, index: u64, now_ms: u64) {
         self.kept.push_back(Kept { result, index, proposed_ms: now_ms, committed_ms: None });
         self.changed_index = index;

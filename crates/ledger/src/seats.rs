@@ -337,6 +337,12 @@ impl Seats {
         &mut Arc::make_mut(&mut self.board).handovers
     }
 
+    /// The next version of the board, which every node is then sent whole.
+    pub fn edit_whole(&mut self) -> &mut Board {
+        self.edit_catalogue();
+        Arc::make_mut(&mut self.board)
+    }
+
     /// Has the numbers of graphs go on from `next`, unless they are past it.
     pub fn skip_to(&mut self, next: MeasureId) {
         self.edit_catalogue();

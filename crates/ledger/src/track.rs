@@ -9,7 +9,7 @@ use roundhouse_rounds::{Need, Outcome};
 use serde::{Deserialize, Serialize};
 
 use crate::cuts::Point;
-use crate::limits::{USUAL_JOB_MS_MAX, checkpoint_every_expired_updates};
+use crate::limits::{CHECKPOINT_EVERY_JOBS, USUAL_JOB_MS_MAX, checkpoint_every_expired_updates};
 use crate::needs::Needs;
 use crate::results::Results;
 use crate::sources::Sources;
@@ -403,7 +403,14 @@ impl Track {
     pub fn renumber(&mut self, renumber: impl Fn(&mut Batch)) {
         let jobs = self.in_flight.iter_mut().map(|in_flight| &mut in_flight.job.batch);
         jobs.chain([&mut self.wear.since, &mut self.touched]).chain(self.results.batches_mut()).for_each(&renumber);
-        self.trail.renumber(renumber);
+        self.trail.edit_jobs(|job| renumber(&mut job.batch));
+    }
+
+    /// Has no job so far end in a checkpoint, and makes one due with the next.
+    pub fn postpone_checkpoint(&mut self) {
+        self.in_flight.iter_mut().for_each(|in_flight| in_flight.job.checkpoint = None);
+        self.trail.edit_jobs(|job| job.checkpoint = None);
+        self.wear.jobs = CHECKPOINT_EVERY_JOBS;
     }
 
     /// Forgets what only a replay from before the checkpoint at `batch` needed. Returns the entry that closed it.

@@ -197,16 +197,16 @@ impl Trail {
         self.formers.push(former);
     }
 
-    /// Changes the batch of every job.
-    pub fn renumber(&mut self, renumber: impl Fn(&mut Batch)) {
-        let renumbered = |mut span: Span| {
+    /// Changes every job.
+    pub fn edit_jobs(&mut self, edit: impl Fn(&mut Job)) {
+        let edited = |mut span: Span| {
             if let Kind::Closed(job) = &mut span.kind {
-                renumber(&mut job.batch);
+                edit(job);
             }
             span
         };
         let formers = std::mem::take(&mut self.formers);
-        *self = Self { formers, ..Self::of(self.start, self.spans_after(self.start).map(renumbered)) };
+        *self = Self { formers, ..Self::of(self.start, self.spans_after(self.start).map(edited)) };
     }
 
     pub fn job_count(&self) -> usize {

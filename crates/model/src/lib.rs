@@ -11,6 +11,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod decimal;
+mod formats;
 mod generation;
 mod grid;
 mod hash;
@@ -20,6 +21,7 @@ mod shape;
 mod update;
 
 pub use decimal::Decimal;
+pub use formats::{FormatVersion, Since};
 pub use generation::Generation;
 pub use grid::Grid;
 pub use hash::{Coin, mix};

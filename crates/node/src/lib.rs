@@ -27,6 +27,7 @@ use std::time::Duration;
 
 use axum::Router;
 use roundhouse_host::Host;
+use roundhouse_model::FormatVersion;
 use roundhouse_plan::Plan;
 use roundhouse_plan::budget::mail_bytes;
 use roundhouse_protocol::{Board, LogClient, Pulse};
@@ -80,6 +81,7 @@ impl Node {
             Sequencer::start(roundhouse_sequencer::Parts { host, plan, kinds })
         });
 
+        tokio::spawn(mark_disk(host.clone()));
         roundhouse_sequencer::serve_probes(&host);
         roundhouse_sequencer::serve_as_witness(&host, cluster.generation.number, board.clone());
         let sighting = roundhouse_sequencer::keep_sightings(&host);
@@ -137,6 +139,21 @@ impl Node {
             sighting,
             sequencer,
             departure,
+        }
+    }
+}
+
+/// Closes the disk to older programs, each time that the cluster's format rises.
+async fn mark_disk(host: Host) {
+    let (mut formats, mut marked) = (host.formats(), FormatVersion::OLDEST);
+    while let Ok(format) = formats.wait_for(|&format| format > marked).await.map(|format| *format) {
+        let disk = host.disk().clone();
+        match host.blocking(move || disk.require_format(format)).await {
+            Ok(()) => {
+                tracing::info!(%format, "the cluster has a new format");
+                marked = format;
+            }
+            Err(_) => tokio::time::sleep(Duration::from_secs(1)).await,
         }
     }
 }

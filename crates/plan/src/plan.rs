@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, Grid, MeasureId, NodeId, mix};
+use roundhouse_model::{Batch, FormatVersion, Grid, MeasureId, NodeId, mix};
 use roundhouse_protocol::{Board, GraphEntry, NodeEntry, Roles};
 use roundhouse_rounds::{Definition, Kinds, Layout, Measure, Setup};
 use serde::{Deserialize, Serialize};
@@ -263,6 +263,8 @@ impl Plan {
             handovers: Vec::new(),
             members_version: 1,
             moved_versions: BTreeMap::new(),
+            conversions: BTreeMap::new(),
+            formats: vec![(Batch(0), FormatVersion::OLDEST)],
         }
     }
 }

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, CellId, MeasureId, NodeId};
+use bytes::Bytes;
+use roundhouse_model::{Batch, CellId, FormatVersion, MeasureId, NodeId, Since};
 use serde::{Deserialize, Serialize};
 
 use crate::{FromLeader, GraphEntry, Handover, LogIndex, Sender};
@@ -27,6 +28,31 @@ pub struct Board {
     pub members_version: u64,
     /// For each cell and relay that has ever been moved, the version that last changed its runners or keepers.
     pub moved_versions: BTreeMap<(MeasureId, Sender), u64>,
+    /// Each format that the cluster has had since the first, with the batch that was open when it began.
+    #[serde(with = "Since::<15>")]
+    pub formats: Vec<(Batch, FormatVersion)>,
+    /// The layouts on which release 0.1.0 has published jobs.
+    #[serde(with = "Since::<15>")]
+    pub conversions: BTreeMap<MeasureId, Conversion>,
+}
+
+impl Board {
+    /// The conversion that a new copy of a cell begins with, as long as no later checkpoint is stable.
+    pub fn due_conversion(&self, measure: MeasureId) -> Option<&Conversion> {
+        let stable = self.measures.get(&measure)?.stable.batch;
+        self.conversions.get(&measure).filter(|conversion| stable <= conversion.through)
+    }
+
+    /// The format that the cluster has reached.
+    pub fn format(&self) -> FormatVersion {
+        self.formats.last().map_or(FormatVersion::FIRST, |&(_, format)| format)
+    }
+
+    /// The format that the job of a closed `batch` runs in. No job runs in the first.
+    pub fn format_at(&self, batch: Batch) -> FormatVersion {
+        let place = self.formats.partition_point(|&(first, _)| first <= batch).saturating_sub(1);
+        self.formats.get(place).map_or(FormatVersion::OLDEST, |&(_, format)| format)
+    }
 }
 
 /// One member of the cluster.
@@ -88,6 +114,17 @@ pub struct MeasureBoard {
     pub pending: Option<Batch>,
     /// Its last job, if it has had neither jobs nor updates for a while. Copies that have finished that ask for nothing more.
     pub idle_after: Option<Batch>,
+}
+
+/// How a graph's cells get past the jobs of release 0.1.0, which no later program can run again.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Conversion {
+    /// The last of those jobs.
+    pub through: Batch,
+    /// Its summary, unless a forced recovery has lost that.
+    pub summary: Option<Bytes>,
+    /// The most that a cell has needed in any of them since the stable checkpoint.
+    pub room_bytes: u64,
 }
 
 impl MeasureBoard {

@@ -1,8 +1,8 @@
 //! Between the log and the cells: updates go down, and outcomes come up.
 
 use bytes::Bytes;
-use roundhouse_model::{Batch, CellId, LaneSet, MeasureId, Records};
-use roundhouse_rounds::{Outcome, Revision};
+use roundhouse_model::{Batch, CellId, FormatVersion, LaneSet, MeasureId, Records};
+use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
 use crate::FromLeader;
@@ -46,8 +46,8 @@ pub enum FeedItem {
     Updates(Records, u64),
     /// The cells are to [`Weigh`] the next job's updates so far. This entry asks for that.
     Weigh(LogIndex),
-    /// The end of a job's updates, and how the job is to be computed.
-    Close(Job, Revision),
+    /// The end of a job's updates, and the format that it runs in.
+    Close(Job, FormatVersion),
 }
 
 /// Why a log node gave no feed.

@@ -2,8 +2,7 @@
 
 use bytes::Bytes;
 use roundhouse_host::{FRAME_BYTES_MAX, Notice};
-use roundhouse_model::{Batch, CellId, MeasureId, Records, Round};
-use roundhouse_rounds::Revision;
+use roundhouse_model::{Batch, CellId, FormatVersion, MeasureId, Records, Round};
 use serde::{Deserialize, Serialize};
 
 use crate::{Job, LogIndex};
@@ -20,6 +19,8 @@ pub struct Stamp {
 /// A job is some pages of updates from a relay, and then some rounds among the cells.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Stage {
+    /// The letter is of a [`Conversion`](crate::Conversion), which ends where this job begins.
+    Conversion(u32),
     /// The letter is a [`Page`].
     Page(u32),
     /// The letter is what a cell's step gave in this round.
@@ -35,6 +36,7 @@ impl Stamp {
     /// The least stamp after this one that the same sender could use.
     pub fn next(self) -> Self {
         let stage = match self.stage {
+            Stage::Conversion(number) => Stage::Conversion(number.saturating_add(1)),
             Stage::Page(number) => Stage::Page(number.saturating_add(1)),
             Stage::Round(round) => Stage::Round(round.next()),
         };
@@ -83,7 +85,7 @@ pub struct Page {
     /// Set if the cell is to be weighed after them, to the entry that asks for it.
     pub weigh: Option<LogIndex>,
     /// Set on a job's last page.
-    pub close: Option<(Job, Revision)>,
+    pub close: Option<(Job, FormatVersion)>,
 }
 
 /// A letter on its first, unconfirmed trip to a copy of its cell.

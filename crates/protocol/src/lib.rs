@@ -55,7 +55,7 @@ mod zones;
 
 pub use abridged::{Abridged, Roster};
 pub use admin::{Admin, AdminError, Progress};
-pub use board::{Board, Checkpoint, GetBoard, Holding, MeasureBoard, NodeEntry, Roles};
+pub use board::{Board, Checkpoint, Conversion, GetBoard, Holding, MeasureBoard, NodeEntry, Roles};
 pub use catalogue::{
     CreateError, CreateGraph, Created, DropError, DropGraph, GetGraph, GraphEntry, GraphState, Placing, SetQuota,
     Watch, Watched,

@@ -6,7 +6,8 @@ use std::path::{Path, PathBuf};
 /// The crates that are values and functions alone.
 const PURE: &[&str] = &["betweenness", "degree", "ledger", "matching", "model", "plan", "rounds", "workload"];
 /// The crates that reach the outside only through a `Host` and tokio's clock, so that the simulation can run them.
-const HOSTED: &[&str] = &["consensus", "gateway", "host", "node", "protocol", "pulse", "sequencer", "store", "worker"];
+const HOSTED: &[&str] =
+    &["consensus", "conversion", "gateway", "host", "node", "protocol", "pulse", "sequencer", "store", "worker"];
 /// Has clippy refuse what `clippy.toml` lists. The gateway's sockets *expect* that, so the lint fails if it goes blind.
 const SWITCH: &str = "#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]";
 const FILE_LINES_MAX: usize = 800;

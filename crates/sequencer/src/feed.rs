@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roundhouse_consensus::Status;
-use roundhouse_ledger::{Command, Fences, Mark, Revisions, Stretch};
+use roundhouse_ledger::{Command, Fences, Mark, Stretch};
 use roundhouse_model::RecordsBuilder;
-use roundhouse_protocol::{Feed, FeedError, FeedItem, Follow, LogIndex};
+use roundhouse_protocol::{Board, Feed, FeedError, FeedItem, Follow, LogIndex};
 use roundhouse_rounds::Measure;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -46,7 +46,7 @@ struct Feeder {
 /// What goes with the updates and the jobs of a stretch. It is read from the same ledger, which may go back after a disk error.
 struct Terms {
     fences: Fences,
-    revisions: Revisions,
+    board: Arc<Board>,
 }
 
 /// The requests of an open batch that were saved for a graph's earlier layouts, and have to be tagged for its new one.
@@ -86,7 +86,7 @@ impl Feeder {
                 self.log_node.read(|ledger| match (is_recovered || is_stale) && self.log_node.is_current(ledger) {
                     true => Ok((
                         ledger.stretch(call.measure, call.after)?,
-                        Terms { fences: ledger.fences().clone(), revisions: ledger.revisions().clone() },
+                        Terms { fences: ledger.fences().clone(), board: ledger.board().clone() },
                     )),
                     false => Err(FeedError::Unable),
                 })?;
@@ -126,7 +126,7 @@ impl Feeder {
                 break;
             }
             match mark {
-                Mark::Closed(job) => end = Some(FeedItem::Close(job, terms.revisions.at(job.batch))),
+                Mark::Closed(job) => end = Some(FeedItem::Close(job, terms.board.format_at(job.batch))),
                 Mark::Weighed => end = Some(FeedItem::Weigh(index)),
                 Mark::Saved { skipped } => self.pick(call, &inherited, index, skipped, &mut picked).await?,
             }

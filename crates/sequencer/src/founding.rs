@@ -13,7 +13,7 @@ use futures::future::join_all;
 use futures::stream::{self, StreamExt};
 use roundhouse_host::{Disk, Host};
 use roundhouse_ledger::{Command, Entry, Ledger, Membership, Remains, Revival};
-use roundhouse_model::{Batch, Grid, NodeId};
+use roundhouse_model::{Batch, FormatVersion, Grid, NodeId};
 use roundhouse_plan::Plan;
 use roundhouse_protocol::{AskWitness, Board, Holding, Inventory, ListCheckpoints, NotedLayout, Status, Testimony};
 use tokio::sync::watch;
@@ -103,7 +103,7 @@ pub(crate) async fn tell_witnesses(log_node: Arc<LogNode>) {
 }
 
 impl LogNode {
-    /// Commits the entry that founds the cluster or begins this node's generation, if it leads and there is none yet.
+    /// Commits the entry that founds the cluster, begins this node's generation or brings in its format, if it leads and there is none yet.
     pub async fn begin_generation(&self) {
         if !self.status.borrow().is_leading || self.read(|ledger| self.is_current(ledger)) {
             return;
@@ -113,6 +113,8 @@ impl LogNode {
             // The entry after the first is the first to be marked with its history.
             Some(founding) if self.may_found().await => vec![founding, Command::Tick],
             Some(_) => Vec::new(),
+            // Nodes of an older format cannot connect to this one, so there is nobody to wait for.
+            None if self.read(|ledger| self.has_begun(ledger)) => vec![Command::Upgrade(FormatVersion::OLDEST)],
             None => self.beginning(&mut holders).await,
         };
         // If one fails they are all worked out again, by this leader or the next.

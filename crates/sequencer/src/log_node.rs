@@ -9,7 +9,7 @@ use roundhouse_consensus::{Failure, Log, StateMachine, Status};
 use roundhouse_host::{Call, Host};
 use roundhouse_ledger::leader::{Roll, Waiters, Waits};
 use roundhouse_ledger::{Answer, Command, Entry, Ledger, Obstacle, Timestamp};
-use roundhouse_model::{Batch, MeasureId, NodeId};
+use roundhouse_model::{Batch, FormatVersion, MeasureId, NodeId};
 use roundhouse_plan::Plan;
 use roundhouse_protocol::{FromLeader, MeasureStatus, NotServed};
 use roundhouse_rounds::Kinds;
@@ -58,6 +58,10 @@ impl StateMachine for Replicated {
 
     fn committed_before(entry: &Entry) -> u64 {
         entry.stamp.committed
+    }
+
+    fn format(&self) -> FormatVersion {
+        self.0.format()
     }
 }
 
@@ -213,9 +217,14 @@ impl LogNode {
     }
 
     /// Whether `ledger` has reached this node's generation. Until then its newest batches have numbers that may have
-    /// been used before, and nothing is served from it.
-    pub fn is_current(&self, ledger: &Ledger) -> bool {
+    /// been used before.
+    pub fn has_begun(&self, ledger: &Ledger) -> bool {
         ledger.is_founded() && ledger.recovery_number() >= self.plan.cluster().generation.number
+    }
+
+    /// Whether it also has a format that this program runs. Until then nothing is served from it.
+    pub fn is_current(&self, ledger: &Ledger) -> bool {
+        self.has_begun(ledger) && ledger.format() >= FormatVersion::OLDEST
     }
 
     /// Stamps a command and commits it.

@@ -1,6 +1,6 @@
 //! A cell and its history, between two jobs, in one file.
 //!
-//! The file is a label, the cell, the history, the [`Provenance`], a footer, and a CRC-32 of all that. It
+//! The file is a label, the tag of its format, the cell, the history, the [`Provenance`], a footer, and a CRC-32 of all that. It
 //! has the history as well as the cell so that old results stay readable without keeping the log back to the oldest of them.
 //! Every copy of a cell writes the same bytes, so a checkpoint can be fetched from any node that has it.
 //!
@@ -11,7 +11,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use roundhouse_host::{Disk, File, FileReader, FileWriter};
-use roundhouse_model::{Batch, CellId, MeasureId};
+use roundhouse_model::{Batch, CellId, FormatVersion, MeasureId};
 use roundhouse_protocol::{Holding, Provenance};
 use roundhouse_rounds::{Cell, Measure};
 use serde::{Deserialize, Serialize};
@@ -70,6 +70,7 @@ pub struct Draft {
     out: Summing<FileWriter>,
     which: Holding,
     results: Results,
+    format: FormatVersion,
 }
 
 impl Draft {
@@ -77,8 +78,9 @@ impl Draft {
     pub fn begin(file: Arc<dyn File>, which: Holding, cell: &dyn Cell, history: &History) -> io::Result<Self> {
         let mut out = BufWriter::with_capacity(BUFFER_BYTES, Summing::new(FileWriter(file)));
         out.write_all(label(which).as_bytes())?;
+        out.write_all(&FormatVersion::in_use().tag())?;
         cell.save(&mut out)?;
-        Ok(Self { out: out.into_inner()?, which, results: history.results() })
+        Ok(Self { out: out.into_inner()?, which, results: history.results(), format: FormatVersion::in_use() })
     }
 
     /// About how long the finished file will be.
@@ -90,8 +92,8 @@ impl Draft {
     pub fn finish(self, provenance: &Provenance) -> io::Result<Arc<dyn File>> {
         let history_start = self.out.len_bytes;
         let mut out = BufWriter::with_capacity(BUFFER_BYTES, self.out);
-        self.results.save(&mut out)?;
-        let provenance = postcard::to_stdvec(provenance).map_err(io::Error::other)?;
+        self.format.applying_to(|| self.results.save(&mut out))?;
+        let provenance = self.format.encode(provenance);
         let footer = Footer {
             provenance_bytes: (provenance.len() as u32).to_le_bytes(),
             provenance_checksum: provenance_checksum(self.which, &provenance),
@@ -129,9 +131,11 @@ pub fn read(
     measure: &dyn Measure,
     disk: Arc<dyn Disk>,
 ) -> io::Result<(Box<dyn Cell>, History)> {
-    let [cell, history] = verified_parts(file, which)?;
-    let history = History::load(disk, which.batch, &mut stretch(file, history))?;
-    Ok((measure.load_cell(which.cell, &mut stretch(file, cell))?, history))
+    let (format, [cell, history]) = verified_parts(file, which)?;
+    format.applying_to(|| {
+        let history = History::load(disk, which.batch, &mut stretch(file, history))?;
+        Ok((measure.load_cell(which.cell, &mut stretch(file, cell))?, history))
+    })
 }
 
 /// The cell alone, unless it would not fit in `room_bytes`. A saved cell is an image of its memory, and about as large.
@@ -141,24 +145,42 @@ pub fn read_cell(
     measure: &dyn Measure,
     room_bytes: u64,
 ) -> io::Result<Box<dyn Cell>> {
-    let [cell, _] = verified_parts(file, which)?;
+    let (format, [cell, _]) = verified_parts(file, which)?;
     if cell.end - cell.start > room_bytes {
         return Err(io::ErrorKind::OutOfMemory.into());
     }
-    measure.load_cell(which.cell, &mut stretch(file, cell))
+    format.applying_to(|| measure.load_cell(which.cell, &mut stretch(file, cell)))
 }
 
-/// Where the cell and the history are.
-fn verified_parts(file: &Arc<dyn File>, which: Holding) -> io::Result<[Range<u64>; 2]> {
+/// The bytes that [`Cell::save`] wrote into a sound checkpoint.
+pub struct SavedCell(Arc<dyn File>, Range<u64>);
+
+impl SavedCell {
+    /// Checks that `file` is that checkpoint, and finds its cell.
+    pub fn verified(file: &Arc<dyn File>, which: Holding) -> io::Result<Self> {
+        verified_parts(file, which).map(|(_, [cell, _])| Self(file.clone(), cell))
+    }
+
+    /// Reads it from its start.
+    pub fn reader(&self) -> impl Read + use<> {
+        stretch(&self.0, self.1.clone())
+    }
+}
+
+/// The format of the cell and the history, and where they are.
+fn verified_parts(file: &Arc<dyn File>, which: Holding) -> io::Result<(FormatVersion, [Range<u64>; 2])> {
     // First, because a damaged length could make the cell allocate past the node's cap.
     verify(file, which)?;
     let (footer, provenance) = Footer::read(&**file, which)?;
+    let (label_bytes, mut tag) = (label(which).len(), [0; FormatVersion::TAG_BYTES]);
+    file.read_at(label_bytes as u64, &mut tag)?;
+    let (format, _) = FormatVersion::untag(&tag).map_err(|_| io::Error::other("a checkpoint has a later format"))?;
     let (start, history_start, end) =
-        (label(which).len() as u64, u64::from_le_bytes(footer.history_start), provenance.start);
+        ((label_bytes + format.tag().len()) as u64, u64::from_le_bytes(footer.history_start), provenance.start);
     if !(start..end).contains(&history_start) {
         return Err(damaged(&name(which)));
     }
-    Ok([start..history_start, history_start..end])
+    Ok((format, [start..history_start, history_start..end]))
 }
 
 /// What a checkpoint of a first cell says of its requests. Damage to the rest of `file` does not matter.
@@ -167,7 +189,7 @@ pub fn read_provenance(file: &dyn File, which: Holding) -> io::Result<Provenance
     let mut bytes = vec![0; (place.end - place.start) as usize];
     file.read_at(place.start, &mut bytes)?;
     let is_sound = provenance_checksum(which, &bytes) == footer.provenance_checksum;
-    is_sound.then(|| postcard::from_bytes(&bytes).ok()).flatten().ok_or_else(|| damaged(&name(which)))
+    is_sound.then(|| FormatVersion::decode(&bytes).ok()).flatten().ok_or_else(|| damaged(&name(which)))
 }
 
 fn provenance_checksum(which: Holding, provenance: &[u8]) -> [u8; 4] {

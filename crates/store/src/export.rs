@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use roundhouse_host::{File, FileWriter};
-use roundhouse_model::{CellId, Lane, Records, RecordsBuilder, Update};
+use roundhouse_model::{CellId, FormatVersion, Lane, Records, RecordsBuilder, Update};
 use roundhouse_protocol::{ExportPart, Holding, PartStart};
 use roundhouse_rounds::{Cell, Measure};
 use serde::{Deserialize, Serialize};
@@ -141,6 +141,11 @@ pub fn import(part: &ExportPart, cell: &mut dyn Cell, history: &mut History) -> 
     Ok(())
 }
 
+/// Visits the updates in `part`, and leaves its history out.
+pub fn updates(part: &ExportPart, mut visit: impl FnMut(Update) -> io::Result<()>) -> io::Result<()> {
+    part.slices.iter().try_for_each(|slice| decode::<Slice>(slice)?.records.updates().try_for_each(&mut visit))
+}
+
 impl Stripe {
     /// The stripe at the offset `at`, unless the file ends there.
     fn read(file: &dyn File, at: u64, to: CellId) -> io::Result<Option<Self>> {
@@ -172,10 +177,10 @@ impl Splitter {
     fn end_stripe(&mut self) -> io::Result<()> {
         let encode =
             |(records, versions): (RecordsBuilder, PackedVersions)| match records.len_bytes() + versions.len_bytes() {
-                0 => Ok(Vec::new()),
-                _ => postcard::to_stdvec(&Slice { records: records.finish(), versions }).map_err(io::Error::other),
+                0 => Vec::new(),
+                _ => FormatVersion::in_use().encode(&Slice { records: records.finish(), versions }),
             };
-        let slices = self.slices.iter_mut().map(std::mem::take).map(encode).collect::<io::Result<Vec<_>>>()?;
+        let slices = Vec::from_iter(self.slices.iter_mut().map(std::mem::take).map(encode));
         self.pending_bytes = 0;
         self.write_head(&Vec::from_iter(slices.iter().map(|slice| Extent::of(slice))))?;
         slices.iter().try_for_each(|slice| self.out.write_all(slice))
@@ -206,5 +211,5 @@ impl Extent {
 }
 
 fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> io::Result<T> {
-    postcard::from_bytes(bytes).map_err(|_| damaged("an export"))
+    FormatVersion::decode(bytes).map_err(|_| damaged("an export"))
 }

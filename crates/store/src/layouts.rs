@@ -3,6 +3,7 @@
 use std::io;
 
 use roundhouse_host::{Disk, is_damage};
+use roundhouse_model::FormatVersion;
 use roundhouse_protocol::NotedLayout;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -12,12 +13,12 @@ const LAYOUTS: &str = "layouts";
 /// Replaces the notes of layouts.
 ///
 /// A layout whose cells have been stopped keeps the note that it has, as only that says who ran them.
-pub fn write(disk: &dyn Disk, history: u64, layouts: &[NotedLayout]) -> io::Result<()> {
+pub fn write(disk: &dyn Disk, format: FormatVersion, history: u64, layouts: &[NotedLayout]) -> io::Result<()> {
     let earlier = if layouts.iter().any(|it| it.part.runners.is_empty()) { read(disk, history)? } else { Vec::new() };
     let layouts = Vec::from_iter(layouts.iter().map(|new| {
         earlier.iter().find(|old| old.measure == new.measure && new.part.runners.is_empty()).unwrap_or(new)
     }));
-    write_note(disk, LAYOUTS, history, &layouts)
+    write_note(disk, LAYOUTS, format, history, &layouts)
 }
 
 /// The layouts that have been noted.
@@ -26,9 +27,15 @@ pub fn read(disk: &dyn Disk, history: u64) -> io::Result<Vec<NotedLayout>> {
 }
 
 /// Replaces a file, so that a crash leaves the old one or the new one.
-fn write_note(disk: &dyn Disk, name: &str, history: u64, items: &[impl Serialize]) -> io::Result<()> {
+fn write_note(
+    disk: &dyn Disk,
+    name: &str,
+    format: FormatVersion,
+    history: u64,
+    items: &[impl Serialize],
+) -> io::Result<()> {
     let draft_name = format!("{name}.new");
-    let (bytes, file) = (postcard::to_stdvec(&(history, items)).map_err(io::Error::other)?, disk.create(&draft_name)?);
+    let (bytes, file) = (format.encode(&(history, items)), disk.create(&draft_name)?);
     file.append(&bytes)?;
     file.append(&crc32fast::hash(&bytes).to_le_bytes())?;
     file.sync()?;
@@ -44,6 +51,6 @@ fn read_note<T: DeserializeOwned>(disk: &dyn Disk, name: &str, history: u64) -> 
     });
     let bytes = read.or_else(|error| if is_damage(&error) { Ok(Vec::new()) } else { Err(error) })?;
     let sound = bytes.split_last_chunk().filter(|&(body, &sum)| crc32fast::hash(body) == u32::from_le_bytes(sum));
-    let noted = sound.and_then(|(body, _)| postcard::from_bytes::<(u64, Vec<T>)>(body).ok());
+    let noted = sound.and_then(|(body, _)| FormatVersion::decode::<(u64, Vec<T>)>(body).ok());
     Ok(noted.filter(|&(owner, _)| owner == history).map(|(_, items)| items).unwrap_or_default())
 }

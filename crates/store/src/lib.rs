@@ -6,6 +6,7 @@
 //! - The [`DiskScratch`] has the working data of a job that does not fit in memory.
 //! - A [`checkpoint`] has the cell and its history between two jobs.
 //! - An [`export`] has the same, split up for the cells of another grid.
+//! - [`Runs`] has updates that are on their way to a backup or a converted cell.
 //!
 //! The first four are never synced and do not outlive the process, because a replay makes them again. All of them check
 //! what they read back, and give an error in place of a wrong byte.
@@ -38,6 +39,7 @@ mod history;
 pub mod inventory;
 pub mod layouts;
 mod outbox;
+mod runs;
 mod scratch;
 
 use std::io;
@@ -45,6 +47,7 @@ use std::io;
 pub use edges::{Found, Heaviest, UndoLog, UndoStretch, record_edge};
 pub use history::{History, Results};
 pub use outbox::Outbox;
+pub use runs::{Runs, RunsBuilder};
 pub use scratch::DiskScratch;
 
 fn damaged(what: &str) -> io::Error {

@@ -7,11 +7,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use roundhouse_conversion::Replay;
 use roundhouse_host::{Crew, contain_panic};
-use roundhouse_model::{Batch, CellId, Round, Update};
-use roundhouse_protocol::{CheckpointOrder, Finished, Holding, Job, Letter, Page, Provenance, Sender, Stage, Stamp};
+use roundhouse_model::{Batch, CellId, FormatVersion, Round, Update};
+use roundhouse_protocol::{
+    CheckpointOrder, Conversion, Finished, Holding, Job, Letter, Page, Provenance, Sender, Stage, Stamp,
+};
 use roundhouse_rounds::{Cell, EdgeSource, Moment, Outcome, Step};
-use roundhouse_store::{DiskScratch, History, UndoLog, checkpoint, record_edge};
+use roundhouse_store::{DiskScratch, History, UndoLog, checkpoint, export, record_edge};
 use tokio::time::Instant;
 
 use crate::handle::CopyHandle;
@@ -35,6 +38,8 @@ pub(crate) struct State {
     pub(crate) undo: Option<UndoLog>,
     pub(crate) history: History,
     pub(crate) is_within_job: bool,
+    /// What a cell that is being converted has read so far.
+    pub(crate) replay: Option<Replay>,
     _lease: Lease,
 }
 
@@ -44,9 +49,11 @@ pub(crate) struct RunningCell<'a> {
     pub(crate) id: CellId,
     /// Whether it has applied any page since its last job.
     has_pages: bool,
+    /// That of its latest job. All copies must compute and write the same, whichever program runs them.
+    format: FormatVersion,
     state: Arc<Mutex<State>>,
     poster: Poster<'a>,
-    collector: Collector<'a>,
+    pub(crate) collector: Collector<'a>,
 }
 
 /// A step on another thread outlives the task that began it. This tells it to end when that task is stopped.
@@ -70,19 +77,35 @@ pub(crate) async fn run(
     handle: &Arc<CopyHandle>,
     id: CellId,
     mut after: Batch,
+    conversion: Option<Conversion>,
     lease: Lease,
 ) -> io::Result<Infallible> {
-    let mut state = load(shared, handle, Holding { measure: handle.measure, cell: id, batch: after }, lease).await?;
+    let (loaded, first) = match &conversion {
+        Some(conversion) => (handle.graph.created, conversion.through),
+        None => (after, after.max(handle.graph.since)),
+    };
+    let mut state = load(shared, handle, Holding { measure: handle.measure, cell: id, batch: loaded }, lease).await?;
     let has_undo = handle.definition.edge_source() == Some(EdgeSource::Cell);
-    state.undo = has_undo.then(|| UndoLog::new(shared.host.disk().clone(), after.max(handle.graph.since)));
+    state.undo = has_undo.then(|| UndoLog::new(shared.host.disk().clone(), first));
     handle.results.send_replace(Some(state.history.results()));
+    let format = shared.with_whole_board(|board| Some(board.format_at(first))).expect("a board has started the copy");
     let (poster, collector) = (Poster::new(shared, handle), Collector::new(shared, handle, id));
-    let mut copy =
-        RunningCell { shared, handle, id, has_pages: false, state: Arc::new(Mutex::new(state)), poster, collector };
+    let mut copy = RunningCell {
+        shared,
+        handle,
+        id,
+        has_pages: false,
+        format,
+        state: Arc::new(Mutex::new(state)),
+        poster,
+        collector,
+    };
     *handle.edges.state.lock() = Arc::downgrade(&copy.state);
     let reporter = (id == REPORTING_CELL).then(|| Reporter::start(shared.clone()));
-    if after < handle.graph.since {
-        copy.import().await?;
+    if let Some(conversion) = conversion {
+        Box::pin(copy.convert(std::mem::replace(&mut after, first), conversion)).await?;
+    } else if after < handle.graph.since {
+        copy.import(|part, state| export::import(part, &mut *state.cell, &mut state.history)).await?;
     }
     loop {
         let began = Instant::now();
@@ -99,7 +122,7 @@ pub(crate) async fn run(
             }
             taken = copy.take_pages(after) => taken,
         };
-        let (outcome, exchanges) = copy.run_rounds(after, job, last_page).await?;
+        let (outcome, exchanges) = copy.run_rounds(after, job, last_page, Stage::Round).await?;
         if let Some(reporter) = &reporter {
             // The report is one. What a lone cell says to itself passes between no nodes.
             let rounds = 1 + if handle.receivers.len() > 1 { exchanges.0 } else { 0 };
@@ -125,13 +148,14 @@ async fn load(shared: &Arc<Shared>, handle: &CopyHandle, from: Holding, lease: L
             history: History::empty_at(disk, from.batch),
             undo: None,
             is_within_job: false,
+            replay: None,
             _lease: lease,
         });
     }
     let file = checkpoints::obtain(shared, from).await;
     let read = move || {
         let (cell, history) = checkpoint::read(&file, from, &*measure, disk)?;
-        Ok(State { cell, history, undo: None, is_within_job: false, _lease: lease })
+        Ok(State { cell, history, undo: None, is_within_job: false, replay: None, _lease: lease })
     };
     let loaded = match shared.host.blocking(|| contain_panic(read)).await {
         Ok(loaded) => loaded,
@@ -146,7 +170,7 @@ async fn load(shared: &Arc<Shared>, handle: &CopyHandle, from: Holding, lease: L
 /// Stops a copy whose work has panicked, and nothing else. Ending the node would only pass the job on to the next.
 ///
 /// It is replayed once, in case that was bad luck. After a second panic at the same job it stays as it is.
-async fn stop_after_panic<T>(shared: &Shared, handle: &CopyHandle, error: &str) -> T {
+pub(crate) async fn stop_after_panic<T>(shared: &Shared, handle: &CopyHandle, error: &str) -> T {
     let (key, reached) = ((handle.measure, handle.sender), handle.reached());
     let is_again = shared.panicked.lock().insert(key, reached) == Some(reached);
     tracing::error!(graph = handle.graph.name, copy = ?handle.sender, %reached, is_again, error, "a cell has failed");
@@ -168,7 +192,8 @@ impl RunningCell<'_> {
             // Without the undo log, nobody reads edges from a cell that was left half changed.
             contain_panic(|| work(&mut state)).inspect_err(|_| state.undo = None)
         };
-        let outcome = self.shared.host.blocking_on(crew, contained).await;
+        let format = self.format;
+        let outcome = self.shared.host.blocking_on(crew, move || format.applying_to(contained)).await;
         // A copy that has failed waits for ever, and must not pass for one that wants to run.
         drop(stepping);
         match outcome {
@@ -191,7 +216,8 @@ impl RunningCell<'_> {
             self.shared.until_acted_on(page.fence).await;
             idle += began.elapsed();
             self.has_pages = page.close.is_none();
-            if let Some((job, _)) = page.close {
+            if let Some((job, format)) = page.close {
+                self.format = format;
                 self.handle.weight.send_replace(None);
                 return (job, page, idle);
             }
@@ -207,15 +233,20 @@ impl RunningCell<'_> {
         }
     }
 
-    async fn run_rounds(&mut self, after: Batch, job: Job, last_page: Page) -> io::Result<(Outcome, Round)> {
+    pub(crate) async fn run_rounds(
+        &mut self,
+        after: Batch,
+        job: Job,
+        last_page: Page,
+        stage: impl Fn(Round) -> Stage,
+    ) -> io::Result<(Outcome, Round)> {
         let (peers, _turn) = (&self.handle.receivers, self.handle.turn.lock().await);
         let own_place = peers.binary_search(&self.id).expect("a cell is its own peer");
-        let others: Vec<_> = peers.iter().filter(|&&peer| peer != self.id).map(|&peer| Sender::Cell(peer)).collect();
         let (mut page, mut inbox, mut round) = (Some(last_page), Vec::new(), Round(0));
         let scratch = AbandonOnDrop(Arc::new(DiskScratch::new(self.shared.host.disk().clone())));
         loop {
             let (handle, page, scratch) = (self.handle.clone(), page.take(), scratch.0.clone());
-            let stamp = Stamp { after, stage: Stage::Round(round) };
+            let stamp = Stamp { after, stage: stage(round) };
             let stable = self.shared.with_board(handle.measure, |board| board.stable.batch);
             let stepped = self.compute(move |state| {
                 if let Some(page) = page {
@@ -245,17 +276,22 @@ impl RunningCell<'_> {
                     Step::Done(outcome) => state.finish(&handle, job).map(|()| Stepped::Done(outcome)),
                 }
             });
-            let own = match stepped.await? {
+            inbox = match stepped.await? {
                 Stepped::Done(outcome) => return Ok((outcome, round)),
-                Stepped::Sent(letters, own) => {
-                    self.poster.post(letters);
-                    own
-                }
+                Stepped::Sent(letters, own) => self.exchange(stamp, letters, own).await,
             };
-            inbox = self.collector.receive(stamp, &others).await;
-            inbox.insert(own_place, own);
             round = round.next();
         }
+    }
+
+    /// Posts `letters`, and returns what all peers have sent at `stamp`, with the cell's `own` message in its place.
+    pub(crate) async fn exchange(&mut self, stamp: Stamp, letters: Vec<Letter>, own: Bytes) -> Vec<Bytes> {
+        self.poster.post(letters);
+        let peers = &self.handle.receivers;
+        let others: Vec<_> = peers.iter().filter(|&&peer| peer != self.id).map(|&peer| Sender::Cell(peer)).collect();
+        let mut inbox = self.collector.receive(stamp, &others).await;
+        inbox.insert(peers.partition_point(|&peer| peer < self.id), own);
+        inbox
     }
 
     /// Writes the cell to the page cache now, and the rest later. A failure is mended by [`checkpoints::keep`].
@@ -284,9 +320,6 @@ impl RunningCell<'_> {
 
 impl State {
     fn apply(&mut self, page: &Page) {
-        if let Some((_, revision)) = page.close {
-            self.cell.use_revision(revision);
-        }
         let mut updates = page.records.updates().peekable();
         let mut piece: Vec<Update> = Vec::new();
         while updates.peek().is_some() {

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use roundhouse_host::File;
 use roundhouse_model::{Batch, CellId, MeasureId};
-use roundhouse_protocol::{GraphEntry, LogIndex, MeasureBoard, Sender, Stamp};
+use roundhouse_protocol::{GraphEntry, LogIndex, MeasureBoard, Sender, Stage, Stamp};
 use roundhouse_rounds::Measure;
 use roundhouse_store::{Outbox, Results};
 use tokio::sync::{Notify, watch};
@@ -49,12 +49,19 @@ pub(crate) struct CopyHandle {
 
 impl CopyHandle {
     /// A copy that starts from the stable checkpoint of `part`. `None` if this program lacks its kind of measure.
-    pub(crate) fn new(shared: &Shared, measure: MeasureId, sender: Sender, part: &MeasureBoard) -> Option<Self> {
+    pub(crate) fn new(
+        shared: &Shared,
+        measure: MeasureId,
+        sender: Sender,
+        part: &MeasureBoard,
+        is_converted: bool,
+    ) -> Option<Self> {
         let (definition, start) = (part.graph.measure(&shared.kinds)?, part.stable.batch);
         let receivers = match sender {
             Sender::Relay(diagonal) => definition.setup().grid.cells_on(diagonal).collect(),
             Sender::Cell(cell) => definition.peers(cell),
         };
+        let stage = if is_converted { Stage::Conversion(0) } else { Stage::Page(0) };
         Some(Self {
             measure,
             graph: part.graph.clone(),
@@ -62,7 +69,7 @@ impl CopyHandle {
             sender,
             receivers,
             outbox: Outbox::new(shared.host.disk().clone()),
-            inbox: Inbox::new(Stamp::first_after(start), shared.early_bytes.clone()),
+            inbox: Inbox::new(Stamp { after: start, stage }, shared.early_bytes.clone()),
             twin: Twin::default(),
             subscribers: Subscribers::default(),
             results: watch::Sender::new(None),

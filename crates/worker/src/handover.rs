@@ -17,7 +17,7 @@ use roundhouse_rounds::import_order;
 use roundhouse_store::export;
 use tokio::time::{Instant, sleep};
 
-use crate::cell::RunningCell;
+use crate::cell::{RunningCell, State};
 use crate::checkpoints;
 use crate::shared::Shared;
 
@@ -32,6 +32,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// An import that the log has refused is tried again after this long, and twice as long each further time, up to some minutes.
 const REFUSED_PAUSE: Duration = Duration::from_millis(250);
 const REFUSED_DOUBLINGS_MAX: u32 = 10;
+
+type TakePart = fn(&ExportPart, &mut State) -> io::Result<()>;
 
 /// Returns once the board says that the job of `batch` was the last of `measure`.
 pub(crate) async fn ordered(shared: &Shared, measure: MeasureId, batch: Batch) -> Handover {
@@ -92,8 +94,8 @@ impl RunningCell<'_> {
         Ok(())
     }
 
-    /// Fills a new cell with its share of every old cell's export, however long that takes.
-    pub(crate) async fn import(&self) -> io::Result<()> {
+    /// Has a new cell `take` its share of every old cell's export, however long that takes.
+    pub(crate) async fn import(&self, take: TakePart) -> io::Result<()> {
         let Some(handover) = self.shared.with_whole_board(|board| board.handover_to(self.handle.measure)) else {
             // It has been dropped, or has a stable checkpoint by now. Either way this copy is about to be stopped.
             return std::future::pending().await;
@@ -104,12 +106,12 @@ impl RunningCell<'_> {
             _ = until_saved(self.shared, handover.from), if handover.saved_as.is_none() => {
                 self.handle.ask_for_restart("its graph now moves by way of the disks");
             }
-            imported = self.read_exports(handover) => return imported,
+            imported = self.read_exports(handover, take) => return imported,
         }
         std::future::pending().await
     }
 
-    async fn read_exports(&self, handover: Handover) -> io::Result<()> {
+    async fn read_exports(&self, handover: Handover, take: TakePart) -> io::Result<()> {
         let (shared, began) = (self.shared, Instant::now());
         let refused_count = self.handle.graph.former_ids.iter().filter(|&&id| id > handover.from).count() as u32;
         if let Some(doublings) = refused_count.checked_sub(1) {
@@ -141,7 +143,7 @@ impl RunningCell<'_> {
                 return std::future::pending().await;
             }
             quickest = Some(took.min(quickest.unwrap_or(took)));
-            self.compute(move |state| export::import(&part, &mut *state.cell, &mut state.history)).await?;
+            self.compute(move |state| take(&part, state)).await?;
         }
         tracing::info!(measure = %handover.to, cell = %self.id, took = ?began.elapsed(), "imported");
         Ok(())

@@ -32,6 +32,7 @@
 mod ailments;
 mod cell;
 mod checkpoints;
+mod conversion;
 mod detour;
 mod edges;
 mod handle;

@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use roundhouse_model::{Batch, CellId, MeasureId, NodeId};
-use roundhouse_protocol::{Board, MeasureBoard, Sender};
+use roundhouse_protocol::{Board, Conversion, MeasureBoard, Sender};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
@@ -85,7 +85,7 @@ async fn reconcile(shared: &Arc<Shared>, board: &Board, running: &mut BTreeMap<(
         if running.contains_key(&key) {
             continue;
         }
-        match start(shared, measure, sender, part) {
+        match start(shared, measure, sender, part, board.due_conversion(measure).cloned()) {
             Some(copy) => drop(running.insert(key, copy)),
             None => tracing::error!(graph = part.graph.name, "this program lacks the graph's kind of measure"),
         }
@@ -120,8 +120,14 @@ fn assigned(board: &Board, node: NodeId) -> BTreeMap<(MeasureId, Sender), &Measu
     wanted
 }
 
-fn start(shared: &Arc<Shared>, measure: MeasureId, sender: Sender, part: &MeasureBoard) -> Option<Running> {
-    let (handle, from) = (Arc::new(CopyHandle::new(shared, measure, sender, part)?), part.stable);
+fn start(
+    shared: &Arc<Shared>,
+    measure: MeasureId,
+    sender: Sender,
+    part: &MeasureBoard,
+    conversion: Option<Conversion>,
+) -> Option<Running> {
+    let (handle, from) = (Arc::new(CopyHandle::new(shared, measure, sender, part, conversion.is_some())?), part.stable);
     tracing::info!(%measure, graph = part.graph.name, copy = ?sender, from = %from.batch, "starting");
     shared.handles.lock().insert((measure, sender), handle.clone());
     let (lease, leases) = mpsc::channel(1);
@@ -130,7 +136,7 @@ fn start(shared: &Arc<Shared>, measure: MeasureId, sender: Sender, part: &Measur
         async move {
             let error = match sender {
                 Sender::Relay(_) => relay::run(&shared, &handle, from).await,
-                Sender::Cell(id) => cell::run(&shared, &handle, id, from.batch, lease).await,
+                Sender::Cell(id) => cell::run(&shared, &handle, id, from.batch, conversion, lease).await,
             };
             let Err(error) = error;
             shared.ailments.note_disk_error("running a copy", &error);

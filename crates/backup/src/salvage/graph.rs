@@ -8,6 +8,7 @@ use roundhouse_ledger::{Base, Command, Entry, Fit, Form, Ledger, Mark, Salvageab
 use roundhouse_model::{Batch, MeasureId, RecordsBuilder, Update};
 use roundhouse_protocol::Holding;
 use roundhouse_rounds::{Figures, Kind, Kinds};
+use roundhouse_store::Runs;
 use roundhouse_store::{export, inventory};
 
 use super::{Salvage, claims};
@@ -16,7 +17,6 @@ use crate::archive::Draft;
 use crate::check::tally;
 use crate::checkpoints::Copied;
 use crate::graph::Makings;
-use crate::runs::Runs;
 
 impl Salvage {
     /// Writes one graph's parts, and reads them back.
@@ -68,7 +68,10 @@ impl Salvage {
         job_ends.push(updates.places.len());
 
         let is_undirected = !kind.is_bipartite() && !base.graph.definition.is_directed;
-        let makings = Makings { measure: &*measure, is_undirected, checkpoints, updates };
+        let is_weighted = base.graph.definition.is_weighted;
+        // The claims are read through the measure, so the edges are too.
+        let makings =
+            Makings { measure: &*measure, is_weighted, is_unconverted: false, is_undirected, checkpoints, updates };
         let claims = match kind.claims(&measure.empty().summary) {
             Some(_) => claims::replay(&makings, &job_ends, last_measure)?,
             None => Vec::new(),

@@ -236,8 +236,11 @@ impl Session {
     }
 
     pub fn is_healthy(&self, gateway: &Gateway) -> bool {
-        let exchange = self.exchange(gateway, Request::Status, &Wire::get("/v1/status"), ANSWER_TIMEOUT);
-        exchange.is_some_and(|it| it.says_healthy())
+        self.status(gateway).is_some_and(|it| it.says_healthy())
+    }
+
+    pub fn status(&self, gateway: &Gateway) -> Option<Exchange> {
+        self.exchange(gateway, Request::Status, &Wire::get("/v1/status"), ANSWER_TIMEOUT)
     }
 
     pub fn has_caught_up(&self, gateway: &Gateway) -> bool {

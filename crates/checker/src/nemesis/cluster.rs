@@ -236,6 +236,11 @@ impl Cluster {
         Ok(())
     }
 
+    /// The program that a node is started with next.
+    pub fn program(&mut self, node: NodeId) -> &mut String {
+        &mut self.nodes[node].command[0]
+    }
+
     pub(super) fn start(&mut self, node: NodeId) -> Result<()> {
         let (program, arguments) = self.nodes[node].command.split_first().context("a node has no command")?;
         let mut command = self.small_disks.as_ref().map_or_else(|| Command::new(program), |disks| disks.enter(program));

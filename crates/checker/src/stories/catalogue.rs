@@ -5,7 +5,7 @@ use clap::ValueEnum;
 
 use super::{
     Stage, backups, booked, bulk, disks, faults, forced, great, markets, moves, queue, repeat, room, stalls,
-    stragglers, throng,
+    stragglers, throng, upgrade,
 };
 use crate::record::{Event, Graph};
 
@@ -110,6 +110,8 @@ pub enum Story {
     FailedSyncs,
     /// Planned stops, slow disks, a restart during a replay and a starved worker, with a limit on the gap between results.
     Stalls,
+    /// One node after another changes to `--next-binary`, amid faults, with a limit on the gap between results.
+    Upgrade,
 }
 
 pub(super) type Script = fn(&mut Stage) -> Result<()>;
@@ -166,6 +168,7 @@ impl Story {
             Story::FullDisks => UnderLoad(disks::full_disks),
             Story::PowerCuts => UnderLoad(disks::power_cuts),
             Story::FailedSyncs => UnderLoad(disks::failed_syncs),
+            Story::Upgrade => UnderLoad(upgrade::upgrade),
             Story::Stalls => UnderLoad(stalls::stalls),
             Story::TwoMoves => Alone(moves::two_moves),
             Story::HubsMeet => Alone(moves::hubs_meet),

@@ -21,6 +21,7 @@ mod room;
 mod stalls;
 mod stragglers;
 mod throng;
+mod upgrade;
 
 use std::fmt;
 use std::fs;
@@ -107,6 +108,9 @@ pub struct Run {
     /// Has graphs spread once a cell stores this many bytes, so that small ones move too.
     #[arg(long)]
     pub spread_from: Option<u64>,
+    /// The program that the story `upgrade` changes to.
+    #[arg(long)]
+    pub next_binary: Option<String>,
     /// Further flags for `roundhouse up`.
     #[arg(last = true)]
     pub flags: Vec<String>,
@@ -208,6 +212,7 @@ impl Run {
             session: &session,
             load: &self.load,
             ballast: self.ballast,
+            next_binary: self.next_binary.as_deref(),
             rng: Rng::with_seed(self.load.seed),
         };
         let outcome = story(&mut stage).and(stage.cluster.down(&session));
@@ -230,6 +235,7 @@ impl fmt::Display for Run {
             write!(out, " --storms {storms} --worlds {worlds}")?;
         }
         self.spread_from.into_iter().try_for_each(|bytes| write!(out, " --spread-from {bytes}"))?;
+        self.next_binary.iter().try_for_each(|path| write!(out, " --next-binary {path}"))?;
         let switches = [("--followers", followers), ("--arrow", arrow), ("--keys", self.keys)];
         for (flag, _) in switches.iter().filter(|(_, is_on)| *is_on) {
             write!(out, " {flag}")?;
@@ -244,6 +250,7 @@ struct Stage<'a> {
     session: &'a Session,
     load: &'a Load,
     ballast: Ballast,
+    next_binary: Option<&'a str>,
     rng: Rng,
 }
 

@@ -34,7 +34,7 @@ pub fn stalls(stage: &mut Stage) -> Result<()> {
 }
 
 /// Goes from one healthy state to the next. Clients avoid `victim`, as a load balancer would have them.
-fn episode(stage: &mut Stage, victim: NodeId, steps: &[Step]) -> Result<()> {
+pub(super) fn episode(stage: &mut Stage, victim: NodeId, steps: &[Step]) -> Result<()> {
     let all = stage.cluster.gateways();
     stage.session.set_gateways(all.iter().filter(|gateway| gateway.node != victim).cloned().collect());
     stage.perform(&[&[Sleep(2000), AwaitHealthy], steps, &[Sleep(2000), AwaitHealthy, LimitGaps(None)]].concat())?;

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use roundhouse_host::{Disk, is_damage};
+use roundhouse_model::FormatVersion;
 use serde::de::DeserializeOwned;
 
 use super::inspect::read_record;
@@ -55,7 +56,7 @@ impl StoredLog {
 
     /// The state at its cut, if it has one.
     pub fn cut_state<S: DeserializeOwned>(&self) -> io::Result<Option<S>> {
-        self.cut.as_ref().map(|(_, state)| postcard::from_bytes(state).map_err(io::Error::other)).transpose()
+        self.cut.as_ref().map(|(_, state)| FormatVersion::decode(state).map_err(io::Error::other)).transpose()
     }
 }
 
@@ -114,7 +115,7 @@ impl JoinedLog {
     pub fn command<C: DeserializeOwned>(&self, index: u64) -> io::Result<Option<C>> {
         let log = &self.logs[*self.holders.get(&index).ok_or(io::ErrorKind::NotFound)?];
         match read_record(&*log.disk, &log.store, index)?.entry.payload {
-            Payload::Normal(command) => postcard::from_bytes(&command.0).map(Some).map_err(io::Error::other),
+            Payload::Normal(command) => FormatVersion::decode(&command.0).map(Some).map_err(io::Error::other),
             _ => Ok(None),
         }
     }

@@ -40,6 +40,7 @@ pub(crate) struct Applier {
 impl Applier {
     /// The state machine must be as of the cut.
     pub(super) fn new(node: &Arc<Node>, copy: &Arc<LocalCopy>) -> Self {
+        node.host.learn_format(node.state.format());
         Self { node: node.clone(), copy: copy.clone(), applied: copy.cut(), cut_points: VecDeque::new() }
     }
 
@@ -58,6 +59,7 @@ impl Applier {
         self.applied.id = entry.log_id;
         self.node.set_applied(entry.log_id);
         let Some(applied) = applied else { return Ok(Answer::default()) };
+        self.node.host.learn_format(self.node.state.format());
         self.copy.name(self.node.state.history());
         if applied.is_cut_point {
             self.keep_cut_point().await?;

@@ -3,6 +3,7 @@
 //! The encoding is positional, so a field that is added, moved or retyped makes old bytes mean something else.
 
 mod schema;
+mod verdicts;
 
 use expect_test::{ExpectFile, expect_file};
 use roundhouse_fuzz::Target;

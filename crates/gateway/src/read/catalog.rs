@@ -8,7 +8,11 @@ use roundhouse_protocol::{Published, Publishing, trim_results};
 /// The readable results, with no gaps: every batch that was published between the first and the last is here. The log
 /// bounds how many there are.
 #[derive(Default)]
-pub(super) struct Catalog(VecDeque<Published>);
+pub(super) struct Catalog {
+    results: VecDeque<Published>,
+    /// No batch before this one is readable. After an upgrade, that may be all that have been published.
+    oldest: Batch,
+}
 
 /// What a catalog can tell of one batch.
 #[derive(Debug, PartialEq, Eq)]
@@ -24,18 +28,23 @@ pub(super) enum Standing {
 
 impl Catalog {
     pub fn newest(&self) -> Option<&Published> {
-        self.0.back()
+        self.results.back()
+    }
+
+    /// Whether an upgrade or a drop has withdrawn all results so far.
+    pub fn is_withdrawn(&self) -> bool {
+        self.results.is_empty() && self.oldest > Batch(0)
     }
 
     /// The readable results, from the newest back to `oldest`.
     pub fn back_to(&self, oldest: Batch) -> impl Iterator<Item = &Published> {
-        self.0.iter().rev().take_while(move |result| result.batch >= oldest)
+        self.results.iter().rev().take_while(move |result| result.batch >= oldest)
     }
 
     pub fn standing(&self, batch: Batch) -> Standing {
-        match self.0.binary_search_by_key(&batch, |result| result.batch) {
-            Ok(index) => Standing::Readable(self.0[index].clone()),
-            Err(index) if index == self.0.len() => Standing::Unheard,
+        match self.results.binary_search_by_key(&batch, |result| result.batch) {
+            Ok(index) => Standing::Readable(self.results[index].clone()),
+            Err(index) if index == self.results.len() && (index > 0 || batch >= self.oldest) => Standing::Unheard,
             Err(0) => Standing::Expired,
             Err(_) => Standing::Skipped,
         }
@@ -45,12 +54,13 @@ impl Catalog {
     /// Answers may overlap, and come in any order.
     pub fn learn(&mut self, Publishing { oldest, results }: Publishing) -> bool {
         let known = self.newest().map(|result| result.batch);
-        self.0.extend(results.into_iter().filter(|result| Some(result.batch) > known));
+        self.oldest = self.oldest.max(oldest);
+        self.results.extend(results.into_iter().filter(|result| Some(result.batch) > known));
         // None is left if a graph has been dropped and brought back, until it has published again.
-        while self.0.front().is_some_and(|result| result.batch < oldest) {
-            self.0.pop_front();
+        while self.results.front().is_some_and(|result| result.batch < oldest) {
+            self.results.pop_front();
         }
-        trim_results(&mut self.0);
+        trim_results(&mut self.results);
         self.newest().map(|result| result.batch) > known
     }
 }
@@ -71,9 +81,9 @@ mod tests {
     fn a_graph_that_goes_quiet_keeps_no_room_for_its_busy_minute() {
         let mut catalog = Catalog::default();
         (0..2_100).for_each(|batch| _ = catalog.learn(answer(0, &[batch])));
-        assert!(catalog.0.capacity() < 2_700);
+        assert!(catalog.results.capacity() < 2_700);
         catalog.learn(answer(2_099, &[]));
-        assert!(catalog.0.capacity() < 10);
+        assert!(catalog.results.capacity() < 10);
     }
 
     #[test]

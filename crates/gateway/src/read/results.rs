@@ -129,7 +129,12 @@ impl Results {
         let chosen = match wanted {
             Wanted::Newest => {
                 self.confirmer.confirm().await?;
-                let newest = self.at_hand().ok_or_else(|| Error::unavailable("the graph is starting"));
+                let newest = self.at_hand().ok_or_else(|| match self.catalog.borrow().is_withdrawn() {
+                    true => Error::unavailable(
+                        "no batch has been published since the upgrade, or since the graph was brought back",
+                    ),
+                    false => Error::unavailable("the graph is starting"),
+                });
                 // A batch that was lost may have been shown, and be later than all that are left.
                 newest.and_then(|newest| match self.lost_batches.lock().iter().all(|lost| lost.end <= newest.batch) {
                     true => Ok(newest),

@@ -38,6 +38,8 @@ struct Member {
     live: Option<bool>,
     /// The version of its program; `null` unless it is live.
     version: Option<String>,
+    /// The newest format which that program knows; `null` unless it is live.
+    newest_format: Option<u8>,
     /// Its memory. This and the counts below are `null` unless it is live.
     resident_bytes: Option<u64>,
     /// How many other nodes it has exchanged a message with in the last ten seconds. Reads are never counted.
@@ -72,6 +74,7 @@ pub(super) async fn nodes(State(gateway): Shared) -> Result<Json<Layout>, Error>
             memory_bytes_max: *memory_bytes,
             live: heard.is_some().then_some(vitals.is_some()),
             version: vitals.map(|vitals| vitals.version.to_string()),
+            newest_format: vitals.map(|vitals| vitals.newest_format.0),
             resident_bytes: vitals.map(|vitals| vitals.resident_bytes),
             peers: vitals.map(|vitals| vitals.peers),
             messages: vitals.map(|vitals| vitals.messages),

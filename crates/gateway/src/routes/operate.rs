@@ -37,11 +37,13 @@ pub(super) async fn readyz(State(gateway): Shared) -> Result<&'static str, Error
     if gateway.was_caught_up() { Ok("ok\n") } else { healthz(State(gateway)).await }
 }
 
-/// How the cluster is doing. Only `version`, `healthy`, `problems` and `needs_operator` are known while the log's leader is out of reach.
+/// How the cluster is doing. Only `version`, `format`, `healthy`, `problems` and `needs_operator` are known while the log's leader is out of reach.
 #[derive(Default, Serialize, ToSchema)]
 pub(super) struct ClusterStatus {
     /// The version of the program on the node that answers. `/v1/nodes` has that of each node.
     version: String,
+    /// The format that the cluster stores and sends. It rises once the programs of all members know a later one.
+    format: u8,
     /// All saved data has its full number of replicas, and results are being published.
     healthy: bool,
     /// Why not, if not.
@@ -82,7 +84,7 @@ pub(super) struct ClusterStatus {
     responses((status = 200, description = "As of less than 2 s ago.", body = ClusterStatus)),
 )]
 pub(super) async fn status(State(gateway): Shared) -> Json<ClusterStatus> {
-    let version = Version::current().to_string();
+    let (version, format) = (Version::current().to_string(), gateway.host.format().0);
     let Some(Status {
         mut problems,
         mut warnings,
@@ -100,7 +102,7 @@ pub(super) async fn status(State(gateway): Shared) -> Json<ClusterStatus> {
         let needs_operator = obstacles.iter().any(|obstacle| obstacle.needs_operator);
         let mut problems = vec!["this node cannot reach a leader of the log".to_owned()];
         problems.extend(obstacles.into_iter().map(|obstacle| obstacle.words));
-        return Json(ClusterStatus { version, problems, needs_operator, ..ClusterStatus::default() });
+        return Json(ClusterStatus { version, format, problems, needs_operator, ..ClusterStatus::default() });
     };
     if !gateway.has_caught_up() {
         problems.push("this node is catching up".to_owned());
@@ -111,6 +113,7 @@ pub(super) async fn status(State(gateway): Shared) -> Json<ClusterStatus> {
     };
     Json(ClusterStatus {
         version,
+        format,
         healthy: problems.is_empty(),
         needs_operator: false,
         problems,

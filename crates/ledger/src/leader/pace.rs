@@ -77,7 +77,7 @@ pub enum Turn {
 impl Pace<'_> {
     /// What to do at `now_ms`.
     pub fn turn(self, ledger: &Ledger, now_ms: u64) -> Turn {
-        if ledger.is_manual || ledger.is_revision_due() || ledger.closing_obstacle().is_some() {
+        if ledger.is_manual || ledger.closing_obstacle().is_some() {
             return Turn::Rest;
         }
         let (bound, pause_ms) = (ledger.bound(), self.pause_ms(ledger));
@@ -180,7 +180,7 @@ impl Pace<'_> {
         // would leave the cells idle for two hops in seven. That costs one empty job at the end.
         let is_asked = self.is_asked && track.policy.every_batch;
         // After a forced recovery, clients may have seen later batches than any of the old generation that is left.
-        let is_outdated = ledger.is_outdated(measure) || ledger.lacks_revised_job(measure);
+        let is_outdated = ledger.is_outdated(measure);
         let has_work = track.has_updates || track.is_unfinished || wants_checkpoint || is_asked || is_outdated;
         // A client of the first two graphs may wait, in either, for a batch that any receipt named.
         let is_behind = track.newest_job() < awaited && ledger.board().measures[&measure].graph.created == Batch(0);

@@ -1,8 +1,7 @@
 //! The ledger and the pulses side by side: which nodes are really doing what the board says.
 
-use roundhouse_model::{Batch, CellId, MeasureId, NodeId};
+use roundhouse_model::{Batch, CellId, FormatVersion, MeasureId, NodeId};
 use roundhouse_protocol::{CellFailure, Holding};
-use roundhouse_rounds::Revision;
 
 use super::Roll;
 use super::roll::Heard;
@@ -77,16 +76,21 @@ impl<'a> Survey<'a> {
             ledger.now_ms + TICK_PAUSE_MS <= self.now_ms && (is_ageing || ledger.producers.wants_sweep(self.now_ms))
         };
         let stabilize = |measure| self.whole_checkpoint(measure).map(|batch| Command::Stabilize(measure, batch));
-        ledger
-            .is_revision_due()
-            .then_some(Command::Revise(Revision::NEWEST))
-            .or_else(|| (ledger.limits != limits).then_some(Command::Limit(limits)))
+        (ledger.limits != limits)
+            .then_some(Command::Limit(limits))
             .or_else(|| ledger.measures().filter(|&measure| !self.is_log_held(measure)).find_map(stabilize))
             .or_else(|| self.rescue_by_way_of_disks())
             .or_else(|| ledger.graphs().find(|&measure| self.cannot_load(measure)).map(Command::Strand))
             .or_else(|| self.newly_halted().map(Command::Halt))
             .or_else(|| ledger.dropped_chore(self.now_ms))
             .or_else(|| is_tick_wanted().then_some(Command::Tick))
+            .or_else(|| self.shared_format().filter(|&format| format > ledger.format()).map(Command::Upgrade))
+    }
+
+    /// The newest format that all members know. None is sure unless all have just been heard, as a node may have gone back.
+    fn shared_format(&self) -> Option<FormatVersion> {
+        let known = |node| Some(self.roll.heard(node).filter(|_| self.is_fresh(node))?.pulse.vitals.newest_format);
+        self.ledger.seats.members.keys().map(|&node| known(node)).min()?
     }
 
     /// Whether a backup still needs the log since the stable checkpoint of `measure`, and the cluster can afford to keep it.

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use roundhouse_ledger::leader::{Roll, Survey};
 use roundhouse_ledger::{Command, Limits, Move};
-use roundhouse_model::{CellId, NodeId};
+use roundhouse_model::{CellId, FormatVersion, NodeId};
 use roundhouse_plan::Cluster;
-use roundhouse_protocol::{DatedPulse, Holding, Pulse};
+use roundhouse_protocol::{DatedPulse, Holding, Pulse, Vitals};
 
 use crate::bench::Bench;
 
@@ -22,6 +22,8 @@ pub struct Crew {
     pub behind: BTreeSet<NodeId>,
     /// How often each node has been restarted.
     pub restarts: BTreeMap<NodeId, u64>,
+    /// The newest format of each node that has been given another program.
+    pub programs: BTreeMap<NodeId, FormatVersion>,
     /// When each node was told to run a cell (`true`) or to keep a checkpoint (`false`).
     begun_ms: BTreeMap<NodeId, BTreeMap<(bool, Holding), u64>>,
     /// Every duty given or taken so far.
@@ -40,6 +42,7 @@ impl Crew {
             down: BTreeSet::new(),
             behind: BTreeSet::new(),
             restarts: BTreeMap::new(),
+            programs: BTreeMap::new(),
             begun_ms: BTreeMap::new(),
             moves: vec![],
         };
@@ -119,7 +122,10 @@ impl Crew {
             is_ailing: false,
             starvation: Default::default(),
             failures: Vec::new(),
-            vitals: Default::default(),
+            vitals: Vitals {
+                newest_format: self.programs.get(&node).copied().unwrap_or_default(),
+                ..Vitals::default()
+            },
         };
         DatedPulse { pulse, after: Some(self.roll.beacon(now_ms)) }
     }

@@ -25,4 +25,5 @@ mod sources;
 mod spare;
 mod tail;
 mod tickets;
+mod upgrade;
 mod zones;

@@ -18,7 +18,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
 use roundhouse_host::{Disk, File};
-use roundhouse_model::NodeId;
+use roundhouse_model::{FormatVersion, NodeId};
 use rustix::fs::{FlockOperation, flock};
 
 use self::file::OpenFile;
@@ -27,8 +27,6 @@ pub use self::read_only::ReadOnlyFolder;
 use self::share::Share;
 use crate::Identity;
 
-/// The version of everything under a data folder.
-const FORMAT: u32 = 14;
 /// The most files that are kept open in case they have to be put back. Only a log with thousands of patches has more.
 const IN_USE_MAX: usize = 2_048;
 
@@ -52,11 +50,18 @@ pub enum FolderError {
     /// Another process has it open.
     #[error("another node is running on it")]
     Locked,
-    /// Another version of Roundhouse wrote it.
+    /// Its cluster has gone on to a later format.
     #[error(
-        "it has format {0}, and this program reads format {FORMAT}. Back the cluster up with the program that wrote it, and restore that into a new cluster with this one"
+        "it has format {0}, which only a later program reads. Start the node with the program that the other nodes run"
     )]
-    Format(u32),
+    Later(FormatVersion),
+    /// A program from before the first release wrote it.
+    #[error(
+        "it has format {0}, and this program reads formats {first} to {newest}. Back the cluster up with the program that wrote it, and restore that into a new cluster with this one",
+        first = FormatVersion::FIRST,
+        newest = FormatVersion::NEWEST
+    )]
+    Format(FormatVersion),
     /// It holds another node's data.
     #[error("it belongs to {found}, and this is {wanted}; a cluster's founding settings must never change")]
     Foreign {
@@ -83,7 +88,7 @@ impl Folder {
         let root = std::path::absolute(root)?;
         fs::create_dir_all(&root)?;
         let lock = lock(&root, FlockOperation::NonBlockingLockExclusive)?;
-        claim(&root.join("identity"), identity)?;
+        claim(&root.join("identity"), identity, FormatVersion::OLDEST)?;
         let files = root.join("files");
         private_folder().recursive(true).create(&files)?;
         let janitor = Janitor::new(Share { node_count: 1 });
@@ -146,45 +151,53 @@ fn open_shared(path: &Path, is_new: bool) -> io::Result<fs::File> {
 const IDENTITY_BYTES_MAX: u64 = 256;
 
 /// What the identity file says, if anything. Damage to it must not keep a node down, as it holds nothing of value.
-fn read_identity(path: &Path) -> Result<Option<Identity>, FolderError> {
+fn read_identity(path: &Path) -> Result<Option<(FormatVersion, Identity)>, FolderError> {
     let mut bytes = Vec::new();
     let read = fs::File::open(path).and_then(|file| file.take(IDENTITY_BYTES_MAX).read_to_end(&mut bytes));
     // A read that fails says nothing of the file, which may be all that tells of another format.
     read.or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(0) } else { Err(error) })?;
     match parse_identity(&bytes) {
-        Some((format, _)) if format != FORMAT => Err(FolderError::Format(format)),
-        found => Ok(found.map(|(_, identity)| identity)),
+        Some((format, _)) if format > FormatVersion::NEWEST => Err(FolderError::Later(format)),
+        Some((format, _)) if format < FormatVersion::FIRST => Err(FolderError::Format(format)),
+        found => Ok(found),
     }
 }
 
-/// Checks the identity file, or writes it.
-fn claim(path: &Path, wanted: Identity) -> Result<(), FolderError> {
+/// Checks the identity file, or writes it. It then names the format `least` or a later one, so that no older program opens the folder.
+fn claim(path: &Path, wanted: Identity, least: FormatVersion) -> Result<(), FolderError> {
     match read_identity(path)? {
-        Some(found) if found == wanted => Ok(()),
-        Some(found) => Err(FolderError::Foreign { found, wanted }),
-        None => {
-            let mut file = fs::File::create(path)?;
-            file.write_all(identity_line(FORMAT, wanted).as_bytes())?;
-            Ok(file.sync_data()?)
+        Some((_, found)) if found != wanted => Err(FolderError::Foreign { found, wanted }),
+        Some((format, _)) if format >= least => Ok(()),
+        _ => {
+            let draft = path.with_extension("new");
+            let mut file = fs::File::create(&draft)?;
+            file.write_all(identity_line(least, wanted).as_bytes())?;
+            file.sync_data()?;
+            fs::rename(draft, path)?;
+            Ok(fs::File::open(path.with_file_name("."))?.sync_all()?)
         }
     }
 }
 
 /// Later formats must keep this line as it is, so that each program can say why it refuses another's folder.
-fn identity_line(format: u32, identity: Identity) -> String {
+fn identity_line(format: FormatVersion, identity: Identity) -> String {
     let facts = format!("roundhouse format {format} cluster {:016x} node {}", identity.cluster, identity.node);
     format!("{facts} checksum {:08x}\n", crc32fast::hash(facts.as_bytes()))
 }
 
-fn parse_identity(bytes: &[u8]) -> Option<(u32, Identity)> {
+fn parse_identity(bytes: &[u8]) -> Option<(FormatVersion, Identity)> {
     let line = str::from_utf8(bytes).ok()?;
     let [_, _, format, _, cluster, _, node, ..] = line.split(' ').collect::<Vec<_>>()[..] else { return None };
     let identity = Identity { cluster: u64::from_str_radix(cluster, 16).ok()?, node: NodeId(node.parse().ok()?) };
-    let format = format.parse().ok()?;
+    let format = FormatVersion(format.parse().ok()?);
     (identity_line(format, identity) == line).then_some((format, identity))
 }
 
 impl Disk for Folder {
+    fn require_format(&self, format: FormatVersion) -> io::Result<()> {
+        claim(&self.root.join("identity"), self.identity, format).map_err(io::Error::other)
+    }
+
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
         match self.restoring(|| self.open_file(name, true)) {
             // Truncating would pull the old contents from under those who are reading them.
@@ -259,8 +272,9 @@ mod tests {
         drop(first);
         assert!(matches!(open(Identity { cluster: 8, ..OURS }), Err(FolderError::Foreign { found: OURS, .. })));
         assert!(matches!(open(Identity { node: NodeId(2), ..OURS }), Err(FolderError::Foreign { found: OURS, .. })));
-        fs::write(root.path().join("identity"), identity_line(FORMAT + 1, OURS)).unwrap();
-        assert!(matches!(open(OURS), Err(FolderError::Format(_))));
+        fs::write(root.path().join("identity"), identity_line(FormatVersion(FormatVersion::NEWEST.0 + 1), OURS))
+            .unwrap();
+        assert!(matches!(open(OURS), Err(FolderError::Later(_))));
     }
 
     #[test]
@@ -273,7 +287,7 @@ mod tests {
     #[test]
     fn a_folder_of_an_earlier_release_is_refused_with_advice_and_left_as_it_is() {
         let root = tempfile::tempdir().unwrap();
-        let (path, line) = (root.path().join("identity"), identity_line(8, OURS));
+        let (path, line) = (root.path().join("identity"), identity_line(FormatVersion(8), OURS));
         fs::write(&path, &line).unwrap();
         let words = Folder::open(root.path(), OURS).err().unwrap().to_string();
         assert!(words.contains("has format 8") && words.contains("Back the cluster up with the program that wrote it"));
@@ -281,8 +295,17 @@ mod tests {
     }
 
     #[test]
+    fn a_folder_of_the_first_release_opens_and_is_then_closed_to_that_release() {
+        let root = tempfile::tempdir().unwrap();
+        let path = root.path().join("identity");
+        fs::write(&path, identity_line(FormatVersion::FIRST, OURS)).unwrap();
+        Folder::open(root.path(), OURS).unwrap();
+        assert_eq!(fs::read_to_string(path).unwrap(), identity_line(FormatVersion::OLDEST, OURS));
+    }
+
+    #[test]
     fn no_flipped_bit_passes_for_another_identity() {
-        let line = identity_line(FORMAT, OURS).into_bytes();
+        let line = identity_line(FormatVersion::NEWEST, OURS).into_bytes();
         for bit in 0..line.len() * 8 {
             let mut damaged = line.clone();
             damaged[bit / 8] ^= 1 << (bit % 8);

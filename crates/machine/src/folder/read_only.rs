@@ -32,7 +32,7 @@ impl ReadOnlyFolder {
     /// Opens the folder at `root`, which may be on a read-only mount.
     pub fn open(root: &Path) -> Result<Self, FolderError> {
         let _lock = lock(root, FlockOperation::NonBlockingLockShared)?;
-        let identity = read_identity(&root.join("identity"))?;
+        let identity = read_identity(&root.join("identity"))?.map(|(_, identity)| identity);
         Ok(Self { files: root.join("files"), janitor: Janitor::new(Share { node_count: 1 }), _lock, identity })
     }
 }

@@ -9,6 +9,7 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::sync::atomic::Ordering;
 
+use roundhouse_model::FormatVersion;
 use rustix::fs::{FlockOperation, flock};
 
 use super::file::{OpenFile, is_at, redirect};
@@ -59,7 +60,7 @@ impl Folder {
             fs::File::open(path.join(".."))?.sync_all()?;
             redirect(handle, &new)?;
         }
-        claim(&self.root.join("identity"), self.identity).map_err(io::Error::other)
+        claim(&self.root.join("identity"), self.identity, FormatVersion::OLDEST).map_err(io::Error::other)
     }
 
     fn restore_file(&self, name: &str, file: &OpenFile) -> io::Result<()> {

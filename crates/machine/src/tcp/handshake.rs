@@ -3,11 +3,12 @@
 //! All else uses only a [`Reader`] and a [`Writer`], and cannot tell whether TLS is under them.
 
 use std::io::{self, ErrorKind};
+use std::ops::RangeInclusive;
 use std::os::fd::{AsFd, OwnedFd};
 use std::time::Duration;
 
 use roundhouse_keys::NodeTls;
-use roundhouse_model::NodeId;
+use roundhouse_model::{FormatVersion, NodeId};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -16,7 +17,7 @@ use super::frame::{HEAD_BYTES, Head, invalid};
 use super::tls;
 use crate::Identity;
 
-/// Opens every connection. The last byte is the version of all that nodes say to each other.
+/// Opens every connection. The last byte is the version of the hello and of the frames.
 const MAGIC: [u8; 8] = *b"RNDHOUS\x0a";
 const HELLO_BYTES_MAX: usize = 512;
 /// A machine that is merely overloaded must be able to make it.
@@ -33,6 +34,24 @@ pub(super) struct Hello {
     pub(super) identity: Identity,
     /// Where the sender listens, so that a node which has joined can be answered before the board lists it.
     pub(super) address: String,
+    /// The formats that its program can run a cluster in.
+    formats: RangeInclusive<FormatVersion>,
+}
+
+impl Hello {
+    pub(super) fn new(identity: Identity, address: String) -> Self {
+        Self { identity, address, formats: FormatVersion::OLDEST..=FormatVersion::NEWEST }
+    }
+
+    fn check_formats(&self, ours: &Self) -> io::Result<()> {
+        let [(oldest, newest), (own_oldest, own_newest)] = [self, ours].map(|it| it.formats.clone().into_inner());
+        if oldest.max(own_oldest) <= newest.min(own_newest) {
+            return Ok(());
+        }
+        Err(invalid(format!(
+            "its program runs formats {oldest} to {newest}, and this one {own_oldest} to {own_newest}: upgrade one release at a time"
+        )))
+    }
 }
 
 pub(super) struct Greeted {
@@ -70,6 +89,7 @@ pub(super) async fn greet(
         if cluster != ours.identity.cluster || node == ours.identity.node || expects.is_some_and(|id| id != node) {
             return Err(invalid(format!("it is {}, and this is {}", hello.identity, ours.identity)));
         }
+        hello.check_formats(ours)?;
         Ok(Greeted { hello, reader, writer, handle })
     };
     tokio::time::timeout(HELLO_TIMEOUT, exchange).await?.inspect_err(|error| {
@@ -100,6 +120,18 @@ mod tests {
 
     fn read(wire: &[u8]) -> io::Result<Hello> {
         tokio::runtime::Builder::new_current_thread().build()?.block_on(read_hello(&mut &wire[..]))
+    }
+
+    #[test]
+    fn two_programs_connect_only_if_they_share_a_format() {
+        let identity = Identity { cluster: 7, node: NodeId(0) };
+        let hello = |oldest, newest| Hello {
+            formats: FormatVersion(oldest)..=FormatVersion(newest),
+            ..Hello::new(identity, String::new())
+        };
+        let connects =
+            [(15, 15), (15, 16), (17, 18), (18, 19)].map(|(a, b)| hello(a, b).check_formats(&hello(16, 17)).is_ok());
+        assert_eq!(connects, [false, true, true, false]);
     }
 
     proptest! {

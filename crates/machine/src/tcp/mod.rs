@@ -84,7 +84,7 @@ impl Net for Tcp {
 impl Tcp {
     pub(crate) fn new(identity: Identity, port: &Port, network_bytes: usize, doze: Option<Doze>) -> Self {
         Self(Arc::new(Shared {
-            hello: Hello { identity, address: port.address().to_owned() },
+            hello: Hello::new(identity, port.address().to_owned()),
             tls: port.tls.clone(),
             dialler: port.dialler(),
             doze,

@@ -2,7 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
-use std::path::Path;
+use std::io::{BufRead, BufReader};
+use std::os::unix::process::ExitStatusExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
 
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -273,13 +277,85 @@ fn released_folders_open_whole_although_a_zone_has_lost_its_disks() {
     check_whole(cluster, record);
 }
 
+/// Starts the nodes again and again, and kills some or all as soon as one has said more than the last time. So the kills fall
+/// in every phase of the upgrade, however fast the machine is.
+fn interrupt_upgrade(cluster: &Cluster) {
+    let (dir, mut thirds) = (cluster.dir.path(), (0..3).cycle());
+    let (said, lines) = std::sync::mpsc::channel();
+    let start = |id: usize| {
+        let mut node = Command::new(env!("CARGO_BIN_EXE_roundhouse"));
+        node.args(["node", "--config", "config.json", "--id", &id.to_string(), "--dir", "."]);
+        let (mut node, said) = (node.current_dir(dir).stderr(Stdio::piped()).spawn().unwrap(), said.clone());
+        let output = BufReader::new(node.stderr.take().unwrap());
+        std::thread::spawn(move || output.lines().map_while(Result::ok).try_for_each(|line| said.send(line)));
+        Running(node)
+    };
+    let node_count = read_json::<Value>(&dir.join("config.json"))["nodes"].as_array().unwrap().len();
+    let mut nodes = BTreeMap::from_iter((0..node_count).map(|id| (id, start(id))));
+    for (word, count) in [("starting", 1), ("starting", 9), ("converted", 1), ("converted", 2), ("converted", 2)] {
+        for kills_all in [false, true] {
+            // A restarted node has nothing to convert if a checkpoint has become stable meanwhile.
+            let heard = std::iter::from_fn(|| lines.recv_timeout(Duration::from_secs(2)).ok());
+            heard.take(200).filter(|line| line.contains(word)).take(count).for_each(drop);
+            let third = thirds.next();
+            let victims = Vec::from_iter((0..node_count).filter(|id| kills_all || Some(id % 3) == third));
+            victims.iter().for_each(|id| drop(nodes.remove(id)));
+            lines.try_iter().for_each(drop);
+            nodes.extend(victims.into_iter().map(|id| (id, start(id))));
+        }
+    }
+}
+
+/// A node that is killed when this is dropped.
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let status = self.0.kill().and_then(|()| self.0.wait()).unwrap();
+        assert!(status.signal() == Some(9) || std::thread::panicking(), "a node has ended by itself: {status}");
+    }
+}
+
+#[test]
+fn released_folders_open_whole_although_nodes_are_killed_throughout_the_upgrade() {
+    let (cluster, record) = stopped_cluster("grid");
+    interrupt_upgrade(&cluster);
+    check_whole(cluster, record);
+}
+
+#[test]
+fn released_folders_in_a_move_open_whole_although_nodes_are_killed_throughout_the_upgrade() {
+    let (cluster, record) = stopped_cluster("importing");
+    interrupt_upgrade(&cluster);
+    check_whole(cluster, record);
+}
+
+#[test]
+fn no_result_of_the_release_is_shown_again_and_its_checkpoints_stay_until_new_ones_are_stable() {
+    let (mut cluster, record) = stopped_cluster("manual");
+    let files = fs::read_dir(cluster.dir.path().join("node-0/files")).unwrap().map(|file| file.unwrap().path());
+    let compat = |path: &PathBuf| path.file_name().unwrap().to_str().unwrap().starts_with("0-0-");
+    let checkpoints = Vec::from_iter(files.filter(compat));
+    cluster.up();
+    let gateway = cluster.gateway(0);
+    for (name, Graph { measure, shown, .. }) in &record.graphs {
+        let route = format!("/v1/graphs/{name}/{measure}");
+        assert_eq!(insist(|| gateway.get(&format!("{route}?batch={}", shown["batch"]))).status, 410);
+        let newest = gateway.get(&route);
+        assert!(newest.body.contains("since the upgrade") || newest.label > shown["batch"].as_u64(), "{newest:?}");
+    }
+    assert!(checkpoints.iter().any(|path| path.exists()));
+    gateway.close_batch();
+    eventually("the old checkpoints to go", || checkpoints.iter().all(|path| !path.exists()).then_some(()));
+}
+
 #[test]
 fn released_backups_of_both_formats_restore_whole() {
     for format in [1, 2] {
         let cluster = Cluster::new(1, "");
         let (dir, gateway) = (cluster.dir.path(), cluster.gateway(0));
         let mut record = unpack("backups", dir);
-        let mut restore = std::process::Command::new(env!("CARGO_BIN_EXE_roundhouse"));
+        let mut restore = Command::new(env!("CARGO_BIN_EXE_roundhouse"));
         let output = restore.arg("restore").arg(dir.join(format!("backup-{format}"))).arg("--dir").arg(dir).output();
         assert!(output.as_ref().unwrap().status.success(), "{output:?}");
         // A restored graph is a new one, with an id, a count and results of its own.

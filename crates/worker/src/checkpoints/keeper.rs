@@ -66,8 +66,9 @@ async fn note_layouts(shared: &Shared, board: &Board, noted: &mut Vec<MeasureId>
     }
     let note = |&measure| NotedLayout { measure, part: board.measures[&measure].clone() };
     let (notes, disk, history) = (Vec::from_iter(due.iter().map(note)), shared.host.disk().clone(), board.history);
+    let format = board.format();
     // If it fails, it is tried again at the next look.
-    if shared.host.blocking_on(Crew::Syncs, move || layouts::write(&*disk, history, &notes)).await.is_ok() {
+    if shared.host.blocking_on(Crew::Syncs, move || layouts::write(&*disk, format, history, &notes)).await.is_ok() {
         *noted = due;
     }
 }

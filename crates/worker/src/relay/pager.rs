@@ -4,9 +4,8 @@
 //! end, so every copy of a relay cuts the same pages.
 
 use bytes::Bytes;
-use roundhouse_model::{Batch, Lane, LaneSet, RecordsBuilder};
+use roundhouse_model::{Batch, FormatVersion, Lane, LaneSet, RecordsBuilder};
 use roundhouse_protocol::{FeedItem, Job, LogIndex, Page, Stage, Stamp};
-use roundhouse_rounds::Revision;
 
 /// The pages of one stamp hold about this much together.
 const PAGES_BYTES: usize = 240 << 10;
@@ -45,7 +44,7 @@ impl Pager {
     /// The pages that `item` completes.
     pub(super) fn take(&mut self, item: FeedItem) -> Vec<Pages> {
         let (records, fence) = match item {
-            FeedItem::Close(job, revision) => return vec![self.cut(None, Some((job, revision)))],
+            FeedItem::Close(job, format) => return vec![self.cut(None, Some((job, format)))],
             FeedItem::Weigh(at) => return vec![self.cut(Some(at), None)],
             FeedItem::Updates(records, fence) => (records, fence),
         };
@@ -64,7 +63,7 @@ impl Pager {
         complete
     }
 
-    fn cut(&mut self, weigh: Option<LogIndex>, close: Option<(Job, Revision)>) -> Pages {
+    fn cut(&mut self, weigh: Option<LogIndex>, close: Option<(Job, FormatVersion)>) -> Pages {
         let stamp = Stamp { after: self.after, stage: Stage::Page(self.number) };
         (self.after, self.number) = close.map_or((self.after, self.number + 1), |(job, _)| (job.batch, 0));
         self.pending_bytes = 0;
@@ -95,7 +94,7 @@ mod tests {
                 chunk.iter().for_each(|&id| records.push(lane(id), Update::insert(id, id)));
                 FeedItem::Updates(records.finish(), 0)
             });
-            let close = FeedItem::Close(Job { batch: Batch(9), checkpoint: None }, Revision::NEWEST);
+            let close = FeedItem::Close(Job { batch: Batch(9), checkpoint: None }, FormatVersion::NEWEST);
             updates.chain([close]).flat_map(|item| pager.take(item)).collect::<Vec<_>>()
         };
         assert!(pages(1).len() > 2 && pages(1) == pages(9_999));

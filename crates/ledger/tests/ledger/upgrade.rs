@@ -1,0 +1,48 @@
+//! When the cluster's format rises.
+
+use roundhouse_ledger::Command;
+use roundhouse_model::{FormatVersion, NodeId};
+use roundhouse_plan::Cluster;
+
+use crate::bench::Bench;
+use crate::crew::Crew;
+
+const OLD: FormatVersion = FormatVersion::OLDEST;
+const NEXT: FormatVersion = FormatVersion(OLD.0 + 1);
+
+/// Restarts a node with a program that knows formats up to `newest`, and returns the cluster's a while later.
+fn restart(crew: &mut Crew, node: u32, newest: FormatVersion) -> FormatVersion {
+    crew.down.remove(&NodeId(node));
+    crew.programs.insert(NodeId(node), newest);
+    *crew.restarts.entry(NodeId(node)).or_default() += 1;
+    crew.run_ms(5_000);
+    crew.bench.ledger.format()
+}
+
+#[test]
+fn the_format_rises_once_every_member_knows_a_later_one_and_never_falls() {
+    let crew = &mut Crew::new(Cluster::of_size(4), 0);
+    let steps = [(0, NEXT), (1, NEXT), (2, FormatVersion(NEXT.0 + 1)), (0, OLD), (3, NEXT), (0, NEXT), (0, OLD)];
+    assert_eq!(steps.map(|(node, newest)| restart(crew, node, newest)), [OLD, OLD, OLD, OLD, OLD, NEXT, NEXT]);
+}
+
+#[test]
+fn the_format_waits_for_an_upgraded_member_that_is_down_as_it_may_be_going_back() {
+    let crew = &mut Crew::new(Cluster::of_size(4), 0);
+    (1..4).for_each(|node| _ = restart(crew, node, NEXT));
+    crew.kill(NodeId(3));
+    crew.run_ms(5_000);
+    assert_eq!([restart(crew, 0, NEXT), restart(crew, 3, NEXT)], [OLD, NEXT]);
+}
+
+#[test]
+fn an_upgrade_changes_the_format_of_no_batch_that_has_closed() {
+    let mut bench = Bench::new(Cluster::of_size(3));
+    let before = bench.run(false, [0, 0]);
+    bench.commit(Command::Upgrade(NEXT));
+    let after = bench.run(false, [0, 0]);
+    // A leader may propose it twice.
+    bench.commit(Command::Upgrade(NEXT));
+    let board = bench.ledger.board();
+    assert_eq!(([before, after].map(|batch| board.format_at(batch)), board.formats.len()), ([OLD, NEXT], 2));
+}
