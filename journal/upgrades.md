@@ -52,3 +52,6 @@ format that added it. Serde gives a field no context, so a thread-local has the 
 
 As in etcd, the log records the cluster's format, and the leader raises it when every member offers a later one. A sender could have agreed on a format with each peer, but a letter must have the same bytes
 for all. So each message names its format, and a node learns of a rise from the first message in the new one.
+
+The checker's story `upgrade` ran once on three nodes and once on nine, to the made-up release of `next_version.py`. It found no breach. The longest gaps between matchings while a node
+changed its program were 252 ms and 386 ms. Gaps are not limited during that story's chaos.
