@@ -6,7 +6,7 @@ A grid of equal weights does not contract, its pairs do not meet early, and at 3
 [waves](betweenness-plain.md): a round for each hop, and 34 bytes a vertex for each source. That was 6,548 rounds for three
 sources and a bound of 1. Such a job also pins the log, which cannot be cut until the next one has ended.
 
-All figures are from `crates/betweenness/examples/accuracy.rs`, single runs on a busy machine (load average 50 to 160): trust the
+All figures are from `crates/measures/betweenness/examples/accuracy.rs`, single runs on a busy machine (load average 50 to 160): trust the
 counts, and not the seconds.
 
 ## The options

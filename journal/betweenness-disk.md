@@ -5,7 +5,7 @@ outside test of 4ee9d62 found Moscow (404,000 vertices) at two samples and a rec
 freight network of 3M vertices in several tiers at 800 rounds and 0.27. There were nine ways to search, each for the graphs that the one
 before could not hold, and the last had room for two or three sources.
 
-Figures are single runs of `crates/betweenness/examples/accuracy.rs` on three busy cores, unless they say otherwise. Trust the counts, and
+Figures are single runs of `crates/measures/betweenness/examples/accuracy.rs` on three busy cores, unless they say otherwise. Trust the counts, and
 not the seconds. [BENCHMARKS.md](../BENCHMARKS.md#betweenness) has the commands and the sweep over families and sizes.
 
 ## The options

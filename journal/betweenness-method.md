@@ -5,7 +5,7 @@
 Roads are thousands of hops across, so a round for each hop is out. The design's answer is to contract regions and gather the
 core. What it left open is what to do when that fails, since an acknowledged edge can never be refused and a cell may not pass its room.
 
-All figures are from `crates/betweenness/examples/accuracy.rs`, which counts every allocation of every cell. They are single runs on a
+All figures are from `crates/measures/betweenness/examples/accuracy.rs`, which counts every allocation of every cell. They are single runs on a
 machine that was overloaded throughout (load average 30 to 160 on 32 cores): trust the counts, and not the seconds.
 
 ## Truth by hash, and everything else may be thrown away

@@ -7,7 +7,7 @@ vertex. That kept the promises and little else. A small world of 100,000 vertice
 letters for a bound of 0.24. A complete graph of 2,000 vertices would have filled a disk, and nothing limited a job's rounds,
 while the log cannot be cut until it ends.
 
-All figures are from `crates/betweenness/examples/accuracy.rs`, single runs on a busy machine (load average 50 to 160): trust the
+All figures are from `crates/measures/betweenness/examples/accuracy.rs`, single runs on a busy machine (load average 50 to 160): trust the
 counts, and not the seconds.
 
 ## Pairs or sources

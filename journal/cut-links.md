@@ -5,7 +5,7 @@
 the whole run. Without twins, which is how betweenness always runs, one such link stopped all results. The contract allows that
 during a partition, but a cable that stays broken is a fault that should heal.
 
-Our plan was one rule: move a copy that gains nothing. Writing the stories (`crates/sim/tests/ailing.rs`) showed that it cannot be
+Our plan was one rule: move a copy that gains nothing. Writing the stories (`crates/testing/sim/tests/degraded.rs`) showed that it cannot be
 enough. Without twins no copy is behind, as all wait at the same batch. And of the two ends of one cut link, neither is the one to blame.
 
 | option for a cut link | |
@@ -16,12 +16,12 @@ enough. Without twins no copy is behind, as all wait at the same batch. And of t
 
 So there are three rules (0d6ed71, 711704d), each for what the others cannot see.
 
-- **Detours** (`crates/worker/src/detour.rs`). Once a call for letters or a checkpoint has failed, the next ones also go through a member
+- **Detours** (`crates/node/worker/src/detour.rs`). Once a call for letters or a checkpoint has failed, the next ones also go through a member
   drawn at random, and stay with one that gets through. Half of the draws are log nodes, which may be all that a worker still reaches.
-- **Ailing nodes** (`crates/worker/src/ailments.rs`). A node that is cut off from the log looks alive through its deputy, and can neither
+- **Ailing nodes** (`crates/node/worker/src/degradation.rs`). A node that is cut off from the log looks alive through its deputy, and can neither
   relay nor report. It says so in its pulse, as for a failing disk, until it reaches the leader again. A node whose pulses go on quoting
   one beacon hears nothing, and counts as ailing too.
-- **The bench** (`crates/ledger/src/leader/stragglers.rs`). A copy that is behind for 20 s [gets slack](catching-up.md#on-busy-cores). If it
+- **The bench** (`crates/log/cluster-state/src/leader/stragglers.rs`). A copy that is behind for 20 s [gets slack](catching-up.md#on-busy-cores). If it
   then gains nothing in 15 s, or a keeper lacks one checkpoint for 30 s more, the node counts as lost for 1 minute, the next time for 4,
   and then for 16. A restart clears that. The old copy is dropped only once the new one has caught up, and so it is when the work moves
   back, so a node that is still slow costs no twin. Nobody is benched while over a quarter are behind: that is overload.

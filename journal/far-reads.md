@@ -27,7 +27,7 @@ pays when a client stops reading.
 - The first 32 KiB are held back, so a small answer is whole or a plain 503, where it used to be cut off. The test of cut streams
   therefore has a long one now.
 
-The gateway against scripted cells in `crates/gateway/tests/scripted.rs`, with a round trip of 150 ms on the simulated clock. That
+The gateway against scripted cells in `crates/node/gateway/tests/scripted.rs`, with a round trip of 150 ms on the simulated clock. That
 has no limit on bandwidth or CPU, so these are floors. The tests there hold the same counts of round trips, at a million pairs.
 
 | | cells | before (499b04a) | after |
@@ -47,7 +47,7 @@ pairs in 2.1 s, and 5 s later in 0.2 s. The gateway's peak went from 39 to 40 Mi
 
 Holding back the view's horizon for a reader would make checkpoints depend on who reads. Asking the log to keep the batch would
 let any reader make entries. But a view's runs never change, so a cell can simply hold on to the ones that it last served from: a
-*pin* (`crates/worker/src/pins.rs`). It keeps two, each for 60 s after its last page, and only for whole matchings. A twin has
+*pin* (`crates/node/worker/src/pins.rs`). It keeps two, each for 60 s after its last page, and only for whole matchings. A twin has
 none, so a fault after the batch has expired still cuts the stream.
 
 A client that read 600,000 pairs at 130 kB/s, while ten batches closed a second, was cut off after 109 s before. Now it had all of

@@ -1,7 +1,7 @@
 # Fuzzing every decoder
 
 At first the decoders had property tests, written one by one, and what the measures read inside their letters and
-checkpoints had none. `crates/fuzz/src/targets/mod.rs` now lists them all, as 18 targets.
+checkpoints had none. `crates/testing/fuzz/src/targets/mod.rs` now lists them all, as 18 targets.
 
 | option | why, or why not |
 |---|---|
@@ -12,7 +12,7 @@ checkpoints had none. `crates/fuzz/src/targets/mod.rs` now lists them all, as 18
 The measures are reached only through `Measure` and `Cell`: a cell replays a real job up to some round, and then gets a
 damaged letter. A checkpoint's outer checksum is made good after the damage, or nothing would get past it.
 
-`crates/fuzz/guide.sh SECONDS` is the guided run. Each target had 60 to 200 s of it on a busy machine, from 5,000 inputs
+`crates/testing/fuzz/guide.sh SECONDS` is the guided run. Each target had 60 to 200 s of it on a busy machine, from 5,000 inputs
 (`log_files`) to 450,000. That is a short run. It found nothing beyond what the seeded damage had found in its first seconds:
 
 - **The Parquet library panics** on some damaged pages, in three places. A release build of `load` would have ended without

@@ -44,7 +44,7 @@ An open manual batch cannot be closed to make way, so the new layout inherits it
 
 An acknowledged overflow is a crash loop, so the log needs a bound on cells that do not exist yet. The measure's own worst case, that of edges
 which share no vertex, is several times what a dense graph takes, and would keep a full cluster from ever spreading. So the old cells' need is
-scaled (`rounds/src/regrid.rs`). For the 12M edges above that gave 15.1 MB, where the cells then needed 12.6 MB and the old ones 21.4 MB.
+scaled (`core/rounds/src/migration_plan.rs`). For the 12M edges above that gave 15.1 MB, where the cells then needed 12.6 MB and the old ones 21.4 MB.
 
 It is an estimate, which assumes that a fresh hash spreads the graph as evenly as the old one did. Two giant hubs that the old hash kept apart may
 meet in one row, and a graph that is mostly capacities shrinks less than is assumed. A node that was nearly full could then pass its cap.
@@ -52,7 +52,7 @@ Measuring during the import, and going back if it does not fit, would close that
 
 ## What fits afterwards
 
-`crates/bench/growth.sh room`, with the planted graph, on commit 5192985:
+`crates/testing/bench/growth.sh room`, with the planted graph, on commit 5192985:
 
 | nodes | before | grown | a new cluster of that size | highest peak |
 |---|--:|--:|--:|--:|

@@ -2,7 +2,7 @@
 
 With a slow network a result may take six rounds, and the report to the log is one of them. Cells talk only along rows and
 columns, so gathering edges at a solver takes two exchanges and scattering its pairs takes two. That leaves one for everything
-else. This page is about fitting into that. The method itself is in the introduction of `crates/matching`, and
+else. This page is about fitting into that. The method itself is in the introduction of `crates/measures/matching`, and
 [matching-storms](matching-storms.md) is about the jobs that are too much for a gather.
 
 Figures are from the study, which runs the cells with no network and checks every pair and the bound against an exact matcher:

@@ -31,7 +31,7 @@ The options were weighed on paper.
 | The ledger keeps a sketch of the vertices | It cannot see that an edge is there already, or forget a vertex. |
 | **The cells weigh what they have applied** | Chosen. They apply a batch as it arrives, so they know already. |
 
-A request that reservations keep out makes the leader commit a *weighing* (`crates/ledger/src/reclaim.rs`). It reaches the cells
+A request that reservations keep out makes the leader commit a *weighing* (`crates/log/cluster-state/src/reclaim.rs`). It reaches the cells
 as a mark on a page, so all weigh the same updates, and a replay weighs them again. The leader collects their weights, the measure
 adds them up, and one more entry puts that in place of the reservations. The request is held meanwhile: none of the 12 runs saw
 a 429. A weighing reads a cell and changes nothing.
@@ -83,7 +83,7 @@ maximum against 1.38.
 
 ## Under faults
 
-`crates/sim/tests/open_batch.rs` has the stories. One in sixty of the simulation's seeds is both cramped and manual, so we also
+`crates/testing/sim/tests/open_batch.rs` has the stories. One in sixty of the simulation's seeds is both cramped and manual, so we also
 ran 500 that were made so, half of them with routes. All kept every promise, and their log nodes applied 18,543 weighings and 348
 late checkpoints between them.
 

@@ -7,7 +7,7 @@ so a wrong guess cannot give a wrong answer. It can waste a rebuild, or throw aw
 show that enough others have caught up. Then the wait can be short: 0.7 s for the only copy of a cell that a job is waiting for,
 5 s for a keeper, and 15 s for a twin. The same two steps drain a worker and even out the load. When more than an eighth of the
 workers are silent (and more than two), every wait grows by 15 s, since the cluster is starting or the trouble is on the leader's
-side. The code is `crates/ledger/src/leader/placement.rs`.
+side. The code is `crates/log/cluster-state/src/leader/placement.rs`.
 
 ## What went wrong
 

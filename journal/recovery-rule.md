@@ -3,7 +3,7 @@
 Raft assumes that a node remembers its term and its entries. Ours may come back with an empty disk or an old copy, and
 cannot tell. So every start is suspect. The design's rule was: learn what you may have promised from a majority that has
 recovered, or from all other voters. **Taken literally, both halves lose data with five voters.** The rule that we built
-is in `crates/consensus/src/recovery/rule.rs`; this is how it came about.
+is in `crates/log/consensus/src/recovery/rule.rs`; this is how it came about.
 
 ## The options
 

@@ -25,8 +25,8 @@ While there is work, nothing has changed. A node that fails *at rest* is replace
 At first the status made the same allowance, and a property test of placement caught it calling a dead node live after 1.3 s. Now
 it makes none, so a resting node that stalls for 0.45 s may show as a problem, where it took 0.95 s. A write does not wait for the
 rest to end, as pages are sent unasked. Clusters of under 16 nodes never rest: they have little to save, and the smallest have no
-twins to cover that half second. Nor does a deputy whose leader takes over 200 ms to answer. `crates/sim/tests/rest.rs` holds the
-count of messages, the 2 s, and the loss of the leader or a deputy at rest. `ailing.rs` beside it cuts links at rest.
+twins to cover that half second. Nor does a deputy whose leader takes over 200 ms to answer. `crates/testing/sim/tests/rest.rs` holds the
+count of messages, the 2 s, and the loss of the leader or a deputy at rest. `degraded.rs` beside it cuts links at rest.
 
 ## Measured
 

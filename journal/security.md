@@ -39,7 +39,7 @@ The memory budget sets nothing aside for TLS between nodes, and we have not trie
 
 rustls also has an interface with no buffers of its own. On it an idle client costs 4.6 kB, and only the few that hold half
 a record cost more. That makes 512 clients for a gateway that is also a worker, and 3,200 for one that is not.
-`crates/gateway/tests/tls.rs` fills a gateway, has every client stall in a record, and counts the heap.
+`crates/node/gateway/tests/tls.rs` fills a gateway, has every client stall in a record, and counts the heap.
 
 `bench dense --edges 1M --rate 50k --duration 15s --readers 10000 --read-every 5s`, against 15 nodes of which four are only
 gateways, under a load average of 40 to 60. The keys and the benchmark are the new ones in both rows. All answers were right.
@@ -76,7 +76,7 @@ loopback. They now follow the cluster's own setting.
 
 **Strangers evicted a subscriber.** Every cap gave way to the newest client, and 70 malformed requests without a token were newer than a
 quiet subscriber. Refusing strangers at a full cap would lock everyone out, since each connection is a stranger until its first head has
-arrived. So all caps (idle connections, queues, uploads, downloads, TLS sessions) now share one rule, in `gateway/src/places.rs`: strangers have
+arrived. So all caps (idle connections, queues, uploads, downloads, TLS sessions) now share one rule, in `node/gateway/src/places.rs`: strangers have
 what token holders leave, at least an eighth of the cap, and displace only each other. The TLS front learns of a token by looking at the
 plaintext that it passes on, which needs no state and no channel back from the server.
 

@@ -3,7 +3,7 @@
 **Problem.** The bugs that lose data need three faults in the right order. Real processes give a few hundred such
 orders in an hour, and never the same one twice.
 
-`crates/sim` runs the production node, from the HTTP routes to the log's files, on the machines of `crates/sim-machine`.
+`crates/testing/sim` runs the production node, from the HTTP routes to the log's files, on the machines of `crates/testing/sim-machine`.
 
     cargo run -p roundhouse-sim -- --count 1000          # as CI does
     cargo run -p roundhouse-sim -- --count 1000 --long-jobs   # and this: small route graphs go the long way of large ones
@@ -51,7 +51,7 @@ Running more seeds of the same kind found nothing.
 | seeds 339, 869 and 2819 of the first 300 that fill up | **Claims passed a node's room**, by under 0.1%: one cell's report was added to another's reservations. See [room.md](room.md); fixed in 3bf6292. | `one_cells_job_and_anothers_reservations_must_fit_together` |
 | seed 2043 on 63fc3a7, and three more later | **The checker was wrong.** A client had closed up to 256 manual batches ahead, at 0.75 s a job, and the cluster was publishing steadily when its 120 s to heal ran out. The limit now grows by 2 s for each batch queued, and only while a result comes every 10 s. | |
 | seed 157, on a working copy just before d558ec9 | **A drain without end.** Three workers had no room for a fourth's cells, and the drain was accepted and then waited for ever. It is now called off, with an error. | `a_drain_is_stuck_only_if_the_other_workers_have_no_room` |
-| seeds 100202, 105874, 108816 and 112444 of 20,000, on 264af79 | **Claims passed a crowded node's room**, by up to 2%: a small graph's working memory grew with inserts that had not reserved it. See [room.md](room.md); fixed in 122f0e5. | an assertion after every job of `crates/matching/tests/room.rs` |
+| seeds 100202, 105874, 108816 and 112444 of 20,000, on 264af79 | **Claims passed a crowded node's room**, by up to 2%: a small graph's working memory grew with inserts that had not reserved it. See [room.md](room.md); fixed in 122f0e5. | an assertion after every job of `crates/measures/matching/tests/room.rs` |
 | seed 303450 of 4,000, on 401cee6 | **A copy that never caught up.** Posted letters took a replay past the point from which it was [fetching ahead](catching-up.md), the sender dropped that stretch, and the fetch asked for it for ever. The twin published, and the status said so. A fetch now never starts before the letters that are wanted. | the seed, in `tests/seeds.rs` |
 | seed 304973 of 10,000, on 9158412 | **Too slow to catch up.** Clients closed 227 manual batches under a delay of 150 ms, and betweenness took ten rounds for each, on eight vertices. [Small graphs](betweenness-small.md) now take two or four, and the limit is as it was. | `a_small_route_graph_keeps_up_with_manual_batches_under_a_delay` |
 

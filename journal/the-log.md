@@ -7,7 +7,7 @@ raft-engine. openraft stayed. raft-engine did not.
 ## Which store
 
 The simulation needs a store on its fake disk in any case, so there were two from the start: raft-engine 0.4.2, and
-checksummed segment files (`crates/consensus/src/store`, 320 lines). Both are in commit 596b35b:
+checksummed segment files (`crates/log/consensus/src/store`, 320 lines). Both are in commit 596b35b:
 
     cargo run --release -p roundhouse-consensus --example log_load -- --dir /var/tmp/l [--raft-engine] FLAGS
 

@@ -17,7 +17,7 @@ A call now waits first, holding nothing, and then reads in one of two turns. Tha
 to 25. The rest was the leader's requests in hand, which it also holds once for each of four followers, so those are now capped at
 8 MiB instead of 16. The highest peak of any node was then 36 MiB. Each of these figures is one run.
 
-`crates/sim/tests/feed_memory.rs` guards it: the 42 relays of 1,000 nodes wait on one log node, which may hold 1 MiB for them.
+`crates/testing/sim/tests/feed_memory.rs` guards it: the 42 relays of 1,000 nodes wait on one log node, which may hold 1 MiB for them.
 With the old feed it holds 13 MB.
 
 ## Counting against √N
@@ -50,7 +50,7 @@ grid's side 4.2 times.
 
 The leader's 148 peers were 86 in an earlier run. On a starved machine more nodes doubt who leads, and ask.
 
-Real runs mix growth with overload, and these had no faults. So `crates/sim/tests/scale.rs` counts in the simulation, where two
+Real runs mix growth with overload, and these had no faults. So `crates/testing/sim/tests/scale.rs` counts in the simulation, where two
 sizes live through the same rest, checkpoints, election, loss of quorum and replacement of a worker. It allows 1.5 times the root.
 Reading the code with it in hand found four things:
 

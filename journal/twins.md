@@ -129,7 +129,7 @@ four waits in a row (7f1fd31).
 | until it looks at that | up to 0.1 s | 0.02 s, in its first second |
 | a new relay asks a follower first, and that may be the paused leader | 0.25 s | 0.04 s |
 
-The same 60 then gave 0.78 to 0.90 s, and `crates/sim/tests/stories.rs` holds them under 1 s. On real nodes, with the command
+The same 60 then gave 0.78 to 0.90 s, and `crates/testing/sim/tests/stories.rs` holds them under 1 s. On real nodes, with the command
 above at `--edges 500k --rate 50k`, at the lowest priority and a load average of 130 to 150:
 
 | gap, s, over 18 failures of the leader | least | median | most but for one stall | in that stall |

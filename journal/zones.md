@@ -44,7 +44,7 @@ old rule), though a fifth does. A cell with all three copies cut off would give 
 
 ## Measured
 
-The longest wait for a result in the simulation, where a replay takes no time (`crates/sim/tests/zones.rs`, three copies of a checkpoint):
+The longest wait for a result in the simulation, where a replay takes no time (`crates/testing/sim/tests/zones.rs`, three copies of a checkpoint):
 
 | fault | 64 or 100 nodes | 600 nodes |
 |---|--:|--:|

@@ -8,4 +8,4 @@
 
 **Cost.** None. The limit itself stays.
 
-**Test.** `more_memory_is_advised_only_while_it_holds_more_vertices`, in `gateway/src/routes/updates.rs`.
+**Test.** `more_memory_is_advised_only_while_it_holds_more_vertices`, in `node/gateway/src/routes/updates.rs`.

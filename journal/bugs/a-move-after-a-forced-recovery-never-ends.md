@@ -9,4 +9,4 @@ manual batches no job follows until a client closes one. The ledger would begin 
 
 **Cost.** None.
 
-**Test.** `a_graph_whose_cells_have_adopted_a_later_checkpoint_moves_only_after_their_next_job` in `crates/ledger/tests/ledger/handover.rs`.
+**Test.** `a_graph_whose_cells_have_adopted_a_later_checkpoint_moves_only_after_their_next_job` in `crates/log/cluster-state/tests/cluster_state/migration.rs`.

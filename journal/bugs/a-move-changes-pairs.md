@@ -10,4 +10,4 @@ prove the bound, and the passes after it improved the matching.
 
 **Cost.** The first job that is published after a move may have that much more to do. In the test it still takes five exchanges.
 
-**Test.** `a_move_changes_no_pair_while_prices_are_rising` in `crates/matching/tests/promises.rs`.
+**Test.** `a_move_changes_no_pair_while_prices_are_rising` in `crates/measures/matching/tests/promises.rs`.

@@ -17,4 +17,4 @@ Pulses, the log's entries and the ledger each have a new field or kind.
 Under manual batches a halted graph skips batches, so its results afterwards need not equal those of a run without the bug.
 
 **Test.** `a_job_that_panics_stops_only_its_graph_and_a_mended_program_goes_on_from_it` and the two after it in `sim/tests/troubled`, with a planted
-panic in betweenness and in the matching. `only_a_contained_panic_leaves_the_process_running` in `roundhouse/src/system/panics.rs`.
+panic in betweenness and in the matching. `only_a_contained_panic_leaves_the_process_running` in `tools/roundhouse/src/system/panics.rs`.

@@ -9,4 +9,4 @@ one's workers were no members, and gave no room, until the next `up`.
 
 **Cost.** None.
 
-**Test.** `the_workers_of_an_interrupted_add_join_with_those_of_the_next` in `roundhouse/tests/operate/members.rs`.
+**Test.** `the_workers_of_an_interrupted_add_join_with_those_of_the_next` in `tools/roundhouse/tests/operate/members.rs`.

@@ -17,4 +17,4 @@ others publish and can be shrunk, and the status says that it waits for room. A 
 **Cost.** Each adopted file is read once more. Two estimates remain, which no test covers. A file that turns up after the generation has begun is weighed in a node's free room, which is not reserved
 for that moment. And updates that are replayed on another grid than they were saved for keep the reservations of the old one.
 
-**Test.** `an_adopted_checkpoint_waits_for_room_…` in `sim/tests/forced/adopted.rs`, and the two `an_adopted_checkpoint_…` in `ledger/tests/ledger/adoption.rs`.
+**Test.** `an_adopted_checkpoint_waits_for_room_…` in `testing/sim/tests/forced/adopted.rs`, and the two `an_adopted_checkpoint_…` in `log/cluster-state/tests/cluster_state/adoption.rs`.

@@ -14,4 +14,4 @@ An adoption still did not ask whether the checkpoint fits. [That was mended late
 **Cost.** Such inserts get 429 for as long as the slowest of those graphs takes to load and run one job. By reading, that has no limit if one of its cells finds no node
 with room, or keeps failing while a manual batch stays open. The ledger has one more flag for each graph.
 
-**Test.** `a_graph_gets_no_room_that_its_adopted_checkpoint_has_taken` and the two after it, in `ledger/tests/ledger/adoption.rs`; `other_graphs_take_inserts_again_…` in `sim/tests/adopted`.
+**Test.** `a_graph_gets_no_room_that_its_adopted_checkpoint_has_taken` and the two after it, in `log/cluster-state/tests/cluster_state/adoption.rs`; `other_graphs_take_inserts_again_…` in `sim/tests/adopted`.

@@ -9,4 +9,4 @@ that made the same move at an earlier batch.
 
 **Cost.** If the graph has no other, it is stranded.
 
-**Test.** `nor_do_forced_recoveries_from_whatever_checkpoints_are_left` in `ledger/tests/ledger/any_order.rs`.
+**Test.** `nor_do_forced_recoveries_from_whatever_checkpoints_are_left` in `log/cluster-state/tests/cluster_state/any_order.rs`.

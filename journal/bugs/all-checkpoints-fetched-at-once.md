@@ -8,4 +8,4 @@
 
 **Cost.** A node with hundreds of graphs takes a round trip for every six of them to return.
 
-**Test.** `a_node_that_wants_many_checkpoints_at_once_has_few_pieces_on_their_way`, in `worker/src/checkpoints/fetch.rs`.
+**Test.** `a_node_that_wants_many_checkpoints_at_once_has_few_pieces_on_their_way`, in `node/worker/src/checkpoints/fetch.rs`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `the_offsets_of_a_null_may_not_go_back` in `gateway/tests/arrow.rs`.
+**Test.** `the_offsets_of_a_null_may_not_go_back` in `node/gateway/tests/arrow.rs`.

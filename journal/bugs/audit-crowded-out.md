@@ -10,4 +10,4 @@ fleets as all its cells together may, so the pairs filled each sample, and no bi
 
 **Cost.** None.
 
-**Test.** `an_audit_ends_soon_when_thousands_of_small_fleets_have_one_bid_each` in `matching/tests/rounds.rs`.
+**Test.** `an_audit_ends_soon_when_thousands_of_small_fleets_have_one_bid_each` in `measures/matching/tests/rounds.rs`.

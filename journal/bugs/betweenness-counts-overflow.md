@@ -17,5 +17,5 @@ beside others of 1 GiB would have cut a graph of twelve cells from 62 million ed
 needs: 17 bytes on each cell for every 4 GiB of the largest worker. And beyond 250 million edges, a graph claims 1% of the largest worker on each of its nodes for every 2.5 million.
 Beside far smaller workers, that reservation [can keep a large request out](large-worker-refuses-large-inserts.md).
 
-**Test.** `no_memory_lets_a_graph_have_more_edges_than_its_counts_hold` (`betweenness/src/room.rs`), for nodes of 64 MiB to 8 TiB, and
+**Test.** `no_memory_lets_a_graph_have_more_edges_than_its_counts_hold` (`measures/betweenness/src/room.rs`), for nodes of 64 MiB to 8 TiB, and
 `a_large_worker_takes_no_room_from_a_graph_on_small_ones` beside it.

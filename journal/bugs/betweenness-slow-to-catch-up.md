@@ -25,4 +25,4 @@ The run failed again on a slower day, for want of [one job fewer](three-jobs-aft
 The work still grows with the graph, so millions of edges on a few shared cores take minutes to catch up.
 
 **Test.** `the_work_of_a_job_follows_the_graph_and_not_the_cells` (`effort.rs`) and `a_job_on_a_middling_small_world_does_no_more_work_for_having_many_cells`
-(`betweenness/tests/plain.rs`). The run itself is `a_large_betweenness_catches_up_in_time_after_chaos`, which takes minutes and so is run by hand.
+(`measures/betweenness/tests/plain.rs`). The run itself is `a_large_betweenness_catches_up_in_time_after_chaos`, which takes minutes and so is run by hand.

@@ -9,4 +9,4 @@ A long answer was cut off by it.
 
 **Cost.** One more system call at the end of such a connection.
 
-**Test.** `bytes_behind_the_last_request_do_not_cost_its_answer` in `gateway/tests/server.rs`.
+**Test.** `bytes_behind_the_last_request_do_not_cost_its_answer` in `node/gateway/tests/server.rs`.

@@ -12,4 +12,4 @@ A command that is still waiting is told that its change was called off.
 
 **Cost.** One more kind of refusal on the wire.
 
-**Test.** `sim/tests/late_machines.rs`. Its first two tests fail without the fix. The overlap is a race, which the third did not meet on the old code.
+**Test.** `testing/sim/tests/late_machines.rs`. Its first two tests fail without the fix. The overlap is a race, which the third did not meet on the old code.

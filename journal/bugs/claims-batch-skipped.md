@@ -15,5 +15,5 @@ At first we let the claims' job go one beyond the cap. A tester then showed that
 
 **Cost.** Claims get 429 as soon as their graph has four jobs in flight, and not only once another graph has ended their batch. Plain updates are no longer refused behind them. The ledger's format changed.
 
-**Test.** `a_graph_that_is_far_behind_holds_up_no_other_…` and the one after it in `ledger/tests/ledger/claims.rs`, and
+**Test.** `a_graph_that_is_far_behind_holds_up_no_other_…` and the one after it in `log/cluster-state/tests/cluster_state/claims.rs`, and
 `a_graphs_id_its_void_tickets_and_the_job_of_its_claims_outlast_a_move_and_a_reload`. Two of them used to ask for a 429 on an update behind such claims. They now ask that the claims' job has ended before it.

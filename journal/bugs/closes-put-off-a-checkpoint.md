@@ -13,4 +13,4 @@ So those seeds still fail. [The README's limits](../../README.md#limits) say wha
 
 **Cost.** None.
 
-**Test.** None of its own. `the_cluster_is_not_healthy_while_an_update_has_waited_half_a_minute` in `crates/sim/tests/closes.rs` shows that such a queue drains at that pace, and that the status tells of it.
+**Test.** None of its own. `the_cluster_is_not_healthy_while_an_update_has_waited_half_a_minute` in `crates/testing/sim/tests/closes.rs` shows that such a queue drains at that pace, and that the status tells of it.

@@ -10,4 +10,4 @@ since most of it comes straight back. The same run peaks at 22.6.
 
 **Cost.** No room. Near its cap, which for the smallest node is always, a node makes one more system call for 32 allocations. At the very cap it takes more page faults. Neither was timed.
 
-**Test.** `code_goes_between_two_looks_only_at_the_very_cap` in `roundhouse/src/system/allocator.rs` tests the rule alone. The run itself takes minutes, and is not in CI.
+**Test.** `code_goes_between_two_looks_only_at_the_very_cap` in `tools/roundhouse/src/system/allocator.rs` tests the rule alone. The run itself takes minutes, and is not in CI.

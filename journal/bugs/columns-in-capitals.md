@@ -8,6 +8,6 @@
 
 **Cost.** None.
 
-**Test.** `nor_are_they_if_those_are_in_capitals` in `crates/cli/src/load/tests.rs`, and `test_names_in_capitals_are_heeded_too` in `python/tests/test_tables.py`.
+**Test.** `nor_are_they_if_those_are_in_capitals` in `crates/tools/cli/src/load/tests.rs`, and `test_names_in_capitals_are_heeded_too` in `python/tests/test_tables.py`.
 
 Python's `insert` also took the rows of a table whose column `OP` said `DELETE`, which it refused in small letters. It now refuses both: `test_so_is_a_column_of_ops`.

@@ -9,4 +9,4 @@ on another file system than the data, had the old generation again. The changes 
 
 **Cost.** One more sync for each change of the file.
 
-**Test.** `the_folder_is_synced_once_the_file_has_its_name` in `roundhouse/src/local/mod.rs`. It cuts no power, and sees only that the folder is opened after the rename.
+**Test.** `the_folder_is_synced_once_the_file_has_its_name` in `tools/roundhouse/src/local/mod.rs`. It cuts no power, and sees only that the folder is opened after the rename.

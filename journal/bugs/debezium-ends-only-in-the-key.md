@@ -9,4 +9,4 @@ so with `--rejects` the edge stayed.
 
 **Cost.** None.
 
-**Test.** A case of `a_change_of_debezium_says_which_edge_went_or_is_refused` in `crates/connectors/src/inward/records/tests.rs`.
+**Test.** A case of `a_change_of_debezium_says_which_edge_went_or_is_refused` in `crates/tools/connectors/src/inward/records/tests.rs`.

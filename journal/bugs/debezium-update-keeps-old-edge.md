@@ -11,5 +11,5 @@ rows, the other still applies.
 **Cost.** Updates that have neither an old row nor a key with the ends used to be taken. The delete of a true edge (0, 0) is refused if the
 table has another key, and no other column with a value.
 
-**Test.** `a_change_of_debezium_says_which_edge_went_or_is_refused` in `crates/connectors`, and
+**Test.** `a_change_of_debezium_says_which_edge_went_or_is_refused` in `crates/tools/connectors`, and
 `test_an_update_that_hides_its_old_edge_stops_it` in `python/tests/packaged/test_kafka.py`.

@@ -11,4 +11,4 @@ and by 1.6 MiB while positions had a file of their own. Nothing stopped that sho
 
 **Cost.** That checkpoint. Deleting a few sources with short positions causes none.
 
-**Test.** `a_quiet_graph_does_not_keep_the_long_positions_of_deleted_sources` in `ledger/tests/ledger/log.rs`.
+**Test.** `a_quiet_graph_does_not_keep_the_long_positions_of_deleted_sources` in `log/cluster-state/tests/cluster_state/log.rs`.

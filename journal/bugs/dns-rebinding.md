@@ -12,5 +12,5 @@ off, and names without a dot always passed it.
 **Cost.** An insecure cluster that is called by another name, such as a load balancer's, gets 403 until that name is in `gateway_names`. The
 answer says so.
 
-**Test.** `an_insecure_gateway_answers_only_to_the_names_that_it_was_given` in `roundhouse/tests/secure.rs`, and
+**Test.** `an_insecure_gateway_answers_only_to_the_names_that_it_was_given` in `tools/roundhouse/tests/secure.rs`, and
 `test_the_charts_gateways_answer_to_the_names_of_their_service`.

@@ -12,4 +12,4 @@ memory, as the new cells may have been given it, but now only for one such piece
 **Cost.** None that shows: one atomic load for each sample.
 
 **Test.** `the_job_of_a_dropped_graph_is_told_to_end` in `sim/tests/troubled`, and
-`every_way_of_searching_asks_before_each_sample_whether_it_is_wanted_and_stops_if_not` in `betweenness/tests/failing_disk.rs`.
+`every_way_of_searching_asks_before_each_sample_whether_it_is_wanted_and_stops_if_not` in `measures/betweenness/tests/failing_disk.rs`.

@@ -8,9 +8,9 @@ The bidders' own pairs took every place. So no pair that had to give way was eve
 
 **Fix.** In an audit a load invites nobody, as it sends its pair anyway. That alone would leave the end of a job to four caps that know
 nothing of each other. So after a fruitless pass an audit narrows to one edge in the whole grid, which no cap can cut from its pairs.
-`matching/src/audit.rs` has the argument.
+`measures/matching/src/audit.rs` has the argument.
 
 **Cost.** Eight bytes more in each tally, which changes the messages between cells.
 
-**Test.** `an_audit_ends_when_the_bidders_have_lighter_pairs_than_those_they_outbid` in `matching/tests/rounds.rs` is the case.
-`every_job_ends_even_if_only_audits_of_a_single_edge_get_through` in `matching/tests/planted.rs` plants a cap that drops every wider audit.
+**Test.** `an_audit_ends_when_the_bidders_have_lighter_pairs_than_those_they_outbid` in `measures/matching/tests/rounds.rs` is the case.
+`every_job_ends_even_if_only_audits_of_a_single_edge_get_through` in `measures/matching/tests/planted.rs` plants a cap that drops every wider audit.

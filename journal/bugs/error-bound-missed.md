@@ -21,5 +21,5 @@ and for a contraction. With 2.5 in 100 for a contraction's noise and 1.5 for the
 few sources, as on a grid. So more results are marked `rough`.
 
 **Test.** `the_bound_of_sources_covers_a_remote_part_of_any_size_however_many_are_drawn` (`plain/moments.rs`) works out the exact chance of
-a miss in 4,500 cases, and `the_first_numbers_fall_in_with_no_pattern` (`plain/mod.rs`) checks the draw. `betweenness/tests/misses.rs` counts
+a miss in 4,500 cases, and `the_first_numbers_fall_in_with_no_pattern` (`plain/mod.rs`) checks the draw. `measures/betweenness/tests/misses.rs` counts
 misses under 100 seeds, for each method on four shapes, and among contractions that were kept by their luck.

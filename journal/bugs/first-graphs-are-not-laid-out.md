@@ -16,4 +16,4 @@ A third found that this at first held for any silent node, and not if a graph wa
 **Cost.** The two get new ids in such a restore.
 
 **Test.** `test_the_graphs_of_a_full_cluster_are_put_where_they_were[compat]` in `python/tests/test_whole_backups.py`,
-`test_the_first_graphs_are_left_where_they_are_while_a_worker_is_down` and the one after it, the last in `test_keys.py`, and the last in `backup/src/restore.rs`.
+`test_the_first_graphs_are_left_where_they_are_while_a_worker_is_down` and the one after it, the last in `test_keys.py`, and the last in `tools/backup/src/restore.rs`.

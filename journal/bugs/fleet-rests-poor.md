@@ -14,5 +14,5 @@ audited.
 **Cost.** Such a job takes five more exchanges, and looks at every edge. A weighted graph whose bound stays an eighth too high pays that in
 one job of seventeen. A cell's checkpoint has two more bytes.
 
-**Test.** `an_outbid_fleet_climbs_to_the_best_at_rest_and_under_a_trickle_of_updates` in `matching/tests/quality.rs`. `promises.rs` asks
+**Test.** `an_outbid_fleet_climbs_to_the_best_at_rest_and_under_a_trickle_of_updates` in `measures/matching/tests/quality.rs`. `promises.rs` asks
 0.95 of every seed again.

@@ -15,4 +15,4 @@ back, and it notices a server that has lost those deletes.
 again, to no effect. A transaction that both deletes and inserts makes no room. It takes up to 300 MB, by estimate. If two million updates come before the deletes that would help, only more room does.
 
 **Test.** `test_deleting_rows_makes_room_in_a_full_cluster` in `python/tests/packaged/test_postgres_stops.py`, and
-`deletes_that_overtake_leave_the_same_graph` in `crates/connectors`. `test_postgres_full.py` has the transactions and the restarts.
+`deletes_that_overtake_leave_the_same_graph` in `crates/tools/connectors`. `test_postgres_full.py` has the transactions and the restarts.

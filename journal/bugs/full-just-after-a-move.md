@@ -9,4 +9,4 @@
 
 **Cost.** If those cells cannot spread, the 507 comes that much later. The same requests are applied as before, so no format changes.
 
-**Test.** `a_node_that_a_move_has_left_with_more_than_its_share_of_cells_makes_the_cluster_full_only_after_a_while` in `crates/ledger/tests/ledger/handover.rs`.
+**Test.** `a_node_that_a_move_has_left_with_more_than_its_share_of_cells_makes_the_cluster_full_only_after_a_while` in `crates/log/cluster-state/tests/cluster_state/migration.rs`.

@@ -12,4 +12,4 @@ The case now takes 15 exchanges. A job with one pass after an audit, or none, co
 **Cost.** A new kind of message between cells, of 12 bytes for each such invitation. Longer jobs end sooner, with other pairs and another
 bound, so the folder's format changes.
 
-**Test.** `deleting_pairs_above_a_ladder_of_cheaper_loads_takes_under_thirty_rounds_on_a_wide_grid` in `matching/tests/rounds.rs`.
+**Test.** `deleting_pairs_above_a_ladder_of_cheaper_loads_takes_under_thirty_rounds_on_a_wide_grid` in `measures/matching/tests/rounds.rs`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `a_gateway_that_cannot_begin_to_serve_ends_and_says_why` in `roundhouse/tests/contract/running.rs`. It needs `strace`, and says so where that is missing.
+**Test.** `a_gateway_that_cannot_begin_to_serve_ends_and_says_why` in `tools/roundhouse/tests/contract/running.rs`. It needs `strace`, and says so where that is missing.

@@ -14,4 +14,4 @@ what a round can carry, so only more nodes or more memory change that. The same 
 
 **Cost.** None.
 
-**Test.** `deleting_200_000_pairs_on_three_nodes_takes_under_thirty_rounds` in `matching/tests/rounds.rs`.
+**Test.** `deleting_200_000_pairs_on_three_nodes_takes_under_thirty_rounds` in `measures/matching/tests/rounds.rs`.

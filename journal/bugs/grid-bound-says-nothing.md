@@ -24,4 +24,4 @@ It would take a third sum in each label and two more for each vertex, in searche
 
 **Cost.** None.
 
-**Test.** `the_bound_on_a_grid_of_equal_weights_is_below_the_best_score` (`betweenness/tests/plain.rs`) is expected to fail.
+**Test.** `the_bound_on_a_grid_of_equal_weights_is_below_the_best_score` (`measures/betweenness/tests/plain.rs`) is expected to fail.

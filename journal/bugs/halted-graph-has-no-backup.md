@@ -13,5 +13,5 @@ Meanwhile the cluster keeps them, with all their replicas, and a mended program 
 
 **Cost.** None.
 
-**Test.** `a_graph_whose_job_keeps_failing_can_be_backed_up` in `crates/backup/src/take.rs` is expected to fail.
+**Test.** `a_graph_whose_job_keeps_failing_can_be_backed_up` in `crates/tools/backup/src/take.rs` is expected to fail.
 `its_last_result_can_if_that_is_asked_for` is beside it.

@@ -9,4 +9,4 @@ gateways that had never been down, whenever another node died or came back. A lo
 
 **Cost.** None.
 
-**Test.** `a_node_that_has_caught_up_stays_ready_while_it_takes_over_a_lost_nodes_work` in `sim/tests/zones.rs`.
+**Test.** `a_node_that_has_caught_up_stays_ready_while_it_takes_over_a_lost_nodes_work` in `testing/sim/tests/zones.rs`.

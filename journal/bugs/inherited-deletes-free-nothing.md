@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `deletes_that_a_new_layout_has_inherited_give_their_room_back` in `ledger/tests/ledger/handover.rs`.
+**Test.** `deletes_that_a_new_layout_has_inherited_give_their_room_back` in `log/cluster-state/tests/cluster_state/migration.rs`.

@@ -8,4 +8,4 @@
 
 **Cost.** One more field in the ledger, which is empty at other times.
 
-**Test.** `also_if_the_recovery_is_cut_off_after_its_first_entry` in `ledger/tests/ledger/tail.rs`.
+**Test.** `also_if_the_recovery_is_cut_off_after_its_first_entry` in `log/cluster-state/tests/cluster_state/tail.rs`.

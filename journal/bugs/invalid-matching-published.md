@@ -25,4 +25,4 @@ all cells. Both were tried, and both were undone, as each breaks a promise on ev
 **Cost.** One more look at an edge for each new pair.
 
 **Test.** `a_bug_that_would_make_the_matching_invalid_stops_the_job` and `a_bound_below_the_weight_stops_the_job` in
-`matching/tests/planted.rs`.
+`measures/matching/tests/planted.rs`.

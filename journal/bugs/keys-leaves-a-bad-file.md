@@ -9,4 +9,4 @@ that ends no last line, `keys --token` added to that line, and every gateway sto
 
 **Cost.** None.
 
-**Test.** `keys_leaves_no_file_that_would_keep_a_node_from_starting` in `roundhouse/tests/secure.rs`.
+**Test.** `keys_leaves_no_file_that_would_keep_a_node_from_starting` in `tools/roundhouse/tests/secure.rs`.

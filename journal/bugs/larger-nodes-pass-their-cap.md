@@ -9,4 +9,4 @@ which stay resident and which pages of records do not fit. That waste grows with
 
 **Cost.** Room: none up to 64 MiB, 12 MiB of 256, 60 MiB of 1 GiB and 252 MiB of 4 GiB. A leaf is copied whenever it grows or shrinks by an eighth. Checkpoints are as they were.
 
-**Test.** `a_larger_node_stays_within_its_cap_when_lone_edges_take_the_room_of_deleted_hubs`, in `roundhouse/tests/contract/bounds.rs`, which reads the peak resident memory of a real node.
+**Test.** `a_larger_node_stays_within_its_cap_when_lone_edges_take_the_room_of_deleted_hubs`, in `tools/roundhouse/tests/contract/bounds.rs`, which reads the peak resident memory of a real node.

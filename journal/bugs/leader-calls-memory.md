@@ -10,4 +10,4 @@ call's task is checked, and sources and the catalogue are served 64 at a time.
 
 **Cost.** A burst of such calls is turned away sooner, and its gateways ask again. Writes are bundled, so they never need 32 proposals.
 
-**Test.** `no_route_takes_a_node_over_its_cap_while_its_requests_wait_for_the_leader` in `roundhouse/tests/contract/floods.rs`.
+**Test.** `no_route_takes_a_node_over_its_cap_while_its_requests_wait_for_the_leader` in `tools/roundhouse/tests/contract/floods.rs`.

@@ -10,4 +10,4 @@ whose `op` was `release` booked its pair.
 
 **Cost.** None.
 
-**Test.** `chosen_columns_change_neither_the_weights_nor_the_ops_of_updates` in `crates/cli/src/load/tests.rs`.
+**Test.** `chosen_columns_change_neither_the_weights_nor_the_ops_of_updates` in `crates/tools/cli/src/load/tests.rs`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `two_columns_whose_names_say_otherwise_are_not_taken_for_the_ends` in `cli/src/load/tests.rs`.
+**Test.** `two_columns_whose_names_say_otherwise_are_not_taken_for_the_ends` in `tools/cli/src/load/tests.rs`.

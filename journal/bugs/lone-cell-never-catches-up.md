@@ -10,4 +10,4 @@ hundred of them. That is 29,000 updates a second at that round trip.
 
 **Cost.** Up to 1 MiB more on a node, during a replay. One cell still gains on its writers only while they send less than that in a round trip.
 
-**Test.** `a_lone_cell_catches_up_under_a_steady_load_on_a_slow_network` in `sim/tests/stories.rs`. Its last update waited 8.9 s before, and under one now.
+**Test.** `a_lone_cell_catches_up_under_a_steady_load_on_a_slow_network` in `testing/sim/tests/stories.rs`. Its last update waited 8.9 s before, and under one now.

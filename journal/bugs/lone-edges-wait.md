@@ -11,5 +11,5 @@ ones.
 
 **Cost.** Four more exchanges in such a job, and eight bytes in each tally.
 
-**Test.** `lone_edges_are_matched_in_their_own_job_also_beside_older_pairs` in `matching/tests/rounds.rs`. `test_keys.py` is as strict as it
+**Test.** `lone_edges_are_matched_in_their_own_job_also_beside_older_pairs` in `measures/matching/tests/rounds.rs`. `test_keys.py` is as strict as it
 first was.

@@ -19,5 +19,5 @@ and writes go on when the job is saved.
 
 **Cost.** None.
 
-**Test.** `the_matching_is_written_however_long_a_job_of_betweenness_takes` (`ledger/tests/ledger/log.rs`) is expected to fail.
+**Test.** `the_matching_is_written_however_long_a_job_of_betweenness_takes` (`log/cluster-state/tests/cluster_state/log.rs`) is expected to fail.
 `a_refusal_names_the_graph_whose_long_job_has_let_the_log_fill` is beside it.

@@ -14,4 +14,4 @@ A pipe gets no such check, since its first row must not wait for the next. Three
 
 **Cost.** A NumPy array of two or three weighted edges needs `src=` and `dst=`. Parquet's ignored columns of text are now read. The time was not measured.
 
-**Tests.** `a_delete_that_is_a_flag_…` and the five after it in `crates/cli/src/load/tests.rs`, and `test_deletes_weights_and_matrices_…`.
+**Tests.** `a_delete_that_is_a_flag_…` and the five after it in `crates/tools/cli/src/load/tests.rs`, and `test_deletes_weights_and_matrices_…`.

@@ -10,4 +10,4 @@
 **Cost.** A field in the ledger. That empty batch takes a number which no client asked for.
 
 **Test.** `a_mended_graph_publishes_the_manual_batches_that_closed_without_it` in `sim/tests/troubled`, and
-`a_graph_that_had_halted_at_the_end_of_its_move_…` in `ledger/tests/ledger/handover.rs`.
+`a_graph_that_had_halted_at_the_end_of_its_move_…` in `log/cluster-state/tests/cluster_state/migration.rs`.

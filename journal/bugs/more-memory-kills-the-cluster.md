@@ -11,5 +11,5 @@ would need more than it was made for, by the leader and again by the ledger, whi
 
 **Cost.** That of [counting](hubs-meet-in-a-move.md). Such a graph stays on its grid.
 
-**Test.** `a_forecast_for_a_cell_of_gigabytes_passes_its_room_before_its_slots_run_out` in `crates/matching/tests/room.rs`, and
+**Test.** `a_forecast_for_a_cell_of_gigabytes_passes_its_room_before_its_slots_run_out` in `crates/measures/matching/tests/room.rs`, and
 `a_cell_never_gets_more_than_its_layout_was_made_for_whatever_room_its_node_has` in the ledger's tests.

@@ -10,4 +10,4 @@ then replace what a backup is about to ask for. Nothing is lost meanwhile. The l
 
 **Cost.** None.
 
-**Test.** `a_graph_with_a_source_can_move_while_its_jobs_queue` in `ledger/tests/ledger/sources.rs` is expected to fail.
+**Test.** `a_graph_with_a_source_can_move_while_its_jobs_queue` in `log/cluster-state/tests/cluster_state/sources.rs` is expected to fail.

@@ -23,5 +23,5 @@ could take turns for ever. So a small graph that has spread keeps its nodes, and
 
 **Cost.** A graph's results may pause for a count and a move because another graph is full. The refused insert gets 429 for that long. No format has changed.
 
-**Test.** `a_graph_is_not_full_while_its_neighbour_can_make_way` (`roundhouse/tests/contract/growth.rs`). Without the fix `compat` keeps its four cells.
+**Test.** `a_graph_is_not_full_while_its_neighbour_can_make_way` (`tools/roundhouse/tests/contract/growth.rs`). Without the fix `compat` keeps its four cells.
 `a_graph_on_every_node_is_not_full_while_its_neighbour_can_leave_the_tightest` (`sim/tests/moves/neighbours.rs`) is the case of eight nodes.

@@ -17,5 +17,5 @@ No safe fix exists. A client that is already set up accepts a host only on a sig
 
 **Cost.** The operator still has to renew the certificate.
 
-**Test.** `a_new_gateway_that_the_certificate_cannot_name_is_pointed_out` in `roundhouse/tests/secure.rs`.
+**Test.** `a_new_gateway_that_the_certificate_cannot_name_is_pointed_out` in `tools/roundhouse/tests/secure.rs`.
 `test_clients_accept_a_gateway_that_was_added_on_a_new_host` in `python/tests/test_keys.py` is expected to fail.

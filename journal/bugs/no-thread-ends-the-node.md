@@ -8,4 +8,4 @@
 
 **Cost.** One small allocation for each piece of work that is handed to a thread.
 
-**Test.** `work_waits_while_the_system_has_no_thread_to_give` in `machine/tests/threads.rs`.
+**Test.** `work_waits_while_the_system_has_no_thread_to_give` in `node/linux/tests/threads.rs`.

@@ -10,4 +10,4 @@ worker.
 
 **Cost.** Under a low limit a gateway serves fewer clients at once: 68 long polls with 1,024 files, and 273 with 4,096.
 
-**Test.** `clients_leave_a_node_the_files_that_it_needs` in `roundhouse/tests/contract/floods.rs`.
+**Test.** `clients_leave_a_node_the_files_that_it_needs` in `tools/roundhouse/tests/contract/floods.rs`.

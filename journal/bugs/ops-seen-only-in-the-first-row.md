@@ -5,4 +5,4 @@ Two more of the kind: `set_capacities` swapped `max_capacity, carrier`, and half
 
 **Fix.** A column that is ignored unasked is watched in every row, and a delete in it is an error. Python finds capacities by the names that `load` knows. Any pipe must end in a newline.
 
-**Test.** `a_delete_in_a_later_row_…` in `cli/src/load/tests.rs`, the last two in `test_tables.py`, and `test_half_a_line_…` in `test_commands.py`.
+**Test.** `a_delete_in_a_later_row_…` in `tools/cli/src/load/tests.rs`, the last two in `test_tables.py`, and `test_half_a_line_…` in `test_commands.py`.

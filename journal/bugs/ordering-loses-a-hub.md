@@ -13,5 +13,5 @@ that came before the nodes. It now keeps the nodes' room apart.
 
 **Cost.** None.
 
-**Test.** `the_stretches_fill_the_line_whichever_arcs_are_dropped` in `betweenness/src/order/level/tests.rs` orders 4,000 random graphs
+**Test.** `the_stretches_fill_the_line_whichever_arcs_are_dropped` in `measures/betweenness/src/order/level/tests.rs` orders 4,000 random graphs
 on one to five cells, with tight caps and up to 45% of each level's arcs dropped one way.

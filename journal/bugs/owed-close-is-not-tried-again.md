@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `so_does_one_whose_job_has_had_to_wait_for_room_among_the_results` in `ledger/tests/ledger/handover.rs`.
+**Test.** `so_does_one_whose_job_has_had_to_wait_for_room_among_the_results` in `log/cluster-state/tests/cluster_state/migration.rs`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `a_checkpoint_that_was_pending_at_the_cut_is_not_taken_without_the_updates_after_it` in `ledger/tests/ledger/adoption.rs`.
+**Test.** `a_checkpoint_that_was_pending_at_the_cut_is_not_taken_without_the_updates_after_it` in `log/cluster-state/tests/cluster_state/adoption.rs`.

@@ -11,5 +11,5 @@ no page can take it out. It also names the port, unless that is 80.
 
 **Cost.** None.
 
-**Test.** `a_program_may_write_any_word_for_the_host_and_a_page_may_not` in `gateway/src/origin.rs`, and `a_head_that_is_written_by_hand_is_served`
-in `roundhouse/tests/contract/writing.rs`.
+**Test.** `a_program_may_write_any_word_for_the_host_and_a_page_may_not` in `node/gateway/src/origin.rs`, and `a_head_that_is_written_by_hand_is_served`
+in `tools/roundhouse/tests/contract/writing.rs`.

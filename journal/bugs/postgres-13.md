@@ -10,6 +10,6 @@ transaction's id and place.
 
 **Cost.** None.
 
-**Test.** `only_a_server_that_has_messages_is_asked_for_them` in `crates/connectors`, and `test_other_tables_and_upkeep_do_not_stop_it` in
+**Test.** `only_a_server_that_has_messages_is_asked_for_them` in `crates/tools/connectors`, and `test_other_tables_and_upkeep_do_not_stop_it` in
 `python/tests/packaged/test_postgres_stops.py`. CI has no version 13. With its `initdb` and `pg_ctl` first in `PATH`, the tests of from-postgres
 pass, but for one that uses a row filter of version 15.

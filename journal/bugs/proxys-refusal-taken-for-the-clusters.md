@@ -20,4 +20,4 @@ is wrong, so that is the smaller harm: a client cannot tell such a page from a p
 
 **Test.** `test_a_proxys_own_refusal_ends_no_doubt` and the two after it in `python/tests/test_retries.py`.
 `a_proxys_own_refusal_ends_a_write_only_if_no_attempt_is_in_doubt` and `only_a_gateway_can_say_that_there_is_no_such_graph` in
-`crates/client/tests/scripted.rs`.
+`crates/tools/client/tests/scripted.rs`.

@@ -9,5 +9,5 @@ The undo log forgets at the same moment as the view.
 
 **Cost.** An empty batch or two, a minute after such a burst. A load that only builds a matching's graph has none. Under manual batches the files go with the client's next close.
 
-**Test.** `a_graph_that_goes_quiet_is_told_once_to_forget_its_busy_minute`, in `ledger/tests/ledger/log.rs`, and
-`the_changes_of_a_few_large_jobs_go_once_their_batches_have_expired`, in `store/src/edges/undo.rs`.
+**Test.** `a_graph_that_goes_quiet_is_told_once_to_forget_its_busy_minute`, in `log/cluster-state/tests/cluster_state/log.rs`, and
+`the_changes_of_a_few_large_jobs_go_once_their_batches_have_expired`, in `node/store/src/edges/undo.rs`.

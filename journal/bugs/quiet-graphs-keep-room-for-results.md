@@ -9,4 +9,4 @@ written to for a minute, or 192 KiB with a `batch_pause_ms` of 20. For 256 graph
 
 **Cost.** A list is copied each time that it has grown or shrunk by an eighth.
 
-**Test.** `a_graph_that_goes_quiet_keeps_no_room_for_its_busy_minute` in `gateway/src/read/catalog.rs`.
+**Test.** `a_graph_that_goes_quiet_keeps_no_room_for_its_busy_minute` in `node/gateway/src/read/catalog.rs`.

@@ -8,4 +8,4 @@
 
 **Cost.** Whatever copies a node's folder must run as the node's user.
 
-**Test.** `no_other_user_can_reach_the_files` in `machine/src/folder/mod.rs`.
+**Test.** `no_other_user_can_reach_the_files` in `node/linux/src/folder/mod.rs`.

@@ -10,4 +10,4 @@ displace writers' large ones, as a token's right is checked only once the reques
 
 **Cost.** An eighth more places for bodies, in a cluster with keys.
 
-**Test.** `a_reader_takes_neither_the_turns_of_writers_nor_their_places` in `gateway/tests/tls.rs`.
+**Test.** `a_reader_takes_neither_the_turns_of_writers_nor_their_places` in `node/gateway/tests/tls.rs`.

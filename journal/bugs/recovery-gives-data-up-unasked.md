@@ -16,4 +16,4 @@ both P1 and P8. It runs and answers 503, which keeps P1 within reach: the newer 
 
 **Cost.** A recovery also waits for an unreadable end of a log that another node has whole. Nobody can prove how far that end went.
 
-**Test.** `a_forced_recovery_names_an_unreadable_part_…` and the two `an_operator_gives_…` in `sim/tests/forced/survivors.rs`; `a_lone_node_uses_no_batch_again_on_an_old_copy_…` in `roundhouse/tests/operate`.
+**Test.** `a_forced_recovery_names_an_unreadable_part_…` and the two `an_operator_gives_…` in `testing/sim/tests/forced/survivors.rs`; `a_lone_node_uses_no_batch_again_on_an_old_copy_…` in `tools/roundhouse/tests/operate`.

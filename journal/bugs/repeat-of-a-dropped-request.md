@@ -11,4 +11,4 @@ A third showed that this must then stay so through later recoveries.
 
 **Cost.** Nothing tells whether the checkpoint has that request, so it may be applied twice. So may one that only the lost log knew of, and any that is sent again under a new name, as the manual asks.
 
-**Test.** `a_repeat_is_applied_if_an_adopted_checkpoint_may_lack_the_request_and_only_then` and the one after it in `ledger/tests/ledger/adoption.rs`.
+**Test.** `a_repeat_is_applied_if_an_adopted_checkpoint_may_lack_the_request_and_only_then` and the one after it in `log/cluster-state/tests/cluster_state/adoption.rs`.

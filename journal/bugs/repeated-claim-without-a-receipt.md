@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `a_producer_learns_that_its_claim_used_up_seq_though_the_graph_is_dropped` in `roundhouse/tests/contract/claims.rs`.
+**Test.** `a_producer_learns_that_its_claim_used_up_seq_though_the_graph_is_dropped` in `tools/roundhouse/tests/contract/claims.rs`.

@@ -11,4 +11,4 @@ and those at the old one were lost with it. The first node of a cluster that had
 
 **Cost.** None.
 
-**Test.** `a_lone_node_that_was_replaced_forces_no_recovery_when_it_starts_with_its_old_file` in `roundhouse/tests/operate/members.rs`.
+**Test.** `a_lone_node_that_was_replaced_forces_no_recovery_when_it_starts_with_its_old_file` in `tools/roundhouse/tests/operate/members.rs`.

@@ -12,5 +12,5 @@ The checkpoint itself may have that request, which is [another bug](request-repl
 
 **Cost.** None.
 
-**Test.** `a_request_that_is_replayed_after_an_adopted_checkpoint_keeps_its_position` in `ledger/tests/ledger/sources.rs`.
+**Test.** `a_request_that_is_replayed_after_an_adopted_checkpoint_keeps_its_position` in `log/cluster-state/tests/cluster_state/sources.rs`.
 `a_position_that_was_never_committed_…` had a request follow one that was never committed, which no client can send. It now leaves that out.

@@ -12,4 +12,4 @@ A tester found that this fix at first refused every capacity under `--dst capaci
 
 **Cost.** A source that fills `dst` of these records with some value must leave it out, or null.
 
-**Test.** `an_op_on_a_right_vertex_is_refused_if_the_record_has_both_ends` in `crates/connectors/src/inward/records/tests.rs`.
+**Test.** `an_op_on_a_right_vertex_is_refused_if_the_record_has_both_ends` in `crates/tools/connectors/src/inward/records/tests.rs`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `no_read_goes_back_before_the_outcome_of_a_claim` in `client/tests/scripted.rs`.
+**Test.** `no_read_goes_back_before_the_outcome_of_a_claim` in `tools/client/tests/scripted.rs`.

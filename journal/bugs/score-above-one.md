@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `the_hub_of_a_star_scores_no_more_than_one` in `betweenness/tests/sampled.rs`.
+**Test.** `the_hub_of_a_star_scores_no_more_than_one` in `measures/betweenness/tests/sampled.rs`.

@@ -9,4 +9,4 @@
 
 **Cost.** None.
 
-**Test.** `keys_says_when_the_issuer_is_missing_or_replaced` in `roundhouse/tests/secure.rs`.
+**Test.** `keys_says_when_the_issuer_is_missing_or_replaced` in `tools/roundhouse/tests/secure.rs`.

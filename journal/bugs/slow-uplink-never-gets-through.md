@@ -14,5 +14,5 @@ request in Rust.
 
 **Cost.** After three silent attempts, a write of over 62 kB tries further gateways more slowly. Smaller ones are as before.
 
-**Test.** `a_large_write_is_given_the_time_that_a_slow_uplink_needs` in `crates/client/tests/scripted.rs`, and
+**Test.** `a_large_write_is_given_the_time_that_a_slow_uplink_needs` in `crates/tools/client/tests/scripted.rs`, and
 `test_a_body_that_is_slow_to_send_is_given_more_time` in `python/tests/test_retries.py`.

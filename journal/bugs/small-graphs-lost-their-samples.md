@@ -23,7 +23,7 @@ a map, has two shares for each cell and up to eight in all, where it had four. T
 would replay to another result. Larger small worlds keep the cut budget. That includes `ring` with 300,000 vertices, whose jobs cost more than those that kept a write waiting.
 So do maps of 2 million edges, which had eight shares already.
 
-**Test.** `small_graphs_and_maps_do_not_pay_for_the_haste_of_large_small_worlds` (`effort.rs`) and `a_map_has_twice_the_work_of_a_small_world` (`betweenness/tests/plain.rs`).
+**Test.** `small_graphs_and_maps_do_not_pay_for_the_haste_of_large_small_worlds` (`effort.rs`) and `a_map_has_twice_the_work_of_a_small_world` (`measures/betweenness/tests/plain.rs`).
 The two tests before the first hold the budgets of the checker's graphs to what they were.
 `full-of-routes` with seed 7133 passed again. `chaos --worlds 800000` with seed 1643 had the same 204 sources as before. It **missed P8's 90 s both with this change and without it**,
 in one run each of the dev profile, on three cores that compilers were using too. Its jobs took 40 to 55 s there.

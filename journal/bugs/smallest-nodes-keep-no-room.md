@@ -10,4 +10,4 @@
 
 **Cost.** Three such nodes are full at 97,500 edges, and not 99,700. Nodes with 8 MiB of room or more are as before.
 
-**Test.** `the_smallest_nodes_keep_room_for_a_restore_too` in `ledger/tests/ledger/room.rs`.
+**Test.** `the_smallest_nodes_keep_room_for_a_restore_too` in `log/cluster-state/tests/cluster_state/room.rs`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `sources_whose_names_are_dots_are_restored_and_so_are_those_after_them` in `roundhouse/tests/operate/backup.rs`.
+**Test.** `sources_whose_names_are_dots_are_restored_and_so_are_those_after_them` in `tools/roundhouse/tests/operate/backup.rs`.

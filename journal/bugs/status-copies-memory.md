@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `no_route_takes_a_node_over_its_cap_while_its_requests_wait_for_the_leader` in `roundhouse/tests/contract/floods.rs`.
+**Test.** `no_route_takes_a_node_over_its_cap_while_its_requests_wait_for_the_leader` in `tools/roundhouse/tests/contract/floods.rs`.

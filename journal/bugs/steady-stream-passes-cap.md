@@ -9,4 +9,4 @@ A download pins an old view with its own index, and a pin went only with the nex
 
 **Cost.** A lookup reads one or two more pages in each large run. Checkpoints are as they were.
 
-**Test.** `a_large_view_takes_next_to_no_memory_and_finds_every_key` in `store/tests/history.rs`, and `a_pin_goes_even_if_nobody_reads_again` in `worker/src/pins.rs`.
+**Test.** `a_large_view_takes_next_to_no_memory_and_finds_every_key` in `node/store/tests/history.rs`, and `a_pin_goes_even_if_nobody_reads_again` in `node/worker/src/pins.rs`.

@@ -15,4 +15,4 @@ A batch that frees hundreds of thousands of loads has [another cause](great-stor
 
 **Cost.** A pass with an audit has five exchanges, where it had four.
 
-**Test.** `deleting_thousands_of_pairs_in_a_market_or_beside_a_full_fleet_takes_under_thirty_rounds` in `matching/tests/rounds.rs`.
+**Test.** `deleting_thousands_of_pairs_in_a_market_or_beside_a_full_fleet_takes_under_thirty_rounds` in `measures/matching/tests/rounds.rs`.

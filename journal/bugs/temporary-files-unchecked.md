@@ -8,4 +8,4 @@
 
 **Cost.** One more pass over the bytes that go by way of a file.
 
-**Test.** `a_body_comes_back_from_its_file_as_it_was_or_not_at_all` in `gateway/src/server/spool.rs`, and `a_page_that_has_changed_in_its_file_is_never_handed_on` in `gateway/src/read/backlog.rs`.
+**Test.** `a_body_comes_back_from_its_file_as_it_was_or_not_at_all` in `node/gateway/src/server/spool.rs`, and `a_page_that_has_changed_in_its_file_is_never_handed_on` in `node/gateway/src/read/backlog.rs`.

@@ -11,4 +11,4 @@ even a reset for the end. So such a stream is first collected on the disk, and s
 **Cost.** Over TLS and HTTP/1.0, a download begins only when the gateway has all of it, and only four of over 1 MiB run at once. An idle
 client with TLS that gives way to a newcomer sees a reset, where it saw a FIN.
 
-**Test.** `a_stream_comes_with_its_length_to_a_client_that_knows_no_chunks` in `gateway/tests/tls.rs`, and the test before it.
+**Test.** `a_stream_comes_with_its_length_to_a_client_that_knows_no_chunks` in `node/gateway/tests/tls.rs`, and the test before it.

@@ -11,4 +11,4 @@ With positions of 4 KiB, its next checkpoint passed its check and became stable,
 
 **Cost.** None.
 
-**Test.** `a_checkpoint_with_the_most_positions_that_a_graph_can_have_is_read_back` in `store/tests/history.rs`. The one after it damages every bit of a file.
+**Test.** `a_checkpoint_with_the_most_positions_that_a_graph_can_have_is_read_back` in `node/store/tests/history.rs`. The one after it damages every bit of a file.

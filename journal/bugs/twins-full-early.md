@@ -11,4 +11,4 @@ leave the matching one cell, 7 of those are room. It is full at 530,000.
 
 **Cost.** Those nodes come nearer to their cap, and so unmap their code sooner. Full and under siege, one had 44 MiB of its own, and peaked at under 60.
 
-**Test.** `three_nodes_with_twins_hold_500_000_lone_edges_even_under_siege` in `crates/roundhouse/tests/contract/bounds.rs`.
+**Test.** `three_nodes_with_twins_hold_500_000_lone_edges_even_under_siege` in `crates/tools/roundhouse/tests/contract/bounds.rs`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `two_additions_that_wait_for_the_last_place_do_not_both_get_it` in `sim/tests/late_machines.rs`.
+**Test.** `two_additions_that_wait_for_the_last_place_do_not_both_get_it` in `testing/sim/tests/late_machines.rs`.

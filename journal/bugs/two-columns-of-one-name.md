@@ -9,4 +9,4 @@ It said "`id` as left", and "Ignoring `id`".
 
 **Cost.** None.
 
-**Test.** `a_name_that_two_columns_have_chooses_neither` in `crates/cli/src/load/tests.rs`.
+**Test.** `a_name_that_two_columns_have_chooses_neither` in `crates/tools/cli/src/load/tests.rs`.

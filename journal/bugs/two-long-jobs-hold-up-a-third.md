@@ -9,4 +9,4 @@ operating system shares the cores among the long ones, and a short one waits 50 
 
 **Cost.** A thread for each cell that is in a long step. Its working memory was reserved already.
 
-**Test.** `long_steps_in_the_background_hold_up_no_other` in `machine/tests/threads.rs`.
+**Test.** `long_steps_in_the_background_hold_up_no_other` in `node/linux/tests/threads.rs`.

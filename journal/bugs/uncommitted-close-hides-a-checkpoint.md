@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `a_checkpoint_that_has_more_than_the_logs_job_of_its_batch_is_adopted` in `ledger/tests/ledger/sources.rs`.
+**Test.** `a_checkpoint_that_has_more_than_the_logs_job_of_its_batch_is_adopted` in `log/cluster-state/tests/cluster_state/sources.rs`.

@@ -7,7 +7,7 @@ as leader between appending a move, a creation or a close and committing it.
 only after its own last job. Or it gave the entry's number to another graph, which could not have it while it was taken. And a graph came back only if its checkpoint was
 after the log's open batch, and no graph of its name had a higher id.
 
-**Fix.** A ledger cannot always tell what was never committed, so it takes nothing back (`ledger/src/tail.rs`).
+**Fix.** A ledger cannot always tell what was never committed, so it takes nothing back (`log/cluster-state/src/tail.rs`).
 
 - A layout without a checkpoint gets a fresh number if the workers' notes give its own to another graph. So a graph whose creation was never answered stays.
 - A graph may adopt a checkpoint from before its last job, on any layout, and runs the later jobs there. That gives up a move, but no update. It is not done if one of those jobs
@@ -19,5 +19,5 @@ A layout that has a checkpoint in this log keeps its number, since its files are
 
 **Cost.** One more kind of entry.
 
-**Test.** `ledger/tests/ledger/tail.rs`; `nor_one_whose_result_the_log_has_missed` and `nor_a_new_graph_that_was_given_its_number` in `adoption.rs` beside it;
+**Test.** `log/cluster-state/tests/cluster_state/tail.rs`; `nor_one_whose_result_the_log_has_missed` and `nor_a_new_graph_that_was_given_its_number` in `adoption.rs` beside it;
 `a_graph_comes_back_although_the_log_…` and `a_close_that_was_never_committed_…` in `sim/tests/adopted`.

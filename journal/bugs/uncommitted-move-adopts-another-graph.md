@@ -12,4 +12,4 @@ number of the new generation. A graph that had halted runs again once it has ado
 
 **Cost.** A move that a recovery interrupts imports twice.
 
-**Test.** `a_move_that_was_never_committed_…` and the three after it, in `ledger/tests/ledger/adoption.rs`.
+**Test.** `a_move_that_was_never_committed_…` and the three after it, in `log/cluster-state/tests/cluster_state/adoption.rs`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `a_left_pin_that_cannot_be_read_hides_no_other_and_expires` in `crates/worker/src/pins.rs`. It tests the pins alone, with no cluster.
+**Test.** `a_left_pin_that_cannot_be_read_hides_no_other_and_expires` in `crates/node/worker/src/pins.rs`. It tests the pins alone, with no cluster.

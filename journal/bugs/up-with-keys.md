@@ -10,4 +10,4 @@ running.
 
 **Cost.** None.
 
-**Test.** `up_starts_a_cluster_that_has_been_given_keys` in `roundhouse/tests/contract/running.rs`.
+**Test.** `up_starts_a_cluster_that_has_been_given_keys` in `tools/roundhouse/tests/contract/running.rs`.

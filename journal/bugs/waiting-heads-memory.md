@@ -12,4 +12,4 @@ the head. Names and ids in a path, which routes keep for longer, are refused at 
 **Cost.** While the leader is out of reach, reads of unknown graphs can hold up other reads sooner: about 130 of them do on a gateway that
 is also a worker, where it took 512.
 
-**Test.** `no_route_takes_a_node_over_its_cap_while_its_requests_wait_for_the_leader` in `roundhouse/tests/contract/floods.rs`.
+**Test.** `no_route_takes_a_node_over_its_cap_while_its_requests_wait_for_the_leader` in `tools/roundhouse/tests/contract/floods.rs`.

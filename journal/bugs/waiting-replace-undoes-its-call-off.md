@@ -11,4 +11,4 @@ And of two interrupted replacements of one node, the one that had lost ended by 
 
 **Cost.** A few bytes in the ledger for each such node.
 
-**Test.** `a_change_that_was_called_off_is_refused_from_then_on` and the two after it in `sim/tests/late_machines.rs`.
+**Test.** `a_change_that_was_called_off_is_refused_from_then_on` and the two after it in `testing/sim/tests/late_machines.rs`.

@@ -9,4 +9,4 @@ cluster that is nearly full still did.
 
 **Cost.** None.
 
-**Test.** `the_warning_advises_more_memory_only_while_it_would_hold_more_vertices` in `sim/tests/growth.rs`.
+**Test.** `the_warning_advises_more_memory_only_while_it_would_hold_more_vertices` in `testing/sim/tests/growth.rs`.

@@ -10,4 +10,4 @@ be the weight. Python had both faults too.
 
 **Cost.** None.
 
-**Test.** `no_guess_makes_one_column_both_an_end_and_the_weight` in `crates/cli/src/load/tests.rs`, and its namesake in `python/tests/test_tables.py`.
+**Test.** `no_guess_makes_one_column_both_an_end_and_the_weight` in `crates/tools/cli/src/load/tests.rs`, and its namesake in `python/tests/test_tables.py`.

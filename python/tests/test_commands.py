@@ -117,7 +117,7 @@ def test_bad_parquet_is_named(cluster: Cluster, tmp_path: Path) -> None:
 
 def test_a_file_that_makes_the_parquet_library_panic_is_an_error(cluster: Cluster) -> None:
     report = cluster.json(
-        "load", ROOT / "crates/fuzz/corpus/files/bad-short-page.parquet", "--graph", "routes", fails=True
+        "load", ROOT / "crates/testing/fuzz/corpus/files/bad-short-page.parquet", "--graph", "routes", fails=True
     )
     assert "it is damaged" in report["error"], report
 

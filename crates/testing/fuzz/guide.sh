@@ -9,7 +9,7 @@ shift
 # shellcheck disable=SC2046
 [ $# -gt 0 ] || set -- $(sed -n '/^targets! {/,/^}/s/^    \(\w*\) =>.*/\1/p' src/targets/mod.rs)
 
-work=$(realpath -m "${CARGO_TARGET_DIR:-../../target}/guided")
+work=$(realpath -m "${CARGO_TARGET_DIR:-../../../target}/guided")
 host=$(rustc --print host-tuple)
 coverage=(level=4 inline-8bit-counters pc-table trace-compares)
 RUSTFLAGS="--cfg tokio_unstable -Cpasses=sancov-module ${coverage[*]/#/-Cllvm-args=-sanitizer-coverage-}" \

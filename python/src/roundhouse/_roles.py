@@ -1,4 +1,4 @@
-"""What people call columns and ops. `crates/cli/src/load/names.rs` has the same words."""
+"""What people call columns and ops. `crates/tools/cli/src/load/names.rs` has the same words."""
 
 import re
 from typing import Literal, TypeAlias

@@ -7,7 +7,7 @@
 //! ```
 //! use std::time::Duration;
 //!
-//! use roundhouse_host::Call;
+//! use roundhouse_environment::Call;
 //! use roundhouse_model::NodeId;
 //! use roundhouse_sim_machine::World;
 //!

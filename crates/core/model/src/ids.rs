@@ -46,5 +46,5 @@ number! {
 }
 number! {
     /// One graph and its measure. No later graph has the same number, even if it has the same name.
-    MeasureId(u32)
+    LayoutId(u32)
 }

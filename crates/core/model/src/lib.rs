@@ -25,7 +25,7 @@ pub use formats::{FormatVersion, Since};
 pub use generation::Generation;
 pub use grid::Grid;
 pub use hash::{Coin, mix};
-pub use ids::{Batch, CellId, MeasureId, NodeId, Round};
+pub use ids::{Batch, CellId, LayoutId, NodeId, Round};
 pub use records::{Lane, LaneSet, Record, Records, RecordsBuilder};
 pub use shape::{Fields, Rules, Shape, op_named};
 pub use update::{Op, Update};

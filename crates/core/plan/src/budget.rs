@@ -33,9 +33,9 @@ pub const MIB: u64 = 1 << 20;
 /// The least memory that a node can be given.
 pub const MEMORY_BYTES_MIN: u64 = 24 * MIB;
 /// What the ledger may take on any log node.
-pub const LEDGER_BYTES: u64 = SERVER_PROCESS_BYTES / 2;
+pub const CLUSTER_STATE_BYTES: u64 = SERVER_PROCESS_BYTES / 2;
 /// The most that its leeway adds to that.
-pub const LEDGER_LEEWAY_BYTES_MAX: u64 = 3 * MIB;
+pub const CLUSTER_STATE_LEEWAY_BYTES_MAX: u64 = 3 * MIB;
 
 /// Most of it is the program's own file, whose pages count as resident once they are near code that has run.
 const WORKER_PROCESS_BYTES: u64 = 9 * MIB;
@@ -66,7 +66,7 @@ pub struct Budget {
     /// The log's store and caches, and the proposals in flight.
     pub log_bytes: u64,
     /// What the ledger, and a gateway's copy of its results, may take beyond the least that they need.
-    pub ledger_leeway_bytes: u64,
+    pub cluster_state_leeway_bytes: u64,
     /// Clients' connections, bodies and answers.
     pub gateway_bytes: u64,
     /// All that cells and relays may take, their overheads included.
@@ -76,12 +76,12 @@ pub struct Budget {
     /// What it needs for each relay, out of `work_bytes`.
     pub relay_bytes: u64,
     /// A configured cap on the room.
-    room_bytes_max: u64,
+    quota_bytes_max: u64,
 }
 
 impl Budget {
     /// Divides `memory_bytes` for a node with `roles`, in a cluster that may have `whole_replicas` of a matching.
-    pub(crate) fn new(memory_bytes: u64, room_bytes_max: Option<u64>, roles: Roles, whole_replicas: bool) -> Self {
+    pub(crate) fn new(memory_bytes: u64, quota_bytes_max: Option<u64>, roles: Roles, whole_replicas: bool) -> Self {
         let process_bytes = if roles.log || roles.gateway { SERVER_PROCESS_BYTES } else { WORKER_PROCESS_BYTES };
         // The program's file can take a few MiB more than that. At the usual size the parts' slack covers it, as they are
         // never all full at once. But that slack shrinks with them, so a smaller node keeps some memory back.
@@ -108,28 +108,28 @@ impl Budget {
             true => SPARE_CODE_BYTES * memory_bytes.saturating_sub(half_bytes).min(half_bytes) / half_bytes,
             false => 0,
         };
-        let leeway_bytes = LEDGER_LEEWAY_BYTES_MAX.saturating_mul(memory_bytes - MEMORY_BYTES_MIN)
+        let leeway_bytes = CLUSTER_STATE_LEEWAY_BYTES_MAX.saturating_mul(memory_bytes - MEMORY_BYTES_MIN)
             / (USUAL_MEMORY_BYTES - MEMORY_BYTES_MIN);
         let ample_bytes = ample_bytes(memory_bytes);
         Self {
             network_bytes: network_bytes + ample_bytes / 4,
             log_bytes: log_bytes + if roles.log { ample_bytes / 4 } else { 0 },
-            ledger_leeway_bytes: match roles.log || roles.gateway {
-                true => leeway_bytes.saturating_sub(spare_bytes).min(LEDGER_LEEWAY_BYTES_MAX),
+            cluster_state_leeway_bytes: match roles.log || roles.gateway {
+                true => leeway_bytes.saturating_sub(spare_bytes).min(CLUSTER_STATE_LEEWAY_BYTES_MAX),
                 false => 0,
             },
             gateway_bytes: gateway_bytes + if roles.gateway { ample_bytes / 4 } else { 0 },
             work_bytes: if roles.worker { rest_bytes - gateway_bytes + spare_bytes } else { 0 },
             cell_overhead_bytes: share(1),
             relay_bytes: share(1),
-            room_bytes_max: room_bytes_max.unwrap_or(u64::MAX),
+            quota_bytes_max: quota_bytes_max.unwrap_or(u64::MAX),
         }
     }
 
     /// What the heaps of a node's cells may add up to, when it runs `cells` of them and `relays` relays.
-    pub fn room_bytes(&self, cells: u64, relays: u64) -> u64 {
+    pub fn quota_bytes(&self, cells: u64, relays: u64) -> u64 {
         let eighths = |count: u64| count + 7 * count.min(LARGE_COPIES_MAX);
         let overhead_bytes = (eighths(cells) * self.cell_overhead_bytes + eighths(relays) * self.relay_bytes) / 8;
-        self.work_bytes.saturating_sub(overhead_bytes).min(self.room_bytes_max)
+        self.work_bytes.saturating_sub(overhead_bytes).min(self.quota_bytes_max)
     }
 }

@@ -83,7 +83,8 @@ pub struct Cluster {
     pub log_bytes_max: Option<u64>,
     /// Gives a node's cells less room than its memory allows, so that a small graph can fill the cluster.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub room_bytes_max: Option<u64>,
+    #[serde(rename = "room_bytes_max")]
+    pub quota_bytes_max: Option<u64>,
     /// How much each of a graph's cells must store for the graph to spread to more. Unset, it is 8 MiB at most.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub spread_from_bytes: Option<u64>,
@@ -237,7 +238,7 @@ impl Default for Cluster {
             epsilon_thousandths: 100,
             checkpoint_every_bytes: None,
             log_bytes_max: None,
-            room_bytes_max: None,
+            quota_bytes_max: None,
             spread_from_bytes: None,
             matching_grid: None,
             betweenness_grid: None,

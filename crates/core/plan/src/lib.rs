@@ -17,8 +17,8 @@
 pub mod budget;
 mod cluster;
 mod hosts;
+mod migration_plan;
 mod plan;
-mod regrid;
 mod seating;
 mod shape;
 mod zones;

@@ -47,16 +47,16 @@ impl Plan {
         let (mut layout, policy) = self.widest_shape(is_urgent);
         if grid != policy.grid {
             layout.setup.grid = grid;
-            layout.working_room_bytes = self.working_room_bytes(grid);
+            layout.working_quota_bytes = self.working_quota_bytes(grid);
             // No workers are set aside for it.
-            layout.shared_room_bytes = Some(self.smallest_room_bytes());
+            layout.shared_quota_bytes = Some(self.smallest_quota_bytes());
         }
         (layout, Policy { grid, ..policy })
     }
 
     /// How many cells of one graph a worker has the memory for.
     pub fn cells_per_worker_max(&self) -> usize {
-        ((self.smallest_room_bytes() / SPLIT_CELL_BYTES_MIN) as usize).clamp(1, CELLS_PER_WORKER_MAX)
+        ((self.smallest_quota_bytes() / SPLIT_CELL_BYTES_MIN) as usize).clamp(1, CELLS_PER_WORKER_MAX)
     }
 
     /// The layout and the policy of an urgent graph that is *split*: it has several cells on each worker, one for a core.
@@ -77,7 +77,7 @@ impl Plan {
         let (mut layout, policy) = self.shape(true, grid);
         let per_worker = (grid.cell_count() * copies / worker_count).max(1) as u64;
         layout.setup.cell_bytes_max /= per_worker;
-        layout.working_room_bytes /= per_worker;
+        layout.working_quota_bytes /= per_worker;
         Some((layout, policy))
     }
 

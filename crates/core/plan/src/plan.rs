@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, FormatVersion, Grid, MeasureId, NodeId, mix};
-use roundhouse_protocol::{Board, GraphEntry, NodeEntry, Roles};
+use roundhouse_model::{Batch, FormatVersion, Grid, LayoutId, NodeId, mix};
+use roundhouse_protocol::{GraphEntry, NodeEntry, Placement, Roles};
 use roundhouse_rounds::{Definition, Kinds, Layout, Measure, Setup};
 use serde::{Deserialize, Serialize};
 
@@ -13,9 +13,9 @@ use crate::seating::Seating;
 use crate::{Cluster, NodeConfig, Pending, PlanError, shape};
 
 /// The `compat` graph that a new cluster has.
-pub const MATCHING: MeasureId = MeasureId(0);
+pub const MATCHING: LayoutId = LayoutId(0);
 /// The `routes` graph that it has.
-pub const BETWEENNESS: MeasureId = MeasureId(1);
+pub const BETWEENNESS: LayoutId = LayoutId(1);
 /// The name of each of those, its measure, and whether it has weights.
 const FIRST_GRAPHS: [(&str, &str, bool); 2] = [("compat", "matching", false), ("routes", "betweenness", true)];
 
@@ -72,7 +72,7 @@ impl Plan {
 
         let policies = shape::policies(cluster, configs.len(), worker_count);
         // Others can take over from all of a cell's replicas only if its checkpoint is somewhere else too.
-        let is_large = configs.len() >= shape::TWINS_FROM;
+        let is_large = configs.len() >= shape::REPLICAS_FROM;
         let runs_on_all = is_large && policies[MATCHING.index()].copies >= REPLICAS;
         // And among hundreds of cells, three copies of some cell are lost together too often.
         let is_vast = configs.len() >= shape::FIVE_VOTERS_FROM
@@ -176,24 +176,24 @@ impl Plan {
 
     fn divide(&self, node: NodeId, memory_bytes: u64, mut roles: Roles) -> Budget {
         roles.log |= self.log_standbys.contains(&node);
-        Budget::new(memory_bytes, self.cluster.room_bytes_max, roles, self.has_whole_replicas)
+        Budget::new(memory_bytes, self.cluster.quota_bytes_max, roles, self.has_whole_replicas)
     }
 
     /// How one of the first two graphs is run.
-    pub fn policy(&self, measure: MeasureId) -> Policy {
+    pub fn policy(&self, measure: LayoutId) -> Policy {
         self.policies[measure.index()]
     }
 
     /// The room of the smallest worker when it has a cell and a relay of each measure. `None` if there are workers
     /// enough for every cell to have its own.
-    pub fn shared_room_bytes(&self) -> Option<u64> {
+    pub fn shared_quota_bytes(&self) -> Option<u64> {
         let copies: usize = self.policies.iter().map(|policy| policy.grid.cell_count() * policy.copies).sum();
-        (copies > self.worker_count()).then(|| self.smallest_room_bytes())
+        (copies > self.worker_count()).then(|| self.smallest_quota_bytes())
     }
 
-    pub(crate) fn smallest_room_bytes(&self) -> u64 {
+    pub(crate) fn smallest_quota_bytes(&self) -> u64 {
         let (workers, measures) = (self.founders.iter().filter(|node| node.roles.worker), self.policies.len() as u64);
-        workers.map(|node| self.budget_for(node).room_bytes(measures, measures)).min().expect("a plan has a worker")
+        workers.map(|node| self.budget_for(node).quota_bytes(measures, measures)).min().expect("a plan has a worker")
     }
 
     /// The room to which a matching on `grid` fits its working memory.
@@ -201,23 +201,23 @@ impl Plan {
     /// That is the largest worker's, as storms gain from it. But the smallest worker decides when the cluster is full,
     /// and where each cell holds a large part of the graph it has no room to spare. A lone cell holds all of it, and sends
     /// no messages.
-    pub fn working_room_bytes(&self, grid: Grid) -> u64 {
-        let rooms_bytes = self.lone_cell_rooms_bytes();
-        let room_bytes = match grid.cell_count() {
-            1 => rooms_bytes.min().map(|bytes| bytes / 3 * 2),
-            ..=FEW_CELLS_MAX => rooms_bytes.min(),
-            _ => rooms_bytes.max(),
+    pub fn working_quota_bytes(&self, grid: Grid) -> u64 {
+        let quotas_bytes = self.lone_cell_quotas_bytes();
+        let quota_bytes = match grid.cell_count() {
+            1 => quotas_bytes.min().map(|bytes| bytes / 3 * 2),
+            ..=FEW_CELLS_MAX => quotas_bytes.min(),
+            _ => quotas_bytes.max(),
         };
-        room_bytes.expect("a plan has a worker")
+        quota_bytes.expect("a plan has a worker")
     }
 
     /// What a cell could take on each worker, were it alone there.
-    fn lone_cell_rooms_bytes(&self) -> impl Iterator<Item = u64> {
-        self.founders.iter().filter(|node| node.roles.worker).map(|node| self.budget_for(node).room_bytes(1, 0))
+    fn lone_cell_quotas_bytes(&self) -> impl Iterator<Item = u64> {
+        self.founders.iter().filter(|node| node.roles.worker).map(|node| self.budget_for(node).quota_bytes(1, 0))
     }
 
     /// One of the first two graphs.
-    pub fn first_graph(&self, measure: MeasureId) -> GraphEntry {
+    pub fn first_graph(&self, measure: LayoutId) -> GraphEntry {
         let (name, kind, is_weighted) = FIRST_GRAPHS[measure.index()];
         let definition = Definition::new(kind, is_weighted || self.cluster.is_compat_weighted);
         GraphEntry::new(name.into(), definition, self.layout(measure), Batch(0))
@@ -228,39 +228,39 @@ impl Plan {
         [MATCHING, BETWEENNESS].map(|id| self.first_graph(id).measure(kinds).expect("every program has these kinds"))
     }
 
-    pub(crate) fn layout(&self, measure: MeasureId) -> Layout {
-        let working_room_bytes = self.working_room_bytes(self.policy(MATCHING).grid);
-        let shared_room_bytes = self.shared_room_bytes();
+    pub(crate) fn layout(&self, measure: LayoutId) -> Layout {
+        let working_quota_bytes = self.working_quota_bytes(self.policy(MATCHING).grid);
+        let shared_quota_bytes = self.shared_quota_bytes();
         Layout {
             setup: self.setup(measure),
-            working_room_bytes,
-            shared_room_bytes,
+            working_quota_bytes,
+            shared_quota_bytes,
             urgent_grid: self.policy(MATCHING).grid,
         }
     }
 
     /// What the measure of one of the first two graphs is built from.
-    pub fn setup(&self, measure: MeasureId) -> Setup {
+    pub fn setup(&self, measure: LayoutId) -> Setup {
         Setup {
             seed: self.cluster.seed.unwrap_or_default(),
             grid: self.policy(measure).grid,
-            cell_bytes_max: self.lone_cell_rooms_bytes().max().expect("a plan has a worker"),
+            cell_bytes_max: self.lone_cell_quotas_bytes().max().expect("a plan has a worker"),
             epsilon_thousandths: self.cluster.epsilon_thousandths,
         }
     }
 
     /// The board of a new cluster that has the first `measure_count` of its two graphs.
-    pub fn first_board(&self, measure_count: usize) -> Board {
+    pub fn first_placement(&self, measure_count: usize) -> Placement {
         let mut seating = Seating::new(&self.founders);
         let place = |id| (id, seating.place(Arc::new(self.first_graph(id)), self.policy(id).copies, self.replicas()));
-        let measures = (0..).map(MeasureId).take(measure_count).map(place).collect();
-        Board {
+        let measures = (0..).map(LayoutId).take(measure_count).map(place).collect();
+        Placement {
             version: 1,
             history: 0,
             nodes: self.founders.clone(),
             measures,
-            next_measure: MeasureId(measure_count as u32),
-            handovers: Vec::new(),
+            next_measure: LayoutId(measure_count as u32),
+            migrations: Vec::new(),
             members_version: 1,
             moved_versions: BTreeMap::new(),
             conversions: BTreeMap::new(),

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use roundhouse_model::NodeId;
-use roundhouse_protocol::{Checkpoint, GraphEntry, MeasureBoard, NodeEntry};
+use roundhouse_protocol::{Checkpoint, GraphEntry, LayoutPlacement, NodeEntry};
 
 /// The workers, and what each has been given so far.
 pub(crate) struct Seating(Vec<Seat>);
@@ -48,14 +48,14 @@ impl Seating {
     }
 
     /// Places one measure, with `copies` runners and `replicas` keepers of each cell.
-    pub fn place(&mut self, graph: Arc<GraphEntry>, copies: usize, replicas: usize) -> MeasureBoard {
+    pub fn place(&mut self, graph: Arc<GraphEntry>, copies: usize, replicas: usize) -> LayoutPlacement {
         let grid = graph.layout.setup.grid;
         self.0.iter_mut().for_each(|seat| seat.other_cells += std::mem::take(&mut seat.cells));
         let mut seats = vec![Vec::new(); grid.cell_count()];
         for chosen in &mut seats {
             self.fill(chosen, copies, |seat| &mut seat.cells);
         }
-        let runners = self.nodes(&seats);
+        let replica_nodes = self.nodes(&seats);
         seats.iter().flatten().for_each(|&seat| self.0[seat].kept += 1);
         for chosen in &mut seats {
             self.fill(chosen, replicas, |seat| &mut seat.kept);
@@ -64,13 +64,13 @@ impl Seating {
             .map(|diagonal| {
                 // A cell from another row for each diagonal, so that the relays do not all fall on the first nodes.
                 let cells: Vec<_> = grid.cells_on(diagonal).collect();
-                runners[cells[usize::from(diagonal) % cells.len()].index()].clone()
+                replica_nodes[cells[usize::from(diagonal) % cells.len()].index()].clone()
             })
             .collect();
-        MeasureBoard {
+        LayoutPlacement {
             graph,
-            runners,
-            keepers: self.nodes(&seats),
+            replica_nodes,
+            checkpoint_replicas: self.nodes(&seats),
             relays,
             stable: Checkpoint::default(),
             pending: None,

@@ -11,7 +11,7 @@ use roundhouse_protocol::{Roles, zones_in_turn};
 use crate::{Cluster, NodeConfig, Policy};
 
 /// The number of nodes from which matching cells have twins.
-pub(crate) const TWINS_FROM: usize = 8;
+pub(crate) const REPLICAS_FROM: usize = 8;
 const LOG_APART_FROM: usize = 16;
 const GATEWAYS_APART_FROM: usize = 48;
 /// From here several machines fail at once often enough for five voters, and a fourth copy of each checkpoint.
@@ -56,8 +56,8 @@ pub(crate) fn roles(founders: &[&NodeConfig]) -> Vec<Roles> {
 
 /// How a graph of each of the first two measures is run, if it has the whole cluster.
 pub(crate) fn policies(cluster: &Cluster, node_count: usize, worker_count: usize) -> Vec<Policy> {
-    let has_twins = cluster.twins.unwrap_or(node_count >= TWINS_FROM);
-    let copies = worker_count.min(cluster.replicas.unwrap_or(1 + usize::from(has_twins)));
+    let has_replicas = cluster.twins.unwrap_or(node_count >= REPLICAS_FROM);
+    let copies = worker_count.min(cluster.replicas.unwrap_or(1 + usize::from(has_replicas)));
     let matching = cluster.matching_grid.unwrap_or_else(|| matching_grid(worker_count, copies));
     let betweenness =
         (cluster.betweenness_grid).unwrap_or_else(|| betweenness_grid(worker_count, matching.cell_count() * copies));

@@ -34,25 +34,25 @@ fn copies_are_on_different_machines_and_no_node_has_two_matching_cells() {
         let mut cluster = Cluster::of_size(nodes);
         let per_machine = (nodes / 12).max(1);
         cluster.nodes.iter_mut().for_each(|node| node.machine = Some((node.id.0 / per_machine).to_string()));
-        let board = Plan::new(&cluster).unwrap().first_board(2);
-        for measure in board.measures.values() {
-            for (runners, keepers) in measure.runners.iter().zip(&measure.keepers) {
-                assert!(runners.iter().all(|runner| keepers.contains(runner)));
+        let placement = Plan::new(&cluster).unwrap().first_placement(2);
+        for measure in placement.measures.values() {
+            for (replica_nodes, checkpoint_replicas) in measure.replica_nodes.iter().zip(&measure.checkpoint_replicas) {
+                assert!(replica_nodes.iter().all(|replica_node| checkpoint_replicas.contains(replica_node)));
                 assert_eq!(
-                    keepers.iter().map(|node| node.0 / per_machine).collect::<BTreeSet<_>>().len(),
+                    checkpoint_replicas.iter().map(|node| node.0 / per_machine).collect::<BTreeSet<_>>().len(),
                     if nodes < 200 { 3 } else { 4 }
                 );
             }
         }
-        let runners = board.measures[&MATCHING].runners.concat();
-        assert_eq!(runners.iter().collect::<BTreeSet<_>>().len(), runners.len(), "{nodes} nodes");
+        let replica_nodes = placement.measures[&MATCHING].replica_nodes.concat();
+        assert_eq!(replica_nodes.iter().collect::<BTreeSet<_>>().len(), replica_nodes.len(), "{nodes} nodes");
     }
 }
 
 #[test]
 fn three_nodes_have_room_for_half_a_million_edges() {
     let plan = Plan::new(&Cluster::of_size(3)).unwrap();
-    assert!(plan.budget(NodeId(0)).room_bytes(2, 2) * 3 >= 500_000 * 150);
+    assert!(plan.budget(NodeId(0)).quota_bytes(2, 2) * 3 >= 500_000 * 150);
 }
 
 #[test]
@@ -61,7 +61,7 @@ fn a_node_that_joins_changes_nothing() {
     let before = Plan::new(&cluster).unwrap();
     cluster.nodes.push(NodeConfig { joined: true, ..NodeConfig::new(NodeId(7), "late:7300".into()) });
     let after = Plan::new(&cluster).unwrap();
-    assert_eq!((before.setup(MATCHING), before.first_board(2)), (after.setup(MATCHING), after.first_board(2)));
+    assert_eq!((before.setup(MATCHING), before.first_placement(2)), (after.setup(MATCHING), after.first_placement(2)));
     assert!(after.roles(NodeId(7)).worker);
 }
 
@@ -76,7 +76,7 @@ fn a_short_file_is_enough_and_a_bad_one_is_an_error() {
 
 #[test]
 fn cells_share_nodes_only_in_small_clusters() {
-    let is_shared = |nodes| Plan::new(&Cluster::of_size(nodes)).unwrap().shared_room_bytes().is_some();
+    let is_shared = |nodes| Plan::new(&Cluster::of_size(nodes)).unwrap().shared_quota_bytes().is_some();
     assert_eq!([3, 8, 64, 128, 600].map(is_shared), [true, true, true, false, false]);
     assert_eq!(Plan::new(&Cluster::of_size(600)).unwrap().policy(BETWEENNESS).grid, Grid::new(8, 8));
 }
@@ -97,13 +97,16 @@ fn every_part_is_spread_over_the_zones_and_no_node_has_two_matching_cells() {
                 spread(&(0..nodes).map(NodeId).filter(|&node| plan.roles(node).gateway).collect()),
                 zones as usize
             );
-            let board = plan.first_board(2);
-            for part in board.measures.values() {
-                assert!(part.runners.iter().chain(&part.relays).all(|nodes| spread(nodes) == nodes.len()), "{case:?}");
-                assert!(part.keepers.iter().all(|nodes| spread(nodes) >= 3), "{case:?}");
+            let placement = plan.first_placement(2);
+            for part in placement.measures.values() {
+                assert!(
+                    part.replica_nodes.iter().chain(&part.relays).all(|nodes| spread(nodes) == nodes.len()),
+                    "{case:?}"
+                );
+                assert!(part.checkpoint_replicas.iter().all(|nodes| spread(nodes) >= 3), "{case:?}");
             }
-            let runners = board.measures[&MATCHING].runners.concat();
-            assert_eq!(runners.iter().collect::<BTreeSet<_>>().len(), runners.len(), "{case:?}");
+            let replica_nodes = placement.measures[&MATCHING].replica_nodes.concat();
+            assert_eq!(replica_nodes.iter().collect::<BTreeSet<_>>().len(), replica_nodes.len(), "{case:?}");
         }
     }
 }

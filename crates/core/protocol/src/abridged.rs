@@ -6,10 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, CellId, MeasureId, NodeId};
+use roundhouse_model::{Batch, CellId, LayoutId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Beacon, DatedPulse, Holding, Pulse};
+use crate::{Beacon, DatedHeartbeat, Heartbeat, Holding};
 
 /// The most nodes in a roster, which is a squad of a cluster of 4,096. The pulses of others are sent in full.
 const ROSTER_NODES_MAX: usize = Places::BITS as usize;
@@ -21,7 +21,7 @@ type Places = u64;
 
 /// The last pulse of each node, as of one call from a deputy. The deputy and the leader each work it out from the call.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Roster(BTreeMap<NodeId, Arc<Pulse>>);
+pub struct Roster(BTreeMap<NodeId, Arc<Heartbeat>>);
 
 /// Pulses that can be read only with the [`Roster`] that abridged them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,7 +29,7 @@ pub struct Abridged {
     /// Whose they are, as places in the roster.
     nodes: Places,
     after: Column<Option<Beacon>>,
-    board_version: Column<u64>,
+    placement_version: Column<u64>,
     running: Column<Change>,
     keeping: Column<Change>,
 }
@@ -47,7 +47,7 @@ type Change = Option<Vec<AtBatch>>;
 /// The holdings of one measure at one batch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct AtBatch {
-    measure: MeasureId,
+    measure: LayoutId,
     batch: Batch,
     /// `None` for all the cells of the measure that were in the list before.
     cells: Option<BTreeSet<CellId>>,
@@ -60,41 +60,41 @@ impl Roster {
     }
 
     /// This roster, after `pulses` have been heard.
-    pub(crate) fn with(&self, pulses: &[DatedPulse]) -> Self {
+    pub(crate) fn with(&self, heartbeats: &[DatedHeartbeat]) -> Self {
         let mut next = self.clone();
-        for DatedPulse { pulse, .. } in pulses {
-            if !next.is_full() || next.0.contains_key(&pulse.node) {
-                next.0.insert(pulse.node, Arc::new(pulse.clone()));
+        for DatedHeartbeat { heartbeat, .. } in heartbeats {
+            if !next.is_full() || next.0.contains_key(&heartbeat.node) {
+                next.0.insert(heartbeat.node, Arc::new(heartbeat.clone()));
             }
         }
         next
     }
 
     /// Abridges those of `pulses` that it can, and leaves the rest: those of nodes that are new to it or have restarted.
-    pub fn abridge(&self, pulses: &mut BTreeMap<NodeId, DatedPulse>) -> Option<Abridged> {
+    pub fn abridge(&self, heartbeats: &mut BTreeMap<NodeId, DatedHeartbeat>) -> Option<Abridged> {
         let (mut nodes, mut rows) = (0, Vec::new());
         for (place, (node, old)) in self.0.iter().enumerate() {
-            if pulses.get(node).is_some_and(|new| can_abridge(old, &new.pulse)) {
+            if heartbeats.get(node).is_some_and(|new| can_abridge(old, &new.heartbeat)) {
                 nodes |= 1 << place;
-                rows.extend(pulses.remove(node).map(|new| (old, new)));
+                rows.extend(heartbeats.remove(node).map(|new| (old, new)));
             }
         }
         Some(Abridged {
             nodes,
             after: Column::of(rows.iter().map(|(_, new)| new.after))?,
-            board_version: Column::of(rows.iter().map(|(_, new)| new.pulse.board_version))?,
-            running: Column::of(rows.iter().map(|(old, new)| change(&old.running, &new.pulse.running)))?,
-            keeping: Column::of(rows.iter().map(|(old, new)| change(&old.keeping, &new.pulse.keeping)))?,
+            placement_version: Column::of(rows.iter().map(|(_, new)| new.heartbeat.placement_version))?,
+            running: Column::of(rows.iter().map(|(old, new)| change(&old.running, &new.heartbeat.running)))?,
+            keeping: Column::of(rows.iter().map(|(old, new)| change(&old.keeping, &new.heartbeat.keeping)))?,
         })
     }
 
     /// The pulses that were abridged, with their holdings in order.
-    pub(crate) fn restore<'a>(&'a self, abridged: &'a Abridged) -> impl Iterator<Item = DatedPulse> + 'a {
+    pub(crate) fn restore<'a>(&'a self, abridged: &'a Abridged) -> impl Iterator<Item = DatedHeartbeat> + 'a {
         let olds = self.0.values().enumerate().filter(|&(place, _)| has(abridged.nodes, place));
-        olds.enumerate().map(|(row, (_, old))| DatedPulse {
+        olds.enumerate().map(|(row, (_, old))| DatedHeartbeat {
             after: *abridged.after.get(row),
-            pulse: Pulse {
-                board_version: *abridged.board_version.get(row),
+            heartbeat: Heartbeat {
+                placement_version: *abridged.placement_version.get(row),
                 running: apply(&old.running, abridged.running.get(row)),
                 keeping: apply(&old.keeping, abridged.keeping.get(row)),
                 failures: old.failures.clone(),
@@ -128,11 +128,21 @@ fn has(places: Places, place: usize) -> bool {
     places >> place & 1 == 1
 }
 
-fn can_abridge(old: &Pulse, new: &Pulse) -> bool {
+fn can_abridge(old: &Heartbeat, new: &Heartbeat) -> bool {
     // No `..`, so that a new field cannot be forgotten.
-    let Pulse { node: _, incarnation, board_version: _, running, keeping, is_ailing, starvation, failures, vitals: _ } =
-        new;
-    (old.incarnation, old.is_ailing, old.starvation, &old.failures) == (*incarnation, *is_ailing, *starvation, failures)
+    let Heartbeat {
+        node: _,
+        incarnation,
+        placement_version: _,
+        running,
+        keeping,
+        is_degraded,
+        starvation,
+        failures,
+        vitals: _,
+    } = new;
+    (old.incarnation, old.is_degraded, old.starvation, &old.failures)
+        == (*incarnation, *is_degraded, *starvation, failures)
         && running.len().max(keeping.len()) <= HOLDINGS_MAX
 }
 
@@ -165,6 +175,6 @@ fn apply(old: &[Holding], change: &Change) -> Vec<Holding> {
     new
 }
 
-fn cells_of(holdings: &[Holding], measure: MeasureId) -> BTreeSet<CellId> {
+fn cells_of(holdings: &[Holding], measure: LayoutId) -> BTreeSet<CellId> {
     holdings.iter().filter(|held| held.measure == measure).map(|held| held.cell).collect()
 }

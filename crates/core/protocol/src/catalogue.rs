@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, Grid, MeasureId, NodeId};
+use roundhouse_model::{Batch, Grid, LayoutId, NodeId};
 use roundhouse_rounds::{Definition, Kinds, Layout, Measure};
 use serde::{Deserialize, Serialize};
 
-use crate::{FromLeader, LogIndex, MeasureBoard, Publishing};
+use crate::{FromLeader, LayoutPlacement, LogIndex, Publishing};
 
 /// Ends the name of a graph that has been dropped and is still kept. No client can give such a name.
 const DROPPED: &str = " (dropped)";
@@ -28,7 +28,7 @@ pub struct GraphEntry {
     /// The last batch of its earlier layouts, or else `created`.
     pub since: Batch,
     /// The numbers that it had on those.
-    pub former_ids: Vec<MeasureId>,
+    pub former_ids: Vec<LayoutId>,
 }
 
 impl GraphEntry {
@@ -91,20 +91,28 @@ pub struct Placing {
     /// Its grid.
     pub grid: Grid,
     /// Its layout's [`Layout::working_room_bytes`].
-    pub working_room_bytes: u64,
+    #[serde(rename = "working_room_bytes")]
+    pub working_quota_bytes: u64,
     /// What all copies of its cells needed together. As much is kept for it while it is restored.
     pub memory_bytes: u64,
     /// The nodes of each cell.
-    pub runners: Vec<Vec<NodeId>>,
+    #[serde(rename = "runners")]
+    pub replica_nodes: Vec<Vec<NodeId>>,
     /// The nodes of each relay.
     pub relays: Vec<Vec<NodeId>>,
 }
 
 impl Placing {
     /// That of a graph whose cells have `memory_bytes`. It tells nothing of the hash, which is secret.
-    pub fn of(part: &MeasureBoard, memory_bytes: u64) -> Self {
-        let (layout, runners, relays) = (part.graph.layout, part.runners.clone(), part.relays.clone());
-        Self { grid: layout.setup.grid, working_room_bytes: layout.working_room_bytes, memory_bytes, runners, relays }
+    pub fn of(part: &LayoutPlacement, memory_bytes: u64) -> Self {
+        let (layout, replica_nodes, relays) = (part.graph.layout, part.replica_nodes.clone(), part.relays.clone());
+        Self {
+            grid: layout.setup.grid,
+            working_quota_bytes: layout.working_quota_bytes,
+            memory_bytes,
+            replica_nodes,
+            relays,
+        }
     }
 }
 
@@ -203,7 +211,7 @@ pub struct Watch {
     /// How long the leader may wait for there to be a new result or another catalogue.
     pub wait_ms: u32,
     /// The batches that its readers are waiting for, of the graphs that may put a result off.
-    pub awaited: Vec<(MeasureId, Batch)>,
+    pub awaited: Vec<(LayoutId, Batch)>,
 }
 call!(32, Watch => FromLeader<Watched>);
 
@@ -218,11 +226,11 @@ pub struct Watched {
     pub ticket: u64,
     /// The whole catalogue, unless the asker has this version. A graph that is moving may have two layouts in it: the
     /// older is then for reading, and the newer for writing.
-    pub graphs: Option<BTreeMap<MeasureId, Arc<GraphEntry>>>,
+    pub graphs: Option<BTreeMap<LayoutId, Arc<GraphEntry>>>,
     /// With the catalogue come the graphs' quotas, by name.
     pub quotas: BTreeMap<String, u64>,
     /// The graphs that have published since, or whose oldest results have expired.
-    pub results: Vec<(MeasureId, Publishing)>,
+    pub results: Vec<(LayoutId, Publishing)>,
     /// The numbers that each forced recovery has given up. The last ends where this generation begins.
     pub lost_batches: Vec<std::ops::Range<Batch>>,
 }

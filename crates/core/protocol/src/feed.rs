@@ -1,7 +1,7 @@
 //! Between the log and the cells: updates go down, and outcomes come up.
 
 use bytes::Bytes;
-use roundhouse_model::{Batch, CellId, FormatVersion, LaneSet, MeasureId, Records};
+use roundhouse_model::{Batch, CellId, FormatVersion, LaneSet, LayoutId, Records};
 use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +15,7 @@ pub struct LogIndex(pub u64);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Follow {
     /// Whose updates and jobs.
-    pub measure: MeasureId,
+    pub measure: LayoutId,
     /// Which of its updates.
     pub lanes: LaneSet,
     /// The last entry already seen: an earlier [`Feed::through`], or a [`Checkpoint::closed_at`](crate::Checkpoint).
@@ -83,7 +83,7 @@ pub struct CheckpointOrder {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Finished {
     /// Whose job.
-    pub measure: MeasureId,
+    pub measure: LayoutId,
     /// Which job.
     pub batch: Batch,
     /// What the cells agreed on.
@@ -101,7 +101,7 @@ call!(23, Finished => FromLeader<bool>);
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Weigh {
     /// Whose cell.
-    pub measure: MeasureId,
+    pub measure: LayoutId,
     /// Which cell.
     pub cell: CellId,
     /// The entry of a [`FeedItem::Weigh`].

@@ -1,25 +1,25 @@
 //! What each node runs and holds. It comes up to the log's leader, by way of a deputy.
 
-use roundhouse_model::{CellId, MeasureId, NodeId};
+use roundhouse_model::{CellId, LayoutId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Abridged, BoardNews, FromLeader, Holding, Roster, Vitals};
+use crate::{Abridged, FromLeader, Holding, PlacementNews, Roster, Vitals};
 
 /// One node's sign of life.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pulse {
+pub struct Heartbeat {
     /// Whose.
     pub node: NodeId,
     /// Differs at each of its starts.
     pub incarnation: u64,
     /// The board that it has acted on: it runs nothing that this version does not give it.
-    pub board_version: u64,
+    pub placement_version: u64,
     /// The cells that it runs, each with the last job it finished. One that is still being loaded is left out.
     pub running: Vec<Holding>,
     /// The checkpoints that it has checked and synced.
     pub keeping: Vec<Holding>,
     /// Its disk has just refused a write, or it cannot reach the log's leader. So its work is better done elsewhere.
-    pub is_ailing: bool,
+    pub is_degraded: bool,
     /// How much of the last second or two it wanted to run and could not.
     pub starvation: Starvation,
     /// The cells that it has given up, as their work panics whenever it is tried. One of each graph at most.
@@ -44,14 +44,14 @@ pub enum Starvation {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CellFailure {
     /// Whose cell it is.
-    pub measure: MeasureId,
+    pub measure: LayoutId,
     /// Which.
     pub cell: CellId,
     /// How the message of its panic begins.
     pub error: String,
 }
 
-impl Pulse {
+impl Heartbeat {
     /// The time between two of a node's pulses.
     pub const PAUSE_MS: u64 = 250;
     /// The same while the cluster is at rest. A node's failure must still show within two seconds.
@@ -69,9 +69,9 @@ pub struct Beacon {
 
 /// A pulse, with proof of how old it is at most. It may have lain in a paused deputy while its node lost its disk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct DatedPulse {
+pub struct DatedHeartbeat {
     /// What the node said.
-    pub pulse: Pulse,
+    pub heartbeat: Heartbeat,
     /// The last beacon that it had seen by then.
     pub after: Option<Beacon>,
 }
@@ -80,27 +80,27 @@ pub struct DatedPulse {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Heartbeats {
     /// Who calls.
-    pub deputy: NodeId,
+    pub aggregator: NodeId,
     /// Names this call, and the [`Roster`] that it makes. No other has it, even after a restart.
     pub serial: u64,
     /// The call whose roster this one builds on, if any.
     pub base: Option<u64>,
     /// The pulses that are sent in full.
-    pub pulses: Vec<DatedPulse>,
+    pub heartbeats: Vec<DatedHeartbeat>,
     /// The rest, as the roster of `base` abridged them.
     pub abridged: Option<Abridged>,
     /// The sender's board; 0 if it has none.
-    pub board_version: u64,
+    pub placement_version: u64,
 }
 call!(24, Heartbeats => FromLeader<Bulletin>);
 
 impl Heartbeats {
     /// All of its pulses, and the roster that it makes, given that of its base.
-    pub fn read(&self, base: &Roster) -> (Vec<DatedPulse>, Roster) {
+    pub fn read(&self, base: &Roster) -> (Vec<DatedHeartbeat>, Roster) {
         let restored = self.abridged.iter().flat_map(|abridged| base.restore(abridged));
-        let pulses: Vec<_> = restored.chain(self.pulses.iter().cloned()).collect();
-        let roster = base.with(&pulses);
-        (pulses, roster)
+        let heartbeats: Vec<_> = restored.chain(self.heartbeats.iter().cloned()).collect();
+        let roster = base.with(&heartbeats);
+        (heartbeats, roster)
     }
 }
 
@@ -114,7 +114,7 @@ pub struct Bulletin {
     /// For the next pulses to quote.
     pub beacon: Beacon,
     /// What the sender's board lacks, if anything.
-    pub news: Option<BoardNews>,
+    pub news: Option<PlacementNews>,
 }
 
 /// Asks the leader which nodes last said that they hold a checkpoint, when its keepers do not.

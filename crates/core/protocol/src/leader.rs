@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roundhouse_host::{Call, Host};
+use roundhouse_environment::{Call, Host};
 use roundhouse_model::NodeId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};

@@ -24,7 +24,7 @@
 /// Declares the kind of a call and the type of its answer.
 macro_rules! call {
     ($kind:literal, $call:ty => $reply:ty) => {
-        impl roundhouse_host::Call for $call {
+        impl roundhouse_environment::Call for $call {
             const KIND: u8 = $kind;
             type Reply = $reply;
         }
@@ -33,19 +33,19 @@ macro_rules! call {
 
 mod abridged;
 mod admin;
-mod board;
 mod catalogue;
 mod changes;
 mod dropped;
 mod edges;
 mod feed;
 mod forward;
-mod handover;
 mod heartbeat;
 mod leader;
-mod letters;
+mod messages;
+mod migration;
 mod news;
 mod pieces;
+mod placement;
 mod read;
 mod sources;
 mod stale;
@@ -55,7 +55,6 @@ mod zones;
 
 pub use abridged::{Abridged, Roster};
 pub use admin::{Admin, AdminError, Progress};
-pub use board::{Board, Checkpoint, Conversion, GetBoard, Holding, MeasureBoard, NodeEntry, Roles};
 pub use catalogue::{
     CreateError, CreateGraph, Created, DropError, DropGraph, GetGraph, GraphEntry, GraphState, Placing, SetQuota,
     Watch, Watched,
@@ -65,19 +64,22 @@ pub use dropped::{DropAndKeep, DroppedGraph, ListDropped, Purge, Undrop, UndropE
 pub use edges::{CellEdges, ReadEdges, Terms};
 pub use feed::{CheckpointOrder, Feed, FeedError, FeedItem, Finished, Follow, Job, LogIndex, Weigh};
 pub use forward::Forward;
-pub use handover::{CountFor, Handover};
-pub use heartbeat::{Beacon, Bulletin, CellFailure, DatedPulse, Heartbeats, Holders, MayStop, Pulse, Starvation};
+pub use heartbeat::{
+    Beacon, Bulletin, CellFailure, DatedHeartbeat, Heartbeat, Heartbeats, Holders, MayStop, Starvation,
+};
 pub use leader::{Leadership, LogClient, Probe, WhoLeads};
-pub use letters::{Letter, Page, Post, Posted, Resend, Resent, Route, Sender, Stage, Stamp};
-pub use news::{Amendment, BoardNews};
+pub use messages::{Message, Page, Post, Posted, Resend, Resent, Route, Sender, Stage, Stamp};
+pub use migration::{CountFor, Migration};
+pub use news::{Amendment, PlacementNews};
 pub use pieces::{ExportPart, FetchExport, FetchPiece, HoldLog, Lease, PartStart, Piece, Recheck};
+pub use placement::{Checkpoint, Conversion, GetPlacement, Holding, LayoutPlacement, NodeEntry, Placement, Roles};
 pub use read::{Lookup, Newest, Published, Publishing, ReadError, Scan, ScanPage, trim_results};
-pub use roundhouse_host::Vitals;
+pub use roundhouse_environment::Vitals;
 pub use sources::{
     CheckpointPositions, GetSource, ListSources, Positions, PositionsAt, Provenance, SOURCE_POSITION_BYTES_MAX,
     SourceState, SourceStep,
 };
-pub use stale::{GetStaleBoard, StaleAnswer, StaleBoard, WatchStale};
+pub use stale::{GetStalePlacement, StaleAnswer, StalePlacement, WatchStale};
 pub use status::{
     AskWitness, CheckpointWeight, GetLogObstacle, GetStatus, GetVitals, Inventory, ListCheckpoints, LogObstacle,
     MeasureStatus, NotedLayout, Status, Testimony, WeighCheckpoint,

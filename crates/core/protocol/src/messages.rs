@@ -1,8 +1,8 @@
 //! Between workers: the messages of the rounds.
 
 use bytes::Bytes;
-use roundhouse_host::{FRAME_BYTES_MAX, Notice};
-use roundhouse_model::{Batch, CellId, FormatVersion, MeasureId, Records, Round};
+use roundhouse_environment::{FRAME_BYTES_MAX, Notice};
+use roundhouse_model::{Batch, CellId, FormatVersion, LayoutId, Records, Round};
 use serde::{Deserialize, Serialize};
 
 use crate::{Job, LogIndex};
@@ -57,7 +57,7 @@ pub enum Sender {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Route {
     /// Whose grid.
-    pub measure: MeasureId,
+    pub measure: LayoutId,
     /// One end.
     pub from: Sender,
     /// The other end.
@@ -66,7 +66,7 @@ pub struct Route {
 
 /// One message. Its bytes follow from its route and stamp, whoever computes it and however often.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Letter {
+pub struct Message {
     /// When it was sent.
     pub stamp: Stamp,
     /// The CRC-32 of the body. It guards the letter on disk, and shows up twins that disagree.
@@ -90,7 +90,7 @@ pub struct Page {
 
 /// A letter on its first, unconfirmed trip to a copy of its cell.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Post(pub Route, pub Letter);
+pub struct Post(pub Route, pub Message);
 
 impl Notice for Post {
     const KIND: u8 = 42;
@@ -100,7 +100,7 @@ impl Notice for Post {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Posted {
     /// Whose grid.
-    pub measure: MeasureId,
+    pub measure: LayoutId,
     /// Whose letters.
     pub from: Sender,
     /// Which letters.
@@ -131,7 +131,7 @@ call!(43, Resend => Resent);
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Resent {
     /// In order, and with none left out.
-    pub letters: Vec<Letter>,
+    pub messages: Vec<Message>,
     /// How far this copy of the sender has got.
     pub newest: Option<Stamp>,
     /// Set if there is only one letter, whose body is a part that more follow.
@@ -143,18 +143,18 @@ impl Resent {
     const PART_BYTES_MAX: usize = FRAME_BYTES_MAX / 3 * 2;
 
     /// Whole `letters`.
-    pub fn new(letters: Vec<Letter>, newest: Option<Stamp>) -> Self {
-        Self { letters, newest, has_more: false }
+    pub fn new(messages: Vec<Message>, newest: Option<Stamp>) -> Self {
+        Self { messages, newest, has_more: false }
     }
 
     /// The part from `offset` on, if the first letter is one that goes in parts.
     #[must_use]
     pub fn part(mut self, offset: u64) -> Self {
-        if let Some(first) = self.letters.first_mut().filter(|first| first.body.len() > Self::PART_BYTES_MAX) {
+        if let Some(first) = self.messages.first_mut().filter(|first| first.body.len() > Self::PART_BYTES_MAX) {
             let rest = first.body.slice(first.body.len().min(offset as usize)..);
             self.has_more = rest.len() > Self::PART_BYTES_MAX;
             first.body = rest.slice(..rest.len().min(Self::PART_BYTES_MAX));
-            self.letters.truncate(1);
+            self.messages.truncate(1);
         }
         self
     }

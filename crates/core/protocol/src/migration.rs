@@ -1,10 +1,10 @@
 //! A graph on its way from one layout to the next.
 
-use roundhouse_model::{Batch, MeasureId};
+use roundhouse_model::{Batch, LayoutId};
 use roundhouse_rounds::{Forecast, Layout};
 use serde::{Deserialize, Serialize};
 
-use crate::{Board, Holding};
+use crate::{Holding, Placement};
 
 /// Asks a copy of a cell what it would bring to the cells of another layout, and after which job it has counted that.
 ///
@@ -25,11 +25,11 @@ call!(57, CountFor => Option<(Forecast, Batch)>);
 /// The old cells end with the job of the new layout's [`since`](crate::GraphEntry::since), and then export what they hold.
 /// The new cells start by importing that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Handover {
+pub struct Migration {
     /// The old layout.
-    pub from: MeasureId,
+    pub from: LayoutId,
     /// The new one.
-    pub to: MeasureId,
+    pub to: LayoutId,
     /// Set if the nodes have no room for both. The export is then saved as the old layout's checkpoint of this batch, and
     /// the old cells stop when that is stable. Only then do the new ones start. The loss of a node may set it later.
     pub saved_as: Option<Batch>,
@@ -37,24 +37,24 @@ pub struct Handover {
     pub is_imported: bool,
 }
 
-impl Board {
+impl Placement {
     /// The handover in which `measure` is the old layout.
-    pub fn handover_from(&self, measure: MeasureId) -> Option<Handover> {
-        self.handovers.iter().copied().find(|handover| handover.from == measure)
+    pub fn migration_from(&self, measure: LayoutId) -> Option<Migration> {
+        self.migrations.iter().copied().find(|migration| migration.from == measure)
     }
 
     /// The handover in which `measure` is the new layout.
-    pub fn handover_to(&self, measure: MeasureId) -> Option<Handover> {
-        self.handovers.iter().copied().find(|handover| handover.to == measure)
+    pub fn migration_to(&self, measure: LayoutId) -> Option<Migration> {
+        self.migrations.iter().copied().find(|migration| migration.to == measure)
     }
 
     /// Whether the old cells of `handover` still run.
-    pub fn runs_old_cells(&self, handover: Handover) -> bool {
-        !self.measures[&handover.from].runners.is_empty()
+    pub fn runs_old_cells(&self, migration: Migration) -> bool {
+        !self.measures[&migration.from].replica_nodes.is_empty()
     }
 
     /// Whether its new cells must not start yet, as the old ones have their memory.
-    pub fn holds_back(&self, handover: Handover) -> bool {
-        handover.saved_as.is_some() && self.runs_old_cells(handover)
+    pub fn holds_back(&self, migration: Migration) -> bool {
+        migration.saved_as.is_some() && self.runs_old_cells(migration)
     }
 }

@@ -5,22 +5,22 @@
 
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, MeasureId, NodeId};
+use roundhouse_model::{Batch, LayoutId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Board, Checkpoint, Sender};
+use crate::{Checkpoint, Placement, Sender};
 
 /// Brings an older board up to date.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum BoardNews {
+pub enum PlacementNews {
     /// The whole of the newer one.
-    Whole(Arc<Board>),
+    Whole(Arc<Placement>),
     /// Only what has changed.
     Amendment(Amendment),
 }
 
 /// It usually comes with the answer to a pulse. The leader also sends it straight to a node that has been given work.
-impl roundhouse_host::Notice for BoardNews {
+impl roundhouse_environment::Notice for PlacementNews {
     const KIND: u8 = 61;
 }
 
@@ -37,68 +37,76 @@ pub struct Amendment {
 /// Where a cell or a relay is now.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Moved {
-    what: (MeasureId, Sender),
+    what: (LayoutId, Sender),
     version: u64,
-    runners: Vec<NodeId>,
-    keepers: Vec<NodeId>,
+    replica_nodes: Vec<NodeId>,
+    checkpoint_replicas: Vec<NodeId>,
 }
 
-impl BoardNews {
+impl PlacementNews {
     /// What `board` has to tell a node whose own is of `known_version`, if anything.
-    pub fn of(board: &Arc<Board>, known_version: u64) -> Option<Self> {
+    pub fn of(placement: &Arc<Placement>, known_version: u64) -> Option<Self> {
         match known_version {
-            known if known >= board.version => None,
-            known if known < board.members_version => Some(Self::Whole(board.clone())),
-            known => Some(Self::Amendment(Amendment::new(board, known))),
+            known if known >= placement.version => None,
+            known if known < placement.members_version => Some(Self::Whole(placement.clone())),
+            known => Some(Self::Amendment(Amendment::new(placement, known))),
         }
     }
 
     /// The board that follows `known`. `None` if this is old news, or was meant for a newer board than that.
-    pub fn update(self, known: Option<&Board>) -> Option<Arc<Board>> {
+    pub fn update(self, known: Option<&Placement>) -> Option<Arc<Placement>> {
         match self {
-            Self::Whole(board) => known.is_none_or(|known| known.version < board.version).then_some(board),
+            Self::Whole(placement) => known.is_none_or(|known| known.version < placement.version).then_some(placement),
             Self::Amendment(amendment) => amendment.apply_to(known?).map(Arc::new),
         }
     }
 }
 
 impl Amendment {
-    fn new(board: &Board, since_version: u64) -> Self {
-        let moved = |(&(measure, sender), &version): (&(MeasureId, Sender), &u64)| {
-            let part = &board.measures[&measure];
-            let (runners, keepers) = match sender {
-                Sender::Cell(cell) => (part.copies(sender).to_vec(), part.keepers[cell.index()].clone()),
+    fn new(placement: &Placement, since_version: u64) -> Self {
+        let moved = |(&(measure, sender), &version): (&(LayoutId, Sender), &u64)| {
+            let part = &placement.measures[&measure];
+            let (replica_nodes, checkpoint_replicas) = match sender {
+                Sender::Cell(cell) => (part.copies(sender).to_vec(), part.checkpoint_replicas[cell.index()].clone()),
                 Sender::Relay(diagonal) => (part.relays[usize::from(diagonal)].clone(), Vec::new()),
             };
-            Moved { what: (measure, sender), version, runners, keepers }
+            Moved { what: (measure, sender), version, replica_nodes, checkpoint_replicas }
         };
         Self {
             since_version,
-            version: board.version,
-            checkpoints: board.measures.values().map(|part| (part.stable, part.pending, part.idle_after)).collect(),
-            moved: board.moved_versions.iter().filter(|&(_, &version)| version > since_version).map(moved).collect(),
+            version: placement.version,
+            checkpoints: placement.measures.values().map(|part| (part.stable, part.pending, part.idle_after)).collect(),
+            moved: placement
+                .moved_versions
+                .iter()
+                .filter(|&(_, &version)| version > since_version)
+                .map(moved)
+                .collect(),
         }
     }
 
     /// It suits any board between its two versions, as it says where things are and not how they got there.
-    fn apply_to(self, known: &Board) -> Option<Board> {
-        let mut board = (self.since_version..self.version).contains(&known.version).then(|| known.clone())?;
-        board.version = self.version;
-        for (part, checkpoints) in board.measures.values_mut().zip(self.checkpoints) {
+    fn apply_to(self, known: &Placement) -> Option<Placement> {
+        let mut placement = (self.since_version..self.version).contains(&known.version).then(|| known.clone())?;
+        placement.version = self.version;
+        for (part, checkpoints) in placement.measures.values_mut().zip(self.checkpoints) {
             (part.stable, part.pending, part.idle_after) = checkpoints;
         }
-        for Moved { what: (measure, sender), version, runners, keepers } in self.moved {
-            let part = board.measures.get_mut(&measure)?;
+        for Moved { what: (measure, sender), version, replica_nodes, checkpoint_replicas } in self.moved {
+            let part = placement.measures.get_mut(&measure)?;
             match sender {
                 Sender::Cell(cell) => {
                     // An old layout that has been stopped has keepers only.
-                    part.runners.get_mut(cell.index()).into_iter().for_each(|nodes| nodes.clone_from(&runners));
-                    *part.keepers.get_mut(cell.index())? = keepers;
+                    part.replica_nodes
+                        .get_mut(cell.index())
+                        .into_iter()
+                        .for_each(|nodes| nodes.clone_from(&replica_nodes));
+                    *part.checkpoint_replicas.get_mut(cell.index())? = checkpoint_replicas;
                 }
-                Sender::Relay(diagonal) => *part.relays.get_mut(usize::from(diagonal))? = runners,
+                Sender::Relay(diagonal) => *part.relays.get_mut(usize::from(diagonal))? = replica_nodes,
             }
-            board.moved_versions.insert((measure, sender), version);
+            placement.moved_versions.insert((measure, sender), version);
         }
-        Some(board)
+        Some(placement)
     }
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use roundhouse_model::{Batch, CellId, MeasureId};
+use roundhouse_model::{Batch, CellId, LayoutId};
 use serde::{Deserialize, Serialize};
 
 use crate::Holding;
@@ -75,14 +75,14 @@ pub struct Lease {
     /// Who asks. This replaces its earlier lease.
     pub lessee: u64,
     /// The checkpoints, each as a measure and a batch. With none, the lease ends.
-    pub checkpoints: Vec<(MeasureId, Batch)>,
+    pub checkpoints: Vec<(LayoutId, Batch)>,
 }
 call!(172, Lease => ());
 
 /// Asks the leader to make no newer checkpoint of some measures stable for the next [`HoldLog::TERM`], as a backup is
 /// copying their log. It does so only while that keeps no writer waiting.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct HoldLog(pub Vec<MeasureId>);
+pub struct HoldLog(pub Vec<LayoutId>);
 call!(183, HoldLog => crate::FromLeader<()>);
 
 impl HoldLog {

@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use roundhouse_model::{Batch, CellId, FormatVersion, MeasureId, NodeId, Since};
+use roundhouse_model::{Batch, CellId, FormatVersion, LayoutId, NodeId, Since};
 use serde::{Deserialize, Serialize};
 
-use crate::{FromLeader, GraphEntry, Handover, LogIndex, Sender};
+use crate::{FromLeader, GraphEntry, LogIndex, Migration, Sender};
 
 /// The committed assignment of work. Safety never rests on a node having the newest: an old one only wastes effort.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Board {
+pub struct Placement {
     /// Grows with every change, from 1.
     pub version: u64,
     /// Drawn when the cluster was founded. It tells its files from those of another cluster, or of an earlier start.
@@ -19,26 +19,26 @@ pub struct Board {
     /// The members, in order of id.
     pub nodes: Vec<NodeEntry>,
     /// The catalogue: one for each graph.
-    pub measures: BTreeMap<MeasureId, MeasureBoard>,
+    pub measures: BTreeMap<LayoutId, LayoutPlacement>,
     /// The number of the next graph to be created. Any lower one that the catalogue lacks has been dropped.
-    pub next_measure: MeasureId,
+    pub next_measure: LayoutId,
     /// The graphs that have two layouts in the catalogue just now.
-    pub handovers: Vec<Handover>,
+    pub migrations: Vec<Migration>,
     /// The version that last changed `nodes` or `handovers`, or which graphs there are.
     pub members_version: u64,
     /// For each cell and relay that has ever been moved, the version that last changed its runners or keepers.
-    pub moved_versions: BTreeMap<(MeasureId, Sender), u64>,
+    pub moved_versions: BTreeMap<(LayoutId, Sender), u64>,
     /// Each format that the cluster has had since the first, with the batch that was open when it began.
     #[serde(with = "Since::<15>")]
     pub formats: Vec<(Batch, FormatVersion)>,
     /// The layouts on which release 0.1.0 has published jobs.
     #[serde(with = "Since::<15>")]
-    pub conversions: BTreeMap<MeasureId, Conversion>,
+    pub conversions: BTreeMap<LayoutId, Conversion>,
 }
 
-impl Board {
+impl Placement {
     /// The conversion that a new copy of a cell begins with, as long as no later checkpoint is stable.
-    pub fn due_conversion(&self, measure: MeasureId) -> Option<&Conversion> {
+    pub fn due_conversion(&self, measure: LayoutId) -> Option<&Conversion> {
         let stable = self.measures.get(&measure)?.stable.batch;
         self.conversions.get(&measure).filter(|conversion| stable <= conversion.through)
     }
@@ -99,13 +99,13 @@ impl Roles {
 
 /// Where one measure's work is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct MeasureBoard {
+pub struct LayoutPlacement {
     /// Its graph.
     pub graph: Arc<GraphEntry>,
     /// For each cell, the nodes that run a copy of it.
-    pub runners: Vec<Vec<NodeId>>,
+    pub replica_nodes: Vec<Vec<NodeId>>,
     /// For each cell, the nodes that must hold its checkpoints.
-    pub keepers: Vec<Vec<NodeId>>,
+    pub checkpoint_replicas: Vec<Vec<NodeId>>,
     /// For each diagonal, the nodes that run a copy of its relay.
     pub relays: Vec<Vec<NodeId>>,
     /// The newest checkpoint that was whole on enough disks. Every new copy starts from it.
@@ -124,15 +124,25 @@ pub struct Conversion {
     /// Its summary, unless a forced recovery has lost that.
     pub summary: Option<Bytes>,
     /// The most that a cell has needed in any of them since the stable checkpoint.
-    pub room_bytes: u64,
+    #[serde(rename = "room_bytes")]
+    pub quota_bytes: u64,
 }
 
-impl MeasureBoard {
+impl LayoutPlacement {
     /// The part of a graph whose work has not been given out yet.
     pub fn unplaced(graph: Arc<GraphEntry>, stable: Checkpoint) -> Self {
         let grid = graph.layout.setup.grid;
-        let (runners, relays) = (vec![Vec::new(); grid.cell_count()], vec![Vec::new(); grid.diagonal_count().into()]);
-        Self { graph, keepers: runners.clone(), runners, relays, stable, pending: None, idle_after: None }
+        let (replica_nodes, relays) =
+            (vec![Vec::new(); grid.cell_count()], vec![Vec::new(); grid.diagonal_count().into()]);
+        Self {
+            graph,
+            checkpoint_replicas: replica_nodes.clone(),
+            replica_nodes,
+            relays,
+            stable,
+            pending: None,
+            idle_after: None,
+        }
     }
 
     /// Whether `stable` has files. Until it has, a new copy starts from the empty graph, or from an import.
@@ -144,7 +154,7 @@ impl MeasureBoard {
     pub fn copies(&self, sender: Sender) -> &[NodeId] {
         match sender {
             Sender::Relay(diagonal) => self.relays.get(usize::from(diagonal)),
-            Sender::Cell(cell) => self.runners.get(cell.index()),
+            Sender::Cell(cell) => self.replica_nodes.get(cell.index()),
         }
         .map_or(&[], Vec::as_slice)
     }
@@ -163,7 +173,7 @@ pub struct Checkpoint {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Holding {
     /// Whose cell.
-    pub measure: MeasureId,
+    pub measure: LayoutId,
     /// Which cell.
     pub cell: CellId,
     /// As of which job.
@@ -172,5 +182,5 @@ pub struct Holding {
 
 /// Asks the leader for the board. It first proves that it still leads, so no graph that was created before is missing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetBoard;
-call!(171, GetBoard => FromLeader<Arc<Board>>);
+pub struct GetPlacement;
+call!(171, GetPlacement => FromLeader<Arc<Placement>>);

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use roundhouse_model::{Batch, MeasureId};
+use roundhouse_model::{Batch, LayoutId};
 use roundhouse_rounds::Key;
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +15,7 @@ use crate::{FromLeader, Holding, PackedChanges};
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Newest {
     /// Whose results.
-    pub measure: MeasureId,
+    pub measure: LayoutId,
     /// The newest that the asker has already; `None` if it has none.
     pub after: Option<Batch>,
     /// How long the leader may wait for there to be a newer one.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use roundhouse_model::{Batch, MeasureId};
+use roundhouse_model::{Batch, LayoutId};
 use serde::{Deserialize, Serialize};
 
 use crate::{FromLeader, Receipt};
@@ -41,12 +41,12 @@ impl SourceState {
 
 /// Asks the leader for one of a graph's sources, by name.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetSource(pub MeasureId, pub String);
+pub struct GetSource(pub LayoutId, pub String);
 call!(38, GetSource => FromLeader<Option<SourceState>>);
 
 /// Asks the leader for the names of a graph's sources.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ListSources(pub MeasureId);
+pub struct ListSources(pub LayoutId);
 call!(39, ListSources => FromLeader<Vec<String>>);
 
 /// The positions of a graph's sources, by their names.
@@ -57,7 +57,7 @@ pub type Positions = BTreeMap<String, String>;
 /// It knows that of the batch of the latest [`CloseForAll`](crate::CloseForAll), of the graph's latest checkpoint, and of any
 /// since which none has moved.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PositionsAt(pub MeasureId, pub Batch);
+pub struct PositionsAt(pub LayoutId, pub Batch);
 call!(73, PositionsAt => FromLeader<Option<Positions>>);
 
 /// What a checkpoint says of the requests that are in it. Only a forced recovery reads that.
@@ -73,5 +73,5 @@ pub struct Provenance {
 ///
 /// All that answer say the same. Each knows them from the entry that orders that checkpoint, until it is stable or needless.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CheckpointPositions(pub MeasureId, pub Batch);
+pub struct CheckpointPositions(pub LayoutId, pub Batch);
 call!(74, CheckpointPositions => Option<Provenance>);

@@ -3,15 +3,15 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, MeasureId};
+use roundhouse_model::{Batch, LayoutId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Board, Watch, Watched};
+use crate::{Placement, Watch, Watched};
 
 /// Asks for a committed board that is later than this version.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetStaleBoard(pub u64);
-call!(88, GetStaleBoard => StaleAnswer);
+pub struct GetStalePlacement(pub u64);
+call!(88, GetStalePlacement => StaleAnswer);
 
 /// The answer to [`GetStaleBoard`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,16 +21,17 @@ pub enum StaleAnswer {
     /// This node has no such board.
     Nothing,
     /// It has.
-    Found(StaleBoard),
+    Found(StalePlacement),
 }
 
 /// A board that was committed, and may be far from the newest.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct StaleBoard {
+pub struct StalePlacement {
     /// The board.
-    pub board: Arc<Board>,
+    #[serde(rename = "board")]
+    pub placement: Arc<Placement>,
     /// What each measure had published by then.
-    pub published: BTreeMap<MeasureId, Batch>,
+    pub published: BTreeMap<LayoutId, Batch>,
 }
 
 /// Asks at once for what a [`Watch`] would bring, as far as the node knows it.

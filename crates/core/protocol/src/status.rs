@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use roundhouse_model::{Batch, MeasureId, NodeId};
+use roundhouse_model::{Batch, LayoutId, NodeId};
 use serde::{Deserialize, Serialize};
 
-use crate::{FromLeader, GraphEntry, Holding, MeasureBoard, Provenance, Vitals};
+use crate::{FromLeader, GraphEntry, Holding, LayoutPlacement, Provenance, Vitals};
 
 /// Asks the leader how the cluster is doing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -26,7 +26,7 @@ pub struct Status {
     /// The batch that takes updates now.
     pub open_batch: Batch,
     /// One for each graph.
-    pub measures: BTreeMap<MeasureId, MeasureStatus>,
+    pub measures: BTreeMap<LayoutId, MeasureStatus>,
     /// The members that have not been heard from lately.
     pub silent: Vec<NodeId>,
     /// The share of its room that the fullest node has given out.
@@ -95,7 +95,8 @@ pub struct WeighCheckpoint {
     /// Its graph.
     pub graph: Arc<GraphEntry>,
     /// The memory that the worker has free for that.
-    pub room_bytes: u64,
+    #[serde(rename = "room_bytes")]
+    pub quota_bytes: u64,
 }
 call!(87, WeighCheckpoint => CheckpointWeight);
 
@@ -114,9 +115,9 @@ pub enum CheckpointWeight {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NotedLayout {
     /// The layout's number.
-    pub measure: MeasureId,
+    pub measure: LayoutId,
     /// Its part of the board, at some time.
-    pub part: MeasureBoard,
+    pub part: LayoutPlacement,
 }
 
 /// The answer to [`AskWitness`].

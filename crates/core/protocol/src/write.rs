@@ -1,6 +1,6 @@
 //! From a gateway to the log: a client's writes.
 
-use roundhouse_model::{Batch, CellId, MeasureId, Records};
+use roundhouse_model::{Batch, CellId, LayoutId, Records};
 use serde::{Deserialize, Serialize};
 
 use crate::{FromLeader, SourceStep};
@@ -14,7 +14,7 @@ call!(20, Submit => FromLeader<Result<Receipt, Refusal>>);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {
     /// Whose graph they change.
-    pub measure: MeasureId,
+    pub measure: LayoutId,
     /// What makes a retry safe, if the client asked for that.
     pub producer: Option<Producer>,
     /// Instead of a producer: the source that they were read from. Only then may there be no updates.
@@ -40,18 +40,18 @@ impl Request {
     pub const WHOLE_JOB: u32 = 1 << 30;
 
     /// A request that moves a source on, and has no updates.
-    pub fn of_source(measure: MeasureId, step: SourceStep) -> Self {
+    pub fn of_source(measure: LayoutId, step: SourceStep) -> Self {
         Self { source: Some(step), ..Self::empty(measure) }
     }
 
     /// A request that only hears of `producer`: it gets the receipt if it is a repeat, and is never applied.
     pub fn of_producer(producer: Option<Producer>) -> Self {
         // No cluster comes to create this many graphs.
-        Self { producer, ..Self::empty(MeasureId(u32::MAX)) }
+        Self { producer, ..Self::empty(LayoutId(u32::MAX)) }
     }
 
     /// A request with nothing in it.
-    pub fn empty(measure: MeasureId) -> Self {
+    pub fn empty(measure: LayoutId) -> Self {
         Self {
             measure,
             producer: None,
@@ -181,7 +181,7 @@ call!(150, SkipPast => FromLeader<Result<Batch, Refusal>>);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CloseForAll {
     /// The graphs.
-    pub graphs: Vec<MeasureId>,
+    pub graphs: Vec<LayoutId>,
     /// Whether their jobs are to end in checkpoints, so that the backup needs no log. One that has a checkpoint under way
     /// makes none. With manual batches this waits a while for a client's close.
     pub with_checkpoints: bool,

@@ -66,9 +66,9 @@ pub struct Layout {
     /// Its seed, its grid and its caps.
     pub setup: Setup,
     /// The memory to which a cell should fit its working memory.
-    pub working_room_bytes: u64,
+    pub working_quota_bytes: u64,
     /// The memory that the smallest worker has for all its cells. `None` if every cell can have a worker to itself.
-    pub shared_room_bytes: Option<u64>,
+    pub shared_quota_bytes: Option<u64>,
     /// The grid of an urgent graph that spans the cluster. Optional work should leave room for a cell of that.
     pub urgent_grid: Grid,
 }
@@ -76,7 +76,7 @@ pub struct Layout {
 impl Layout {
     /// That of cells which have their nodes to themselves, as in a test.
     pub fn alone(setup: Setup) -> Self {
-        Self { setup, working_room_bytes: setup.cell_bytes_max, shared_room_bytes: None, urgent_grid: setup.grid }
+        Self { setup, working_quota_bytes: setup.cell_bytes_max, shared_quota_bytes: None, urgent_grid: setup.grid }
     }
 }
 

@@ -134,7 +134,7 @@ impl Lockstep {
 
     /// The cells of `successor` once they have taken over from these, whose last job was that of `batch`.
     #[must_use]
-    pub fn regrid(&self, successor: Arc<dyn Measure>, batch: Batch) -> Self {
+    pub fn migration_plan(&self, successor: Arc<dyn Measure>, batch: Batch) -> Self {
         let mut next = Self::new(successor.clone());
         for (id, seat) in (0..).map(CellId).zip(&mut next.seats) {
             for old in import_order(id, self.seats.len()).map(|source| &self.seats[source.index()].cell) {

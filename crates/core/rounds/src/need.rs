@@ -13,7 +13,7 @@ pub struct Need {
 
 impl Need {
     /// The most that a cell can take in which `reserved_bytes` are reserved.
-    pub fn claim_bytes(self, reserved_bytes: u64) -> u64 {
+    pub fn reservation_bytes(self, reserved_bytes: u64) -> u64 {
         let Self { cell_bytes, ramp } = self.after(reserved_bytes);
         ramp.ceiling.map_or(cell_bytes, |[a, b]| cell_bytes.min(a.start_bytes.max(b.start_bytes)))
     }

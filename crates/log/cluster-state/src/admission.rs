@@ -2,13 +2,13 @@
 //!
 //! The producer's history is asked first, so that a repeat gets its receipt however full or far behind the cluster is.
 
-use roundhouse_model::MeasureId;
+use roundhouse_model::LayoutId;
 use roundhouse_protocol::{Receipt, Refusal, Request, Ticket};
 
+use crate::layout_state::LayoutState;
 use crate::limits::{ENTRIES_MAX, MANUAL_UPDATES_MIN};
 use crate::precedence::key;
-use crate::track::Track;
-use crate::{DIAGONAL_UPDATES_MAX, Ledger, REQUESTS_PER_ENTRY_MAX};
+use crate::{ClusterState, DIAGONAL_UPDATES_MAX, REQUESTS_PER_ENTRY_MAX};
 
 /// What the ledger would do with a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -80,7 +80,7 @@ impl From<Obstacle> for Refusal {
     }
 }
 
-impl Ledger {
+impl ClusterState {
     /// What would become of `request` if it were the next to be applied. It does not look at the records.
     pub fn judge(&self, request: &Request, now_ms: u64) -> Verdict {
         let by_history = match (&request.source, &request.producer) {
@@ -106,15 +106,17 @@ impl Ledger {
     }
 
     /// Whether the request that has `receipt` may be missing from the checkpoint that has taken its place.
-    fn may_be_dropped(&self, measure: MeasureId, receipt: Receipt) -> bool {
-        let track = self.tracks.get(&measure).filter(|track| receipt.batch <= track.dropped_through);
-        track.is_some_and(|track| track.is_past_dropped || self.is_lost(receipt.batch))
+    fn may_be_dropped(&self, measure: LayoutId, receipt: Receipt) -> bool {
+        let layout_state =
+            self.layout_states.get(&measure).filter(|layout_state| receipt.batch <= layout_state.dropped_through);
+        layout_state.is_some_and(|layout_state| layout_state.is_past_dropped || self.is_lost(receipt.batch))
     }
 
     /// What a client is told of `obstacle`. One that should pass may not while a graph has halted, so that is named.
     /// So is a graph whose long job keeps the log from being cut.
     pub fn refusal(&self, obstacle: Obstacle) -> Refusal {
-        let halted = self.tracks.iter().find(|&(&id, track)| track.is_halted && !self.is_dropped(id));
+        let halted =
+            self.layout_states.iter().find(|&(&id, layout_state)| layout_state.is_halted && !self.is_dropped(id));
         match (obstacle.into(), halted.filter(|_| obstacle != Obstacle::Stranded)) {
             (Refusal::Behind(why), Some((&measure, _))) if self.lacks_nodes(measure) => {
                 Refusal::Behind(format!("{why}, and graph {} waits for room: see the status", self.name(measure)))
@@ -132,10 +134,13 @@ impl Ledger {
     }
 
     /// The graph that needs the oldest entry of the log, if its jobs are long.
-    fn slow_graph(&self) -> Option<MeasureId> {
-        let (_, measure) =
-            self.tracks.iter().filter_map(|(&id, track)| Some((track.trail.first_needed()?, id))).min()?;
-        self.track(measure).has_long_job(self.now_ms).then_some(measure)
+    fn slow_graph(&self) -> Option<LayoutId> {
+        let (_, measure) = self
+            .layout_states
+            .iter()
+            .filter_map(|(&id, layout_state)| Some((layout_state.trail.first_needed()?, id)))
+            .min()?;
+        self.layout_state(measure).has_long_job(self.now_ms).then_some(measure)
     }
 
     /// Whether `request` must go through the log whatever its verdict, to keep its producer remembered.
@@ -173,17 +178,17 @@ impl Ledger {
     }
 
     /// Notes for the relays that the entry `index` has `changed` some measures, and that its requests `skipped` have not.
-    fn mark_saved(&mut self, index: u64, mut changed: Vec<MeasureId>, skipped: u64) {
+    fn mark_saved(&mut self, index: u64, mut changed: Vec<LayoutId>, skipped: u64) {
         if skipped != 0 && changed.is_empty() && self.skips.is_full() {
             // Nothing is applied from now on, but refusals may keep coming. No run must bridge an entry that has no note.
-            self.tracks.values_mut().for_each(|track| track.trail.end_run());
+            self.layout_states.values_mut().for_each(|layout_state| layout_state.trail.end_run());
         } else if skipped != 0 {
             self.skips.note(index, skipped);
         }
-        let all_bytes: usize = self.tracks.values().map(|track| track.trail.len_bytes()).sum();
+        let all_bytes: usize = self.layout_states.values().map(|layout_state| layout_state.trail.len_bytes()).sum();
         let excess_bytes = all_bytes.saturating_sub(self.exact_trails_bytes_max());
         changed.dedup();
-        changed.into_iter().for_each(|measure| self.track_mut(measure).trail.save(index, excess_bytes));
+        changed.into_iter().for_each(|measure| self.layout_state_mut(measure).trail.save(index, excess_bytes));
     }
 
     fn accept(&mut self, request: &Request) -> Receipt {
@@ -191,12 +196,12 @@ impl Ledger {
         self.end_promises(request);
         self.precedence.take_if(|first| first.key == key(request));
         let receipt = Receipt { batch: self.open_batch, position: self.position };
-        let (end, now_ms, track) = (self.end, self.now_ms, self.track_mut(request.measure));
+        let (end, now_ms, layout_state) = (self.end, self.now_ms, self.layout_state_mut(request.measure));
         if !request.only_moves_source() {
-            track.take(request, end, now_ms);
+            layout_state.take(request, end, now_ms);
         }
         if let Some(step) = &request.source {
-            track.sources.take(step, receipt);
+            layout_state.sources.take(step, receipt);
         }
         if crate::room::is_restore(request) {
             self.yield_spare_room();
@@ -208,7 +213,11 @@ impl Ledger {
     }
 
     pub(crate) fn log_bytes_max(&self) -> u64 {
-        if self.tracks.values().any(|track| !track.policy.every_batch && track.has_long_job(self.now_ms)) {
+        if self
+            .layout_states
+            .values()
+            .any(|layout_state| !layout_state.policy.every_batch && layout_state.has_long_job(self.now_ms))
+        {
             self.limits.log_bytes_max_for_long_jobs(self.state_bytes())
         } else {
             self.limits.log_bytes_max(self.state_bytes())
@@ -220,30 +229,33 @@ impl Ledger {
         if !self.is_manual || !request.only_moves_source() {
             return 0;
         }
-        let owed = MANUAL_UPDATES_MIN.saturating_sub(self.tracks.values().map(Track::unclosed_updates).sum());
+        let owed =
+            MANUAL_UPDATES_MIN.saturating_sub(self.layout_states.values().map(LayoutState::unclosed_updates).sum());
         // The leader makes entries of its own between them.
         owed + owed / 16
     }
 
     fn obstacle(&self, request: &Request, now_ms: u64) -> Option<Obstacle> {
-        let Some(track) = self.tracks.get(&request.measure).filter(|_| self.is_graph(request.measure)) else {
+        let Some(layout_state) = self.layout_states.get(&request.measure).filter(|_| self.is_graph(request.measure))
+        else {
             return Some(Obstacle::NoGraph);
         };
         if let Some(void) = self.ticket_obstacle(request) {
             return Some(void);
         }
-        if track.is_stranded {
+        if layout_state.is_stranded {
             return Some(Obstacle::Stranded);
         }
         let ahead = self.precedence(now_ms).filter(|first| first.key != key(request));
         let kept_updates = ahead.filter(|first| first.measure == request.measure).map_or(0, |it| it.diagonal_updates);
         let updates_max = DIAGONAL_UPDATES_MAX.saturating_sub(kept_updates);
-        let mut diagonals = track.open_updates.iter().zip(&request.diagonal_updates);
+        let mut diagonals = layout_state.open_updates.iter().zip(&request.diagonal_updates);
         let overfills = diagonals.any(|(open, more)| open.saturating_add(*more) > updates_max)
-            || (request.job_share > 0 && track.open_share.saturating_add(request.job_share) > Request::WHOLE_JOB);
+            || (request.job_share > 0
+                && layout_state.open_share.saturating_add(request.job_share) > Request::WHOLE_JOB);
         // Under manual batches only a client can start a checkpoint, and it is promised a whole batch first.
         let can_wait = !self.is_manual || self.is_checkpointing();
-        let is_long = self.log_bytes() >= self.log_bytes_max() || self.has_too_many_jobs(track);
+        let is_long = self.log_bytes() >= self.log_bytes_max() || self.has_too_many_jobs(layout_state);
         let is_out_of_memory =
             self.log_entries() + self.entries_kept_from(request) >= ENTRIES_MAX || self.skips.is_full();
         [
@@ -251,8 +263,8 @@ impl Ledger {
             self.room_obstacle(request, now_ms),
             self.quota_obstacle(request),
             ahead.is_some_and(|first| self.is_in_the_way(request, first)).then_some(Obstacle::Reservations),
-            (overfills && track.has_updates).then_some(Obstacle::OpenBatch),
-            (request.job_share > 0 && !self.has_place_for_claims(track)).then_some(Obstacle::Jobs),
+            (overfills && layout_state.has_updates).then_some(Obstacle::OpenBatch),
+            (request.job_share > 0 && !self.has_place_for_claims(layout_state)).then_some(Obstacle::Jobs),
             ((is_long && can_wait) || is_out_of_memory).then_some(Obstacle::Log),
         ]
         .into_iter()

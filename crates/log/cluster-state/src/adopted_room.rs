@@ -7,25 +7,25 @@
 
 use std::cmp::Reverse;
 
-use roundhouse_model::{Batch, MeasureId, NodeId};
+use roundhouse_model::{Batch, LayoutId, NodeId};
 use roundhouse_rounds::Need;
 
-use crate::{Ledger, Task};
+use crate::{ClusterState, Task};
 
 /// A graph, the batch of the checkpoint that it has adopted, and what its cells need, if every file could be loaded.
-pub type AdoptedNeed = (MeasureId, Batch, Option<Need>);
+pub type AdoptedNeed = (LayoutId, Batch, Option<Need>);
 
-impl Ledger {
+impl ClusterState {
     /// The graphs whose adopted checkpoints a leader in `generation` is to measure.
     ///
     /// Once that has begun, only those are left whose files could not be loaded. They have no nodes until they can.
-    pub fn unmeasured_adoptions(&self, generation: u16) -> Vec<MeasureId> {
-        let is_due = |&id: &MeasureId| {
-            let needs = &self.track(id).needs;
+    pub fn unmeasured_adoptions(&self, generation: u16) -> Vec<LayoutId> {
+        let is_due = |&id: &LayoutId| {
+            let needs = &self.layout_state(id).needs;
             // The log has the needs of published jobs.
             let is_news = needs.is_guess && self.stable(id) >= self.newest(id);
             is_news
-                && self.board().measures[&id].has_checkpoint()
+                && self.placement().measures[&id].has_checkpoint()
                 && (self.recovery_number() < generation || needs.is_unknown())
         };
         self.graphs().filter(is_due).collect()
@@ -33,10 +33,10 @@ impl Ledger {
 
     /// The memory in which `node` may load a file to measure it. No cell runs before `generation` has begun.
     pub fn room_to_measure(&self, node: NodeId, generation: u16) -> u64 {
-        let Some(member) = self.seats.members.get(&node) else { return 0 };
+        let Some(member) = self.placement_state.members.get(&node) else { return 0 };
         match self.recovery_number() < generation {
             true => member.budget.work_bytes,
-            false => member.room_bytes().saturating_sub(self.claims().on(member)),
+            false => member.quota_bytes().saturating_sub(self.reservations().on(member)),
         }
     }
 
@@ -45,27 +45,27 @@ impl Ledger {
         let (due, mut measured) = (self.unmeasured_adoptions(generation), Vec::new());
         for &(id, batch, need) in found {
             if due.contains(&id) && self.stable(id) == batch {
-                self.track_mut(id).needs.start_from(need);
+                self.layout_state_mut(id).needs.start_from(need);
                 measured.push(id);
             }
         }
-        let claims = self.claims();
-        for (node, mut member) in self.seats.members.clone() {
+        let reservations = self.reservations();
+        for (node, mut member) in self.placement_state.members.clone() {
             // It has started anew, and runs nothing that was taken from it.
             (member.vacated, member.dropped) = Default::default();
             let mut cells = Vec::from_iter(member.tenants(Task::Run).filter(|it| measured.contains(&it.measure)));
-            cells.sort_by_key(|cell| Reverse(claims.of(cell.measure)));
+            cells.sort_by_key(|cell| Reverse(reservations.of(cell.measure)));
             for cell in cells {
-                if claims.on(&member) > member.room_bytes() {
-                    member.duties.retain(|&held| held != cell);
-                    self.seats.unseat(node, cell);
+                if reservations.on(&member) > member.quota_bytes() {
+                    member.assignments.retain(|&held| held != cell);
+                    self.placement_state.unseat(node, cell);
                 }
             }
         }
     }
 
     /// Whether some cell of `measure` has no node.
-    pub(crate) fn lacks_nodes(&self, measure: MeasureId) -> bool {
-        self.board().measures[&measure].runners.iter().any(Vec::is_empty)
+    pub(crate) fn lacks_nodes(&self, measure: LayoutId) -> bool {
+        self.placement().measures[&measure].replica_nodes.iter().any(Vec::is_empty)
     }
 }

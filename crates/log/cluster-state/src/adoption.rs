@@ -8,20 +8,20 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, MeasureId, NodeId};
+use roundhouse_model::{Batch, LayoutId, NodeId};
 use roundhouse_plan::Policy;
-use roundhouse_protocol::{Checkpoint, GraphEntry, MeasureBoard, Positions, Provenance};
+use roundhouse_protocol::{Checkpoint, GraphEntry, LayoutPlacement, Positions, Provenance};
 
 use crate::needs::Depth;
 use crate::remains::Grade;
-use crate::{Base, Command, Duty, Fit, Ledger, Remains, Task};
+use crate::{Assignment, Base, ClusterState, Command, Fit, Remains, Task};
 
 /// On how many nodes each cell of a layout ran. It may have been `noted` while a cell was waiting for room.
-pub(crate) fn noted_copies(noted: &MeasureBoard) -> usize {
-    if noted.runners[0].is_empty() { noted.relays[0].len() } else { noted.runners[0].len() }
+pub(crate) fn noted_copies(noted: &LayoutPlacement) -> usize {
+    if noted.replica_nodes[0].is_empty() { noted.relays[0].len() } else { noted.replica_nodes[0].len() }
 }
 
-impl Ledger {
+impl ClusterState {
     /// The entries that each graph needs whose stable checkpoint is not whole among the `remains`, or is damaged while another
     /// is not, or which has a sound one there with more than this log has.
     ///
@@ -32,10 +32,10 @@ impl Ledger {
 
     /// The same for a log that is cut at the entry `cut`. If it has lost its end, that may be later than this ledger allows.
     pub fn adoptions_after_cut(&self, remains: &Remains, cut: u64) -> Vec<Command> {
-        let (vacancies, mut ledger) = (self.vacancies(remains), Cow::Borrowed(self));
-        vacancies.iter().for_each(|&(measure, to)| ledger.to_mut().vacate(measure, to));
+        let (vacancies, mut cluster_state) = (self.vacancies(remains), Cow::Borrowed(self));
+        vacancies.iter().for_each(|&(measure, to)| cluster_state.to_mut().vacate(measure, to));
         let vacate = |(measure, to)| Command::Vacate(measure, to);
-        vacancies.into_iter().map(vacate).chain(ledger.adoptions_as_numbered(remains, cut)).collect()
+        vacancies.into_iter().map(vacate).chain(cluster_state.adoptions_as_numbered(remains, cut)).collect()
     }
 
     fn adoptions_as_numbered(&self, remains: &Remains, cut: u64) -> Vec<Command> {
@@ -57,14 +57,14 @@ impl Ledger {
     }
 
     /// What the graph under `measure` goes on from. Only a better grade, or more requests in sound files, displace its stable checkpoint.
-    fn best_base(&self, measure: MeasureId, remains: &Remains, cut: u64) -> Option<Base> {
+    fn best_base(&self, measure: LayoutId, remains: &Remains, cut: u64) -> Option<Base> {
         let is_adoptable = |&Base { batch, layout, .. }: &Base| {
             let part = self.noted_part(layout, remains);
             let may_adopt = match self.is_present_layout(measure, layout, part) {
                 true => self.may_adopt(measure, batch),
                 false => self.may_adopt_moved(measure, layout, batch),
             };
-            !part.runners.is_empty() && (may_adopt || self.may_replay_on(measure, layout, part, batch))
+            !part.replica_nodes.is_empty() && (may_adopt || self.may_replay_on(measure, layout, part, batch))
         };
         let mut bases = self.bases(measure, remains, cut);
         bases.retain(|base| base.fit != Fit::Behind && (base.is_stable || is_adoptable(base)));
@@ -73,49 +73,49 @@ impl Ledger {
     }
 
     /// The layout of a base, by the workers' notes or else by this log.
-    fn noted_part<'a>(&'a self, layout: MeasureId, remains: &'a Remains) -> &'a MeasureBoard {
-        remains.layouts.get(&layout).unwrap_or_else(|| &self.board().measures[&layout])
+    fn noted_part<'a>(&'a self, layout: LayoutId, remains: &'a Remains) -> &'a LayoutPlacement {
+        remains.layouts.get(&layout).unwrap_or_else(|| &self.placement().measures[&layout])
     }
 
     /// The entry that makes stable what the layout that a graph is leaving has pending, if that is whole. A lost history that
     /// never made the move has dropped the checkpoint before it.
-    fn late_stabilize(&self, measure: MeasureId, remains: &Remains, cut: u64) -> Option<Command> {
-        let from = self.board().handover_to(measure).filter(|handover| handover.saved_as.is_none())?.from;
+    fn late_stabilize(&self, measure: LayoutId, remains: &Remains, cut: u64) -> Option<Command> {
+        let from = self.placement().migration_to(measure).filter(|migration| migration.saved_as.is_none())?.from;
         let batch = self.reported_checkpoint(from).filter(|&batch| !self.replays_through(cut, measure, batch))?;
-        remains.is_whole(from, &self.board().measures[&from], batch).then_some(Command::Stabilize(from, batch))
+        remains.is_whole(from, &self.placement().measures[&from], batch).then_some(Command::Stabilize(from, batch))
     }
 
     /// Whether `batch` is published, or is that of a job in flight on either layout of the graph under `measure`.
-    fn has_job(&self, measure: MeasureId, batch: Batch) -> bool {
-        [measure, self.oldest_layout(measure)].into_iter().any(|id| self.track(id).has_job(batch))
+    fn has_job(&self, measure: LayoutId, batch: Batch) -> bool {
+        [measure, self.oldest_layout(measure)].into_iter().any(|id| self.layout_state(id).has_job(batch))
     }
 
     /// Whether no other graph than that under `measure` has the number `layout`.
-    pub(crate) fn is_free_for(&self, measure: MeasureId, layout: MeasureId) -> bool {
+    pub(crate) fn is_free_for(&self, measure: LayoutId, layout: LayoutId) -> bool {
         !self.has(layout) || [measure, self.oldest_layout(measure)].contains(&layout)
     }
 
-    pub(crate) fn is_present_layout(&self, measure: MeasureId, layout: MeasureId, part: &MeasureBoard) -> bool {
-        layout == measure && part.graph.layout == self.board().measures[&measure].graph.layout
+    pub(crate) fn is_present_layout(&self, measure: LayoutId, layout: LayoutId, part: &LayoutPlacement) -> bool {
+        layout == measure && part.graph.layout == self.placement().measures[&measure].graph.layout
     }
 
     /// The test for a lost batch also turns an entry away that comes late, after the generation has begun.
-    fn may_adopt(&self, measure: MeasureId, batch: Batch) -> bool {
+    fn may_adopt(&self, measure: LayoutId, batch: Batch) -> bool {
         self.is_graph(measure) && !self.is_lost(batch) && self.may_go_on(measure, batch)
     }
 
     /// The lost history may have made this log's last move at an earlier batch, and the jobs after that are not this layout's.
-    pub(crate) fn may_go_on(&self, measure: MeasureId, batch: Batch) -> bool {
+    pub(crate) fn may_go_on(&self, measure: LayoutId, batch: Batch) -> bool {
         batch > self.stable(measure)
-            && (!self.has_job(measure, batch) || self.track(measure).trail.reaches_back_to(batch))
+            && (!self.has_job(measure, batch) || self.layout_state(measure).trail.reaches_back_to(batch))
     }
 
-    fn may_adopt_moved(&self, from: MeasureId, to: MeasureId, batch: Batch) -> bool {
+    fn may_adopt_moved(&self, from: LayoutId, to: LayoutId, batch: Batch) -> bool {
         if !self.is_graph(from) || self.is_lost(batch) {
             return false;
         }
         let reached = self.stable(from).max(self.newest_job(from));
-        match to >= self.board().next_measure {
+        match to >= self.placement().next_measure {
             // A later layout begins where the jobs of this one end.
             true => batch >= reached,
             // The lost history has never made this log's last move.
@@ -130,36 +130,36 @@ impl Ledger {
     /// Makes the checkpoint at `batch` the stable one, in place of the jobs and updates that are in it.
     ///
     /// If the graph is moving, the move ends here.
-    pub(crate) fn adopt(&mut self, measure: MeasureId, batch: Batch, provenance: Option<&Provenance>) {
+    pub(crate) fn adopt(&mut self, measure: LayoutId, batch: Batch, provenance: Option<&Provenance>) {
         if !self.may_adopt(measure, batch) {
             return;
         }
         self.keep_numbering();
-        if let Some(handover) = self.board().handover_to(measure) {
-            self.remove_track(handover.from);
+        if let Some(migration) = self.placement().migration_to(measure) {
+            self.remove_layout_state(migration.from);
         }
-        let is_known = self.track(measure).has_job_of(batch, provenance);
+        let is_known = self.layout_state(measure).has_job_of(batch, provenance);
         self.adopt_positions(measure, batch, is_known, provenance.map(|saved| &saved.positions));
         let (open_batch, index, now_ms) = (self.open_batch, self.end.index, self.now_ms);
-        let track = self.track_mut(measure);
+        let layout_state = self.layout_state_mut(measure);
         // Otherwise it was made after all that this log has, or has rightly.
         let through = if is_known { batch } else { open_batch };
         if !is_known {
             // How many updates it has is lost. With none at all, a move would take it for empty.
-            track.saved_updates = track.saved_updates.max(1);
-            track.close(through, false, index, now_ms);
-            track.dropped_through = through;
-            track.is_past_dropped |= batch.generation() > open_batch.generation();
+            layout_state.saved_updates = layout_state.saved_updates.max(1);
+            layout_state.close(through, false, index, now_ms);
+            layout_state.dropped_through = through;
+            layout_state.is_past_dropped |= batch.generation() > open_batch.generation();
         }
-        track.skip_jobs_through(through);
-        track.needs.is_guess |= batch > track.results.newest();
-        (track.is_stranded, track.is_halted) = (false, false);
+        layout_state.skip_jobs_through(through);
+        layout_state.needs.is_guess |= batch > layout_state.results.newest();
+        (layout_state.is_stranded, layout_state.is_halted) = (false, false);
         // An earlier recovery may have gone on from a shorter log than this. Its cells never had this one's last results.
         if batch.generation() > open_batch.generation() {
-            track.results.withhold_before(batch, index);
+            layout_state.results.withhold_before(batch, index);
         }
-        let closed_at = track.trail.drop_through(through);
-        let part = self.seats.edit_catalogue().get_mut(&measure).expect("the graph is in the catalogue");
+        let closed_at = layout_state.trail.drop_through(through);
+        let part = self.placement_state.edit_catalogue().get_mut(&measure).expect("the graph is in the catalogue");
         (part.stable, part.pending) = (Checkpoint { batch, closed_at }, part.pending.filter(|&it| it > through));
         // No import is left, and that one's batch may be given a new number, which would put it after the checkpoint.
         Arc::make_mut(&mut part.graph).since = part.graph.created;
@@ -168,9 +168,9 @@ impl Ledger {
     /// The same for a checkpoint of the layout `to`, to which the lost history has moved the graph. It has the nodes of `noted`.
     pub(crate) fn adopt_moved(
         &mut self,
-        from: MeasureId,
-        to: MeasureId,
-        noted: &MeasureBoard,
+        from: LayoutId,
+        to: LayoutId,
+        noted: &LayoutPlacement,
         batch: Batch,
         provenance: Option<&Provenance>,
     ) {
@@ -179,34 +179,34 @@ impl Ledger {
             return;
         }
         self.keep_numbering();
-        let (index, now_ms, old) = (self.end.index, self.now_ms, self.board().measures[&from].graph.clone());
-        let track = self.track(from);
-        let policy = Policy { grid: noted.graph.layout.setup.grid, copies: noted_copies(noted), ..track.policy };
+        let (index, now_ms, old) = (self.end.index, self.now_ms, self.placement().measures[&from].graph.clone());
+        let layout_state = self.layout_state(from);
+        let policy = Policy { grid: noted.graph.layout.setup.grid, copies: noted_copies(noted), ..layout_state.policy };
         // The first job says what the new cells really need.
-        let need = track.needs.need(Depth::Settled);
-        let has_import = track.newest_job() > old.created;
-        let track = match is_after_all_jobs {
-            true => self.track_mut(from).successor(policy, need, has_import, (from, index), now_ms).0,
-            false => self.whole_track(from, policy),
+        let need = layout_state.needs.need(Depth::Settled);
+        let has_import = layout_state.newest_job() > old.created;
+        let layout_state = match is_after_all_jobs {
+            true => self.layout_state_mut(from).successor(policy, need, has_import, (from, index), now_ms).0,
+            false => self.whole_layout_state(from, policy),
         };
         let former_ids = old.former_ids.iter().copied().chain([from]).filter(|&former| former < to).collect();
         let graph = Arc::new(GraphEntry { layout: noted.graph.layout, former_ids, ..GraphEntry::clone(&old) });
-        let duties = self.duties_as_noted(to, noted);
-        let older = self.board().handover_to(from).map(|handover| handover.from);
-        older.into_iter().chain([from]).for_each(|layout| self.remove_track(layout));
-        self.tracks.insert(to, track);
-        let part = MeasureBoard::unplaced(graph, Checkpoint { batch: old.created, ..Checkpoint::default() });
-        let next_measure = self.board().next_measure;
-        self.seats.add_graph(to, part, duties.into_iter());
-        self.seats.skip_to(next_measure);
+        let assignments = self.assignments_as_noted(to, noted);
+        let older = self.placement().migration_to(from).map(|migration| migration.from);
+        older.into_iter().chain([from]).for_each(|layout| self.remove_layout_state(layout));
+        self.layout_states.insert(to, layout_state);
+        let part = LayoutPlacement::unplaced(graph, Checkpoint { batch: old.created, ..Checkpoint::default() });
+        let next_measure = self.placement().next_measure;
+        self.placement_state.add_graph(to, part, assignments.into_iter());
+        self.placement_state.skip_to(next_measure);
         self.adopt(to, batch, provenance);
-        self.track_mut(to).needs.is_guess = true;
+        self.layout_state_mut(to).needs.is_guess = true;
     }
 
     /// Takes the positions that are `saved` in the checkpoint at `batch`, unless this log leads up to just that.
     ///
     /// A position that is behind its graph repeats records, but one that is ahead loses them.
-    fn adopt_positions(&mut self, measure: MeasureId, batch: Batch, has_job: bool, saved: Option<&Positions>) {
+    fn adopt_positions(&mut self, measure: LayoutId, batch: Batch, has_job: bool, saved: Option<&Positions>) {
         let (open_batch, none) = (self.open_batch, Positions::new());
         let saved = saved.unwrap_or(&none);
         // A close without a result may never have been committed, nor the requests before it.
@@ -214,29 +214,31 @@ impl Ledger {
         let logged = ordered.or_else(|| self.positions_at(measure, batch));
         let is_alike = has_job && logged.as_ref() == Some(saved);
         if batch > self.newest(measure) && !is_alike {
-            self.track_mut(measure).sources.adopt(saved, has_job.then_some(batch), open_batch);
+            self.layout_state_mut(measure).sources.adopt(saved, has_job.then_some(batch), open_batch);
         }
     }
 
     /// The duties that `noted` gives out. Those whose nodes have all left go round the workers, and the leader moves them on.
-    pub(crate) fn duties_as_noted(&self, measure: MeasureId, noted: &MeasureBoard) -> Vec<(NodeId, Duty)> {
-        let is_worker = |node: &NodeId| self.seats.is_worker(*node);
-        let (mut stand_ins, mut duties) = (self.seats.members.keys().copied().filter(is_worker).cycle(), Vec::new());
-        for (task, places) in [(Task::Run, &noted.runners), (Task::Keep, &noted.keepers), (Task::Relay, &noted.relays)]
+    pub(crate) fn assignments_as_noted(&self, measure: LayoutId, noted: &LayoutPlacement) -> Vec<(NodeId, Assignment)> {
+        let is_worker = |node: &NodeId| self.placement_state.is_worker(*node);
+        let (mut stand_ins, mut assignments) =
+            (self.placement_state.members.keys().copied().filter(is_worker).cycle(), Vec::new());
+        for (task, places) in
+            [(Task::Run, &noted.replica_nodes), (Task::Keep, &noted.checkpoint_replicas), (Task::Relay, &noted.relays)]
         {
             for (number, nodes) in (0..).zip(places) {
                 let mut holders = Vec::from_iter(nodes.iter().copied().filter(is_worker));
                 holders.extend(holders.is_empty().then(|| stand_ins.next()).flatten());
-                duties.extend(holders.into_iter().map(|node| (node, Duty { measure, task, number })));
+                assignments.extend(holders.into_iter().map(|node| (node, Assignment { measure, task, number })));
             }
         }
-        duties
+        assignments
     }
 
     /// Whether the stable checkpoint of `measure` is the lost history's, and after all its results.
-    pub(crate) fn has_adopted(&self, measure: MeasureId) -> bool {
+    pub(crate) fn has_adopted(&self, measure: LayoutId) -> bool {
         self.is_graph(measure)
-            && self.board().measures[&measure].has_checkpoint()
+            && self.placement().measures[&measure].has_checkpoint()
             && self.stable(measure) > self.newest(measure)
     }
 }

@@ -5,11 +5,11 @@
 
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, MeasureId};
-use roundhouse_protocol::{GraphEntry, MeasureBoard};
+use roundhouse_model::{Batch, LayoutId};
+use roundhouse_protocol::{GraphEntry, LayoutPlacement};
 
 use crate::remains::{Grade, is_same_graph};
-use crate::{Ledger, Remains};
+use crate::{ClusterState, Remains};
 
 /// How a checkpoint stands to the log, the worst first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,7 +30,7 @@ pub struct Base {
     /// The graph's last job in them.
     pub batch: Batch,
     /// The number of their layout.
-    pub layout: MeasureId,
+    pub layout: LayoutId,
     /// The graph as it was on that.
     pub graph: Arc<GraphEntry>,
     /// What they are.
@@ -53,29 +53,29 @@ pub enum Form {
 
 impl Base {
     /// A sound checkpoint that the log knows nothing of.
-    pub(crate) fn unheard((batch, layout, part): (Batch, MeasureId, &MeasureBoard)) -> Self {
+    pub(crate) fn unheard((batch, layout, part): (Batch, LayoutId, &LayoutPlacement)) -> Self {
         let (graph, form) = (part.graph.clone(), Form::Checkpoint);
         Self { fit: Fit::Ahead, batch, layout, graph, form, grade: Grade::Sound, is_stable: false }
     }
 }
 
-impl Ledger {
+impl ClusterState {
     /// Whether only a note can say whose checkpoints those of `measure` are.
-    pub fn needs_note(&self, measure: MeasureId) -> bool {
-        self.board().measures.get(&measure).is_none_or(|part| !part.has_checkpoint() && part.graph.needs_note())
+    pub fn needs_note(&self, measure: LayoutId) -> bool {
+        self.placement().measures.get(&measure).is_none_or(|part| !part.has_checkpoint() && part.graph.needs_note())
     }
 
     /// Every base among the `remains` for the graph under `measure`, on any layout, if the log is cut at the entry `cut`.
-    pub(crate) fn bases(&self, measure: MeasureId, remains: &Remains, cut: u64) -> Vec<Base> {
-        let (parts, oldest) = (&self.board().measures, self.oldest_layout(measure));
+    pub(crate) fn bases(&self, measure: LayoutId, remains: &Remains, cut: u64) -> Vec<Base> {
+        let (parts, oldest) = (&self.placement().measures, self.oldest_layout(measure));
         let part = &parts[&oldest];
-        let (stable_batch, form) = match part.runners.is_empty() {
+        let (stable_batch, form) = match part.replica_nodes.is_empty() {
             true => (self.newest_job(oldest), Form::Export(part.stable.batch)),
             false => (part.stable.batch, if part.has_checkpoint() { Form::Checkpoint } else { Form::Empty }),
         };
         let base = |(batch, layout, part), grade| {
             let saved = remains.provenances.get(&(layout, batch));
-            let has_job = [measure, oldest].into_iter().any(|id| self.track(id).has_job_of(batch, saved));
+            let has_job = [measure, oldest].into_iter().any(|id| self.layout_state(id).has_job_of(batch, saved));
             let fit = match batch > stable_batch {
                 true if self.is_lost(batch) => Fit::Behind,
                 true if !has_job => Fit::Ahead,
@@ -100,15 +100,15 @@ impl Ledger {
     }
 
     /// The layout that the graph under `measure` is leaving, or else that one.
-    pub(crate) fn oldest_layout(&self, measure: MeasureId) -> MeasureId {
-        self.board().handover_to(measure).map_or(measure, |handover| handover.from)
+    pub(crate) fn oldest_layout(&self, measure: LayoutId) -> LayoutId {
+        self.placement().migration_to(measure).map_or(measure, |migration| migration.from)
     }
 
     /// Whether the graph under `measure` has updates after `batch` that are in the entry `cut` or an earlier one.
-    pub(crate) fn replays_through(&self, cut: u64, measure: MeasureId, batch: Batch) -> bool {
+    pub(crate) fn replays_through(&self, cut: u64, measure: LayoutId, batch: Batch) -> bool {
         let left = Some(self.oldest_layout(measure)).filter(|&left| batch < self.newest_job(left));
         let mut firsts =
-            left.into_iter().chain([measure]).filter_map(|id| self.track(id).trail.first_needed_after(batch));
+            left.into_iter().chain([measure]).filter_map(|id| self.layout_state(id).trail.first_needed_after(batch));
         firsts.any(|first| first <= cut)
     }
 }

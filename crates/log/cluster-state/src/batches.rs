@@ -1,16 +1,16 @@
 //! Closing a batch, and choosing the jobs that end in checkpoints.
 
-use roundhouse_model::{Batch, MeasureId};
+use roundhouse_model::{Batch, LayoutId};
 use roundhouse_protocol::Checkpoint;
 
+use crate::layout_state::{LayoutState, Wear};
 use crate::limits::{
     ALL_JOBS_SINCE_STABLE_MAX, CHECKPOINT_EVERY_ENTRIES, CHECKPOINT_EVERY_JOBS, ENTRIES_MAX, JOBS_IN_FLIGHT_MAX,
     JOBS_SINCE_STABLE_MAX, MANUAL_JOBS_IN_FLIGHT_MAX, RESULTS_MAX, checkpoint_every_work_ms,
 };
-use crate::track::{Track, Wear};
-use crate::{Closing, Ledger, Obstacle};
+use crate::{Closing, ClusterState, Obstacle};
 
-impl Ledger {
+impl ClusterState {
     /// What keeps the open batch from being closed, if anything does.
     pub fn closing_obstacle(&self) -> Option<Obstacle> {
         let of_all = (self.result_counts().sum::<usize>() >= self.all_results_max()).then_some(Obstacle::Results);
@@ -21,42 +21,42 @@ impl Ledger {
     ///
     /// Of several urgent ones none is, unless batches are manual: the slowest would set the pace of all, and an idle one
     /// would have as many jobs as the busiest. Nor is one that has halted, which would stop all the others.
-    pub(crate) fn bound(&self) -> Vec<MeasureId> {
+    pub(crate) fn bound(&self) -> Vec<LayoutId> {
         let mut urgent = Vec::from_iter(self.graphs().filter(|&measure| self.is_urgent(measure)));
         let is_binding = self.is_manual || urgent.len() == 1;
-        urgent.retain(|&measure| is_binding && !self.track(measure).is_halted);
+        urgent.retain(|&measure| is_binding && !self.layout_state(measure).is_halted);
         urgent
     }
 
     /// Notes that a cell of `measure` keeps failing, if anything still waits for it.
-    pub(crate) fn halt(&mut self, measure: MeasureId) {
-        self.track_mut(measure).is_halted = self.is_awaited(measure);
+    pub(crate) fn halt(&mut self, measure: LayoutId) {
+        self.layout_state_mut(measure).is_halted = self.is_awaited(measure);
     }
 
     /// Whether a job waits for the cells of `measure`, or a move for their first checkpoint.
-    pub(crate) fn is_awaited(&self, measure: MeasureId) -> bool {
-        !self.track(measure).in_flight.is_empty() || self.board().handover_to(measure).is_some()
+    pub(crate) fn is_awaited(&self, measure: LayoutId) -> bool {
+        !self.layout_state(measure).in_flight.is_empty() || self.placement().migration_to(measure).is_some()
     }
 
     /// What keeps `measure` from taking another job, if anything does.
-    pub fn job_obstacle(&self, measure: MeasureId) -> Option<Obstacle> {
-        let track = self.track(measure);
-        let is_long = self.has_too_many_jobs(track);
+    pub fn job_obstacle(&self, measure: LayoutId) -> Option<Obstacle> {
+        let layout_state = self.layout_state(measure);
+        let is_long = self.has_too_many_jobs(layout_state);
         // Saved updates always get their job. Requests are refused by now, so there are no more after those.
-        if is_long && !track.has_updates && self.pending(measure).is_some() {
+        if is_long && !layout_state.has_updates && self.pending(measure).is_some() {
             Some(Obstacle::Log)
-        } else if track.results.count() + track.in_flight.len() >= RESULTS_MAX {
+        } else if layout_state.results.count() + layout_state.in_flight.len() >= RESULTS_MAX {
             Some(Obstacle::Results)
         } else {
-            (track.in_flight.len() >= self.jobs_in_flight_max()).then_some(Obstacle::Jobs)
+            (layout_state.in_flight.len() >= self.jobs_in_flight_max()).then_some(Obstacle::Jobs)
         }
     }
 
     /// Whether `track` may be given claims. Their job cannot wait, as any graph may end their batch at any time.
     /// So they are taken only while the caps on jobs and results have a place for it.
-    pub(crate) fn has_place_for_claims(&self, track: &Track) -> bool {
-        let job_count = track.in_flight.len();
-        job_count < self.jobs_in_flight_max() && track.results.count() + job_count < RESULTS_MAX
+    pub(crate) fn has_place_for_claims(&self, layout_state: &LayoutState) -> bool {
+        let job_count = layout_state.in_flight.len();
+        job_count < self.jobs_in_flight_max() && layout_state.results.count() + job_count < RESULTS_MAX
     }
 
     fn jobs_in_flight_max(&self) -> usize {
@@ -64,13 +64,14 @@ impl Ledger {
     }
 
     /// The batch of the newest job of `measure`, published or not.
-    pub fn newest_job(&self, measure: MeasureId) -> Batch {
-        self.track(measure).newest_job()
+    pub fn newest_job(&self, measure: LayoutId) -> Batch {
+        self.layout_state(measure).newest_job()
     }
 
     /// Whether `track` must wait for a checkpoint, because of the jobs that the ledger keeps for a replay.
-    pub(crate) fn has_too_many_jobs(&self, track: &Track) -> bool {
-        let (count, all_count) = (track.trail.job_count(), || self.tracks.values().map(|it| it.trail.job_count()));
+    pub(crate) fn has_too_many_jobs(&self, layout_state: &LayoutState) -> bool {
+        let (count, all_count) =
+            (layout_state.trail.job_count(), || self.layout_states.values().map(|it| it.trail.job_count()));
         count >= JOBS_SINCE_STABLE_MAX
             || (count >= 2 * CHECKPOINT_EVERY_JOBS as usize && all_count().sum::<usize>() >= ALL_JOBS_SINCE_STABLE_MAX)
     }
@@ -85,27 +86,27 @@ impl Ledger {
 
     /// Opens the next batch, and returns the one that has ended. Those measures get a job for it that are `bound` to or
     /// have claims, and if they can take one, those that are joining.
-    pub(crate) fn end_batch(&mut self, bound: &[MeasureId], closing: &Closing) -> Batch {
+    pub(crate) fn end_batch(&mut self, bound: &[LayoutId], closing: &Closing) -> Batch {
         let (batch, index, now_ms) = (self.open_batch, self.end.index, self.now_ms);
         self.open_batch = batch.next();
         for measure in self.graphs() {
             if closing.is_for_backup || self.is_manual {
-                self.track_mut(measure).sources.note(batch);
+                self.layout_state_mut(measure).sources.note(batch);
             }
-            let track = self.track(measure);
+            let layout_state = self.layout_state(measure);
             let is_joining = closing.joining.contains(&measure) && self.job_obstacle(measure).is_none();
-            if !bound.contains(&measure) && !track.has_claims() && !is_joining {
+            if !bound.contains(&measure) && !layout_state.has_claims() && !is_joining {
                 continue;
             }
-            let expected_ms = if track.has_updates { track.typical(|timing| timing.ran_ms) } else { 0 };
+            let expected_ms = if layout_state.has_updates { layout_state.typical(|timing| timing.ran_ms) } else { 0 };
             let checkpoint = if closing.saving.contains(&measure) {
                 closing.is_for_backup && self.pending(measure).is_none()
             } else {
                 self.is_checkpoint_due(measure, expected_ms) || (closing.frees_room && self.can_free_room(measure))
             };
-            self.track_mut(measure).close(batch, checkpoint, index, now_ms);
+            self.layout_state_mut(measure).close(batch, checkpoint, index, now_ms);
             if checkpoint {
-                self.order_checkpoint(measure, batch, self.track(measure).sources.positions());
+                self.order_checkpoint(measure, batch, self.layout_state(measure).sources.positions());
                 self.cuts.lay(self.end);
             }
         }
@@ -113,8 +114,8 @@ impl Ledger {
         batch
     }
 
-    fn lacks_job(&self, measure: MeasureId) -> bool {
-        self.track(measure).has_updates || self.is_outdated(measure)
+    fn lacks_job(&self, measure: LayoutId) -> bool {
+        self.layout_state(measure).has_updates || self.is_outdated(measure)
     }
 
     /// Gives a graph that runs again a job for the manual batches that closed while it had halted, and each graph its first
@@ -128,13 +129,13 @@ impl Ledger {
     }
 
     /// Whether the next job of `measure`, which should take `expected_ms`, is to end in a checkpoint.
-    pub(crate) fn is_checkpoint_due(&self, measure: MeasureId, expected_ms: u64) -> bool {
-        self.is_checkpoint_due_after(self.track(measure).wear, measure, expected_ms)
+    pub(crate) fn is_checkpoint_due(&self, measure: LayoutId, expected_ms: u64) -> bool {
+        self.is_checkpoint_due_after(self.layout_state(measure).wear, measure, expected_ms)
     }
 
     /// The same if it had that `wear`.
-    pub(crate) fn is_checkpoint_due_after(&self, wear: Wear, measure: MeasureId, expected_ms: u64) -> bool {
-        let track = self.track(measure);
+    pub(crate) fn is_checkpoint_due_after(&self, wear: Wear, measure: LayoutId, expected_ms: u64) -> bool {
+        let layout_state = self.layout_state(measure);
         let state_bytes = self.state_bytes();
         // The whole log counts, not the measure's share: one update of a quiet measure would otherwise pin it for ever.
         let pins_log = wear.first_update.is_some_and(|first| {
@@ -143,38 +144,42 @@ impl Ledger {
                 || self.log_bytes() >= self.limits.log_bytes_max(state_bytes) / 2
                 || self.log_entries() >= ENTRIES_MAX / 2
         });
-        let work_ms_max = checkpoint_every_work_ms(track.needs.settled_bytes(), track.policy);
+        let work_ms_max = checkpoint_every_work_ms(layout_state.needs.settled_bytes(), layout_state.policy);
         let is_worn = wear.jobs >= CHECKPOINT_EVERY_JOBS || wear.work_ms + expected_ms >= work_ms_max;
-        self.pending(measure).is_none() && (pins_log || is_worn || track.has_much_to_forget())
+        self.pending(measure).is_none() && (pins_log || is_worn || layout_state.has_much_to_forget())
     }
 
     /// Whether a checkpoint of `measure` could start now, and would free some room.
-    pub(crate) fn can_free_room(&self, measure: MeasureId) -> bool {
-        self.pending(measure).is_none() && self.track(measure).needs.has_larger_past()
+    pub(crate) fn can_free_room(&self, measure: LayoutId) -> bool {
+        self.pending(measure).is_none() && self.layout_state(measure).needs.has_larger_past()
     }
 
     /// Makes the pending checkpoint stable, if it is the one at `batch`.
-    pub(crate) fn stabilize(&mut self, measure: MeasureId, batch: Batch) {
+    pub(crate) fn stabilize(&mut self, measure: LayoutId, batch: Batch) {
         if self.reported_checkpoint(measure) != Some(batch) {
             return;
         }
-        if self.board().handover_from(measure).is_some_and(|handover| handover.saved_as.is_some()) {
+        if self.placement().migration_from(measure).is_some_and(|migration| migration.saved_as.is_some()) {
             return self.stop_old_cells(measure, batch);
         }
-        let closed_at = self.track_mut(measure).stabilize(batch);
-        let board = self.seats.edit(measure);
-        (board.stable, board.pending) = (Checkpoint { batch, closed_at }, None);
-        if let Some(handover) = self.board().handover_to(measure) {
-            self.remove_track(handover.from);
-            self.track_mut(measure).is_halted = false;
+        let closed_at = self.layout_state_mut(measure).stabilize(batch);
+        let placement = self.placement_state.edit(measure);
+        (placement.stable, placement.pending) = (Checkpoint { batch, closed_at }, None);
+        if let Some(migration) = self.placement().migration_to(measure) {
+            self.remove_layout_state(migration.from);
+            self.layout_state_mut(measure).is_halted = false;
             self.expect_balance(measure);
         }
     }
 
     /// Moves the cut, and lays a cut point if none has been laid for long, as entries without updates also add up.
     pub(crate) fn cut_what_is_done(&mut self) {
-        let first_needed =
-            self.tracks.values().filter_map(|track| track.trail.first_needed()).min().unwrap_or(u64::MAX);
+        let first_needed = self
+            .layout_states
+            .values()
+            .filter_map(|layout_state| layout_state.trail.first_needed())
+            .min()
+            .unwrap_or(u64::MAX);
         self.cuts.advance(first_needed);
         self.skips.drop_before(first_needed);
         let newest = self.cuts.newest();
@@ -186,8 +191,8 @@ impl Ledger {
         }
     }
 
-    pub(crate) fn pending(&self, measure: MeasureId) -> Option<Batch> {
-        self.board().measures[&measure].pending
+    pub(crate) fn pending(&self, measure: LayoutId) -> Option<Batch> {
+        self.placement().measures[&measure].pending
     }
 
     /// Whether some checkpoint is being made.
@@ -197,8 +202,8 @@ impl Ledger {
 
     /// Whether entries are piling up behind a checkpoint or a long job, so that batches and entries had better be few and large.
     pub fn is_short_of_entries(&self) -> bool {
-        let is_long = |track: &Track| track.trail.job_count() >= JOBS_SINCE_STABLE_MAX / 4;
-        let is_waiting = self.log_entries() >= ENTRIES_MAX / 4 || self.tracks.values().any(is_long);
+        let is_long = |layout_state: &LayoutState| layout_state.trail.job_count() >= JOBS_SINCE_STABLE_MAX / 4;
+        let is_waiting = self.log_entries() >= ENTRIES_MAX / 4 || self.layout_states.values().any(is_long);
         // A job that began without a checkpoint keeps the next one from even being ordered.
         (self.is_checkpointing() && is_waiting) || (!self.is_manual && self.log_entries() >= ENTRIES_MAX / 2)
     }
@@ -211,12 +216,12 @@ impl Ledger {
 
     /// For each graph, its readable results and those that are on their way.
     pub(crate) fn result_counts(&self) -> impl Iterator<Item = usize> {
-        self.tracks.values().map(|track| track.results.count() + track.in_flight.len())
+        self.layout_states.values().map(|layout_state| layout_state.results.count() + layout_state.in_flight.len())
     }
 
     /// About what one copy of every cell takes.
     pub(crate) fn state_bytes(&self) -> u64 {
-        let parts = self.board().measures.values().zip(self.tracks.values());
-        parts.filter(|(part, _)| !part.graph.is_dropped()).map(|(_, track)| track.state_bytes()).sum()
+        let parts = self.placement().measures.values().zip(self.layout_states.values());
+        parts.filter(|(part, _)| !part.graph.is_dropped()).map(|(_, layout_state)| layout_state.state_bytes()).sum()
     }
 }

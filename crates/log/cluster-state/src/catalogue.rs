@@ -6,20 +6,20 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, Grid, MeasureId, NodeId};
+use roundhouse_model::{Batch, Grid, LayoutId, NodeId};
 use roundhouse_plan::{Plan, Policy};
 use roundhouse_protocol::{
-    Checkpoint, CreateError, Created, DropError, DropGraph, GraphEntry, GraphState, LogIndex, MeasureBoard, Placing,
+    Checkpoint, CreateError, Created, DropError, DropGraph, GraphEntry, GraphState, LayoutPlacement, LogIndex, Placing,
     Watch, Watched,
 };
 use roundhouse_rounds::{Definition, Layout, Outcome};
 use serde::{Deserialize, Serialize};
 
+use crate::layout_state::LayoutState;
 use crate::limits::GRAPHS_MAX;
-use crate::room::Claims;
-use crate::seats::Member;
-use crate::track::Track;
-use crate::{Closing, Duty, Ledger, Task};
+use crate::placement_state::Member;
+use crate::room::Reservations;
+use crate::{Assignment, Closing, ClusterState, Task};
 
 /// Under manual batches, graphs start on the widest grid until there are this many.
 const WIDE_GRAPHS_MAX: usize = 4;
@@ -51,7 +51,7 @@ impl NewGraph {
     }
 
     /// The first claim of each of its cells.
-    pub(crate) fn claim_bytes(&self) -> u64 {
+    pub(crate) fn reservation_bytes(&self) -> u64 {
         self.promised_bytes().max(self.empty.cell_bytes)
     }
 }
@@ -59,40 +59,40 @@ impl NewGraph {
 /// The nodes that the leader has chosen for a new graph: each with a task, and the number of a cell or a diagonal.
 pub type FirstPlacement = Vec<(NodeId, Task, u16)>;
 
-impl Ledger {
+impl ClusterState {
     /// The number of the graph called `name`.
-    pub fn find(&self, name: &str) -> Option<MeasureId> {
-        self.board().measures.iter().rfind(|(_, part)| part.graph.name == name).map(|(&measure, _)| measure)
+    pub fn find(&self, name: &str) -> Option<LayoutId> {
+        self.placement().measures.iter().rfind(|(_, part)| part.graph.name == name).map(|(&measure, _)| measure)
     }
 
     /// Whether `measure` is in the catalogue.
-    pub fn has(&self, measure: MeasureId) -> bool {
-        self.tracks.contains_key(&measure)
+    pub fn has(&self, measure: LayoutId) -> bool {
+        self.layout_states.contains_key(&measure)
     }
 
     /// The name of the graph under `measure`.
-    pub fn name(&self, measure: MeasureId) -> &str {
-        &self.board().measures[&measure].graph.name
+    pub fn name(&self, measure: LayoutId) -> &str {
+        &self.placement().measures[&measure].graph.name
     }
 
     /// What the log holds of the graph called `name`.
     pub fn graph_state(&self, name: &str) -> Option<GraphState> {
         let measure = self.find(name)?;
-        let (graph, track) = (&self.board().measures[&measure].graph, self.track(measure));
+        let (graph, layout_state) = (&self.placement().measures[&measure].graph, self.layout_state(measure));
         Some(GraphState {
             id: graph.id,
             definition: graph.definition.clone(),
             max_bytes: self.max_bytes(measure),
-            saved_updates: track.saved_updates,
-            unpublished_updates: track.unpublished_updates(),
+            saved_updates: layout_state.saved_updates,
+            unpublished_updates: layout_state.unpublished_updates(),
             sources: self.source_names(measure).len() as u32,
-            claims_through: if track.has_claims() { self.open_batch } else { track.newest_job() },
+            claims_through: if layout_state.has_claims() { self.open_batch } else { layout_state.newest_job() },
         })
     }
 
     /// The answer to a request for `new`, if the catalogue as it is settles that.
     pub fn forestall(&self, new: &NewGraph) -> Option<Result<Created, CreateError>> {
-        match self.find(&new.name).map(|measure| &self.board().measures[&measure].graph) {
+        match self.find(&new.name).map(|measure| &self.placement().measures[&measure].graph) {
             Some(old) if old.definition == new.definition => Some(Ok(Created { batch: old.created, is_new: false })),
             Some(old) => Some(Err(CreateError::Taken(old.definition.clone()))),
             None if new.ticket.is_some_and(|ticket| !self.tickets.may_create(ticket, &new.name)) => {
@@ -122,8 +122,8 @@ impl Ledger {
         let grid = plan.grids(is_urgent).into_iter().find(|&grid| grid == placing.grid)?;
         let (mut layout, policy) = plan.shape(is_urgent, grid);
         // A graph that was full when it spread has kept the working memory of a smaller grid.
-        let least_bytes = placing.working_room_bytes.max(plan.working_room_bytes(Grid::new(1, 1)));
-        (layout.setup.seed, layout.working_room_bytes) = (self.seed(), layout.working_room_bytes.min(least_bytes));
+        let least_bytes = placing.working_quota_bytes.max(plan.working_quota_bytes(Grid::new(1, 1)));
+        (layout.setup.seed, layout.working_quota_bytes) = (self.seed(), layout.working_quota_bytes.min(least_bytes));
         Some((layout, policy))
     }
 
@@ -132,12 +132,12 @@ impl Ledger {
         if let Some(answer) = self.forestall(new) {
             return answer;
         }
-        let measure = self.board().next_measure;
-        let duties = placement.iter().map(|&(node, task, number)| (node, Duty { measure, task, number }));
-        let (claims, mut members) = (self.claims_with(new), self.seats.members.clone());
+        let measure = self.placement().next_measure;
+        let assignments = placement.iter().map(|&(node, task, number)| (node, Assignment { measure, task, number }));
+        let (reservations, mut members) = (self.reservations_with(new), self.placement_state.members.clone());
         let must_spare = self.keeps_spare_room && new.placing.is_none();
-        if !self.can_place(duties.clone(), &claims, &mut members)
-            || (must_spare && self.indispensable(&members, &claims).is_some())
+        if !self.can_place(assignments.clone(), &reservations, &mut members)
+            || (must_spare && self.indispensable(&members, &reservations).is_some())
         {
             return Err(CreateError::Room);
         }
@@ -150,12 +150,12 @@ impl Ledger {
         let (NewGraph { name, definition, layout, policy, empty, .. }, index) = (new.clone(), self.end.index);
         let created = Batch(self.open_batch.0 - 1);
         let graph = Arc::new(GraphEntry { id: measure.0.into(), ..GraphEntry::new(name, definition, layout, created) });
-        let part = MeasureBoard::unplaced(graph, Checkpoint { batch: created, closed_at: LogIndex(index) });
-        self.tracks.insert(measure, Track::new(policy, &empty, created, index));
-        self.track_mut(measure).needs.promised_bytes = new.promised_bytes();
-        self.track_mut(measure).created_ms = Some(self.now_ms);
-        self.track_mut(measure).oldest_ticket = self.tickets.raise();
-        self.seats.add_graph(measure, part, duties);
+        let part = LayoutPlacement::unplaced(graph, Checkpoint { batch: created, closed_at: LogIndex(index) });
+        self.layout_states.insert(measure, LayoutState::new(policy, &empty, created, index));
+        self.layout_state_mut(measure).needs.promised_bytes = new.promised_bytes();
+        self.layout_state_mut(measure).created_ms = Some(self.now_ms);
+        self.layout_state_mut(measure).oldest_ticket = self.tickets.raise();
+        self.placement_state.add_graph(measure, part, assignments);
         self.yield_spare_room();
         Ok(Created { batch: created, is_new: true })
     }
@@ -163,26 +163,28 @@ impl Ledger {
     /// Whether the `members` are still workers, and have room for the new `duties`.
     pub(crate) fn can_place(
         &self,
-        mut duties: impl Iterator<Item = (NodeId, Duty)>,
-        claims: &Claims,
+        mut assignments: impl Iterator<Item = (NodeId, Assignment)>,
+        reservations: &Reservations,
         members: &mut BTreeMap<NodeId, Member>,
     ) -> bool {
-        duties.all(|(node, duty)| {
-            let Some(member) = members.get_mut(&node).filter(|_| self.seats.is_worker(node)) else { return false };
-            member.give(duty);
-            duty.task == Task::Keep || claims.on(member) <= member.room_bytes()
+        assignments.all(|(node, assignment)| {
+            let Some(member) = members.get_mut(&node).filter(|_| self.placement_state.is_worker(node)) else {
+                return false;
+            };
+            member.give(assignment);
+            assignment.task == Task::Keep || reservations.on(member) <= member.quota_bytes()
         })
     }
 
     /// Returns the graph that `call` means, which is now to be dropped, unless it has changed.
-    pub(crate) fn admit_drop(&mut self, call: &DropGraph) -> Result<MeasureId, DropError> {
+    pub(crate) fn admit_drop(&mut self, call: &DropGraph) -> Result<LayoutId, DropError> {
         let found = self.find(&call.name).zip(self.graph_state(&call.name));
         let meant = found.filter(|(_, state)| call.id.is_none_or(|id| id == state.id));
         let (measure, state) = meant.ok_or(DropError::Missing)?;
         if call.saved_updates.is_some_and(|count| count != state.saved_updates || state.sources > 0) {
             return Err(DropError::Changed);
         }
-        if call.ticket.is_some_and(|ticket| !self.tickets.honours(ticket, self.track(measure).oldest_ticket)) {
+        if call.ticket.is_some_and(|ticket| !self.tickets.honours(ticket, self.layout_state(measure).oldest_ticket)) {
             return Err(DropError::Void(self.tickets.newest));
         }
         self.tickets.note_drop(&call.name);
@@ -190,22 +192,22 @@ impl Ledger {
     }
 
     /// Takes a graph out of the catalogue, with any layout that it is leaving.
-    pub(crate) fn remove_graph(&mut self, measure: MeasureId) {
+    pub(crate) fn remove_graph(&mut self, measure: LayoutId) {
         self.quotas.remove(&self.quota_key(measure));
-        let old_layout = self.board().handover_to(measure).map(|handover| handover.from);
-        old_layout.into_iter().chain([measure]).for_each(|layout| self.remove_track(layout));
+        let old_layout = self.placement().migration_to(measure).map(|migration| migration.from);
+        old_layout.into_iter().chain([measure]).for_each(|layout| self.remove_layout_state(layout));
     }
 
     /// Whether a gateway that asks `call` lacks a result, or the catalogue.
     pub fn has_news(&self, call: &Watch) -> bool {
-        let is_news = |track: &Track| Some(LogIndex(track.results.newest_index())) > call.after;
-        call.version != self.board().members_version || self.tracks.values().any(is_news)
+        let is_news = |layout_state: &LayoutState| Some(LogIndex(layout_state.results.newest_index())) > call.after;
+        call.version != self.placement().members_version || self.layout_states.values().any(is_news)
     }
 
     /// All that it lacks.
     pub fn news(&self, call: &Watch) -> Watched {
-        let version = self.board().members_version;
-        let results = self.graphs().filter_map(|id| Some((id, self.track(id).results.since(call.after)?)));
+        let version = self.placement().members_version;
+        let results = self.graphs().filter_map(|id| Some((id, self.layout_state(id).results.since(call.after)?)));
         let graphs = (call.version != version).then(|| self.readable_layouts());
         let quota = |id| Some((self.name(id).to_owned(), self.max_bytes(id)?));
         Watched {

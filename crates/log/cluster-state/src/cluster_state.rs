@@ -4,25 +4,25 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, MeasureId, NodeId, Since};
+use roundhouse_model::{Batch, LayoutId, NodeId, Since};
 use roundhouse_plan::Plan;
-use roundhouse_protocol::{AdminError, Board, FeedError, Finished, LogIndex, MeasureStatus, Progress, Publishing};
+use roundhouse_protocol::{AdminError, FeedError, Finished, LogIndex, MeasureStatus, Placement, Progress, Publishing};
 use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
 use crate::cuts::{Cuts, Point};
+use crate::layout_state::LayoutState;
+use crate::placement_state::PlacementState;
 use crate::producers::Producers;
 use crate::quotas::Quotas;
 use crate::revival::Numbering;
-use crate::seats::Seats;
 use crate::skips::Skips;
 use crate::tickets::Tickets;
-use crate::track::Track;
 use crate::{Answer, Command, Entry, Fences, Limits, Membership, Precedence, Stretch, Timestamp};
 
 /// Everything that the log's nodes agree on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Ledger {
+pub struct ClusterState {
     is_founded: bool,
     /// What the layouts of new graphs are seeded from. It is never shown.
     seed: u64,
@@ -48,9 +48,9 @@ pub struct Ledger {
     pub(crate) precedence: Option<Precedence>,
     /// How many hundredths full the cluster was when an insert last found no room.
     pub(crate) refused_percent: Option<u32>,
-    pub(crate) tracks: BTreeMap<MeasureId, Track>,
+    pub(crate) layout_states: BTreeMap<LayoutId, LayoutState>,
     pub(crate) skips: Skips,
-    pub(crate) seats: Seats,
+    pub(crate) placement_state: PlacementState,
     #[serde(with = "Since::<15>")]
     pub(crate) quotas: Quotas,
     /// Whether inserts must leave room for the work of any one node.
@@ -73,10 +73,10 @@ pub enum Standing {
     Contradicted,
 }
 
-impl Ledger {
+impl ClusterState {
     /// The ledger of a new cluster, whose measures have the given outcomes for the empty graph.
     pub fn new(plan: &Plan, empty: &[Outcome]) -> Self {
-        let track = |(measure, empty)| (measure, Track::new(plan.policy(measure), empty, Batch(0), 0));
+        let layout_state = |(measure, empty)| (measure, LayoutState::new(plan.policy(measure), empty, Batch(0), 0));
         Self {
             is_founded: true,
             seed: plan.cluster().seed.unwrap_or_default(),
@@ -95,9 +95,9 @@ impl Ledger {
             is_job_owed: false,
             precedence: None,
             refused_percent: None,
-            tracks: (0..).map(MeasureId).zip(empty).map(track).collect(),
+            layout_states: (0..).map(LayoutId).zip(empty).map(layout_state).collect(),
             skips: Skips::default(),
-            seats: Seats::new(plan, empty.len()),
+            placement_state: PlacementState::new(plan, empty.len()),
             quotas: Quotas::new(),
             keeps_spare_room: false,
             #[cfg(feature = "planted-bugs")]
@@ -112,7 +112,7 @@ impl Ledger {
     /// `history` is a random number, which the cluster takes if this ledger becomes its first.
     #[must_use]
     pub fn provisional(mut self, history: u64) -> Self {
-        Arc::make_mut(&mut self.seats.board).history = history;
+        Arc::make_mut(&mut self.placement_state.placement).history = history;
         Self { is_founded: false, ..self }
     }
 
@@ -123,7 +123,7 @@ impl Ledger {
 
     /// How many copies the log and the checkpoints are to have. A cluster that began with one node gains them as it grows.
     pub fn replicas(&self) -> usize {
-        self.seats.replicas
+        self.placement_state.replicas
     }
 
     /// Whether it is the cluster's.
@@ -134,14 +134,15 @@ impl Ledger {
     /// A copy to plan by, without the producers and the sources, which are large and decide nothing there.
     #[must_use]
     pub fn without_producers(&self) -> Self {
-        let lighter = |(&id, track): (_, &Track)| (id, track.without_sources());
-        let (cuts, tracks, seats) = (self.cuts.clone(), self.tracks.iter().map(lighter).collect(), self.seats.clone());
+        let lighter = |(&id, layout_state): (_, &LayoutState)| (id, layout_state.without_sources());
+        let (cuts, layout_states, placement_state) =
+            (self.cuts.clone(), self.layout_states.iter().map(lighter).collect(), self.placement_state.clone());
         Self {
             quotas: self.quotas.clone(),
             cuts,
             fences: self.fences.clone(),
-            tracks,
-            seats,
+            layout_states,
+            placement_state,
             skips: self.skips.clone(),
             producers: Producers::default(),
             tickets: self.tickets.clone(),
@@ -170,7 +171,7 @@ impl Ledger {
             self.tickets.void_all();
         }
         let stamp = Timestamp { at_ms: self.now_ms, ..entry.stamp };
-        self.tracks.values_mut().for_each(|track| track.results.age(stamp, index));
+        self.layout_states.values_mut().for_each(|layout_state| layout_state.results.age(stamp, index));
 
         // Requests are judged by the log before their entry, or one larger than the log's cap could never be saved.
         let mut answer = Answer::Noted;
@@ -198,9 +199,11 @@ impl Ledger {
             Command::SkipPast(old, random) => {
                 answer = Answer::Closed(self.skip_past(*old, *random).map_err(Into::into))
             }
-            Command::Enrol(change) => answer = Answer::Enrolled(self.seats.enrol(change)),
+            Command::Enrol(change) => answer = Answer::Enrolled(self.placement_state.enrol(change)),
             Command::Publish(report) => self.publish(report),
-            Command::Regrid(regrid) => answer = if self.regrid(regrid) { Answer::Noted } else { Answer::Declined },
+            Command::MigrationPlan(migration_plan) => {
+                answer = if self.migration_plan(migration_plan) { Answer::Noted } else { Answer::Declined }
+            }
             Command::Reimport(measure) => self.reimport(*measure),
             Command::SaveExport(from, moves) => self.save_export(*from, moves),
             Command::Resize(nodes) => answer = if self.resize(nodes) { Answer::Noted } else { Answer::Declined },
@@ -211,7 +214,7 @@ impl Ledger {
             Command::Halt(measure) => self.halt(*measure),
             Command::Stabilize(measure, batch) => self.stabilize(*measure, *batch),
             Command::Weigh(measure) => self.weigh(*measure),
-            Command::Weighed(measure, at, need) => self.track_mut(*measure).needs.end_weighing(at.0, *need),
+            Command::Weighed(measure, at, need) => self.layout_state_mut(*measure).needs.end_usage_probe(at.0, *need),
             Command::Checkpoint(measure) => self.checkpoint_late(*measure),
             Command::Place(moves) => moves.iter().for_each(|&step| self.make_move(step)),
             Command::KeepSpareRoom(is_kept) => self.keeps_spare_room = *is_kept,
@@ -223,10 +226,12 @@ impl Ledger {
             Command::Revive(revival) => self.revive(revival),
             Command::FitAdopted(generation, found) => self.fit_adopted(*generation, found),
             Command::Vacate(measure, to) => self.vacate(*measure, *to),
-            Command::Strand(measure) => self.track_mut(*measure).is_stranded = true,
+            Command::Strand(measure) => self.layout_state_mut(*measure).is_stranded = true,
             Command::Upgrade(format) => self.upgrade(*format),
             Command::Begin(generation) => self.begin(*generation),
-            Command::Precede(claimant) if self.may_precede(*claimant, self.now_ms) => self.precedence = Some(*claimant),
+            Command::Precede(contender) if self.may_precede(*contender, self.now_ms) => {
+                self.precedence = Some(*contender)
+            }
             Command::Save(_) | Command::Tick | Command::Precede(_) | Command::Found(_) => {}
         }
         // A relay starts after the entry of its stable checkpoint, which may be an adoption's. It would miss a job of that entry.
@@ -271,85 +276,89 @@ impl Ledger {
     }
 
     /// Who does what.
-    pub fn board(&self) -> &Arc<Board> {
-        &self.seats.board
+    pub fn placement(&self) -> &Arc<Placement> {
+        &self.placement_state.placement
     }
 
     /// The measures that the cluster runs. The methods that take a measure take only these.
-    pub fn measures(&self) -> impl Iterator<Item = MeasureId> + use<> {
-        Vec::from_iter(self.tracks.keys().copied()).into_iter()
+    pub fn measures(&self) -> impl Iterator<Item = LayoutId> + use<> {
+        Vec::from_iter(self.layout_states.keys().copied()).into_iter()
     }
 
     /// Whether the jobs of `measure` are short, so that a request may wait for one.
-    pub fn is_urgent(&self, measure: MeasureId) -> bool {
-        self.tracks.get(&measure).is_some_and(|track| track.policy.every_batch)
+    pub fn is_urgent(&self, measure: LayoutId) -> bool {
+        self.layout_states.get(&measure).is_some_and(|layout_state| layout_state.policy.every_batch)
     }
 
     /// The newest published batch of `measure`.
-    pub fn newest(&self, measure: MeasureId) -> Batch {
-        self.track(measure).results.newest()
+    pub fn newest(&self, measure: LayoutId) -> Batch {
+        self.layout_state(measure).results.newest()
     }
 
     /// How each graph stands at `now_ms`.
-    pub fn measure_statuses(&self, now_ms: u64) -> BTreeMap<MeasureId, MeasureStatus> {
-        self.graphs().map(|id| (id, self.track(id).status(self.name(id), now_ms))).collect()
+    pub fn measure_statuses(&self, now_ms: u64) -> BTreeMap<LayoutId, MeasureStatus> {
+        self.graphs().map(|id| (id, self.layout_state(id).status(self.name(id), now_ms))).collect()
     }
 
     /// The readable results of `measure` after some batch.
-    pub fn publishing(&self, measure: MeasureId, after: Option<Batch>) -> Publishing {
-        self.track(measure).results.after(after)
+    pub fn publishing(&self, measure: LayoutId, after: Option<Batch>) -> Publishing {
+        self.layout_state(measure).results.after(after)
     }
 
     /// The first entries after `after` that matter to `measure`.
-    pub fn stretch(&self, measure: MeasureId, after: LogIndex) -> Result<Stretch, FeedError> {
+    pub fn stretch(&self, measure: LayoutId, after: LogIndex) -> Result<Stretch, FeedError> {
         // A ledger that is behind may not have heard of the graph yet.
-        let missing = if measure < self.board().next_measure { FeedError::Cut } else { FeedError::Unable };
-        self.tracks.get(&measure).ok_or(missing)?.trail.stretch(after, self.end.index, &self.skips)
+        let missing = if measure < self.placement().next_measure { FeedError::Cut } else { FeedError::Unable };
+        self.layout_states.get(&measure).ok_or(missing)?.trail.stretch(after, self.end.index, &self.skips)
     }
 
     /// How `report` stands.
     pub fn standing(&self, report: &Finished) -> Standing {
-        let Some(track) = self.tracks.get(&report.measure) else {
-            return if report.measure < self.board().next_measure { Standing::Published } else { Standing::Early };
+        let Some(layout_state) = self.layout_states.get(&report.measure) else {
+            return if report.measure < self.placement().next_measure { Standing::Published } else { Standing::Early };
         };
-        let since = self.board().measures[&report.measure].graph.since;
-        match track.results.get(report.batch) {
-            _ if self.is_importing(report.measure) => match report.batch == since && track.results.newest() == since {
-                true => Standing::Next,
-                false => Standing::Early,
-            },
+        let since = self.placement().measures[&report.measure].graph.since;
+        match layout_state.results.get(report.batch) {
+            _ if self.is_importing(report.measure) => {
+                match report.batch == since && layout_state.results.newest() == since {
+                    true => Standing::Next,
+                    false => Standing::Early,
+                }
+            }
             // An import may come to another result than the old layout did, as nobody is shown it.
             _ if report.batch == since => Standing::Published,
             Some(result) if result.summary != report.outcome.summary => Standing::Contradicted,
-            _ if report.batch <= track.results.newest() => Standing::Published,
-            _ if track.in_flight.front().is_some_and(|oldest| oldest.job.batch == report.batch) => Standing::Next,
+            _ if report.batch <= layout_state.results.newest() => Standing::Published,
+            _ if layout_state.in_flight.front().is_some_and(|oldest| oldest.job.batch == report.batch) => {
+                Standing::Next
+            }
             _ => Standing::Early,
         }
     }
 
     /// Whether `change` would be carried out.
     pub fn check(&self, change: &Membership) -> Result<(), AdminError> {
-        self.seats.check(change)
+        self.placement_state.check(change)
     }
 
     /// How far the draining of `node` has come, or `None` if it is a worker that is not being drained.
     pub fn draining(&self, node: NodeId) -> Option<Progress> {
-        match self.seats.members.get(&node) {
-            Some(member) if member.is_draining => Some(Progress::Moving(member.duties.len() as u32)),
-            _ => (!self.seats.is_worker(node)).then_some(Progress::Done),
+        match self.placement_state.members.get(&node) {
+            Some(member) if member.is_draining => Some(Progress::Moving(member.assignments.len() as u32)),
+            _ => (!self.placement_state.is_worker(node)).then_some(Progress::Done),
         }
     }
 
     /// The batch of the stable checkpoint of `measure`.
-    pub(crate) fn stable(&self, measure: MeasureId) -> Batch {
-        self.board().measures[&measure].stable.batch
+    pub(crate) fn stable(&self, measure: LayoutId) -> Batch {
+        self.placement().measures[&measure].stable.batch
     }
 
-    pub(crate) fn track(&self, measure: MeasureId) -> &Track {
-        &self.tracks[&measure]
+    pub(crate) fn layout_state(&self, measure: LayoutId) -> &LayoutState {
+        &self.layout_states[&measure]
     }
 
-    pub(crate) fn track_mut(&mut self, measure: MeasureId) -> &mut Track {
-        self.tracks.get_mut(&measure).expect("the graph is in the catalogue")
+    pub(crate) fn layout_state_mut(&mut self, measure: LayoutId) -> &mut LayoutState {
+        self.layout_states.get_mut(&measure).expect("the graph is in the catalogue")
     }
 }

@@ -9,12 +9,12 @@
 
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, MeasureId};
-use roundhouse_protocol::{CreateError, DropError, DropGraph, DroppedGraph, MeasureBoard, Undrop, UndropError};
+use roundhouse_model::{Batch, LayoutId};
+use roundhouse_protocol::{CreateError, DropError, DropGraph, DroppedGraph, LayoutPlacement, Undrop, UndropError};
 
 use crate::limits::{ENTRIES_MAX, GRAPHS_MAX};
-use crate::seats::Member;
-use crate::{Closing, Command, Duty, FirstPlacement, Ledger, Remains, Task};
+use crate::placement_state::Member;
+use crate::{Assignment, Closing, ClusterState, Command, FirstPlacement, Remains, Task};
 
 /// By the log's clock, which never runs fast.
 const KEPT_MS: u64 = 24 * 3_600_000;
@@ -29,25 +29,25 @@ enum Step {
     Stop,
 }
 
-impl Ledger {
+impl ClusterState {
     /// Whether `measure` is a layout of a graph that has been dropped and is kept.
-    pub fn is_dropped(&self, measure: MeasureId) -> bool {
-        self.board().measures.get(&measure).is_some_and(|part| part.graph.is_dropped())
+    pub fn is_dropped(&self, measure: LayoutId) -> bool {
+        self.placement().measures.get(&measure).is_some_and(|part| part.graph.is_dropped())
     }
 
     /// The newest layouts of those graphs, the last dropped first.
-    fn dropped(&self) -> Vec<MeasureId> {
-        let is_newest = |&id: &MeasureId| self.is_dropped(id) && self.board().handover_from(id).is_none();
+    fn dropped(&self) -> Vec<LayoutId> {
+        let is_newest = |&id: &LayoutId| self.is_dropped(id) && self.placement().migration_from(id).is_none();
         let mut dropped = Vec::from_iter(self.measures().filter(is_newest));
-        dropped.sort_by_key(|&id| std::cmp::Reverse((self.track(id).created_ms, id)));
+        dropped.sort_by_key(|&id| std::cmp::Reverse((self.layout_state(id).created_ms, id)));
         dropped
     }
 
     /// Those that had `name`, and have `id` if that is given.
-    pub fn find_dropped(&self, name: &str, id: Option<u64>) -> Vec<MeasureId> {
+    pub fn find_dropped(&self, name: &str, id: Option<u64>) -> Vec<LayoutId> {
         let mut found = self.dropped();
         found.retain(|measure| {
-            let graph = &self.board().measures[measure].graph;
+            let graph = &self.placement().measures[measure].graph;
             graph.former_name() == name && id.is_none_or(|id| id == graph.id)
         });
         found
@@ -56,40 +56,40 @@ impl Ledger {
     /// What a client is told of them all at `now_ms`.
     pub fn list_dropped(&self, now_ms: u64) -> Vec<DroppedGraph> {
         let describe = |measure| {
-            let graph = &self.board().measures[&measure].graph;
+            let graph = &self.placement().measures[&measure].graph;
             DroppedGraph {
                 name: graph.former_name().into(),
                 id: graph.id,
                 definition: graph.definition.clone(),
-                saved_updates: self.track(measure).saved_updates,
+                saved_updates: self.layout_state(measure).saved_updates,
                 age_ms: self.dropped_for_ms(measure, now_ms),
             }
         };
         self.dropped().into_iter().map(describe).collect()
     }
 
-    fn dropped_for_ms(&self, measure: MeasureId, now_ms: u64) -> u64 {
-        now_ms.saturating_sub(self.track(measure).created_ms.unwrap_or(0))
+    fn dropped_for_ms(&self, measure: LayoutId, now_ms: u64) -> u64 {
+        now_ms.saturating_sub(self.layout_state(measure).created_ms.unwrap_or(0))
     }
 
     /// Whether the cells of `measure` have nodes.
-    pub(crate) fn runs(&self, measure: MeasureId) -> bool {
-        !self.board().measures[&measure].runners.is_empty()
+    pub(crate) fn runs(&self, measure: LayoutId) -> bool {
+        !self.placement().measures[&measure].replica_nodes.is_empty()
     }
 
     /// The layouts of dropped graphs whose cells still have their room.
-    pub fn winding_down(&self) -> impl Iterator<Item = MeasureId> {
-        let parts = self.board().measures.iter();
-        parts.filter(|(_, part)| part.graph.is_dropped() && !part.runners.is_empty()).map(|(&measure, _)| measure)
+    pub fn winding_down(&self) -> impl Iterator<Item = LayoutId> {
+        let parts = self.placement().measures.iter();
+        parts.filter(|(_, part)| part.graph.is_dropped() && !part.replica_nodes.is_empty()).map(|(&measure, _)| measure)
     }
 
     /// `member` as it will be once those cells have been stopped, with their room about to come back.
     pub(crate) fn once_wound_down(&self, member: &Member) -> Member {
         let mut after = member.clone();
         self.winding_down().for_each(|measure| after.forget(measure));
-        if after.duties.len() < member.duties.len() {
-            let claims = self.claims();
-            after.dropped.push((self.board().version, claims.on(member) - claims.on(&after)));
+        if after.assignments.len() < member.assignments.len() {
+            let reservations = self.reservations();
+            after.dropped.push((self.placement().version, reservations.on(member) - reservations.on(&after)));
         }
         after
     }
@@ -97,22 +97,22 @@ impl Ledger {
     /// Drops the graph that `call` means, and keeps it unless it has never been written to.
     pub(crate) fn drop_and_keep(&mut self, call: &DropGraph) -> Result<(), DropError> {
         let (measure, now_ms) = (self.admit_drop(call)?, self.now_ms);
-        let track = self.track_mut(measure);
-        if track.saved_updates == 0 && track.sources.is_empty() {
+        let layout_state = self.layout_state_mut(measure);
+        if layout_state.saved_updates == 0 && layout_state.sources.is_empty() {
             self.remove_graph(measure);
             return Ok(());
         }
-        (track.created_ms, track.needs.promised_bytes) = (Some(now_ms), 0);
+        (layout_state.created_ms, layout_state.needs.promised_bytes) = (Some(now_ms), 0);
         self.precedence.take_if(|first| first.measure == measure);
-        self.rename(measure, &self.board().measures[&measure].graph.dropped_name());
+        self.rename(measure, &self.placement().measures[&measure].graph.dropped_name());
         self.wind_down(measure);
         Ok(())
     }
 
-    fn rename(&mut self, measure: MeasureId, name: &str) {
-        let old_layout = self.board().handover_to(measure).map(|handover| handover.from);
+    fn rename(&mut self, measure: LayoutId, name: &str) {
+        let old_layout = self.placement().migration_to(measure).map(|migration| migration.from);
         for (_, part) in
-            self.seats.edit_catalogue().iter_mut().filter(|it| *it.0 == measure || Some(*it.0) == old_layout)
+            self.placement_state.edit_catalogue().iter_mut().filter(|it| *it.0 == measure || Some(*it.0) == old_layout)
         {
             Arc::make_mut(&mut part.graph).name = name.into();
         }
@@ -121,10 +121,10 @@ impl Ledger {
     /// The entry that the dropped graphs call for at `now_ms`, if any.
     pub(crate) fn dropped_chore(&self, now_ms: u64) -> Option<Command> {
         let dropped = self.dropped();
-        let is_over = |&id: &MeasureId| {
-            let has_lost_files = self.track(id).is_stranded || self.track(id).needs.is_unknown();
+        let is_over = |&id: &LayoutId| {
+            let has_lost_files = self.layout_state(id).is_stranded || self.layout_state(id).needs.is_unknown();
             // Its cells cannot be stopped in the middle, and would keep their room for the whole day.
-            let has_failing_move = self.track(id).is_halted && self.board().handover_to(id).is_some();
+            let has_failing_move = self.layout_state(id).is_halted && self.placement().migration_to(id).is_some();
             self.dropped_for_ms(id, now_ms) >= KEPT_MS || self.fills_log(id) || has_lost_files || has_failing_move
         };
         let oldest = dropped.last().copied().filter(|_| self.are_too_many(&dropped));
@@ -139,38 +139,42 @@ impl Ledger {
     }
 
     /// The cap on graphs bounds the board and the heartbeats, which list the dropped ones too.
-    fn are_too_many(&self, dropped: &[MeasureId]) -> bool {
-        let kept_bytes: u64 = dropped.iter().map(|&measure| self.track(measure).state_bytes()).sum();
-        let workers = self.seats.members.iter().filter(|&(&node, _)| self.seats.is_worker(node));
-        let room_bytes: u64 = workers.map(|(_, member)| member.room_bytes()).sum();
-        dropped.len() + self.graphs().count() > GRAPHS_MAX || kept_bytes > CLUSTERFULS_MAX * room_bytes
+    fn are_too_many(&self, dropped: &[LayoutId]) -> bool {
+        let kept_bytes: u64 = dropped.iter().map(|&measure| self.layout_state(measure).state_bytes()).sum();
+        let workers = self.placement_state.members.iter().filter(|&(&node, _)| self.placement_state.is_worker(node));
+        let quota_bytes: u64 = workers.map(|(_, member)| member.quota_bytes()).sum();
+        dropped.len() + self.graphs().count() > GRAPHS_MAX || kept_bytes > CLUSTERFULS_MAX * quota_bytes
     }
 
     /// Whether `measure` was stopped without its last checkpoint, and would soon have all writes refused.
-    fn fills_log(&self, measure: MeasureId) -> bool {
-        let Some(first) = self.track(measure).trail.first_needed().filter(|_| !self.runs(measure)) else {
+    fn fills_log(&self, measure: LayoutId) -> bool {
+        let Some(first) = self.layout_state(measure).trail.first_needed().filter(|_| !self.runs(measure)) else {
             return false;
         };
         let is_half_full = self.log_bytes() >= self.log_bytes_max() / 2 || self.log_entries() >= ENTRIES_MAX / 2;
         (is_half_full || self.skips.is_full())
-            && self.tracks.values().filter_map(|track| track.trail.first_needed()).all(|other| first <= other)
+            && self
+                .layout_states
+                .values()
+                .filter_map(|layout_state| layout_state.trail.first_needed())
+                .all(|other| first <= other)
     }
 
-    fn next_step(&self, measure: MeasureId, now_ms: u64) -> Option<Step> {
+    fn next_step(&self, measure: LayoutId, now_ms: u64) -> Option<Step> {
         // A move is seen through first, as the new layout has no checkpoint until then.
-        if !self.is_dropped(measure) || !self.runs(measure) || self.board().handover_to(measure).is_some() {
+        if !self.is_dropped(measure) || !self.runs(measure) || self.placement().migration_to(measure).is_some() {
             return None;
         }
-        let track = self.track(measure);
-        let is_saved = !track.has_updates && self.stable(measure) == track.newest_job();
-        if is_saved || track.is_halted || self.dropped_for_ms(measure, now_ms) >= SAVING_MS_MAX {
+        let layout_state = self.layout_state(measure);
+        let is_saved = !layout_state.has_updates && self.stable(measure) == layout_state.newest_job();
+        if is_saved || layout_state.is_halted || self.dropped_for_ms(measure, now_ms) >= SAVING_MS_MAX {
             return Some(Step::Stop);
         }
-        (self.pending(measure).is_none() && track.newest_job() < self.open_batch).then_some(Step::Save)
+        (self.pending(measure).is_none() && layout_state.newest_job() < self.open_batch).then_some(Step::Save)
     }
 
     /// Has the cells of a dropped graph take their next step, in the entry that has just been counted.
-    pub(crate) fn wind_down(&mut self, measure: MeasureId) {
+    pub(crate) fn wind_down(&mut self, measure: LayoutId) {
         let (batch, index, now_ms) = (self.open_batch, self.end.index, self.now_ms);
         match self.next_step(measure, now_ms) {
             Some(Step::Save) => {
@@ -178,25 +182,25 @@ impl Ledger {
                 if !self.is_manual {
                     self.end_batch(&[], &Closing::default());
                 }
-                self.track_mut(measure).close(batch, true, index, now_ms);
-                self.order_checkpoint(measure, batch, self.track(measure).sources.positions());
+                self.layout_state_mut(measure).close(batch, true, index, now_ms);
+                self.order_checkpoint(measure, batch, self.layout_state(measure).sources.positions());
                 self.cuts.lay(self.end);
             }
-            Some(Step::Stop) => self.seats.keep_only_checkpoints(measure, &self.claims()),
+            Some(Step::Stop) => self.placement_state.keep_only_checkpoints(measure, &self.reservations()),
             None => {}
         }
     }
 
     /// Forgets a graph, unless it has been brought back.
-    pub(crate) fn purge(&mut self, measure: MeasureId) {
+    pub(crate) fn purge(&mut self, measure: LayoutId) {
         if self.dropped().contains(&measure) {
             self.remove_graph(measure);
         }
     }
 
     /// The graph that `call` would bring back, or else its answer.
-    pub fn to_undrop(&self, call: &Undrop) -> Result<MeasureId, Result<Batch, UndropError>> {
-        let namesake = self.find(&call.new_name).map(|measure| (measure, &self.board().measures[&measure].graph));
+    pub fn to_undrop(&self, call: &Undrop) -> Result<LayoutId, Result<Batch, UndropError>> {
+        let namesake = self.find(&call.new_name).map(|measure| (measure, &self.placement().measures[&measure].graph));
         let refused = |error| Err(Err(UndropError::Refused(error)));
         match (self.find_dropped(&call.name, call.id).first(), namesake) {
             (None, Some((measure, graph))) if call.id == Some(graph.id) => Err(Ok(self.newest_job(measure))),
@@ -211,7 +215,7 @@ impl Ledger {
     pub(crate) fn undrop(
         &mut self,
         call: &Undrop,
-        measure: MeasureId,
+        measure: LayoutId,
         placement: &FirstPlacement,
     ) -> Result<Batch, UndropError> {
         match self.to_undrop(call) {
@@ -236,22 +240,22 @@ impl Ledger {
         bound.push(measure);
         let (batch, index, ticket) =
             (self.end_batch(&bound, &Closing::default()), self.end.index, self.tickets.raise());
-        let track = self.track_mut(measure);
-        track.results.withhold_before(batch, index);
-        track.oldest_ticket = ticket;
+        let layout_state = self.layout_state_mut(measure);
+        layout_state.results.withhold_before(batch, index);
+        layout_state.oldest_ticket = ticket;
         Ok(batch)
     }
 
-    fn place_again(&mut self, measure: MeasureId, placement: &FirstPlacement) -> Result<(), UndropError> {
+    fn place_again(&mut self, measure: LayoutId, placement: &FirstPlacement) -> Result<(), UndropError> {
         let running = placement.iter().filter(|&&(_, task, _)| task != Task::Keep);
-        let duties = running.map(|&(node, task, number)| (node, Duty { measure, task, number }));
-        if !self.can_place(duties.clone(), &self.claims(), &mut self.seats.members.clone()) {
+        let assignments = running.map(|&(node, task, number)| (node, Assignment { measure, task, number }));
+        if !self.can_place(assignments.clone(), &self.reservations(), &mut self.placement_state.members.clone()) {
             return Err(UndropError::Refused(CreateError::Room));
         }
-        let (kept, next_measure) = (self.board().measures[&measure].clone(), self.board().next_measure);
-        let MeasureBoard { runners, relays, .. } = MeasureBoard::unplaced(kept.graph.clone(), kept.stable);
-        self.seats.add_graph(measure, MeasureBoard { runners, relays, ..kept }, duties);
-        self.seats.skip_to(next_measure);
+        let (kept, next_measure) = (self.placement().measures[&measure].clone(), self.placement().next_measure);
+        let LayoutPlacement { replica_nodes, relays, .. } = LayoutPlacement::unplaced(kept.graph.clone(), kept.stable);
+        self.placement_state.add_graph(measure, LayoutPlacement { replica_nodes, relays, ..kept }, assignments);
+        self.placement_state.skip_to(next_measure);
         self.yield_spare_room();
         Ok(())
     }
@@ -261,15 +265,15 @@ impl Ledger {
     /// They come before the adoptions. If the lost history has brought such a graph back, it is then revived like a new one.
     pub fn purges_before_recovery(&self, remains: &Remains, cut: u64) -> Vec<Command> {
         let is_intact = |measure| {
-            let (part, track) = (&self.board().measures[&measure], self.track(measure));
+            let (part, layout_state) = (&self.placement().measures[&measure], self.layout_state(measure));
             self.has_reported(measure)
-                && self.board().handover_to(measure).is_none()
-                && track.trail.first_needed().is_none_or(|first| first > cut)
+                && self.placement().migration_to(measure).is_none()
+                && layout_state.trail.first_needed().is_none_or(|first| first > cut)
                 && (!part.has_checkpoint() || remains.is_whole(measure, part, part.stable.batch))
-                && part.stable.batch <= track.newest_job()
+                && part.stable.batch <= layout_state.newest_job()
                 && remains
                     .noted_checkpoints()
-                    .all(|(batch, layout, _)| layout != measure || batch <= track.newest_job())
+                    .all(|(batch, layout, _)| layout != measure || batch <= layout_state.newest_job())
         };
         self.dropped().into_iter().filter(|&measure| !is_intact(measure)).map(Command::Purge).collect()
     }

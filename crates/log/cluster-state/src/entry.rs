@@ -1,15 +1,16 @@
 //! What the log holds.
 
-use roundhouse_model::{Batch, FormatVersion, MeasureId};
+use roundhouse_model::{Batch, FormatVersion, LayoutId};
 use roundhouse_protocol::{
-    AdminError, CreateError, Created, DropError, DropGraph, Finished, LogIndex, MeasureBoard, Provenance, Receipt,
+    AdminError, CreateError, Created, DropError, DropGraph, Finished, LayoutPlacement, LogIndex, Provenance, Receipt,
     Refusal, Request, Undrop, UndropError,
 };
 use roundhouse_rounds::Need;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AdoptedNeed, FirstPlacement, Ledger, Limits, Membership, Move, NewGraph, Precedence, Regrid, Resized, Revival,
+    AdoptedNeed, ClusterState, FirstPlacement, Limits, Membership, MigrationPlan, Move, NewGraph, Precedence, Resized,
+    Revival,
 };
 
 /// One entry of the log.
@@ -40,7 +41,7 @@ pub enum Command {
     /// Publishes a measure's oldest unpublished job.
     Publish(Finished),
     /// Notes that a measure's pending checkpoint is whole on enough disks.
-    Stabilize(MeasureId, Batch),
+    Stabilize(LayoutId, Batch),
     /// Moves work between nodes.
     Place(Vec<Move>),
     /// Changes the members.
@@ -54,41 +55,41 @@ pub enum Command {
     /// Before that, has a graph go on from a checkpoint of the lost history, because its stable one is gone.
     ///
     /// With it comes what that checkpoint says of its requests. The leader commits no entry that lacks this.
-    Adopt(MeasureId, Batch, Option<Provenance>),
+    Adopt(LayoutId, Batch, Option<Provenance>),
     /// The same for a checkpoint of the second layout, to which the lost history has moved the graph from the first.
-    AdoptMoved(MeasureId, MeasureId, Box<MeasureBoard>, Batch, Option<Provenance>),
+    AdoptMoved(LayoutId, LayoutId, Box<LayoutPlacement>, Batch, Option<Provenance>),
     /// Or has it take no updates until it has published again, because no checkpoint of it has been found.
-    Strand(MeasureId),
+    Strand(LayoutId),
     /// Has others leave room for a request that keeps being refused, unless one has waited longer.
     Precede(Precedence),
     /// Has a measure's cells weigh the open batch so far.
-    Weigh(MeasureId),
+    Weigh(LayoutId),
     /// Notes what they found for the [`Command::Weigh`] in the given entry.
-    Weighed(MeasureId, LogIndex, Need),
+    Weighed(LayoutId, LogIndex, Need),
     /// Orders a checkpoint of a measure's newest published job, which has already run without one.
-    Checkpoint(MeasureId),
+    Checkpoint(LayoutId),
     /// Adds a graph to the catalogue.
     Create(Box<NewGraph>, FirstPlacement),
     /// Takes a graph out of it.
     Drop(DropGraph),
     /// Begins to move a graph to another layout.
-    Regrid(Box<Regrid>),
+    MigrationPlan(Box<MigrationPlan>),
     /// Has a graph that is moving from this layout go on by way of the disks, and makes the moves that this has room for.
-    SaveExport(MeasureId, Vec<Move>),
+    SaveExport(LayoutId, Vec<Move>),
     /// Changes how much memory some nodes have.
     Resize(Vec<Resized>),
     /// Replaces a [provisional](Ledger::provisional) ledger by the first leader's.
-    Found(Box<Ledger>),
+    Found(Box<ClusterState>),
     /// Notes that a measure's job keeps failing. No batch waits for it until it has published again.
-    Halt(MeasureId),
+    Halt(LayoutId),
     /// Gives up on the cells of a new layout, whose import did not come to the graph that the old ones had.
-    Reimport(MeasureId),
+    Reimport(LayoutId),
     /// Notes that an insert has been refused for want of room, so that every later leader warns of it too.
     NoteFull,
     /// Before a generation begins, brings back a graph that the lost history has created.
     Revive(Box<Revival>),
     /// Before that and the adoptions, gives a layout the second number, as the lost history has given its own to another graph.
-    Vacate(MeasureId, MeasureId),
+    Vacate(LayoutId, LayoutId),
     /// Notes what adopted checkpoints need, as a leader in this generation has found, and takes them from nodes without the room.
     FitAdopted(u16, Vec<AdoptedNeed>),
     /// Before a restore, skips the numbers of the cluster whose backup is of this batch. With it comes a random number.
@@ -96,11 +97,11 @@ pub enum Command {
     /// Drops a graph, and keeps it on the disks.
     DropAndKeep(DropGraph),
     /// Has the cells of such a graph make their last checkpoint, or stop.
-    WindDown(MeasureId),
+    WindDown(LayoutId),
     /// Takes such a graph out of the catalogue.
-    Purge(MeasureId),
+    Purge(LayoutId),
     /// Brings it back. If its cells have stopped, they go to the given nodes.
-    Undrop(Box<Undrop>, MeasureId, FirstPlacement),
+    Undrop(Box<Undrop>, LayoutId, FirstPlacement),
     /// Raises the cluster's format to one that all members know.
     Upgrade(FormatVersion),
     /// As [`Command::Create`], with a quota or with none. That counts as part of the definition.
@@ -115,7 +116,7 @@ pub enum Command {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Closing {
     /// The measures that get a job, beside those that get one for every batch.
-    pub joining: Vec<MeasureId>,
+    pub joining: Vec<LayoutId>,
     /// Whether a job also ends in a checkpoint if that would free room.
     pub frees_room: bool,
     /// Whether a backup will ask where the sources stood. It may do so of any manual batch.
@@ -123,7 +124,7 @@ pub struct Closing {
     /// The measures that a backup wants checkpoints of, all at one batch. If this close is for it, each job ends in one,
     /// unless one is pending. If not, none does although it is due, so that none is pending by then. The leader also puts
     /// off the checkpoints of frequent jobs in that way.
-    pub saving: Vec<MeasureId>,
+    pub saving: Vec<LayoutId>,
 }
 
 /// What a command came to.
@@ -149,7 +150,7 @@ pub enum Answer {
 
 impl Command {
     /// The one graph that it is about, if it is so.
-    pub(crate) fn measure(&self) -> Option<MeasureId> {
+    pub(crate) fn measure(&self) -> Option<LayoutId> {
         match *self {
             Self::Publish(Finished { measure, .. })
             | Self::Precede(Precedence { measure, .. })

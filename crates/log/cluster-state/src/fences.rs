@@ -7,7 +7,7 @@
 use roundhouse_protocol::LogIndex;
 use serde::{Deserialize, Serialize};
 
-use crate::Ledger;
+use crate::ClusterState;
 
 /// The entries that have set a fence, each with its version of the board. Both rise.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -20,7 +20,7 @@ impl Fences {
     }
 }
 
-impl Ledger {
+impl ClusterState {
     /// All fences that matter to the entries after the cut.
     pub fn fences(&self) -> &Fences {
         &self.fences

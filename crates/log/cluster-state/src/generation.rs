@@ -2,23 +2,23 @@
 
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, MeasureId};
+use roundhouse_model::{Batch, LayoutId};
 use roundhouse_protocol::{GraphEntry, Receipt};
 
-use crate::Ledger;
+use crate::ClusterState;
 
 /// The numbers of layouts would not last for all generations at this rate, so the later ones get fewer.
 const LAYOUTS_PER_EARLY_GENERATION: u32 = 10_000_000;
 const EARLY_GENERATIONS: u16 = 100;
 const LAYOUTS_PER_LATE_GENERATION: u32 = 50_000;
 
-fn first_layout(generation: u16) -> MeasureId {
+fn first_layout(generation: u16) -> LayoutId {
     let early = generation.min(EARLY_GENERATIONS);
     let late = generation - early;
-    MeasureId(u32::from(early) * LAYOUTS_PER_EARLY_GENERATION + u32::from(late) * LAYOUTS_PER_LATE_GENERATION)
+    LayoutId(u32::from(early) * LAYOUTS_PER_EARLY_GENERATION + u32::from(late) * LAYOUTS_PER_LATE_GENERATION)
 }
 
-impl Ledger {
+impl ClusterState {
     /// The number of the last forced recovery, as the configuration has it.
     pub fn recovery_number(&self) -> u16 {
         Batch(self.tickets.newest).generation()
@@ -30,18 +30,18 @@ impl Ledger {
     }
 
     /// Whether `measure` has had no job since the last forced recovery or restore, or since an upgrade withdrew its results.
-    pub(crate) fn is_outdated(&self, measure: MeasureId) -> bool {
+    pub(crate) fn is_outdated(&self, measure: LayoutId) -> bool {
         self.newest_job(measure).generation() < self.generation() || self.lacks_readable_job(measure)
     }
 
     /// Whether any cell has reported on `measure`. A graph's first result is the ledger's own, and proves nothing.
-    pub(crate) fn has_reported(&self, measure: MeasureId) -> bool {
-        self.newest(measure) > self.board().measures[&measure].graph.created
+    pub(crate) fn has_reported(&self, measure: LayoutId) -> bool {
+        self.newest(measure) > self.placement().measures[&measure].graph.created
     }
 
     /// Whether the entry that gave a layout the number `measure` has surely been committed, as the close of `proved` has.
-    fn is_number_proved(&self, measure: MeasureId, proved: Batch) -> bool {
-        let (part, oldest) = (&self.board().measures[&measure], self.track(measure).in_flight.front());
+    fn is_number_proved(&self, measure: LayoutId, proved: Batch) -> bool {
+        let (part, oldest) = (&self.placement().measures[&measure], self.layout_state(measure).in_flight.front());
         let has_proved_job = self.has_reported(measure) || oldest.is_some_and(|it| it.job.batch <= proved);
         !part.graph.needs_note()
             || part.has_checkpoint()
@@ -85,7 +85,7 @@ impl Ledger {
         // A position is also the version of a source, which a client may have kept from the lost history.
         self.position = Batch(0).in_generation(recovery_number).0;
         for measure in self.measures() {
-            let (is_adopted, created) = (self.has_adopted(measure), self.board().measures[&measure].graph.created);
+            let (is_adopted, created) = (self.has_adopted(measure), self.placement().measures[&measure].graph.created);
             // What a dropped graph has published keeps its number, which its files have.
             let published = self.is_dropped(measure).then(|| self.newest(measure));
             // A checkpoint proves that its graph was created, and must stay after that.
@@ -94,41 +94,43 @@ impl Ledger {
                     renumber(batch);
                 }
             };
-            let (track, position) = (self.tracks.get_mut(&measure).expect("it is a measure"), &mut self.position);
-            track.renumber(renumber);
-            track.sources.renumber_batches(renumber);
+            let (layout_state, position) =
+                (self.layout_states.get_mut(&measure).expect("it is a measure"), &mut self.position);
+            layout_state.renumber(renumber);
+            layout_state.sources.renumber_batches(renumber);
             // The lost history may have given the position of an uncommitted request to another of the same source.
-            track.sources.renumber(|receipt| {
+            layout_state.sources.renumber(|receipt| {
                 if receipt.batch > proved {
                     *position += 1;
                     *receipt = Receipt { batch: receipt.batch.in_generation(generation), position: *position };
                 }
             });
-            let part = self.seats.edit_catalogue().get_mut(&measure).expect("the graph is in the catalogue");
+            let part = self.placement_state.edit_catalogue().get_mut(&measure).expect("the graph is in the catalogue");
             let GraphEntry { created, since, .. } = Arc::make_mut(&mut part.graph);
             part.pending.iter_mut().chain([created, since]).for_each(renumber);
             // An export that is stable has its files already, and so has a checkpoint that was adopted.
-            (!part.runners.is_empty() && !is_adopted).then(|| renumber(&mut part.stable.batch));
+            (!part.replica_nodes.is_empty() && !is_adopted).then(|| renumber(&mut part.stable.batch));
         }
-        let board = self.board().clone();
-        let unsaved = self.seats.edit_handovers().iter_mut().filter(|handover| board.runs_old_cells(**handover));
-        unsaved.flat_map(|handover| &mut handover.saved_as).for_each(renumber);
+        let placement = self.placement().clone();
+        let unsaved =
+            self.placement_state.edit_migrations().iter_mut().filter(|migration| placement.runs_old_cells(**migration));
+        unsaved.flat_map(|migration| &mut migration.saved_as).for_each(renumber);
         // A layout's first checkpoint is of an old batch, so it is by its number that it must differ from a lost one's.
-        self.seats.skip_to(first_layout(recovery_number));
+        self.placement_state.skip_to(first_layout(recovery_number));
         // That goes for a move at this log's end too, as the lost history may have given its number to another.
-        let unproved = board.handovers.iter().filter(|handover| board.runs_old_cells(**handover));
-        unproved.for_each(|handover| self.reimport(handover.to));
+        let unproved = placement.migrations.iter().filter(|migration| placement.runs_old_cells(**migration));
+        unproved.for_each(|migration| self.reimport(migration.to));
         // Any other number that nothing proves may be another graph's in the lost log, which a later recovery can keep.
         for measure in self.graphs().filter(|&id| id < first_layout(recovery_number)) {
             if !self.is_number_proved(measure, proved) {
-                self.vacate(measure, self.board().next_measure);
+                self.vacate(measure, self.placement().next_measure);
             }
         }
         self.survived = None;
         // All nodes have started anew and run no cell yet, so none has room to give back.
-        self.seats.members.values_mut().for_each(|member| member.dropped.clear());
+        self.placement_state.members.values_mut().for_each(|member| member.dropped.clear());
         // Plain reads wait for a result of this generation. The leader sees to that, unless batches are manual. Then only a
         // client may say where its updates' batch ends, but an empty one is nobody's.
-        self.is_job_owed |= self.is_manual && self.graphs().all(|measure| !self.track(measure).has_updates);
+        self.is_job_owed |= self.is_manual && self.graphs().all(|measure| !self.layout_state(measure).has_updates);
     }
 }

@@ -4,36 +4,38 @@
 //! may be lost with none to follow. Over many graphs that adds up. So the board says which graphs have nothing coming,
 //! and their copies wait for the board to change. Heartbeats bring every change of it, whatever else is lost.
 
-use roundhouse_model::{Batch, MeasureId};
+use roundhouse_model::{Batch, LayoutId};
 
-use crate::Ledger;
-use crate::track::Track;
+use crate::ClusterState;
+use crate::layout_state::LayoutState;
 
 /// Longer than the gaps in a slow stream of updates, as every node is told when a graph goes idle and when it wakes.
 const IDLE_AFTER_MS: u64 = 10_000;
 
-impl Ledger {
+impl ClusterState {
     /// The graphs of which the board should say otherwise at `now_ms`, with what it should say.
-    pub(crate) fn idle_changes(&self, now_ms: u64) -> Vec<(MeasureId, Option<Batch>)> {
-        let parts = self.board().measures.iter().zip(self.tracks.values());
+    pub(crate) fn idle_changes(&self, now_ms: u64) -> Vec<(LayoutId, Option<Batch>)> {
+        let parts = self.placement().measures.iter().zip(self.layout_states.values());
         // The first two graphs follow the batches of all the others.
         let created = parts.filter(|((_, part), _)| part.graph.created > Batch(0));
-        let is_moving = |measure| self.board().handover_from(measure).or(self.board().handover_to(measure)).is_some();
-        let state = |measure, track| idle_after(track, now_ms).filter(|_| !is_moving(measure));
-        let states = created.map(|((&measure, part), track)| (measure, part.idle_after, state(measure, track)));
+        let is_moving =
+            |measure| self.placement().migration_from(measure).or(self.placement().migration_to(measure)).is_some();
+        let state = |measure, layout_state| idle_after(layout_state, now_ms).filter(|_| !is_moving(measure));
+        let states =
+            created.map(|((&measure, part), layout_state)| (measure, part.idle_after, state(measure, layout_state)));
         states.filter(|(_, said, state)| said != state).map(|(measure, _, state)| (measure, state)).collect()
     }
 
     /// Brings the board up to date in the entry that has just been applied.
     pub(crate) fn note_idle(&mut self) {
         for (measure, state) in self.idle_changes(self.now_ms) {
-            self.seats.edit(measure).idle_after = state;
+            self.placement_state.edit(measure).idle_after = state;
         }
     }
 }
 
-fn idle_after(track: &Track, now_ms: u64) -> Option<Batch> {
-    let since_ms = track.results.newest_ms().max(track.created_ms.unwrap_or(0));
-    let is_idle = !track.has_updates && track.in_flight.is_empty() && since_ms + IDLE_AFTER_MS <= now_ms;
-    is_idle.then(|| track.results.newest())
+fn idle_after(layout_state: &LayoutState, now_ms: u64) -> Option<Batch> {
+    let since_ms = layout_state.results.newest_ms().max(layout_state.created_ms.unwrap_or(0));
+    let is_idle = !layout_state.has_updates && layout_state.in_flight.is_empty() && since_ms + IDLE_AFTER_MS <= now_ms;
+    is_idle.then(|| layout_state.results.newest())
 }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use roundhouse_model::{Batch, Coin, MeasureId};
+use roundhouse_model::{Batch, Coin, LayoutId};
 use roundhouse_plan::Policy;
 use roundhouse_protocol::{CheckpointOrder, Finished, Job, LogIndex, MeasureStatus, Provenance, Published, Request};
 use roundhouse_rounds::{Need, Outcome};
@@ -19,7 +19,7 @@ use crate::trail::Trail;
 const TIMINGS_KEPT: usize = 5;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Track {
+pub(crate) struct LayoutState {
     pub policy: Policy,
     /// When its graph was last dropped, or else when it was created, unless the cluster began with it.
     pub created_ms: Option<u64>,
@@ -106,7 +106,7 @@ pub(crate) struct Wear {
     pub first_update: Option<Point>,
 }
 
-impl Track {
+impl LayoutState {
     /// The track of a graph that is empty at the batch `created`, and was created by the entry `index`.
     pub fn new(policy: Policy, empty: &Outcome, created: Batch, index: u64) -> Self {
         Self {
@@ -343,7 +343,7 @@ impl Track {
         policy: Policy,
         need: Need,
         has_import: bool,
-        former: (MeasureId, u64),
+        former: (LayoutId, u64),
         now_ms: u64,
     ) -> (Self, LogIndex) {
         let (batch, fingerprint) = (self.newest_job(), self.fingerprint_at(self.newest_job()));
@@ -372,7 +372,7 @@ impl Track {
     /// This track under another `policy`, with the jobs of the layout that it has `left` in place of its import.
     ///
     /// No job ends in a checkpoint. The trail begins with that of the `stable` one, so it is for an adoption to drop.
-    pub fn relaid(&self, left: Option<(MeasureId, &Self)>, policy: Policy, stable: Option<Batch>) -> Self {
+    pub fn relaid(&self, left: Option<(LayoutId, &Self)>, policy: Policy, stable: Option<Batch>) -> Self {
         let (first, next) = left.map_or((self, None), |(_, left)| (left, Some(self)));
         let jobs = first.in_flight.iter().chain(next.into_iter().flat_map(|next| next.in_flight.iter().skip(1)));
         let plain = |it: &InFlight| InFlight { job: Job { checkpoint: None, ..it.job }, ..*it };

@@ -8,15 +8,15 @@
 //! it applies them.
 //!
 //! ```
-//! use roundhouse_ledger::{Answer, Closing, Command, Entry, Ledger, Timestamp};
+//! use roundhouse_cluster_state::{Answer, Closing, Command, Entry, ClusterState, Timestamp};
 //! use roundhouse_model::Batch;
 //! use roundhouse_plan::{Cluster, Plan};
 //! use roundhouse_rounds::Outcome;
 //!
 //! let empty = Outcome::default();
-//! let mut ledger = Ledger::new(&Plan::new(&Cluster::of_size(3))?, &[empty]);
+//! let mut cluster_state = ClusterState::new(&Plan::new(&Cluster::of_size(3))?, &[empty]);
 //! let close = Entry { stamp: Timestamp::default(), command: Command::Close(Closing::default()) };
-//! assert_eq!(ledger.apply(1, &close), Answer::Closed(Ok(Batch(1))));
+//! assert_eq!(cluster_state.apply(1, &close), Answer::Closed(Ok(Batch(1))));
 //! # Ok::<(), roundhouse_plan::PlanError>(())
 //! ```
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
@@ -27,18 +27,20 @@ mod adoption;
 mod bases;
 mod batches;
 mod catalogue;
+mod cluster_state;
 mod cuts;
 mod dropped;
 mod entry;
 mod fences;
 mod generation;
-mod handover;
 mod idle;
+mod layout_state;
 pub mod leader;
-mod ledger;
 mod limits;
 mod memory;
+mod migration;
 mod needs;
+mod placement_state;
 mod precedence;
 mod producers;
 mod quotas;
@@ -50,14 +52,12 @@ mod results;
 mod revival;
 mod room;
 mod salvage;
-mod seats;
 mod short_list;
 mod skips;
 mod sources;
 mod spare;
 mod tail;
 mod tickets;
-mod track;
 mod trail;
 mod upgrade;
 
@@ -65,15 +65,15 @@ pub use admission::{Obstacle, Verdict};
 pub use adopted_room::AdoptedNeed;
 pub use bases::{Base, Fit, Form};
 pub use catalogue::{FirstPlacement, NewGraph};
+pub use cluster_state::{ClusterState, Standing};
 pub use entry::{Answer, Closing, Command, Entry, Timestamp};
 pub use fences::Fences;
-pub use handover::Regrid;
-pub use ledger::{Ledger, Standing};
 pub use limits::{DIAGONAL_UPDATES_MAX, Limits, REQUESTS_PER_ENTRY_MAX};
 pub use memory::Resized;
+pub use migration::MigrationPlan;
+pub use placement_state::{Assignment, Membership, Move, Task};
 pub use precedence::{Precedence, key as retry_key};
 pub use remains::Remains;
 pub use revival::Revival;
 pub use salvage::Salvageable;
-pub use seats::{Duty, Membership, Move, Task};
 pub use trail::{Mark, Stretch};

@@ -5,11 +5,11 @@
 
 use std::ops::RangeInclusive;
 
-use roundhouse_plan::budget::{LEDGER_LEEWAY_BYTES_MAX, MIB};
+use roundhouse_plan::budget::{CLUSTER_STATE_LEEWAY_BYTES_MAX, MIB};
 use roundhouse_plan::{Cluster, Policy};
 use serde::{Deserialize, Serialize};
 
-use crate::Ledger;
+use crate::ClusterState;
 
 /// The most updates that one job hands to one diagonal. Further requests are told to wait for the next batch.
 pub const DIAGONAL_UPDATES_MAX: u32 = 262_144;
@@ -52,7 +52,7 @@ pub(crate) const NODES_MAX: usize = 4_096;
 /// A job that has run for longer than this is long.
 pub(crate) const USUAL_JOB_MS_MAX: u64 = 30_000;
 
-impl Ledger {
+impl ClusterState {
     pub(crate) fn exact_trails_bytes_max(&self) -> usize {
         self.within_leeway(EXACT_TRAILS_BYTES_MAX)
     }
@@ -68,10 +68,11 @@ impl Ledger {
 
     /// A cap that only buys speed, for the leeway of the tightest node that holds the log or serves clients.
     fn within_leeway(&self, range: RangeInclusive<usize>) -> usize {
-        let holders = self.board().nodes.iter().filter(|node| node.roles.log || node.roles.gateway);
-        let leeways = holders.filter_map(|node| Some(self.seats.members.get(&node.id)?.budget.ledger_leeway_bytes));
-        let leeway_bytes = leeways.min().unwrap_or(LEDGER_LEEWAY_BYTES_MAX);
-        range.start() + ((range.end() - range.start()) as u64 * leeway_bytes / LEDGER_LEEWAY_BYTES_MAX) as usize
+        let holders = self.placement().nodes.iter().filter(|node| node.roles.log || node.roles.gateway);
+        let leeways = holders
+            .filter_map(|node| Some(self.placement_state.members.get(&node.id)?.budget.cluster_state_leeway_bytes));
+        let leeway_bytes = leeways.min().unwrap_or(CLUSTER_STATE_LEEWAY_BYTES_MAX);
+        range.start() + ((range.end() - range.start()) as u64 * leeway_bytes / CLUSTER_STATE_LEEWAY_BYTES_MAX) as usize
     }
 }
 

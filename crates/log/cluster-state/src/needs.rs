@@ -12,7 +12,7 @@ use roundhouse_rounds::{Need, Outcome};
 use serde::{Deserialize, Serialize};
 
 /// The claim of a cell whose need is not known. No node has that much room, and sums of it do not overflow.
-const UNKNOWN_CLAIM_BYTES: u64 = 1 << 46;
+const UNKNOWN_RESERVATION_BYTES: u64 = 1 << 46;
 
 /// Which parts of a cell's claim are counted. Each includes those before it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -44,7 +44,7 @@ pub(crate) struct Needs {
     #[serde(deserialize_with = "crate::short_list::read")]
     jobs_bytes: VecDeque<u64>,
     /// The same for the part of the open batch that is being weighed.
-    weighing: Option<Weighing>,
+    usage_probe: Option<UsageProbe>,
     /// Each cell's reservations in the rest of the open batch.
     #[serde(deserialize_with = "crate::short_list::read")]
     open_bytes: Vec<u64>,
@@ -56,7 +56,7 @@ pub(crate) struct Needs {
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct Weighing {
+struct UsageProbe {
     /// The entry that asked for it.
     index: u64,
     reserved_bytes: u64,
@@ -71,7 +71,7 @@ impl Needs {
             peak_bytes: empty.cell_bytes,
             recent_peak_bytes: empty.cell_bytes,
             jobs_bytes: VecDeque::new(),
-            weighing: None,
+            usage_probe: None,
             open_bytes: vec![0; cell_count],
             has_open_deletes: false,
             covers_inherited: false,
@@ -81,7 +81,7 @@ impl Needs {
 
     /// Those of the next layout. Its `need` covers the import, and any updates of the open batch.
     pub fn inherited(&self, cell_count: usize, need: Need, has_import: bool, has_open_updates: bool) -> Self {
-        let first = Outcome { cell_bytes: need.claim_bytes(0), ..Outcome::default() };
+        let first = Outcome { cell_bytes: need.reservation_bytes(0), ..Outcome::default() };
         let jobs_bytes = has_import.then_some(0).into_iter().collect();
         let (has_open_deletes, covers_inherited) = (self.has_open_deletes, has_open_updates);
         Self { settled: need, jobs_bytes, has_open_deletes, covers_inherited, ..Self::new(cell_count, &first) }
@@ -93,19 +93,19 @@ impl Needs {
         let reserved = [self].into_iter().chain(next).map(|needs| needs.reserved_bytes(&[], Depth::Reserved));
         let open_bytes = vec![reserved.fold(0, u64::saturating_add); cell_count];
         let (jobs_bytes, has_open_deletes) = (vec![0; job_count].into(), next.unwrap_or(self).has_open_deletes);
-        Self { jobs_bytes, weighing: None, open_bytes, has_open_deletes, covers_inherited: false, ..self.clone() }
+        Self { jobs_bytes, usage_probe: None, open_bytes, has_open_deletes, covers_inherited: false, ..self.clone() }
     }
 
     /// Takes what an adopted checkpoint was `found` to need in place of the guess, or notes that it could not be loaded.
     pub fn start_from(&mut self, found: Option<Need>) {
         (self.settled, self.floor) = (found.unwrap_or(self.settled), None);
         self.recent_peak_bytes = self.settled.cell_bytes;
-        self.peak_bytes = found.map_or(UNKNOWN_CLAIM_BYTES, |need| need.cell_bytes);
+        self.peak_bytes = found.map_or(UNKNOWN_RESERVATION_BYTES, |need| need.cell_bytes);
     }
 
     /// Whether the cells start from a checkpoint that could not be measured.
     pub fn is_unknown(&self) -> bool {
-        self.peak_bytes == UNKNOWN_CLAIM_BYTES
+        self.peak_bytes == UNKNOWN_RESERVATION_BYTES
     }
 
     /// Takes the outcome of the import in place of the estimate, unless that covers more.
@@ -123,7 +123,7 @@ impl Needs {
 
     /// What any cell needs, if no reservation is used.
     pub fn settled_bytes(&self) -> u64 {
-        self.claim_bytes(0, Depth::Settled)
+        self.reservation_bytes(0, Depth::Settled)
     }
 
     pub fn reserve(&mut self, request: &Request) {
@@ -136,14 +136,16 @@ impl Needs {
 
     /// Makes the open batch's reservations a job's. A weighing is then of no more use.
     pub fn close(&mut self) {
-        let job_bytes = self.take_open_bytes() + self.weighing.take().map_or(0, |weighing| weighing.reserved_bytes);
+        let job_bytes =
+            self.take_open_bytes() + self.usage_probe.take().map_or(0, |usage_probe| usage_probe.reserved_bytes);
         self.jobs_bytes.push_back(job_bytes);
         self.has_open_deletes = false;
     }
 
     /// Hands back the oldest job's reservations, now that the cells have said what they really need.
     pub fn settle(&mut self, outcome: &Outcome, is_checkpoint: bool) {
-        let granted_bytes = self.settled.claim_bytes(self.jobs_bytes.pop_front().expect("a published job was closed"));
+        let granted_bytes =
+            self.settled.reservation_bytes(self.jobs_bytes.pop_front().expect("a published job was closed"));
         let during_bytes = outcome.peak_bytes.min(granted_bytes).max(outcome.cell_bytes);
         self.peak_bytes = self.peak_bytes.max(during_bytes);
         self.recent_peak_bytes =
@@ -158,38 +160,43 @@ impl Needs {
 
     /// Whether a weighing could start now, and might hand something back or end a guess. The cells must be through with earlier jobs.
     pub fn can_weigh(&self) -> bool {
-        self.jobs_bytes.is_empty() && self.weighing.is_none() && (self.open_bytes_max(&[]) > 0 || self.is_guess)
+        self.jobs_bytes.is_empty() && self.usage_probe.is_none() && (self.open_bytes_max(&[]) > 0 || self.is_guess)
     }
 
     /// The entry that asked for the weighing that is under way.
-    pub fn weighing(&self) -> Option<u64> {
-        self.weighing.map(|weighing| weighing.index)
+    pub fn usage_probe(&self) -> Option<u64> {
+        self.usage_probe.map(|usage_probe| usage_probe.index)
     }
 
-    pub fn begin_weighing(&mut self, index: u64) {
-        self.weighing = Some(Weighing { index, reserved_bytes: self.take_open_bytes() });
+    pub fn begin_usage_probe(&mut self, index: u64) {
+        self.usage_probe = Some(UsageProbe { index, reserved_bytes: self.take_open_bytes() });
     }
 
     /// Hands back the reservations before the entry `index`, if that is the weighing under way.
-    pub fn end_weighing(&mut self, index: u64, mut found: Need) {
-        let Some(Weighing { reserved_bytes, .. }) = self.weighing.take_if(|it| it.index == index) else { return };
+    pub fn end_usage_probe(&mut self, index: u64, mut found: Need) {
+        let Some(UsageProbe { reserved_bytes, .. }) = self.usage_probe.take_if(|it| it.index == index) else { return };
         // A replay of the open batch starts from the last result's need, and no checkpoint can come between the two.
-        found.cell_bytes = found.cell_bytes.max(self.settled.claim_bytes(0));
+        found.cell_bytes = found.cell_bytes.max(self.settled.reservation_bytes(0));
         // Both are true bounds, unless one is a guess. A weighing's margin may be more than a small reservation was, and
         // no claim may grow.
         let (granted, open_bytes) = (self.settled.after(reserved_bytes), self.open_bytes_max(&[]));
-        let is_closer =
-            std::mem::take(&mut self.is_guess) || found.claim_bytes(open_bytes) <= granted.claim_bytes(open_bytes);
+        let is_closer = std::mem::take(&mut self.is_guess)
+            || found.reservation_bytes(open_bytes) <= granted.reservation_bytes(open_bytes);
         self.settled = if is_closer { found } else { granted };
         // A smaller batch has a smaller margin.
-        let highest =
-            self.floor.as_deref().copied().into_iter().chain([self.settled]).max_by_key(|need| need.claim_bytes(0));
+        let highest = self
+            .floor
+            .as_deref()
+            .copied()
+            .into_iter()
+            .chain([self.settled])
+            .max_by_key(|need| need.reservation_bytes(0));
         self.floor = highest.filter(|_| !self.has_open_deletes).map(Box::new);
     }
 
     /// Notes that the newest published job gets a checkpoint after all.
     pub fn checkpoint_newest(&mut self) {
-        self.recent_peak_bytes = self.recent_peak_bytes.min(self.settled.claim_bytes(0));
+        self.recent_peak_bytes = self.recent_peak_bytes.min(self.settled.reservation_bytes(0));
     }
 
     pub fn forget_before_checkpoint(&mut self) {
@@ -198,12 +205,12 @@ impl Needs {
 
     /// Whether the cells have yet to grow into the room that is promised to them.
     pub fn is_short_of_promise(&self) -> bool {
-        self.promised_bytes > self.settled.claim_bytes(0)
+        self.promised_bytes > self.settled.reservation_bytes(0)
     }
 
     /// Whether a checkpoint would free some room.
     pub fn has_larger_past(&self) -> bool {
-        self.peak_bytes > self.own_claim_bytes(0, Depth::Settled)
+        self.peak_bytes > self.own_reservation_bytes(0, Depth::Settled)
     }
 
     /// What is reserved in each cell, with `more_bytes` as well.
@@ -211,20 +218,20 @@ impl Needs {
         if depth == Depth::Settled {
             return more_bytes.iter().map(|&(_, bytes)| bytes).max().unwrap_or(0);
         }
-        let earlier_bytes = self.jobs_bytes.iter().copied().chain(self.weighing.map(|it| it.reserved_bytes));
+        let earlier_bytes = self.jobs_bytes.iter().copied().chain(self.usage_probe.map(|it| it.reserved_bytes));
         earlier_bytes.fold(self.open_bytes_max(more_bytes), u64::saturating_add)
     }
 
     /// The claim of a cell in which `reserved_bytes` are reserved.
-    pub fn claim_bytes(&self, reserved_bytes: u64, depth: Depth) -> u64 {
-        self.own_claim_bytes(reserved_bytes, depth).max(self.promised_bytes)
+    pub fn reservation_bytes(&self, reserved_bytes: u64, depth: Depth) -> u64 {
+        self.own_reservation_bytes(reserved_bytes, depth).max(self.promised_bytes)
     }
 
     /// The same once no room is promised to it.
-    pub fn own_claim_bytes(&self, reserved_bytes: u64, depth: Depth) -> u64 {
+    pub fn own_reservation_bytes(&self, reserved_bytes: u64, depth: Depth) -> u64 {
         let past_bytes = if depth == Depth::Past { self.peak_bytes } else { 0 };
         let needs = self.floor.as_deref().copied().into_iter().chain([self.settled]);
-        needs.map(|need| need.claim_bytes(reserved_bytes)).fold(past_bytes, u64::max)
+        needs.map(|need| need.reservation_bytes(reserved_bytes)).fold(past_bytes, u64::max)
     }
 
     /// The most that any cell has reserved in the open batch, with `more_bytes` added.

@@ -3,15 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use roundhouse_model::{CellId, MeasureId, NodeId};
+use roundhouse_model::{CellId, LayoutId, NodeId};
 use roundhouse_plan::Plan;
 use roundhouse_plan::budget::Budget;
-use roundhouse_protocol::{AdminError, Board, Handover, MeasureBoard, NodeEntry, Roles, Sender};
+use roundhouse_protocol::{AdminError, LayoutPlacement, Migration, NodeEntry, Placement, Roles, Sender};
 use serde::{Deserialize, Serialize};
 
-use crate::Ledger;
+use crate::ClusterState;
 use crate::limits::NODES_MAX;
-use crate::room::Claims;
+use crate::room::Reservations;
 
 /// A kind of work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -26,9 +26,9 @@ pub enum Task {
 
 /// One piece of work, which several nodes may do at once.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Duty {
+pub struct Assignment {
     /// Whose work.
-    pub measure: MeasureId,
+    pub measure: LayoutId,
     /// What kind.
     pub task: Task,
     /// Which cell, or for a relay which diagonal.
@@ -39,9 +39,9 @@ pub struct Duty {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Move {
     /// Gives a node a duty, if it still has the room.
-    Give(NodeId, Duty),
+    Give(NodeId, Assignment),
     /// Takes a duty from a node. The room stays taken until a [`Move::Release`].
-    Take(NodeId, Duty),
+    Take(NodeId, Assignment),
     /// Frees the room of what had been taken from a node by the board of this version, on which it has acted.
     Release(NodeId, u64),
     /// The same for a node that is not heard from, behind a [fence](crate::Fences).
@@ -66,8 +66,8 @@ pub enum Membership {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Seats {
-    pub board: Arc<Board>,
+pub(crate) struct PlacementState {
+    pub placement: Arc<Placement>,
     pub members: BTreeMap<NodeId, Member>,
     /// On how many nodes a checkpoint must be.
     pub replicas: usize,
@@ -79,25 +79,25 @@ pub(crate) struct Seats {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Member {
     pub budget: Budget,
-    pub duties: Vec<Duty>,
+    pub assignments: Vec<Assignment>,
     /// Duties that it may still be doing: a node that was cut off goes on with its cells, and they go on growing.
-    pub vacated: Vec<Duty>,
+    pub vacated: Vec<Assignment>,
     /// The board that last added to those.
     vacated_version: u64,
     /// The claims of the cells of dropped graphs that it may still be running, each after the board that dropped them.
     pub dropped: Vec<(u64, u64)>,
     /// The duties that it was given after the first board, and by which.
-    given_versions: Vec<(Duty, u64)>,
+    given_versions: Vec<(Assignment, u64)>,
     pub is_draining: bool,
     /// When it was last given a cell, unless that was at the start, or when a move left it with too many.
     pub given_cell_ms: Option<u64>,
     /// Whether no fault was the cause of that: see [`Move::NoteBalance`].
     pub is_given_for_balance: bool,
     /// The cells that the first board gave it.
-    first_cells: Vec<Duty>,
+    first_cells: Vec<Assignment>,
 }
 
-impl Duty {
+impl Assignment {
     pub(crate) fn index(self) -> usize {
         self.number.into()
     }
@@ -118,10 +118,10 @@ impl Duty {
 
 impl Member {
     fn new(budget: Budget) -> Self {
-        let (duties, vacated, given_versions, first_cells) = Default::default();
+        let (assignments, vacated, given_versions, first_cells) = Default::default();
         Self {
             budget,
-            duties,
+            assignments,
             vacated,
             vacated_version: 0,
             dropped: Vec::new(),
@@ -134,8 +134,8 @@ impl Member {
     }
 
     /// The duties of one kind that may be taking its memory.
-    pub fn tenants(&self, task: Task) -> impl Iterator<Item = Duty> {
-        self.duties.iter().chain(&self.vacated).copied().filter(move |duty| duty.task == task)
+    pub fn tenants(&self, task: Task) -> impl Iterator<Item = Assignment> {
+        self.assignments.iter().chain(&self.vacated).copied().filter(move |assignment| assignment.task == task)
     }
 
     pub fn dropped_bytes(&self) -> u64 {
@@ -144,7 +144,7 @@ impl Member {
 
     /// Whether so much room is about to come back that it may change where graphs fit.
     pub fn is_releasing_much(&self) -> bool {
-        self.dropped_bytes() > self.room_bytes() / 8
+        self.dropped_bytes() > self.quota_bytes() / 8
     }
 
     /// The boards that it has yet to act on before all the room that was taken from it is free.
@@ -153,106 +153,118 @@ impl Member {
         self.dropped.iter().map(|&(version, _)| version).chain(vacated)
     }
 
-    pub fn room_bytes(&self) -> u64 {
-        self.room_bytes_with(self.budget)
+    pub fn quota_bytes(&self) -> u64 {
+        self.quota_bytes_with(self.budget)
     }
 
     /// Its room if it had `budget`.
-    pub fn room_bytes_with(&self, budget: Budget) -> u64 {
-        budget.room_bytes(self.tenants(Task::Run).count() as u64, self.tenants(Task::Relay).count() as u64)
+    pub fn quota_bytes_with(&self, budget: Budget) -> u64 {
+        budget.quota_bytes(self.tenants(Task::Run).count() as u64, self.tenants(Task::Relay).count() as u64)
     }
 
     /// When it was last given a cell, if it now has two of one measure, or another node's beside those of its own.
     pub fn crowded_since_ms(&self) -> Option<u64> {
-        let has_sibling = |one: Duty| self.tenants(Task::Run).any(|other| other != one && other.measure == one.measure);
-        let is_guest = |one: Duty| !self.first_cells.is_empty() && !self.first_cells.contains(&one);
+        let has_sibling =
+            |one: Assignment| self.tenants(Task::Run).any(|other| other != one && other.measure == one.measure);
+        let is_guest = |one: Assignment| !self.first_cells.is_empty() && !self.first_cells.contains(&one);
         self.given_cell_ms.filter(|_| self.tenants(Task::Run).any(|one| has_sibling(one) || is_guest(one)))
     }
 
     /// The board since which it has had `duty`. An older pulse may tell of a copy that it has dropped in between.
-    pub fn given_version(&self, duty: Duty) -> u64 {
-        self.given_versions.iter().find(|&&(given, _)| given == duty).map_or(1, |&(_, version)| version)
+    pub fn given_version(&self, assignment: Assignment) -> u64 {
+        self.given_versions.iter().find(|&&(given, _)| given == assignment).map_or(1, |&(_, version)| version)
     }
 
     /// Whether the first board gave it some cell of the same measure, but not this one.
-    pub fn is_home_of_another(&self, duty: Duty) -> bool {
-        !self.first_cells.contains(&duty) && self.first_cells.iter().any(|first| first.measure == duty.measure)
+    pub fn is_home_of_another(&self, assignment: Assignment) -> bool {
+        !self.first_cells.contains(&assignment)
+            && self.first_cells.iter().any(|first| first.measure == assignment.measure)
     }
 
-    pub fn give(&mut self, duty: Duty) {
-        self.vacated.retain(|&vacated| vacated != duty);
-        if !self.duties.contains(&duty) {
-            self.duties.push(duty);
+    pub fn give(&mut self, assignment: Assignment) {
+        self.vacated.retain(|&vacated| vacated != assignment);
+        if !self.assignments.contains(&assignment) {
+            self.assignments.push(assignment);
         }
-        if duty.task == Task::Run {
-            self.give(duty.with(Task::Keep));
+        if assignment.task == Task::Run {
+            self.give(assignment.with(Task::Keep));
         }
     }
 
     /// Drops every trace of the duties of `measure`.
-    pub fn forget(&mut self, measure: MeasureId) {
-        let stays = |duty: &Duty| duty.measure != measure;
-        [&mut self.duties, &mut self.vacated, &mut self.first_cells].into_iter().for_each(|list| list.retain(stays));
-        self.given_versions.retain(|(duty, _)| stays(duty));
+    pub fn forget(&mut self, measure: LayoutId) {
+        let stays = |assignment: &Assignment| assignment.measure != measure;
+        [&mut self.assignments, &mut self.vacated, &mut self.first_cells]
+            .into_iter()
+            .for_each(|list| list.retain(stays));
+        self.given_versions.retain(|(assignment, _)| stays(assignment));
     }
 
-    pub fn take(&mut self, duty: Duty) {
-        self.duties.retain(|&held| held != duty);
-        if duty.task != Task::Keep {
-            self.vacated.push(duty);
+    pub fn take(&mut self, assignment: Assignment) {
+        self.assignments.retain(|&held| held != assignment);
+        if assignment.task != Task::Keep {
+            self.vacated.push(assignment);
         }
     }
 }
 
-impl Seats {
+impl PlacementState {
     pub fn new(plan: &Plan, measure_count: usize) -> Self {
-        let board = Arc::new(plan.first_board(measure_count));
-        let members = board.nodes.iter().map(|node| (node.id, Member::new(plan.budget_for(node)))).collect();
-        let mut seats = Self { board, members, replicas: plan.replicas(), retired: BTreeSet::new() };
-        for duty in seats.duties().collect::<Vec<_>>() {
-            for node in seats.holders(duty).to_vec() {
-                let member = seats.members.get_mut(&node).expect("the plan seats only members");
-                member.give(duty);
-                if duty.task == Task::Run {
-                    member.first_cells.push(duty);
+        let placement = Arc::new(plan.first_placement(measure_count));
+        let members = placement.nodes.iter().map(|node| (node.id, Member::new(plan.budget_for(node)))).collect();
+        let mut placement_state = Self { placement, members, replicas: plan.replicas(), retired: BTreeSet::new() };
+        for assignment in placement_state.assignments().collect::<Vec<_>>() {
+            for node in placement_state.holders(assignment).to_vec() {
+                let member = placement_state.members.get_mut(&node).expect("the plan seats only members");
+                member.give(assignment);
+                if assignment.task == Task::Run {
+                    member.first_cells.push(assignment);
                 }
             }
         }
-        seats
+        placement_state
     }
 
     /// Every duty: for each measure its cells, its relays and its checkpoints.
-    pub fn duties(&self) -> impl Iterator<Item = Duty> {
-        self.board.measures.iter().flat_map(|(&measure, board)| {
-            let tasks = [(Task::Run, &board.runners), (Task::Relay, &board.relays), (Task::Keep, &board.keepers)];
+    pub fn assignments(&self) -> impl Iterator<Item = Assignment> {
+        self.placement.measures.iter().flat_map(|(&measure, placement)| {
+            let tasks = [
+                (Task::Run, &placement.replica_nodes),
+                (Task::Relay, &placement.relays),
+                (Task::Keep, &placement.checkpoint_replicas),
+            ];
             tasks.into_iter().flat_map(move |(task, lists)| {
-                (0..lists.len() as u16).map(move |number| Duty { measure, task, number })
+                (0..lists.len() as u16).map(move |number| Assignment { measure, task, number })
             })
         })
     }
 
     /// Whether there is such a duty. There is not if its graph has been dropped, or its layout stopped.
-    fn has_duty(&self, duty: Duty) -> bool {
-        self.board.measures.get(&duty.measure).is_some_and(|part| duty.task == Task::Keep || !part.runners.is_empty())
+    fn has_assignment(&self, assignment: Assignment) -> bool {
+        self.placement
+            .measures
+            .get(&assignment.measure)
+            .is_some_and(|part| assignment.task == Task::Keep || !part.replica_nodes.is_empty())
     }
 
     /// The nodes that have `duty`.
-    pub fn holders(&self, duty: Duty) -> &[NodeId] {
-        let board = &self.board.measures[&duty.measure];
-        match duty.task {
-            Task::Run => &board.runners[duty.index()],
-            Task::Relay => &board.relays[duty.index()],
-            Task::Keep => &board.keepers[duty.index()],
+    pub fn holders(&self, assignment: Assignment) -> &[NodeId] {
+        let placement = &self.placement.measures[&assignment.measure];
+        match assignment.task {
+            Task::Run => &placement.replica_nodes[assignment.index()],
+            Task::Relay => &placement.relays[assignment.index()],
+            Task::Keep => &placement.checkpoint_replicas[assignment.index()],
         }
     }
 
     /// Whether `duty` is a cell that runs on some node that the first board did not give it to.
-    pub fn is_away_from_home(&self, duty: Duty) -> bool {
-        duty.task == Task::Run && self.holders(duty).iter().any(|node| !self.members[node].first_cells.contains(&duty))
+    pub fn is_away_from_home(&self, assignment: Assignment) -> bool {
+        assignment.task == Task::Run
+            && self.holders(assignment).iter().any(|node| !self.members[node].first_cells.contains(&assignment))
     }
 
     pub fn entry(&self, node: NodeId) -> Option<&NodeEntry> {
-        self.board.nodes.binary_search_by_key(&node, |entry| entry.id).ok().map(|at| &self.board.nodes[at])
+        self.placement.nodes.binary_search_by_key(&node, |entry| entry.id).ok().map(|at| &self.placement.nodes[at])
     }
 
     /// Whether `node` may be given work.
@@ -261,92 +273,105 @@ impl Seats {
     }
 
     /// One measure's part of the next version of the board.
-    pub fn edit(&mut self, measure: MeasureId) -> &mut MeasureBoard {
-        self.next_board().measures.get_mut(&measure).expect("the graph is in the catalogue")
+    pub fn edit(&mut self, measure: LayoutId) -> &mut LayoutPlacement {
+        self.next_placement().measures.get_mut(&measure).expect("the graph is in the catalogue")
     }
 
     /// The catalogue of the next version of the board, which every node is then sent whole.
-    pub fn edit_catalogue(&mut self) -> &mut BTreeMap<MeasureId, MeasureBoard> {
-        let board = self.next_board();
-        board.members_version = board.version;
-        &mut board.measures
+    pub fn edit_catalogue(&mut self) -> &mut BTreeMap<LayoutId, LayoutPlacement> {
+        let placement = self.next_placement();
+        placement.members_version = placement.version;
+        &mut placement.measures
     }
 
     /// Adds a graph whose `part` of the board names no nodes yet, and gives out its `duties`.
-    pub fn add_graph(&mut self, measure: MeasureId, part: MeasureBoard, duties: impl Iterator<Item = (NodeId, Duty)>) {
-        self.next_board().next_measure = measure.next();
+    pub fn add_graph(
+        &mut self,
+        measure: LayoutId,
+        part: LayoutPlacement,
+        assignments: impl Iterator<Item = (NodeId, Assignment)>,
+    ) {
+        self.next_placement().next_measure = measure.next();
         self.edit_catalogue().insert(measure, part);
-        for (node, duty) in duties {
+        for (node, assignment) in assignments {
             let mut member = self.members[&node].clone();
-            member.give(duty);
-            member.first_cells.extend((duty.task == Task::Run).then_some(duty));
-            self.reseat(node, member, duty);
+            member.give(assignment);
+            member.first_cells.extend((assignment.task == Task::Run).then_some(assignment));
+            self.reassign(node, member, assignment);
         }
         self.forget_moves(measure);
     }
 
     /// Takes a graph's duties from all. What its cells have of `claims` stays taken until a [`Move::Release`].
-    pub fn remove_graph(&mut self, measure: MeasureId, claims: &Claims) {
+    pub fn remove_graph(&mut self, measure: LayoutId, reservations: &Reservations) {
         self.forget_moves(measure);
-        self.edit_handovers().retain(|handover| handover.from != measure);
+        self.edit_migrations().retain(|migration| migration.from != measure);
         self.edit_catalogue().remove(&measure);
         for member in self.members.values_mut() {
-            let claimed_bytes = claims.on(member);
+            let taken_bytes = reservations.on(member);
             member.forget(measure);
-            if claims.on(member) < claimed_bytes {
-                member.dropped.push((self.board.version, claimed_bytes - claims.on(member)));
+            if reservations.on(member) < taken_bytes {
+                member.dropped.push((self.placement.version, taken_bytes - reservations.on(member)));
             }
         }
     }
 
     /// The same, except that the graph stays in the catalogue, and its checkpoints on their nodes.
-    pub fn keep_only_checkpoints(&mut self, measure: MeasureId, claims: &Claims) {
-        let part = MeasureBoard { runners: Vec::new(), relays: Vec::new(), ..self.board.measures[&measure].clone() };
-        self.remove_graph(measure, claims);
-        for (number, keepers) in (0..).zip(&part.keepers) {
-            for &node in keepers {
-                self.members.entry(node).and_modify(|member| member.give(Duty { measure, task: Task::Keep, number }));
+    pub fn keep_only_checkpoints(&mut self, measure: LayoutId, reservations: &Reservations) {
+        let part = LayoutPlacement {
+            replica_nodes: Vec::new(),
+            relays: Vec::new(),
+            ..self.placement.measures[&measure].clone()
+        };
+        self.remove_graph(measure, reservations);
+        for (number, checkpoint_replicas) in (0..).zip(&part.checkpoint_replicas) {
+            for &node in checkpoint_replicas {
+                self.members
+                    .entry(node)
+                    .and_modify(|member| member.give(Assignment { measure, task: Task::Keep, number }));
             }
         }
         self.edit_catalogue().insert(measure, part);
     }
 
     /// Takes the cells and relays of `measure` from all, and leaves its checkpoints.
-    pub fn stop_graph(&mut self, measure: MeasureId) {
+    pub fn stop_graph(&mut self, measure: LayoutId) {
         self.forget_moves(measure);
         let part = self.edit(measure);
-        (part.runners, part.relays) = (Vec::new(), Vec::new());
+        (part.replica_nodes, part.relays) = (Vec::new(), Vec::new());
         for member in self.members.values_mut() {
-            for duty in member.duties.clone().into_iter().filter(|it| it.measure == measure && it.task != Task::Keep) {
-                member.take(duty);
-                member.vacated_version = self.board.version;
+            for assignment in
+                member.assignments.clone().into_iter().filter(|it| it.measure == measure && it.task != Task::Keep)
+            {
+                member.take(assignment);
+                member.vacated_version = self.placement.version;
             }
         }
     }
 
     /// Takes a cell from a node that has not started it, even if no other has it.
-    pub fn unseat(&mut self, node: NodeId, cell: Duty) {
+    pub fn unseat(&mut self, node: NodeId, cell: Assignment) {
         let mut member = self.members[&node].clone();
-        member.duties.retain(|&held| held != cell);
-        self.reseat(node, member, cell);
+        member.assignments.retain(|&held| held != cell);
+        self.reassign(node, member, cell);
     }
 
     /// The handovers of the next version of the board, which every node is then sent whole.
-    pub fn edit_handovers(&mut self) -> &mut Vec<Handover> {
+    pub fn edit_migrations(&mut self) -> &mut Vec<Migration> {
         self.edit_catalogue();
-        &mut Arc::make_mut(&mut self.board).handovers
+        &mut Arc::make_mut(&mut self.placement).migrations
     }
 
     /// The next version of the board, which every node is then sent whole.
-    pub fn edit_whole(&mut self) -> &mut Board {
+    pub fn edit_whole(&mut self) -> &mut Placement {
         self.edit_catalogue();
-        Arc::make_mut(&mut self.board)
+        Arc::make_mut(&mut self.placement)
     }
 
     /// Has the numbers of graphs go on from `next`, unless they are past it.
-    pub fn skip_to(&mut self, next: MeasureId) {
+    pub fn skip_to(&mut self, next: LayoutId) {
         self.edit_catalogue();
-        Arc::make_mut(&mut self.board).next_measure = self.board.next_measure.max(next);
+        Arc::make_mut(&mut self.placement).next_measure = self.placement.next_measure.max(next);
     }
 
     /// Gives a node another cap on its memory.
@@ -356,47 +381,49 @@ impl Seats {
     }
 
     /// No amendment reaches back past a change of the catalogue, so none needs these.
-    fn forget_moves(&mut self, measure: MeasureId) {
-        let board = self.next_board();
-        board.moved_versions.retain(|&(moved, _), _| moved != measure);
-        board.members_version = board.version;
+    fn forget_moves(&mut self, measure: LayoutId) {
+        let placement = self.next_placement();
+        placement.moved_versions.retain(|&(moved, _), _| moved != measure);
+        placement.members_version = placement.version;
     }
 
     /// The members of the next version of the board.
     fn edit_members(&mut self) -> &mut Vec<NodeEntry> {
-        let board = self.next_board();
-        board.members_version = board.version;
-        &mut board.nodes
+        let placement = self.next_placement();
+        placement.members_version = placement.version;
+        &mut placement.nodes
     }
 
-    fn next_board(&mut self) -> &mut Board {
-        let board = Arc::make_mut(&mut self.board);
-        board.version += 1;
-        board
+    fn next_placement(&mut self) -> &mut Placement {
+        let placement = Arc::make_mut(&mut self.placement);
+        placement.version += 1;
+        placement
     }
 
     /// Replaces a member, and brings the board's lists for `duty` into line with it.
-    fn reseat(&mut self, node: NodeId, mut member: Member, duty: Duty) {
-        let board = self.next_board();
-        let version = board.version;
-        if member.vacated.contains(&duty) {
+    fn reassign(&mut self, node: NodeId, mut member: Member, assignment: Assignment) {
+        let placement = self.next_placement();
+        let version = placement.version;
+        if member.vacated.contains(&assignment) {
             member.vacated_version = version;
         }
-        board.moved_versions.insert((duty.measure, duty.sender()), board.version);
-        let board = board.measures.get_mut(&duty.measure).expect("the graph is in the catalogue");
-        let lists = match duty.task {
-            Task::Relay => vec![(Task::Relay, &mut board.relays)],
-            Task::Keep if board.runners.is_empty() => vec![(Task::Keep, &mut board.keepers)],
-            Task::Run | Task::Keep => vec![(Task::Run, &mut board.runners), (Task::Keep, &mut board.keepers)],
+        placement.moved_versions.insert((assignment.measure, assignment.sender()), placement.version);
+        let placement = placement.measures.get_mut(&assignment.measure).expect("the graph is in the catalogue");
+        let lists = match assignment.task {
+            Task::Relay => vec![(Task::Relay, &mut placement.relays)],
+            Task::Keep if placement.replica_nodes.is_empty() => vec![(Task::Keep, &mut placement.checkpoint_replicas)],
+            Task::Run | Task::Keep => {
+                vec![(Task::Run, &mut placement.replica_nodes), (Task::Keep, &mut placement.checkpoint_replicas)]
+            }
         };
         for (task, lists) in lists {
-            let holders = &mut lists[duty.index()];
-            if !member.duties.contains(&duty.with(task)) {
+            let holders = &mut lists[assignment.index()];
+            if !member.assignments.contains(&assignment.with(task)) {
                 holders.retain(|&holder| holder != node);
-                member.given_versions.retain(|&(given, _)| given != duty.with(task));
+                member.given_versions.retain(|&(given, _)| given != assignment.with(task));
             } else if !holders.contains(&node) {
                 holders.push(node);
-                member.given_versions.push((duty.with(task), version));
+                member.given_versions.push((assignment.with(task), version));
             }
         }
 
@@ -407,7 +434,7 @@ impl Seats {
     pub fn check(&self, change: &Membership) -> Result<(), AdminError> {
         match change {
             Membership::Join(new, _) => {
-                let rival = self.board.nodes.iter().find(|node| node.id == new.id);
+                let rival = self.placement.nodes.iter().find(|node| node.id == new.id);
                 match rival {
                     // One that is still being drained may stay as a worker.
                     _ if self.retired.contains(&new.id) && (new.roles.log || rival.is_none()) => {
@@ -435,7 +462,7 @@ impl Seats {
         self.check(change)?;
         match change {
             Membership::Join(new, budget) => {
-                if let Err(at) = self.board.nodes.binary_search_by_key(&new.id, |entry| entry.id) {
+                if let Err(at) = self.placement.nodes.binary_search_by_key(&new.id, |entry| entry.id) {
                     self.edit_members().insert(at, new.clone());
                 }
                 self.members.entry(new.id).or_insert_with(|| Member::new(*budget)).is_draining = false;
@@ -457,7 +484,7 @@ impl Seats {
 
     /// Takes a role from a node, and forgets the node if that was its last.
     fn drop_role(&mut self, node: NodeId, drop: fn(&mut Roles)) {
-        let Ok(at) = self.board.nodes.binary_search_by_key(&node, |entry| entry.id) else { return };
+        let Ok(at) = self.placement.nodes.binary_search_by_key(&node, |entry| entry.id) else { return };
         let nodes = self.edit_members();
         drop(&mut nodes[at].roles);
         if nodes[at].roles == Roles::default() {
@@ -467,7 +494,7 @@ impl Seats {
     }
 }
 
-impl Ledger {
+impl ClusterState {
     /// Makes a move, unless something has changed since the leader chose it that makes it unsafe.
     pub(crate) fn make_move(&mut self, step: Move) {
         let (Move::Give(node, _)
@@ -476,43 +503,47 @@ impl Ledger {
         | Move::Reclaim(node)
         | Move::Dismiss(node)
         | Move::NoteBalance(node)) = step;
-        let Some(mut member) = self.seats.members.get(&node).cloned() else { return };
+        let Some(mut member) = self.placement_state.members.get(&node).cloned() else { return };
         match step {
-            Move::Give(_, duty) if self.seats.is_worker(node) && self.seats.has_duty(duty) => {
-                member.give(duty);
-                if duty.task == Task::Run {
+            Move::Give(_, assignment)
+                if self.placement_state.is_worker(node) && self.placement_state.has_assignment(assignment) =>
+            {
+                member.give(assignment);
+                if assignment.task == Task::Run {
                     (member.given_cell_ms, member.is_given_for_balance) = (Some(self.now_ms), false);
                 }
-                if duty.task == Task::Keep || self.claims().on(&member) <= member.room_bytes() {
-                    self.seats.reseat(node, member, duty);
+                if assignment.task == Task::Keep || self.reservations().on(&member) <= member.quota_bytes() {
+                    self.placement_state.reassign(node, member, assignment);
                 }
             }
-            Move::Take(_, duty) if member.duties.contains(&duty) => {
-                let (needed, is_bound) = match duty.task {
-                    Task::Keep => (self.seats.replicas, member.duties.contains(&duty.with(Task::Run))),
-                    Task::Run | Task::Relay => (self.track(duty.measure).policy.copies, false),
+            Move::Take(_, assignment) if member.assignments.contains(&assignment) => {
+                let (needed, is_bound) = match assignment.task {
+                    Task::Keep => {
+                        (self.placement_state.replicas, member.assignments.contains(&assignment.with(Task::Run)))
+                    }
+                    Task::Run | Task::Relay => (self.layout_state(assignment.measure).policy.copies, false),
                 };
-                if self.seats.holders(duty).len() > needed && !is_bound {
-                    member.take(duty);
-                    self.seats.reseat(node, member, duty);
+                if self.placement_state.holders(assignment).len() > needed && !is_bound {
+                    member.take(assignment);
+                    self.placement_state.reassign(node, member, assignment);
                 }
             }
             Move::Release(_, version) => {
                 member.vacated.retain(|_| version < member.vacated_version);
                 member.dropped.retain(|&(dropped_in, _)| version < dropped_in);
-                self.seats.members.insert(node, member);
+                self.placement_state.members.insert(node, member);
             }
             Move::Reclaim(_) => {
                 let version = member.owed_versions().max().unwrap_or(0);
                 self.fence(version);
                 self.make_move(Move::Release(node, version));
             }
-            Move::Dismiss(_) if member.is_draining && member.duties.is_empty() => {
-                self.seats.members.insert(node, Member::new(member.budget));
-                self.seats.drop_role(node, |roles| roles.worker = false);
+            Move::Dismiss(_) if member.is_draining && member.assignments.is_empty() => {
+                self.placement_state.members.insert(node, Member::new(member.budget));
+                self.placement_state.drop_role(node, |roles| roles.worker = false);
             }
             Move::NoteBalance(_) if member.given_cell_ms == Some(self.now_ms) => {
-                self.seats.members.insert(node, Member { is_given_for_balance: true, ..member });
+                self.placement_state.members.insert(node, Member { is_given_for_balance: true, ..member });
             }
             _ => {}
         }
@@ -520,10 +551,14 @@ impl Ledger {
 
     /// Whether some cell takes room both on the node that it is leaving and on another.
     pub(crate) fn is_cell_in_transit(&self) -> bool {
-        let has_spare = |(&id, part): (_, &MeasureBoard)| {
-            part.runners.iter().any(|runners| runners.len() > self.track(id).policy.copies)
+        let has_spare = |(&id, part): (_, &LayoutPlacement)| {
+            part.replica_nodes.iter().any(|replica_nodes| replica_nodes.len() > self.layout_state(id).policy.copies)
         };
-        self.board().measures.iter().any(has_spare)
-            || self.seats.members.values().any(|member| member.vacated.iter().any(|duty| duty.task == Task::Run))
+        self.placement().measures.iter().any(has_spare)
+            || self
+                .placement_state
+                .members
+                .values()
+                .any(|member| member.vacated.iter().any(|assignment| assignment.task == Task::Run))
     }
 }

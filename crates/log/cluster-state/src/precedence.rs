@@ -4,11 +4,11 @@
 //! only without them would be told to wait for ever. So the leader names it in the log, and others leave room for it
 //! until it is applied, or no longer sent.
 
-use roundhouse_model::{MeasureId, mix};
+use roundhouse_model::{LayoutId, mix};
 use roundhouse_protocol::Request;
 use serde::{Deserialize, Serialize};
 
-use crate::Ledger;
+use crate::ClusterState;
 
 /// A request that has not been sent again for this long is taken to be given up. Its writer is told to wait a second.
 pub(crate) const GIVEN_UP_MS: u64 = 5_000;
@@ -17,7 +17,7 @@ pub(crate) const GIVEN_UP_MS: u64 = 5_000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Precedence {
     pub(crate) key: u64,
-    pub(crate) measure: MeasureId,
+    pub(crate) measure: LayoutId,
     /// What it reserves in its largest cell, and hands to its busiest diagonal.
     pub(crate) reserve_bytes: u64,
     pub(crate) diagonal_updates: u32,
@@ -46,14 +46,14 @@ pub fn key(request: &Request) -> u64 {
     sender.chain(sizes).fold(request.measure.0.into(), |state, word| mix(state ^ word))
 }
 
-impl Ledger {
+impl ClusterState {
     /// The request that has precedence at `now_ms`, if any.
     pub(crate) fn precedence(&self, now_ms: u64) -> Option<Precedence> {
         self.precedence.filter(|first| now_ms < first.seen_ms + GIVEN_UP_MS)
     }
 
     /// Whether `claimant` has precedence already, or has waited longer than the request that has.
-    pub(crate) fn may_precede(&self, claimant: Precedence, now_ms: u64) -> bool {
-        self.precedence(now_ms).is_none_or(|first| first.key == claimant.key || claimant.since_ms < first.since_ms)
+    pub(crate) fn may_precede(&self, contender: Precedence, now_ms: u64) -> bool {
+        self.precedence(now_ms).is_none_or(|first| first.key == contender.key || contender.since_ms < first.since_ms)
     }
 }

@@ -5,30 +5,30 @@
 
 use std::collections::BTreeMap;
 
-use roundhouse_model::MeasureId;
+use roundhouse_model::LayoutId;
 use roundhouse_plan::Policy;
 use roundhouse_protocol::{CreateError, Created, Request};
 
 use crate::needs::Depth;
 use crate::room::is_restore;
-use crate::{FirstPlacement, Ledger, NewGraph, Obstacle};
+use crate::{ClusterState, FirstPlacement, NewGraph, Obstacle};
 
 /// By a graph's id and its measure, which both outlast a move and a drop. A cluster's first two graphs share their id.
 pub(crate) type Quotas = BTreeMap<(u64, String), u64>;
 
-impl Ledger {
-    pub(crate) fn quota_key(&self, measure: MeasureId) -> (u64, String) {
-        let graph = &self.board().measures[&measure].graph;
+impl ClusterState {
+    pub(crate) fn quota_key(&self, measure: LayoutId) -> (u64, String) {
+        let graph = &self.placement().measures[&measure].graph;
         (graph.id, graph.definition.measure.clone())
     }
 
     /// The quota of the graph under `measure`.
-    pub(crate) fn max_bytes(&self, measure: MeasureId) -> Option<u64> {
+    pub(crate) fn max_bytes(&self, measure: LayoutId) -> Option<u64> {
         Some(&self.quotas).filter(|all| !all.is_empty())?.get(&self.quota_key(measure)).copied()
     }
 
     /// What that leaves to each copy of a cell, if the graph is run by `policy`.
-    pub(crate) fn cell_quota_bytes(&self, measure: MeasureId, policy: Policy) -> Option<u64> {
+    pub(crate) fn cell_quota_bytes(&self, measure: LayoutId, policy: Policy) -> Option<u64> {
         Some(self.max_bytes(measure)? / (policy.grid.cell_count() * policy.copies) as u64)
     }
 
@@ -41,7 +41,7 @@ impl Ledger {
         };
         if before != max_bytes {
             // Gateways get the quotas with the catalogue.
-            self.seats.edit_catalogue();
+            self.placement_state.edit_catalogue();
         }
         true
     }
@@ -66,15 +66,17 @@ impl Ledger {
 
     /// What its graph's quota has against the inserts of `request`.
     pub(crate) fn quota_obstacle(&self, request: &Request) -> Option<Obstacle> {
-        let (max_bytes, track) = (self.max_bytes(request.measure)?, self.track(request.measure));
-        let cell_bytes_max = self.cell_quota_bytes(request.measure, track.policy)?;
+        let (max_bytes, layout_state) = (self.max_bytes(request.measure)?, self.layout_state(request.measure));
+        let cell_bytes_max = self.cell_quota_bytes(request.measure, layout_state.policy)?;
         let passes = |depth| {
-            track.needs.own_claim_bytes(track.needs.reserved_bytes(&request.reserve_bytes, depth), depth)
+            layout_state
+                .needs
+                .own_reservation_bytes(layout_state.needs.reserved_bytes(&request.reserve_bytes, depth), depth)
                 > cell_bytes_max
         };
         match passes(Depth::Settled) {
             _ if request.reserve_bytes.is_empty() || is_restore(request) => None,
-            true if !self.is_manual && track.is_freeing() => Some(Obstacle::Freeing),
+            true if !self.is_manual && layout_state.is_freeing() => Some(Obstacle::Freeing),
             true => Some(Obstacle::Quota { max_bytes }),
             false => passes(Depth::Reserved).then_some(Obstacle::Reservations),
         }

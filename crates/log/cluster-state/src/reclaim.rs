@@ -8,19 +8,19 @@
 //! - A *late checkpoint* is one of a job that has already run. The cells have gone on into the open batch, so they make
 //!   it by a replay, as they would if its files were lost.
 
-use roundhouse_model::MeasureId;
+use roundhouse_model::LayoutId;
 use roundhouse_protocol::{LogIndex, Positions};
 
-use crate::{Command, Ledger, Obstacle};
+use crate::{ClusterState, Command, Obstacle};
 
-impl Ledger {
+impl ClusterState {
     /// What the leader should commit for a request that has met `obstacle`, if no close will clear it.
     pub fn remedies(&self, obstacle: Obstacle) -> Vec<Command> {
         let remedy = |measure| match obstacle {
             _ if !self.is_manual => None,
-            Obstacle::Reservations => self.track(measure).needs.can_weigh().then_some(Command::Weigh(measure)),
+            Obstacle::Reservations => self.layout_state(measure).needs.can_weigh().then_some(Command::Weigh(measure)),
             Obstacle::Unweighed => {
-                let needs = &self.track(measure).needs;
+                let needs = &self.layout_state(measure).needs;
                 (needs.is_guess && needs.can_weigh()).then_some(Command::Weigh(measure))
             }
             Obstacle::Past => self.late_positions(measure).map(|_| Command::Checkpoint(measure)),
@@ -30,33 +30,34 @@ impl Ledger {
     }
 
     /// The entry that asked the cells of `measure` for weights which the ledger is still waiting for.
-    pub fn weighing(&self, measure: MeasureId) -> Option<LogIndex> {
-        self.tracks.get(&measure).filter(|_| !self.is_dropped(measure))?.needs.weighing().map(LogIndex)
+    pub fn usage_probe(&self, measure: LayoutId) -> Option<LogIndex> {
+        self.layout_states.get(&measure).filter(|_| !self.is_dropped(measure))?.needs.usage_probe().map(LogIndex)
     }
 
     /// Begins a weighing in the entry that has just been counted, if there is still a use for one.
-    pub(crate) fn weigh(&mut self, measure: MeasureId) {
-        let (index, track) = (self.end.index, self.track_mut(measure));
-        if track.needs.can_weigh() {
-            track.needs.begin_weighing(index);
-            track.trail.weigh(index);
+    pub(crate) fn weigh(&mut self, measure: LayoutId) {
+        let (index, layout_state) = (self.end.index, self.layout_state_mut(measure));
+        if layout_state.needs.can_weigh() {
+            layout_state.needs.begin_usage_probe(index);
+            layout_state.trail.weigh(index);
         }
     }
 
     /// Orders a checkpoint of the newest published job, if there is still a use for one.
-    pub(crate) fn checkpoint_late(&mut self, measure: MeasureId) {
+    pub(crate) fn checkpoint_late(&mut self, measure: LayoutId) {
         if let Some(positions) = self.late_positions(measure) {
-            self.track_mut(measure).needs.checkpoint_newest();
+            self.layout_state_mut(measure).needs.checkpoint_newest();
             self.order_checkpoint(measure, self.newest(measure), positions);
         }
     }
 
     /// The positions for a late checkpoint, if one can be made. A graph with sources may have to finish its jobs first.
-    fn late_positions(&self, measure: MeasureId) -> Option<Positions> {
+    fn late_positions(&self, measure: LayoutId) -> Option<Positions> {
         let is_of_use =
             self.is_graph(measure) && self.can_free_room(measure) && self.newest(measure) > self.stable(measure);
         // No cell runs a job of 0.1.0 again, and that release may have left files under its name.
-        let is_converted = self.board().conversions.get(&measure).is_some_and(|it| it.through >= self.newest(measure));
+        let is_converted =
+            self.placement().conversions.get(&measure).is_some_and(|it| it.through >= self.newest(measure));
         (is_of_use && !is_converted).then(|| self.positions_after_job(measure, self.newest(measure)))?
     }
 }

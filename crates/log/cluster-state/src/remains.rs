@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use roundhouse_model::{Batch, CellId, MeasureId};
-use roundhouse_protocol::{GraphEntry, Holding, Inventory, MeasureBoard, Provenance};
+use roundhouse_model::{Batch, CellId, LayoutId};
+use roundhouse_protocol::{GraphEntry, Holding, Inventory, LayoutPlacement, Provenance};
 
 /// How far a checkpoint can be relied on, the least first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -21,9 +21,9 @@ pub(crate) enum Grade {
 pub struct Remains {
     /// Each file, as its best copy is.
     files: BTreeMap<Holding, Grade>,
-    pub(crate) layouts: BTreeMap<MeasureId, MeasureBoard>,
-    exports: BTreeSet<(MeasureId, Batch)>,
-    pub(crate) provenances: BTreeMap<(MeasureId, Batch), Provenance>,
+    pub(crate) layouts: BTreeMap<LayoutId, LayoutPlacement>,
+    exports: BTreeSet<(LayoutId, Batch)>,
+    pub(crate) provenances: BTreeMap<(LayoutId, Batch), Provenance>,
 }
 
 impl Remains {
@@ -50,14 +50,14 @@ impl Remains {
         self.exports.extend(exports.iter().map(|it| (it.measure, it.batch)));
         for noted in layouts.into_iter().flatten() {
             // An old layout that has been stopped has no runners left to go by.
-            if !noted.part.runners.is_empty() {
+            if !noted.part.replica_nodes.is_empty() {
                 self.layouts.insert(noted.measure, noted.part);
             }
         }
     }
 
     /// The sound checkpoints of all layouts that are noted.
-    pub(crate) fn noted_checkpoints(&self) -> impl Iterator<Item = (Batch, MeasureId, &MeasureBoard)> {
+    pub(crate) fn noted_checkpoints(&self) -> impl Iterator<Item = (Batch, LayoutId, &LayoutPlacement)> {
         self.layouts.iter().flat_map(|(&id, part)| {
             let sound = self.checkpoints_of(id, part).filter(|&(_, grade)| grade == Grade::Sound);
             sound.map(move |(batch, _)| (batch, id, part))
@@ -65,35 +65,35 @@ impl Remains {
     }
 
     /// The whole checkpoints of one layout.
-    pub(crate) fn checkpoints_of(&self, id: MeasureId, part: &MeasureBoard) -> impl Iterator<Item = (Batch, Grade)> {
+    pub(crate) fn checkpoints_of(&self, id: LayoutId, part: &LayoutPlacement) -> impl Iterator<Item = (Batch, Grade)> {
         let firsts = self.files.keys().filter(move |it| (it.measure, it.cell) == (id, CellId(0))).map(|it| it.batch);
         let batches = firsts.filter(move |&batch| !self.exports.contains(&(id, batch)));
         batches.filter_map(move |batch| Some((batch, self.grade(id, part, batch)?)))
     }
 
     /// The graph that has the layout `measure`, by the notes.
-    pub(crate) fn noted_graph(&self, measure: MeasureId) -> Option<&GraphEntry> {
+    pub(crate) fn noted_graph(&self, measure: LayoutId) -> Option<&GraphEntry> {
         self.layouts.get(&measure).map(|part| &*part.graph)
     }
 
     /// The number after those of all layouts that have left a trace.
-    pub(crate) fn first_unused(&self) -> MeasureId {
+    pub(crate) fn first_unused(&self) -> LayoutId {
         let used = self.files.keys().map(|it| it.measure).chain(self.layouts.keys().copied());
-        used.max().map_or(MeasureId(0), MeasureId::next)
+        used.max().map_or(LayoutId(0), LayoutId::next)
     }
 
     /// What a checkpoint says of its requests, if some node can read that in its file.
-    pub fn provenance(&self, measure: MeasureId, batch: Batch) -> Option<Provenance> {
+    pub fn provenance(&self, measure: LayoutId, batch: Batch) -> Option<Provenance> {
         self.provenances.get(&(measure, batch)).cloned()
     }
 
     /// That of a checkpoint's worst file, or none if one is missing.
-    pub(crate) fn grade(&self, measure: MeasureId, part: &MeasureBoard, batch: Batch) -> Option<Grade> {
+    pub(crate) fn grade(&self, measure: LayoutId, part: &LayoutPlacement, batch: Batch) -> Option<Grade> {
         let cells = (0..).map(CellId).take(part.graph.layout.setup.grid.cell_count());
         cells.map(|cell| self.files.get(&Holding { measure, cell, batch }).copied()).min().flatten()
     }
 
-    pub(crate) fn is_whole(&self, measure: MeasureId, part: &MeasureBoard, batch: Batch) -> bool {
+    pub(crate) fn is_whole(&self, measure: LayoutId, part: &LayoutPlacement, batch: Batch) -> bool {
         self.grade(measure, part, batch).is_some()
     }
 }

@@ -12,7 +12,7 @@ use std::ops::Range;
 
 use roundhouse_model::{Batch, mix};
 
-use crate::{Closing, Ledger, Obstacle};
+use crate::{Closing, ClusterState, Obstacle};
 
 /// Where a cluster's first restore puts the offset. At 100 batches a second, counting up to there takes 30 years.
 const DRAWN_OFFSETS: Range<u64> = 100_000_000_000..500_000_000_000;
@@ -21,7 +21,7 @@ const LATER_STEP: u64 = 100_000_000;
 /// The rest of a generation is left for its batches.
 const OFFSET_MAX: u64 = 900_000_000_000;
 
-impl Ledger {
+impl ClusterState {
     /// Goes on with numbers that the cluster whose backup is of the batch `old` has not used. Returns the open batch.
     pub(crate) fn skip_past(&mut self, old: Batch, random: u64) -> Result<Batch, Obstacle> {
         let offset = self.open_batch.next().in_generation(0).0;
@@ -32,7 +32,7 @@ impl Ledger {
         // Receipts may name the open batch, so it ends under its present number.
         if !self.is_manual {
             self.end_batch(&[], &Closing::default());
-        } else if self.graphs().any(|measure| self.track(measure).has_updates) {
+        } else if self.graphs().any(|measure| self.layout_state(measure).has_updates) {
             self.close(&Closing::default())?;
         }
         // Results depend on their batches' numbers, and manual batches are for runs that must agree.

@@ -3,17 +3,17 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, MeasureId};
+use roundhouse_model::{Batch, LayoutId};
 use roundhouse_plan::Policy;
-use roundhouse_protocol::{Checkpoint, GraphEntry, LogIndex, MeasureBoard, NotedLayout, Provenance};
+use roundhouse_protocol::{Checkpoint, GraphEntry, LayoutPlacement, LogIndex, NotedLayout, Provenance};
 use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
 use crate::adoption::noted_copies;
+use crate::layout_state::LayoutState;
 use crate::limits::GRAPHS_MAX;
 use crate::remains::is_same_graph;
-use crate::track::Track;
-use crate::{Ledger, Remains};
+use crate::{ClusterState, Remains};
 
 /// All that the ledger needs to bring back a graph that it has never heard of.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -33,21 +33,21 @@ pub struct Revival {
 /// The numbers that a log has given to layouts.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Numbering {
-    next: MeasureId,
+    next: LayoutId,
     /// Those that have no checkpoint, and so may never have been committed.
-    unproved: BTreeMap<MeasureId, Arc<GraphEntry>>,
+    unproved: BTreeMap<LayoutId, Arc<GraphEntry>>,
 }
 
 impl Numbering {
     /// Whether the log has not given out the first number of `graph`, or has given it to another.
     fn has_never_had(&self, graph: &GraphEntry) -> bool {
-        let first = MeasureId(graph.id as u32);
+        let first = LayoutId(graph.id as u32);
         // All graphs that the cluster began with have the id 0.
         graph.id != 0 && (first >= self.next || self.unproved.get(&first).is_some_and(|it| !is_same_graph(it, graph)))
     }
 }
 
-impl Ledger {
+impl ClusterState {
     /// For each name, the newest whole checkpoint among the `remains` of the last graph that the lost history has given it.
     pub fn lost_graphs(&self, remains: &Remains) -> Vec<(NotedLayout, Batch)> {
         let mut found = Vec::from_iter(remains.noted_checkpoints());
@@ -75,9 +75,9 @@ impl Ledger {
     /// That of the log which has survived.
     fn numbering(&self) -> Numbering {
         self.survived.clone().unwrap_or_else(|| {
-            let unproved = self.board().measures.iter().filter(|(_, part)| !part.has_checkpoint());
+            let unproved = self.placement().measures.iter().filter(|(_, part)| !part.has_checkpoint());
             let unproved = unproved.map(|(&id, part)| (id, part.graph.clone())).collect();
-            Numbering { next: self.board().next_measure, unproved }
+            Numbering { next: self.placement().next_measure, unproved }
         })
     }
 
@@ -86,7 +86,7 @@ impl Ledger {
         self.survived = Some(self.numbering());
     }
 
-    fn is_free_for_name(&self, measure: MeasureId, graph: &GraphEntry) -> bool {
+    fn is_free_for_name(&self, measure: LayoutId, graph: &GraphEntry) -> bool {
         !self.has(measure) || self.find(&graph.name) == Some(measure)
     }
 
@@ -94,7 +94,7 @@ impl Ledger {
     ///
     /// The test for its generation turns an entry away that comes late, after the generation has begun.
     fn may_revive(&self, graph: &GraphEntry, batch: Batch) -> bool {
-        let has_place = match self.find(&graph.name).map(|id| (id, &self.board().measures[&id])) {
+        let has_place = match self.find(&graph.name).map(|id| (id, &self.placement().measures[&id])) {
             Some((id, other)) => {
                 let is_proved = self.has_reported(id) || other.has_checkpoint();
                 (other.graph.id <= graph.id || !is_proved) && !is_same_graph(&other.graph, graph)
@@ -114,15 +114,15 @@ impl Ledger {
         if let Some(namesake) = self.find(&part.graph.name) {
             self.remove_graph(namesake);
         }
-        let (created, index, next_measure) = (part.graph.created, self.end.index, self.board().next_measure);
+        let (created, index, next_measure) = (part.graph.created, self.end.index, self.placement().next_measure);
         let policy = Policy { grid: part.graph.layout.setup.grid, copies: noted_copies(part), ..*policy };
         // Other graphs may have the numbers of its former layouts here.
         let graph = Arc::new(GraphEntry { former_ids: Vec::new(), ..GraphEntry::clone(&part.graph) });
-        let duties = self.duties_as_noted(*measure, part);
-        self.tracks.insert(*measure, Track::new(policy, empty, created, index));
-        let unplaced = MeasureBoard::unplaced(graph, Checkpoint { batch: created, closed_at: LogIndex(index) });
-        self.seats.add_graph(*measure, unplaced, duties.into_iter());
-        self.seats.skip_to(next_measure);
+        let assignments = self.assignments_as_noted(*measure, part);
+        self.layout_states.insert(*measure, LayoutState::new(policy, empty, created, index));
+        let unplaced = LayoutPlacement::unplaced(graph, Checkpoint { batch: created, closed_at: LogIndex(index) });
+        self.placement_state.add_graph(*measure, unplaced, assignments.into_iter());
+        self.placement_state.skip_to(next_measure);
         self.adopt(*measure, *batch, provenance.as_ref());
     }
 }

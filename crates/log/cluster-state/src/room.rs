@@ -13,13 +13,13 @@
 
 use std::collections::BTreeMap;
 
-use roundhouse_model::MeasureId;
-use roundhouse_protocol::{Handover, RESTORE_PREFIX, Request};
+use roundhouse_model::LayoutId;
+use roundhouse_protocol::{Migration, RESTORE_PREFIX, Request};
 
+use crate::layout_state::LayoutState;
 use crate::needs::{Depth, Needs};
-use crate::seats::Member;
-use crate::track::Track;
-use crate::{Command, Ledger, NewGraph, Obstacle, Precedence, Task};
+use crate::placement_state::Member;
+use crate::{ClusterState, Command, NewGraph, Obstacle, Precedence, Task};
 
 /// For this long after a node took in a lost node's cell, its being full is put down to the fault.
 const CROWDING_EXCUSE_MS: u64 = 60_000;
@@ -36,33 +36,37 @@ pub(crate) fn is_restore(request: &Request) -> bool {
 /// A graph's need depends a little on the seed and on the order of its updates. So the last 3% is kept for restores, or
 /// a full cluster's backup might not fit its equal. None is kept of the first mebibytes, which empty cells need,
 /// but the smallest nodes have little more than those, so they count for half of the room at most.
-fn is_kept_from(request: &Request, member: &Member, claimed_bytes: u64) -> bool {
-    let room_bytes = member.room_bytes();
-    !is_restore(request) && claimed_bytes > room_bytes - (room_bytes - (room_bytes / 2).min(4 << 20)) / 32
+fn is_kept_from(request: &Request, member: &Member, taken_bytes: u64) -> bool {
+    let quota_bytes = member.quota_bytes();
+    !is_restore(request) && taken_bytes > quota_bytes - (quota_bytes - (quota_bytes / 2).min(4 << 20)) / 32
 }
 
-impl Ledger {
+impl ClusterState {
     /// What keeps the inserts of `request` out, if anything does.
     pub(crate) fn room_obstacle(&self, request: &Request, now_ms: u64) -> Option<Obstacle> {
         if request.reserve_bytes.is_empty() {
             return None;
         }
         let depths = [Depth::Settled, Depth::Reserved, Depth::Past];
-        let claims_at = |depth| [Some(request), None].map(|it| self.claims_bytes(depth, it, is_restore(request)));
-        let claims = depths.map(claims_at);
+        let reservations_at =
+            |depth| [Some(request), None].map(|it| self.reservations_bytes(depth, it, is_restore(request)));
+        let reservations = depths.map(reservations_at);
         // A node may have been given more memory than the graph's layout was made for.
-        let cell_bytes_max = self.board().measures[&request.measure].graph.layout.setup.cell_bytes_max;
+        let cell_bytes_max = self.placement().measures[&request.measure].graph.layout.setup.cell_bytes_max;
         let outgrows_layout = |depth: Depth| {
-            let [after_bytes, before_bytes] = claims[depth as usize].each_ref().map(|it| it.of(request.measure));
+            let [after_bytes, before_bytes] = reservations[depth as usize].each_ref().map(|it| it.of(request.measure));
             after_bytes > cell_bytes_max.max(before_bytes)
         };
         let overflows = |member: &Member, depth: Depth| {
-            let [after_bytes, before_bytes] = claims[depth as usize].each_ref().map(|claims| claims.on(member));
-            (after_bytes > member.room_bytes() || is_kept_from(request, member, before_bytes) || outgrows_layout(depth))
+            let [after_bytes, before_bytes] =
+                reservations[depth as usize].each_ref().map(|reservations| reservations.on(member));
+            (after_bytes > member.quota_bytes()
+                || is_kept_from(request, member, before_bytes)
+                || outgrows_layout(depth))
                 && after_bytes > before_bytes
         };
         // Cells give back the room of deletes in their next jobs, and under manual batches there may be none.
-        let is_freeing = !self.is_manual && self.track(request.measure).is_freeing();
+        let is_freeing = !self.is_manual && self.layout_state(request.measure).is_freeing();
         // Another client may always have just dropped something, and that must not hide for ever that this graph is full.
         let fits_after_drops = |member: &Member| {
             let mut rid = self.once_wound_down(member);
@@ -82,7 +86,7 @@ impl Ledger {
             _ => Obstacle::Past,
         };
         let takes_spare_room = |depth: Depth| {
-            let [after, before] = &claims[depth as usize];
+            let [after, before] = &reservations[depth as usize];
             after.of(request.measure) > before.of(request.measure) && self.takes_spare_room(after)
         };
         let spare_room_obstacle = (!is_restore(request) && takes_spare_room(Depth::Past)).then(|| match () {
@@ -92,18 +96,18 @@ impl Ledger {
             () if is_freeing => Obstacle::Freeing,
             () => Obstacle::Full,
         });
-        let crowded = self.seats.members.values().filter(|member| overflows(member, Depth::Past));
+        let crowded = self.placement_state.members.values().filter(|member| overflows(member, Depth::Past));
         crowded.map(obstacle).chain(spare_room_obstacle).max()
     }
 
     /// Excuses the nodes that have more than their share of the cells of `measure`, whose move has just ended.
     ///
     /// The old cells kept the new ones off their nodes. Those are now free, and the leader is about to even out the load.
-    pub(crate) fn expect_balance(&mut self, measure: MeasureId) {
+    pub(crate) fn expect_balance(&mut self, measure: LayoutId) {
         let cell_count = |member: &Member| member.tenants(Task::Run).filter(|it| it.measure == measure).count();
-        let workers = self.seats.members.iter().filter(|&(&node, _)| self.seats.is_worker(node));
+        let workers = self.placement_state.members.iter().filter(|&(&node, _)| self.placement_state.is_worker(node));
         let least_count = workers.map(|(_, member)| cell_count(member)).min().unwrap_or(0);
-        for member in self.seats.members.values_mut().filter(|member| cell_count(member) > least_count + 1) {
+        for member in self.placement_state.members.values_mut().filter(|member| cell_count(member) > least_count + 1) {
             let is_standing_in = !member.is_given_for_balance
                 && member.crowded_since_ms().is_some_and(|ms| self.now_ms < ms + CROWDING_EXCUSE_MS);
             if !is_standing_in {
@@ -114,16 +118,19 @@ impl Ledger {
 
     /// The graphs whose cells are about to say how much room an adopted checkpoint takes. One that cannot go on must
     /// hold up no other.
-    pub(crate) fn unweighed(&self) -> impl Iterator<Item = MeasureId> {
-        let is_awaited = |track: &Track| track.needs.is_guess && !track.is_halted && !track.is_stranded;
-        self.tracks.iter().filter(move |(_, track)| is_awaited(track)).map(|(&id, _)| id)
+    pub(crate) fn unweighed(&self) -> impl Iterator<Item = LayoutId> {
+        let is_awaited = |layout_state: &LayoutState| {
+            layout_state.needs.is_guess && !layout_state.is_halted && !layout_state.is_stranded
+        };
+        self.layout_states.iter().filter(move |(_, layout_state)| is_awaited(layout_state)).map(|(&id, _)| id)
     }
 
     /// Whether it is not known yet how much room the nodes of `measure` have left.
-    pub(crate) fn is_room_unknown(&self, measure: MeasureId) -> bool {
-        let runs = |member: &Member, id| member.tenants(Task::Run).any(|duty| duty.measure == id);
-        let is_beside = |id| self.seats.members.values().any(|member| runs(member, id) && runs(member, measure));
-        self.track(measure).needs.is_guess || self.unweighed().any(is_beside)
+    pub(crate) fn is_room_unknown(&self, measure: LayoutId) -> bool {
+        let runs = |member: &Member, id| member.tenants(Task::Run).any(|assignment| assignment.measure == id);
+        let is_beside =
+            |id| self.placement_state.members.values().any(|member| runs(member, id) && runs(member, measure));
+        self.layout_state(measure).needs.is_guess || self.unweighed().any(is_beside)
     }
 
     /// Whether `request` could keep `first` out, once the jobs that are in flight now have ended.
@@ -134,31 +141,31 @@ impl Ledger {
         if request.reserve_bytes.is_empty() || first.reserve_bytes == 0 {
             return false;
         }
-        let claim = |measure, more_bytes, depth| {
+        let reservation = |measure, more_bytes, depth| {
             let kept_bytes = if measure == first.measure { first.reserve_bytes } else { 0 };
-            let needs = &self.track(measure).needs;
-            needs.claim_bytes(needs.reserved_bytes(more_bytes, depth).saturating_add(kept_bytes), depth)
+            let needs = &self.layout_state(measure).needs;
+            needs.reservation_bytes(needs.reserved_bytes(more_bytes, depth).saturating_add(kept_bytes), depth)
         };
-        let least = self.claims_by(|measure| claim(measure, &[], Depth::Settled));
-        let more_bytes = claim(request.measure, &request.reserve_bytes, Depth::Past) - least.of(request.measure);
+        let least = self.reservations_by(|measure| reservation(measure, &[], Depth::Settled));
+        let more_bytes = reservation(request.measure, &request.reserve_bytes, Depth::Past) - least.of(request.measure);
         let cells =
             |member: &Member, measure| member.tenants(Task::Run).filter(|it| it.measure == measure).count() as u64;
         let mut is_in_the_way = false;
-        for member in self.seats.members.values().filter(|member| cells(member, first.measure) > 0) {
+        for member in self.placement_state.members.values().filter(|member| cells(member, first.measure) > 0) {
             // Then `first` is refused for good, and nobody has to wait for it.
-            let Some(left_bytes) = member.room_bytes().checked_sub(least.on(member)) else { return false };
+            let Some(left_bytes) = member.quota_bytes().checked_sub(least.on(member)) else { return false };
             let shares = self.measures().filter(|&measure| cells(member, measure) > 0).count() as u64;
             is_in_the_way |= more_bytes.saturating_mul(cells(member, request.measure)) > left_bytes / shares;
         }
         let all_shares_bytes =
-            more_bytes.saturating_mul(self.tracks.len() as u64).saturating_add(least.of(request.measure));
+            more_bytes.saturating_mul(self.layout_states.len() as u64).saturating_add(least.of(request.measure));
         !self.takes_spare_room(&least)
             && (is_in_the_way || self.takes_spare_room(&least.with(request.measure, all_shares_bytes)))
     }
 
     /// Whether room is being kept for graphs that are restored. Work then moves only if it must, as it would take up the slack.
     pub(crate) fn has_promises(&self) -> bool {
-        self.tracks.values().any(|track| track.needs.promised_bytes > 0)
+        self.layout_states.values().any(|layout_state| layout_state.needs.promised_bytes > 0)
     }
 
     /// Ends the promises that an accepted `request` shows to be of no more use.
@@ -168,18 +175,22 @@ impl Ledger {
         self.end_promises_to(|measure| !is_restore(request) || (request.has_deletes && request.measure == measure));
     }
 
-    pub(crate) fn end_promises_to(&mut self, is_over: impl Fn(MeasureId) -> bool) {
-        self.tracks.iter_mut().filter(|(id, _)| is_over(**id)).for_each(|(_, track)| track.needs.promised_bytes = 0);
+    pub(crate) fn end_promises_to(&mut self, is_over: impl Fn(LayoutId) -> bool) {
+        self.layout_states
+            .iter_mut()
+            .filter(|(id, _)| is_over(**id))
+            .for_each(|(_, layout_state)| layout_state.needs.promised_bytes = 0);
     }
 
     /// The claims as they are.
-    pub(crate) fn claims(&self) -> Claims {
-        self.claims_bytes(Depth::Past, None, true)
+    pub(crate) fn reservations(&self) -> Reservations {
+        self.reservations_bytes(Depth::Past, None, true)
     }
 
     /// The claims once `new` has been created. One without a placing ends the promises.
-    pub(crate) fn claims_with(&self, new: &NewGraph) -> Claims {
-        self.claims_bytes(Depth::Past, None, new.placing.is_some()).with(self.board().next_measure, new.claim_bytes())
+    pub(crate) fn reservations_with(&self, new: &NewGraph) -> Reservations {
+        self.reservations_bytes(Depth::Past, None, new.placing.is_some())
+            .with(self.placement().next_measure, new.reservation_bytes())
     }
 
     /// The share of its room that the fullest node has given out.
@@ -198,58 +209,63 @@ impl Ledger {
     }
 
     pub(crate) fn fullness_at(&self, depth: Depth) -> f64 {
-        let claims = self.claims_bytes(depth, None, true);
-        let share = |member| claims.on(member) as f64 / member.room_bytes().max(1) as f64;
-        self.seats.members.values().map(share).fold(0.0, f64::max)
+        let reservations = self.reservations_bytes(depth, None, true);
+        let share = |member| reservations.on(member) as f64 / member.quota_bytes().max(1) as f64;
+        self.placement_state.members.values().map(share).fold(0.0, f64::max)
     }
 
     /// For each measure, the claim of one of its cells once `request` is in.
-    pub(crate) fn claims_bytes(&self, depth: Depth, request: Option<&Request>, keeps_promises: bool) -> Claims {
+    pub(crate) fn reservations_bytes(
+        &self,
+        depth: Depth,
+        request: Option<&Request>,
+        keeps_promises: bool,
+    ) -> Reservations {
         let more_bytes = |measure| request.filter(|request| request.measure == measure).map(|it| &it.reserve_bytes[..]);
-        let claim_bytes = if keeps_promises { Needs::claim_bytes } else { Needs::own_claim_bytes };
-        let claim = |measure| {
-            let needs = &self.track(measure).needs;
-            claim_bytes(needs, needs.reserved_bytes(more_bytes(measure).unwrap_or_default(), depth), depth)
+        let reservation_bytes = if keeps_promises { Needs::reservation_bytes } else { Needs::own_reservation_bytes };
+        let reservation = |measure| {
+            let needs = &self.layout_state(measure).needs;
+            reservation_bytes(needs, needs.reserved_bytes(more_bytes(measure).unwrap_or_default(), depth), depth)
         };
-        self.claims_by(claim)
+        self.reservations_by(reservation)
     }
 
-    fn claims_by(&self, claim: impl Fn(MeasureId) -> u64) -> Claims {
-        let exclusive = self.board().handovers.iter().filter(|handover| handover.saved_as.is_some());
-        Claims {
-            cell_bytes: self.measures().map(|measure| (measure, claim(measure))).collect(),
-            exclusive: exclusive.map(|handover| [handover.from, handover.to]).collect(),
+    fn reservations_by(&self, reservation: impl Fn(LayoutId) -> u64) -> Reservations {
+        let exclusive = self.placement().migrations.iter().filter(|migration| migration.saved_as.is_some());
+        Reservations {
+            cell_bytes: self.measures().map(|measure| (measure, reservation(measure))).collect(),
+            exclusive: exclusive.map(|migration| [migration.from, migration.to]).collect(),
         }
     }
 }
 
 /// For each measure, the claim of one of its cells.
-pub(crate) struct Claims {
-    cell_bytes: BTreeMap<MeasureId, u64>,
+pub(crate) struct Reservations {
+    cell_bytes: BTreeMap<LayoutId, u64>,
     /// Old and new layouts that a node never runs at the same time.
-    exclusive: Vec<[MeasureId; 2]>,
+    exclusive: Vec<[LayoutId; 2]>,
 }
 
-impl Claims {
-    pub fn of(&self, measure: MeasureId) -> u64 {
+impl Reservations {
+    pub fn of(&self, measure: LayoutId) -> u64 {
         self.cell_bytes[&measure]
     }
 
     /// The same with another claim for `measure`, which need not exist yet.
-    pub fn with(mut self, measure: MeasureId, cell_bytes: u64) -> Self {
+    pub fn with(mut self, measure: LayoutId, cell_bytes: u64) -> Self {
         self.cell_bytes.insert(measure, cell_bytes);
         self
     }
 
     /// The same if no node ever ran both layouts of `handover` at once.
-    pub fn in_turns(mut self, handover: Handover) -> Self {
-        self.exclusive.push([handover.from, handover.to]);
+    pub fn in_turns(mut self, migration: Migration) -> Self {
+        self.exclusive.push([migration.from, migration.to]);
         self
     }
 
     /// The sum of the claims on `member`.
     pub fn on(&self, member: &Member) -> u64 {
-        let cells = || member.tenants(Task::Run).map(|duty| duty.measure);
+        let cells = || member.tenants(Task::Run).map(|assignment| assignment.measure);
         let sum = |measure| self.of(measure).saturating_mul(cells().filter(|&id| id == measure).count() as u64);
         let spared_bytes: u64 = self.exclusive.iter().map(|&[old, new]| sum(old).min(sum(new))).sum();
         cells().map(|measure| self.of(measure)).fold(member.dropped_bytes(), u64::saturating_add) - spared_bytes

@@ -2,17 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use roundhouse_model::{Batch, MeasureId};
+use roundhouse_model::{Batch, LayoutId};
 use roundhouse_protocol::{LogIndex, Positions};
 
 use crate::remains::Grade;
-use crate::{Base, Fit, Ledger, Mark, Remains};
+use crate::{Base, ClusterState, Fit, Mark, Remains};
 
 /// What is left of one graph.
 #[derive(Clone, Debug)]
 pub struct Salvageable {
     /// Its number in the log, if that has heard of it.
-    pub measure: Option<MeasureId>,
+    pub measure: Option<LayoutId>,
     /// Its best files, unless no set of them is whole and sound.
     pub base: Option<Base>,
     /// Where its sources stand, once the log's requests are added to a base that is joined.
@@ -21,28 +21,33 @@ pub struct Salvageable {
 
 impl Remains {
     /// What is left of each graph, by its name. With the ledger comes the entry through which its log is cut.
-    pub fn salvageable(&self, log: Option<(&Ledger, u64)>) -> BTreeMap<String, Salvageable> {
+    pub fn salvageable(&self, log: Option<(&ClusterState, u64)>) -> BTreeMap<String, Salvageable> {
         let saved_positions = |base: &Base| self.provenance(base.layout, base.batch).unwrap_or_default().positions;
         let mut found = BTreeMap::new();
-        if let Some((ledger, cut)) = log {
-            for measure in ledger.graphs() {
-                let sound = ledger.bases(measure, self, cut).into_iter().filter(|base| base.grade == Grade::Sound);
+        if let Some((cluster_state, cut)) = log {
+            for measure in cluster_state.graphs() {
+                let sound =
+                    cluster_state.bases(measure, self, cut).into_iter().filter(|base| base.grade == Grade::Sound);
                 let base = sound.max_by_key(|base| (base.fit, base.batch));
                 let positions = match &base {
                     Some(base) if base.fit != Fit::Joined => saved_positions(base),
-                    _ => ledger.track(measure).sources.positions(),
+                    _ => cluster_state.layout_state(measure).sources.positions(),
                 };
-                found.insert(ledger.name(measure).to_owned(), Salvageable { measure: Some(measure), base, positions });
+                found.insert(
+                    cluster_state.name(measure).to_owned(),
+                    Salvageable { measure: Some(measure), base, positions },
+                );
             }
         } else {
             let nothing = Salvageable { measure: None, base: None, positions: Positions::new() };
             found.extend(self.layouts.values().map(|part| (part.graph.name.clone(), nothing.clone())));
         }
         let mut unheard = Vec::from_iter(self.noted_checkpoints().map(Base::unheard));
-        if let Some((ledger, _)) = log {
+        if let Some((cluster_state, _)) = log {
             // A node may have stopped before it took a dropped graph out of its notes.
-            let is_dropped = |it: &Base| ledger.is_dropped(it.layout) && it.batch <= ledger.newest_job(it.layout);
-            unheard.retain(|base| ledger.has_missed(&base.graph, base.batch) && !is_dropped(base));
+            let is_dropped =
+                |it: &Base| cluster_state.is_dropped(it.layout) && it.batch <= cluster_state.newest_job(it.layout);
+            unheard.retain(|base| cluster_state.has_missed(&base.graph, base.batch) && !is_dropped(base));
         }
         unheard.sort_by_key(|base| (base.graph.id, base.batch));
         for base in unheard {
@@ -53,13 +58,13 @@ impl Remains {
     }
 }
 
-impl Ledger {
+impl ClusterState {
     /// What the log has for the graph under `measure` after its job `batch`. With each mark comes the layout that its requests name.
-    pub fn marks_after(&self, measure: MeasureId, batch: Batch) -> Vec<(u64, Mark, MeasureId)> {
+    pub fn marks_after(&self, measure: LayoutId, batch: Batch) -> Vec<(u64, Mark, LayoutId)> {
         let (mut marks, mut after) = (Vec::new(), LogIndex(0));
         for layout in [self.oldest_layout(measure), measure] {
             // Two layouts both list the batch that was open at the move.
-            after = after.max(self.board().measures[&layout].stable.closed_at);
+            after = after.max(self.placement().measures[&layout].stable.closed_at);
             while let Some(stretch) = self.stretch(layout, after).ok().filter(|it| !it.marks.is_empty()) {
                 for &(index, mark) in &stretch.marks {
                     match mark {
@@ -74,9 +79,10 @@ impl Ledger {
     }
 
     /// The summary of the newest result of `measure`, if that has all of the graph.
-    pub fn final_summary(&self, measure: MeasureId) -> Option<&[u8]> {
-        let track = self.track(measure);
-        let is_final = track.unpublished_updates() == 0 && !track.has_updates && !self.has_adopted(measure);
-        is_final.then(|| track.results.newest_summary())
+    pub fn final_summary(&self, measure: LayoutId) -> Option<&[u8]> {
+        let layout_state = self.layout_state(measure);
+        let is_final =
+            layout_state.unpublished_updates() == 0 && !layout_state.has_updates && !self.has_adopted(measure);
+        is_final.then(|| layout_state.results.newest_summary())
     }
 }

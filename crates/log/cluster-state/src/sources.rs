@@ -5,12 +5,12 @@
 
 use std::collections::BTreeMap;
 
-use roundhouse_model::{Batch, MeasureId};
+use roundhouse_model::{Batch, LayoutId};
 use roundhouse_protocol::{Positions, Provenance, Receipt, SourceState, SourceStep};
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{DELETED_SOURCES_BYTES_MAX, SOURCES_MAX};
-use crate::{Ledger, Obstacle, Verdict};
+use crate::{ClusterState, Obstacle, Verdict};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Sources {
@@ -99,19 +99,19 @@ impl Sources {
     }
 }
 
-impl Ledger {
+impl ClusterState {
     /// Where the source `name` of a graph has got to.
-    pub fn source(&self, measure: MeasureId, name: &str) -> Option<&SourceState> {
+    pub fn source(&self, measure: LayoutId, name: &str) -> Option<&SourceState> {
         self.sources(measure)?.latest.get(name).map(|latest| &latest.state)
     }
 
     /// The names of a graph's sources.
-    pub fn source_names(&self, measure: MeasureId) -> Vec<String> {
+    pub fn source_names(&self, measure: LayoutId) -> Vec<String> {
         self.sources(measure).into_iter().flat_map(|sources| sources.latest.keys().cloned()).collect()
     }
 
     /// Where a graph's sources stood at the end of `batch`, if that is closed and they are still known.
-    pub fn positions_at(&self, measure: MeasureId, batch: Batch) -> Option<Positions> {
+    pub fn positions_at(&self, measure: LayoutId, batch: Batch) -> Option<Positions> {
         let sources = self.sources(measure).filter(|_| batch < self.open_batch)?;
         match sources.noted.iter().chain(&sources.checkpointed).find(|(noted, _)| *noted == batch) {
             Some((_, positions)) => Some(positions.clone()),
@@ -120,34 +120,34 @@ impl Ledger {
     }
 
     /// The positions that belong in the checkpoint of the layout `measure` at `batch`. They are known while that is pending.
-    pub fn checkpoint_positions(&self, measure: MeasureId, batch: Batch) -> Option<Provenance> {
-        let sources = &self.tracks.get(&measure)?.sources;
+    pub fn checkpoint_positions(&self, measure: LayoutId, batch: Batch) -> Option<Provenance> {
+        let sources = &self.layout_states.get(&measure)?.sources;
         let (_, positions) = sources.checkpointed.as_ref().filter(|(ordered, _)| *ordered == batch)?;
         Some(Provenance { positions: positions.clone(), fingerprint: sources.checkpointed_fingerprint })
     }
 
     /// The positions that go with the graph as the job of `batch` has left it, if they are still known.
-    pub(crate) fn positions_after_job(&self, measure: MeasureId, batch: Batch) -> Option<Positions> {
-        let track = self.track(measure);
+    pub(crate) fn positions_after_job(&self, measure: LayoutId, batch: Batch) -> Option<Positions> {
+        let layout_state = self.layout_state(measure);
         // A source that has moved without updates may as well have done so before the job.
-        let is_unchanged = track.newest_job() == batch && !track.has_updates;
-        if is_unchanged || track.sources.is_empty() {
-            return Some(track.sources.positions());
+        let is_unchanged = layout_state.newest_job() == batch && !layout_state.has_updates;
+        if is_unchanged || layout_state.sources.is_empty() {
+            return Some(layout_state.sources.positions());
         }
         self.positions_at(measure, batch)
     }
 
     /// Orders a checkpoint of `measure` after the job of `batch`, when its sources had these `positions`.
-    pub(crate) fn order_checkpoint(&mut self, measure: MeasureId, batch: Batch, positions: Positions) {
-        self.seats.edit(measure).pending = Some(batch);
-        let track = self.track_mut(measure);
-        track.sources.checkpointed = Some((batch, positions));
-        track.sources.checkpointed_fingerprint = track.fingerprint_at(batch);
+    pub(crate) fn order_checkpoint(&mut self, measure: LayoutId, batch: Batch, positions: Positions) {
+        self.placement_state.edit(measure).pending = Some(batch);
+        let layout_state = self.layout_state_mut(measure);
+        layout_state.sources.checkpointed = Some((batch, positions));
+        layout_state.sources.checkpointed_fingerprint = layout_state.fingerprint_at(batch);
     }
 
     /// What the source's history alone says of a request.
-    pub(crate) fn judge_source(&self, measure: MeasureId, step: &SourceStep) -> Verdict {
-        let count = || self.measures().map(|measure| self.track(measure).sources.latest.len()).sum::<usize>();
+    pub(crate) fn judge_source(&self, measure: LayoutId, step: &SourceStep) -> Verdict {
+        let count = || self.measures().map(|measure| self.layout_state(measure).sources.latest.len()).sum::<usize>();
         match self.sources(measure).and_then(|sources| sources.latest.get(&step.name)) {
             Some(latest) if latest.state.version() == step.version => Verdict::Accept,
             Some(latest) if latest.is_repeated_by(step) => Verdict::Repeat(latest.state.receipt),
@@ -158,7 +158,7 @@ impl Ledger {
         }
     }
 
-    fn sources(&self, measure: MeasureId) -> Option<&Sources> {
-        self.heir(measure).map(|heir| &self.track(heir).sources)
+    fn sources(&self, measure: LayoutId) -> Option<&Sources> {
+        self.heir(measure).map(|heir| &self.layout_state(heir).sources)
     }
 }

@@ -12,24 +12,26 @@ use std::collections::BTreeMap;
 use roundhouse_model::NodeId;
 
 use crate::needs::Depth;
+use crate::placement_state::Member;
 use crate::resilience::Hosts;
-use crate::room::Claims;
-use crate::seats::Member;
-use crate::{Command, Duty, Ledger};
+use crate::room::Reservations;
+use crate::{Assignment, ClusterState, Command};
 
-impl Ledger {
+impl ClusterState {
     /// The entry that begins or ends the rule, if one is due. The configuration says whether it `is_wanted`.
     pub fn spare_room_change(&self, is_wanted: bool) -> Option<Command> {
-        let has_others = self.seats.members.keys().filter(|&&node| self.seats.is_worker(node)).nth(1).is_some();
-        let goes_on = self.keeps_spare_room && !self.seats.members.values().any(|member| member.is_draining);
-        let is_kept = is_wanted && has_others && (goes_on || self.has_spare_room(&self.claims()));
+        let has_others =
+            self.placement_state.members.keys().filter(|&&node| self.placement_state.is_worker(node)).nth(1).is_some();
+        let goes_on = self.keeps_spare_room && !self.placement_state.members.values().any(|member| member.is_draining);
+        let is_kept = is_wanted && has_others && (goes_on || self.has_spare_room(&self.reservations()));
         (is_kept != self.keeps_spare_room).then_some(Command::KeepSpareRoom(is_kept))
     }
 
     /// What to tell an operator if the graphs are too large to be served without some node.
     pub fn spare_room_warning(&self) -> Option<String> {
-        let node = self.indispensable(&self.seats.members, &self.claims_bytes(Depth::Settled, None, true))?;
-        (self.seats.members.len() > 1 && !self.is_cell_in_transit() && !self.is_moving()).then(|| {
+        let node =
+            self.indispensable(&self.placement_state.members, &self.reservations_bytes(Depth::Settled, None, true))?;
+        (self.placement_state.members.len() > 1 && !self.is_cell_in_transit() && !self.is_moving()).then(|| {
             format!(
                 "a graph would publish nothing while node {node} is away, as the others have no room for its cells: add nodes, \
                  give them more memory, or delete edges"
@@ -38,29 +40,33 @@ impl Ledger {
     }
 
     /// Whether the rule is in force, and would be broken by `claims`.
-    pub(crate) fn takes_spare_room(&self, claims: &Claims) -> bool {
-        self.keeps_spare_room && !self.has_spare_room(claims)
+    pub(crate) fn takes_spare_room(&self, reservations: &Reservations) -> bool {
+        self.keeps_spare_room && !self.has_spare_room(reservations)
     }
 
     /// Ends the rule if an operator has just taken the room.
     pub(crate) fn yield_spare_room(&mut self) {
-        self.keeps_spare_room = self.keeps_spare_room && self.has_spare_room(&self.claims());
+        self.keeps_spare_room = self.keeps_spare_room && self.has_spare_room(&self.reservations());
     }
 
-    fn has_spare_room(&self, claims: &Claims) -> bool {
-        self.indispensable(&self.seats.members, claims).is_none()
+    fn has_spare_room(&self, reservations: &Reservations) -> bool {
+        self.indispensable(&self.placement_state.members, reservations).is_none()
     }
 
     /// One of `members` that has the only copies of more work than the others could take over.
-    pub(crate) fn indispensable(&self, members: &BTreeMap<NodeId, Member>, claims: &Claims) -> Option<NodeId> {
-        let hosts = Hosts::new(self, members, claims, |_| true);
+    pub(crate) fn indispensable(
+        &self,
+        members: &BTreeMap<NodeId, Member>,
+        reservations: &Reservations,
+    ) -> Option<NodeId> {
+        let hosts = Hosts::new(self, members, reservations, |_| true);
         // A graph that is being created has no track yet.
-        let is_alone = |duty: &Duty| match self.tracks.get(&duty.measure) {
-            Some(track) => track.policy.copies == 1,
-            None => members.values().filter(|member| member.duties.contains(duty)).count() == 1,
+        let is_alone = |assignment: &Assignment| match self.layout_states.get(&assignment.measure) {
+            Some(layout_state) => layout_state.policy.copies == 1,
+            None => members.values().filter(|member| member.assignments.contains(assignment)).count() == 1,
         };
         members.iter().find_map(|(&node, member)| {
-            hosts.homeless(node, member.duties.iter().copied().filter(is_alone)).map(|_| node)
+            hosts.homeless(node, member.assignments.iter().copied().filter(is_alone)).map(|_| node)
         })
     }
 }

@@ -20,7 +20,7 @@ use roundhouse_model::{Batch, mix};
 use roundhouse_protocol::{Request, Ticket};
 use serde::{Deserialize, Serialize};
 
-use crate::{Ledger, Obstacle};
+use crate::{ClusterState, Obstacle};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Tickets {
@@ -74,11 +74,11 @@ fn hash(name: &str) -> u8 {
     name.bytes().fold(0, |state, byte| mix(state ^ u64::from(byte))) as u8
 }
 
-impl Ledger {
+impl ClusterState {
     /// What is wrong with the ticket of `request`, whose graph exists.
     pub(crate) fn ticket_obstacle(&self, request: &Request) -> Option<Obstacle> {
         let is_honoured = match request.ticket? {
-            Ticket::Held(ticket) => self.tickets.honours(ticket, self.track(request.measure).oldest_ticket),
+            Ticket::Held(ticket) => self.tickets.honours(ticket, self.layout_state(request.measure).oldest_ticket),
             Ticket::Lent(ticket) => self.tickets.honours(ticket, 0),
             Ticket::Renewal => false,
         };
@@ -88,7 +88,7 @@ impl Ledger {
     /// Voids the tickets for the graph of `request`, and returns the refusal that names a new one.
     pub(crate) fn renew(&mut self, request: &Request) -> Obstacle {
         let ticket = self.tickets.raise();
-        self.track_mut(request.measure).oldest_ticket = ticket;
+        self.layout_state_mut(request.measure).oldest_ticket = ticket;
         Obstacle::Void { ticket }
     }
 }

@@ -6,7 +6,7 @@
 //! A manual batch may leave hundreds of thousands of marks in hundreds of trails. So they are kept encoded, mostly in a
 //! byte or two, and become coarser when all trails together grow large.
 
-use roundhouse_model::{Batch, MeasureId};
+use roundhouse_model::{Batch, LayoutId};
 use roundhouse_protocol::{FeedError, Job, LogIndex};
 use serde::{Deserialize, Serialize};
 
@@ -44,14 +44,14 @@ pub struct Stretch {
     /// No other entry up to this one has a mark.
     pub through: LogIndex,
     /// Earlier layouts of the measure's graph. Each was left in the given entry.
-    pub formers: Vec<(MeasureId, u64)>,
+    pub formers: Vec<(LayoutId, u64)>,
 }
 
 impl Stretch {
     /// The earlier layout whose requests in the entry `index` are the graph's, unless its present one's are.
     ///
     /// After a forced recovery a graph may have a number that was another's then, or its own on another layout.
-    pub fn former_at(&self, LogIndex(index): LogIndex) -> Option<MeasureId> {
+    pub fn former_at(&self, LogIndex(index): LogIndex) -> Option<LayoutId> {
         self.formers.iter().find(|&&(_, left_at)| index < left_at).map(|&(former, _)| former)
     }
 
@@ -73,7 +73,7 @@ pub(crate) struct Trail {
     running: Option<Span>,
     job_count: usize,
     first_needed: Option<u64>,
-    formers: Vec<(MeasureId, u64)>,
+    formers: Vec<(LayoutId, u64)>,
 }
 
 /// Encoded spans. Each is twice its distance from the one before, plus one if its [`Kind`] follows.
@@ -159,7 +159,7 @@ impl Trail {
     /// The trail of the graph's next layout, and the entry after which it begins.
     ///
     /// It has the `import` in place of this one's last job, and then the requests of the open batch, which name `former`.
-    pub fn successor(&self, import: Option<Job>, former: (MeasureId, u64)) -> (Self, LogIndex) {
+    pub fn successor(&self, import: Option<Job>, former: (LayoutId, u64)) -> (Self, LogIndex) {
         let closed_at = self.closes().last().map_or(self.start, |(index, _)| index);
         let runs = self.spans_after(closed_at).filter(|span| matches!(span.kind, Kind::Run(_)));
         let close = import.map(|job| Span { first: closed_at, kind: Kind::Closed(job) });
@@ -172,7 +172,7 @@ impl Trail {
     }
 
     /// The trail of [`Track::relaid`](crate::track::Track::relaid).
-    pub fn relaid(&self, left: Option<(MeasureId, &Self)>, stable: Option<Batch>) -> Self {
+    pub fn relaid(&self, left: Option<(LayoutId, &Self)>, stable: Option<Batch>) -> Self {
         let (start, mut after) = (left.map_or(self.start, |(_, left)| left.start), self.start);
         let plain = |batch| Kind::Closed(Job { batch, checkpoint: None });
         let (mut spans, mut formers) =
@@ -193,7 +193,7 @@ impl Trail {
     }
 
     /// Has the requests before an entry that name `former` count as its own.
-    pub fn inherit(&mut self, former: (MeasureId, u64)) {
+    pub fn inherit(&mut self, former: (LayoutId, u64)) {
         self.formers.push(former);
     }
 

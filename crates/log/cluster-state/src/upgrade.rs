@@ -3,16 +3,16 @@
 //! Every start applies the log's tail again, and its requests must get the verdicts that their clients were told. So an entry is
 //! applied by the rules of the format that the ledger has at that point: a changed rule must ask for [`Ledger::format`].
 
-use roundhouse_model::{FormatVersion, MeasureId};
+use roundhouse_model::{FormatVersion, LayoutId};
 use roundhouse_protocol::Conversion;
 
-use crate::Ledger;
+use crate::ClusterState;
 use crate::needs::Depth;
 
-impl Ledger {
+impl ClusterState {
     /// The format that the cluster has reached.
     pub fn format(&self) -> FormatVersion {
-        self.board().format()
+        self.placement().format()
     }
 
     /// Raises the format, from the open batch on.
@@ -23,12 +23,12 @@ impl Ledger {
         if self.format() == FormatVersion::FIRST {
             self.convert_all();
         }
-        self.seats.edit_whole().formats.push((self.open_batch, format));
+        self.placement_state.edit_whole().formats.push((self.open_batch, format));
     }
 
     /// Whether an upgrade has withdrawn all results of `measure`, and no job for another has been closed.
-    pub(crate) fn lacks_readable_job(&self, measure: MeasureId) -> bool {
-        self.format() > FormatVersion::FIRST && self.track(measure).results.is_withheld(self.newest_job(measure))
+    pub(crate) fn lacks_readable_job(&self, measure: LayoutId) -> bool {
+        self.format() > FormatVersion::FIRST && self.layout_state(measure).results.is_withheld(self.newest_job(measure))
     }
 
     /// Has each graph's cells rebuilt from their files, since this program cannot compute what 0.1.0 has published.
@@ -36,38 +36,38 @@ impl Ledger {
     /// No cell is running, as nothing is served before this entry. But some nodes may have files of checkpoints or exports that were
     /// under way. Those must not be mixed with new ones, so their names are never used again.
     fn convert_all(&mut self) {
-        for handover in self.board().handovers.clone() {
-            if let Some(old_name) = handover.saved_as.filter(|_| self.board().runs_old_cells(handover)) {
+        for migration in self.placement().migrations.clone() {
+            if let Some(old_name) = migration.saved_as.filter(|_| self.placement().runs_old_cells(migration)) {
                 let saved_as = Some(old_name.next());
-                self.seats.edit(handover.from).pending = saved_as;
-                self.seats
-                    .edit_handovers()
+                self.placement_state.edit(migration.from).pending = saved_as;
+                self.placement_state
+                    .edit_migrations()
                     .iter_mut()
-                    .filter(|it| **it == handover)
+                    .filter(|it| **it == migration)
                     .for_each(|it| it.saved_as = saved_as);
             }
-            self.reimport(handover.to);
+            self.reimport(migration.to);
         }
         self.measures().for_each(|measure| self.convert(measure));
         // Only a client may say where its updates' manual batch ends, but an empty one is nobody's.
-        self.is_job_owed |= self.is_manual && self.tracks.values().all(|track| !track.has_updates);
+        self.is_job_owed |= self.is_manual && self.layout_states.values().all(|layout_state| !layout_state.has_updates);
     }
 
-    fn convert(&mut self, measure: MeasureId) {
+    fn convert(&mut self, measure: LayoutId) {
         let (is_adopted, index) = (self.has_adopted(measure), self.end.index);
         let through = if is_adopted { self.stable(measure) } else { self.newest(measure) };
-        self.track_mut(measure).results.withhold_before(through.next(), index);
-        if self.is_importing(measure) || self.board().measures[&measure].runners.is_empty() {
+        self.layout_state_mut(measure).results.withhold_before(through.next(), index);
+        if self.is_importing(measure) || self.placement().measures[&measure].replica_nodes.is_empty() {
             return;
         }
-        let export = self.board().handover_from(measure).and_then(|handover| handover.saved_as);
-        let track = self.track_mut(measure);
-        track.postpone_checkpoint();
-        let room_bytes = track.needs.claim_bytes(0, Depth::Past);
-        let summary = (!is_adopted).then(|| track.results.newest_summary().to_vec().into());
-        self.seats.edit(measure).pending = export;
-        if through > self.board().measures[&measure].graph.created {
-            self.seats.edit_whole().conversions.insert(measure, Conversion { through, summary, room_bytes });
+        let export = self.placement().migration_from(measure).and_then(|migration| migration.saved_as);
+        let layout_state = self.layout_state_mut(measure);
+        layout_state.postpone_checkpoint();
+        let quota_bytes = layout_state.needs.reservation_bytes(0, Depth::Past);
+        let summary = (!is_adopted).then(|| layout_state.results.newest_summary().to_vec().into());
+        self.placement_state.edit(measure).pending = export;
+        if through > self.placement().measures[&measure].graph.created {
+            self.placement_state.edit_whole().conversions.insert(measure, Conversion { through, summary, quota_bytes });
         }
     }
 }

@@ -15,7 +15,7 @@ use anyhow::{Result, ensure};
 use clap::Parser;
 use peak_alloc::PeakAlloc;
 use roundhouse_consensus::{Log, Settings};
-use roundhouse_machine::{Folder, Identity, Port};
+use roundhouse_linux::{Folder, Identity, Port};
 use roundhouse_model::NodeId;
 use tally::{Command, Tally};
 use tokio::sync::Semaphore;
@@ -81,7 +81,7 @@ async fn run_node(flags: &Flags, node: NodeId, duration: Duration) -> Result<()>
     let address = |node: NodeId| format!("127.251.0.{}:7499", node.0 + 1);
     let (identity, first_voters) = (Identity { cluster: 1, node }, Vec::from_iter((0..flags.nodes).map(NodeId)));
     let folder = Folder::open(&flags.dir.join(node.to_string()), identity)?;
-    let host = roundhouse_machine::start(identity, folder, Port::bind(&address(node)).await?, 8 << 20, None);
+    let host = roundhouse_linux::start(identity, folder, Port::bind(&address(node)).await?, 8 << 20, None);
     first_voters.iter().for_each(|&voter| host.net().learn(voter, &address(voter)));
     let log = Log::start(
         host,

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use openraft::ReadPolicy;
 use openraft::errors::{ClientWriteError, LinearizableReadError, RaftError};
 use parking_lot::RwLock;
-use roundhouse_host::Host;
+use roundhouse_environment::Host;
 use roundhouse_model::{FormatVersion, Generation, NodeId};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, timeout};

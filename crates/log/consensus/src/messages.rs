@@ -16,7 +16,7 @@ use crate::witness::Sighting;
 
 macro_rules! calls {
     ($($kind:literal: $call:ty => $reply:ty,)*) => {$(
-        impl roundhouse_host::Call for $call {
+        impl roundhouse_environment::Call for $call {
             const KIND: u8 = $kind;
             type Reply = $reply;
         }

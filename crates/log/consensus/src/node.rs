@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
-use roundhouse_host::Host;
+use roundhouse_environment::Host;
 use roundhouse_model::{Generation, NodeId};
 use tokio::sync::{Notify, watch};
 

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use roundhouse_host::{Disk, File};
+use roundhouse_environment::{Disk, File};
 use serde::{Deserialize, Serialize};
 
 use crate::copy::Point;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use openraft::raft::{AppendError, VoteResponse};
-use roundhouse_host::Call;
+use roundhouse_environment::Call;
 use roundhouse_model::NodeId;
 use tokio::time::{Instant, timeout};
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use roundhouse_host::{Crew, Host, Notice, is_damage};
+use roundhouse_environment::{Crew, Host, Notice, is_damage};
 use roundhouse_model::NodeId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;

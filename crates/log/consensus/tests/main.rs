@@ -1,6 +1,6 @@
 //! The log on simulated machines, and a model of its recovery rule.
 
-#[path = "../../sim/tests/cases/mod.rs"]
+#[path = "../../../testing/sim/tests/cases/mod.rs"]
 mod cases;
 mod group;
 mod model;

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use roundhouse_ledger::leader::Survey;
-use roundhouse_ledger::{Answer, Command, Ledger, Membership};
+use roundhouse_cluster_state::leader::Survey;
+use roundhouse_cluster_state::{Answer, ClusterState, Command, Membership};
 use roundhouse_model::NodeId;
 use roundhouse_plan::{Cluster, Pending, REPLICAS};
 use roundhouse_protocol::{
@@ -41,7 +41,9 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
     log_node.serve(ask_again, move |GetStatus| status(server.clone()));
     let server = log_node.clone();
     log_node.serve(ask_again, move |GetVitals| {
-        std::future::ready(server.lead(|ledger, tenure| Survey::new(ledger, &tenure.roll, tenure.now_ms()).vitals()))
+        std::future::ready(
+            server.lead(|cluster_state, tenure| Survey::new(cluster_state, &tenure.roll, tenure.now_ms()).vitals()),
+        )
     });
     let server = log_node.clone();
     log_node.serve_rare(ask_again, move |call| change(server.clone(), call));
@@ -69,20 +71,20 @@ async fn status(log_node: Arc<LogNode>) -> FromLeader<Status> {
     let lent = standby::enlisted_standby(&log_node)
         .map(|node| format!("node {node} holds the log in place of a silent log node: start that one, or replace it"));
     let log_problems = log_problems.chain(lent).chain(log_node.long_waits());
-    log_node.lead(|ledger, tenure| {
-        let survey = Survey::new(ledger, &tenure.roll, tenure.now_ms());
+    log_node.lead(|cluster_state, tenure| {
+        let survey = Survey::new(cluster_state, &tenure.roll, tenure.now_ms());
         let mut measures = survey.measures();
-        log_node.correct_waits(ledger, &mut measures);
-        let no_spare_room = ledger.spare_room_warning().filter(|_| log_node.plan.cluster().keeps_spare_room());
+        log_node.correct_waits(cluster_state, &mut measures);
+        let no_spare_room = cluster_state.spare_room_warning().filter(|_| log_node.plan.cluster().keeps_spare_room());
         Status {
             problems: tenure.contradiction.clone().into_iter().chain(log_problems).chain(survey.problems()).collect(),
             warnings: survey.warnings(&log_node.kinds).into_iter().chain(no_spare_room).collect(),
             leader: log_node.host.id(),
-            open_batch: ledger.open_batch(),
+            open_batch: cluster_state.open_batch(),
             measures,
             silent: survey.silent(),
-            fullness: ledger.fullness(),
-            log_bytes: ledger.log_bytes(),
+            fullness: cluster_state.fullness(),
+            log_bytes: cluster_state.log_bytes(),
             single_point_of_failure: fragile_log.or_else(|| survey.single_point_of_failure()),
         }
     })
@@ -122,7 +124,7 @@ async fn add_voter(log_node: &LogNode, new: NodeEntry, old: Option<NodeId>) -> C
     let is_wanted = || {
         let mut rivals = successors(log_node.plan.cluster(), id).chain(old);
         let has_place = |voters: Vec<_>| voters.len() < REPLICAS && !rivals.any(|rival| voters.contains(&rival));
-        log_node.log.voters().is_ok_and(has_place) && log_node.read(|ledger| holds_log(ledger, id))
+        log_node.log.voters().is_ok_and(has_place) && log_node.read(|cluster_state| holds_log(cluster_state, id))
     };
     let added = log_node.log.add_voter(id, is_wanted).await;
     if is_called_off(log_node, id)? {
@@ -133,16 +135,19 @@ async fn add_voter(log_node: &LogNode, new: NodeEntry, old: Option<NodeId>) -> C
         return Ok(Err(error));
     }
     // Whoever is told that it is done may count on the copies.
-    log_node.lead(|ledger, tenure| match Survey::new(ledger, &tenure.roll, tenure.now_ms()).checkpoints_to_copy(id) {
-        0 => Ok(Progress::Done),
-        count => Ok(Progress::Moving(count as u32)),
+    log_node.lead(|cluster_state, tenure| {
+        match Survey::new(cluster_state, &tenure.roll, tenure.now_ms()).checkpoints_to_copy(id) {
+            0 => Ok(Progress::Done),
+            count => Ok(Progress::Moving(count as u32)),
+        }
     })
 }
 
 async fn withdraw(log_node: &LogNode, NodeEntry { id, address, .. }: NodeEntry) -> Changed<Progress> {
     // A node that was refused for having a member's id must not take that member with it.
-    let is_same =
-        log_node.read(|ledger| ledger.board().nodes.iter().find(|it| it.id == id).map(|it| it.address == address));
+    let is_same = log_node.read(|cluster_state| {
+        cluster_state.placement().nodes.iter().find(|it| it.id == id).map(|it| it.address == address)
+    });
     if log_node.log.voters().map_err(not_served)?.contains(&id) {
         return Ok(Err(AdminError::Votes(id)));
     }
@@ -158,24 +163,24 @@ async fn withdraw(log_node: &LogNode, NodeEntry { id, address, .. }: NodeEntry) 
 }
 
 /// Whether the board lists `id` as a log node, as it does from before that has a vote.
-fn holds_log(ledger: &Ledger, id: NodeId) -> bool {
-    ledger.board().nodes.iter().any(|node| node.id == id && node.roles.log)
+fn holds_log(cluster_state: &ClusterState, id: NodeId) -> bool {
+    cluster_state.placement().nodes.iter().any(|node| node.id == id && node.roles.log)
 }
 
 /// Whether `new` has been withdrawn since it joined.
 fn is_called_off(log_node: &LogNode, new: NodeId) -> FromLeader<bool> {
-    log_node.lead(|ledger, _| !holds_log(ledger, new))
+    log_node.lead(|cluster_state, _| !holds_log(cluster_state, new))
 }
 
 async fn drain(log_node: &LogNode, node: NodeId) -> Changed<Progress> {
-    if log_node.lead(|ledger, _| ledger.draining(node))?.is_none()
+    if log_node.lead(|cluster_state, _| cluster_state.draining(node))?.is_none()
         && let Err(error) = enrol(log_node, Membership::Drain(node)).await?
     {
         return Ok(Err(error));
     }
     let is_stuck = || {
-        log_node.lead(|ledger, tenure| {
-            let survey = Survey::new(ledger, &tenure.roll, tenure.now_ms());
+        log_node.lead(|cluster_state, tenure| {
+            let survey = Survey::new(cluster_state, &tenure.roll, tenure.now_ms());
             survey.is_drain_stuck(node) && survey.is_settled()
         })
     };
@@ -189,7 +194,7 @@ async fn drain(log_node: &LogNode, node: NodeId) -> Changed<Progress> {
 
 /// Makes `node` a full worker again, and tells the operator why. Waiting for room could take for ever.
 async fn call_off_drain(log_node: &LogNode, node: NodeId) -> Changed<Progress> {
-    let nodes = log_node.read(|ledger| ledger.board().nodes.clone());
+    let nodes = log_node.read(|cluster_state| cluster_state.placement().nodes.clone());
     let worker_count = nodes.iter().filter(|entry| entry.roles.worker).count() as u32;
     let Some(entry) = nodes.into_iter().find(|entry| entry.id == node) else { return progress(log_node, node) };
     Ok(join(log_node, entry).await?.and(Err(AdminError::TooFewWorkers(worker_count))))
@@ -197,12 +202,12 @@ async fn call_off_drain(log_node: &LogNode, node: NodeId) -> Changed<Progress> {
 
 /// Each step is skipped if it has been made, so a repeat picks up where a deposed leader left off.
 async fn replace(log_node: &LogNode, old: NodeId, new: NodeEntry) -> Changed<Progress> {
-    let holds_log = |id| log_node.read(|ledger| holds_log(ledger, id));
+    let holds_log = |id| log_node.read(|cluster_state| holds_log(cluster_state, id));
     let new_id = new.id;
     // The log that a forced recovery has kept may be from before `old` had a vote to hand on.
     if old != new_id
         && log_node.plan.cluster().generation.lost.contains(&old)
-        && log_node.read(Ledger::replicas) < REPLICAS
+        && log_node.read(ClusterState::replicas) < REPLICAS
         && !log_node.log.voters().map_err(not_served)?.contains(&old)
         && let Err(error) = add_voter(log_node, new.clone(), Some(old)).await?
     {
@@ -250,8 +255,9 @@ async fn replace(log_node: &LogNode, old: NodeId, new: NodeEntry) -> Changed<Pro
 
 /// The node that has the vote of `owner`: a standby, if that surely stands in for no other. `partner` is the other node of a replacement.
 fn vote_holder(log_node: &LogNode, owner: NodeId, partner: NodeId) -> FromLeader<NodeId> {
-    let (voters, board) = (log_node.log.voters().map_err(not_served)?, log_node.read(|ledger| ledger.board().clone()));
-    let voteless = board.nodes.iter().filter(|it| it.roles.log && it.id != partner && !voters.contains(&it.id));
+    let (voters, placement) =
+        (log_node.log.voters().map_err(not_served)?, log_node.read(|cluster_state| cluster_state.placement().clone()));
+    let voteless = placement.nodes.iter().filter(|it| it.roles.log && it.id != partner && !voters.contains(&it.id));
     Ok(standby::voting_standby(log_node).filter(|_| voteless.map(|it| it.id).eq([owner])).unwrap_or(owner))
 }
 
@@ -260,11 +266,11 @@ fn progress(log_node: &LogNode, node: NodeId) -> Changed<Progress> {
     if standby::enlisted_standby(log_node) == Some(node) {
         return Ok(Ok(Progress::Moving(1)));
     }
-    log_node.lead(|ledger, _| Ok(ledger.draining(node).unwrap_or(Progress::Done)))
+    log_node.lead(|cluster_state, _| Ok(cluster_state.draining(node).unwrap_or(Progress::Done)))
 }
 
 async fn enrol(log_node: &LogNode, change: Membership) -> Changed<()> {
-    if let Err(error) = log_node.lead(|ledger, _| ledger.check(&change))? {
+    if let Err(error) = log_node.lead(|cluster_state, _| cluster_state.check(&change))? {
         return Ok(Err(error));
     }
     match log_node.propose(Command::Enrol(change)).await? {
@@ -279,8 +285,8 @@ async fn redo_replacements(log_node: Arc<LogNode>) {
     let cluster = log_node.plan.cluster();
     loop {
         tokio::time::sleep(REDO_PAUSE).await;
-        let due = log_node.lead(|ledger, _| {
-            let log_nodes = || ledger.board().nodes.iter().filter(|node| node.roles.log).map(|node| node.id);
+        let due = log_node.lead(|cluster_state, _| {
+            let log_nodes = || cluster_state.placement().nodes.iter().filter(|node| node.roles.log).map(|node| node.id);
             let old = log_nodes().find(|&node| cluster.node(node).is_some_and(|node| node.left))?;
             let voters = log_node.status.borrow().voters.clone();
             // If the old node no longer votes, any voter will do as the new one, but one that the board lacks comes first.
@@ -322,10 +328,11 @@ async fn redo_drains(log_node: Arc<LogNode>) {
     let left = Vec::from_iter(log_node.plan.cluster().nodes.iter().filter(|node| node.left).map(|node| node.id));
     for &node in left.iter().cycle() {
         tokio::time::sleep(REDO_PAUSE).await;
-        let is_due = |ledger: &Ledger| {
-            ledger.draining(node).is_none() && ledger.board().nodes.iter().any(|it| it.id == node && !it.roles.log)
+        let is_due = |cluster_state: &ClusterState| {
+            cluster_state.draining(node).is_none()
+                && cluster_state.placement().nodes.iter().any(|it| it.id == node && !it.roles.log)
         };
-        if log_node.lead(|ledger, _| is_due(ledger)) == Ok(true) {
+        if log_node.lead(|cluster_state, _| is_due(cluster_state)) == Ok(true) {
             let _tried_again_anyway = enrol(&log_node, Membership::Drain(node)).await;
         }
     }
@@ -338,8 +345,9 @@ async fn redo_additions(log_node: Arc<LogNode>) {
     let settled = plan.cluster().present().filter(|it| plan.roles(it.id).log && it.pending.is_none() && !it.unstarted);
     let settled = Vec::from_iter(settled.filter_map(|node| plan.entry(node.id)));
     // With any other log node on the board, a replacement comes first, or this node's configuration is out of date.
-    let is_due = |ledger: &Ledger, node: NodeId| {
-        let log_nodes = Vec::from_iter(ledger.board().nodes.iter().filter(|it| it.roles.log).map(|it| it.id));
+    let is_due = |cluster_state: &ClusterState, node: NodeId| {
+        let log_nodes =
+            Vec::from_iter(cluster_state.placement().nodes.iter().filter(|it| it.roles.log).map(|it| it.id));
         // The operator may have finished a replacement since this node read the configuration.
         let now = |old| {
             let new = successors(plan.cluster(), old).find(|new| log_nodes.contains(new) && !log_nodes.contains(&old));
@@ -349,11 +357,11 @@ async fn redo_additions(log_node: Arc<LogNode>) {
         let added = plan.cluster().present().filter(|it| it.pending == Some(Pending::Add)).map(|it| it.id);
         let added = added.filter(|it| log_node.status.borrow().voters.contains(it));
         let due = Vec::from_iter(settled.iter().map(|own| now(own.id)).chain(added));
-        ledger.replicas() < due.len().min(REPLICAS) && log_nodes.iter().chain([&node]).all(|it| due.contains(it))
+        cluster_state.replicas() < due.len().min(REPLICAS) && log_nodes.iter().chain([&node]).all(|it| due.contains(it))
     };
     for node in settled.iter().cycle() {
         tokio::time::sleep(REDO_PAUSE).await;
-        let is_due = || log_node.lead(|ledger, _| is_due(ledger, node.id)).is_ok_and(|is_due| is_due);
+        let is_due = || log_node.lead(|cluster_state, _| is_due(cluster_state, node.id)).is_ok_and(|is_due| is_due);
         // One that is gone would hold up the others.
         if is_due() && log_node.host.call(node.id, &WhoLeads, REDO_PAUSE).await.is_ok() && is_due() {
             let _tried_again_anyway = change(log_node.clone(), Admin::Add(node.clone())).await;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::{self, StreamExt};
-use roundhouse_ledger::{AdoptedNeed, Command, Ledger};
+use roundhouse_cluster_state::{AdoptedNeed, ClusterState, Command};
 use roundhouse_model::NodeId;
 use roundhouse_protocol::{CheckpointWeight, GraphEntry, Holding, WeighCheckpoint};
 use tokio::time::sleep;
@@ -22,10 +22,11 @@ const CELLS_AT_ONCE: usize = 16;
 /// Measures each checkpoint that is due. `holders` names the nodes that have a file.
 pub(crate) async fn measure(log_node: &LogNode, holders: impl Fn(Holding) -> Vec<NodeId>) -> Vec<AdoptedNeed> {
     let generation = log_node.plan.cluster().generation.number;
-    let (due, board) = log_node.read(|ledger| (ledger.unmeasured_adoptions(generation), ledger.board().clone()));
+    let (due, placement) = log_node
+        .read(|cluster_state| (cluster_state.unmeasured_adoptions(generation), cluster_state.placement().clone()));
     let mut found = Vec::new();
     for measure in due {
-        let (graph, batch) = (&board.measures[&measure].graph, board.measures[&measure].stable.batch);
+        let (graph, batch) = (&placement.measures[&measure].graph, placement.measures[&measure].stable.batch);
         let files = Vec::from_iter(graph.layout.setup.grid.cells().map(|cell| Holding { measure, cell, batch }));
         let weights = stream::iter(files).map(|which| weigh(log_node, graph, which, holders(which)));
         let weights = Option::<Vec<_>>::from_iter(weights.buffered(CELLS_AT_ONCE).collect::<Vec<_>>().await);
@@ -37,12 +38,12 @@ pub(crate) async fn measure(log_node: &LogNode, holders: impl Fn(Holding) -> Vec
 /// The weight of one cell, from the first of `holders` that can load it. The roomiest is asked first.
 async fn weigh(log_node: &LogNode, graph: &Arc<GraphEntry>, which: Holding, mut holders: Vec<NodeId>) -> Option<Bytes> {
     let generation = log_node.plan.cluster().generation.number;
-    let room_bytes = |node| log_node.read(|ledger| room_to_measure(log_node, ledger, node, generation));
-    holders.sort_by_cached_key(|&node| Reverse(room_bytes(node)));
-    let history = log_node.read(|ledger| ledger.board().history);
+    let quota_bytes = |node| log_node.read(|cluster_state| room_to_measure(log_node, cluster_state, node, generation));
+    holders.sort_by_cached_key(|&node| Reverse(quota_bytes(node)));
+    let history = log_node.read(|cluster_state| cluster_state.placement().history);
     for node in holders {
         loop {
-            let call = WeighCheckpoint { history, which, graph: graph.clone(), room_bytes: room_bytes(node) };
+            let call = WeighCheckpoint { history, which, graph: graph.clone(), quota_bytes: quota_bytes(node) };
             match log_node.host.call(node, &call, CALL_TIMEOUT).await {
                 Ok(CheckpointWeight::Found(weight)) => return Some(weight),
                 Ok(CheckpointWeight::Busy) => sleep(BUSY_PAUSE).await,
@@ -54,9 +55,9 @@ async fn weigh(log_node: &LogNode, graph: &Arc<GraphEntry>, which: Holding, mut 
 }
 
 /// The surviving log may be from before the node was given less memory.
-fn room_to_measure(log_node: &LogNode, ledger: &Ledger, node: NodeId, generation: u16) -> u64 {
+fn room_to_measure(log_node: &LogNode, cluster_state: &ClusterState, node: NodeId, generation: u16) -> u64 {
     let configured = log_node.plan.entry(node).map(|entry| log_node.plan.budget_for(&entry).work_bytes);
-    ledger.room_to_measure(node, generation).min(configured.unwrap_or(u64::MAX))
+    cluster_state.room_to_measure(node, generation).min(configured.unwrap_or(u64::MAX))
 }
 
 /// Measures a checkpoint that could not be loaded when the generation began, once sound files of it turn up.

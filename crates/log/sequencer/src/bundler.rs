@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roundhouse_ledger::{Answer, Command, Ledger, REQUESTS_PER_ENTRY_MAX};
+use roundhouse_cluster_state::{Answer, ClusterState, Command, REQUESTS_PER_ENTRY_MAX};
 use roundhouse_protocol::{FromLeader, NotServed, Receipt, Refusal, Request};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
@@ -56,7 +56,7 @@ async fn bundle(log_node: Arc<LogNode>, mut queue: mpsc::UnboundedReceiver<Queue
         let Some(first) = first else { return };
         if first.request.weight_bytes() < ENTRY_BYTES / 2
             && queue.len() < REQUESTS_PER_ENTRY_MAX
-            && log_node.read(Ledger::is_short_of_entries)
+            && log_node.read(ClusterState::is_short_of_entries)
         {
             sleep(SPARING_PAUSE).await;
         }

@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use roundhouse_ledger::leader::Survey;
-use roundhouse_ledger::{Answer, Command, Ledger, NewGraph};
+use roundhouse_cluster_state::leader::Survey;
+use roundhouse_cluster_state::{Answer, ClusterState, Command, NewGraph};
 use roundhouse_model::NodeId;
 use roundhouse_protocol::{
-    BoardNews, CreateError, CreateGraph, Created, FromLeader, GetGraph, NotServed, SetQuota, Watch, Watched,
+    CreateError, CreateGraph, Created, FromLeader, GetGraph, NotServed, PlacementNews, SetQuota, Watch, Watched,
 };
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
@@ -46,14 +46,15 @@ async fn create(
     CreateGraph { name, definition, max_bytes, ticket, placing }: CreateGraph,
 ) -> FromLeader<Result<Created, CreateError>> {
     let Some(kind) = log_node.kinds.get(&definition.measure) else { return Ok(Err(CreateError::Measure)) };
-    let shape = log_node.lead(|ledger, _| match &placing {
-        Some(placing) => ledger.shape_like(&log_node.plan, kind.is_urgent(), placing),
-        None => Some(ledger.first_shape(&log_node.plan, kind.is_urgent())),
+    let shape = log_node.lead(|cluster_state, _| match &placing {
+        Some(placing) => cluster_state.shape_like(&log_node.plan, kind.is_urgent(), placing),
+        None => Some(cluster_state.first_shape(&log_node.plan, kind.is_urgent())),
     })?;
     let Some((layout, policy)) = shape else { return Ok(Err(CreateError::Room)) };
     let empty = kind.build(&definition, &layout).empty();
     let new = NewGraph { name, definition, layout, policy, empty, ticket, placing };
-    let is_room_due = new.placing.is_some() || log_node.read(|ledger| ledger.winding_down().next().is_some());
+    let is_room_due =
+        new.placing.is_some() || log_node.read(|cluster_state| cluster_state.winding_down().next().is_some());
     let deadline = Instant::now() + if is_room_due { LONG_ROOM_WAIT } else { ROOM_WAIT };
     log_node.confirm().await?;
     loop {
@@ -76,8 +77,9 @@ async fn set_quota(log_node: Arc<LogNode>, SetQuota(name, max_bytes): SetQuota) 
 }
 
 /// Whether finding no room now proves nothing.
-pub(crate) fn may_get_room(ledger: &Ledger, tenure: &mut Tenure) -> bool {
-    ledger.winding_down().next().is_some() || Survey::new(ledger, &tenure.roll, tenure.now_ms()).is_awaiting_workers()
+pub(crate) fn may_get_room(cluster_state: &ClusterState, tenure: &mut Tenure) -> bool {
+    cluster_state.winding_down().next().is_some()
+        || Survey::new(cluster_state, &tenure.roll, tenure.now_ms()).is_awaiting_workers()
 }
 
 /// Graphs take their `turn`, so that each is placed knowing of the last.
@@ -88,13 +90,14 @@ async fn try_create(
     max_bytes: Option<u64>,
 ) -> FromLeader<Result<Created, CreateError>> {
     let _turn = turn.lock().await;
-    if let Some(answer) = log_node.lead(|ledger, _| ledger.forestall_within(new, max_bytes))? {
+    if let Some(answer) = log_node.lead(|cluster_state, _| cluster_state.forestall_within(new, max_bytes))? {
         return Ok(answer);
     }
-    let placement = log_node.lead(|ledger, tenure| Survey::new(ledger, &tenure.roll, tenure.now_ms()).place(new))?;
-    let Some(placement) = placement else { return Ok(Err(CreateError::Room)) };
-    let workers = Vec::from_iter(placement.iter().map(|&(node, ..)| node));
-    let command = Command::CreateWithin(Box::new(new.clone()), placement, max_bytes);
+    let assignments =
+        log_node.lead(|cluster_state, tenure| Survey::new(cluster_state, &tenure.roll, tenure.now_ms()).place(new))?;
+    let Some(assignments) = assignments else { return Ok(Err(CreateError::Room)) };
+    let workers = Vec::from_iter(assignments.iter().map(|&(node, ..)| node));
+    let command = Command::CreateWithin(Box::new(new.clone()), assignments, max_bytes);
     let Answer::Created(created) = log_node.propose(command).await? else {
         unreachable!("a graph is created or refused");
     };
@@ -105,13 +108,13 @@ async fn try_create(
 /// Tells the gateways and a graph's `workers` of it. The first updates may follow at once, and the next heartbeats would fetch the
 /// board up to 0.7 s later.
 pub(crate) fn announce(log_node: &LogNode, mut workers: Vec<NodeId>) {
-    let board = log_node.read(|ledger| {
-        workers.extend(gateways(ledger));
-        ledger.board().clone()
+    let placement = log_node.read(|cluster_state| {
+        workers.extend(gateways(cluster_state));
+        cluster_state.placement().clone()
     });
     workers.sort_unstable();
     workers.dedup();
-    log_node.host.tell(workers, &BoardNews::Whole(board));
+    log_node.host.tell(workers, &PlacementNews::Whole(placement));
 }
 
 /// Waits until every gateway that is in touch has the catalogue as it is now.
@@ -120,9 +123,9 @@ pub(crate) fn announce(log_node: &LogNode, mut workers: Vec<NodeId>) {
 /// be shown it, and under its name even after a new one had been created.
 pub(crate) async fn await_gateways(log_node: &LogNode) {
     let (version, deadline) =
-        (log_node.read(|ledger| ledger.board().members_version), Instant::now() + GATEWAY_SILENCE);
-    let is_told = |ledger: &Ledger, tenure: &mut Tenure| {
-        gateways(ledger).all(|node| match tenure.watchers.get(&node) {
+        (log_node.read(|cluster_state| cluster_state.placement().members_version), Instant::now() + GATEWAY_SILENCE);
+    let is_told = |cluster_state: &ClusterState, tenure: &mut Tenure| {
+        gateways(cluster_state).all(|node| match tenure.watchers.get(&node) {
             Some(&(known, at)) => known >= version || at.elapsed() >= GATEWAY_SILENCE,
             None => Duration::from_millis(tenure.age_ms()) >= GATEWAY_SILENCE,
         })
@@ -132,38 +135,41 @@ pub(crate) async fn await_gateways(log_node: &LogNode) {
     }
 }
 
-fn gateways(ledger: &Ledger) -> impl Iterator<Item = NodeId> {
-    ledger.board().nodes.iter().filter(|node| node.roles.gateway).map(|node| node.id)
+fn gateways(cluster_state: &ClusterState) -> impl Iterator<Item = NodeId> {
+    cluster_state.placement().nodes.iter().filter(|node| node.roles.gateway).map(|node| node.id)
 }
 
 /// Tells the relays of an idle graph that it has an update. Their next heartbeats would fetch the board up to 0.7 s later.
 async fn wake_relays(log_node: Arc<LogNode>) {
-    let (mut news, mut known) = (log_node.news(), log_node.read(|ledger| ledger.board().clone()));
+    let (mut news, mut known) = (log_node.news(), log_node.read(|cluster_state| cluster_state.placement().clone()));
     loop {
         news.wait(Instant::now() + WATCH_WAIT_MAX).await;
-        let board = log_node.read(|ledger| ledger.board().clone());
-        if board.version != known.version && log_node.status.borrow().is_leading {
+        let placement = log_node.read(|cluster_state| cluster_state.placement().clone());
+        if placement.version != known.version && log_node.status.borrow().is_leading {
             let was_idle = |measure| known.measures.get(measure).is_some_and(|part| part.idle_after.is_some());
-            let woken = board.measures.iter().filter(|&(measure, part)| part.idle_after.is_none() && was_idle(measure));
+            let woken =
+                placement.measures.iter().filter(|&(measure, part)| part.idle_after.is_none() && was_idle(measure));
             let relays = BTreeSet::from_iter(woken.flat_map(|(_, part)| part.relays.concat()));
-            if let Some(amendment) = BoardNews::of(&board, board.members_version).filter(|_| !relays.is_empty()) {
+            if let Some(amendment) =
+                PlacementNews::of(&placement, placement.members_version).filter(|_| !relays.is_empty())
+            {
                 log_node.host.tell(relays, &amendment);
             }
         }
-        known = board;
+        known = placement;
     }
 }
 
 async fn watch(log_node: Arc<LogNode>, call: Watch) -> FromLeader<Watched> {
-    log_node.lead(|ledger, tenure| {
+    log_node.lead(|cluster_state, tenure| {
         tenure.watchers.insert(call.gateway, (call.version, Instant::now()));
-        if tenure.roll.hear_readers(ledger, &call.awaited) {
+        if tenure.roll.hear_readers(cluster_state, &call.awaited) {
             log_node.close_asked.notify_one();
         }
     })?;
     let deadline = Instant::now() + Duration::from_millis(call.wait_ms.into()).min(WATCH_WAIT_MAX);
-    log_node.lead_until(deadline, |ledger, _| ledger.has_news(&call)).await?;
+    log_node.lead_until(deadline, |cluster_state, _| cluster_state.has_news(&call)).await?;
     log_node.vouch().await?;
     // Not a plain read: a node whose disk has just failed steps down, and its ledger goes back to the cut.
-    log_node.lead(|ledger, _| ledger.news(&call))
+    log_node.lead(|cluster_state, _| cluster_state.news(&call))
 }

@@ -7,8 +7,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roundhouse_ledger::{Answer, Closing, Command, Ledger, Obstacle};
-use roundhouse_model::{Batch, MeasureId};
+use roundhouse_cluster_state::{Answer, Closing, ClusterState, Command, Obstacle};
+use roundhouse_model::{Batch, LayoutId};
 use roundhouse_protocol::{CloseBatch, CloseForAll, FromLeader, Refusal, SkipPast};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -24,7 +24,7 @@ type Closed = FromLeader<Result<Batch, Refusal>>;
 
 /// A backup's order for checkpoints at one batch. Busy graphs nearly always have one pending, so until then they begin none.
 pub(crate) struct Order {
-    graphs: Vec<MeasureId>,
+    graphs: Vec<LayoutId>,
     /// Whether the next close is to be that batch's.
     is_ripe: bool,
     /// It lapses by itself, as the backup may be gone.
@@ -72,74 +72,84 @@ async fn close_for_all(log_node: Arc<LogNode>, CloseForAll { graphs, with_checkp
 }
 
 /// The batch of a client's last close, or else of the next, if that comes soon and is to end in checkpoints of `graphs`.
-async fn last_manual_batch(log_node: &LogNode, graphs: Vec<MeasureId>, with_checkpoints: bool) -> Closed {
+async fn last_manual_batch(log_node: &LogNode, graphs: Vec<LayoutId>, with_checkpoints: bool) -> Closed {
     if with_checkpoints {
-        let (open_batch, until) = (log_node.lead(|ledger, _| ledger.open_batch())?, Instant::now() + HOLD);
-        let ordered = |ledger: &Ledger| {
-            let parts = graphs.iter().filter_map(|id| ledger.board().measures.get(id));
+        let (open_batch, until) =
+            (log_node.lead(|cluster_state, _| cluster_state.open_batch())?, Instant::now() + HOLD);
+        let ordered = |cluster_state: &ClusterState| {
+            let parts = graphs.iter().filter_map(|id| cluster_state.placement().measures.get(id));
             parts.map(|part| part.pending.unwrap_or(part.stable.batch)).filter(|&batch| batch >= open_batch).min()
         };
         log_node.lead(|_, tenure| tenure.order = Some(Order { graphs: graphs.clone(), is_ripe: true, until }))?;
         // If no client closes a batch, no checkpoint cuts the log either.
-        log_node.lead_until(until, |ledger, _| ordered(ledger).is_some()).await?;
-        if let Some(batch) = log_node.lead(|ledger, _| ordered(ledger).filter(|&batch| batch < ledger.open_batch()))? {
+        log_node.lead_until(until, |cluster_state, _| ordered(cluster_state).is_some()).await?;
+        if let Some(batch) = log_node
+            .lead(|cluster_state, _| ordered(cluster_state).filter(|&batch| batch < cluster_state.open_batch()))?
+        {
             log_node.confirm().await?;
             return Ok(Ok(batch));
         }
     }
     log_node.confirm().await?;
-    log_node.lead(|ledger, _| Ok(Batch(ledger.open_batch().0 - 1)))
+    log_node.lead(|cluster_state, _| Ok(Batch(cluster_state.open_batch().0 - 1)))
 }
 
-async fn close_for_backup(log_node: &LogNode, joining: Vec<MeasureId>, with_checkpoints: bool) -> Closed {
+async fn close_for_backup(log_node: &LogNode, joining: Vec<LayoutId>, with_checkpoints: bool) -> Closed {
     let saving = if with_checkpoints { joining.clone() } else { Vec::new() };
-    let present = |ledger: &Ledger| {
-        Vec::from_iter(joining.iter().copied().filter(|&id| ledger.has(id) && !ledger.is_dropped(id)))
+    let present = |cluster_state: &ClusterState| {
+        Vec::from_iter(joining.iter().copied().filter(|&id| cluster_state.has(id) && !cluster_state.is_dropped(id)))
     };
-    let obstacle = |ledger: &Ledger| present(ledger).into_iter().find_map(|measure| ledger.job_obstacle(measure));
-    log_node.lead_until(Instant::now() + HOLD, |ledger, _| obstacle(ledger).is_none()).await?;
-    if let Some(obstacle) = log_node.lead(|ledger, _| obstacle(ledger))? {
+    let obstacle = |cluster_state: &ClusterState| {
+        present(cluster_state).into_iter().find_map(|measure| cluster_state.job_obstacle(measure))
+    };
+    log_node.lead_until(Instant::now() + HOLD, |cluster_state, _| obstacle(cluster_state).is_none()).await?;
+    if let Some(obstacle) = log_node.lead(|cluster_state, _| obstacle(cluster_state))? {
         return Ok(Err(obstacle.into()));
     }
     let closing = Closing { joining: joining.clone(), is_for_backup: true, saving, ..Closing::default() };
     let closed = propose(log_node, Command::Close(closing)).await?;
     // A close passes over a graph that another has just given its last free place. It might never have a later job.
-    log_node.lead(|ledger, _| {
-        let has_all = |batch| present(ledger).into_iter().all(|measure| ledger.newest_job(measure) >= batch);
+    log_node.lead(|cluster_state, _| {
+        let has_all =
+            |batch| present(cluster_state).into_iter().all(|measure| cluster_state.newest_job(measure) >= batch);
         closed.and_then(|batch| if has_all(batch) { Ok(batch) } else { Err(Obstacle::Jobs.into()) })
     })
 }
 
 /// Has `graphs` begin no checkpoint, and waits a while for those that they have pending.
-async fn await_checkpoints(log_node: &LogNode, graphs: &[MeasureId]) -> FromLeader<bool> {
+async fn await_checkpoints(log_node: &LogNode, graphs: &[LayoutId]) -> FromLeader<bool> {
     // The backup's last try may still be holding them back.
     log_node.lead(|_, tenure| tenure.roll.log_holds.retain(|measure, _| !graphs.contains(measure)))?;
     let order = Order { graphs: graphs.to_vec(), is_ripe: false, until: Instant::now() + 2 * HOLD };
     log_node.lead(|_, tenure| tenure.order = Some(order))?;
-    let is_free = |ledger: &Ledger, id| ledger.board().measures.get(id).is_none_or(|part| part.pending.is_none());
-    log_node.lead_until(Instant::now() + HOLD, |ledger, _| graphs.iter().all(|id| is_free(ledger, id))).await
+    let is_free = |cluster_state: &ClusterState, id| {
+        cluster_state.placement().measures.get(id).is_none_or(|part| part.pending.is_none())
+    };
+    log_node
+        .lead_until(Instant::now() + HOLD, |cluster_state, _| graphs.iter().all(|id| is_free(cluster_state, id)))
+        .await
 }
 
 /// Has the leader's own loop close the open batch.
 async fn await_close(log_node: &LogNode, deadline: Instant) -> Closed {
-    let batch = log_node.lead(|ledger, tenure| *tenure.asked_batch.insert(ledger.open_batch()))?;
+    let batch = log_node.lead(|cluster_state, tenure| *tenure.asked_batch.insert(cluster_state.open_batch()))?;
     log_node.close_asked.notify_one();
-    if log_node.lead_until(deadline, |ledger, _| ledger.open_batch() > batch).await? {
+    if log_node.lead_until(deadline, |cluster_state, _| cluster_state.open_batch() > batch).await? {
         return Ok(Ok(batch));
     }
-    log_node.lead(|ledger, _| Err(ledger.closing_obstacle().unwrap_or(Obstacle::Jobs).into()))
+    log_node.lead(|cluster_state, _| Err(cluster_state.closing_obstacle().unwrap_or(Obstacle::Jobs).into()))
 }
 
 /// Closes a manual batch.
 async fn close(log_node: &LogNode, queue: &Mutex<()>, deadline: Instant) -> Closed {
-    log_node.lead_until(deadline, |ledger, _| ledger.closing_obstacle().is_none()).await?;
-    if let Some(scarcity) =
-        log_node.lead(|ledger, _| ledger.is_short_of_results().then(|| ledger.results_scarcity()))?
+    log_node.lead_until(deadline, |cluster_state, _| cluster_state.closing_obstacle().is_none()).await?;
+    if let Some(scarcity) = log_node
+        .lead(|cluster_state, _| cluster_state.is_short_of_results().then(|| cluster_state.results_scarcity()))?
     {
         let Ok(_turn) = timeout_at(deadline, queue.lock()).await else { return Ok(Err(Obstacle::Results.into())) };
         sleep(SPARING_PAUSE * scarcity).await;
     }
-    if let Some(obstacle) = log_node.lead(|ledger, _| ledger.closing_obstacle())? {
+    if let Some(obstacle) = log_node.lead(|cluster_state, _| cluster_state.closing_obstacle())? {
         return Ok(Err(obstacle.into()));
     }
     propose(log_node, log_node.lead(|_, tenure| Command::Close(heed_order(tenure, Closing::default())))?).await

@@ -4,9 +4,9 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
-use roundhouse_ledger::leader::{Candidate, Finding, Hindrance, Prospect, Question, Reason, Survey};
-use roundhouse_ledger::{Command, Ledger, Obstacle};
-use roundhouse_model::{Batch, CellId, MeasureId};
+use roundhouse_cluster_state::leader::{Candidate, Finding, Hindrance, Prospect, Question, Reason, Survey};
+use roundhouse_cluster_state::{ClusterState, Command, Obstacle};
+use roundhouse_model::{Batch, CellId, LayoutId};
 use roundhouse_protocol::{CountFor, FromLeader, Holding};
 use roundhouse_rounds::Forecast;
 use tokio::time::{Instant, sleep};
@@ -27,7 +27,7 @@ const COUNTED_BYTES_PER_MS: u64 = 5_000;
 const WATCH_PAUSE: Duration = Duration::from_millis(250);
 /// It spans two long jobs of most graphs.
 const HOLD_MAX: Duration = Duration::from_secs(60);
-const WEIGHING_WAIT: Duration = Duration::from_secs(3);
+const USAGE_PROBE_WAIT: Duration = Duration::from_secs(3);
 
 /// Why a count has found no hash that fits.
 enum Miss {
@@ -55,8 +55,9 @@ pub(crate) async fn weigh(log_node: &LogNode, prospect: &Prospect) -> FromLeader
         tenure.now_ms()
     })?;
     let (deadline, is_stuck) = (Instant::now() + HOLD_MAX, || !has_live_cells(log_node, prospect.from));
-    let has_caught_up =
-        |ledger: &Ledger, _: &mut _| prospect.waiting_since_ms(ledger).is_none_or(|since_ms| since_ms > held_ms);
+    let has_caught_up = |cluster_state: &ClusterState, _: &mut _| {
+        prospect.waiting_since_ms(cluster_state).is_none_or(|since_ms| since_ms > held_ms)
+    };
     while !log_node.lead_until(Instant::now() + WATCH_PAUSE, has_caught_up).await? {
         if Instant::now() > deadline || is_stuck() {
             return Ok(counted.map_err(Into::into));
@@ -68,11 +69,13 @@ pub(crate) async fn weigh(log_node: &LogNode, prospect: &Prospect) -> FromLeader
 async fn count(log_node: &LogNode, prospect: &Prospect) -> FromLeader<Result<Candidate, Miss>> {
     let counted = try_hashes(log_node, prospect).await?;
     // Finding no nodes for what has come meanwhile would be taken for a lack of room.
-    log_node.lead(|ledger, _| counted.and_then(|it| prospect.still_fits(ledger, &it).then_some(it).ok_or(Miss::Outrun)))
+    log_node.lead(|cluster_state, _| {
+        counted.and_then(|it| prospect.still_fits(cluster_state, &it).then_some(it).ok_or(Miss::Outrun))
+    })
 }
 
 async fn try_hashes(log_node: &LogNode, prospect: &Prospect) -> FromLeader<Result<Candidate, Miss>> {
-    if let Some(candidate) = log_node.lead(|ledger, _| prospect.without_count(ledger))? {
+    if let Some(candidate) = log_node.lead(|cluster_state, _| prospect.without_count(cluster_state))? {
         return Ok(Ok(candidate));
     }
     if !has_live_cells(log_node, prospect.from) {
@@ -83,7 +86,7 @@ async fn try_hashes(log_node: &LogNode, prospect: &Prospect) -> FromLeader<Resul
     }
     let (mut fitting, mut miss) = (Vec::new(), Miss::Hindered(Hindrance::TooLarge));
     for attempt in 0..if prospect.reason == Reason::Unlucky { HASHES_FOR_A_RESTORE_MAX } else { HASHES_MAX } {
-        let question = log_node.lead(|ledger, _| prospect.question(ledger, attempt))?;
+        let question = log_node.lead(|cluster_state, _| prospect.question(cluster_state, attempt))?;
         let Some(question) = question else { return Ok(Err(Miss::Hindered(Hindrance::NotYet))) };
         let Some((forecast, jobs)) = ask(log_node, &question).await else {
             return Ok(Err(Miss::Hindered(Hindrance::NotYet)));
@@ -105,18 +108,21 @@ async fn try_hashes(log_node: &LogNode, prospect: &Prospect) -> FromLeader<Resul
     Ok(fitting.into_iter().min_by_key(Candidate::need_bytes).ok_or(miss))
 }
 
-fn has_live_cells(log_node: &LogNode, measure: MeasureId) -> bool {
-    log_node.lead(|ledger, tenure| Survey::new(ledger, &tenure.roll, tenure.now_ms()).has_live_cells(measure))
+fn has_live_cells(log_node: &LogNode, measure: LayoutId) -> bool {
+    log_node
+        .lead(|cluster_state, tenure| Survey::new(cluster_state, &tenure.roll, tenure.now_ms()).has_live_cells(measure))
         == Ok(true)
 }
 
 /// Relays keep back the end of a manual batch until a weighing, and what is not counted is charged at its worst.
-async fn hand_out_open_batch(log_node: &LogNode, measure: MeasureId) -> FromLeader<bool> {
-    let remedies = log_node.lead(|ledger, _| ledger.remedies(Obstacle::Reservations))?;
+async fn hand_out_open_batch(log_node: &LogNode, measure: LayoutId) -> FromLeader<bool> {
+    let remedies = log_node.lead(|cluster_state, _| cluster_state.remedies(Obstacle::Reservations))?;
     if let Some(weigh) = remedies.into_iter().find(|it| matches!(*it, Command::Weigh(id) if id == measure)) {
         log_node.propose(weigh).await?;
     }
-    log_node.lead_until(Instant::now() + WEIGHING_WAIT, |ledger, _| ledger.weighing(measure).is_none()).await
+    log_node
+        .lead_until(Instant::now() + USAGE_PROBE_WAIT, |cluster_state, _| cluster_state.usage_probe(measure).is_none())
+        .await
 }
 
 /// The forecast of all cells, and the jobs after which they counted. `None` if one of them did not.
@@ -132,7 +138,7 @@ async fn ask(log_node: &LogNode, question: &Question) -> Option<(Forecast, Range
             timeout,
         )
     };
-    let mut answers = stream::iter((0..).zip(question.runners.clone())).map(ask).buffer_unordered(CALLS_MAX);
+    let mut answers = stream::iter((0..).zip(question.replica_nodes.clone())).map(ask).buffer_unordered(CALLS_MAX);
     let (mut sum, mut jobs) = (Forecast::default(), Vec::new());
     loop {
         tokio::select! {

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use roundhouse_ledger::leader::Survey;
-use roundhouse_ledger::{Answer, Command};
+use roundhouse_cluster_state::leader::Survey;
+use roundhouse_cluster_state::{Answer, Command};
 use roundhouse_model::Batch;
 use roundhouse_protocol::{CreateError, DropAndKeep, DropError, FromLeader, ListDropped, Purge, Undrop, UndropError};
 use tokio::time::{Instant, sleep};
@@ -27,7 +27,7 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
         let server = server.clone();
         async move {
             server.confirm().await?;
-            server.lead(|ledger, tenure| ledger.list_dropped(tenure.now_ms()))
+            server.lead(|cluster_state, tenure| cluster_state.list_dropped(tenure.now_ms()))
         }
     });
 }
@@ -56,9 +56,12 @@ async fn undrop(log_node: Arc<LogNode>, call: Undrop) -> FromLeader<Result<Batch
 }
 
 async fn try_undrop(log_node: &LogNode, call: &Undrop) -> FromLeader<Result<Batch, UndropError>> {
-    let planned = log_node.lead(|ledger, tenure| {
-        let measure = ledger.to_undrop(call)?;
-        Ok((measure, Survey::new(ledger, &tenure.roll, tenure.now_ms()).place_dropped(measure).ok_or(Err(NO_ROOM))?))
+    let planned = log_node.lead(|cluster_state, tenure| {
+        let measure = cluster_state.to_undrop(call)?;
+        Ok((
+            measure,
+            Survey::new(cluster_state, &tenure.roll, tenure.now_ms()).place_dropped(measure).ok_or(Err(NO_ROOM))?,
+        ))
     })?;
     let (measure, placement) = match planned {
         Ok(planned) => planned,
@@ -75,7 +78,7 @@ async fn try_undrop(log_node: &LogNode, call: &Undrop) -> FromLeader<Result<Batc
 
 async fn purge(log_node: Arc<LogNode>, Purge { name, id }: Purge) -> FromLeader<u32> {
     log_node.confirm().await?;
-    let found = log_node.lead(|ledger, _| ledger.find_dropped(&name, id))?;
+    let found = log_node.lead(|cluster_state, _| cluster_state.find_dropped(&name, id))?;
     for &measure in &found {
         log_node.propose(Command::Purge(measure)).await?;
     }

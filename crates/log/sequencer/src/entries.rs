@@ -7,8 +7,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use roundhouse_cluster_state::Entry;
 use roundhouse_consensus::Unreadable;
-use roundhouse_ledger::Entry;
 use roundhouse_protocol::FeedError;
 
 use crate::log_node::LogNode;

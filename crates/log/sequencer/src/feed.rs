@@ -6,10 +6,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use roundhouse_cluster_state::{Command, Fences, Mark, Stretch};
 use roundhouse_consensus::Status;
-use roundhouse_ledger::{Command, Fences, Mark, Stretch};
 use roundhouse_model::RecordsBuilder;
-use roundhouse_protocol::{Board, Feed, FeedError, FeedItem, Follow, LogIndex};
+use roundhouse_protocol::{Feed, FeedError, FeedItem, Follow, LogIndex, Placement};
 use roundhouse_rounds::Measure;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -46,7 +46,7 @@ struct Feeder {
 /// What goes with the updates and the jobs of a stretch. It is read from the same ledger, which may go back after a disk error.
 struct Terms {
     fences: Fences,
-    board: Arc<Board>,
+    placement: Arc<Placement>,
 }
 
 /// The requests of an open batch that were saved for a graph's earlier layouts, and have to be tagged for its new one.
@@ -82,14 +82,15 @@ impl Feeder {
         loop {
             let Status { is_recovered, is_stale, is_caught_up, .. } = *self.log_node.status.borrow();
             // Otherwise this node's ledger may be of a history that was given up, or of another cluster.
-            let (stretch, terms) =
-                self.log_node.read(|ledger| match (is_recovered || is_stale) && self.log_node.is_current(ledger) {
+            let (stretch, terms) = self.log_node.read(|cluster_state| {
+                match (is_recovered || is_stale) && self.log_node.is_current(cluster_state) {
                     true => Ok((
-                        ledger.stretch(call.measure, call.after)?,
-                        Terms { fences: ledger.fences().clone(), board: ledger.board().clone() },
+                        cluster_state.stretch(call.measure, call.after)?,
+                        Terms { fences: cluster_state.fences().clone(), placement: cluster_state.placement().clone() },
                     )),
                     false => Err(FeedError::Unable),
-                })?;
+                }
+            })?;
             let is_awaited = stretch.marks.iter().any(|(_, mark)| matches!(mark, Mark::Closed(_) | Mark::Weighed));
             let wait = match stretch.marks.len() {
                 1.. if is_awaited || is_behind || stretch.is_full() => return Ok((stretch, terms)),
@@ -126,7 +127,7 @@ impl Feeder {
                 break;
             }
             match mark {
-                Mark::Closed(job) => end = Some(FeedItem::Close(job, terms.board.format_at(job.batch))),
+                Mark::Closed(job) => end = Some(FeedItem::Close(job, terms.placement.format_at(job.batch))),
                 Mark::Weighed => end = Some(FeedItem::Weigh(index)),
                 Mark::Saved { skipped } => self.pick(call, &inherited, index, skipped, &mut picked).await?,
             }
@@ -143,7 +144,9 @@ impl Feeder {
         if stretch.formers.is_empty() {
             return Ok(None);
         }
-        let graph = self.log_node.read(|ledger| Some(ledger.board().measures.get(&call.measure)?.graph.clone()));
+        let graph = self
+            .log_node
+            .read(|cluster_state| Some(cluster_state.placement().measures.get(&call.measure)?.graph.clone()));
         let measure = graph.and_then(|graph| graph.measure(&self.log_node.kinds)).ok_or(FeedError::Unable)?;
         Ok(Some(Inherited { stretch, measure }))
     }

@@ -11,11 +11,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
-use roundhouse_host::{Disk, Host};
-use roundhouse_ledger::{Command, Entry, Ledger, Membership, Remains, Revival};
+use roundhouse_cluster_state::{ClusterState, Command, Entry, Membership, Remains, Revival};
+use roundhouse_environment::{Disk, Host};
 use roundhouse_model::{Batch, FormatVersion, Grid, NodeId};
 use roundhouse_plan::Plan;
-use roundhouse_protocol::{AskWitness, Board, Holding, Inventory, ListCheckpoints, NotedLayout, Status, Testimony};
+use roundhouse_protocol::{AskWitness, Holding, Inventory, ListCheckpoints, NotedLayout, Placement, Status, Testimony};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 
@@ -45,14 +45,14 @@ pub(crate) struct Inquiry {
 }
 
 /// Has this node, whatever its roles, note that it serves in `generation` once it has a board, and say so when asked.
-pub fn serve_as_witness(host: &Host, generation: u16, mut board: watch::Receiver<Option<Arc<Board>>>) {
+pub fn serve_as_witness(host: &Host, generation: u16, mut placement: watch::Receiver<Option<Arc<Placement>>>) {
     let (asked, host) = (host.clone(), host.clone());
     host.serve(move |_, AskWitness| {
         let (host, disk) = (asked.clone(), asked.disk().clone());
         async move { host.blocking(move || testify(&*disk)).await }
     });
     tokio::spawn(async move {
-        while board.wait_for(Option::is_some).await.is_ok() {
+        while placement.wait_for(Option::is_some).await.is_ok() {
             let disk = host.disk().clone();
             match host.blocking(move || note(&*disk, generation)).await {
                 Ok(()) => return,
@@ -95,7 +95,8 @@ pub(crate) async fn tell_witnesses(log_node: Arc<LogNode>) {
             news.changed().await;
             continue;
         };
-        let nodes = log_node.read(|ledger| witnesses(ledger.board().nodes.iter().map(|it| (it.id, it.roles.log))));
+        let nodes = log_node
+            .read(|cluster_state| witnesses(cluster_state.placement().nodes.iter().map(|it| (it.id, it.roles.log))));
         let pause = if nodes.len() > 1 { TELL_PAUSE } else { LONE_TELL_PAUSE };
         log_node.host.tell(nodes, &sighting);
         sleep(pause).await;
@@ -105,20 +106,22 @@ pub(crate) async fn tell_witnesses(log_node: Arc<LogNode>) {
 impl LogNode {
     /// Commits the entry that founds the cluster, begins this node's generation or brings in its format, if it leads and there is none yet.
     pub async fn begin_generation(&self) {
-        if !self.status.borrow().is_leading || self.read(|ledger| self.is_current(ledger)) {
+        if !self.status.borrow().is_leading || self.read(|cluster_state| self.is_current(cluster_state)) {
             return;
         }
         let mut holders = BTreeMap::new();
-        let commands = match self.read(Ledger::founding) {
+        let commands = match self.read(ClusterState::founding) {
             // The entry after the first is the first to be marked with its history.
             Some(founding) if self.may_found().await => vec![founding, Command::Tick],
             Some(_) => Vec::new(),
             // Nodes of an older format cannot connect to this one, so there is nobody to wait for.
-            None if self.read(|ledger| self.has_begun(ledger)) => vec![Command::Upgrade(FormatVersion::OLDEST)],
+            None if self.read(|cluster_state| self.has_begun(cluster_state)) => {
+                vec![Command::Upgrade(FormatVersion::OLDEST)]
+            }
             None => self.beginning(&mut holders).await,
         };
         // If one fails they are all worked out again, by this leader or the next.
-        let commit = |command| self.log.propose(Entry { stamp: self.read(Ledger::stamp), command });
+        let commit = |command| self.log.propose(Entry { stamp: self.read(ClusterState::stamp), command });
         for command in commands {
             if let Command::Begin(generation) = command {
                 let found = adopted_room::measure(self, |file| holders.get(&file).cloned().unwrap_or_default()).await;
@@ -134,7 +137,12 @@ impl LogNode {
 
     /// The status of a cluster that cannot be founded or cannot begin its generation, if this is one.
     pub fn unfounded_status(&self) -> Option<Status> {
-        let obstacle = self.inquiry.lock().obstacle.clone().filter(|_| !self.read(|ledger| self.is_current(ledger)))?;
+        let obstacle = self
+            .inquiry
+            .lock()
+            .obstacle
+            .clone()
+            .filter(|_| !self.read(|cluster_state| self.is_current(cluster_state)))?;
         let single_point_of_failure = Some("the cluster has not started yet".into());
         Some(Status { problems: vec![obstacle], leader: self.host.id(), single_point_of_failure, ..Status::default() })
     }
@@ -144,7 +152,8 @@ impl LogNode {
     ///
     /// It notes in `holders` which workers have each file.
     async fn beginning(&self, holders: &mut BTreeMap<Holding, Vec<NodeId>>) -> Vec<Command> {
-        let (cluster, call) = (self.plan.cluster(), ListCheckpoints(self.read(|ledger| ledger.board().history)));
+        let (cluster, call) =
+            (self.plan.cluster(), ListCheckpoints(self.read(|cluster_state| cluster_state.placement().history)));
         let workers =
             Vec::from_iter(cluster.present().map(|node| node.id).filter(|&node| self.plan.roles(node).worker));
         let call = &call;
@@ -175,12 +184,13 @@ impl LogNode {
             return Vec::new();
         }
         let cut = self.log.cut_index();
-        let (mut adoptions, lost_graphs) =
-            self.read(|ledger| (ledger.adoptions_after_cut(&remains, cut), ledger.lost_graphs(&remains)));
+        let (mut adoptions, lost_graphs) = self.read(|cluster_state| {
+            (cluster_state.adoptions_after_cut(&remains, cut), cluster_state.lost_graphs(&remains))
+        });
         adoptions.extend(lost_graphs.into_iter().filter_map(|(noted, batch)| self.revival(&remains, noted, batch)));
         // To go on without them may cost a whole graph for good, so only the operator may decide that.
         let unsure_count = silent.len() + unread.len();
-        let may_hide_one = unsure_count + lost_count >= self.read(Ledger::replicas);
+        let may_hide_one = unsure_count + lost_count >= self.read(ClusterState::replicas);
         let must_wait =
             unsure_count > 0 && (may_hide_one || adoptions.iter().any(|it| matches!(it, Command::Strand(_))));
         self.inquiry.lock().obstacle = must_wait.then(|| match silent.is_empty() {
@@ -196,7 +206,7 @@ impl LogNode {
         if must_wait || self.lacks_positions(&adoptions) {
             return Vec::new();
         }
-        let purges = self.read(|ledger| ledger.purges_before_recovery(&remains, cut));
+        let purges = self.read(|cluster_state| cluster_state.purges_before_recovery(&remains, cut));
         if !purges.is_empty() {
             return purges;
         }
@@ -232,7 +242,8 @@ impl LogNode {
 
     /// Whether a worker has checkpoints that are of no use without the notes that it cannot read.
     fn lacks_notes(&self, inventory: &Inventory) -> bool {
-        let needs_note = |ledger: &Ledger| inventory.checkpoints.iter().any(|it| ledger.needs_note(it.measure));
+        let needs_note =
+            |cluster_state: &ClusterState| inventory.checkpoints.iter().any(|it| cluster_state.needs_note(it.measure));
         inventory.layouts.is_none() && self.read(needs_note)
     }
 
@@ -241,8 +252,9 @@ impl LogNode {
         let entry = self.plan.cluster().node(node).filter(|it| it.pending.is_none()).and(self.plan.entry(node))?;
         let budget = self.plan.budget_for(&entry);
         let join = Membership::Join(entry, budget);
-        let is_due =
-            |ledger: &Ledger| ledger.board().nodes.iter().all(|it| it.id != node) && ledger.check(&join).is_ok();
+        let is_due = |cluster_state: &ClusterState| {
+            cluster_state.placement().nodes.iter().all(|it| it.id != node) && cluster_state.check(&join).is_ok()
+        };
         self.read(is_due).then_some(Command::Enrol(join))
     }
 

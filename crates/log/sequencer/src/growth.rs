@@ -6,10 +6,10 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use roundhouse_ledger::leader::{Hindrance, Layouts, Prospect, Reason, Refused, Setbacks, Survey};
-use roundhouse_ledger::{Answer, Command, Ledger, Regrid, Resized};
-use roundhouse_model::{MeasureId, mix};
-use roundhouse_protocol::{AdminError, BoardNews, FromLeader, NodeEntry, Progress};
+use roundhouse_cluster_state::leader::{Hindrance, Layouts, Prospect, Reason, Refused, Setbacks, Survey};
+use roundhouse_cluster_state::{Answer, ClusterState, Command, MigrationPlan, Resized};
+use roundhouse_model::{LayoutId, mix};
+use roundhouse_protocol::{AdminError, FromLeader, NodeEntry, PlacementNews, Progress};
 use tokio::time::{Instant, timeout};
 
 use crate::counts;
@@ -30,7 +30,7 @@ pub(crate) struct Growth {
     refused: BTreeSet<Refused>,
     setbacks: Setbacks,
     /// A graph whose updates get 429 just now, so that its cells catch up and can count them all.
-    pub held: Option<MeasureId>,
+    pub held: Option<LayoutId>,
     resizing: Option<Resizing>,
 }
 
@@ -39,7 +39,7 @@ struct Resizing {
     nodes: Vec<NodeEntry>,
     asked_ms: u64,
     /// The moves that are left to make. They are all planned before the first is made, so that a refusal changes nothing.
-    moves: VecDeque<Regrid>,
+    moves: VecDeque<MigrationPlan>,
     is_refused: bool,
 }
 
@@ -63,11 +63,11 @@ pub(crate) async fn makes_room(log_node: &LogNode, refused: Refused) -> FromLead
         Some(Hindrance::NotYet) => prospect.from == measure || prospect.reason == Reason::Full,
         other => other.is_none(),
     };
-    let outlook = |ledger: &Ledger, tenure: &mut Tenure| {
-        if tenure.age_ms() < NEW_LEADER_MS || !ledger.is_graph(measure) || ledger.is_moving() {
+    let outlook = |cluster_state: &ClusterState, tenure: &mut Tenure| {
+        if tenure.age_ms() < NEW_LEADER_MS || !cluster_state.is_graph(measure) || cluster_state.is_moving() {
             return Some(true);
         }
-        let prospects = prospects(log_node, ledger, tenure, Some(refused));
+        let prospects = prospects(log_node, cluster_state, tenure, Some(refused));
         (!prospects.iter().any(|(prospect, hindrance)| is_hopeful(prospect, *hindrance))).then_some(false)
     };
     if let Some(is_sure) = log_node.lead(outlook)? {
@@ -82,8 +82,8 @@ pub(crate) async fn makes_room(log_node: &LogNode, refused: Refused) -> FromLead
 
 /// Whether some graph may yet move to a layout that lets a drain end.
 pub(crate) fn may_make_way(log_node: &LogNode) -> FromLeader<bool> {
-    log_node.lead(|ledger, tenure| {
-        prospects(log_node, ledger, tenure, None).iter().any(|(prospect, hindrance)| match hindrance {
+    log_node.lead(|cluster_state, tenure| {
+        prospects(log_node, cluster_state, tenure, None).iter().any(|(prospect, hindrance)| match hindrance {
             Some(Hindrance::NotYet) => prospect.reason == Reason::Oversized,
             other => other.is_none(),
         })
@@ -93,26 +93,31 @@ pub(crate) fn may_make_way(log_node: &LogNode) -> FromLeader<bool> {
 /// The layouts to try, each with what has lately hindered it.
 fn prospects(
     log_node: &LogNode,
-    ledger: &Ledger,
+    cluster_state: &ClusterState,
     tenure: &Tenure,
     refused: Option<Refused>,
 ) -> Vec<(Prospect, Option<Hindrance>)> {
     let now_ms = tenure.now_ms();
-    let prospects = layouts(log_node, ledger, &Survey::new(ledger, &tenure.roll, now_ms)).prospects(refused);
+    let prospects =
+        layouts(log_node, cluster_state, &Survey::new(cluster_state, &tenure.roll, now_ms)).prospects(refused);
     prospects.into_iter().map(|it| (it.clone(), tenure.growth.setbacks.of(&it, now_ms))).collect()
 }
 
-fn layouts<'a>(log_node: &'a LogNode, ledger: &Ledger, survey: &'a Survey<'a>) -> Layouts<'a> {
-    Layouts::new(survey, &log_node.plan, &log_node.kinds, mix(ledger.seed() ^ log_node.host.fresh_number()))
+fn layouts<'a>(log_node: &'a LogNode, cluster_state: &ClusterState, survey: &'a Survey<'a>) -> Layouts<'a> {
+    Layouts::new(survey, &log_node.plan, &log_node.kinds, mix(cluster_state.seed() ^ log_node.host.fresh_number()))
 }
 
 /// Begins the next change of layout, if one is due and possible.
 async fn look(log_node: &LogNode) -> FromLeader<()> {
-    let (is_settled, resized, refused) = log_node.lead(|ledger, tenure| {
+    let (is_settled, resized, refused) = log_node.lead(|cluster_state, tenure| {
         let now_ms = tenure.now_ms();
         tenure.growth.resizing.take_if(|it| it.asked_ms + RESIZING_MS < now_ms);
         let resized = tenure.growth.resizing.as_ref().map(|it| it.nodes.clone());
-        (Survey::new(ledger, &tenure.roll, now_ms).is_settled(), resized, std::mem::take(&mut tenure.growth.refused))
+        (
+            Survey::new(cluster_state, &tenure.roll, now_ms).is_settled(),
+            resized,
+            std::mem::take(&mut tenure.growth.refused),
+        )
     })?;
     if !is_settled {
         return Ok(());
@@ -122,7 +127,7 @@ async fn look(log_node: &LogNode) -> FromLeader<()> {
     }
     // While memory is being lowered, a graph that has been given fewer cells must not spread again unless it is full.
     for refused in refused.into_iter().map(Some).chain(resized.is_none().then_some(None)) {
-        let mut due = log_node.lead(|ledger, tenure| prospects(log_node, ledger, tenure, refused))?;
+        let mut due = log_node.lead(|cluster_state, tenure| prospects(log_node, cluster_state, tenure, refused))?;
         let refused = refused.map(|it| it.measure);
         // Clients are waiting for the graph that is full, so its cells get no rest from a count that told nothing.
         due.retain(|(it, hindrance)| {
@@ -149,17 +154,17 @@ async fn try_each(log_node: &LogNode, prospects: impl Iterator<Item = Prospect>)
         };
         let hindrance = match counted {
             Ok(candidate) => match aside(log_node, move |survey| survey.place_candidate(candidate)).await? {
-                Some(regrid) if begin(log_node, regrid.clone()).await? => return Ok(true),
+                Some(migration_plan) if begin(log_node, migration_plan.clone()).await? => return Ok(true),
                 Some(_) => Hindrance::NotYet,
                 None => Hindrance::NoNodes,
             },
             Err(hindrance) => hindrance,
         };
         put_off = (hindrance == Hindrance::NotYet).then_some(prospect.from);
-        log_node.lead(|ledger, tenure| {
+        log_node.lead(|cluster_state, tenure| {
             let times_ms = [began.elapsed().as_millis() as u64, tenure.now_ms()];
             tenure.growth.held = None;
-            tenure.growth.setbacks.note(&prospect, hindrance, ledger, times_ms);
+            tenure.growth.setbacks.note(&prospect, hindrance, cluster_state, times_ms);
         })?;
     }
     Ok(false)
@@ -168,13 +173,13 @@ async fn try_each(log_node: &LogNode, prospects: impl Iterator<Item = Prospect>)
 /// Gives `nodes` the memory that their entries name if it can, or has graphs moved for that. It is asked until it has.
 pub(crate) async fn resize(log_node: &LogNode, nodes: &[NodeEntry]) -> FromLeader<Result<Progress, AdminError>> {
     let resized = resized(log_node, nodes);
-    let (can_resize, is_refused) = log_node.lead(|ledger, tenure| {
+    let (can_resize, is_refused) = log_node.lead(|cluster_state, tenure| {
         let asked_ms = tenure.now_ms();
         let earlier = tenure.growth.resizing.take().filter(|it| it.nodes == nodes);
         let (moves, is_refused) = earlier.map(|it| (it.moves, it.is_refused)).unwrap_or_default();
         // No move may follow a refusal.
         tenure.growth.resizing = (!is_refused).then(|| Resizing { nodes: nodes.to_vec(), asked_ms, moves, is_refused });
-        (ledger.can_resize(&resized), is_refused)
+        (cluster_state.can_resize(&resized), is_refused)
     })?;
     if can_resize {
         let is_done = log_node.propose(Command::Resize(resized)).await? == Answer::Noted;
@@ -194,7 +199,7 @@ async fn fit(log_node: &LogNode, nodes: &[NodeEntry]) -> FromLeader<()> {
     };
     let (mut moves, mut is_refused) = Default::default();
     edit(&mut |resizing| (moves, is_refused) = (std::mem::take(&mut resizing.moves), resizing.is_refused))?;
-    if is_refused || log_node.lead(|ledger, _| ledger.can_resize(&resized(log_node, nodes)))? {
+    if is_refused || log_node.lead(|cluster_state, _| cluster_state.can_resize(&resized(log_node, nodes)))? {
         return Ok(());
     }
     if moves.is_empty() {
@@ -204,17 +209,18 @@ async fn fit(log_node: &LogNode, nodes: &[NodeEntry]) -> FromLeader<()> {
         }
     }
     // If one is declined, the rest is planned anew.
-    if let Some(regrid) = moves.pop_front()
-        && begin(log_node, regrid).await?
+    if let Some(migration_plan) = moves.pop_front()
+        && begin(log_node, migration_plan).await?
     {
         edit(&mut |resizing| resizing.moves = std::mem::take(&mut moves))?;
     }
     Ok(())
 }
 
-async fn plan_to_fit(log_node: &LogNode, nodes: &[NodeEntry]) -> FromLeader<Result<Vec<Regrid>, Hindrance>> {
-    let graphs = log_node.lead(|ledger, tenure| {
-        layouts(log_node, ledger, &Survey::new(ledger, &tenure.roll, tenure.now_ms())).prospects_to_fit(nodes)
+async fn plan_to_fit(log_node: &LogNode, nodes: &[NodeEntry]) -> FromLeader<Result<Vec<MigrationPlan>, Hindrance>> {
+    let graphs = log_node.lead(|cluster_state, tenure| {
+        layouts(log_node, cluster_state, &Survey::new(cluster_state, &tenure.roll, tenure.now_ms()))
+            .prospects_to_fit(nodes)
     })?;
     let mut options = Vec::new();
     for prospects in graphs {
@@ -237,23 +243,25 @@ async fn aside<T: Send + 'static>(
     log_node: &LogNode,
     plan: impl FnOnce(&Survey) -> T + Send + 'static,
 ) -> FromLeader<T> {
-    let (ledger, roll, now_ms) =
-        log_node.lead(|ledger, tenure| (ledger.without_producers(), tenure.roll.clone(), tenure.now_ms()))?;
-    Ok(log_node.host.blocking(move || plan(&Survey::new(&ledger, &roll, now_ms))).await)
+    let (cluster_state, roll, now_ms) = log_node
+        .lead(|cluster_state, tenure| (cluster_state.without_producers(), tenure.roll.clone(), tenure.now_ms()))?;
+    Ok(log_node.host.blocking(move || plan(&Survey::new(&cluster_state, &roll, now_ms))).await)
 }
 
 /// Commits the entry that begins a move, and says whether that was still possible.
-async fn begin(log_node: &LogNode, regrid: Regrid) -> FromLeader<bool> {
-    let (from, grid, need_bytes) = (regrid.from, regrid.policy.grid, regrid.need.claim_bytes(0));
+async fn begin(log_node: &LogNode, migration_plan: MigrationPlan) -> FromLeader<bool> {
+    let (from, grid, need_bytes) =
+        (migration_plan.from, migration_plan.policy.grid, migration_plan.need.reservation_bytes(0));
     // Nodes may have come or gone while the cells counted.
-    let graph = log_node.lead(|ledger, tenure| {
-        let is_settled = Survey::new(ledger, &tenure.roll, tenure.now_ms()).is_settled();
-        (is_settled && ledger.has(from)).then(|| ledger.name(from).to_owned())
+    let graph = log_node.lead(|cluster_state, tenure| {
+        let is_settled = Survey::new(cluster_state, &tenure.roll, tenure.now_ms()).is_settled();
+        (is_settled && cluster_state.has(from)).then(|| cluster_state.name(from).to_owned())
     })?;
     let Some(graph) = graph else { return Ok(false) };
-    let has_begun = log_node.propose(Command::Regrid(Box::new(regrid))).await? == Answer::Noted;
+    let has_begun = log_node.propose(Command::MigrationPlan(Box::new(migration_plan))).await? == Answer::Noted;
     if has_begun {
-        let waits_for_room = log_node.read(|ledger| ledger.board().handovers.iter().any(|it| it.saved_as.is_some()));
+        let waits_for_room =
+            log_node.read(|cluster_state| cluster_state.placement().migrations.iter().any(|it| it.saved_as.is_some()));
         tracing::info!(graph, grid.rows, grid.columns, need_bytes, waits_for_room, "moving a graph to another grid");
         tell_all(log_node);
     }
@@ -262,6 +270,6 @@ async fn begin(log_node: &LogNode, regrid: Regrid) -> FromLeader<bool> {
 
 /// Sends every node the board. Results wait for the workers to act on it, and a heartbeat would fetch it up to 0.7 s later.
 pub(crate) fn tell_all(log_node: &LogNode) {
-    let board = log_node.read(|ledger| ledger.board().clone());
-    log_node.host.tell(board.nodes.iter().map(|node| node.id), &BoardNews::Whole(board.clone()));
+    let placement = log_node.read(|cluster_state| cluster_state.placement().clone());
+    log_node.host.tell(placement.nodes.iter().map(|node| node.id), &PlacementNews::Whole(placement.clone()));
 }

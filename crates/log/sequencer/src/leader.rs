@@ -6,10 +6,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use roundhouse_ledger::leader::{Pace, Survey, Turn};
-use roundhouse_ledger::{Answer, Command, Ledger, Limits, Move, Task};
+use roundhouse_cluster_state::leader::{Pace, Survey, Turn};
+use roundhouse_cluster_state::{Answer, ClusterState, Command, Limits, Move, Task};
 use roundhouse_plan::Cluster;
-use roundhouse_protocol::{BoardNews, Bulletin, FromLeader, GetBoard, Heartbeats, HoldLog, Holders, MayStop};
+use roundhouse_protocol::{Bulletin, FromLeader, GetPlacement, Heartbeats, HoldLog, Holders, MayStop, PlacementNews};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::closes::heed_order;
@@ -32,11 +32,11 @@ pub(crate) fn start(log_node: &Arc<LogNode>) {
     log_node
         .serve(ask_again, move |Holders(held)| std::future::ready(server.lead(|_, tenure| tenure.roll.holders(held))));
     let server = log_node.clone();
-    log_node.serve(ask_again, move |GetBoard| {
+    log_node.serve(ask_again, move |GetPlacement| {
         let server = server.clone();
         async move {
             server.confirm().await?;
-            server.lead(|ledger, _| ledger.board().clone())
+            server.lead(|cluster_state, _| cluster_state.placement().clone())
         }
     });
     let server = log_node.clone();
@@ -48,39 +48,39 @@ pub(crate) fn start(log_node: &Arc<LogNode>) {
 }
 
 fn hear(log_node: &LogNode, call: Heartbeats) -> FromLeader<Bulletin> {
-    log_node.lead(|ledger, tenure| {
+    log_node.lead(|cluster_state, tenure| {
         let now_ms = tenure.now_ms();
-        tenure.roll.hear_squad(ledger, call, now_ms)
+        tenure.roll.hear_heartbeat_group(cluster_state, call, now_ms)
     })
 }
 
 fn may_stop(log_node: &LogNode, call: MayStop) -> FromLeader<bool> {
-    log_node.lead(|ledger, tenure| {
+    log_node.lead(|cluster_state, tenure| {
         let now_ms = tenure.now_ms();
         tenure.roll.note_stopping(&call, now_ms);
-        Survey::new(ledger, &tenure.roll, now_ms).may_stop(call.node)
+        Survey::new(cluster_state, &tenure.roll, now_ms).may_stop(call.node)
     })
 }
 
 fn hold_log(log_node: &LogNode, HoldLog(measures): HoldLog) -> FromLeader<()> {
-    log_node.lead(|ledger, tenure| {
+    log_node.lead(|cluster_state, tenure| {
         let (until_ms, holds) = (tenure.now_ms() + HoldLog::TERM.as_millis() as u64, &mut tenure.roll.log_holds);
         holds.extend(measures.into_iter().map(|measure| (measure, until_ms)));
-        holds.retain(|&measure, _| ledger.has(measure));
+        holds.retain(|&measure, _| cluster_state.has(measure));
     })
 }
 
 async fn close_batches(log_node: Arc<LogNode>) {
     let mut news = log_node.news();
     loop {
-        let turn = log_node.lead(|ledger, tenure| {
+        let turn = log_node.lead(|cluster_state, tenure| {
             let now_ms = tenure.now_ms();
             let wants_room = tenure.wanted_room_ms.is_some_and(|at_ms| now_ms < at_ms + WANTS_ROOM_MS);
             let (pause_ms, wants_slack) = (log_node.plan.cluster().batch_pause_ms, tenure.roll.wants_slack());
             let has_held_writes = tenure.held_write_ms.is_some_and(|at_ms| now_ms < at_ms + WANTS_ROOM_MS);
-            let is_asked = tenure.asked_batch == Some(ledger.open_batch());
+            let is_asked = tenure.asked_batch == Some(cluster_state.open_batch());
             let turn = Pace { wants_room, has_held_writes, pause_ms, wants_slack, is_asked, roll: Some(&tenure.roll) }
-                .turn(ledger, now_ms);
+                .turn(cluster_state, now_ms);
             (if let Turn::Close(closing) = turn { Turn::Close(heed_order(tenure, closing)) } else { turn }, now_ms)
         });
         let pause = match turn {
@@ -107,18 +107,20 @@ async fn do_chores(log_node: Arc<LogNode>) {
     loop {
         // A follower too must know where a new voter is, even if no leader is there to tell it.
         let is_recovered = status.borrow().is_recovered;
-        log_node.read(|ledger| {
-            let board = ledger.board();
-            if ledger.is_founded() && (board.members_version, is_recovered) != learned {
-                learned = (board.members_version, is_recovered);
+        log_node.read(|cluster_state| {
+            let placement = cluster_state.placement();
+            if cluster_state.is_founded() && (placement.members_version, is_recovered) != learned {
+                learned = (placement.members_version, is_recovered);
                 // The file's addresses may have been edited. And until it has recovered, its ledger may be another cluster's.
-                let nodes = board.nodes.iter().filter(|node| log_node.plan.entry(node.id).is_none());
+                let nodes = placement.nodes.iter().filter(|node| log_node.plan.entry(node.id).is_none());
                 nodes.for_each(|node| log_node.host.net().learn(node.id, &node.address));
             }
         });
         log_node.note_time();
         log_node.begin_generation().await;
-        if let Ok(Some(command)) = log_node.lead(|ledger, tenure| next_chore(ledger, tenure, cluster, &mut upkept_ms)) {
+        if let Ok(Some(command)) =
+            log_node.lead(|cluster_state, tenure| next_chore(cluster_state, tenure, cluster, &mut upkept_ms))
+        {
             // Many graphs make more checkpoints than there are looks, and the log is cut only once all are stable.
             let may_be_one_of_many =
                 matches!(command, Command::Stabilize(..) | Command::WindDown(_) | Command::Purge(_));
@@ -139,44 +141,52 @@ async fn carry_out(log_node: &LogNode, command: Command) -> bool {
         Command::Place(moves) => {
             tracing::info!(?moves, "moving work");
             starters.extend(moves.iter().filter_map(|step| match step {
-                Move::Give(node, duty) if duty.task != Task::Keep => Some(*node),
+                Move::Give(node, assignment) if assignment.task != Task::Keep => Some(*node),
                 _ => None,
             }));
         }
         Command::SaveExport(measure, moves) => tracing::info!(%measure, ?moves, "a move goes on by way of the disks"),
         Command::Purge(measure) => {
-            let graph = log_node.read(|ledger| ledger.has(*measure).then(|| ledger.name(*measure).to_owned()));
+            let graph = log_node
+                .read(|cluster_state| cluster_state.has(*measure).then(|| cluster_state.name(*measure).to_owned()));
             tracing::info!(graph, "a dropped graph is purged, as its day is over or it cannot be kept");
         }
         Command::Stabilize(measure, batch) => tracing::debug!(%measure, %batch, "a checkpoint is stable"),
         _ => {}
     }
-    let changes_handover = matches!(command, Command::Stabilize(measure, _) | Command::SaveExport(measure, _) if !log_node.read(|it| it.is_graph(measure)));
+    let changes_migration = matches!(command, Command::Stabilize(measure, _) | Command::SaveExport(measure, _) if !log_node.read(|it| it.is_graph(measure)));
     // If it fails it is decided afresh, by this leader or the next.
     if log_node.propose(command).await.is_err() {
         return false;
     }
-    if changes_handover {
+    if changes_migration {
         growth::tell_all(log_node);
     } else if !starters.is_empty() {
         // Results may be waiting for these nodes, and their next pulses would fetch the board up to 0.7 s later.
-        let news = log_node.read(|ledger| BoardNews::of(ledger.board(), ledger.board().members_version));
+        let news = log_node.read(|cluster_state| {
+            PlacementNews::of(cluster_state.placement(), cluster_state.placement().members_version)
+        });
         news.iter().for_each(|news| log_node.host.tell(starters.iter().copied(), news));
     }
     true
 }
 
-fn next_chore(ledger: &Ledger, tenure: &mut Tenure, cluster: &Cluster, upkept_ms: &mut u64) -> Option<Command> {
+fn next_chore(
+    cluster_state: &ClusterState,
+    tenure: &mut Tenure,
+    cluster: &Cluster,
+    upkept_ms: &mut u64,
+) -> Option<Command> {
     let now_ms = tenure.now_ms();
-    let survey = Survey::new(ledger, &tenure.roll, now_ms);
+    let survey = Survey::new(cluster_state, &tenure.roll, now_ms);
     let place = |moves: Vec<_>| (!moves.is_empty()).then_some(Command::Place(moves));
     let urgent = place(survey.rescues())
         .or_else(|| survey.chore(Limits::of(cluster)))
-        .or_else(|| ledger.spare_room_change(cluster.keeps_spare_room()));
+        .or_else(|| cluster_state.spare_room_change(cluster.keeps_spare_room()));
     if urgent.is_some() || upkept_ms.abs_diff(now_ms) < UPKEEP_PAUSE_MS {
         return urgent;
     }
     *upkept_ms = now_ms;
-    tenure.roll.review_stragglers(ledger, now_ms);
-    place(Survey::new(ledger, &tenure.roll, now_ms).upkeep())
+    tenure.roll.review_stragglers(cluster_state, now_ms);
+    place(Survey::new(cluster_state, &tenure.roll, now_ms).upkeep())
 }

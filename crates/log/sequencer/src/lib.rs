@@ -6,7 +6,7 @@
 //! ```no_run
 //! # use std::sync::Arc;
 //! # use roundhouse_sequencer::{Parts, Sequencer};
-//! # fn wire(host: roundhouse_host::Host, plan: Arc<roundhouse_plan::Plan>, kinds: roundhouse_rounds::Kinds) {
+//! # fn wire(host: roundhouse_environment::Host, plan: Arc<roundhouse_plan::Plan>, kinds: roundhouse_rounds::Kinds) {
 //! let sequencer = Sequencer::start(Parts { host, plan, kinds });
 //! assert!(!sequencer.is_caught_up());
 //! # }
@@ -41,9 +41,9 @@ mod writes;
 use std::sync::Arc;
 use std::time::Duration;
 
+use roundhouse_cluster_state::ClusterState;
 use roundhouse_consensus::{Listing, Log, Settings};
-use roundhouse_host::Host;
-use roundhouse_ledger::Ledger;
+use roundhouse_environment::Host;
 use roundhouse_plan::{NodeConfig, Pending, Plan};
 use roundhouse_rounds::Kinds;
 
@@ -70,9 +70,9 @@ impl Sequencer {
     /// Starts the log and its services on the current runtime.
     pub fn start(Parts { host, plan, kinds }: Parts) -> Self {
         let empty = plan.first_measures(&kinds).map(|measure| measure.empty());
-        let ledger = Ledger::new(&plan, &empty).provisional(host.incarnation());
+        let cluster_state = ClusterState::new(&plan, &empty).provisional(host.incarnation());
         #[cfg(feature = "planted-bugs")]
-        let ledger = planted::plant(ledger);
+        let cluster_state = planted::plant(cluster_state);
         // Frames that the network has no room for are lost, and it sends from less than half of its share.
         let buffer_bytes = plan.budget(host.id()).network_bytes as usize / 3;
         let later_nodes = plan.log_contacts().into_iter().filter(|&node| node > host.id()).collect();
@@ -83,7 +83,7 @@ impl Sequencer {
             generation: plan.cluster().generation.clone(),
             buffer_bytes,
         };
-        let log = Log::start(host.clone(), settings, Replicated(ledger));
+        let log = Log::start(host.clone(), settings, Replicated(cluster_state));
         let log_node = Arc::new(LogNode::new(host, plan, kinds, log));
         writes::serve(&log_node);
         closes::serve(&log_node);

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use roundhouse_cluster_state::leader::{Roll, Waiters, Waits};
+use roundhouse_cluster_state::{Answer, ClusterState, Command, Entry, Obstacle, Timestamp};
 use roundhouse_consensus::{Failure, Log, StateMachine, Status};
-use roundhouse_host::{Call, Host};
-use roundhouse_ledger::leader::{Roll, Waiters, Waits};
-use roundhouse_ledger::{Answer, Command, Entry, Ledger, Obstacle, Timestamp};
-use roundhouse_model::{Batch, FormatVersion, MeasureId, NodeId};
+use roundhouse_environment::{Call, Host};
+use roundhouse_model::{Batch, FormatVersion, LayoutId, NodeId};
 use roundhouse_plan::Plan;
 use roundhouse_protocol::{FromLeader, MeasureStatus, NotServed};
 use roundhouse_rounds::Kinds;
@@ -34,7 +34,7 @@ const TASK_BYTES_MAX: usize = 4 << 10;
 
 /// The ledger, as the log wants it.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Replicated(pub Ledger);
+pub(crate) struct Replicated(pub ClusterState);
 
 impl StateMachine for Replicated {
     type Command = Entry;
@@ -53,7 +53,7 @@ impl StateMachine for Replicated {
     }
 
     fn history(&self) -> Option<u64> {
-        self.0.is_founded().then(|| self.0.board().history)
+        self.0.is_founded().then(|| self.0.placement().history)
     }
 
     fn committed_before(entry: &Entry) -> u64 {
@@ -163,32 +163,36 @@ impl LogNode {
     }
 
     /// Looks at this node's ledger, which holds only what was committed and may be stale.
-    pub fn read<T>(&self, look: impl FnOnce(&Ledger) -> T) -> T {
+    pub fn read<T>(&self, look: impl FnOnce(&ClusterState) -> T) -> T {
         self.log.read(|state| look(&state.0))
     }
 
     /// Notes how far the log has come by now, if this node knows. A follower does too, as it may lead next.
     pub fn note_time(&self) {
         if self.status.borrow().is_caught_up {
-            self.read(|ledger| self.waits.lock().sample(ledger, self.started_at.elapsed().as_millis() as u64));
+            self.read(|cluster_state| {
+                self.waits.lock().sample(cluster_state, self.started_at.elapsed().as_millis() as u64)
+            });
         }
     }
 
     /// Which updates have waited too long for their results, in words.
     pub fn long_waits(&self) -> Vec<String> {
-        self.read(|ledger| self.waits.lock().problems(ledger, self.started_at.elapsed().as_millis() as u64))
+        self.read(|cluster_state| {
+            self.waits.lock().problems(cluster_state, self.started_at.elapsed().as_millis() as u64)
+        })
     }
 
     /// Adds to the waits in `measures` the time that the log's clock has lost without a leader.
-    pub fn correct_waits(&self, ledger: &Ledger, measures: &mut BTreeMap<MeasureId, MeasureStatus>) {
+    pub fn correct_waits(&self, cluster_state: &ClusterState, measures: &mut BTreeMap<LayoutId, MeasureStatus>) {
         let (waits, own_ms) = (self.waits.lock(), self.started_at.elapsed().as_millis() as u64);
         measures
             .iter_mut()
-            .for_each(|(&id, it)| it.waiting_ms = it.waiting_ms.max(waits.waited_ms(ledger, id, own_ms)));
+            .for_each(|(&id, it)| it.waiting_ms = it.waiting_ms.max(waits.waited_ms(cluster_state, id, own_ms)));
     }
 
     /// Acts as the leader, if this node thinks that it is. It may have been deposed without knowing.
-    pub fn lead<T>(&self, act: impl FnOnce(&Ledger, &mut Tenure) -> T) -> FromLeader<T> {
+    pub fn lead<T>(&self, act: impl FnOnce(&ClusterState, &mut Tenure) -> T) -> FromLeader<T> {
         let term = match &*self.status.borrow() {
             status if status.is_leading => status.term,
             status => {
@@ -198,12 +202,12 @@ impl LogNode {
                 return Err(NotServed::NotLeader(status.leader));
             }
         };
-        self.read(|ledger| {
-            if !self.is_current(ledger) {
+        self.read(|cluster_state| {
+            if !self.is_current(cluster_state) {
                 return ask_again();
             }
             let mut slot = self.tenure.lock();
-            let stamped_ms = ledger.stamp().at_ms;
+            let stamped_ms = cluster_state.stamp().at_ms;
             slot.take_if(|tenure| tenure.term != term);
             let tenure = slot.get_or_insert_with(|| Tenure::new(term, self.followed.lock().take(), stamped_ms));
             let now = Instant::now();
@@ -212,24 +216,24 @@ impl LogNode {
             if let Some(missed) = passed.checked_sub(CLOCK_STEP_MAX) {
                 tenure.roll.note_gap(tenure.now_ms(), missed.as_millis() as u64);
             }
-            Ok(act(ledger, tenure))
+            Ok(act(cluster_state, tenure))
         })
     }
 
     /// Whether `ledger` has reached this node's generation. Until then its newest batches have numbers that may have
     /// been used before.
-    pub fn has_begun(&self, ledger: &Ledger) -> bool {
-        ledger.is_founded() && ledger.recovery_number() >= self.plan.cluster().generation.number
+    pub fn has_begun(&self, cluster_state: &ClusterState) -> bool {
+        cluster_state.is_founded() && cluster_state.recovery_number() >= self.plan.cluster().generation.number
     }
 
     /// Whether it also has a format that this program runs. Until then nothing is served from it.
-    pub fn is_current(&self, ledger: &Ledger) -> bool {
-        self.has_begun(ledger) && ledger.format() >= FormatVersion::OLDEST
+    pub fn is_current(&self, cluster_state: &ClusterState) -> bool {
+        self.has_begun(cluster_state) && cluster_state.format() >= FormatVersion::OLDEST
     }
 
     /// Stamps a command and commits it.
     pub async fn propose(&self, command: Command) -> FromLeader<Answer> {
-        let stamp = self.lead(|ledger, tenure| Timestamp { at_ms: tenure.now_ms(), ..ledger.stamp() })?;
+        let stamp = self.lead(|cluster_state, tenure| Timestamp { at_ms: tenure.now_ms(), ..cluster_state.stamp() })?;
         self.log.propose(Entry { stamp, command }).await.map_err(not_served)
     }
 
@@ -252,7 +256,7 @@ impl LogNode {
     pub async fn lead_until(
         &self,
         deadline: Instant,
-        is_ready: impl Fn(&Ledger, &mut Tenure) -> bool,
+        is_ready: impl Fn(&ClusterState, &mut Tenure) -> bool,
     ) -> FromLeader<bool> {
         let mut news = self.news();
         loop {

@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 
-use roundhouse_ledger::Ledger;
+use roundhouse_cluster_state::ClusterState;
 
 thread_local! {
     static RETRY_APPLIED_TWICE: Cell<bool> = const { Cell::new(false) };
@@ -13,9 +13,9 @@ pub fn retry_applied_twice(is_planted: bool) {
     RETRY_APPLIED_TWICE.set(is_planted);
 }
 
-pub(crate) fn plant(mut ledger: Ledger) -> Ledger {
+pub(crate) fn plant(mut cluster_state: ClusterState) -> ClusterState {
     if RETRY_APPLIED_TWICE.get() {
-        ledger.apply_retries_twice();
+        cluster_state.apply_retries_twice();
     }
-    ledger
+    cluster_state
 }

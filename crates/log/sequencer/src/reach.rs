@@ -11,10 +11,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use roundhouse_host::Host;
-use roundhouse_ledger::leader::Survey;
+use roundhouse_cluster_state::leader::Survey;
+use roundhouse_environment::Host;
 use roundhouse_model::NodeId;
-use roundhouse_protocol::{Board, BoardNews, Probe, Roles};
+use roundhouse_protocol::{Placement, PlacementNews, Probe, Roles};
 use tokio::time::sleep;
 
 use crate::log_node::LogNode;
@@ -59,21 +59,24 @@ pub(crate) async fn call_the_silent(log_node: Arc<LogNode>) {
     let founders = log_node.plan.log_nodes();
     for turn in 0.. {
         sleep(PAUSE).await;
-        let found = log_node.lead(|ledger, tenure| {
-            let has_new = ledger.board().nodes.iter().any(|node| node.roles.log && !founders.contains(&node.id));
-            has_new.then(|| (Survey::new(ledger, &tenure.roll, tenure.now_ms()).silent(), ledger.board().clone()))
+        let found = log_node.lead(|cluster_state, tenure| {
+            let has_new =
+                cluster_state.placement().nodes.iter().any(|node| node.roles.log && !founders.contains(&node.id));
+            has_new.then(|| {
+                (Survey::new(cluster_state, &tenure.roll, tenure.now_ms()).silent(), cluster_state.placement().clone())
+            })
         });
-        if let Ok(Some((silent, board))) = found
+        if let Ok(Some((silent, placement))) = found
             && let Some(few) = silent.chunks(SAMPLE_SIZE).nth(turn % silent.len().div_ceil(SAMPLE_SIZE).max(1))
         {
-            log_node.host.tell(few.iter().copied(), &BoardNews::Whole(board));
+            log_node.host.tell(few.iter().copied(), &PlacementNews::Whole(placement));
         }
     }
 }
 
 /// Whether this node leads and misses most workers or most gateways, while a follower does better.
 async fn is_outdone(log_node: &LogNode) -> bool {
-    let Ok(samples) = log_node.lead(|ledger, _| samples(ledger.board())) else { return false };
+    let Ok(samples) = log_node.lead(|cluster_state, _| samples(cluster_state.placement())) else { return false };
     let counts = |reached: &[NodeId]| {
         samples.each_ref().map(|sample| sample.iter().filter(|node| reached.contains(node)).count())
     };
@@ -94,10 +97,10 @@ fn is_far_better(theirs: [usize; 2], own: [usize; 2]) -> bool {
 }
 
 /// Some workers and some gateways, evenly spaced among those that hold no log.
-fn samples(board: &Board) -> [Vec<NodeId>; 2] {
+fn samples(placement: &Placement) -> [Vec<NodeId>; 2] {
     let roles: [fn(Roles) -> bool; 2] = [|roles| roles.worker, |roles| roles.gateway];
     roles.map(|has_role| {
-        let nodes: Vec<_> = board.nodes.iter().filter(|node| !node.roles.log && has_role(node.roles)).collect();
+        let nodes: Vec<_> = placement.nodes.iter().filter(|node| !node.roles.log && has_role(node.roles)).collect();
         let count = nodes.len().min(SAMPLE_SIZE);
         (0..count).map(|place| nodes[place * nodes.len() / count].id).collect()
     })

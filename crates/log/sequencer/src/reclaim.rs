@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::stream::{self, FuturesUnordered, StreamExt};
-use roundhouse_host::Call;
-use roundhouse_ledger::{Command, Ledger};
-use roundhouse_model::{CellId, MeasureId, NodeId};
-use roundhouse_protocol::{LogIndex, MeasureBoard, Weigh};
+use roundhouse_cluster_state::{ClusterState, Command};
+use roundhouse_environment::Call;
+use roundhouse_model::{CellId, LayoutId, NodeId};
+use roundhouse_protocol::{LayoutPlacement, LogIndex, Weigh};
 use tokio::time::{Instant, sleep};
 
 use crate::log_node::LogNode;
@@ -25,7 +25,7 @@ const IDLE_WAIT: Duration = Duration::from_secs(60);
 pub(crate) fn start(log_node: &Arc<LogNode>) {
     if log_node.plan.cluster().manual_batches {
         tokio::spawn(commit_remedies(log_node.clone()));
-        tokio::spawn(finish_weighings(log_node.clone()));
+        tokio::spawn(finish_usage_probes(log_node.clone()));
     }
 }
 
@@ -33,7 +33,7 @@ async fn commit_remedies(log_node: Arc<LogNode>) {
     let mut unmet = log_node.unmet.subscribe();
     while unmet.changed().await.is_ok() {
         let Some(obstacle) = *unmet.borrow_and_update() else { continue };
-        for remedy in log_node.lead(|ledger, _| ledger.remedies(obstacle)).unwrap_or_default() {
+        for remedy in log_node.lead(|cluster_state, _| cluster_state.remedies(obstacle)).unwrap_or_default() {
             // If it fails, the request's next try asks for it again.
             let _ = log_node.propose(remedy).await;
         }
@@ -41,14 +41,16 @@ async fn commit_remedies(log_node: Arc<LogNode>) {
 }
 
 /// Sees each weighing through while this node leads, whichever leader began it.
-async fn finish_weighings(log_node: Arc<LogNode>) {
+async fn finish_usage_probes(log_node: Arc<LogNode>) {
     let (mut news, mut attempts, mut attempted) = (log_node.news(), FuturesUnordered::new(), BTreeSet::new());
     loop {
-        let weighings = |ledger: &Ledger| {
-            let unattended = ledger.board().measures.iter().filter(|(id, _)| !attempted.contains(*id));
-            Vec::from_iter(unattended.filter_map(|(&id, part)| Some((id, ledger.weighing(id)?, part.clone()))))
+        let usage_probes = |cluster_state: &ClusterState| {
+            let unattended = cluster_state.placement().measures.iter().filter(|(id, _)| !attempted.contains(*id));
+            Vec::from_iter(
+                unattended.filter_map(|(&id, part)| Some((id, cluster_state.usage_probe(id)?, part.clone()))),
+            )
         };
-        for (id, at, part) in log_node.lead(|ledger, _| weighings(ledger)).unwrap_or_default() {
+        for (id, at, part) in log_node.lead(|cluster_state, _| usage_probes(cluster_state)).unwrap_or_default() {
             attempted.insert(id);
             attempts.push(weigh(&log_node, id, at, part).map(move |()| id));
         }
@@ -61,10 +63,10 @@ async fn finish_weighings(log_node: Arc<LogNode>) {
 }
 
 /// Tries once to finish the weighing that the entry `at` asked for.
-async fn weigh(log_node: &LogNode, id: MeasureId, at: LogIndex, part: MeasureBoard) {
+async fn weigh(log_node: &LogNode, id: LayoutId, at: LogIndex, part: LayoutPlacement) {
     let ask =
         |(cell, nodes)| first_answer(log_node, nodes, Weigh { measure: id, cell: CellId(cell), at }, CALL_TIMEOUT);
-    let weights: Vec<_> = stream::iter((0..).zip(part.runners)).map(ask).buffered(CALLS_MAX).collect().await;
+    let weights: Vec<_> = stream::iter((0..).zip(part.replica_nodes)).map(ask).buffered(CALLS_MAX).collect().await;
     let weights = Option::<Vec<_>>::from_iter(weights);
     match weights.and_then(|weights| part.graph.measure(&log_node.kinds)?.weighed(&weights)) {
         Some(need) if log_node.propose(Command::Weighed(id, at, need)).await.is_ok() => {}

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use roundhouse_ledger::{Command, Ledger, Standing};
-use roundhouse_model::MeasureId;
+use roundhouse_cluster_state::{ClusterState, Command, Standing};
+use roundhouse_model::LayoutId;
 use roundhouse_protocol::{Finished, FromLeader, Newest, Publishing};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
@@ -27,10 +27,10 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
 
 /// A lock for each measure that is being reported on, so that the reports of twins make one entry.
 #[derive(Default)]
-struct Turns(parking_lot::Mutex<BTreeMap<MeasureId, Arc<Mutex<()>>>>);
+struct Turns(parking_lot::Mutex<BTreeMap<LayoutId, Arc<Mutex<()>>>>);
 
 impl Turns {
-    fn of(&self, measure: MeasureId) -> Arc<Mutex<()>> {
+    fn of(&self, measure: LayoutId) -> Arc<Mutex<()>> {
         let mut turns = self.0.lock();
         turns.retain(|_, turn| Arc::strong_count(turn) > 1);
         turns.entry(measure).or_default().clone()
@@ -41,9 +41,11 @@ impl Turns {
 async fn publish(log_node: Arc<LogNode>, turns: Arc<Turns>, report: Finished) -> FromLeader<bool> {
     let turn = turns.of(report.measure);
     let deadline = Instant::now() + REPORT_WAIT;
-    log_node.lead_until(deadline, |ledger, _| ledger.standing(&report) != Standing::Early).await?;
+    log_node.lead_until(deadline, |cluster_state, _| cluster_state.standing(&report) != Standing::Early).await?;
     let Ok(_turn) = tokio::time::timeout_at(deadline, turn.lock()).await else { return Ok(false) };
-    let judge = |ledger: &Ledger, _: &mut _| (ledger.standing(&report), is_false_import(&log_node, ledger, &report));
+    let judge = |cluster_state: &ClusterState, _: &mut _| {
+        (cluster_state.standing(&report), is_false_import(&log_node, cluster_state, &report))
+    };
     let (standing, is_false_import) = log_node.lead(judge)?;
     if is_false_import {
         tracing::error!(measure = %report.measure, "BUG: a graph's new cells lack what the old ones had, and import again");
@@ -52,7 +54,7 @@ async fn publish(log_node: Arc<LogNode>, turns: Arc<Turns>, report: Finished) ->
     } else if standing == Standing::Next {
         log_node.propose(Command::Publish(report.clone())).await?;
     }
-    log_node.lead(|ledger, tenure| match ledger.standing(&report) {
+    log_node.lead(|cluster_state, tenure| match cluster_state.standing(&report) {
         Standing::Early | Standing::Next => false,
         Standing::Published => true,
         Standing::Contradicted => {
@@ -66,9 +68,10 @@ async fn publish(log_node: Arc<LogNode>, turns: Arc<Turns>, report: Finished) ->
 }
 
 /// Whether `report` ends an import with another graph than the old cells had. Accepting it would lose theirs for good.
-fn is_false_import(log_node: &LogNode, ledger: &Ledger, report: &Finished) -> bool {
-    let Some(expected) = ledger.imported_summary(report) else { return false };
-    let Some(kind) = log_node.kinds.get(&ledger.board().measures[&report.measure].graph.definition.measure) else {
+fn is_false_import(log_node: &LogNode, cluster_state: &ClusterState, report: &Finished) -> bool {
+    let Some(expected) = cluster_state.imported_summary(report) else { return false };
+    let Some(kind) = log_node.kinds.get(&cluster_state.placement().measures[&report.measure].graph.definition.measure)
+    else {
         return false;
     };
     let contents = |summary| (kind.figures(summary).map(|it| (it.edges, it.graph_digest)), kind.claims(summary));
@@ -77,10 +80,15 @@ fn is_false_import(log_node: &LogNode, ledger: &Ledger, report: &Finished) -> bo
 
 async fn newest(log_node: Arc<LogNode>, Newest { measure, after, wait_ms }: Newest) -> FromLeader<Option<Publishing>> {
     let deadline = Instant::now() + Duration::from_millis(wait_ms.into()).min(NEWEST_WAIT_MAX);
-    log_node.lead_until(deadline, |ledger, _| !ledger.has(measure) || Some(ledger.newest(measure)) > after).await?;
+    log_node
+        .lead_until(deadline, |cluster_state, _| {
+            !cluster_state.has(measure) || Some(cluster_state.newest(measure)) > after
+        })
+        .await?;
     log_node.vouch().await?;
     // Not a plain read: a node whose disk has just failed steps down, and its ledger goes back to the cut.
-    log_node.lead(|ledger, _| {
-        (ledger.has(measure) && !ledger.is_dropped(measure)).then(|| ledger.publishing(measure, after))
+    log_node.lead(|cluster_state, _| {
+        (cluster_state.has(measure) && !cluster_state.is_dropped(measure))
+            .then(|| cluster_state.publishing(measure, after))
     })
 }

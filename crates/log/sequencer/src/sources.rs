@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use roundhouse_ledger::Ledger;
+use roundhouse_cluster_state::ClusterState;
 use roundhouse_protocol::{CheckpointPositions, FromLeader, GetSource, ListSources, PositionsAt, Provenance};
 
 use crate::log_node::{LogNode, ask_again};
@@ -10,15 +10,15 @@ use crate::log_node::{LogNode, ask_again};
 pub(crate) fn serve(log_node: &Arc<LogNode>) {
     let server = log_node.clone();
     log_node.serve_rare(ask_again, move |GetSource(measure, name)| {
-        read_confirmed(server.clone(), move |ledger| ledger.source(measure, &name).cloned())
+        read_confirmed(server.clone(), move |cluster_state| cluster_state.source(measure, &name).cloned())
     });
     let server = log_node.clone();
     log_node.serve_rare(ask_again, move |ListSources(measure)| {
-        read_confirmed(server.clone(), move |ledger| ledger.source_names(measure))
+        read_confirmed(server.clone(), move |cluster_state| cluster_state.source_names(measure))
     });
     let server = log_node.clone();
     log_node.serve_rare(ask_again, move |PositionsAt(measure, batch)| {
-        read_confirmed(server.clone(), move |ledger| ledger.positions_at(measure, batch))
+        read_confirmed(server.clone(), move |cluster_state| cluster_state.positions_at(measure, batch))
     });
     let server = log_node.clone();
     log_node.serve_rare(|| None, move |call| checkpoint_positions(server.clone(), call));
@@ -30,13 +30,15 @@ async fn checkpoint_positions(
 ) -> Option<Provenance> {
     // Until it has recovered, this node's ledger may be of a history that was given up, or of another cluster.
     let is_recovered = log_node.status.borrow().is_recovered;
-    log_node.read(|ledger| {
-        ledger.checkpoint_positions(measure, batch).filter(|_| is_recovered && log_node.is_current(ledger))
+    log_node.read(|cluster_state| {
+        cluster_state
+            .checkpoint_positions(measure, batch)
+            .filter(|_| is_recovered && log_node.is_current(cluster_state))
     })
 }
 
 /// A deposed leader would name an old position, whose records the source may have discarded since.
-pub(crate) async fn read_confirmed<T>(log_node: Arc<LogNode>, look: impl FnOnce(&Ledger) -> T) -> FromLeader<T> {
+pub(crate) async fn read_confirmed<T>(log_node: Arc<LogNode>, look: impl FnOnce(&ClusterState) -> T) -> FromLeader<T> {
     log_node.confirm().await?;
-    log_node.lead(|ledger, _| look(ledger))
+    log_node.lead(|cluster_state, _| look(cluster_state))
 }

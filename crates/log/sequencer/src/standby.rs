@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use roundhouse_ledger::{Answer, Command};
+use roundhouse_cluster_state::{Answer, Command};
 use roundhouse_model::NodeId;
 use roundhouse_plan::REPLICAS;
 use tokio::time::{Instant, sleep};
@@ -48,9 +48,9 @@ pub(crate) async fn lend_votes(log_node: Arc<LogNode>, patience: Duration) {
 fn configured_voters(log_node: &LogNode) -> Option<Vec<NodeId>> {
     let full_count = log_node.plan.log_nodes().len().max(REPLICAS);
     let (listed, is_grown) = log_node
-        .lead(|ledger, _| {
-            let listed = ledger.board().nodes.iter().filter(|node| node.roles.log).map(|node| node.id);
-            (Vec::from_iter(listed), ledger.replicas() >= REPLICAS)
+        .lead(|cluster_state, _| {
+            let listed = cluster_state.placement().nodes.iter().filter(|node| node.roles.log).map(|node| node.id);
+            (Vec::from_iter(listed), cluster_state.replicas() >= REPLICAS)
         })
         .ok()?;
     (is_grown && listed.len() == full_count).then_some(listed)
@@ -76,11 +76,11 @@ async fn long_dead(
 
 /// The standby in the zone of `dead`. One in another zone would give that two of three votes, and its loss would lose data.
 fn standby_for(log_node: &LogNode, dead: NodeId) -> Option<NodeId> {
-    log_node.read(|ledger| {
-        let nodes = &ledger.board().nodes;
+    log_node.read(|cluster_state| {
+        let nodes = &cluster_state.placement().nodes;
         let zone = &nodes.iter().find(|node| node.id == dead)?.zone;
         let standby = nodes.iter().find(|it| it.zone == *zone && log_node.plan.log_standbys().contains(&it.id))?;
-        (standby.roles.gateway || ledger.draining(standby.id).is_none()).then_some(standby.id)
+        (standby.roles.gateway || cluster_state.draining(standby.id).is_none()).then_some(standby.id)
     })
 }
 
@@ -110,9 +110,10 @@ async fn hand_over(log_node: &LogNode, old: NodeId, new: NodeId) {
 
 /// Whether `standby` has memory set aside for the log. The ledger may have its budget from before it was a standby.
 async fn reserve_memory(log_node: &LogNode, standby: NodeId) -> bool {
-    let resized = log_node.read(|ledger| {
-        let entry = ledger.board().nodes.iter().find(|node| node.id == standby)?;
-        Some(vec![(standby, entry.memory_bytes, log_node.plan.budget_for(entry))]).filter(|it| ledger.can_resize(it))
+    let resized = log_node.read(|cluster_state| {
+        let entry = cluster_state.placement().nodes.iter().find(|node| node.id == standby)?;
+        Some(vec![(standby, entry.memory_bytes, log_node.plan.budget_for(entry))])
+            .filter(|it| cluster_state.can_resize(it))
     });
     let Some(resized) = resized else { return false };
     log_node.propose(Command::Resize(resized)).await == Ok(Answer::Noted)

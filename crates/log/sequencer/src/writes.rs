@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roundhouse_ledger::leader::Refused;
-use roundhouse_ledger::{Command, Ledger, Obstacle, Verdict, retry_key};
+use roundhouse_cluster_state::leader::Refused;
+use roundhouse_cluster_state::{ClusterState, Command, Obstacle, Verdict, retry_key};
 use roundhouse_model::Records;
 use roundhouse_protocol::{FromLeader, Refusal, Request, Submit, Ticket};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -69,7 +69,7 @@ impl Writes {
             }
             Err(Refusal::Full) => {
                 // If that fails, the next refusal does it.
-                if let Some(note) = self.log_node.read(Ledger::note_of_refusal) {
+                if let Some(note) = self.log_node.read(ClusterState::note_of_refusal) {
                     let _ = Box::pin(self.log_node.propose(note)).await;
                 }
                 Ok(Err(Refusal::Full))
@@ -85,7 +85,7 @@ impl Writes {
         request.records = Records::default();
         drop(memory);
         // Even a request that has found no memory starts its producer's hour again.
-        if self.log_node.lead(|ledger, tenure| ledger.needs_refresh(&request, tenure.now_ms()))? {
+        if self.log_node.lead(|cluster_state, tenure| cluster_state.needs_refresh(&request, tenure.now_ms()))? {
             let _judged_below = self.bundler.save(Request::of_producer(request.producer.clone())).await?;
         }
         Box::pin(answer_without_the_log(&self.log_node, &request)).await
@@ -94,12 +94,15 @@ impl Writes {
 
 /// Whether `request` is worth an entry, after waiting out an obstacle that is about to pass.
 async fn is_for_the_log(log_node: &LogNode, request: &Request) -> FromLeader<bool> {
-    let has_passed =
-        |ledger: &Ledger, tenure: &mut Tenure| !is_passing(ledger, request, judge(log_node, ledger, tenure, request));
+    let has_passed = |cluster_state: &ClusterState, tenure: &mut Tenure| {
+        !is_passing(cluster_state, request, judge(log_node, cluster_state, tenure, request))
+    };
     log_node.lead_until(Instant::now() + HOLD, has_passed).await?;
-    log_node.lead(|ledger, tenure| {
-        let verdict = judge(log_node, ledger, tenure, request);
-        verdict == Verdict::Accept || is_renewal(request, verdict) || ledger.needs_refresh(request, tenure.now_ms())
+    log_node.lead(|cluster_state, tenure| {
+        let verdict = judge(log_node, cluster_state, tenure, request);
+        verdict == Verdict::Accept
+            || is_renewal(request, verdict)
+            || cluster_state.needs_refresh(request, tenure.now_ms())
     })
 }
 
@@ -112,20 +115,20 @@ fn is_renewal(request: &Request, verdict: Verdict) -> bool {
 async fn answer_without_the_log(log_node: &LogNode, request: &Request) -> Saved {
     // A deposed leader does not know what its successor applied, and might refuse a repeat that is owed a receipt.
     log_node.confirm().await?;
-    Ok(match log_node.lead(|ledger, tenure| judge(log_node, ledger, tenure, request))? {
+    Ok(match log_node.lead(|cluster_state, tenure| judge(log_node, cluster_state, tenure, request))? {
         Verdict::Repeat(receipt) => Ok(receipt),
         verdict if is_renewal(request, verdict) => Err(Refusal::Busy),
         Verdict::Refuse(obstacle) => {
             Box::pin(keep_place(log_node, request, obstacle)).await;
-            Err(log_node.read(|ledger| ledger.refusal(obstacle)))
+            Err(log_node.read(|cluster_state| cluster_state.refusal(obstacle)))
         }
         Verdict::Accept => Err(Refusal::Busy),
     })
 }
 
 /// The ledger's verdict. If the request wants room that can be got back, this also sets about that.
-fn judge(log_node: &LogNode, ledger: &Ledger, tenure: &mut Tenure, request: &Request) -> Verdict {
-    let verdict = match ledger.judge(request, tenure.now_ms()) {
+fn judge(log_node: &LogNode, cluster_state: &ClusterState, tenure: &mut Tenure, request: &Request) -> Verdict {
+    let verdict = match cluster_state.judge(request, tenure.now_ms()) {
         // Claims are few, and a truck is waiting for each.
         Verdict::Accept if tenure.growth.held == Some(request.measure) && request.job_share == 0 => {
             Verdict::Refuse(Obstacle::Moving)
@@ -141,7 +144,7 @@ fn judge(log_node: &LogNode, ledger: &Ledger, tenure: &mut Tenure, request: &Req
             tenure.wanted_room_ms = Some(tenure.now_ms());
             tenure.roll.log_holds.clear();
         }
-        if !ledger.remedies(obstacle).is_empty() {
+        if !cluster_state.remedies(obstacle).is_empty() {
             log_node.unmet.send_replace(Some(obstacle));
         }
     }
@@ -150,21 +153,21 @@ fn judge(log_node: &LogNode, ledger: &Ledger, tenure: &mut Tenure, request: &Req
 
 /// Has others leave room for a refused request, if it has waited longest. If that fails, its next try does it.
 async fn keep_place(log_node: &LogNode, request: &Request, obstacle: Obstacle) {
-    let claimant = log_node.lead(|ledger, tenure| {
+    let contender = log_node.lead(|cluster_state, tenure| {
         let now_ms = tenure.now_ms();
-        tenure.waiters.refused(ledger, request, obstacle, now_ms)
+        tenure.waiters.refused(cluster_state, request, obstacle, now_ms)
     });
-    if let Ok(Some(claimant)) = claimant {
-        let _ = log_node.propose(Command::Precede(claimant)).await;
+    if let Ok(Some(contender)) = contender {
+        let _ = log_node.propose(Command::Precede(contender)).await;
     }
 }
 
 /// Whether the obstacle is likely to be gone within [`HOLD`]. A slow measure's requests would only crowd out others.
-fn is_passing(ledger: &Ledger, request: &Request, verdict: Verdict) -> bool {
+fn is_passing(cluster_state: &ClusterState, request: &Request, verdict: Verdict) -> bool {
     matches!(
         verdict,
         Verdict::Refuse(
             Obstacle::OpenBatch | Obstacle::Jobs | Obstacle::Reservations | Obstacle::Freeing | Obstacle::Unweighed
         )
-    ) && ledger.is_urgent(request.measure)
+    ) && cluster_state.is_urgent(request.measure)
 }

@@ -147,7 +147,7 @@ fn cpu_s() -> f64 {
 
 fn run(rig: &mut Rig, updates: &[roundhouse_model::Update]) -> Published {
     let (start, result) = (cpu_s(), rig.run(updates));
-    let ((peak, room), summary) = (rig.peak_and_room_bytes(), result.summary);
+    let ((peak, room), summary) = (rig.peak_and_quota_bytes(), result.summary);
     let megabytes = |bytes: u64| bytes as f64 / 1e6;
     eprintln!(
         "{} updates: {} vertices, {} edges, {}, core {}, {} samples, bound {:.5}{}, best {:.5}, work {}, {} rounds, {:.1} CPU-s, \

@@ -6,7 +6,7 @@ const WINDOW_BYTES_MAX: usize = 7 << 20;
 /// What is left of the room at some point of a job.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Allowance {
-    room_bytes: usize,
+    quota_bytes: usize,
     free_bytes: usize,
 }
 
@@ -14,8 +14,8 @@ impl Allowance {
     /// The job's own frames, and the lists that have an entry for each cell.
     pub const BOOKKEEPING_BYTES: usize = 96 << 10;
 
-    pub fn new(room_bytes: usize) -> Self {
-        Self { room_bytes, free_bytes: room_bytes.saturating_sub(Self::BOOKKEEPING_BYTES) }
+    pub fn new(quota_bytes: usize) -> Self {
+        Self { quota_bytes, free_bytes: quota_bytes.saturating_sub(Self::BOOKKEEPING_BYTES) }
     }
 
     /// What is left once `bytes` are taken.
@@ -34,7 +34,7 @@ impl Allowance {
 
     /// The least that an inbox or an outbox is given. A narrower window would cost too many rounds.
     pub fn narrowest_window_bytes(self) -> usize {
-        self.room_bytes / 32
+        self.quota_bytes / 32
     }
 
     /// What is free besides an inbox and an outbox at their narrowest.

@@ -44,9 +44,9 @@ impl Betweenness {
 
     /// The same measure for cells on nodes that have only `room_bytes` for all measures. Work that is optional leaves
     /// `others_bytes` of that alone.
-    pub fn on_shared_nodes(self, room_bytes: u64, others_bytes: u64) -> Self {
+    pub fn on_shared_nodes(self, quota_bytes: u64, others_bytes: u64) -> Self {
         Self {
-            layout: Layout { room: self.layout.room.on_shared_nodes(room_bytes, others_bytes), ..self.layout },
+            layout: Layout { room: self.layout.room.on_shared_nodes(quota_bytes, others_bytes), ..self.layout },
             ..self
         }
     }

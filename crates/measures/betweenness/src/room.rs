@@ -253,9 +253,9 @@ mod tests {
             for (room, edges) in counts().flat_map(|edges| [(room, edges), (room.on_own_nodes(), edges)]) {
                 for (shape, inserts) in counts().flat_map(|inserts| [(dense(edges), inserts), (lone(edges), inserts)]) {
                     let (outcome, reserved) = (room.outcome(&Summary::default(), shape), room.growth_bytes(inserts));
-                    let claim_bytes = outcome.need().claim_bytes(reserved);
-                    let is_kept =
-                        claim_bytes > node_bytes || room.bytes(shape.after(inserts, room.cells)) as u64 <= claim_bytes;
+                    let reservation_bytes = outcome.need().reservation_bytes(reserved);
+                    let is_kept = reservation_bytes > node_bytes
+                        || room.bytes(shape.after(inserts, room.cells)) as u64 <= reservation_bytes;
                     assert!(is_kept, "{room:?}, {shape:?} and {inserts} inserts");
                 }
             }
@@ -271,16 +271,20 @@ mod tests {
             let room = Room::new(Setup { seed: 1, grid, cell_bytes_max: node_bytes, epsilon_thousandths: 100 });
             let dense = |edges| Shape { edges, vertices: 0, load_bytes_max: Shape::load_bytes(edges, 0) / room.cells };
             for room in [room, room.on_own_nodes(), room.on_shared_nodes(node_bytes, node_bytes / 2)] {
-                let claim_bytes = |edges, inserts| {
-                    room.outcome(&Summary::default(), dense(edges)).need().claim_bytes(room.growth_bytes(inserts))
+                let reservation_bytes = |edges, inserts| {
+                    room.outcome(&Summary::default(), dense(edges)).need().reservation_bytes(room.growth_bytes(inserts))
                 };
                 for edges in [0, 1_000, EDGES_MAX / 2, EDGES_MAX, EDGES_MAX + 1] {
-                    assert!(claim_bytes(edges, EDGES_MAX + 1 - edges) > node_bytes, "{room:?} with {edges} edges");
+                    assert!(
+                        reservation_bytes(edges, EDGES_MAX + 1 - edges) > node_bytes,
+                        "{room:?} with {edges} edges"
+                    );
                     let inserts = EDGES_MAX / 100;
-                    let (after_bytes, claim_bytes) = (room.bytes(dense(edges + inserts)), claim_bytes(edges, inserts));
-                    assert!(after_bytes as u64 <= claim_bytes, "{room:?} with {edges} edges");
+                    let (after_bytes, reservation_bytes) =
+                        (room.bytes(dense(edges + inserts)), reservation_bytes(edges, inserts));
+                    assert!(after_bytes as u64 <= reservation_bytes, "{room:?} with {edges} edges");
                 }
-                assert!(node_bytes < 1 << 37 || claim_bytes(EDGES_MAX / 100 * 99, 0) <= node_bytes, "{room:?}");
+                assert!(node_bytes < 1 << 37 || reservation_bytes(EDGES_MAX / 100 * 99, 0) <= node_bytes, "{room:?}");
             }
         }
     }
@@ -309,7 +313,7 @@ mod tests {
         let [equal_bytes, mixed_bytes] = [small_bytes, 256 << 30].map(|cell_bytes_max| {
             let setup = Setup { seed: 1, grid: Grid::new(1, 1), cell_bytes_max, epsilon_thousandths: 100 };
             let room = Room::new(setup).on_shared_nodes(small_bytes, 0);
-            room.outcome(&Summary::default(), Shape::default()).need().claim_bytes(room.growth_bytes(inserts))
+            room.outcome(&Summary::default(), Shape::default()).need().reservation_bytes(room.growth_bytes(inserts))
         });
         assert!(equal_bytes <= small_bytes / 2);
         assert!(mixed_bytes <= small_bytes, "an empty graph refuses the request, for a claim of {mixed_bytes} bytes");
@@ -325,7 +329,7 @@ mod tests {
             let room = Room::new(setup).on_shared_nodes(24 << 20, 9 << 20);
             let ceiling_bytes = |shape, reserved| {
                 let ramp = Ramp { ceiling: Some(room.ceiling(shape)), ..Ramp::default() };
-                Need { cell_bytes: u64::MAX, ramp }.claim_bytes(reserved)
+                Need { cell_bytes: u64::MAX, ramp }.reservation_bytes(reserved)
             };
             for shape in counts()
                 .flat_map(|edges| [Shape::default().after(edges, room.cells), Shape { edges, ..Shape::default() }])

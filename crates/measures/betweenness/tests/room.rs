@@ -45,7 +45,7 @@ fn a_graph_of_a_thousand_edges_takes_little_room_and_no_disk() {
     for routes in [routes::roads(850, 1), (0..1_000).map(|at| (2 * at, 2 * at + 1, 1)).collect()] {
         let mut rig = Rig::new(measure(1, 1, 1));
         rig.run(&inserts(routes.into_iter().take(1_000).collect()));
-        assert!(rig.peak_and_room_bytes().1 < 600 << 10 && rig.files() == 0);
+        assert!(rig.peak_and_quota_bytes().1 < 600 << 10 && rig.files() == 0);
     }
 }
 
@@ -91,15 +91,15 @@ fn edges_that_were_chosen_to_have_one_store() {
 }
 
 #[test]
-fn a_weighing_charges_little_for_vertices_that_are_known_and_nothing_for_new_weights() {
+fn a_usage_probe_charges_little_for_vertices_that_are_known_and_nothing_for_new_weights() {
     let ring = |stride: u64, weight| inserts((0..60_000).map(|at| (at, (at + stride) % 60_000, weight)).collect());
     let mut rig = Rig::new(cramped(1, 3, 1).with_effort(HASTY));
     for updates in [ring(1, 1), ring(2, 1), ring(2, 5)] {
         rig.run(&updates);
-        let (_, room_bytes) = rig.peak_and_room_bytes();
-        assert!(rig.weighed_bytes <= room_bytes + room_bytes / 4, "{} for {room_bytes}", rig.weighed_bytes);
+        let (_, quota_bytes) = rig.peak_and_quota_bytes();
+        assert!(rig.weighed_bytes <= quota_bytes + quota_bytes / 4, "{} for {quota_bytes}", rig.weighed_bytes);
     }
-    assert_eq!(rig.weighed_bytes, rig.peak_and_room_bytes().1);
+    assert_eq!(rig.weighed_bytes, rig.peak_and_quota_bytes().1);
 }
 
 /// A lone cell is tightest with somewhat more vertices than edges.
@@ -110,8 +110,8 @@ fn one_hub_beside_separate_edges_on_a_lone_cell() {
         let edge = |at: u64| (if at % 100 < percent { 2 * at + 1 } else { 0 }, 2 * at + 2, 1);
         let mut rig = Rig::new(cramped(1, 1, 1).with_effort(Effort { pairs_max: 0, ..HASTY }));
         rig.run(&inserts((0..EDGES).map(edge).collect()));
-        let (peak_bytes, room_bytes) = rig.peak_and_room_bytes();
-        assert!(peak_bytes <= room_bytes, "{peak_bytes} of {room_bytes} with {percent}% apart");
+        let (peak_bytes, quota_bytes) = rig.peak_and_quota_bytes();
+        assert!(peak_bytes <= quota_bytes, "{peak_bytes} of {quota_bytes} with {percent}% apart");
     }
 }
 
@@ -176,8 +176,8 @@ fn every_room_between_the_least_and_the_comfortable() {
             let mut rig = Rig::new(measure);
             // A load has its reservations to spare, which later jobs do not.
             rig.run(&inserts(routes.clone()));
-            let (peak_bytes, room_bytes) = rig.peak_and_room_bytes();
-            assert!(peak_bytes <= room_bytes, "{peak_bytes} of {room_bytes} on nodes of {node_kib} KiB");
+            let (peak_bytes, quota_bytes) = rig.peak_and_quota_bytes();
+            assert!(peak_bytes <= quota_bytes, "{peak_bytes} of {quota_bytes} on nodes of {node_kib} KiB");
         });
     });
 }

@@ -28,11 +28,11 @@
 use roundhouse_model::{CellId, Coin};
 use serde::{Deserialize, Serialize};
 
+use crate::collector::collect;
 use crate::gauge::{Gauge, Shortlist, pack};
 use crate::layout::Side;
 use crate::mail::{Inbox, Outbox};
 use crate::messages::{GAINS, Gain, Invitation, NEIGHBOURS};
-use crate::relay::collect;
 use crate::sample::Sampler;
 use crate::store::{Flag, Slot, Store};
 use crate::tally::Tally;

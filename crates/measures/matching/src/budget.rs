@@ -17,9 +17,9 @@ const WORKING_BYTES_PER_ITEM: u64 = 384;
 /// Past this, larger messages only make a round slower. The largest is a quarter of it, and must fit a frame of 6 MiB.
 const WORKING_BYTES_MAX: u64 = 20 << 20;
 /// What a claim takes in a cell's lists, and as a refusal.
-const CLAIM_BYTES: u64 = 96;
+const RESERVATION_BYTES: u64 = 96;
 /// What one that may be granted takes of the working memory, with the two pairs that it may undo.
-const VIABLE_CLAIM_BYTES: u64 = 384;
+const VIABLE_RESERVATION_BYTES: u64 = 384;
 /// A fleet's usage, its slot and its entry in an index, and their pages.
 const FLEET_BYTES: u64 = 64;
 
@@ -68,11 +68,11 @@ pub struct Quotas {
 
 impl Budget {
     /// The working memory is at most a sixth of the `room_bytes` that a cell may take.
-    pub fn new(setup: Setup, room_bytes: u64, is_weighted: bool) -> Self {
+    pub fn new(setup: Setup, quota_bytes: u64, is_weighted: bool) -> Self {
         let line_len = setup.grid.rows.max(setup.grid.columns);
         // Every quota must have room for an item or two, beside the tallies of all peers.
         let working_bytes_min = (32 << 10) + 512 * u64::from(line_len).pow(2);
-        let working_bytes_max = (room_bytes / 6).clamp(working_bytes_min, WORKING_BYTES_MAX);
+        let working_bytes_max = (quota_bytes / 6).clamp(working_bytes_min, WORKING_BYTES_MAX);
         Self {
             link_words: 1 + u64::from(is_weighted),
             // A cell of gigabytes must be full before its slots run out.
@@ -82,7 +82,7 @@ impl Budget {
             working_bytes_max,
             cell_count: setup.grid.cell_count() as u64,
             line_len: line_len.into(),
-            claims_max: (working_bytes_max / (4 * VIABLE_CLAIM_BYTES)).min(1024 * u64::from(line_len)),
+            claims_max: (working_bytes_max / (4 * VIABLE_RESERVATION_BYTES)).min(1024 * u64::from(line_len)),
         }
     }
 
@@ -121,7 +121,7 @@ impl Budget {
     /// What a cell needs for `contents`, links aside.
     pub fn vertices_bytes(&self, Contents { records, fleets, .. }: Contents) -> u64 {
         // Partly filled pages, and the buffers of a checkpoint.
-        let fixed_bytes = (64 << 10) * self.link_words + self.claims_max * CLAIM_BYTES;
+        let fixed_bytes = (64 << 10) * self.link_words + self.claims_max * RESERVATION_BYTES;
         let [load_bytes, carrier_bytes] = self.record_bytes();
         fixed_bytes + records[0] * load_bytes + records[1] * carrier_bytes + fleets * FLEET_BYTES
     }
@@ -158,7 +158,8 @@ impl Budget {
     /// | relay | the sample; joins that are vouched for | a sorted copy; what the solvers can take; quotes |
     /// | solve | its share; quotes | the problem, and then its news; prices |
     pub fn quotas(&self, working_bytes: u64, claims: u64) -> Quotas {
-        let bytes = working_bytes.saturating_sub(claims * VIABLE_CLAIM_BYTES).max(self.working_bytes_min) as usize;
+        let bytes =
+            working_bytes.saturating_sub(claims * VIABLE_RESERVATION_BYTES).max(self.working_bytes_min) as usize;
         let share = |percent: usize| bytes * percent / 100 / self.line_len;
         Quotas {
             joins: share(7) / 8,

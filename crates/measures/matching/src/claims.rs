@@ -15,12 +15,12 @@ use roundhouse_model::Update;
 use roundhouse_rounds::{Change, Key, Loader, Saver, View};
 
 use crate::Table;
+use crate::collector::collect;
 use crate::layout::{Layout, Position, Side};
 use crate::mail::{Inbox, Outbox, push};
 use crate::messages::{CLAIMS, Claim, ClaimedPair, REFUSALS, Refusal, contested, short_spare};
 #[cfg(feature = "planted-bugs")]
 use crate::planted::{Bug, is_planted};
-use crate::relay::collect;
 use crate::sample::Sampler;
 use crate::store::{Flag, Method, Slot, Store};
 use crate::weight::Weight;
@@ -122,8 +122,8 @@ impl Claims {
         sampler: &Sampler,
         outbox: &mut Outbox,
     ) {
-        let (relay, [loads, all_carriers]) = (sampler.partition.columns[0], &store.sides);
-        self.viable(store).into_iter().for_each(|claim| outbox.send(Side::Left, relay, CLAIMS, claim));
+        let (collector, [loads, all_carriers]) = (sampler.partition.columns[0], &store.sides);
+        self.viable(store).into_iter().for_each(|claim| outbox.send(Side::Left, collector, CLAIMS, claim));
 
         let claimed = self.named[Side::Left].iter().filter_map(|&id| loads.ids.find(id));
         let ordinary = carriers.iter().filter(|&&(carrier, _)| all_carriers.usage(carrier).is_ordinary());
@@ -134,7 +134,7 @@ impl Claims {
         holders.dedup();
         for load in holders.into_iter().filter(|&load| !loads.record(load).is(Flag::Booked)) {
             if let Some(carrier) = store.mate(load) {
-                outbox.send(Side::Left, relay, contested(), sampler.edge(store, [load, carrier], true));
+                outbox.send(Side::Left, collector, contested(), sampler.edge(store, [load, carrier], true));
             }
         }
     }

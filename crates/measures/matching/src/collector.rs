@@ -17,7 +17,7 @@ use crate::weight::Weight;
 /// When a solver cannot take all edges, it gets each load's best. Ranks from this one on count as equal.
 const RANKS: usize = 16;
 
-pub struct Relay {
+pub struct Collector {
     /// The row of the first solver. The others follow it.
     pub first_row: Position,
     pub rows: usize,
@@ -27,7 +27,7 @@ pub struct Relay {
     pub luck: u64,
 }
 
-impl Relay {
+impl Collector {
     pub fn row_of(&self, solver: u8) -> Position {
         ((usize::from(self.first_row) + usize::from(solver)) % self.rows) as Position
     }

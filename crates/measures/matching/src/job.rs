@@ -26,7 +26,7 @@ pub enum Stage {
     Announce,
     Audit,
     Sample,
-    Relay,
+    Collector,
     Solve,
     Spread,
 }
@@ -102,10 +102,10 @@ impl Job {
                 if self.is_proved(state, totals) && !(self.is_audit_scheduled && totals.gainer > 0) {
                     return false;
                 }
-                Stage::Relay
+                Stage::Collector
             }
-            Stage::Sample => Stage::Relay,
-            Stage::Relay => {
+            Stage::Sample => Stage::Collector,
+            Stage::Collector => {
                 // Nothing can be taken off a sum that was cut short.
                 if let Some(audited_bound) = self.audits.bound.filter(|&bound| self.is_audit && bound < u64::MAX) {
                     self.bound = self.bound.min(audited_bound - totals.audited_bound);

@@ -33,7 +33,7 @@ pub struct Matching {
     pub(crate) setup: Setup,
     pub(crate) layout: Layout,
     pub(crate) budget: Budget,
-    room_bytes: u64,
+    quota_bytes: u64,
     is_weighted: bool,
     pub(crate) method: Method,
 }
@@ -41,9 +41,9 @@ pub struct Matching {
 impl Matching {
     /// The measure of a graph without weights.
     pub fn new(setup: Setup) -> Self {
-        let (layout, room_bytes) = (Layout::new(setup.seed, setup.grid), setup.cell_bytes_max);
-        let budget = Budget::new(setup, room_bytes, false);
-        Self { setup, layout, budget, room_bytes, is_weighted: false, method: Method::Sampled }
+        let (layout, quota_bytes) = (Layout::new(setup.seed, setup.grid), setup.cell_bytes_max);
+        let budget = Budget::new(setup, quota_bytes, false);
+        Self { setup, layout, budget, quota_bytes, is_weighted: false, method: Method::Sampled }
     }
 
     /// The same by another method. Its cells cannot load this one's checkpoints, but can import what these export.
@@ -54,14 +54,14 @@ impl Matching {
 
     /// The same with the working memory of a cell that may take only `room_bytes`, which leaves more for edges.
     #[must_use]
-    pub fn working_within(self, room_bytes: u64) -> Self {
-        Self { room_bytes, budget: Budget::new(self.setup, room_bytes, self.is_weighted), ..self }
+    pub fn working_within(self, quota_bytes: u64) -> Self {
+        Self { quota_bytes, budget: Budget::new(self.setup, quota_bytes, self.is_weighted), ..self }
     }
 
     /// The same for a graph whose edges have weights, or have none.
     #[must_use]
     pub fn weighted(self, is_weighted: bool) -> Self {
-        Self { is_weighted, budget: Budget::new(self.setup, self.room_bytes, is_weighted), ..self }
+        Self { is_weighted, budget: Budget::new(self.setup, self.quota_bytes, is_weighted), ..self }
     }
 
     /// The most claims that the log may let into one job.

@@ -4,6 +4,7 @@
 //! worth sending only if its other end has room or has been reached too, since a solver can move nobody else.
 
 use crate::audit;
+use crate::collector::collect;
 use crate::gauge::{CHOICES, Gauge, STEPS, Shortlist, pack, plain_cost, unpack};
 use crate::layout::{Position, Side};
 use crate::mail::{Inbox, Outbox};
@@ -12,7 +13,6 @@ use crate::money::log2;
 use crate::partition::Partition;
 #[cfg(feature = "planted-bugs")]
 use crate::planted::{Bug, is_planted};
-use crate::relay::collect;
 use crate::store::{Flag, Link, Slot, Store};
 use crate::weight::Weight;
 
@@ -162,10 +162,10 @@ impl Sampler {
     /// Returns how many edges it has sent to each relay.
     fn post<W: Weight>(&self, store: &Store<W>, samples: Samples, outbox: &mut Outbox) -> [usize; 2] {
         let samples = samples.lists.map(Shortlist::into_sorted);
-        for (sample, relay) in samples.iter().zip(self.partition.columns) {
+        for (sample, collector) in samples.iter().zip(self.partition.columns) {
             for &packed in sample {
                 let is_eviction = (packed >> 48) as u16 / RANKS == Purpose::Eviction as u16;
-                outbox.send(Side::Left, relay, edges(), self.edge(store, unpack(packed), is_eviction));
+                outbox.send(Side::Left, collector, edges(), self.edge(store, unpack(packed), is_eviction));
             }
         }
         samples.map(|sample| sample.len())
@@ -288,13 +288,13 @@ impl Sampler {
         slots.dedup();
         for slot in slots.into_iter().filter(|&slot| !vertices.record(slot).is(Flag::Full)) {
             let (id, record) = (vertices.ids.id(slot), vertices.record(slot));
-            let (relay, solver) =
+            let (collector, solver) =
                 (self.partition.columns[self.partition.half(side, record)], self.partition.solver(record));
             if side == Side::Left {
-                outbox.send(side, relay, FREE_LOADS, id);
+                outbox.send(side, collector, FREE_LOADS, id);
             } else {
                 let open = OpenCarrier { id, spare: short_spare(vertices.usage(slot)), solver };
-                outbox.send(Side::Left, relay, OPEN_CARRIERS, open);
+                outbox.send(Side::Left, collector, OPEN_CARRIERS, open);
             }
         }
     }

@@ -4,6 +4,7 @@
 //! costs no exchange.
 
 use crate::claims;
+use crate::collector::collect;
 use crate::flow::{NONE, Offer, Problem};
 use crate::gauge::{STEPS, TIGHT};
 use crate::layout::{Layout, Side};
@@ -11,7 +12,6 @@ use crate::mail::{Inbox, Outbox};
 use crate::messages::{CLAIMS, Claim, ClaimedPair, Edge, OPEN_CARRIERS, UNKNOWN_SPARE, edges};
 use crate::news::{self, News};
 use crate::prices::TEMPERATURE;
-use crate::relay::collect;
 use crate::store::{Ids, Sum};
 use crate::summary::digest_term;
 use crate::weight::Weight;

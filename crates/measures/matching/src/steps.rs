@@ -5,6 +5,7 @@ use roundhouse_rounds::{Moment, Step, View};
 
 use crate::budget::Quotas;
 use crate::cell::State;
+use crate::collector::Collector;
 use crate::gauge::Gauge;
 use crate::homes::Pending;
 use crate::job::{Job, Stage, fits_one_solver};
@@ -13,7 +14,6 @@ use crate::mail::{Inbox, Outbox};
 use crate::messages::{CLAIMS, Edge};
 use crate::money::PARTS;
 use crate::partition::Partition;
-use crate::relay::Relay;
 use crate::sample::Sampler;
 use crate::solver::{Aim, Solved};
 use crate::store::Slot;
@@ -84,7 +84,7 @@ impl Progress {
             Stage::Audit => turn.audit(),
             Stage::Sample if turn.progress.job.is_audit => turn.sample_for_audit(),
             Stage::Sample => turn.sample(&joined),
-            Stage::Relay => turn.relay(),
+            Stage::Collector => turn.collector(),
             Stage::Solve => turn.solve(),
             Stage::Spread => turn.spread(),
         }
@@ -215,18 +215,18 @@ impl<W: Weight> Turn<'_, W> {
         }
     }
 
-    fn relay(&mut self) {
+    fn collector(&mut self) {
         let (gauge, rows) = (self.gauge(), usize::from(self.state.store.layout.grid.rows));
         let (first_row, solver_bytes) = (self.first_solver()[Side::Right], self.quotas.solver_bytes / rows);
-        let relay = Relay { first_row, rows, solver_bytes, luck: gauge.coin.toss(0) };
+        let collector = Collector { first_row, rows, solver_bytes, luck: gauge.coin.toss(0) };
         let (State { store, claims, .. }, inbox, outbox) = (&mut *self.state, &self.inbox, &mut self.outbox);
         claims.refuse_rest(store, outbox);
         let firsts = claims::first_of_each_load(&store.layout, inbox, outbox);
-        firsts.iter().for_each(|&claim| outbox.send(Side::Right, relay.row_of(0), CLAIMS, claim));
+        firsts.iter().for_each(|&claim| outbox.send(Side::Right, collector.row_of(0), CLAIMS, claim));
         // Pairs that come from another grid are published as they are.
         let is_first = self.progress.job.passes == 0;
         self.progress.is_partial |=
-            relay.pass_on::<W>(&firsts, !is_first || self.heard.grid.imported == 0, inbox, outbox);
+            collector.pass_on::<W>(&firsts, !is_first || self.heard.grid.imported == 0, inbox, outbox);
         self.invite_partners();
         if is_first {
             let store = &mut self.state.store;

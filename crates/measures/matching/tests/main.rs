@@ -1,7 +1,7 @@
 //! The matching on a grid in lockstep, against a sequential model. The same tests run on each method.
 #![expect(clippy::duplicate_mod, reason = "a test's file is a module of each method's suite")]
 
-#[path = "../../sim/tests/cases/mod.rs"]
+#[path = "../../../testing/sim/tests/cases/mod.rs"]
 mod cases;
 
 /// Declares a module in which the named files test one method.

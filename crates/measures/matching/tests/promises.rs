@@ -39,7 +39,7 @@ fn a_move_changes_no_pair_while_prices_are_rising() {
     let mut grid = Lockstep::new(matching((1, 1), 22));
     for job in 1..=20 {
         grid.run(Batch(job), &Vec::from_iter(((job - 1) * 20_000..job * 20_000).map(edge)));
-        let mut moved = grid.regrid(matching((1, 3), 34), Batch(job));
+        let mut moved = grid.migration_plan(matching((1, 3), 34), Batch(job));
         assert_eq!(pairs(&grid).symmetric_difference(&pairs(&moved)).count(), 0, "after job {job}");
         let next = moved.run(Batch(job + 1), &[]);
         let Summary { weight, upper_bound, .. } = Summary::decode(&next.outcome.summary).unwrap();

@@ -24,7 +24,7 @@ impl View for NoView {
 #[derive(Clone, Copy, Default)]
 struct Account {
     held_bytes: i64,
-    room_bytes: u64,
+    quota_bytes: u64,
     /// The most that it has held in this job.
     peak_bytes: i64,
 }
@@ -36,9 +36,9 @@ impl Account {
         self.held_bytes += counted.bytes_current + BLOCK_OVERHEAD_BYTES * counted.count_current;
         self.peak_bytes = self.peak_bytes.max(peak_bytes).max(self.held_bytes);
         assert!(
-            peak_bytes.max(self.held_bytes) <= self.room_bytes as i64,
+            peak_bytes.max(self.held_bytes) <= self.quota_bytes as i64,
             "{doing}: {peak_bytes} of {}",
-            self.room_bytes
+            self.quota_bytes
         );
     }
 }
@@ -63,7 +63,7 @@ impl Weighed {
             matching(Setup { seed: 1, grid, cell_bytes_max, epsilon_thousandths: 100 }).weighted(is_weighted);
         let cell = |id| {
             let (mut cell, mut account) =
-                (None, Account { room_bytes: measure.empty().cell_bytes, ..Account::default() });
+                (None, Account { quota_bytes: measure.empty().cell_bytes, ..Account::default() });
             account.watch("starting", || cell = Some(measure.new_cell(id)));
             (cell, account)
         };
@@ -82,8 +82,8 @@ impl Weighed {
         let mut rooms = vec![before.cell_bytes; self.cells.len()];
         updates.chunks(4096).for_each(|request| self.measure.reserve(request, &mut rooms));
         let reserved_bytes = rooms.iter().max().unwrap() - before.cell_bytes;
-        let ramp_bytes = before.need().claim_bytes(reserved_bytes) - before.cell_bytes - reserved_bytes;
-        rooms.iter_mut().for_each(|room_bytes| *room_bytes += ramp_bytes);
+        let ramp_bytes = before.need().reservation_bytes(reserved_bytes) - before.cell_bytes - reserved_bytes;
+        rooms.iter_mut().for_each(|quota_bytes| *quota_bytes += ramp_bytes);
         self.run_within(updates, rooms)
     }
 
@@ -91,16 +91,16 @@ impl Weighed {
     fn move_to(&self, new: &mut Self) -> u64 {
         let cells = || self.cells.iter().map(|(cell, _)| cell.as_deref().unwrap());
         let forecast = cells().map(|cell| Forecast::of(cell, &new.measure)).fold(Forecast::default(), Forecast::plus);
-        let room_bytes = forecast.need(&new.measure).unwrap().claim_bytes(0);
+        let quota_bytes = forecast.need(&new.measure).unwrap().reservation_bytes(0);
         let contents = Vec::from_iter(cells().flat_map(|cell| cell.edges().chain(cell.results())));
-        new.run_within(&contents, vec![room_bytes; new.cells.len()])
+        new.run_within(&contents, vec![quota_bytes; new.cells.len()])
     }
 
     fn run_within(&mut self, updates: &[Update], rooms: Vec<u64>) -> u64 {
         for (id, (cell, account)) in (0..).map(CellId).zip(&mut self.cells) {
             let lanes = self.measure.lanes_of(id);
             let own: Vec<_> = updates.iter().copied().filter(|u| lanes.contains(&self.measure.lane(u))).collect();
-            (account.room_bytes, account.peak_bytes) = (rooms[id.index()], 0);
+            (account.quota_bytes, account.peak_bytes) = (rooms[id.index()], 0);
             account.watch("applying", || cell.as_mut().unwrap().apply(&own));
         }
         let weights: Vec<Bytes> = self.cells.iter().map(|(cell, _)| cell.as_ref().unwrap().weigh()).collect();
@@ -113,9 +113,9 @@ impl Weighed {
         let peak_bytes = self.cells.iter().map(|(_, account)| account.peak_bytes as u64).max().unwrap();
         assert!(peak_bytes <= self.outcome.peak_bytes, "a cell took {peak_bytes} bytes in {:?}", self.outcome);
         assert!(peak_bytes.max(self.outcome.cell_bytes) <= self.weighed_bytes, "the weighing found too little");
-        let room_bytes = rooms.into_iter().max().unwrap();
-        assert!(self.outcome.cell_bytes <= room_bytes, "{:?} asks for room that was not reserved", self.outcome);
-        room_bytes
+        let quota_bytes = rooms.into_iter().max().unwrap();
+        assert!(self.outcome.cell_bytes <= quota_bytes, "{:?} asks for room that was not reserved", self.outcome);
+        quota_bytes
     }
 
     /// Charges each cell for its own copy of its inbox, held to the end of the step, and for its outbox.
@@ -145,7 +145,7 @@ impl Weighed {
 
     fn reload(&mut self) {
         for (id, (cell, account)) in (0..).map(CellId).zip(&mut self.cells) {
-            account.room_bytes = self.outcome.cell_bytes;
+            account.quota_bytes = self.outcome.cell_bytes;
             account.watch("saving", || cell.as_ref().unwrap().save(&mut std::io::sink()).unwrap());
             let mut saved = Vec::new();
             cell.as_ref().unwrap().save(&mut saved).unwrap();
@@ -303,7 +303,7 @@ fn a_forecast_for_a_cell_of_gigabytes_passes_its_room_before_its_slots_run_out()
 }
 
 #[test]
-fn a_weighing_charges_little_more_than_their_links_for_edges_among_known_vertices() {
+fn a_usage_probe_charges_little_more_than_their_links_for_edges_among_known_vertices() {
     for (rows, columns) in [(1, 1), (1, 3), (2, 2)] {
         let (mut grid, edge) = (Weighed::new(rows, columns, 6 << 20), |i: u64| (mix(i) % 3000, mix(!i) % 3000));
         grid.run(&each(Update::insert, (0..50_000).map(edge)));
@@ -349,15 +349,15 @@ fn nor_do_storms_that_are_too_much_for_one_pass() {
 
 #[test]
 fn small_clusters_hold_what_they_must() {
-    let room_bytes = 28 << 20;
-    let mut three = Weighed::new(1, 3, room_bytes);
+    let quota_bytes = 28 << 20;
+    let mut three = Weighed::new(1, 3, quota_bytes);
     assert!(three.outcome.cell_bytes < 1 << 20);
     for batch in [0..200_000, 200_000..400_000, 400_000..600_000] {
-        assert!(three.run(&each(Update::insert, batch.map(|i| (i, i)))) < room_bytes - (4 << 20));
+        assert!(three.run(&each(Update::insert, batch.map(|i| (i, i)))) < quota_bytes - (4 << 20));
     }
-    let mut one = Weighed::new(1, 1, room_bytes);
+    let mut one = Weighed::new(1, 1, quota_bytes);
     one.run(&Workload::dense(300_000, 1).load(usize::MAX));
-    assert!(one.run(&each(Update::insert, (0..200_000).map(|i| (i, i)))) < room_bytes - (2 << 20));
+    assert!(one.run(&each(Update::insert, (0..200_000).map(|i| (i, i)))) < quota_bytes - (2 << 20));
 }
 
 /// Small blocks leave holes in the heap when some of them are freed. Those stay resident, and no count of bytes shows them.

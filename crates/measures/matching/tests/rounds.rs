@@ -166,9 +166,9 @@ fn nor_does_a_full_small_grid_when_one_batch_takes_all_its_pairs_or_brings_them_
         |(left, _)| Update::on_vertex(Op::DeleteLeft, left),
         |(_, right)| Update::on_vertex(Op::DeleteRight, right),
     ];
-    for (shape, room_bytes) in [((1, 3), 27 << 20), ((2, 2), 48 << 20), ((2, 3), 48 << 20)] {
+    for (shape, quota_bytes) in [((1, 3), 27 << 20), ((2, 2), 48 << 20), ((2, 3), 48 << 20)] {
         for edges in &graphs {
-            let (mut grid, mut exchanges) = (Checked::new(setup(4, shape, room_bytes / 50)), Vec::new());
+            let (mut grid, mut exchanges) = (Checked::new(setup(4, shape, quota_bytes / 50)), Vec::new());
             for deletion in deletions {
                 exchanges.extend(edges.chunks(15_000).map(|piece| grid.run(&inserts(piece.iter().copied())).exchanges));
                 exchanges.push(grid.run(&Vec::from_iter(grid.pairs.iter().copied().map(deletion))).exchanges);

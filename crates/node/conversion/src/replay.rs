@@ -7,7 +7,7 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use roundhouse_host::Disk;
+use roundhouse_environment::Disk;
 use roundhouse_model::{Op, Update, mix};
 use roundhouse_store::{Runs, RunsBuilder};
 

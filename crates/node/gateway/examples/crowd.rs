@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use axum::routing::{get, post};
 use roundhouse_gateway::{Limits, serve};
-use roundhouse_machine::{Folder, Identity};
+use roundhouse_linux::{Folder, Identity};
 use roundhouse_model::NodeId;
 
 const GET: &[u8] = b"GET / HTTP/1.1\r\nHost: crowd\r\n\r\n";

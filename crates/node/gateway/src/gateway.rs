@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
-use roundhouse_host::{Call, Host};
+use roundhouse_environment::{Call, Host};
 use roundhouse_model::NodeId;
 use roundhouse_plan::Plan;
 use roundhouse_protocol::{FromLeader, GetLogObstacle, GetStatus, GetVitals, LogClient, LogObstacle, Status, Vitals};
@@ -45,9 +45,9 @@ pub(crate) struct Gateway {
 }
 
 impl Gateway {
-    pub fn start(Parts { host, plan, log, board, caught_up, kinds }: Parts) -> Self {
+    pub fn start(Parts { host, plan, log, placement, caught_up, kinds }: Parts) -> Self {
         let limits = Limits::of(&plan, host.id());
-        let cells = Arc::new(Cells::new(host.clone(), board));
+        let cells = Arc::new(Cells::new(host.clone(), placement));
         let graphs = Graphs::follow(host.id(), log.clone(), kinds, &cells, limits);
         let status = ask_leader(&log, GetStatus);
         Self {
@@ -72,7 +72,7 @@ impl Gateway {
 
     /// Whether this node knows enough, since it started, to answer every route.
     pub fn has_caught_up(&self) -> bool {
-        let has_caught_up = (self.caught_up)() && self.cells.board().is_some() && self.graphs.is_known();
+        let has_caught_up = (self.caught_up)() && self.cells.placement().is_some() && self.graphs.is_known();
         self.was_caught_up.fetch_or(has_caught_up, Ordering::Relaxed);
         has_caught_up
     }

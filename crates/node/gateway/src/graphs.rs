@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use roundhouse_matching::Matching;
-use roundhouse_model::{MeasureId, NodeId, Rules, Shape};
+use roundhouse_model::{LayoutId, NodeId, Rules, Shape};
 use roundhouse_protocol::{GraphEntry, LogClient, LogIndex, Watch, WatchStale, Watched};
 use roundhouse_rounds::{Kind, Kinds, Measure};
 use tokio::time::{Instant, sleep};
@@ -31,7 +31,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 /// One graph: the way in for its updates, and the way out for its measure's results.
 pub(crate) struct Graph {
-    pub id: MeasureId,
+    pub id: LayoutId,
     pub entry: Arc<GraphEntry>,
     pub kind: Arc<dyn Kind>,
     pub measure: Arc<dyn Measure>,
@@ -99,7 +99,7 @@ pub(crate) struct Graphs {
 struct Heard {
     through: Option<LogIndex>,
     version: u64,
-    by_id: BTreeMap<MeasureId, Arc<Graph>>,
+    by_id: BTreeMap<LayoutId, Arc<Graph>>,
     quotas: BTreeMap<String, u64>,
 }
 
@@ -198,7 +198,7 @@ impl Graphs {
     }
 
     /// The newest layout of the graph that has had the layout `id`, if it has another by now.
-    pub async fn heir(&self, id: MeasureId) -> Option<Arc<Graph>> {
+    pub async fn heir(&self, id: LayoutId) -> Option<Arc<Graph>> {
         let known = || self.heard.lock().by_id.values().rfind(|graph| graph.entry.former_ids.contains(&id)).cloned();
         match known() {
             None => self.confirm().await.ok().and_then(|()| known()),
@@ -269,7 +269,7 @@ impl Graphs {
     }
 
     /// The graph of `entry`, with what is known of its results. `None` if this program lacks its kind of measure.
-    fn graph(&self, id: MeasureId, entry: Arc<GraphEntry>, known: Option<Arc<Graph>>) -> Option<Arc<Graph>> {
+    fn graph(&self, id: LayoutId, entry: Arc<GraphEntry>, known: Option<Arc<Graph>>) -> Option<Arc<Graph>> {
         let (results, followers) = match known {
             Some(known) if known.entry == entry => return Some(known),
             Some(known) => (known.results.clone(), known.followers.clone()),

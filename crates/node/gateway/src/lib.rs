@@ -39,9 +39,9 @@ mod write;
 
 use std::sync::Arc;
 
-use roundhouse_host::Host;
+use roundhouse_environment::Host;
 use roundhouse_plan::Plan;
-use roundhouse_protocol::{Board, LogClient};
+use roundhouse_protocol::{LogClient, Placement};
 use roundhouse_rounds::Kinds;
 use tokio::sync::watch;
 
@@ -61,7 +61,7 @@ pub struct Parts {
     /// The way to the log's leader.
     pub log: LogClient,
     /// Which nodes run which cells; `None` until the node has heard.
-    pub board: watch::Receiver<Option<Arc<Board>>>,
+    pub placement: watch::Receiver<Option<Arc<Placement>>>,
     /// Whether the node's other parts have caught up since it started.
     pub caught_up: Arc<dyn Fn() -> bool + Send + Sync>,
     /// The kinds of measure that graphs can have.

@@ -57,7 +57,7 @@ fn published(batch: u64) -> Published {
     Published { batch: Batch(batch), summary: summary.encode(), rounds: 4 }
 }
 
-fn play_leader(host: &roundhouse_host::Host, graph: Arc<GraphEntry>, script: Arc<Mutex<Script>>) {
+fn play_leader(host: &roundhouse_environment::Host, graph: Arc<GraphEntry>, script: Arc<Mutex<Script>>) {
     host.serve(|_, WhoLeads| async { Some(Leadership { term: 1, node: LEADER }) });
     let verdicts = script.clone();
     host.serve(move |_, Submit(_)| std::future::ready(verdicts.lock().verdicts.pop_front().expect("one too many")));
@@ -84,7 +84,7 @@ fn play_leader(host: &roundhouse_host::Host, graph: Arc<GraphEntry>, script: Arc
     });
 }
 
-fn play_copy(host: &roundhouse_host::Host, cell_count: usize, script: Arc<Mutex<Script>>) {
+fn play_copy(host: &roundhouse_environment::Host, cell_count: usize, script: Arc<Mutex<Script>>) {
     let lookups = script.clone();
     host.serve(move |_, Lookup { view, starts, entries_max }| {
         let script = lookups.lock();
@@ -142,16 +142,16 @@ impl Stage {
         }
         let plan =
             Arc::new(Plan::new(&Cluster { matching_grid: Some(Grid::new(1, 1)), ..Cluster::of_size(4) }).unwrap());
-        let mut board = plan.first_board(1);
-        let part = board.measures.get_mut(&MATCHING).unwrap();
-        part.runners = vec![COPIES.to_vec(); cell_count];
+        let mut placement = plan.first_placement(1);
+        let part = placement.measures.get_mut(&MATCHING).unwrap();
+        part.replica_nodes = vec![COPIES.to_vec(); cell_count];
         Arc::make_mut(&mut part.graph).layout.setup.grid = grid;
         world.start(LEADER, |host| play_leader(&host, part.graph.clone(), script.clone()));
         let router = world.start(GATEWAY, |host| {
             router(Parts {
                 log: LogClient::start(host.clone(), vec![LEADER]),
                 host,
-                board: tokio::sync::watch::channel(Some(Arc::new(board))).1,
+                placement: tokio::sync::watch::channel(Some(Arc::new(placement))).1,
                 caught_up: Arc::new(|| true),
                 kinds: roundhouse_node::kinds(plan.cluster()),
                 plan,

@@ -10,7 +10,7 @@ use axum::routing::{get, post};
 use futures::{StreamExt, stream};
 use proptest::prelude::*;
 use roundhouse_gateway::{BODY_BYTES_MAX, Limits, serve};
-use roundhouse_machine::{Folder, Identity};
+use roundhouse_linux::{Folder, Identity};
 use roundhouse_model::NodeId;
 
 const GET: &str = "GET /hello HTTP/1.1\r\nHost: x\r\n\r\n";

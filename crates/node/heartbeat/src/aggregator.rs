@@ -5,16 +5,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roundhouse_host::{Call, Host};
+use roundhouse_environment::{Call, Host};
 use roundhouse_model::NodeId;
-use roundhouse_protocol::{Beacon, BoardNews, Bulletin, DatedPulse, FromLeader, LogClient};
+use roundhouse_protocol::{Beacon, Bulletin, DatedHeartbeat, FromLeader, LogClient, PlacementNews};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::clerk::Clerk;
-use crate::{BoardSender, RESTING_PAUSE};
+use crate::{PlacementSender, RESTING_PAUSE};
 
 const FORWARD_PAUSE: Duration = Duration::from_millis(100);
 /// With this many calls to the leader under way, pulses wait for one to end.
@@ -28,8 +28,8 @@ const BURST: Duration = Duration::from_millis(40);
 /// Hands a deputy one pulse.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Gather {
-    pub(crate) dated: DatedPulse,
-    pub(crate) board_version: u64,
+    pub(crate) dated: DatedHeartbeat,
+    pub(crate) placement_version: u64,
     /// Whether the answer may be held back until the next pulse is due, if the cluster is still at rest.
     pub(crate) may_wait: bool,
 }
@@ -37,7 +37,7 @@ pub(crate) struct Gather {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Gathered {
     /// What the caller's board lacks of the deputy's, if anything.
-    pub(crate) news: Option<BoardNews>,
+    pub(crate) news: Option<PlacementNews>,
     /// The last beacon that it has seen.
     pub(crate) beacon: Option<Beacon>,
     /// Whether its last call to the leader was answered.
@@ -51,13 +51,13 @@ impl Call for Gather {
     type Reply = Gathered;
 }
 
-pub(crate) struct Deputy {
+pub(crate) struct Aggregator {
     host: Host,
     log: LogClient,
-    board: BoardSender,
+    placement: PlacementSender,
     clerk: Mutex<Clerk>,
     state: Mutex<State>,
-    has_pulses: Notify,
+    has_heartbeats: Notify,
     is_holding: Notify,
     /// Has all the answers given that are being held back.
     release: Notify,
@@ -66,7 +66,7 @@ pub(crate) struct Deputy {
 #[derive(Default)]
 struct State {
     beacon: Option<Beacon>,
-    gathered: BTreeMap<NodeId, DatedPulse>,
+    gathered: BTreeMap<NodeId, DatedHeartbeat>,
     /// Calls to the leader are numbered, as they may end out of order.
     call_count: u64,
     /// The latest of them to have ended, and how it did.
@@ -82,32 +82,33 @@ enum Contact {
     AtRest,
 }
 
-impl Deputy {
-    pub(crate) fn start(host: Host, log: LogClient, board: BoardSender) -> Arc<Self> {
-        let (state, has_pulses, is_holding, release) = Default::default();
+impl Aggregator {
+    pub(crate) fn start(host: Host, log: LogClient, placement: PlacementSender) -> Arc<Self> {
+        let (state, has_heartbeats, is_holding, release) = Default::default();
         let clerk = Mutex::new(Clerk::new(host.id(), host.incarnation()));
-        let deputy = Arc::new(Self { host: host.clone(), log, board, clerk, state, has_pulses, is_holding, release });
-        let server = deputy.clone();
+        let aggregator =
+            Arc::new(Self { host: host.clone(), log, placement, clerk, state, has_heartbeats, is_holding, release });
+        let server = aggregator.clone();
         host.serve(move |_, call: Gather| server.clone().gather(call));
-        let listener = deputy.clone();
-        host.listen(move |_, news: BoardNews| listener.adopt(news));
-        tokio::spawn(deputy.clone().forward());
-        tokio::spawn(deputy.clone().pace_rest());
-        deputy
+        let listener = aggregator.clone();
+        host.listen(move |_, news: PlacementNews| listener.adopt(news));
+        tokio::spawn(aggregator.clone().forward());
+        tokio::spawn(aggregator.clone().pace_rest());
+        aggregator
     }
 
-    pub(crate) fn board_version(&self) -> u64 {
-        self.board.borrow().as_ref().map_or(0, |board| board.version)
+    pub(crate) fn placement_version(&self) -> u64 {
+        self.placement.borrow().as_ref().map_or(0, |placement| placement.version)
     }
 
-    pub(crate) fn adopt(&self, news: BoardNews) {
-        let known = self.board.borrow().clone();
-        let Some(board) = news.update(known.as_deref()) else { return };
-        if known.is_none_or(|known| known.members_version != board.members_version) {
-            board.nodes.iter().for_each(|node| self.host.net().assume(node.id, &node.address));
-            self.log.set_log_nodes(board.nodes.iter().filter(|node| node.roles.log).map(|node| node.id).collect());
+    pub(crate) fn adopt(&self, news: PlacementNews) {
+        let known = self.placement.borrow().clone();
+        let Some(placement) = news.update(known.as_deref()) else { return };
+        if known.is_none_or(|known| known.members_version != placement.members_version) {
+            placement.nodes.iter().for_each(|node| self.host.net().assume(node.id, &node.address));
+            self.log.set_log_nodes(placement.nodes.iter().filter(|node| node.roles.log).map(|node| node.id).collect());
         }
-        self.board.send_replace(Some(board));
+        self.placement.send_replace(Some(placement));
     }
 
     pub(crate) fn beacon(&self) -> Option<Beacon> {
@@ -126,14 +127,15 @@ impl Deputy {
         self.state.lock().last_ended.1
     }
 
-    async fn gather(self: Arc<Self>, Gather { dated, board_version, may_wait }: Gather) -> Gathered {
-        self.state.lock().gathered.insert(dated.pulse.node, dated);
-        self.has_pulses.notify_one();
-        if may_wait && self.contact() == Contact::AtRest && board_version >= self.board_version() {
+    async fn gather(self: Arc<Self>, Gather { dated, placement_version, may_wait }: Gather) -> Gathered {
+        self.state.lock().gathered.insert(dated.heartbeat.node, dated);
+        self.has_heartbeats.notify_one();
+        if may_wait && self.contact() == Contact::AtRest && placement_version >= self.placement_version() {
             self.is_holding.notify_one();
             self.release.notified().await;
         }
-        let news = self.board.borrow().as_ref().and_then(|board| BoardNews::of(board, board_version));
+        let news =
+            self.placement.borrow().as_ref().and_then(|placement| PlacementNews::of(placement, placement_version));
         let (is_in_touch, is_at_rest) = (self.contact() != Contact::Lost, self.contact() == Contact::AtRest);
         Gathered { news, beacon: self.beacon(), is_in_touch, is_at_rest }
     }
@@ -156,7 +158,7 @@ impl Deputy {
     async fn forward(self: Arc<Self>) {
         let mut calls = JoinSet::new();
         loop {
-            self.has_pulses.notified().await;
+            self.has_heartbeats.notified().await;
             if self.contact() == Contact::AtRest {
                 sleep(BURST).await;
             }
@@ -164,17 +166,17 @@ impl Deputy {
             while calls.len() >= if self.contact() == Contact::Lost { 1 } else { FORWARDS_MAX } {
                 calls.join_next().await;
             }
-            let pulses = std::mem::take(&mut self.state.lock().gathered);
-            if !pulses.is_empty() {
-                calls.spawn(self.clone().report(pulses));
+            let heartbeats = std::mem::take(&mut self.state.lock().gathered);
+            if !heartbeats.is_empty() {
+                calls.spawn(self.clone().report(heartbeats));
                 sleep(FORWARD_PAUSE).await;
             }
         }
     }
 
-    async fn report(self: Arc<Self>, pulses: BTreeMap<NodeId, DatedPulse>) {
+    async fn report(self: Arc<Self>, heartbeats: BTreeMap<NodeId, DatedHeartbeat>) {
         let (began, number) = (Instant::now(), self.state.lock().number_call());
-        let contact = match self.deliver(pulses).await {
+        let contact = match self.deliver(heartbeats).await {
             Ok(bulletin) if bulletin.is_at_rest && began.elapsed() < PROMPT_ANSWER_MAX => Contact::AtRest,
             Ok(_) => Contact::Busy,
             Err(_) => Contact::Lost,
@@ -187,15 +189,15 @@ impl Deputy {
 
     /// Sends the pulses again only if the leader could not read them, and not for long: an old pulse would pass for a
     /// sign of life.
-    async fn deliver(&self, pulses: BTreeMap<NodeId, DatedPulse>) -> FromLeader<Bulletin> {
+    async fn deliver(&self, heartbeats: BTreeMap<NodeId, DatedHeartbeat>) -> FromLeader<Bulletin> {
         let deadline = Instant::now() + FORWARD_TIMEOUT;
         // Until there is a leader, every call is sent again and again. All nodes' pulses in full would swamp the candidate.
-        if self.contact() == Contact::Lost && self.clerk.lock().would_say_all(pulses.len()) {
+        if self.contact() == Contact::Lost && self.clerk.lock().would_say_all(heartbeats.len()) {
             let (empty, _) = self.clerk.lock().word(BTreeMap::new(), u64::MAX);
             self.log.ask_once(&empty, FORWARD_TIMEOUT).await?;
         }
         loop {
-            let (call, draft) = self.clerk.lock().word(pulses.clone(), self.board_version());
+            let (call, draft) = self.clerk.lock().word(heartbeats.clone(), self.placement_version());
             let mut bulletin = self.log.ask_once(&call, deadline - Instant::now()).await?;
             self.clerk.lock().settle(draft, bulletin.is_understood);
             self.sight(bulletin.beacon);

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use roundhouse_model::NodeId;
-use roundhouse_protocol::{DatedPulse, Heartbeats, Roster};
+use roundhouse_protocol::{DatedHeartbeat, Heartbeats, Roster};
 
 /// This many pulses of each call are sent in full, by turns, as only those bring vitals.
 const TURNS_PER_CALL: usize = 2;
@@ -33,31 +33,36 @@ impl Clerk {
     }
 
     /// The call that brings `pulses`, and what to [`settle`](Self::settle) when it is answered.
-    pub(crate) fn word(&mut self, mut pulses: BTreeMap<NodeId, DatedPulse>, board_version: u64) -> (Heartbeats, Draft) {
+    pub(crate) fn word(
+        &mut self,
+        mut heartbeats: BTreeMap<NodeId, DatedHeartbeat>,
+        placement_version: u64,
+    ) -> (Heartbeats, Draft) {
         self.call_count += 1;
-        let mut by_turn: Vec<NodeId> = pulses.keys().copied().collect();
+        let mut by_turn: Vec<NodeId> = heartbeats.keys().copied().collect();
         by_turn.sort_by_key(|node| self.last_turns.get(node));
-        let mut in_full: Vec<_> = by_turn.iter().take(TURNS_PER_CALL).filter_map(|node| pulses.remove(node)).collect();
+        let mut in_full: Vec<_> =
+            by_turn.iter().take(TURNS_PER_CALL).filter_map(|node| heartbeats.remove(node)).collect();
         let empty = Roster::default();
         let base = self.base.as_ref().map_or(&empty, |base| &base.roster);
-        let abridged = base.abridge(&mut pulses);
-        in_full.extend(pulses.into_values());
-        self.last_turns.extend(in_full.iter().map(|dated| (dated.pulse.node, self.call_count)));
+        let abridged = base.abridge(&mut heartbeats);
+        in_full.extend(heartbeats.into_values());
+        self.last_turns.extend(in_full.iter().map(|dated| (dated.heartbeat.node, self.call_count)));
         let call = Heartbeats {
-            deputy: self.own,
+            aggregator: self.own,
             serial: self.serial(self.call_count),
             base: self.base.as_ref().map(|base| self.serial(base.number)),
-            pulses: in_full,
+            heartbeats: in_full,
             abridged,
-            board_version,
+            placement_version,
         };
         let draft = Draft { number: self.call_count, roster: call.read(base).1 };
         (call, draft)
     }
 
     /// Whether a call with `pulse_count` pulses would be longer than usual, for want of a base.
-    pub(crate) fn would_say_all(&self, pulse_count: usize) -> bool {
-        self.base.is_none() && pulse_count > TURNS_PER_CALL
+    pub(crate) fn would_say_all(&self, heartbeat_count: usize) -> bool {
+        self.base.is_none() && heartbeat_count > TURNS_PER_CALL
     }
 
     /// Takes the leader's answer. The next call is in full if it has not understood, or if old members fill the roster.
@@ -77,51 +82,54 @@ impl Clerk {
 
 #[cfg(test)]
 mod tests {
-    use roundhouse_model::{Batch, CellId, MeasureId, mix};
-    use roundhouse_protocol::{Beacon, Holding, Pulse, Vitals};
+    use roundhouse_model::{Batch, CellId, LayoutId, mix};
+    use roundhouse_protocol::{Beacon, Heartbeat, Holding, Vitals};
 
     use super::*;
 
     /// A pulse that `dice` decides. Each field takes few values, so it is often as before or as another node's.
-    fn pulse(node: NodeId, dice: u64) -> DatedPulse {
+    fn heartbeat(node: NodeId, dice: u64) -> DatedHeartbeat {
         let roll = |which: u64, sides: u64| mix(dice ^ mix(which)) % sides;
         let holdings = |which| {
             let holding = |bit: u8| Holding {
-                measure: MeasureId((bit / 4).into()),
+                measure: LayoutId((bit / 4).into()),
                 cell: CellId((bit / 2 % 2).into()),
                 batch: Batch((bit % 2).into()),
             };
             (0..6).filter(|bit| roll(which, 64) >> bit & 1 == 1).map(holding).collect()
         };
-        let pulse = Pulse {
+        let heartbeat = Heartbeat {
             node,
             incarnation: roll(0, 20) / 19,
-            board_version: roll(1, 3),
+            placement_version: roll(1, 3),
             running: holdings(2),
             keeping: holdings(3),
-            is_ailing: roll(4, 20) == 0,
+            is_degraded: roll(4, 20) == 0,
             starvation: if roll(14, 20) == 0 { roundhouse_protocol::Starvation::Severe } else { Default::default() },
             failures: Vec::new(),
             vitals: Vitals::default(),
         };
-        DatedPulse { pulse, after: Some(Beacon { term: 1, at_ms: roll(5, 4) }).filter(|beacon| beacon.at_ms > 0) }
+        DatedHeartbeat {
+            heartbeat,
+            after: Some(Beacon { term: 1, at_ms: roll(5, 4) }).filter(|beacon| beacon.at_ms > 0),
+        }
     }
 
     #[test]
     fn the_leader_reads_what_the_nodes_said_whatever_is_lost_or_late() {
-        for squad_size in [1, 5, 63, 80] {
+        for heartbeat_group_size in [1, 5, 63, 80] {
             let (mut clerk, mut rosters) = (Clerk::new(NodeId(0), u64::MAX - 9), BTreeMap::new());
             let (mut answers, mut abridged_count) = (Vec::new(), 0);
             for dice in (0..1_000).map(mix) {
-                let heard = (0..squad_size).map(|node| (NodeId(node), mix(dice ^ u64::from(node))));
+                let heard = (0..heartbeat_group_size).map(|node| (NodeId(node), mix(dice ^ u64::from(node))));
                 let said: BTreeMap<_, _> =
-                    heard.filter(|(_, dice)| dice % 3 > 0).map(|(node, dice)| (node, pulse(node, dice))).collect();
+                    heard.filter(|(_, dice)| dice % 3 > 0).map(|(node, dice)| (node, heartbeat(node, dice))).collect();
                 let (call, draft) = clerk.word(said.clone(), 1);
                 let base = call.base.map_or(Some(Roster::default()), |base| rosters.get(&base).cloned());
                 if let Some((read, roster)) = base.as_ref().map(|base| call.read(base)) {
-                    abridged_count += read.len() - call.pulses.len();
+                    abridged_count += read.len() - call.heartbeats.len();
                     assert_eq!(
-                        read.into_iter().map(|dated| (dated.pulse.node, dated)).collect::<BTreeMap<_, _>>(),
+                        read.into_iter().map(|dated| (dated.heartbeat.node, dated)).collect::<BTreeMap<_, _>>(),
                         said
                     );
                     rosters.insert(call.serial, roster);
@@ -134,18 +142,18 @@ mod tests {
                     _ => answers.drain(..).rev().for_each(|(draft, is_understood)| clerk.settle(draft, is_understood)),
                 }
             }
-            assert_eq!(abridged_count > 0, squad_size > 1);
+            assert_eq!(abridged_count > 0, heartbeat_group_size > 1);
         }
     }
 
     #[test]
-    fn a_steady_squad_takes_turns_to_be_sent_in_full() {
-        let said: BTreeMap<_, _> = (0..30).map(NodeId).map(|node| (node, pulse(node, node.0.into()))).collect();
+    fn a_steady_heartbeat_group_takes_turns_to_be_sent_in_full() {
+        let said: BTreeMap<_, _> = (0..30).map(NodeId).map(|node| (node, heartbeat(node, node.0.into()))).collect();
         let mut clerk = Clerk::new(NodeId(0), 0);
         let mut in_full = || {
             let (call, draft) = clerk.word(said.clone(), 1);
             clerk.settle(draft, true);
-            call.pulses.into_iter().map(|dated| dated.pulse.node)
+            call.heartbeats.into_iter().map(|dated| dated.heartbeat.node)
         };
         assert_eq!(in_full().len(), said.len());
         assert!((0..15).flat_map(|_| in_full()).eq(said.keys().copied()));

@@ -18,45 +18,45 @@
 //!
 //! use roundhouse_model::NodeId;
 //! use roundhouse_protocol::{Heartbeats, Leadership, LogClient, NotServed, WhoLeads};
-//! use roundhouse_pulse::Parts;
+//! use roundhouse_heartbeat::Parts;
 //! use roundhouse_sim_machine::World;
 //!
 //! let (mut world, [leader, member], (heard, hearing)) = (World::new(1), [NodeId(0), NodeId(1)], channel());
 //! world.start(leader, |host| {
 //!     host.serve(move |_, WhoLeads| async move { Some(Leadership { term: 1, node: leader }) });
 //!     host.serve(move |_, beats: Heartbeats| {
-//!         beats.pulses.iter().for_each(|dated| heard.send(dated.pulse.node).unwrap());
+//!         beats.heartbeats.iter().for_each(|dated| heard.send(dated.heartbeat.node).unwrap());
 //!         async { Err(NotServed::Unsure) }
 //!     });
 //! });
 //! world.start(member, |host| {
 //!     let log = LogClient::start(host.clone(), vec![leader]);
-//!     let (founders, board, is_at_rest) = (vec![leader, member], Default::default(), Default::default());
-//!     roundhouse_pulse::start(Parts { host, log, founders, board, is_at_rest, pulse: Box::new(|| None) });
+//!     let (founders, placement, is_at_rest) = (vec![leader, member], Default::default(), Default::default());
+//!     roundhouse_heartbeat::start(Parts { host, log, founders, placement, is_at_rest, heartbeat: Box::new(|| None) });
 //! });
 //! world.run_for(Duration::from_secs(1));
 //! assert_eq!(hearing.try_recv(), Ok(member));
 //! ```
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod aggregator;
 mod clerk;
-mod deputy;
+mod heartbeat_group;
 mod member;
-mod squad;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use roundhouse_host::Host;
+use roundhouse_environment::Host;
 use roundhouse_model::NodeId;
-use roundhouse_protocol::{Board, LogClient, Pulse};
+use roundhouse_protocol::{Heartbeat, LogClient, Placement};
 use tokio::sync::watch;
 
-const PULSE_PAUSE: Duration = Duration::from_millis(Pulse::PAUSE_MS);
-const RESTING_PAUSE: Duration = Duration::from_millis(Pulse::RESTING_PAUSE_MS);
+const HEARTBEAT_PAUSE: Duration = Duration::from_millis(Heartbeat::PAUSE_MS);
+const RESTING_PAUSE: Duration = Duration::from_millis(Heartbeat::RESTING_PAUSE_MS);
 
 /// The newest board that a node has heard of, if any.
-pub type BoardSender = watch::Sender<Option<Arc<Board>>>;
+pub type PlacementSender = watch::Sender<Option<Arc<Placement>>>;
 
 /// What a node's heartbeat is made from.
 pub struct Parts {
@@ -67,11 +67,11 @@ pub struct Parts {
     /// The members to assume until there is a board.
     pub founders: Vec<NodeId>,
     /// Where it puts each new board.
-    pub board: BoardSender,
+    pub placement: PlacementSender,
     /// Where it says whether the cluster is at rest: no job is under way, and every cell has finished the last.
     pub is_at_rest: watch::Sender<bool>,
     /// Gives a worker's pulse, or `None` on a node that is no worker.
-    pub pulse: Box<dyn Fn() -> Option<Pulse> + Send + Sync>,
+    pub heartbeat: Box<dyn Fn() -> Option<Heartbeat> + Send + Sync>,
 }
 
 /// Starts this node's heartbeat.

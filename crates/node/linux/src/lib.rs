@@ -1,7 +1,7 @@
 //! The real machine under a node: a folder for its disk, TCP for its network, and its threads.
 //!
 //! ```
-//! use roundhouse_machine::{Folder, Identity, Port, start};
+//! use roundhouse_linux::{Folder, Identity, Port, start};
 //! use roundhouse_model::NodeId;
 //!
 //! # #[tokio::main(flavor = "current_thread")]
@@ -24,7 +24,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::os::unix::fs::FileExt;
 use std::sync::{Arc, LazyLock};
 
-use roundhouse_host::{Host, Machine};
+use roundhouse_environment::{Host, Machine};
 use roundhouse_model::NodeId;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use roundhouse_host::{Call, FRAME_BYTES_MAX, Host, NoAnswer};
+use roundhouse_environment::{Call, FRAME_BYTES_MAX, Host, NoAnswer};
 use roundhouse_keys::{Keys, NodeTls};
-use roundhouse_machine::{Folder, Identity, Port, start};
+use roundhouse_linux::{Folder, Identity, Port, start};
 use roundhouse_model::NodeId;
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncReadExt;

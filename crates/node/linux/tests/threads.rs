@@ -5,8 +5,8 @@ use std::sync::mpsc::{Receiver, channel};
 use std::thread;
 use std::time::Duration;
 
-use roundhouse_host::Crew;
-use roundhouse_machine::{EventLoop, Folder, Identity, Port, start};
+use roundhouse_environment::Crew;
+use roundhouse_linux::{EventLoop, Folder, Identity, Port, start};
 use roundhouse_model::NodeId;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use roundhouse_host::Host;
+use roundhouse_environment::Host;
 use roundhouse_protocol::{LogClient, MayStop};
 use roundhouse_sequencer::Sequencer;
 use tokio::time::{sleep, timeout};
 
 /// Kubernetes kills a pod 30 s after it has told it to stop.
-const HANDOVER_MAX: Duration = Duration::from_secs(20);
+const MIGRATION_MAX: Duration = Duration::from_secs(20);
 /// With no leader for this long, the others are probably stopping too.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(1);
 const ASK_PAUSE: Duration = Duration::from_millis(50);
@@ -42,7 +42,7 @@ impl Departure {
             }
         };
         give_up_lead().await;
-        if timeout(HANDOVER_MAX, move_work).await.is_err() {
+        if timeout(MIGRATION_MAX, move_work).await.is_err() {
             tracing::warn!("stopping although the nodes that take over have not caught up");
         }
         // The first time, a follower may still have been recovering.

@@ -19,18 +19,18 @@
 mod departure;
 mod kinds;
 mod memory;
-mod stale_board;
+mod stale_placement;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::Router;
-use roundhouse_host::Host;
+use roundhouse_environment::Host;
 use roundhouse_model::FormatVersion;
 use roundhouse_plan::Plan;
 use roundhouse_plan::budget::mail_bytes;
-use roundhouse_protocol::{Board, LogClient, Pulse};
+use roundhouse_protocol::{Heartbeat, LogClient, Placement};
 use roundhouse_rounds::Kinds;
 use roundhouse_worker::Worker;
 use tokio::sync::watch;
@@ -57,7 +57,7 @@ pub struct Started {
     /// Whether the cluster has had nothing to do for a while.
     pub is_at_rest: watch::Receiver<bool>,
     /// The newest board that it has heard of.
-    pub board: watch::Receiver<Option<Arc<Board>>>,
+    pub placement: watch::Receiver<Option<Arc<Placement>>>,
     /// How far it has been told that the log has come, if it is a witness.
     pub sighting: watch::Receiver<Option<Sighting>>,
     /// Its part of the log, if it has one.
@@ -73,7 +73,7 @@ impl Node {
         let (cluster, roles) = (plan.cluster(), plan.roles(host.id()));
         cluster.nodes.iter().for_each(|node| host.net().learn(node.id, &node.address));
         let log = LogClient::start(host.clone(), plan.log_contacts());
-        let (board_sender, board) = watch::channel(None);
+        let (placement_sender, placement) = watch::channel(None);
         let (rest_sender, is_at_rest) = watch::channel(false);
 
         let sequencer = (roles.log || plan.log_standbys().contains(&host.id())).then(|| {
@@ -83,16 +83,16 @@ impl Node {
 
         tokio::spawn(mark_disk(host.clone()));
         roundhouse_sequencer::serve_probes(&host);
-        roundhouse_sequencer::serve_as_witness(&host, cluster.generation.number, board.clone());
+        roundhouse_sequencer::serve_as_witness(&host, cluster.generation.number, placement.clone());
         let sighting = roundhouse_sequencer::keep_sightings(&host);
         roundhouse_worker::serve_as_go_between(&host);
         let entry = plan.entry(host.id()).expect("a node is in its configuration");
-        let affordable_board = memory::agree(log.clone(), entry, board.clone());
+        let affordable_placement = memory::agree(log.clone(), entry, placement.clone());
         let worker = roles.worker.then(|| {
             Worker::start(roundhouse_worker::Parts {
                 host: host.clone(),
                 log: log.clone(),
-                board: affordable_board.clone(),
+                placement: affordable_placement.clone(),
                 is_at_rest: is_at_rest.clone(),
                 kinds: kinds.clone(),
                 round_delay: Duration::from_millis(cluster.round_delay_ms),
@@ -100,23 +100,25 @@ impl Node {
             })
         });
 
-        tokio::spawn(stale_board::fetch(host.clone(), log.clone(), board.clone(), worker.clone()));
+        tokio::spawn(stale_placement::fetch(host.clone(), log.clone(), placement.clone(), worker.clone()));
 
         let mut founders: Vec<_> = cluster.nodes.iter().map(|node| node.id).collect();
         founders.sort();
-        let (pulsing, heard_board) = (worker.clone(), board.clone());
-        roundhouse_pulse::start(roundhouse_pulse::Parts {
+        let (heartbeating, heard_placement) = (worker.clone(), placement.clone());
+        roundhouse_heartbeat::start(roundhouse_heartbeat::Parts {
             host: host.clone(),
             log: log.clone(),
             founders,
-            board: board_sender,
+            placement: placement_sender,
             is_at_rest: rest_sender,
-            pulse: Box::new(move || {
-                let pulse = pulsing.as_ref()?.pulse();
+            heartbeat: Box::new(move || {
+                let heartbeat = heartbeating.as_ref()?.heartbeat();
                 // While it has too little memory for its cells it runs none, and they must be moved.
-                Some(match heard_board.borrow().as_ref().filter(|_| affordable_board.borrow().is_none()) {
-                    Some(board) => Pulse { is_ailing: true, board_version: board.version, ..pulse },
-                    None => pulse,
+                Some(match heard_placement.borrow().as_ref().filter(|_| affordable_placement.borrow().is_none()) {
+                    Some(placement) => {
+                        Heartbeat { is_degraded: true, placement_version: placement.version, ..heartbeat }
+                    }
+                    None => heartbeat,
                 })
             }),
         });
@@ -131,11 +133,11 @@ impl Node {
                 && replay.as_ref().is_none_or(JoinHandle::is_finished)
                 && !is_stopping.load(Ordering::Relaxed)
         });
-        let gateway = roundhouse_gateway::Parts { host, plan, log, board: board.clone(), caught_up, kinds };
+        let gateway = roundhouse_gateway::Parts { host, plan, log, placement: placement.clone(), caught_up, kinds };
         Started {
             routes: roles.gateway.then(|| roundhouse_gateway::router(gateway)),
             is_at_rest,
-            board,
+            placement,
             sighting,
             sequencer,
             departure,

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roundhouse_host::Host;
-use roundhouse_protocol::{Board, BoardNews, GetStaleBoard, LogClient, StaleAnswer};
+use roundhouse_environment::Host;
+use roundhouse_protocol::{GetStalePlacement, LogClient, Placement, PlacementNews, StaleAnswer};
 use roundhouse_worker::Worker;
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -16,22 +16,22 @@ const ASK_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) async fn fetch(
     host: Host,
     log: LogClient,
-    board: watch::Receiver<Option<Arc<Board>>>,
+    placement: watch::Receiver<Option<Arc<Placement>>>,
     worker: Option<Worker>,
 ) {
-    let (version, mut stale_version) = (|| board.borrow().as_ref().map_or(0, |board| board.version), 0);
+    let (version, mut stale_version) = (|| placement.borrow().as_ref().map_or(0, |placement| placement.version), 0);
     loop {
         sleep(ASK_PAUSE).await;
         for node in log.log_nodes() {
             if version() > stale_version {
                 return;
             }
-            match host.call(node, &GetStaleBoard(stale_version), ASK_TIMEOUT).await {
+            match host.call(node, &GetStalePlacement(stale_version), ASK_TIMEOUT).await {
                 Ok(StaleAnswer::HasLeader) => return,
                 Ok(StaleAnswer::Found(stale)) => {
-                    stale_version = stale.board.version;
+                    stale_version = stale.placement.version;
                     worker.iter().for_each(|worker| worker.note_stale(&stale));
-                    host.tell([host.id()], &BoardNews::Whole(stale.board));
+                    host.tell([host.id()], &PlacementNews::Whole(stale.placement));
                 }
                 Ok(StaleAnswer::Nothing) | Err(_) => {}
             }

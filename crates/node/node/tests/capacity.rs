@@ -1,6 +1,6 @@
 //! What the plan and the measures, taken together, leave for edges.
 
-#[path = "../../sim/tests/cases/mod.rs"]
+#[path = "../../../testing/sim/tests/cases/mod.rs"]
 mod cases;
 
 use cases::side_by_side;
@@ -17,21 +17,21 @@ fn small_clusters_hold_half_a_million_edges_with_a_tenth_to_spare() {
         let plan = Plan::new(&Cluster { twins: Some(twins), ..Cluster::of_size(nodes) }).unwrap();
         let [matching, betweenness] = plan.first_measures(&kinds(plan.cluster()));
         let cell_bytes = Lockstep::new(matching).run(Batch(1), &inserts).outcome.cell_bytes;
-        let room_bytes = plan.budget(NodeId(0)).room_bytes(2, 2) - betweenness.empty().cell_bytes;
-        assert!(cell_bytes <= room_bytes, "{nodes} nodes: {cell_bytes} of {room_bytes}");
+        let quota_bytes = plan.budget(NodeId(0)).quota_bytes(2, 2) - betweenness.empty().cell_bytes;
+        assert!(cell_bytes <= quota_bytes, "{nodes} nodes: {cell_bytes} of {quota_bytes}");
     });
 }
 
 #[test]
-fn so_do_three_nodes_with_twins_that_began_as_one_or_as_more() {
+fn so_do_three_nodes_with_replicas_that_began_as_one_or_as_more() {
     let inserts: Vec<_> = (0..500_000).map(|id| Update::insert(id, id)).collect();
-    let with_twins = |nodes| Plan::new(&Cluster { twins: Some(true), ..Cluster::of_size(nodes) }).unwrap();
-    let members = Vec::from_iter((0..3).filter_map(|id| with_twins(3).entry(NodeId(id))));
+    let with_replicas = |nodes| Plan::new(&Cluster { twins: Some(true), ..Cluster::of_size(nodes) }).unwrap();
+    let members = Vec::from_iter((0..3).filter_map(|id| with_replicas(3).entry(NodeId(id))));
     side_by_side([1, 5], |nodes| {
-        let plan = with_twins(nodes).for_members(members.clone());
+        let plan = with_replicas(nodes).for_members(members.clone());
         let [matching, betweenness] = plan.first_measures(&kinds(plan.cluster()));
         let cell_bytes = Lockstep::new(matching).run(Batch(1), &inserts).outcome.cell_bytes;
-        let room_bytes = plan.budget(NodeId(0)).room_bytes(2, 2) - betweenness.empty().cell_bytes;
-        assert!(cell_bytes <= room_bytes, "from {nodes} nodes: {cell_bytes} of {room_bytes}");
+        let quota_bytes = plan.budget(NodeId(0)).quota_bytes(2, 2) - betweenness.empty().cell_bytes;
+        assert!(cell_bytes <= quota_bytes, "from {nodes} nodes: {cell_bytes} of {quota_bytes}");
     });
 }

@@ -6,7 +6,7 @@ use std::io;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use roundhouse_host::File;
+use roundhouse_environment::File;
 
 /// The most that waits in memory.
 const TAIL_BYTES_MAX: usize = 64 << 10;

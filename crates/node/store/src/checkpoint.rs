@@ -10,8 +10,8 @@ use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::ops::Range;
 use std::sync::Arc;
 
-use roundhouse_host::{Disk, File, FileReader, FileWriter};
-use roundhouse_model::{Batch, CellId, FormatVersion, MeasureId};
+use roundhouse_environment::{Disk, File, FileReader, FileWriter};
+use roundhouse_model::{Batch, CellId, FormatVersion, LayoutId};
 use roundhouse_protocol::{Holding, Provenance};
 use roundhouse_rounds::{Cell, Measure};
 use serde::{Deserialize, Serialize};
@@ -59,7 +59,7 @@ pub fn name(which: Holding) -> String {
 pub fn parse_name(name: &str) -> Option<Holding> {
     let (measure, rest) = name.strip_suffix(SUFFIX)?.split_once('-')?;
     let (cell, batch) = rest.split_once('-')?;
-    let (measure, cell) = (MeasureId(measure.parse().ok()?), CellId(cell.parse().ok()?));
+    let (measure, cell) = (LayoutId(measure.parse().ok()?), CellId(cell.parse().ok()?));
     Some(Holding { measure, cell, batch: Batch(batch.parse().ok()?) })
 }
 
@@ -143,10 +143,10 @@ pub fn read_cell(
     file: &Arc<dyn File>,
     which: Holding,
     measure: &dyn Measure,
-    room_bytes: u64,
+    quota_bytes: u64,
 ) -> io::Result<Box<dyn Cell>> {
     let (format, [cell, _]) = verified_parts(file, which)?;
-    if cell.end - cell.start > room_bytes {
+    if cell.end - cell.start > quota_bytes {
         return Err(io::ErrorKind::OutOfMemory.into());
     }
     format.applying_to(|| measure.load_cell(which.cell, &mut stretch(file, cell)))

@@ -11,7 +11,7 @@ use std::io::{self, BufWriter, Write};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use roundhouse_host::{File, FileWriter};
+use roundhouse_environment::{File, FileWriter};
 use roundhouse_model::{CellId, FormatVersion, Lane, Records, RecordsBuilder, Update};
 use roundhouse_protocol::{ExportPart, Holding, PartStart};
 use roundhouse_rounds::{Cell, Measure};

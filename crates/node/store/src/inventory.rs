@@ -5,7 +5,7 @@
 use std::io;
 use std::sync::Arc;
 
-use roundhouse_host::{Disk, File};
+use roundhouse_environment::{Disk, File};
 use roundhouse_model::CellId;
 use roundhouse_protocol::{Holding, Inventory};
 

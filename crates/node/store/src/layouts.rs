@@ -2,7 +2,7 @@
 
 use std::io;
 
-use roundhouse_host::{Disk, is_damage};
+use roundhouse_environment::{Disk, is_damage};
 use roundhouse_model::FormatVersion;
 use roundhouse_protocol::NotedLayout;
 use serde::Serialize;
@@ -14,9 +14,10 @@ const LAYOUTS: &str = "layouts";
 ///
 /// A layout whose cells have been stopped keeps the note that it has, as only that says who ran them.
 pub fn write(disk: &dyn Disk, format: FormatVersion, history: u64, layouts: &[NotedLayout]) -> io::Result<()> {
-    let earlier = if layouts.iter().any(|it| it.part.runners.is_empty()) { read(disk, history)? } else { Vec::new() };
+    let earlier =
+        if layouts.iter().any(|it| it.part.replica_nodes.is_empty()) { read(disk, history)? } else { Vec::new() };
     let layouts = Vec::from_iter(layouts.iter().map(|new| {
-        earlier.iter().find(|old| old.measure == new.measure && new.part.runners.is_empty()).unwrap_or(new)
+        earlier.iter().find(|old| old.measure == new.measure && new.part.replica_nodes.is_empty()).unwrap_or(new)
     }));
     write_note(disk, LAYOUTS, format, history, &layouts)
 }

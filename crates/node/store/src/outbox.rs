@@ -10,9 +10,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use roundhouse_host::Disk;
+use roundhouse_environment::Disk;
 use roundhouse_model::Batch;
-use roundhouse_protocol::{Letter, Resent, Stamp};
+use roundhouse_protocol::{Message, Resent, Stamp};
 use serde::{Deserialize, Serialize};
 
 use crate::buffered::Buffered;
@@ -75,7 +75,7 @@ impl Outbox {
     }
 
     /// Keeps one body for each receiver, and returns them as letters. After an error the outbox must be dropped.
-    pub fn append(&self, stamp: Stamp, bodies: Vec<Bytes>) -> io::Result<Vec<Letter>> {
+    pub fn append(&self, stamp: Stamp, bodies: Vec<Bytes>) -> io::Result<Vec<Message>> {
         let (head, parts) = lay_out(stamp, &bodies);
         let head_bytes = postcard::to_stdvec(&head).expect("a head is plain data");
         let record_bytes = PREFIX_BYTES + head_bytes.len() as u64 + u64::from(head.bodies_bytes);
@@ -85,8 +85,8 @@ impl Outbox {
         [&prefix.to_le_bytes(), &head_bytes[..]].into_iter().chain(parts).try_for_each(|part| file.append(part))?;
 
         self.index.lock().add(stamp, record_bytes, is_new.then_some(file));
-        let letters = bodies.into_iter().zip(head.slots);
-        Ok(letters.map(|(body, slot)| Letter { stamp, checksum: slot.checksum, body }).collect())
+        let messages = bodies.into_iter().zip(head.slots);
+        Ok(messages.map(|(body, slot)| Message { stamp, checksum: slot.checksum, body }).collect())
     }
 
     /// The file to append to, and whether it is a new one.
@@ -130,22 +130,22 @@ impl Outbox {
     /// The letters to the `receiver`th receiver from `start` on: at least one if there is one, and then what fits.
     pub fn read(&self, receiver: usize, start: Stamp, bytes_max: usize) -> io::Result<Resent> {
         let (newest, stretches) = self.index.lock().stretches_from(start);
-        let mut letters = Vec::new();
+        let mut messages = Vec::new();
         let mut total_bytes = 0;
         for (file, mut unread) in stretches {
             while !unread.is_empty() {
                 let (head, bodies_at) = read_head(&file, unread.start)?;
                 unread.start = bodies_at + u64::from(head.bodies_bytes);
                 let Some(slot) = head.slots.get(receiver).filter(|_| head.stamp >= start) else { continue };
-                total_bytes += (slot.shared.len + slot.rest.len) as usize + size_of::<Letter>();
-                if total_bytes > bytes_max && !letters.is_empty() {
-                    return Ok(Resent::new(letters, newest));
+                total_bytes += (slot.shared.len + slot.rest.len) as usize + size_of::<Message>();
+                if total_bytes > bytes_max && !messages.is_empty() {
+                    return Ok(Resent::new(messages, newest));
                 }
                 let body = read_checked(&file, bodies_at, &[slot.shared, slot.rest], slot.checksum)?;
-                letters.push(Letter { stamp: head.stamp, checksum: slot.checksum, body: body.into() });
+                messages.push(Message { stamp: head.stamp, checksum: slot.checksum, body: body.into() });
             }
         }
-        Ok(Resent::new(letters, newest))
+        Ok(Resent::new(messages, newest))
     }
 }
 
@@ -260,20 +260,20 @@ mod tests {
             let mut bodies: Vec<_> = shapes.iter().map(|(line, bytes, own)| body(*line, *bytes, own)).collect();
             bodies.extend_from_within(..);
             let outbox = Outbox::new(SimDisk::new(0).mount());
-            let letters = outbox.append(STAMP, bodies.clone()).unwrap();
-            for (receiver, (letter, body)) in letters.into_iter().zip(bodies).enumerate() {
-                prop_assert_eq!((&letter.body, letter.checksum), (&body, crc32fast::hash(&body)));
-                prop_assert_eq!(outbox.read(receiver, STAMP, usize::MAX).unwrap().letters, [letter]);
+            let messages = outbox.append(STAMP, bodies.clone()).unwrap();
+            for (receiver, (message, body)) in messages.into_iter().zip(bodies).enumerate() {
+                prop_assert_eq!((&message.body, message.checksum), (&body, crc32fast::hash(&body)));
+                prop_assert_eq!(outbox.read(receiver, STAMP, usize::MAX).unwrap().messages, [message]);
             }
         }
 
         #[test]
-        fn a_damaged_record_is_an_error_and_never_another_letter(place: prop::sample::Index, flip in 1..=255_u8) {
+        fn a_damaged_record_is_an_error_and_never_another_message(place: prop::sample::Index, flip in 1..=255_u8) {
             let disk = SimDisk::new(0).mount();
             let outbox = Outbox::new(disk.clone());
             // Every stored byte is part of the second letter.
             outbox.append(STAMP, vec![body(1, PIECE_BYTES, b""), body(1, PIECE_BYTES, b"a letter")]).unwrap();
-            prop_assert_eq!(outbox.read(1, STAMP, usize::MAX).unwrap().letters.len(), 1);
+            prop_assert_eq!(outbox.read(1, STAMP, usize::MAX).unwrap().messages.len(), 1);
             {
                 let Segment { file, end, .. } = &mut outbox.index.lock().segments[0];
                 let mut bytes = vec![0; *end as usize];

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::slice::SliceIndex;
 use std::sync::Arc;
 
-use roundhouse_host::{Disk, File};
+use roundhouse_environment::{Disk, File};
 use roundhouse_model::{Lane, LaneSet, Records, RecordsBuilder, Update};
 
 use crate::damaged;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
-use roundhouse_host::{Disk, File};
+use roundhouse_environment::{Disk, File};
 use roundhouse_rounds::{Scratch, ScratchFailed, ScratchFile};
 
 use crate::damaged;

@@ -3,15 +3,15 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use roundhouse_host::Disk;
+use roundhouse_environment::Disk;
 use roundhouse_matching::{Matching, Table};
-use roundhouse_model::{Batch, CellId, Grid, MeasureId, Round, Update, mix};
+use roundhouse_model::{Batch, CellId, Grid, LayoutId, Round, Update, mix};
 use roundhouse_protocol::{Holding, PartStart};
 use roundhouse_rounds::{Cell, Change, Key, Measure, Moment, Setup, Step, View};
 use roundhouse_sim_machine::SimDisk;
 use roundhouse_store::{History, Results, checkpoint, export};
 
-const EXPORT: Holding = Holding { measure: MeasureId(0), cell: CellId(0), batch: Batch(4) };
+const EXPORT: Holding = Holding { measure: LayoutId(0), cell: CellId(0), batch: Batch(4) };
 
 fn matching(rows: u16, columns: u16) -> Matching {
     Matching::new(Setup { seed: 1, grid: Grid::new(rows, columns), cell_bytes_max: 40 << 20, epsilon_thousandths: 100 })

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use proptest::prelude::*;
-use roundhouse_host::{Disk, File};
-use roundhouse_machine::{Folder, Identity};
+use roundhouse_environment::{Disk, File};
+use roundhouse_linux::{Folder, Identity};
 use roundhouse_matching::Matching;
-use roundhouse_model::{Batch, CellId, Coin, Grid, MeasureId, NodeId};
+use roundhouse_model::{Batch, CellId, Coin, Grid, LayoutId, NodeId};
 use roundhouse_protocol::{Holding, Positions, Provenance, SOURCE_POSITION_BYTES_MAX};
 use roundhouse_rounds::{Change, Key, Measure, Setup, View};
 use roundhouse_sim_machine::SimDisk;
@@ -20,7 +20,7 @@ fn measure() -> Matching {
 }
 
 fn at(batch: usize) -> Holding {
-    Holding { measure: MeasureId(0), cell: CellId(0), batch: Batch(batch as u64) }
+    Holding { measure: LayoutId(0), cell: CellId(0), batch: Batch(batch as u64) }
 }
 
 /// Runs one job of `count` random changes on each history and on the model.
@@ -114,7 +114,7 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(40))]
 
     #[test]
-    fn every_remembered_batch_reads_right_and_a_reloaded_twin_saves_the_same_bytes(
+    fn every_remembered_batch_reads_right_and_a_reloaded_peer_replica_saves_the_same_bytes(
         seed: u64,
         ids in prop_oneof![1..20u64, 1000..20_000u64],
         jobs in prop::collection::vec((prop_oneof![8 => 0..60u64, 1 => 0..20_000u64], any::<bool>()), 1..30),

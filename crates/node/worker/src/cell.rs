@@ -8,21 +8,21 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use roundhouse_conversion::Replay;
-use roundhouse_host::{Crew, contain_panic};
+use roundhouse_environment::{Crew, contain_panic};
 use roundhouse_model::{Batch, CellId, FormatVersion, Round, Update};
 use roundhouse_protocol::{
-    CheckpointOrder, Conversion, Finished, Holding, Job, Letter, Page, Provenance, Sender, Stage, Stamp,
+    CheckpointOrder, Conversion, Finished, Holding, Job, Message, Page, Provenance, Sender, Stage, Stamp,
 };
 use roundhouse_rounds::{Cell, EdgeSource, Moment, Outcome, Step};
 use roundhouse_store::{DiskScratch, History, UndoLog, checkpoint, export, record_edge};
 use tokio::time::Instant;
 
 use crate::handle::CopyHandle;
-use crate::mail::{Collector, Poster};
+use crate::messaging::{Collector, Poster};
 use crate::report::Reporter;
 use crate::shared::Shared;
 use crate::supervisor::Lease;
-use crate::{checkpoints, handover};
+use crate::{checkpoints, migration};
 
 /// Updates are unpacked this many at a time.
 const UPDATES_PER_PIECE: usize = 4096;
@@ -67,7 +67,7 @@ impl Drop for AbandonOnDrop {
 
 enum Stepped {
     /// A letter for each peer, and what the cell says to itself.
-    Sent(Vec<Letter>, Bytes),
+    Sent(Vec<Message>, Bytes),
     Done(Outcome),
 }
 
@@ -88,7 +88,9 @@ pub(crate) async fn run(
     let has_undo = handle.definition.edge_source() == Some(EdgeSource::Cell);
     state.undo = has_undo.then(|| UndoLog::new(shared.host.disk().clone(), first));
     handle.results.send_replace(Some(state.history.results()));
-    let format = shared.with_whole_board(|board| Some(board.format_at(first))).expect("a board has started the copy");
+    let format = shared
+        .with_whole_placement(|placement| Some(placement.format_at(first)))
+        .expect("a board has started the copy");
     let (poster, collector) = (Poster::new(shared, handle), Collector::new(shared, handle, id));
     let mut copy = RunningCell {
         shared,
@@ -111,12 +113,12 @@ pub(crate) async fn run(
         let began = Instant::now();
         let (job, last_page, idle) = tokio::select! {
             biased;
-            handover = handover::ordered(shared, handle.measure, after) => {
+            migration = migration::ordered(shared, handle.measure, after) => {
                 // The open batch now belongs to the next layout.
                 if copy.has_pages {
                     handle.ask_for_restart("its graph moves, and only a replay can undo the updates of the open batch");
                 } else {
-                    copy.export(handover).await?;
+                    copy.export(migration).await?;
                 }
                 return std::future::pending().await;
             }
@@ -132,7 +134,7 @@ pub(crate) async fn run(
                 .await;
         }
         // A checkpoint may also be ordered after its job has run. This is then the replay that makes it.
-        if job.checkpoint.is_some() || shared.with_board(handle.measure, |it| it.pending) == Some(job.batch) {
+        if job.checkpoint.is_some() || shared.with_placement(handle.measure, |it| it.pending) == Some(job.batch) {
             copy.write_checkpoint(job).await;
         }
         handle.reach(job.batch);
@@ -247,7 +249,7 @@ impl RunningCell<'_> {
         loop {
             let (handle, page, scratch) = (self.handle.clone(), page.take(), scratch.0.clone());
             let stamp = Stamp { after, stage: stage(round) };
-            let stable = self.shared.with_board(handle.measure, |board| board.stable.batch);
+            let stable = self.shared.with_placement(handle.measure, |placement| placement.stable.batch);
             let stepped = self.compute(move |state| {
                 if let Some(page) = page {
                     state.apply(&page);
@@ -271,22 +273,22 @@ impl RunningCell<'_> {
                     Step::Send(mut bodies) => {
                         // A replay makes this one again, so it is neither kept nor posted.
                         let own = std::mem::take(&mut bodies[own_place]);
-                        handle.outbox.append(stamp, bodies).map(|letters| Stepped::Sent(letters, own))
+                        handle.outbox.append(stamp, bodies).map(|messages| Stepped::Sent(messages, own))
                     }
                     Step::Done(outcome) => state.finish(&handle, job).map(|()| Stepped::Done(outcome)),
                 }
             });
             inbox = match stepped.await? {
                 Stepped::Done(outcome) => return Ok((outcome, round)),
-                Stepped::Sent(letters, own) => self.exchange(stamp, letters, own).await,
+                Stepped::Sent(messages, own) => self.exchange(stamp, messages, own).await,
             };
             round = round.next();
         }
     }
 
     /// Posts `letters`, and returns what all peers have sent at `stamp`, with the cell's `own` message in its place.
-    pub(crate) async fn exchange(&mut self, stamp: Stamp, letters: Vec<Letter>, own: Bytes) -> Vec<Bytes> {
-        self.poster.post(letters);
+    pub(crate) async fn exchange(&mut self, stamp: Stamp, messages: Vec<Message>, own: Bytes) -> Vec<Bytes> {
+        self.poster.post(messages);
         let peers = &self.handle.receivers;
         let others: Vec<_> = peers.iter().filter(|&&peer| peer != self.id).map(|&peer| Sender::Cell(peer)).collect();
         let mut inbox = self.collector.receive(stamp, &others).await;
@@ -305,15 +307,16 @@ impl RunningCell<'_> {
             // The job says nothing of a checkpoint that was ordered after it.
             Some(_) | None => None,
         };
-        let Some(claim) = self.shared.checkpoint_files.claim(which) else { return };
+        let Some(write_lock) = self.shared.checkpoint_files.write_lock(which) else { return };
         let written = self.compute(move |state| {
-            checkpoint::Draft::begin(claim.create()?, which, &*state.cell, &state.history).map(|draft| (claim, draft))
+            checkpoint::Draft::begin(write_lock.create()?, which, &*state.cell, &state.history)
+                .map(|draft| (write_lock, draft))
         });
         match written.await {
-            Ok((claim, draft)) => {
-                drop(tokio::spawn(checkpoints::finish_in_turn(self.shared.clone(), claim, draft, known)))
+            Ok((write_lock, draft)) => {
+                drop(tokio::spawn(checkpoints::finish_in_turn(self.shared.clone(), write_lock, draft, known)))
             }
-            Err(error) => self.shared.ailments.note_disk_error("writing a checkpoint", &error),
+            Err(error) => self.shared.degradation.note_disk_error("writing a checkpoint", &error),
         }
     }
 }

@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 
 use roundhouse_conversion::{Contents, Replay, read_cell};
-use roundhouse_host::File;
+use roundhouse_environment::File;
 use roundhouse_model::{Batch, Records, Round};
 use roundhouse_protocol::{Conversion, Holding, Job, Page, Sender, Stage, Stamp};
 use roundhouse_rounds::Kind;
@@ -87,8 +87,8 @@ impl RunningCell<'_> {
     }
 
     /// Returns what the cell is to import, and how many exchanges it took to find.
-    async fn judge_claims(&mut self, &Conversion { through, room_bytes, .. }: &Conversion) -> io::Result<(Runs, u32)> {
-        let settle = move |state: &mut State| state.replay.take().expect("it has been filled").settle(room_bytes);
+    async fn judge_claims(&mut self, &Conversion { through, quota_bytes, .. }: &Conversion) -> io::Result<(Runs, u32)> {
+        let settle = move |state: &mut State| state.replay.take().expect("it has been filled").settle(quota_bytes);
         let (mut judge, mut inbox, mut count) = (self.compute(settle).await?, Vec::new(), 0);
         loop {
             let (handle, stamp) = (self.handle.clone(), Stamp { after: through, stage: Stage::Conversion(count) });
@@ -100,7 +100,7 @@ impl RunningCell<'_> {
                 io::Result::Ok((judge, sent))
             };
             (judge, inbox) = match self.compute(step).await? {
-                (judge, Some((letters, own))) => (judge, self.exchange(stamp, letters, own).await),
+                (judge, Some((messages, own))) => (judge, self.exchange(stamp, messages, own).await),
                 (judge, None) => return Ok((self.compute(|_| judge.finish()).await?, count)),
             };
             count += 1;

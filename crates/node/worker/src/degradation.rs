@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roundhouse_host::{Crew, Host};
+use roundhouse_environment::{Crew, Host};
 use roundhouse_protocol::LogClient;
 use tokio::sync::Notify;
 use tokio::task::JoinError;
@@ -21,13 +21,13 @@ const HANG_SECONDS: u32 = 15;
 const LOG_PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
-pub(crate) struct Ailments {
+pub(crate) struct Degradation {
     disk_failed_at: Arc<Mutex<Option<Instant>>>,
     log_doubted: Notify,
     is_cut_off: AtomicBool,
 }
 
-impl Ailments {
+impl Degradation {
     pub(crate) fn any(&self) -> bool {
         self.is_cut_off.load(Ordering::Relaxed)
             || self.disk_failed_at.lock().is_some_and(|at| at.elapsed() < DISK_DOUBT)

@@ -9,9 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roundhouse_host::{Call, Host, NoAnswer};
-use roundhouse_model::{MeasureId, NodeId, mix};
-use roundhouse_protocol::{Board, FetchExport, FetchPiece, Forward, Resend, Sender};
+use roundhouse_environment::{Call, Host, NoAnswer};
+use roundhouse_model::{LayoutId, NodeId, mix};
+use roundhouse_protocol::{FetchExport, FetchPiece, Forward, Placement, Resend, Sender};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
@@ -30,14 +30,14 @@ pub(crate) struct Detours(Mutex<BTreeMap<NodeId, Option<NodeId>>>);
 
 impl Shared {
     /// Those of `senders` whose every copy is reached only by way of others, so that nothing that they post arrives.
-    pub(crate) fn cut_off(&self, measure: MeasureId, senders: &[Sender]) -> Vec<Sender> {
+    pub(crate) fn cut_off(&self, measure: LayoutId, senders: &[Sender]) -> Vec<Sender> {
         let detours = self.detours.0.lock();
         if detours.values().all(Option::is_none) {
             return Vec::new();
         }
         let has_detour = |node: &NodeId| detours.get(node).is_some_and(Option::is_some);
-        self.with_board(measure, |board| {
-            senders.iter().copied().filter(|&sender| board.copies(sender).iter().all(has_detour)).collect()
+        self.with_placement(measure, |placement| {
+            senders.iter().copied().filter(|&sender| placement.copies(sender).iter().all(has_detour)).collect()
         })
     }
 
@@ -78,14 +78,16 @@ impl Shared {
     /// The node to send a call for `to` through as well, if the direct way is in doubt.
     fn go_between(&self, to: NodeId) -> Option<NodeId> {
         let known = *self.detours.0.lock().get(&to)?;
-        known.or_else(|| self.with_whole_board(|board| draw(board, [self.host.id(), to], self.host.fresh_number())))
+        known.or_else(|| {
+            self.with_whole_placement(|placement| draw(placement, [self.host.id(), to], self.host.fresh_number()))
+        })
     }
 }
 
 /// Some member other than the `ends`. Half of the draws are of log nodes, which may be all that a worker still reaches.
-fn draw(board: &Board, ends: [NodeId; 2], seed: u64) -> Option<NodeId> {
+fn draw(placement: &Placement, ends: [NodeId; 2], seed: u64) -> Option<NodeId> {
     let (wants_log, place) = (mix(seed).is_multiple_of(2), mix(!seed) as usize);
-    let others = board.nodes.iter().filter(|node| !ends.contains(&node.id) && (node.roles.log || !wants_log));
+    let others = placement.nodes.iter().filter(|node| !ends.contains(&node.id) && (node.roles.log || !wants_log));
     others.clone().nth(place.checked_rem(others.count())?).map(|node| node.id)
 }
 

@@ -10,7 +10,7 @@ use std::sync::Weak;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roundhouse_host::Host;
+use roundhouse_environment::Host;
 use roundhouse_protocol::{CellEdges, ReadEdges, ReadError, Terms};
 use roundhouse_rounds::{EdgeChange, Neighbour, Side};
 use roundhouse_store::{Found, Heaviest, Results};

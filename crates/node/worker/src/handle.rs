@@ -5,21 +5,21 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use roundhouse_host::File;
-use roundhouse_model::{Batch, CellId, MeasureId};
-use roundhouse_protocol::{GraphEntry, LogIndex, MeasureBoard, Sender, Stage, Stamp};
+use roundhouse_environment::File;
+use roundhouse_model::{Batch, CellId, LayoutId};
+use roundhouse_protocol::{GraphEntry, LayoutPlacement, LogIndex, Sender, Stage, Stamp};
 use roundhouse_rounds::Measure;
 use roundhouse_store::{Outbox, Results};
 use tokio::sync::{Notify, watch};
 
 use crate::edges::EdgeReader;
-use crate::mail::{Inbox, Subscribers, Twin};
+use crate::messaging::{Inbox, PeerReplica, Subscribers};
 use crate::pins::Pins;
 use crate::shared::Shared;
 
 /// One copy of a cell or a relay, from its start at a checkpoint until it is stopped. A relay only sends.
 pub(crate) struct CopyHandle {
-    pub(crate) measure: MeasureId,
+    pub(crate) measure: LayoutId,
     pub(crate) graph: Arc<GraphEntry>,
     /// The measure that is built from that.
     pub(crate) definition: Arc<dyn Measure>,
@@ -28,7 +28,7 @@ pub(crate) struct CopyHandle {
     pub(crate) receivers: Vec<CellId>,
     pub(crate) outbox: Outbox,
     pub(crate) inbox: Inbox,
-    pub(crate) twin: Twin,
+    pub(crate) peer_replica: PeerReplica,
     pub(crate) subscribers: Subscribers,
     /// A cell's view, once it is loaded.
     pub(crate) results: watch::Sender<Option<Results>>,
@@ -51,9 +51,9 @@ impl CopyHandle {
     /// A copy that starts from the stable checkpoint of `part`. `None` if this program lacks its kind of measure.
     pub(crate) fn new(
         shared: &Shared,
-        measure: MeasureId,
+        measure: LayoutId,
         sender: Sender,
-        part: &MeasureBoard,
+        part: &LayoutPlacement,
         is_converted: bool,
     ) -> Option<Self> {
         let (definition, start) = (part.graph.measure(&shared.kinds)?, part.stable.batch);
@@ -70,7 +70,7 @@ impl CopyHandle {
             receivers,
             outbox: Outbox::new(shared.host.disk().clone()),
             inbox: Inbox::new(Stamp { after: start, stage }, shared.early_bytes.clone()),
-            twin: Twin::default(),
+            peer_replica: PeerReplica::default(),
             subscribers: Subscribers::default(),
             results: watch::Sender::new(None),
             edges: EdgeReader::default(),

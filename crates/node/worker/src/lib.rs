@@ -17,27 +17,27 @@
 //! use roundhouse_sim_machine::World;
 //! use roundhouse_worker::{Parts, Worker};
 //!
-//! let (mut world, (_boards, board)) = (World::new(1), tokio::sync::watch::channel(None));
+//! let (mut world, (_placements, placement)) = (World::new(1), tokio::sync::watch::channel(None));
 //! let (_rests, is_at_rest) = tokio::sync::watch::channel(false);
 //! let worker = world.start(NodeId(1), |host| {
 //!     let log = LogClient::start(host.clone(), vec![NodeId(0)]);
-//!     let (kinds, round_delay, mail_bytes) = Default::default();
-//!     Worker::start(Parts { host, log, board, is_at_rest, kinds, round_delay, mail_bytes })
+//!     let (kinds, round_delay, messaging_bytes) = Default::default();
+//!     Worker::start(Parts { host, log, placement, is_at_rest, kinds, round_delay, messaging_bytes })
 //! });
 //! world.run_for(Duration::from_secs(1));
-//! assert!(worker.pulse().running.is_empty(), "it runs nothing until it has a board");
+//! assert!(worker.heartbeat().running.is_empty(), "it runs nothing until it has a board");
 //! ```
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
-mod ailments;
 mod cell;
 mod checkpoints;
 mod conversion;
+mod degradation;
 mod detour;
 mod edges;
 mod handle;
-mod handover;
-mod mail;
+mod messaging;
+mod migration;
 mod pins;
 mod readiness;
 mod relay;
@@ -51,8 +51,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use roundhouse_host::Host;
-use roundhouse_protocol::{Board, LogClient, Pulse, StaleBoard};
+use roundhouse_environment::Host;
+use roundhouse_protocol::{Heartbeat, LogClient, Placement, StalePlacement};
 use roundhouse_rounds::Kinds;
 use tokio::sync::watch;
 
@@ -66,7 +66,7 @@ pub struct Parts {
     /// The way to the log.
     pub log: LogClient,
     /// The newest board that this node has heard of, if any.
-    pub board: watch::Receiver<Option<Arc<Board>>>,
+    pub placement: watch::Receiver<Option<Arc<Placement>>>,
     /// Whether the leader has lately said that no job is under way, and that every cell has finished the last.
     pub is_at_rest: watch::Receiver<bool>,
     /// The kinds of measure that graphs can have.
@@ -74,7 +74,7 @@ pub struct Parts {
     /// How long every message between workers is held, to stand in for a slow network.
     pub round_delay: Duration,
     /// What letters that come early may take, beyond what they may on any node.
-    pub mail_bytes: usize,
+    pub messaging_bytes: usize,
 }
 
 /// A running worker.
@@ -91,8 +91,8 @@ impl Worker {
         tokio::spawn({
             let shared = shared.clone();
             async move {
-                checkpoints::take_stock(&shared).await;
-                let watching = shared.ailments.watch_log(&shared.log);
+                checkpoints::find_existing(&shared).await;
+                let watching = shared.degradation.watch_log(&shared.log);
                 tokio::join!(
                     supervisor::run(&shared),
                     checkpoints::keep(&shared),
@@ -106,14 +106,14 @@ impl Worker {
     }
 
     /// Says that the next board comes from no leader.
-    pub fn note_stale(&self, stale: &StaleBoard) {
-        self.0.stale_board_version.store(stale.board.version, Ordering::Relaxed);
+    pub fn note_stale(&self, stale: &StalePlacement) {
+        self.0.stale_placement_version.store(stale.placement.version, Ordering::Relaxed);
         self.0.published_before_start.lock().clone_from(&stale.published);
     }
 
     /// What this node runs and holds, for its heartbeat.
-    pub fn pulse(&self) -> Pulse {
-        self.0.pulse()
+    pub fn heartbeat(&self) -> Heartbeat {
+        self.0.heartbeat()
     }
 
     /// Returns once it has had a board, and its cells have replayed all that is published.

@@ -11,8 +11,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::stream::{self, FuturesOrdered, StreamExt};
-use roundhouse_model::{Batch, CellId, MeasureId};
-use roundhouse_protocol::{Board, ExportPart, FetchExport, Handover, Holding, MeasureBoard};
+use roundhouse_model::{Batch, CellId, LayoutId};
+use roundhouse_protocol::{ExportPart, FetchExport, Holding, LayoutPlacement, Migration, Placement};
 use roundhouse_rounds::import_order;
 use roundhouse_store::export;
 use tokio::time::{Instant, sleep};
@@ -36,92 +36,100 @@ const REFUSED_DOUBLINGS_MAX: u32 = 10;
 type TakePart = fn(&ExportPart, &mut State) -> io::Result<()>;
 
 /// Returns once the board says that the job of `batch` was the last of `measure`.
-pub(crate) async fn ordered(shared: &Shared, measure: MeasureId, batch: Batch) -> Handover {
-    let mut boards = shared.board.clone();
+pub(crate) async fn ordered(shared: &Shared, measure: LayoutId, batch: Batch) -> Migration {
+    let mut placements = shared.placement.clone();
     loop {
-        let found = boards.borrow_and_update().as_ref().and_then(|board| {
-            board.handover_from(measure).filter(|handover| board.measures[&handover.to].graph.since == batch)
+        let found = placements.borrow_and_update().as_ref().and_then(|placement| {
+            placement.migration_from(measure).filter(|migration| placement.measures[&migration.to].graph.since == batch)
         });
         match found {
-            Some(handover) => return handover,
-            None if boards.changed().await.is_err() => std::future::pending().await,
+            Some(migration) => return migration,
+            None if placements.changed().await.is_err() => std::future::pending().await,
             None => {}
         }
     }
 }
 
 /// Returns once the export of the old layout `from` is to be saved, which may be decided in the middle of a handover.
-async fn until_saved(shared: &Shared, from: MeasureId) -> Handover {
-    let saved = |board: &Option<Arc<Board>>| board.as_ref()?.handover_from(from).filter(|it| it.saved_as.is_some());
-    let found =
-        shared.board.clone().wait_for(|board| saved(board).is_some()).await.ok().and_then(|board| saved(&board));
+async fn until_saved(shared: &Shared, from: LayoutId) -> Migration {
+    let saved = |placement: &Option<Arc<Placement>>| {
+        placement.as_ref()?.migration_from(from).filter(|it| it.saved_as.is_some())
+    };
+    let found = shared
+        .placement
+        .clone()
+        .wait_for(|placement| saved(placement).is_some())
+        .await
+        .ok()
+        .and_then(|placement| saved(&placement));
     match found {
-        Some(handover) => handover,
+        Some(migration) => migration,
         None => std::future::pending().await,
     }
 }
 
 /// What the export of an old `cell` is called.
-fn export_of(handover: Handover, cell: CellId) -> Holding {
-    Holding { measure: handover.from, cell, batch: handover.saved_as.unwrap_or_default() }
+fn export_of(migration: Migration, cell: CellId) -> Holding {
+    Holding { measure: migration.from, cell, batch: migration.saved_as.unwrap_or_default() }
 }
 
 impl RunningCell<'_> {
     /// Writes the export of a cell that has just finished its last job, and again if it is later to be saved.
-    pub(crate) async fn export(&self, handover: Handover) -> io::Result<()> {
-        if handover.saved_as.is_none() {
-            self.write_export(handover).await?;
+    pub(crate) async fn export(&self, migration: Migration) -> io::Result<()> {
+        if migration.saved_as.is_none() {
+            self.write_export(migration).await?;
         }
-        let saved = until_saved(self.shared, handover.from).await;
+        let saved = until_saved(self.shared, migration.from).await;
         self.handle.export.send_replace(None);
         self.write_export(saved).await
     }
 
-    async fn write_export(&self, handover: Handover) -> io::Result<()> {
-        let (shared, which, began) = (self.shared, export_of(handover, self.id), Instant::now());
-        let successor = shared.with_board(handover.to, |part| part.graph.measure(&shared.kinds));
+    async fn write_export(&self, migration: Migration) -> io::Result<()> {
+        let (shared, which, began) = (self.shared, export_of(migration, self.id), Instant::now());
+        let successor = shared.with_placement(migration.to, |part| part.graph.measure(&shared.kinds));
         let Some(successor) = successor else { return Ok(()) };
         let write =
             |file| self.compute(move |state| export::write(file, which, &*state.cell, &state.history, &*successor));
-        if handover.saved_as.is_none() {
+        if migration.saved_as.is_none() {
             self.handle.export.send_replace(Some(write(shared.host.disk().scratch()?).await?));
-        } else if let Some(claim) = shared.checkpoint_files.claim(which) {
-            let file = write(claim.create()?).await?;
-            checkpoints::commit_gently(shared.clone(), claim, file).await;
+        } else if let Some(write_lock) = shared.checkpoint_files.write_lock(which) {
+            let file = write(write_lock.create()?).await?;
+            checkpoints::commit_gently(shared.clone(), write_lock, file).await;
         }
-        tracing::info!(measure = %handover.from, cell = %self.id, took = ?began.elapsed(), "exported");
+        tracing::info!(measure = %migration.from, cell = %self.id, took = ?began.elapsed(), "exported");
         self.handle.reach(which.batch.max(self.handle.reached()));
         Ok(())
     }
 
     /// Has a new cell `take` its share of every old cell's export, however long that takes.
     pub(crate) async fn import(&self, take: TakePart) -> io::Result<()> {
-        let Some(handover) = self.shared.with_whole_board(|board| board.handover_to(self.handle.measure)) else {
+        let Some(migration) = self.shared.with_whole_placement(|placement| placement.migration_to(self.handle.measure))
+        else {
             // It has been dropped, or has a stable checkpoint by now. Either way this copy is about to be stopped.
             return std::future::pending().await;
         };
         tokio::select! {
             biased;
             // The export then has another name, and this node may miss the board that holds its new cells back.
-            _ = until_saved(self.shared, handover.from), if handover.saved_as.is_none() => {
+            _ = until_saved(self.shared, migration.from), if migration.saved_as.is_none() => {
                 self.handle.ask_for_restart("its graph now moves by way of the disks");
             }
-            imported = self.read_exports(handover, take) => return imported,
+            imported = self.read_exports(migration, take) => return imported,
         }
         std::future::pending().await
     }
 
-    async fn read_exports(&self, handover: Handover, take: TakePart) -> io::Result<()> {
+    async fn read_exports(&self, migration: Migration, take: TakePart) -> io::Result<()> {
         let (shared, began) = (self.shared, Instant::now());
-        let refused_count = self.handle.graph.former_ids.iter().filter(|&&id| id > handover.from).count() as u32;
+        let refused_count = self.handle.graph.former_ids.iter().filter(|&&id| id > migration.from).count() as u32;
         if let Some(doublings) = refused_count.checked_sub(1) {
             sleep(REFUSED_PAUSE * (1 << doublings.min(REFUSED_DOUBLINGS_MAX))).await;
         }
-        let source_count = shared.with_board(handover.from, |part| part.keepers.len());
+        let source_count = shared.with_placement(migration.from, |part| part.checkpoint_replicas.len());
         // New cells begin with different holders of each export, to share out the work.
         let turns = &Vec::from_iter((0..source_count).map(|_| AtomicUsize::new(shared.host.id().index())));
         let list = |source| async move {
-            let call = FetchExport { export: export_of(handover, source), to: self.id, start: None };
+            let call = FetchExport { export: export_of(migration, source), to: self.id, start: None };
             let starts = fetch(shared, call, turns).await.starts;
             starts.into_iter().map(move |start| FetchExport { start: Some(start), ..call })
         };
@@ -145,7 +153,7 @@ impl RunningCell<'_> {
             quickest = Some(took.min(quickest.unwrap_or(took)));
             self.compute(move |state| take(&part, state)).await?;
         }
-        tracing::info!(measure = %handover.to, cell = %self.id, took = ?began.elapsed(), "imported");
+        tracing::info!(measure = %migration.to, cell = %self.id, took = ?began.elapsed(), "imported");
         Ok(())
     }
 }
@@ -153,13 +161,13 @@ impl RunningCell<'_> {
 /// One part, from the holder whose turn it is or else from the next. `turns` has one for each old cell.
 async fn fetch(shared: &Arc<Shared>, call: FetchExport, turns: &[AtomicUsize]) -> ExportPart {
     // The old cell's runners have it until they are stopped, and then its keepers do.
-    let holders = |part: &MeasureBoard| {
+    let holders = |part: &LayoutPlacement| {
         let cell = call.export.cell.index();
-        part.runners.get(cell).unwrap_or(&part.keepers[cell]).clone()
+        part.replica_nodes.get(cell).unwrap_or(&part.checkpoint_replicas[cell]).clone()
     };
     let next_turn = &turns[call.export.cell.index()];
     loop {
-        let (holders, turn) = (shared.with_board(call.export.measure, holders), next_turn.load(Ordering::Relaxed));
+        let (holders, turn) = (shared.with_placement(call.export.measure, holders), next_turn.load(Ordering::Relaxed));
         if let Some(&node) = holders.get(turn % holders.len().max(1))
             && let Ok(Some(part)) = shared.call(node, &call, PART_TIMEOUT).await
         {

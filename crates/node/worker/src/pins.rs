@@ -10,7 +10,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roundhouse_model::{Batch, MeasureId};
+use roundhouse_model::{Batch, LayoutId};
 use roundhouse_protocol::{Holding, Sender};
 use tokio::time::{Instant, sleep_until};
 
@@ -25,7 +25,7 @@ const LEFT_MAX: usize = 4;
 /// The pins of copies that have been stopped, oldest first.
 pub(crate) struct LeftPins<V>(Mutex<VecDeque<LeftBy<V>>>);
 
-type LeftBy<V> = ((MeasureId, Sender), Arc<Mutex<Pins<V>>>);
+type LeftBy<V> = ((LayoutId, Sender), Arc<Mutex<Pins<V>>>);
 
 impl<V: Clone> LeftPins<V> {
     pub(crate) fn new() -> Self {
@@ -33,7 +33,7 @@ impl<V: Clone> LeftPins<V> {
     }
 
     /// Keeps the `pins` of a `copy` that will serve no more reads, until their leases end.
-    pub(crate) fn keep(&self, copy: (MeasureId, Sender), pins: &Arc<Mutex<Pins<V>>>) {
+    pub(crate) fn keep(&self, copy: (LayoutId, Sender), pins: &Arc<Mutex<Pins<V>>>) {
         let mut left = self.0.lock();
         left.push_back((copy, pins.clone()));
         left.retain(|(_, pins)| !pins.lock().held.is_empty());
@@ -117,7 +117,7 @@ mod tests {
 
     #[test]
     fn a_left_pin_that_cannot_be_read_hides_no_other_and_expires() {
-        let view = Holding { measure: MeasureId(0), cell: CellId(0), batch: Batch(1) };
+        let view = Holding { measure: LayoutId(0), cell: CellId(0), batch: Batch(1) };
         let (left, start) = (LeftPins::new(), Instant::now());
         for name in ["damaged", "sound"] {
             let pins = Arc::new(Mutex::new(Pins::new()));

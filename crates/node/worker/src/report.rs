@@ -52,7 +52,7 @@ async fn send_all(shared: Arc<Shared>, mut reports: mpsc::Receiver<Finished>) {
             published = shared.published(finished.measure).await;
         }
         while finished.batch > published && shared.log.ask(&finished, TIMEOUT).await != Ok(true) {
-            shared.ailments.doubt_log();
+            shared.degradation.doubt_log();
             tokio::time::sleep(RETRY_PAUSE).await;
         }
     }

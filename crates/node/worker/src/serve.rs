@@ -49,9 +49,9 @@ pub(crate) fn register(shared: &Arc<Shared>) {
         bulk_turn: Semaphore::new(1),
         hub_turn: HubTurn::default(),
     });
-    shared.host.listen(with(&server, Server::take_letter));
+    shared.host.listen(with(&server, Server::take_message));
     let listener = server.clone();
-    shared.host.listen(move |twin, posted| listener.hear_twin(twin, posted));
+    shared.host.listen(move |peer_replica, posted| listener.hear_peer_replica(peer_replica, posted));
     let sender = server.clone();
     shared.host.serve(move |asker, call| sender.clone().resend(asker, call));
     shared.host.serve(with(&server, Server::piece));
@@ -72,15 +72,15 @@ fn with<M, R>(server: &Arc<Server>, method: fn(Arc<Server>, M) -> R) -> impl Fn(
 }
 
 impl Server {
-    fn take_letter(self: Arc<Self>, Post(route, letter): Post) {
+    fn take_message(self: Arc<Self>, Post(route, message): Post) {
         if let Some(handle) = self.shared.cell_handle(route.measure, route.to) {
-            handle.inbox.put(route.from, None, [letter], Instant::now() + self.shared.round_delay);
+            handle.inbox.put(route.from, None, [message], Instant::now() + self.shared.round_delay);
         }
     }
 
-    fn hear_twin(&self, twin: NodeId, posted: Posted) {
+    fn hear_peer_replica(&self, peer_replica: NodeId, posted: Posted) {
         if let Some(handle) = self.shared.handle(posted.measure, posted.from) {
-            handle.twin.hear(twin, posted);
+            handle.peer_replica.hear(peer_replica, posted);
         }
     }
 
@@ -97,7 +97,7 @@ impl Server {
         let read = move || {
             let resent = handle.outbox.read(receiver, start, bytes_max.min(RESENT_BYTES_MAX) as usize);
             resent.map(|resent| resent.part(offset)).unwrap_or_else(|error| {
-                shared.ailments.note_disk_error("reading sent letters", &error);
+                shared.degradation.note_disk_error("reading sent letters", &error);
                 handle.ask_for_restart("its sent letters cannot be read");
                 Resent::default()
             })
@@ -233,7 +233,7 @@ impl Server {
     }
 
     fn ask_for_restart(&self, handle: &CopyHandle, error: &io::Error) -> ReadError {
-        self.shared.ailments.note_disk_error("reading a result", error);
+        self.shared.degradation.note_disk_error("reading a result", error);
         handle.ask_for_restart("its results cannot be read");
         ReadError::Unable
     }

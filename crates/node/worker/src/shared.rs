@@ -6,20 +6,20 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roundhouse_host::Host;
-use roundhouse_model::{Batch, CellId, MeasureId};
-use roundhouse_protocol::{Board, CellFailure, GetStatus, Holding, LogClient, MeasureBoard, Pulse, Sender};
+use roundhouse_environment::Host;
+use roundhouse_model::{Batch, CellId, LayoutId};
+use roundhouse_protocol::{CellFailure, GetStatus, Heartbeat, Holding, LayoutPlacement, LogClient, Placement, Sender};
 use roundhouse_rounds::Kinds;
 use roundhouse_store::Results;
 use tokio::sync::{Notify, watch};
 use tokio::time::sleep;
 
 use crate::Parts;
-use crate::ailments::Ailments;
 use crate::checkpoints::{CheckpointFiles, FetchTurns};
+use crate::degradation::Degradation;
 use crate::detour::Detours;
 use crate::handle::CopyHandle;
-use crate::mail::EarlyBytes;
+use crate::messaging::EarlyBytes;
 use crate::pins::LeftPins;
 use crate::starvation::StarvationMeter;
 
@@ -29,77 +29,77 @@ const FENCE_PAUSE: Duration = Duration::from_millis(20);
 pub(crate) struct Shared {
     pub(crate) host: Host,
     pub(crate) log: LogClient,
-    pub(crate) board: watch::Receiver<Option<Arc<Board>>>,
+    pub(crate) placement: watch::Receiver<Option<Arc<Placement>>>,
     is_at_rest: watch::Receiver<bool>,
     pub(crate) kinds: Kinds,
     pub(crate) round_delay: Duration,
     pub(crate) checkpoint_files: Arc<CheckpointFiles>,
     pub(crate) fetch_turns: FetchTurns,
     /// The copies that run here. Only the supervisor changes it.
-    pub(crate) handles: Mutex<BTreeMap<(MeasureId, Sender), Arc<CopyHandle>>>,
+    pub(crate) handles: Mutex<BTreeMap<(LayoutId, Sender), Arc<CopyHandle>>>,
     /// The cells that were stopped to make room for their graph's next layout. Their views are read until that has its own.
-    pub(crate) retired: Mutex<BTreeMap<(MeasureId, Sender), Arc<CopyHandle>>>,
+    pub(crate) retired: Mutex<BTreeMap<(LayoutId, Sender), Arc<CopyHandle>>>,
     pub(crate) left_pins: LeftPins<Results>,
     /// The board that the supervisor last acted on.
-    pub(crate) board_version: AtomicU64,
+    pub(crate) placement_version: AtomicU64,
     /// The last board that came from no leader, and the results that came with it.
-    pub(crate) stale_board_version: AtomicU64,
-    pub(crate) published_before_start: Mutex<BTreeMap<MeasureId, Batch>>,
+    pub(crate) stale_placement_version: AtomicU64,
+    pub(crate) published_before_start: Mutex<BTreeMap<LayoutId, Batch>>,
     /// Tells the supervisor that a copy must start afresh.
     pub(crate) restart_wanted: Arc<Notify>,
     /// The copies whose work has panicked, each with the job that it had reached.
-    pub(crate) panicked: Mutex<BTreeMap<(MeasureId, Sender), Batch>>,
+    pub(crate) panicked: Mutex<BTreeMap<(LayoutId, Sender), Batch>>,
     pub(crate) detours: Detours,
     pub(crate) early_bytes: EarlyBytes,
     /// Held by the one lone cell whose replay may fetch many pages in a call.
     pub(crate) large_fetch: tokio::sync::Mutex<()>,
-    pub(crate) ailments: Ailments,
+    pub(crate) degradation: Degradation,
     pub(crate) starvation: StarvationMeter,
 }
 
 impl Shared {
-    pub(crate) fn new(Parts { host, log, board, is_at_rest, kinds, round_delay, mail_bytes }: Parts) -> Self {
+    pub(crate) fn new(Parts { host, log, placement, is_at_rest, kinds, round_delay, messaging_bytes }: Parts) -> Self {
         Self {
             checkpoint_files: Arc::new(CheckpointFiles::new(host.disk().clone())),
             fetch_turns: FetchTurns::default(),
             handles: Mutex::default(),
             retired: Mutex::default(),
             left_pins: LeftPins::new(),
-            stale_board_version: AtomicU64::new(0),
+            stale_placement_version: AtomicU64::new(0),
             published_before_start: Mutex::default(),
-            board_version: AtomicU64::new(0),
+            placement_version: AtomicU64::new(0),
             restart_wanted: Arc::default(),
             panicked: Mutex::default(),
             detours: Detours::default(),
-            early_bytes: EarlyBytes::with_further(mail_bytes),
+            early_bytes: EarlyBytes::with_further(messaging_bytes),
             large_fetch: Default::default(),
-            ailments: Ailments::default(),
+            degradation: Degradation::default(),
             starvation: StarvationMeter::default(),
             host,
             log,
-            board,
+            placement,
             is_at_rest,
             kinds,
             round_delay,
         }
     }
 
-    pub(crate) fn handle(&self, measure: MeasureId, sender: Sender) -> Option<Arc<CopyHandle>> {
+    pub(crate) fn handle(&self, measure: LayoutId, sender: Sender) -> Option<Arc<CopyHandle>> {
         self.handles.lock().get(&(measure, sender)).cloned()
     }
 
-    pub(crate) fn cell_handle(&self, measure: MeasureId, cell: CellId) -> Option<Arc<CopyHandle>> {
+    pub(crate) fn cell_handle(&self, measure: LayoutId, cell: CellId) -> Option<Arc<CopyHandle>> {
         self.handle(measure, Sender::Cell(cell))
     }
 
     /// Looks at one measure's part of the board. If its graph has been dropped, whoever asks is about to be stopped.
-    pub(crate) fn with_board<T: Default>(&self, measure: MeasureId, look: impl FnOnce(&MeasureBoard) -> T) -> T {
-        self.with_whole_board(|board| board.measures.get(&measure).map(look).unwrap_or_default())
+    pub(crate) fn with_placement<T: Default>(&self, measure: LayoutId, look: impl FnOnce(&LayoutPlacement) -> T) -> T {
+        self.with_whole_placement(|placement| placement.measures.get(&measure).map(look).unwrap_or_default())
     }
 
     /// Looks at the board. Nothing that calls this runs before there is one.
-    pub(crate) fn with_whole_board<T>(&self, look: impl FnOnce(&Board) -> T) -> T {
-        look(self.board.borrow().as_ref().expect("work starts from a board"))
+    pub(crate) fn with_whole_placement<T>(&self, look: impl FnOnce(&Placement) -> T) -> T {
+        look(self.placement.borrow().as_ref().expect("work starts from a board"))
     }
 
     /// Returns once the cluster is not at rest.
@@ -108,9 +108,9 @@ impl Shared {
     }
 
     /// Returns once it `is` so that the board calls `measure` idle after the job `batch`.
-    pub(crate) async fn until_idle(&self, measure: MeasureId, batch: Batch, is: bool) {
-        let idle_after = |board: &Option<Arc<Board>>| board.as_ref()?.measures.get(&measure)?.idle_after;
-        if self.board.clone().wait_for(|board| (idle_after(board) == Some(batch)) == is).await.is_err() {
+    pub(crate) async fn until_idle(&self, measure: LayoutId, batch: Batch, is: bool) {
+        let idle_after = |placement: &Option<Arc<Placement>>| placement.as_ref()?.measures.get(&measure)?.idle_after;
+        if self.placement.clone().wait_for(|placement| (idle_after(placement) == Some(batch)) == is).await.is_err() {
             // The node is shutting down.
             std::future::pending().await
         }
@@ -118,7 +118,7 @@ impl Shared {
 
     /// Returns once this node runs nothing that the board of `version` has taken from it.
     pub(crate) async fn until_acted_on(&self, version: u64) {
-        while self.board_version.load(Ordering::Relaxed) < version {
+        while self.placement_version.load(Ordering::Relaxed) < version {
             sleep(FENCE_PAUSE).await;
         }
     }
@@ -131,24 +131,24 @@ impl Shared {
     }
 
     /// A batch that `measure` has surely published: the newest, if the log answers promptly.
-    pub(crate) async fn published(&self, measure: MeasureId) -> Batch {
+    pub(crate) async fn published(&self, measure: LayoutId) -> Batch {
         let status = self.log.ask_once(&GetStatus, STATUS_TIMEOUT).await;
         status.ok().and_then(|status| Some(status.measures.get(&measure)?.published)).unwrap_or_default()
     }
 
-    pub(crate) fn pulse(&self) -> Pulse {
+    pub(crate) fn heartbeat(&self) -> Heartbeat {
         let running = |handle: &Arc<CopyHandle>| match handle.sender {
             Sender::Cell(cell) => Some(Holding { measure: handle.measure, cell, batch: handle.readable_through()? }),
             Sender::Relay(_) => None,
         };
         let failures = self.failures();
-        Pulse {
+        Heartbeat {
             node: self.host.id(),
             incarnation: self.host.incarnation(),
-            board_version: self.board_version.load(Ordering::Relaxed),
+            placement_version: self.placement_version.load(Ordering::Relaxed),
             running: self.handles.lock().values().filter_map(running).collect(),
             keeping: self.checkpoint_files.saved(),
-            is_ailing: self.ailments.any(),
+            is_degraded: self.degradation.any(),
             starvation: self.starvation.level(),
             failures,
             vitals: self.host.vitals(),

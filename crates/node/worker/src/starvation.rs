@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use roundhouse_host::{HUSH_MAX, Host};
+use roundhouse_environment::{HUSH_MAX, Host};
 use roundhouse_model::mix;
 use roundhouse_protocol::Starvation;
 use tokio::sync::Notify;

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use roundhouse_model::{Batch, CellId, MeasureId, NodeId};
-use roundhouse_protocol::{Board, Conversion, MeasureBoard, Sender};
+use roundhouse_model::{Batch, CellId, LayoutId, NodeId};
+use roundhouse_protocol::{Conversion, LayoutPlacement, Placement, Sender};
 use tokio::sync::mpsc;
 use tokio::task::JoinHandle;
 
@@ -27,12 +27,12 @@ struct Running {
 }
 
 pub(crate) async fn run(shared: &Arc<Shared>) {
-    let mut boards = shared.board.clone();
+    let mut placements = shared.placement.clone();
     let mut running = BTreeMap::new();
     loop {
-        let board = boards.borrow_and_update().clone();
-        if let Some(board) = board {
-            reconcile(shared, &board, &mut running).await;
+        let placement = placements.borrow_and_update().clone();
+        if let Some(placement) = placement {
+            reconcile(shared, &placement, &mut running).await;
         }
         let retry = async {
             shared.restart_wanted.notified().await;
@@ -40,23 +40,24 @@ pub(crate) async fn run(shared: &Arc<Shared>) {
         };
         tokio::select! {
             biased;
-            changed = boards.changed() => if changed.is_err() { return },
+            changed = placements.changed() => if changed.is_err() { return },
             () = retry => {}
         }
     }
 }
 
-async fn reconcile(shared: &Arc<Shared>, board: &Board, running: &mut BTreeMap<(MeasureId, Sender), Running>) {
-    let wanted = assigned(board, shared.host.id());
+async fn reconcile(shared: &Arc<Shared>, placement: &Placement, running: &mut BTreeMap<(LayoutId, Sender), Running>) {
+    let wanted = assigned(placement, shared.host.id());
     let why_useless = |key: &_, handle: &CopyHandle| reason_to_stop(handle, wanted.get(key).copied());
     let useless: Vec<_> = running.extract_if(.., |key, copy| why_useless(key, &copy.handle).is_some()).collect();
-    let is_retired = |measure| board.handover_from(measure).is_some_and(|handover| !board.runs_old_cells(handover));
+    let is_retired =
+        |measure| placement.migration_from(measure).is_some_and(|migration| !placement.runs_old_cells(migration));
     // A copy that asks for a restart may have found its files damaged, and a dropped graph has no readers.
     let leave_pins = |key @ (measure, _), handle: &CopyHandle| {
         let is_left =
-            |(&id, part): (&MeasureId, &MeasureBoard)| id == measure || part.graph.former_ids.contains(&measure);
+            |(&id, part): (&LayoutId, &LayoutPlacement)| id == measure || part.graph.former_ids.contains(&measure);
         if handle.restart_reason().is_none()
-            && board.measures.iter().filter(|(_, it)| !it.graph.is_dropped()).any(is_left)
+            && placement.measures.iter().filter(|(_, it)| !it.graph.is_dropped()).any(is_left)
         {
             shared.left_pins.keep(key, &handle.pins);
         }
@@ -85,16 +86,16 @@ async fn reconcile(shared: &Arc<Shared>, board: &Board, running: &mut BTreeMap<(
         if running.contains_key(&key) {
             continue;
         }
-        match start(shared, measure, sender, part, board.due_conversion(measure).cloned()) {
+        match start(shared, measure, sender, part, placement.due_conversion(measure).cloned()) {
             Some(copy) => drop(running.insert(key, copy)),
             None => tracing::error!(graph = part.graph.name, "this program lacks the graph's kind of measure"),
         }
     }
-    shared.board_version.store(board.version, Ordering::Relaxed);
+    shared.placement_version.store(placement.version, Ordering::Relaxed);
 }
 
 /// Why a copy cannot go on, if it cannot. `part` is its graph's part of the board, unless the copy is no longer to run here.
-fn reason_to_stop(handle: &CopyHandle, part: Option<&MeasureBoard>) -> Option<&'static str> {
+fn reason_to_stop(handle: &CopyHandle, part: Option<&LayoutPlacement>) -> Option<&'static str> {
     match part {
         None => Some("this node is no longer to run it"),
         // A drop changes only the name, and a replay would put off the last checkpoint.
@@ -108,12 +109,13 @@ fn reason_to_stop(handle: &CopyHandle, part: Option<&MeasureBoard>) -> Option<&'
 }
 
 /// The copies that `node` should run, each with its graph's part of the board.
-fn assigned(board: &Board, node: NodeId) -> BTreeMap<(MeasureId, Sender), &MeasureBoard> {
+fn assigned(placement: &Placement, node: NodeId) -> BTreeMap<(LayoutId, Sender), &LayoutPlacement> {
     let mut wanted = BTreeMap::new();
-    let is_held_back = |measure| board.handover_to(measure).is_some_and(|handover| board.holds_back(handover));
-    for (&measure, part) in board.measures.iter().filter(|&(&measure, _)| !is_held_back(measure)) {
+    let is_held_back =
+        |measure| placement.migration_to(measure).is_some_and(|migration| placement.holds_back(migration));
+    for (&measure, part) in placement.measures.iter().filter(|&(&measure, _)| !is_held_back(measure)) {
         let relays = (0..).map(Sender::Relay).zip(&part.relays);
-        let cells = (0..).map(|cell| Sender::Cell(CellId(cell))).zip(&part.runners);
+        let cells = (0..).map(|cell| Sender::Cell(CellId(cell))).zip(&part.replica_nodes);
         let here = relays.chain(cells).filter(|(_, nodes)| nodes.contains(&node));
         wanted.extend(here.map(|(sender, _)| ((measure, sender), part)));
     }
@@ -122,9 +124,9 @@ fn assigned(board: &Board, node: NodeId) -> BTreeMap<(MeasureId, Sender), &Measu
 
 fn start(
     shared: &Arc<Shared>,
-    measure: MeasureId,
+    measure: LayoutId,
     sender: Sender,
-    part: &MeasureBoard,
+    part: &LayoutPlacement,
     conversion: Option<Conversion>,
 ) -> Option<Running> {
     let (handle, from) = (Arc::new(CopyHandle::new(shared, measure, sender, part, conversion.is_some())?), part.stable);
@@ -139,7 +141,7 @@ fn start(
                 Sender::Cell(id) => cell::run(&shared, &handle, id, from.batch, conversion, lease).await,
             };
             let Err(error) = error;
-            shared.ailments.note_disk_error("running a copy", &error);
+            shared.degradation.note_disk_error("running a copy", &error);
             handle.ask_for_restart("its disk has failed");
         }
     });

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use parking_lot::{Mutex, MutexGuard};
-use roundhouse_host::{Disk, File};
+use roundhouse_environment::{Disk, File};
 use tokio::sync::oneshot;
 
 use crate::folder::{Folder, Inode, Naming};

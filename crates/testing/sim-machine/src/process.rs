@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use roundhouse_host::{FRAME_BYTES_MAX, Host, Machine, Net, Threads};
+use roundhouse_environment::{FRAME_BYTES_MAX, Host, Machine, Net, Threads};
 use roundhouse_model::NodeId;
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::oneshot::{self, error::TryRecvError};

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use fastrand::Rng;
-use roundhouse_host::Host;
+use roundhouse_environment::Host;
 use roundhouse_model::NodeId;
 
 use crate::network::{Network, Packet};

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use roundhouse_host::{Call, Host};
+use roundhouse_environment::{Call, Host};
 use roundhouse_model::NodeId;
 use roundhouse_sim_machine::{SimDisk, Trouble, Weather, World};
 use serde::{Deserialize, Serialize};

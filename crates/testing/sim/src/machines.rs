@@ -112,7 +112,7 @@ impl Machines {
         self.sequencers.extend(started.sequencer.map(|sequencer| (node, sequencer)));
         self.departures.insert(node, started.departure);
         self.stopping.remove(&node);
-        self.layouts.follow(node, started.board);
+        self.layouts.follow(node, started.placement);
         self.world.set_slowness(node, self.slowness_ms);
     }
 

@@ -126,8 +126,8 @@ fn main() -> ExitCode {
         sum(|report| report.batches),
         sum(|report| report.exchanges),
         sum(|report| report.frames),
-        sum(|report| report.handovers[0]),
-        sum(|report| report.handovers[1]),
+        sum(|report| report.migrations[0]),
+        sum(|report| report.migrations[1]),
     );
     println!("seeds: {} passed, {} failed", reports.len(), outcomes.len() - reports.len());
     if reports.len() == outcomes.len() { ExitCode::SUCCESS } else { ExitCode::FAILURE }

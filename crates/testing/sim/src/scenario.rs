@@ -20,7 +20,7 @@ use crate::tenants::Tenant;
 use crate::{Broken, Change, Promise, Report, Simulation};
 
 /// What a cramped node has beyond its empty cells: enough for any one request.
-const SPARE_ROOM_BYTES: u64 = 80_000;
+const SPARE_QUOTA_BYTES: u64 = 80_000;
 
 /// Everything about one seeded run that is settled before it starts.
 #[derive(Debug)]
@@ -168,7 +168,8 @@ impl Scenario {
     #[must_use]
     pub fn with_cores(self) -> Self {
         let (cores, spread_from_bytes) = (NonZero::new(4), self.cluster.spread_from_bytes.or(Some(1 << 10)));
-        let cluster = Cluster { cores, memory_bytes: 1 << 30, room_bytes_max: None, spread_from_bytes, ..self.cluster };
+        let cluster =
+            Cluster { cores, memory_bytes: 1 << 30, quota_bytes_max: None, spread_from_bytes, ..self.cluster };
         Self { cluster, slowness_ms: self.slowness_ms.max(15 * (self.seed % 2)), ..self }
     }
 
@@ -190,9 +191,9 @@ impl Scenario {
 
     /// Leaves so little room that the load fills it. A node that is lost gets a successor, as the others could not take its work.
     fn cramped(mut self) -> Self {
-        let with_room = |bytes| Cluster { room_bytes_max: Some(bytes), ..self.cluster.clone() };
+        let with_room = |bytes| Cluster { quota_bytes_max: Some(bytes), ..self.cluster.clone() };
         let least_bytes = (1..).map(|steps| steps << 14).find(|&bytes| holds_empty_cells(&with_room(bytes)));
-        self.cluster = with_room(least_bytes.expect("the cells fit some room") + SPARE_ROOM_BYTES);
+        self.cluster = with_room(least_bytes.expect("the cells fit some room") + SPARE_QUOTA_BYTES);
         self.load = Load {
             vertices: 3000,
             depots: None,
@@ -271,7 +272,7 @@ impl Scenario {
         if self.load.depots.is_some() {
             sim.clients.add(Planner::default());
         }
-        if self.cluster.room_bytes_max.is_some() {
+        if self.cluster.quota_bytes_max.is_some() {
             sim.clients.add(Producer::janitor(self.producer_count + 1, self.load));
         }
         let (first_name, eager) = (self.producer_count + 2, Load { rest_ms_max: 200, ..self.load });
@@ -352,10 +353,13 @@ fn holds_empty_cells(cluster: &Cluster) -> bool {
     let plan = Plan::new(cluster).expect("the configuration is sound");
     let measures = plan.first_measures(&kinds(cluster));
     let mut needed_bytes = vec![0; cluster.nodes.len()];
-    for (measure, part) in measures.iter().zip(plan.first_board(measures.len()).measures.into_values()) {
-        part.runners.concat().into_iter().for_each(|node| needed_bytes[node.index()] += measure.empty().cell_bytes);
+    for (measure, part) in measures.iter().zip(plan.first_placement(measures.len()).measures.into_values()) {
+        part.replica_nodes
+            .concat()
+            .into_iter()
+            .for_each(|node| needed_bytes[node.index()] += measure.empty().cell_bytes);
     }
-    needed_bytes.into_iter().max() <= cluster.room_bytes_max
+    needed_bytes.into_iter().max() <= cluster.quota_bytes_max
 }
 
 pub(crate) fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {

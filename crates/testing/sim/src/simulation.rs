@@ -49,7 +49,7 @@ pub struct Report {
     /// How many batches were published.
     pub batches: u64,
     /// How many times a graph moved to another layout, and how many of those had no room for both.
-    pub handovers: [u64; 2],
+    pub migrations: [u64; 2],
     /// How long it lasted, in simulated time.
     pub length: Duration,
 }
@@ -213,15 +213,15 @@ impl Simulation {
     }
 
     pub(crate) fn report(&self) -> Report {
-        let (world, handovers) = (&self.machines.world, self.machines.layouts.handovers.values());
+        let (world, migrations) = (&self.machines.world, self.machines.layouts.migrations.values());
         Report {
             trace: world.trace(),
             frames: world.sent_count(),
             exchanges: self.record().exchanges.len() as u64,
             batches: self.clients.shared.shown_batch,
-            handovers: [
-                handovers.len() as u64,
-                handovers.filter(|handover| handover.saved_as.is_some()).count() as u64,
+            migrations: [
+                migrations.len() as u64,
+                migrations.filter(|migration| migration.saved_as.is_some()).count() as u64,
             ],
             length: world.now(),
         }

@@ -47,8 +47,8 @@ fn assert_is_well(mut sim: Simulation) {
 }
 
 /// The nodes that first run each cell of the matching.
-fn runners(sim: &Simulation) -> Vec<Vec<NodeId>> {
-    sim.machines.plan.first_board(1).measures[&MATCHING].clone().runners
+fn replica_nodes(sim: &Simulation) -> Vec<Vec<NodeId>> {
+    sim.machines.plan.first_placement(1).measures[&MATCHING].clone().replica_nodes
 }
 
 fn workers(sim: &Simulation) -> Vec<NodeId> {
@@ -56,10 +56,10 @@ fn workers(sim: &Simulation) -> Vec<NodeId> {
 }
 
 #[test]
-fn a_copy_that_reaches_neither_twin_of_a_peer_keeps_up() {
+fn a_copy_that_reaches_neither_peer_replica_of_a_peer_keeps_up() {
     side_by_side([false, true], |is_one_way| {
         let mut sim = start(9, true);
-        let cells = runners(&sim);
+        let cells = replica_nodes(&sim);
         sim.machines.world.cut(&cells[0], &cells[1][..1]);
         if !is_one_way {
             sim.machines.world.cut(&cells[1][..1], &cells[0]);
@@ -70,11 +70,11 @@ fn a_copy_that_reaches_neither_twin_of_a_peer_keeps_up() {
 }
 
 #[test]
-fn without_twins_one_cut_link_does_not_stop_the_results() {
+fn without_replicas_one_cut_link_does_not_stop_the_results() {
     side_by_side([3, 5], |node_count| {
         let mut sim = start(node_count, false);
         let leader = sim.await_health().leader.unwrap();
-        let others: Vec<_> = runners(&sim).concat().into_iter().filter(|&node| node != leader).collect();
+        let others: Vec<_> = replica_nodes(&sim).concat().into_iter().filter(|&node| node != leader).collect();
         sim.machines.world.partition(&others[..1], &others[1..2]);
         assert!(work(&mut sim, 10 * SECOND) < 10 * SECOND);
         assert_is_well(sim);
@@ -85,7 +85,7 @@ fn without_twins_one_cut_link_does_not_stop_the_results() {
 fn a_worker_that_reaches_only_the_log_does_not_stop_the_results() {
     side_by_side([false, true], |twins| {
         let mut sim = start(16, twins);
-        let (victim, workers) = (runners(&sim)[1][0], workers(&sim));
+        let (victim, workers) = (replica_nodes(&sim)[1][0], workers(&sim));
         sim.machines.world.partition(&[victim], &workers);
         work(&mut sim, 60 * SECOND);
         assert_is_well(sim);
@@ -96,7 +96,7 @@ fn a_worker_that_reaches_only_the_log_does_not_stop_the_results() {
 fn a_worker_that_is_heard_and_hears_nothing_is_replaced() {
     side_by_side([false, true], |twins| {
         let mut sim = start(36, twins);
-        let (victim, all) = (runners(&sim)[1][0], sim.machines.nodes());
+        let (victim, all) = (replica_nodes(&sim)[1][0], sim.machines.nodes());
         sim.machines.world.cut(&all, &[victim]);
         work(&mut sim, 30 * SECOND);
         assert_is_well(sim);
@@ -107,7 +107,7 @@ fn a_worker_that_is_heard_and_hears_nothing_is_replaced() {
 fn a_worker_that_reaches_all_but_the_log_does_not_stop_the_results() {
     side_by_side([false, true], |twins| {
         let mut sim = start(16, twins);
-        let (victim, log_nodes) = (runners(&sim)[0][0], sim.machines.log_nodes());
+        let (victim, log_nodes) = (replica_nodes(&sim)[0][0], sim.machines.log_nodes());
         sim.machines.world.partition(&[victim], &log_nodes);
         work(&mut sim, 60 * SECOND);
         assert_is_well(sim);
@@ -145,7 +145,7 @@ fn a_leader_stays_if_the_workers_are_lost_to_all() {
 fn the_cell_of_a_very_slow_node_is_moved() {
     side_by_side([300, 5_000], |slowness_ms| {
         let mut sim = start(9, true);
-        let victim = runners(&sim)[1][0];
+        let victim = replica_nodes(&sim)[1][0];
         sim.machines.world.set_slowness(victim, slowness_ms);
         work(&mut sim, 70 * SECOND);
         assert_is_well(sim);
@@ -153,10 +153,15 @@ fn the_cell_of_a_very_slow_node_is_moved() {
 }
 
 #[test]
-fn a_keeper_whose_disk_hangs_does_not_keep_the_log_from_being_cut() {
+fn a_checkpoint_replica_whose_disk_hangs_does_not_keep_the_log_from_being_cut() {
     let mut sim = start(16, true);
-    let board = sim.machines.plan.first_board(1).measures[&MATCHING].clone();
-    let victim = board.keepers.concat().into_iter().find(|node| !board.runners.concat().contains(node)).unwrap();
+    let placement = sim.machines.plan.first_placement(1).measures[&MATCHING].clone();
+    let victim = placement
+        .checkpoint_replicas
+        .concat()
+        .into_iter()
+        .find(|node| !placement.replica_nodes.concat().contains(node))
+        .unwrap();
     sim.machines.world.set_slowness(victim, 100_000);
     work(&mut sim, 70 * SECOND);
     assert!(sim.await_health().log_bytes < Some(10 * LOG_BYTES_PER_CHECKPOINT));
@@ -167,7 +172,7 @@ fn a_resting_cluster_whose_links_are_cut_publishes_a_lone_update_and_heals() {
     side_by_side([false, true], |twins| {
         let mut sim = start(36, twins);
         sim.run_for(15 * SECOND);
-        let cells = runners(&sim);
+        let cells = replica_nodes(&sim);
         sim.machines.world.partition(&cells[0], &cells[1][..1]);
         sim.run_for(5 * SECOND);
         work(&mut sim, Duration::from_millis(1));

@@ -26,7 +26,7 @@ fn relays_that_wait_for_the_log_hold_none_of_its_memory() {
     let world = &mut sim.machines.world;
     world.run_for(Duration::from_secs(1));
     let call = Follow { measure: MATCHING, lanes: (0..16).map(Lane).collect(), after: LogIndex(0), pipe: None };
-    let follow = |host: roundhouse_host::Host| {
+    let follow = |host: roundhouse_environment::Host| {
         let mut call = call.clone();
         async move {
             let mut update_count = 0;

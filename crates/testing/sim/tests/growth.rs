@@ -7,12 +7,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::Method;
-use roundhouse_ledger::Ledger;
-use roundhouse_ledger::leader::{Roll, Survey};
+use roundhouse_cluster_state::ClusterState;
+use roundhouse_cluster_state::leader::{Roll, Survey};
 use roundhouse_model::{Grid, NodeId, Update};
 use roundhouse_node::kinds;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING, Plan};
-use roundhouse_protocol::{Board, LogClient};
+use roundhouse_protocol::{LogClient, Placement};
 use roundhouse_sim::{Answer, Change, Simulation};
 use roundhouse_worker::{Parts, Worker};
 use serde_json::Value;
@@ -22,13 +22,13 @@ use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
 const SECOND: Duration = Duration::from_secs(1);
-const ROOM_BYTES: u64 = 6 << 20;
+const QUOTA_BYTES: u64 = 6 << 20;
 /// The edges in one request.
 const STEP: u64 = 2_000;
 
 /// A healthy cluster whose nodes have room for some 40,000 edges each.
 fn start(cluster: Cluster) -> Simulation {
-    let mut sim = Simulation::start(&Cluster { room_bytes_max: Some(ROOM_BYTES), ..cluster }, 1);
+    let mut sim = Simulation::start(&Cluster { quota_bytes_max: Some(QUOTA_BYTES), ..cluster }, 1);
     sim.await_health();
     sim
 }
@@ -156,7 +156,7 @@ fn a_growing_graph_is_not_moved_onto_a_lost_node() {
         sim.run_for(65 * SECOND);
         create(&mut sim, "g");
         let count = fill(&mut sim, "g", 0..1_000_000);
-        assert!(!sim.machines.layouts.handovers.is_empty());
+        assert!(!sim.machines.layouts.migrations.is_empty());
         assert_eq!(published_edges(&mut sim, "g"), count);
     }
 }
@@ -200,19 +200,27 @@ fn a_node_that_has_missed_a_drop_applies_no_update_that_was_given_the_room() {
     let cluster = Cluster { matching_grid: Some(Grid::new(1, 1)), ..Cluster::of_size(4) };
     let (mut sim, deaf) = (start(cluster.clone()), NodeId(3));
     // It has a cell of each graph, and reaches the log, but sends no heartbeat and hears of no other board.
-    let mut board = sim.machines.plan.first_board(2);
-    let compat = board.measures.get_mut(&MATCHING).unwrap();
-    (compat.runners, compat.relays) = (vec![vec![deaf]], vec![vec![deaf]]);
-    let (boards, heard) = watch::channel(Some(Arc::new(board.clone())));
+    let mut placement = sim.machines.plan.first_placement(2);
+    let compat = placement.measures.get_mut(&MATCHING).unwrap();
+    (compat.replica_nodes, compat.relays) = (vec![vec![deaf]], vec![vec![deaf]]);
+    let (placements, heard) = watch::channel(Some(Arc::new(placement.clone())));
     let (_rests, is_at_rest) = watch::channel(false);
     sim.machines.destroy(deaf);
     let worker = sim.machines.world.start(deaf, |host| {
         let (log, kinds) = (LogClient::start(host.clone(), vec![NodeId(0), NodeId(1), NodeId(2)]), kinds(&cluster));
-        Worker::start(Parts { host, log, board: heard, is_at_rest, kinds, round_delay: Duration::ZERO, mail_bytes: 0 })
+        Worker::start(Parts {
+            host,
+            log,
+            placement: heard,
+            is_at_rest,
+            kinds,
+            round_delay: Duration::ZERO,
+            mail_bytes: 0,
+        })
     });
     let has_applied = |sim: &mut Simulation, batch| {
         sim.run_for(2 * SECOND);
-        worker.pulse().running.iter().any(|cell| cell.measure == MATCHING && cell.batch.0 >= batch)
+        worker.heartbeat().running.iter().any(|cell| cell.measure == MATCHING && cell.batch.0 >= batch)
     };
     let early = sim.save(lone_edges(0..10));
     assert!(has_applied(&mut sim, early.batch));
@@ -221,8 +229,8 @@ fn a_node_that_has_missed_a_drop_applies_no_update_that_was_given_the_room() {
     sim.run_for(10 * SECOND);
     let late = sim.save(lone_edges(10..20));
     assert!(!has_applied(&mut sim, late.batch));
-    board.measures.remove(&BETWEENNESS);
-    boards.send_replace(Some(Arc::new(Board { version: u64::MAX, ..board })));
+    placement.measures.remove(&BETWEENNESS);
+    placements.send_replace(Some(Arc::new(Placement { version: u64::MAX, ..placement })));
     assert!(has_applied(&mut sim, late.batch));
 }
 
@@ -233,17 +241,17 @@ fn a_move_goes_on_when_a_worker_is_lost_in_the_middle() {
     create(&mut sim, "g");
     let count = fill(&mut sim, "g", 0..170_000);
     sim.run_for(5 * SECOND);
-    let earlier_count = sim.machines.layouts.handovers.len();
-    let handover = |sim: &Simulation| sim.machines.layouts.handovers.values().nth(earlier_count).copied();
+    let earlier_count = sim.machines.layouts.migrations.len();
+    let migration = |sim: &Simulation| sim.machines.layouts.migrations.values().nth(earlier_count).copied();
     (0..3).for_each(|_| sim.make(Change::AddWorker));
-    while handover(&sim).is_none() {
+    while migration(&sim).is_none() {
         assert!(sim.machines.world.now() < 120 * SECOND, "the graph does not move");
         sim.step();
     }
-    assert_eq!(handover(&sim).unwrap().saved_as, None, "six nodes have room for both layouts");
+    assert_eq!(migration(&sim).unwrap().saved_as, None, "six nodes have room for both layouts");
     sim.machines.destroy(NodeId(1));
     assert_eq!(published_edges(&mut sim, "g"), count);
-    assert!(handover(&sim).unwrap().saved_as.is_some(), "five have not");
+    assert!(migration(&sim).unwrap().saved_as.is_some(), "five have not");
 }
 
 #[test]
@@ -411,7 +419,7 @@ fn an_updates_wait_goes_on_while_the_log_has_no_leader() {
 
 #[test]
 fn a_new_leader_still_warns_that_inserts_were_refused() {
-    let mut sim = Simulation::start(&Cluster { room_bytes_max: Some(1 << 20), ..Cluster::of_size(3) }, 1);
+    let mut sim = Simulation::start(&Cluster { quota_bytes_max: Some(1 << 20), ..Cluster::of_size(3) }, 1);
     sim.await_health();
     // The one request is too large for a cluster that is far from full.
     let body = String::from_iter((0..20_000).map(|id| format!("insert,{id},{}\n", id + 20_000)));
@@ -433,8 +441,9 @@ fn the_warning_advises_more_memory_only_while_it_would_hold_more_vertices() {
         let plan = Plan::new(&Cluster { memory_bytes: mib << 20, ..Cluster::of_size(1) }).unwrap();
         let kinds = kinds(plan.cluster());
         let mut outcomes = plan.first_measures(&kinds).map(|measure| measure.empty());
-        outcomes[MATCHING.index()].cell_bytes = plan.budget(NodeId(0)).room_bytes(2, 2) / 100 * 95;
-        let warning = Survey::new(&Ledger::new(&plan, &outcomes), &Roll::new(1, None, 0), 0).warnings(&kinds).concat();
+        outcomes[MATCHING.index()].cell_bytes = plan.budget(NodeId(0)).quota_bytes(2, 2) / 100 * 95;
+        let warning =
+            Survey::new(&ClusterState::new(&plan, &outcomes), &Roll::new(1, None, 0), 0).warnings(&kinds).concat();
         assert!(warning.contains("% full"), "{warning}");
         warning.contains("more memory")
     };
@@ -494,9 +503,9 @@ fn cells_on_each(memory_bytes: u64, slowness_ms: u64) -> [usize; 3] {
         sim.run_for(SECOND / 4);
     }
     assert_eq!(published_edges(&mut sim, "compat"), 4_000);
-    let board = sim.machines.layouts.board().unwrap();
-    let part = board.measures.values().find(|part| part.graph.name == "compat").unwrap();
-    [0, 1, 2].map(|node| part.runners.iter().filter(|runners| runners[..] == [NodeId(node)]).count())
+    let placement = sim.machines.layouts.placement().unwrap();
+    let part = placement.measures.values().find(|part| part.graph.name == "compat").unwrap();
+    [0, 1, 2].map(|node| part.replica_nodes.iter().filter(|replica_nodes| replica_nodes[..] == [NodeId(node)]).count())
 }
 
 #[test]

@@ -1,9 +1,9 @@
 //! Whole clusters on simulated machines.
 
-mod ailing;
 mod cases;
 mod closes;
 mod dead_log_node;
+mod degraded;
 mod disks;
 mod feed_memory;
 mod forced;

@@ -10,7 +10,7 @@ const SECOND: Duration = Duration::from_secs(1);
 
 /// A healthy cluster with little room, in which nothing closes a batch.
 fn start(node_count: u32) -> Simulation {
-    let cluster = Cluster { manual_batches: true, room_bytes_max: Some(3 << 20), ..Cluster::of_size(node_count) };
+    let cluster = Cluster { manual_batches: true, quota_bytes_max: Some(3 << 20), ..Cluster::of_size(node_count) };
     let mut sim = Simulation::start(&cluster, 1);
     sim.hold_batch_open();
     sim.await_health();

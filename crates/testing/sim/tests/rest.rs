@@ -15,9 +15,12 @@ fn resting(seed: u64) -> (Simulation, NodeId) {
     sim.await_health();
     publish(&mut sim, 1);
     sim.run_for(15 * SECOND + Duration::from_millis(97 * seed));
-    let board = sim.machines.plan.first_board(2);
-    let is_relay = |node: &NodeId| board.measures.values().any(|part| part.relays.concat().contains(node));
-    (sim, board.measures[&MATCHING].runners.concat().into_iter().filter(|node| !is_relay(node)).min().unwrap())
+    let placement = sim.machines.plan.first_placement(2);
+    let is_relay = |node: &NodeId| placement.measures.values().any(|part| part.relays.concat().contains(node));
+    (
+        sim,
+        placement.measures[&MATCHING].replica_nodes.concat().into_iter().filter(|node| !is_relay(node)).min().unwrap(),
+    )
 }
 
 fn publish(sim: &mut Simulation, load: u64) {
@@ -64,11 +67,11 @@ fn a_copy_that_missed_a_job_at_rest_catches_up() {
 }
 
 #[test]
-fn the_loss_of_the_leader_or_a_deputy_at_rest_makes_no_other_node_look_lost() {
-    const DEPUTY: NodeId = NodeId(35);
+fn the_loss_of_the_leader_or_an_aggregator_at_rest_makes_no_other_node_look_lost() {
+    const AGGREGATOR: NodeId = NodeId(35);
     for seed in 0..4 {
         let (mut sim, _) = resting(seed);
-        let lost = if seed % 2 == 0 { sim.await_health().leader.unwrap() } else { DEPUTY };
+        let lost = if seed % 2 == 0 { sim.await_health().leader.unwrap() } else { AGGREGATOR };
         sim.machines.world.partition(&[lost], &sim.machines.nodes());
         sim.run_for(3 * SECOND);
         let gateway = NodeId(u32::from(lost == NodeId(0)));

@@ -43,7 +43,7 @@ fn lose_the_log(sim: &mut Simulation) {
 
 /// It is not a twin, so its cell is given to another node within seconds.
 fn lose_a_worker(sim: &mut Simulation) {
-    let worker = sim.machines.plan.first_board(2).measures[&BETWEENNESS].runners.last().unwrap()[0];
+    let worker = sim.machines.plan.first_placement(2).measures[&BETWEENNESS].replica_nodes.last().unwrap()[0];
     take_away(sim, &[worker], 5 * SECOND);
 }
 

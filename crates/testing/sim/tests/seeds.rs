@@ -56,7 +56,7 @@ fn and_while_dispatchers_race_for_few_trucks() {
 #[test]
 fn and_while_the_cluster_grows_and_shrinks() {
     let outcomes = sweep(0..12, thread_count(), |seed| Scenario::with_growth(seed).run());
-    let sum = |[all, by_disk]: [u64; 2], report: Report| [all + report.handovers[0], by_disk + report.handovers[1]];
+    let sum = |[all, by_disk]: [u64; 2], report: Report| [all + report.migrations[0], by_disk + report.migrations[1]];
     let [all, by_disk] = outcomes.into_iter().map(Result::unwrap).fold([0; 2], sum);
     assert!(by_disk > 0 && all > by_disk, "{by_disk} of {all} graphs moved by way of the disk");
 }
@@ -64,7 +64,7 @@ fn and_while_the_cluster_grows_and_shrinks() {
 #[test]
 fn and_while_busy_graphs_are_split_among_cores_and_batches_follow_their_jobs() {
     let outcomes = sweep(0..6, thread_count(), |seed| Scenario::with_dispatchers(seed).with_cores().run());
-    assert!(outcomes.into_iter().map(|outcome| outcome.unwrap().handovers[0]).sum::<u64>() > 0);
+    assert!(outcomes.into_iter().map(|outcome| outcome.unwrap().migrations[0]).sum::<u64>() > 0);
 }
 
 #[test]

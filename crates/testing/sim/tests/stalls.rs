@@ -18,7 +18,7 @@ const SECOND: Duration = Duration::from_secs(1);
 fn start(node_count: u32, twins: bool) -> Simulation {
     let mut sim = Simulation::start(&Cluster { twins: Some(twins), ..Cluster::of_size(node_count) }, 1);
     sim.await_health();
-    let stable = |sim: &Simulation| sim.machines.layouts.board().unwrap().measures[&MATCHING].stable;
+    let stable = |sim: &Simulation| sim.machines.layouts.placement().unwrap().measures[&MATCHING].stable;
     let first = stable(&sim);
     while stable(&sim) == first {
         publish(&mut sim);
@@ -61,8 +61,8 @@ fn is_ok(sim: &mut Simulation, node: NodeId, path: &str) -> bool {
 }
 
 /// The nodes that run each cell of the matching now.
-fn runners(sim: &Simulation) -> Vec<Vec<NodeId>> {
-    sim.machines.layouts.board().unwrap().measures[&MATCHING].runners.clone()
+fn replica_nodes(sim: &Simulation) -> Vec<Vec<NodeId>> {
+    sim.machines.layouts.placement().unwrap().measures[&MATCHING].replica_nodes.clone()
 }
 
 fn restart(sim: &mut Simulation, nodes: &[NodeId]) {
@@ -74,7 +74,7 @@ fn restart(sim: &mut Simulation, nodes: &[NodeId]) {
 fn a_cell_that_restarts_while_another_replays_delays_results_by_under_two_seconds() {
     side_by_side([(5, false, 100), (9, true, 300)], |(node_count, twins, apart_ms)| {
         let mut sim = start(node_count, twins);
-        let [.., first, second] = &runners(&sim)[..] else { panic!("there is one cell") };
+        let [.., first, second] = &replica_nodes(&sim)[..] else { panic!("there is one cell") };
         restart(&mut sim, first);
         sim.run_for(Duration::from_millis(apart_ms));
         restart(&mut sim, second);
@@ -85,9 +85,9 @@ fn a_cell_that_restarts_while_another_replays_delays_results_by_under_two_second
 }
 
 #[test]
-fn a_replay_serves_another_although_it_has_heard_its_dead_twin_far_ahead() {
+fn a_replay_serves_another_although_it_has_heard_its_dead_peer_replica_far_ahead() {
     let mut sim = start(16, true);
-    let [.., first, second] = &runners(&sim)[..] else { panic!("there is one cell") };
+    let [.., first, second] = &replica_nodes(&sim)[..] else { panic!("there is one cell") };
     restart(&mut sim, &first[..1]);
     (0..2).for_each(|_| _ = publish(&mut sim));
     sim.machines.world.kill(first[1]);
@@ -190,17 +190,17 @@ fn nodes_that_are_all_told_to_stop_do_not_wait_for_each_other() {
 }
 
 #[test]
-fn a_slow_worker_without_a_twin_loses_its_cell_within_fifteen_seconds_and_is_named() {
+fn a_slow_worker_without_a_peer_replica_loses_its_cell_within_fifteen_seconds_and_is_named() {
     side_by_side([false, true], |is_throttled| {
         let mut sim = Simulation::start(&Cluster::of_size(5), 1);
         work(&mut sim, 3 * SECOND);
-        let slow = runners(&sim).concat().into_iter().max().unwrap();
+        let slow = replica_nodes(&sim).concat().into_iter().max().unwrap();
         match is_throttled {
             true => sim.machines.world.set_throttle(slow, 20),
             false => sim.machines.world.set_slowness(slow, 300),
         }
         let deadline = sim.machines.world.now() + 15 * SECOND;
-        while runners(&sim).concat().contains(&slow) {
+        while replica_nodes(&sim).concat().contains(&slow) {
             publish(&mut sim);
             assert!(sim.machines.world.now() < deadline, "it keeps its cell");
         }
@@ -215,11 +215,11 @@ fn a_slow_worker_without_a_twin_loses_its_cell_within_fifteen_seconds_and_is_nam
 fn no_worker_loses_its_cell_if_all_are_slow() {
     let mut sim = Simulation::start(&Cluster::of_size(5), 1);
     work(&mut sim, 3 * SECOND);
-    let before = runners(&sim);
+    let before = replica_nodes(&sim);
     sim.machines
         .nodes()
         .into_iter()
         .for_each(|node| sim.machines.world.set_slowness(node, 150 + 50 * u64::from(node.0)));
     work(&mut sim, 40 * SECOND);
-    assert_eq!((runners(&sim), status(&mut sim).warnings), (before, Vec::new()));
+    assert_eq!((replica_nodes(&sim), status(&mut sim).warnings), (before, Vec::new()));
 }

@@ -24,7 +24,7 @@ fn exchange(count: u64) -> Vec<Update> {
 
 /// The node that first runs the matching's last cell.
 fn some_worker(sim: &Simulation) -> NodeId {
-    sim.machines.plan.first_board(1).measures[&MATCHING].runners.last().unwrap()[0]
+    sim.machines.plan.first_placement(1).measures[&MATCHING].replica_nodes.last().unwrap()[0]
 }
 
 /// The log's leader, and its two followers.
@@ -257,8 +257,11 @@ fn a_worker_that_was_away_while_log_nodes_were_replaced_finds_the_new_ones() {
     (0..3).for_each(|old| sim.make(Change::ReplaceLogNode(NodeId(old))));
     sim.machines.world.heal();
     sim.run_for(20 * SECOND);
-    let board = sim.machines.layouts.board().unwrap();
-    assert!(board.measures.values().any(|part| part.runners.concat().contains(&away)), "it gets no work again");
+    let placement = sim.machines.layouts.placement().unwrap();
+    assert!(
+        placement.measures.values().any(|part| part.replica_nodes.concat().contains(&away)),
+        "it gets no work again"
+    );
     sim.finish().unwrap();
 }
 
@@ -279,7 +282,7 @@ fn a_full_disk_or_a_failed_sync_gives_an_error_and_no_receipt() {
 
 #[test]
 fn a_full_cluster_refuses_inserts_takes_deletes_and_then_has_room_again() {
-    let mut sim = start(Cluster { room_bytes_max: Some(3 << 20), ..Cluster::of_size(3) });
+    let mut sim = start(Cluster { quota_bytes_max: Some(3 << 20), ..Cluster::of_size(3) });
     let carrier = |id: u64| (0..2000).map(move |load| Update::insert(id * 2000 + load, id)).collect::<Vec<_>>();
     let is_refused = |&id: &u64| {
         let write = sim.draft(carrier(id));

@@ -139,12 +139,13 @@ fn a_large_graph_keeps_its_grid_while_one_of_its_workers_is_away() {
 
 /// Any tenth of the nodes that has all of one cell's replicas, and not all copies of any checkpoint.
 fn a_tenth(sim: &Simulation, seed: u64) -> Vec<NodeId> {
-    let (board, mut rng) = (sim.machines.plan.first_board(2), fastrand::Rng::with_seed(seed));
+    let (placement, mut rng) = (sim.machines.plan.first_placement(2), fastrand::Rng::with_seed(seed));
     loop {
-        let (nodes, mut away) = (sim.machines.nodes(), rng.choice(&board.measures[&MATCHING].runners).unwrap().clone());
+        let (nodes, mut away) =
+            (sim.machines.nodes(), rng.choice(&placement.measures[&MATCHING].replica_nodes).unwrap().clone());
         away.extend(rng.choose_multiple(nodes.iter().copied(), nodes.len() / 10 - away.len()));
-        let is_lost = |keepers: &Vec<NodeId>| keepers.iter().all(|node| away.contains(node));
-        if !board.measures.values().flat_map(|part| &part.keepers).any(is_lost) {
+        let is_lost = |checkpoint_replicas: &Vec<NodeId>| checkpoint_replicas.iter().all(|node| away.contains(node));
+        if !placement.measures.values().flat_map(|part| &part.checkpoint_replicas).any(is_lost) {
             return away;
         }
     }
@@ -168,10 +169,10 @@ fn a_tenth_is_cut_off_with_all_replicas_of_a_cell_and_others_take_over() {
 #[test]
 fn so_they_do_if_it_is_a_fifth() {
     let mut sim = start(Cluster::of_size(64), 1);
-    let part = &sim.machines.plan.first_board(1).measures[&MATCHING];
-    let is_spare = |node: &NodeId| !part.keepers[0].contains(node);
-    let others = part.runners[1..].iter().map(|runners| runners[0]).filter(is_spare).take(11);
-    let away: Vec<_> = others.chain(part.runners[0].clone()).collect();
+    let part = &sim.machines.plan.first_placement(1).measures[&MATCHING];
+    let is_spare = |node: &NodeId| !part.checkpoint_replicas[0].contains(node);
+    let others = part.replica_nodes[1..].iter().map(|replica_nodes| replica_nodes[0]).filter(is_spare).take(11);
+    let away: Vec<_> = others.chain(part.replica_nodes[0].clone()).collect();
     assert!(cut_off(&mut sim, &away, 10 * SECOND) < 5 * SECOND);
     sim.finish().unwrap();
 }
@@ -193,7 +194,7 @@ fn a_worker_sends_little_more_for_a_third_replica() {
     let [two, three] = [2, 3].map(|replicas| {
         let grid = Some(Grid::new(3, 4));
         let mut sim = start(Cluster { replicas: Some(replicas), matching_grid: grid, ..Cluster::of_size(40) }, 1);
-        let worker = sim.machines.plan.first_board(1).measures[&MATCHING].runners[5][0];
+        let worker = sim.machines.plan.first_placement(1).measures[&MATCHING].replica_nodes[5][0];
         let count = |sim: &Simulation| sim.machines.world.enter(worker, |host| host.vitals().messages);
         let before = count(&sim);
         work(&mut sim, &[], 5 * SECOND);

@@ -9,8 +9,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use roundhouse_client::{At, Claim, Client, Error, Graph, Producer, Row};
-use roundhouse_model::{Batch, CellId, MeasureId, NodeId, Update};
-use roundhouse_protocol::{Holding, MeasureBoard, Scan, ScanPage};
+use roundhouse_model::{Batch, CellId, LayoutId, NodeId, Update};
+use roundhouse_protocol::{Holding, LayoutPlacement, Scan, ScanPage};
 use roundhouse_rounds::{ClaimsTable, Key};
 
 use crate::archive::{Archive, Series};
@@ -23,24 +23,26 @@ impl Source {
     /// Every claim in the result of `batch`.
     pub(crate) async fn copy_claims(
         &self,
-        (measure, board): (MeasureId, &MeasureBoard),
+        (measure, placement): (LayoutId, &LayoutPlacement),
         batch: Batch,
         ClaimsTable { table, count }: ClaimsTable,
     ) -> Result<Vec<Update>> {
-        let cells = (0..).map(CellId).zip(&board.runners).filter(|_| count > 0);
-        let copies = cells.map(|(cell, runners)| self.claims_in(Holding { measure, cell, batch }, table, runners));
+        let cells = (0..).map(CellId).zip(&placement.replica_nodes).filter(|_| count > 0);
+        let copies =
+            cells.map(|(cell, replica_nodes)| self.claims_in(Holding { measure, cell, batch }, table, replica_nodes));
         let claims = stream::iter(copies).buffered(CELLS_AT_ONCE).try_concat().await?;
-        ensure!(claims.len() as u64 == count, Missed(format!("all claims of {}", board.graph.name)));
+        ensure!(claims.len() as u64 == count, Missed(format!("all claims of {}", placement.graph.name)));
         Ok(claims)
     }
 
-    async fn claims_in(&self, view: Holding, table: u8, runners: &[NodeId]) -> Result<Vec<Update>> {
-        let (mut claims, mut next, mut runners) = (Vec::new(), Some(Key::first(table, 0)), runners);
+    async fn claims_in(&self, view: Holding, table: u8, replica_nodes: &[NodeId]) -> Result<Vec<Update>> {
+        let (mut claims, mut next, mut replica_nodes) = (Vec::new(), Some(Key::first(table, 0)), replica_nodes);
         while let Some(start) = next {
-            let &runner = runners.first().ok_or_else(|| Missed(format!("the claims of cell {}", view.cell)))?;
+            let &replica_node =
+                replica_nodes.first().ok_or_else(|| Missed(format!("the claims of cell {}", view.cell)))?;
             let scan = Scan { view, since: Batch(0), start, changes_max: ScanPage::CHANGES_MAX as u16 };
-            let Ok(Ok(page)) = self.host.call(runner, &scan, PAGE_TIMEOUT).await else {
-                runners = &runners[1..];
+            let Ok(Ok(page)) = self.host.call(replica_node, &scan, PAGE_TIMEOUT).await else {
+                replica_nodes = &replica_nodes[1..];
                 continue;
             };
             claims.extend(page.changes.iter().filter_map(|it| Some(Update::claim(it.key.id, it.key.second, it.new?))));

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use roundhouse_conversion::read_graph;
-use roundhouse_host::Disk;
+use roundhouse_environment::Disk;
 use roundhouse_model::{LaneSet, Update};
 use roundhouse_protocol::Positions;
 use roundhouse_rounds::Measure;

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use roundhouse_client::{Client, Error};
 use roundhouse_model::NodeId;
-use roundhouse_protocol::{Board, Placing, Status};
+use roundhouse_protocol::{Placement, Placing, Status};
 use serde::{Deserialize, Serialize};
 
 use crate::Archive;
@@ -37,9 +37,9 @@ struct Worker {
 
 impl Layouts {
     /// Those of the `chosen` graphs, if a restore could need them.
-    pub fn of(chosen: &[Chosen<'_>], board: &Board, status: &Status) -> Option<Self> {
+    pub fn of(chosen: &[Chosen<'_>], placement: &Placement, status: &Status) -> Option<Self> {
         let placing = |(id, part): &Chosen| Some(Placing::of(part, status.measures.get(id)?.memory_bytes));
-        let workers = board.nodes.iter().filter(|node| node.roles.worker).map(|node| Worker {
+        let workers = placement.nodes.iter().filter(|node| node.roles.worker).map(|node| Worker {
             roles: node.roles.names().into_iter().map(String::from).collect(),
             memory_bytes: node.memory_bytes,
             zone: node.zone.clone(),
@@ -82,7 +82,7 @@ impl Layouts {
         let is_equal = self.workers.len() == workers.len()
             && pairs().all(|(old, new)| (&old.roles, old.memory_bytes) == (&new.roles, new.memory_bytes));
         let ids = BTreeMap::from_iter(pairs().map(|(old, new)| (old.id, new.id)));
-        for nodes in self.placings.iter_mut().flat_map(|it| it.runners.iter_mut().chain(&mut it.relays)) {
+        for nodes in self.placings.iter_mut().flat_map(|it| it.replica_nodes.iter_mut().chain(&mut it.relays)) {
             *nodes = nodes.iter().filter_map(|node| ids.get(node).copied()).collect();
         }
         // A full cluster has no room to part them later.
@@ -92,7 +92,7 @@ impl Layouts {
     /// How many cells and relays have several copies, all in one of several `zones`.
     fn huddled_count(&self, zones: &BTreeMap<NodeId, String>) -> usize {
         let has_several = zones.values().min() != zones.values().max();
-        let copies = self.placings.iter().flat_map(|it| it.runners.iter().chain(&it.relays));
+        let copies = self.placings.iter().flat_map(|it| it.replica_nodes.iter().chain(&it.relays));
         let is_huddled =
             |nodes: &&Vec<NodeId>| nodes.len() > 1 && nodes.iter().all(|it| zones.get(it) == zones.get(&nodes[0]));
         copies.filter(|_| has_several).filter(is_huddled).count()
@@ -121,17 +121,17 @@ mod tests {
             Vec::from_iter(nodes.iter().map(worker))
         };
         let node_in = |nodes: &[_]| {
-            let (grid, runners) = (Grid::new(1, 1), vec![vec![NodeId(7)]]);
-            let placing = Placing { grid, working_room_bytes: 1, memory_bytes: 1, runners, relays: Vec::new() };
+            let (grid, replica_nodes) = (Grid::new(1, 1), vec![vec![NodeId(7)]]);
+            let placing = Placing { grid, working_quota_bytes: 1, memory_bytes: 1, replica_nodes, relays: Vec::new() };
             let layouts = Layouts { workers: workers(&[(3, "worker", 64), (7, "log", 64)]), placings: vec![placing] };
-            layouts.among(workers(nodes)).map(|placings| placings[0].runners[0][0].0)
+            layouts.among(workers(nodes)).map(|placings| placings[0].replica_nodes[0][0].0)
         };
         assert_eq!(node_in(&[(0, "log", 64), (1, "worker", 64)]), Some(0));
         assert_eq!([node_in(&[(0, "log", 64), (1, "worker", 32)]), node_in(&[(0, "log", 64)])], [None; 2]);
     }
 
     #[test]
-    fn the_twins_of_a_cell_are_not_put_into_one_zone() {
+    fn the_replicas_of_a_cell_are_not_put_into_one_zone() {
         // A letter for each worker's zone, or a dot for none.
         let workers = |zones: &str| {
             let worker = |(id, zone): (u32, char)| {
@@ -141,10 +141,10 @@ mod tests {
             Vec::from_iter((0..).zip(zones.chars()).map(worker))
         };
         let twins = |old, new| {
-            let (grid, runners) = (Grid::new(1, 1), vec![vec![NodeId(0), NodeId(1)]]);
-            let placing = Placing { grid, working_room_bytes: 1, memory_bytes: 1, runners, relays: Vec::new() };
+            let (grid, replica_nodes) = (Grid::new(1, 1), vec![vec![NodeId(0), NodeId(1)]]);
+            let placing = Placing { grid, working_quota_bytes: 1, memory_bytes: 1, replica_nodes, relays: Vec::new() };
             let placings = Layouts { workers: workers(old), placings: vec![placing] }.among(workers(new))?;
-            Some([0, 1].map(|copy| placings[0].runners[0][copy].0))
+            Some([0, 1].map(|copy| placings[0].replica_nodes[0][copy].0))
         };
         assert_eq!(twins("abcabc", "xxyyzz"), Some([0, 2]));
         assert_eq!(twins("......", "xxyyzz"), None);

@@ -6,7 +6,7 @@
 use anyhow::{Context, Result};
 use futures::future::try_join_all;
 use roundhouse_client::{Body, Client, Error};
-use roundhouse_model::{Batch, MeasureId};
+use roundhouse_model::{Batch, LayoutId};
 use roundhouse_protocol::{ListSources, Positions, PositionsAt};
 
 use crate::archive::{Draft, Series};
@@ -16,19 +16,19 @@ use crate::{Archive, Contents, Source};
 const LOST: &str = "lost, as the backup that this graph was restored from lacked it. Delete the source to begin afresh";
 
 impl Source {
-    pub(crate) async fn has_sources(&self, graphs: &[MeasureId]) -> Result<bool> {
+    pub(crate) async fn has_sources(&self, graphs: &[LayoutId]) -> Result<bool> {
         let lists = graphs.iter().map(async |&graph| self.log.ask(&ListSources(graph), self.patience).await);
         Ok(try_join_all(lists).await?.iter().any(|names| !names.is_empty()))
     }
 
     /// For each graph, where its sources stood at the end of `batch`, if the cluster knows that.
-    pub(crate) async fn positions_at(&self, graphs: &[MeasureId], batch: Batch) -> Result<Vec<Option<Positions>>> {
+    pub(crate) async fn positions_at(&self, graphs: &[LayoutId], batch: Batch) -> Result<Vec<Option<Positions>>> {
         let each = graphs.iter().map(async |&graph| self.log.ask(&PositionsAt(graph, batch), self.patience).await);
         Ok(try_join_all(each).await?)
     }
 
     /// The positions to store for a graph, also if the backup has come too late for any to be `known`.
-    pub(crate) async fn known_or_lost(&self, graph: MeasureId, known: Option<Positions>) -> Result<Positions> {
+    pub(crate) async fn known_or_lost(&self, graph: LayoutId, known: Option<Positions>) -> Result<Positions> {
         if let Some(positions) = known {
             return Ok(positions);
         }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use roundhouse_model::{Batch, MeasureId, NodeId};
-use roundhouse_protocol::{Board, FeedError, FeedItem, Follow};
+use roundhouse_model::{Batch, LayoutId, NodeId};
+use roundhouse_protocol::{FeedError, FeedItem, Follow, Placement};
 use roundhouse_store::Runs;
 use tokio::time::{Instant, sleep};
 
@@ -26,12 +26,13 @@ pub(crate) struct Tail<'a> {
 }
 
 impl<'a> Tail<'a> {
-    pub fn new(source: &'a Source, measure: MeasureId, board: &Board) -> Result<Self> {
-        let (rules, stable) = (source.measure(&board.measures[&measure].graph)?, board.measures[&measure].stable);
+    pub fn new(source: &'a Source, measure: LayoutId, placement: &Placement) -> Result<Self> {
+        let (rules, stable) =
+            (source.measure(&placement.measures[&measure].graph)?, placement.measures[&measure].stable);
         let lanes = rules.setup().grid.cells().flat_map(|cell| rules.lanes_of(cell)).collect();
         Ok(Self {
             source,
-            log_nodes: board.nodes.iter().filter(|node| node.roles.log).map(|node| node.id).collect(),
+            log_nodes: placement.nodes.iter().filter(|node| node.roles.log).map(|node| node.id).collect(),
             call: Follow { measure, lanes, after: stable.closed_at, pipe: None },
             timeout: CALL_TIMEOUT,
             runs: Runs::new(&**source.host.disk())?,

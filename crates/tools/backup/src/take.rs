@@ -15,11 +15,11 @@ use anyhow::{Context, Result, ensure};
 use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use roundhouse_client::Graph;
-use roundhouse_host::Host;
-use roundhouse_model::{Batch, MeasureId, Update};
+use roundhouse_environment::Host;
+use roundhouse_model::{Batch, LayoutId, Update};
 use roundhouse_protocol::{
-    Board, CloseForAll, GetBoard, GetGraph, GetStatus, GraphEntry, HoldLog, LogClient, MeasureBoard, MeasureStatus,
-    Newest, Positions,
+    CloseForAll, GetGraph, GetPlacement, GetStatus, GraphEntry, HoldLog, LayoutPlacement, LogClient, MeasureStatus,
+    Newest, Placement, Positions,
 };
 use roundhouse_rounds::{Figures, Kind, Kinds, Measure};
 use roundhouse_store::Runs;
@@ -40,7 +40,7 @@ const GRAPHS_AT_ONCE: usize = 8;
 const HOLD_PAUSE: Duration = Duration::from_secs(1);
 const WAIT_MS: u32 = 1_000;
 
-pub(crate) type Chosen<'a> = (MeasureId, &'a MeasureBoard);
+pub(crate) type Chosen<'a> = (LayoutId, &'a LayoutPlacement);
 /// What the cluster says of a graph, its claims, and its sources.
 type Described = (Contents, Vec<Update>, Positions);
 
@@ -86,18 +86,18 @@ impl Source {
     }
 
     async fn attempt(&self, named: Option<Batch>, earlier_count: usize, archive: &Archive) -> Result<Manifest> {
-        let mut board = self.log.ask(&GetBoard, self.patience).await?;
+        let mut placement = self.log.ask(&GetPlacement, self.patience).await?;
         let status = self.log.ask(&GetStatus, self.patience).await?;
-        ensure_steady(&self.choose(&board, named)?, &board, &status.measures, named)?;
+        ensure_steady(&self.choose(&placement, named)?, &placement, &status.measures, named)?;
         // Tries that hold the log alternate with these, as only a hold keeps very many claims readable.
         let (is_repeat, mut closed, mut unsaved) = (earlier_count > 0, None, Vec::new());
         if named.is_none() && is_repeat && earlier_count.is_multiple_of(2) {
             let batch;
-            (batch, board, unsaved) = self.order_checkpoints(&self.choose(&board, None)?).await?;
+            (batch, placement, unsaved) = self.order_checkpoints(&self.choose(&placement, None)?).await?;
             closed = Some(batch);
         }
-        board.nodes.iter().for_each(|node| self.host.net().assume(node.id, &node.address));
-        let chosen = self.choose(&board, named.or(closed))?;
+        placement.nodes.iter().for_each(|node| self.host.net().assume(node.id, &node.address));
+        let chosen = self.choose(&placement, named.or(closed))?;
         let copying = async {
             // A named batch may be far off, and the log must not be held for so long.
             let holds_log = is_repeat && named.is_none_or(|batch| batch < status.open_batch);
@@ -105,7 +105,7 @@ impl Source {
             let reached = tokio::select! {
                 biased;
                 never = self.hold_log(held.collect()), if holds_log => match never {},
-                reached = self.reach(&board, &chosen, named, closed, is_repeat) => reached?,
+                reached = self.reach(&placement, &chosen, named, closed, is_repeat) => reached?,
             };
             self.await_checkpoints(&unsaved, reached.0).await?;
             let copies = stream::iter(&chosen).map(|&(id, part)| self.copy_checkpoints(id, part));
@@ -116,11 +116,13 @@ impl Source {
         let draft = archive.begin(self.run).await?;
         let (mut graphs, gathered) = (Vec::new(), described.into_iter().zip(checkpoints).zip(updates));
         let storing = async {
-            for (&(id, MeasureBoard { graph, .. }), ((described, checkpoints), updates)) in chosen.iter().zip(gathered)
+            for (&(id, LayoutPlacement { graph, .. }), ((described, checkpoints), updates)) in
+                chosen.iter().zip(gathered)
             {
                 let (measure, is_undirected) =
                     (&*self.measure(graph)?, !self.kind(graph)?.is_bipartite() && !graph.definition.is_directed);
-                let (is_weighted, is_unconverted) = (graph.definition.is_weighted, board.due_conversion(id).is_some());
+                let (is_weighted, is_unconverted) =
+                    (graph.definition.is_weighted, placement.due_conversion(id).is_some());
                 graphs.push(
                     self.store(
                         &draft,
@@ -131,7 +133,7 @@ impl Source {
                 );
             }
             // A restore that follows them clears out the empty graphs of a new cluster, so they must cover all graphs.
-            match Layouts::of(&chosen, &board, &status).filter(|_| self.only.is_empty()) {
+            match Layouts::of(&chosen, &placement, &status).filter(|_| self.only.is_empty()) {
                 Some(layouts) => layouts.store(&draft).await,
                 None => Ok(()),
             }
@@ -143,7 +145,7 @@ impl Source {
     }
 
     /// Keeps the log of some `graphs` from being cut. No further checkpoint begins meanwhile, so their claims stay too.
-    async fn hold_log(&self, graphs: Vec<MeasureId>) -> Infallible {
+    async fn hold_log(&self, graphs: Vec<LayoutId>) -> Infallible {
         let call = HoldLog(graphs);
         loop {
             let _asked_again = self.log.ask(&call, HoldLog::TERM).await;
@@ -164,8 +166,8 @@ impl Source {
     }
 
     /// The graphs that a backup as of `batch` has to hold.
-    fn choose<'a>(&self, board: &'a Board, batch: Option<Batch>) -> Result<Vec<Chosen<'a>>> {
-        let mut chosen = Vec::from_iter(board.measures.iter().map(|(&id, part)| (id, part)));
+    fn choose<'a>(&self, placement: &'a Placement, batch: Option<Batch>) -> Result<Vec<Chosen<'a>>> {
+        let mut chosen = Vec::from_iter(placement.measures.iter().map(|(&id, part)| (id, part)));
         chosen.retain(|(_, part)| self.is_wanted(&part.graph, batch));
         let then = batch.map(|batch| format!(" at batch {batch}")).unwrap_or_default();
         for graph in &self.only {
@@ -184,7 +186,7 @@ impl Source {
     /// updates since its checkpoint and its description.
     async fn reach(
         &self,
-        board: &Board,
+        placement: &Placement,
         chosen: &[Chosen<'_>],
         named: Option<Batch>,
         closed: Option<Batch>,
@@ -198,7 +200,7 @@ impl Source {
         let ids = Vec::from_iter(chosen.iter().map(|&(id, _)| id));
         // Coming to a common batch takes a link that keeps up with the writes, so a second try does without.
         let needs_close = is_repeat
-            || board.measures.values().any(|part| is_later(&part.graph))
+            || placement.measures.values().any(|part| is_later(&part.graph))
             || self.has_sources(&ids).await?
             || (named.is_none() && self.has_unpublished_updates(chosen).await?);
         let wanted = match named.or(closed) {
@@ -213,7 +215,7 @@ impl Source {
         let oldest = chosen.iter().map(|(_, part)| part.stable.batch).max().unwrap_or_default();
         ensure!(wanted >= oldest, "batch {wanted} is before the newest checkpoint, which is at batch {oldest}");
 
-        let mut tails = chosen.iter().map(|&(id, _)| Tail::new(self, id, board)).collect::<Result<Vec<_>>>()?;
+        let mut tails = chosen.iter().map(|&(id, _)| Tail::new(self, id, placement)).collect::<Result<Vec<_>>>()?;
         let is_settled = needs_close || named.is_some();
         let reaching = async {
             // Copying the log may take longer than a result stays readable.
@@ -221,7 +223,7 @@ impl Source {
             let ((batch, jobs), early) = tokio::select! {
                 followed = try_join(self.follow(&mut tails, wanted, named, is_settled), early) => followed?,
                 Err(error) = self.close_for_all_after(chosen, named.filter(|_| needs_close)) => return Err(error),
-                Err(error) = self.look_for_new_graphs(board), if self.only.is_empty() || !needs_close => return Err(error),
+                Err(error) = self.look_for_new_graphs(placement), if self.only.is_empty() || !needs_close => return Err(error),
             };
             if batch != wanted || positions.contains(&None) {
                 positions = self.positions_at(&ids, batch).await?;
@@ -259,22 +261,22 @@ impl Source {
     }
 
     /// Fails once the graphs are not those of `board`. Starting again at once finds a named batch still within reach.
-    async fn look_for_new_graphs(&self, board: &Board) -> Result<()> {
+    async fn look_for_new_graphs(&self, placement: &Placement) -> Result<()> {
         loop {
             sleep(ATTEMPT_PAUSE).await;
             let status = self.log.ask(&GetStatus, self.patience).await?;
             let is_there = |graph: &GraphEntry| status.measures.values().any(|it| it.name == graph.name);
-            let mut wanted = board.measures.values().filter(|part| self.is_wanted(&part.graph, None));
+            let mut wanted = placement.measures.values().filter(|part| self.is_wanted(&part.graph, None));
             ensure!(wanted.all(|part| is_there(&part.graph)), Missed("a graph that has just been dropped".into()));
-            let is_known = |id| board.measures.contains_key(id);
+            let is_known = |id| placement.measures.contains_key(id);
             ensure!(status.measures.keys().all(is_known), Missed("a graph that has just been created".into()));
         }
     }
 
     /// The graphs were chosen before `batch` was closed. Only now is it known which there are at that batch.
     async fn ensure_none_is_left_out(&self, chosen: &[Chosen<'_>], batch: Batch) -> Result<()> {
-        let board = self.log.ask(&GetBoard, self.patience).await?;
-        for (id, MeasureBoard { graph, .. }) in &board.measures {
+        let placement = self.log.ask(&GetPlacement, self.patience).await?;
+        for (id, LayoutPlacement { graph, .. }) in &placement.measures {
             let is_left_out = self.is_wanted(graph, Some(batch)) && chosen.iter().all(|(known, _)| known != id);
             ensure!(!is_left_out, Missed(format!("the new graph {}", graph.name)));
         }
@@ -334,8 +336,8 @@ impl Source {
     }
 
     /// A graph's first readable result from `batch` on: its batch, what it says, and its claims.
-    async fn describe(&self, (measure, board): Chosen<'_>, batch: Batch) -> Result<(Batch, Contents, Vec<Update>)> {
-        let graph = &board.graph;
+    async fn describe(&self, (measure, placement): Chosen<'_>, batch: Batch) -> Result<(Batch, Contents, Vec<Update>)> {
+        let graph = &placement.graph;
         let call = Newest { measure, after: batch.0.checked_sub(1).map(Batch), wait_ms: WAIT_MS };
         let result = loop {
             if let Some(first) =
@@ -347,7 +349,7 @@ impl Source {
         let figures = self.kind(graph)?.figures(&result.summary);
         let Figures { edges, graph_digest, .. } = figures.context("the cluster runs another version of Roundhouse")?;
         let claims = match self.kind(graph)?.claims(&result.summary) {
-            Some(table) => self.copy_claims((measure, board), result.batch, table).await?,
+            Some(table) => self.copy_claims((measure, placement), result.batch, table).await?,
             None => Vec::new(),
         };
         let state = self.log.ask(&GetGraph(graph.name.clone()), self.patience).await?;
@@ -361,11 +363,11 @@ impl Source {
 /// Fails if one of the `chosen` graphs is moving, or will not come to the batch. What the others do does not matter.
 fn ensure_steady(
     chosen: &[Chosen<'_>],
-    board: &Board,
-    measures: &BTreeMap<MeasureId, MeasureStatus>,
+    placement: &Placement,
+    measures: &BTreeMap<LayoutId, MeasureStatus>,
     named: Option<Batch>,
 ) -> Result<()> {
-    let is_moving = |id| board.handover_to(id).is_some();
+    let is_moving = |id| placement.migration_to(id).is_some();
     for &(id, _) in chosen {
         let Some(MeasureStatus { name, published, is_halted: true, .. }) = measures.get(&id) else { continue };
         let last_result = match is_moving(id) {
@@ -387,7 +389,7 @@ fn ensure_steady(
 #[cfg(test)]
 mod tests {
     use roundhouse_plan::{Cluster, Plan};
-    use roundhouse_protocol::Handover;
+    use roundhouse_protocol::Migration;
 
     use super::*;
 
@@ -401,30 +403,30 @@ mod tests {
     #[test]
     #[should_panic = "so it has no result to back up"]
     fn a_graph_whose_job_keeps_failing_can_be_backed_up() {
-        let board = Plan::new(&Cluster::of_size(3)).unwrap().first_board(2);
-        let chosen = Vec::from_iter(board.measures.iter().map(|(&id, part)| (id, part)));
-        ensure_steady(&chosen, &board, &[(MeasureId(1), status_of_routes(true))].into(), None).unwrap();
+        let placement = Plan::new(&Cluster::of_size(3)).unwrap().first_placement(2);
+        let chosen = Vec::from_iter(placement.measures.iter().map(|(&id, part)| (id, part)));
+        ensure_steady(&chosen, &placement, &[(LayoutId(1), status_of_routes(true))].into(), None).unwrap();
     }
 
     #[test]
     fn its_last_result_can_if_that_is_asked_for() {
-        let board = Plan::new(&Cluster::of_size(3)).unwrap().first_board(2);
-        let (id, status) = (MeasureId(1), MeasureStatus { published: Batch(7), ..status_of_routes(true) });
+        let placement = Plan::new(&Cluster::of_size(3)).unwrap().first_placement(2);
+        let (id, status) = (LayoutId(1), MeasureStatus { published: Batch(7), ..status_of_routes(true) });
         let outcome =
-            |named| ensure_steady(&[(id, &board.measures[&id])], &board, &[(id, status.clone())].into(), named);
+            |named| ensure_steady(&[(id, &placement.measures[&id])], &placement, &[(id, status.clone())].into(), named);
         assert!(outcome(None).unwrap_err().to_string().contains("`--graph routes --batch 7`"));
         assert!(outcome(Some(Batch(7))).is_ok() && outcome(Some(Batch(8))).is_err());
     }
 
     #[test]
     fn a_move_that_keeps_failing_is_named_and_holds_up_no_backup_of_other_graphs() {
-        let mut board = Plan::new(&Cluster::of_size(3)).unwrap().first_board(2);
-        let [other, from, to] = [0, 1, 2].map(MeasureId);
-        board.measures.insert(to, board.measures[&from].clone());
-        board.handovers.push(Handover { from, to, saved_as: None, is_imported: false });
-        let outcome = |ids: &[MeasureId], is_halted| {
-            let chosen = Vec::from_iter(ids.iter().map(|id| (*id, &board.measures[id])));
-            ensure_steady(&chosen, &board, &[(to, status_of_routes(is_halted))].into(), None)
+        let mut placement = Plan::new(&Cluster::of_size(3)).unwrap().first_placement(2);
+        let [other, from, to] = [0, 1, 2].map(LayoutId);
+        placement.measures.insert(to, placement.measures[&from].clone());
+        placement.migrations.push(Migration { from, to, saved_as: None, is_imported: false });
+        let outcome = |ids: &[LayoutId], is_halted| {
+            let chosen = Vec::from_iter(ids.iter().map(|id| (*id, &placement.measures[id])));
+            ensure_steady(&chosen, &placement, &[(to, status_of_routes(is_halted))].into(), None)
         };
         assert!(outcome(&[other], true).is_ok() && outcome(&[other], false).is_ok());
         assert!(outcome(&[other, from, to], false).unwrap_err().is::<Missed>());

@@ -61,7 +61,7 @@ impl Backup {
                 kinds: kinds(plan.cluster()),
                 only: self.graphs,
                 patience: self.target.patience,
-                run: roundhouse_machine::random(),
+                run: roundhouse_linux::random(),
             };
             source.back_up(self.batch.map(Batch), &Archive::create(&self.to)?).await
         })?;

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use roundhouse_machine::Identity;
+use roundhouse_linux::Identity;
 use roundhouse_model::{NodeId, mix};
 use roundhouse_plan::{Cluster, Plan};
 

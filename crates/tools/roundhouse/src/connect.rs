@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use roundhouse_client::ClusterFile;
-use roundhouse_host::Host;
-use roundhouse_machine::{Folder, Port};
+use roundhouse_environment::Host;
+use roundhouse_linux::{Folder, Port};
 use roundhouse_model::NodeId;
 use roundhouse_plan::Plan;
 use roundhouse_protocol::LogClient;
@@ -57,13 +57,12 @@ impl Target {
 /// Does `work` with a host that has a temporary folder for its disk. `plan` was read from `config_path`.
 pub fn as_guest<T>(plan: &Plan, config_path: &Path, work: impl AsyncFnOnce(Host, LogClient) -> Result<T>) -> Result<T> {
     let (folder, security) = (tempfile::tempdir()?, Security::of(plan.cluster(), config_path));
-    let node = NodeId(u32::MAX - roundhouse_machine::random() as u32 % GUEST_IDS);
+    let node = NodeId(u32::MAX - roundhouse_linux::random() as u32 % GUEST_IDS);
     let identity = config::identity_on_the_network(plan, node);
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let port = Port::bind(if security.is_local() { "127.0.0.1:0" } else { "0.0.0.0:0" }).await?;
         let port = security.for_nodes(port)?;
-        let host =
-            roundhouse_machine::start(identity, Folder::open(folder.path(), identity)?, port, NETWORK_BYTES, None);
+        let host = roundhouse_linux::start(identity, Folder::open(folder.path(), identity)?, port, NETWORK_BYTES, None);
         plan.cluster().present().for_each(|node| host.net().learn(node.id, &node.address));
         work(host.clone(), LogClient::start(host, plan.log_contacts())).await
     })

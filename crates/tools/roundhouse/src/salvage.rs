@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use roundhouse_backup::{Archive, StoppedDisk};
-use roundhouse_host::Disk;
-use roundhouse_machine::{Folder, Identity, ReadOnlyFolder};
+use roundhouse_environment::Disk;
+use roundhouse_linux::{Folder, Identity, ReadOnlyFolder};
 use roundhouse_model::NodeId;
 use roundhouse_plan::Plan;
 
@@ -61,7 +61,7 @@ impl Salvage {
         );
         let place = tempfile::tempdir()?;
         let scratch: Arc<dyn Disk> = Arc::new(Folder::open(place.path(), Identity { cluster: 0, node: NodeId(0) })?);
-        let (kinds, run) = (roundhouse_node::kinds(plan.cluster()), roundhouse_machine::random());
+        let (kinds, run) = (roundhouse_node::kinds(plan.cluster()), roundhouse_linux::random());
         let storing = async { salvage.store(&Archive::create(&self.to)?, &kinds, &scratch, run).await };
         report("salvaged", &tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(storing)?);
         Ok(())

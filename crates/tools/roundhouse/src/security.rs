@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use roundhouse_keys::{Keys, Right};
-use roundhouse_machine::Port;
+use roundhouse_linux::Port;
 use roundhouse_plan::Cluster;
 
 use crate::config;

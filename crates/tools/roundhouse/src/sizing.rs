@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use roundhouse_bench::parse_count;
-use roundhouse_ledger::{Ledger, Limits};
+use roundhouse_cluster_state::{ClusterState, Limits};
 use roundhouse_model::{Grid, RecordsBuilder, Update, mix};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{Cluster, MATCHING, Plan, Policy, REPLICAS};
@@ -132,7 +132,7 @@ impl Sizing {
         let need = matching.typical_need(self.edges as u64, self.sides()).context("the matching has no estimate")?;
         let (reserved_bytes, logged_bytes) = self.costs_of_an_insert(&*matching);
         let cell_bytes = need.claim_bytes((reserved_bytes * rate / 2.0 * RESERVED_S) as u64);
-        let ledger = Ledger::new(&plan, &[Outcome { cell_bytes, ..Outcome::default() }, routes.empty()]);
+        let cluster_state = ClusterState::new(&plan, &[Outcome { cell_bytes, ..Outcome::default() }, routes.empty()]);
         let Policy { grid, copies, .. } = plan.policy(MATCHING);
         let state_bytes = need.claim_bytes(0) * grid.cell_count() as u64;
         Ok(Fit {
@@ -142,8 +142,9 @@ impl Sizing {
             columns: grid.columns,
             replicas: copies,
             graph_memory_bytes: state_bytes * copies as u64,
-            fullness: ledger.fullness(),
-            survives_node_loss: ledger.fullness() <= 1.0 && ledger.single_point_of_failure(|_| true).is_none(),
+            fullness: cluster_state.fullness(),
+            survives_node_loss: cluster_state.fullness() <= 1.0
+                && cluster_state.single_point_of_failure(|_| true).is_none(),
             log_bytes_per_second: (logged_bytes * rate) as u64,
             log_bytes_max: Limits::of(&cluster).log_bytes_max(state_bytes),
         })

@@ -4,16 +4,26 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// The crates that are values and functions alone.
-const PURE: &[&str] = &["betweenness", "degree", "ledger", "matching", "model", "plan", "rounds", "workload"];
+const PURE: &[&str] = &["betweenness", "degree", "cluster-state", "matching", "model", "plan", "rounds", "workload"];
 /// The crates that reach the outside only through a `Host` and tokio's clock, so that the simulation can run them.
-const HOSTED: &[&str] =
-    &["consensus", "conversion", "gateway", "host", "node", "protocol", "pulse", "sequencer", "store", "worker"];
+const HOSTED: &[&str] = &[
+    "consensus",
+    "conversion",
+    "gateway",
+    "environment",
+    "node",
+    "protocol",
+    "heartbeat",
+    "sequencer",
+    "store",
+    "worker",
+];
 /// Has clippy refuse what `clippy.toml` lists. The gateway's sockets *expect* that, so the lint fails if it goes blind.
 const SWITCH: &str = "#![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]";
 const FILE_LINES_MAX: usize = 800;
 
 fn crates() -> &'static Path {
-    Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap()
+    Path::new(env!("CARGO_MANIFEST_DIR")).ancestors().nth(2).unwrap()
 }
 
 /// The Rust files under `path`, if it exists.
@@ -25,7 +35,8 @@ fn sources(path: &Path) -> Vec<PathBuf> {
 }
 
 fn text(name: &str, file: &str) -> String {
-    fs::read_to_string(crates().join(name).join(file)).unwrap()
+    let mut groups = fs::read_dir(crates()).unwrap();
+    groups.find_map(|group| fs::read_to_string(group.unwrap().path().join(name).join(file)).ok()).unwrap()
 }
 
 #[test]

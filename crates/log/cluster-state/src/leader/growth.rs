@@ -17,7 +17,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use roundhouse_model::{Grid, MeasureId, NodeId, mix};
+use roundhouse_model::{Grid, LayoutId, NodeId, mix};
 use roundhouse_plan::budget::{Budget, MIB};
 use roundhouse_plan::{Plan, Policy};
 use roundhouse_protocol::{NodeEntry, Request};
@@ -25,9 +25,9 @@ use roundhouse_rounds::{Definition, Kind, Kinds, Layout, Measure};
 
 use super::{Prospect, Survey};
 use crate::needs::Depth;
-use crate::room::{Claims, is_restore};
-use crate::seats::Member;
-use crate::{Duty, Ledger, Regrid, Resized, Task};
+use crate::placement_state::Member;
+use crate::room::{Reservations, is_restore};
+use crate::{Assignment, ClusterState, MigrationPlan, Resized, Task};
 
 /// A graph is large once each cell stores this much, or a sixth of a node if that is less.
 const LARGE_BYTES: u64 = 8 * MIB;
@@ -47,7 +47,7 @@ const ABSENT_MS: u64 = 60_000;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Refused {
     /// Its layout.
-    pub measure: MeasureId,
+    pub measure: LayoutId,
     /// Whether the insert was a restore's.
     is_restore: bool,
 }
@@ -72,7 +72,7 @@ pub enum Reason {
     /// A restore has been refused. Its graphs fitted the cluster that they came from, with another hash and on other nodes.
     Unlucky,
     /// Another graph has had an insert refused, and each of its cells could have this many bytes if this one moved.
-    MakesWayFor(MeasureId, u64),
+    MakesWayFor(LayoutId, u64),
 }
 
 impl Reason {
@@ -92,10 +92,10 @@ impl Reason {
     }
 
     /// The claims by which the new cells are placed. A graph that they make way for claims what it is to gain.
-    fn claims(self, ledger: &Ledger) -> Claims {
+    fn reservations(self, cluster_state: &ClusterState) -> Reservations {
         match self {
-            Self::MakesWayFor(full, bytes) => ledger.claims().with(full, bytes),
-            _ => ledger.claims(),
+            Self::MakesWayFor(full, bytes) => cluster_state.reservations().with(full, bytes),
+            _ => cluster_state.reservations(),
         }
     }
 }
@@ -115,7 +115,7 @@ pub struct Layouts<'a> {
 /// A layout that a graph is known to fit, and that has no nodes yet.
 #[derive(Clone)]
 pub struct Candidate {
-    pub(super) regrid: Regrid,
+    pub(super) migration_plan: MigrationPlan,
     pub(super) reason: Reason,
     /// The memory that each of its cells could come to have.
     pub(super) allowance_bytes: u64,
@@ -126,18 +126,18 @@ pub struct Candidate {
 impl Candidate {
     /// What each of its cells needs.
     pub fn need_bytes(&self) -> u64 {
-        self.regrid.need.claim_bytes(0)
+        self.migration_plan.need.reservation_bytes(0)
     }
 
     /// What all replicas of all its cells need.
     fn total_bytes(&self) -> u64 {
-        self.need_bytes() * (self.regrid.policy.grid.cell_count() * self.regrid.policy.copies) as u64
+        self.need_bytes() * (self.migration_plan.policy.grid.cell_count() * self.migration_plan.policy.copies) as u64
     }
 }
 
 /// A graph as it is.
 struct Subject<'a> {
-    id: MeasureId,
+    id: LayoutId,
     kind: &'a Arc<dyn Kind>,
     definition: &'a Definition,
     layout: Layout,
@@ -147,10 +147,10 @@ struct Subject<'a> {
 impl<'a> Layouts<'a> {
     /// The choices in the cluster that was founded by `plan`.
     pub fn new(survey: &'a Survey<'a>, plan: &Plan, kinds: &'a Kinds, fresh_seed: u64) -> Self {
-        let mut draining = survey.ledger.seats.members.iter().filter(|(_, member)| member.is_draining);
+        let mut draining = survey.cluster_state.placement_state.members.iter().filter(|(_, member)| member.is_draining);
         let is_drain_stuck = draining.any(|(&node, _)| survey.is_drain_stuck(node));
         let (plan, keeps_spare_room) =
-            (plan.for_members(survey.ledger.staying_members()), survey.ledger.keeps_spare_room);
+            (plan.for_members(survey.cluster_state.staying_members()), survey.cluster_state.keeps_spare_room);
         Self { survey, plan, kinds, fresh_seed, is_drain_stuck, keeps_spare_room }
     }
 
@@ -158,7 +158,7 @@ impl<'a> Layouts<'a> {
     pub fn prospects(mut self, refused: Option<Refused>) -> Vec<Prospect> {
         self.keeps_spare_room &= !refused.is_some_and(|it| it.is_restore);
         let full = refused.map(|it| it.measure);
-        let subjects = self.survey.ledger.graphs().filter_map(|id| self.subject(id));
+        let subjects = self.survey.cluster_state.graphs().filter_map(|id| self.subject(id));
         let due = subjects.filter_map(|graph| Some(self.worthwhile(&graph, self.reason(&graph, full)?)));
         let last_resorts = refused.into_iter().flat_map(|it| match it.is_restore {
             true => Vec::from_iter(self.afresh(it.measure)),
@@ -170,71 +170,82 @@ impl<'a> Layouts<'a> {
     /// The smaller grids on which another graph would leave the tightest nodes of `full`, if that gives `full` more room.
     ///
     /// The other must lose no capacity by it. So it gains none by coming back, and graphs cannot take turns for ever.
-    fn making_way_for(&self, full: MeasureId) -> Vec<Prospect> {
-        let ledger = self.survey.ledger;
-        if !ledger.is_graph(full) || ledger.has_promises() {
+    fn making_way_for(&self, full: LayoutId) -> Vec<Prospect> {
+        let cluster_state = self.survey.cluster_state;
+        if !cluster_state.is_graph(full) || cluster_state.has_promises() {
             return Vec::new();
         }
-        let (claims, setup) = (ledger.claims().with(full, 0), |id| ledger.board().measures[&id].graph.layout.setup);
-        let allowance_bytes = |members: &_| self.tightest_bytes(full, &claims, members);
-        let wanted_bytes = allowance_bytes(&ledger.seats.members) * Reason::Full.gain_percent_min() / 100 + 1;
-        let reason = Reason::MakesWayFor(full, wanted_bytes.max(ledger.claims().of(full)));
-        let is_in_the_way = |id| allowance_bytes(&ledger.members_without(id)) >= wanted_bytes;
-        let others = ledger.graphs().filter(|&id| id != full && setup(id).grid.cell_count() > 1 && is_in_the_way(id));
+        let (reservations, setup) = (cluster_state.reservations().with(full, 0), |id| {
+            cluster_state.placement().measures[&id].graph.layout.setup
+        });
+        let allowance_bytes = |members: &_| self.tightest_bytes(full, &reservations, members);
+        let wanted_bytes =
+            allowance_bytes(&cluster_state.placement_state.members) * Reason::Full.gain_percent_min() / 100 + 1;
+        let reason = Reason::MakesWayFor(full, wanted_bytes.max(cluster_state.reservations().of(full)));
+        let is_in_the_way = |id| allowance_bytes(&cluster_state.members_without(id)) >= wanted_bytes;
+        let others =
+            cluster_state.graphs().filter(|&id| id != full && setup(id).grid.cell_count() > 1 && is_in_the_way(id));
         others.filter_map(|id| self.subject(id)).flat_map(|graph| self.worthwhile(&graph, reason)).collect()
     }
 
     /// What the tightest cell of `id` could have among `members`, beside the others' `claims`.
-    fn tightest_bytes(&self, id: MeasureId, claims: &Claims, members: &BTreeMap<NodeId, Member>) -> u64 {
+    fn tightest_bytes(&self, id: LayoutId, reservations: &Reservations, members: &BTreeMap<NodeId, Member>) -> u64 {
         let shares = members.values().filter_map(|member| {
-            let count = member.tenants(Task::Run).filter(|duty| duty.measure == id).count();
-            member.room_bytes().saturating_sub(claims.on(member)).checked_div(count as u64)
+            let count = member.tenants(Task::Run).filter(|assignment| assignment.measure == id).count();
+            member.quota_bytes().saturating_sub(reservations.on(member)).checked_div(count as u64)
         });
-        shares.fold(self.survey.ledger.board().measures[&id].graph.layout.setup.cell_bytes_max, u64::min)
+        shares.fold(self.survey.cluster_state.placement().measures[&id].graph.layout.setup.cell_bytes_max, u64::min)
     }
 
     /// Smaller grids for the other large graphs that have a cell on every worker, if `full` is short of spare room.
     ///
     /// Some node must have room for a second cell of each of those. On fewer cells, the worker that it leaves has that room.
-    fn freeing_a_worker_for(&self, full: MeasureId) -> Vec<Prospect> {
-        let ledger = self.survey.ledger;
-        if !self.keeps_spare_room || !ledger.is_graph(full) {
+    fn freeing_a_worker_for(&self, full: LayoutId) -> Vec<Prospect> {
+        let cluster_state = self.survey.cluster_state;
+        if !self.keeps_spare_room || !cluster_state.is_graph(full) {
             return Vec::new();
         }
-        let most_bytes = self.tightest_bytes(full, &ledger.claims().with(full, 0), &ledger.seats.members);
-        let (claims, gain_bytes_min) = (ledger.claims(), most_bytes / 20);
-        let is_short = ledger.takes_spare_room(&ledger.claims().with(full, most_bytes - gain_bytes_min));
+        let most_bytes = self.tightest_bytes(
+            full,
+            &cluster_state.reservations().with(full, 0),
+            &cluster_state.placement_state.members,
+        );
+        let (reservations, gain_bytes_min) = (cluster_state.reservations(), most_bytes / 20);
+        let is_short =
+            cluster_state.takes_spare_room(&cluster_state.reservations().with(full, most_bytes - gain_bytes_min));
         let is_everywhere = |Policy { grid, copies, .. }| copies == 1 && grid.cell_count() >= self.plan.worker_count();
-        let would_help = |id| is_short && claims.of(id) > gain_bytes_min && is_everywhere(ledger.track(id).policy);
-        let others = ledger.graphs().filter(|&id| id != full && would_help(id));
+        let would_help = |id| {
+            is_short && reservations.of(id) > gain_bytes_min && is_everywhere(cluster_state.layout_state(id).policy)
+        };
+        let others = cluster_state.graphs().filter(|&id| id != full && would_help(id));
         others.filter_map(|id| self.subject(id)).flat_map(|graph| self.worthwhile(&graph, Reason::Full)).collect()
     }
 
     /// A graph's own grid again: on roomier nodes if there are any, and otherwise only for a better hash.
     ///
     /// It must have taken updates since its last move, so that one request that is too large cannot move it for ever.
-    fn afresh(&self, id: MeasureId) -> Option<Prospect> {
-        let ledger = self.survey.ledger;
-        let graph =
-            (ledger.is_graph(id) && !ledger.track(id).needs.is_short_of_promise()).then(|| self.subject(id))??;
-        let (track, part) = (ledger.track(id), &ledger.board().measures[&id]);
+    fn afresh(&self, id: LayoutId) -> Option<Prospect> {
+        let cluster_state = self.survey.cluster_state;
+        let graph = (cluster_state.is_graph(id) && !cluster_state.layout_state(id).needs.is_short_of_promise())
+            .then(|| self.subject(id))??;
+        let (layout_state, part) = (cluster_state.layout_state(id), &cluster_state.placement().measures[&id]);
         let (shape, free_bytes) = (self.shape(&graph, graph.layout.setup.grid), self.free_bytes(id, Reason::Unlucky));
         let count = shape.1.grid.cell_count() * shape.1.copies;
-        let &(best_bytes, _) = free_bytes.get(count - 1).filter(|_| track.touched > part.graph.since)?;
-        let is_runner = |node| part.runners.iter().flatten().any(|&runner| runner == node);
-        let &(present_bytes, _) = free_bytes.iter().rfind(|&&(_, node)| is_runner(node))?;
+        let &(best_bytes, _) = free_bytes.get(count - 1).filter(|_| layout_state.touched > part.graph.since)?;
+        let is_replica_node = |node| part.replica_nodes.iter().flatten().any(|&replica_node| replica_node == node);
+        let &(present_bytes, _) = free_bytes.iter().rfind(|&&(_, node)| is_replica_node(node))?;
         let allowance_bytes = match 100 * best_bytes >= Reason::Unlucky.gain_percent_min() * present_bytes {
             true => best_bytes,
-            false => best_bytes.min(track.needs.settled_bytes() / 100 * REHASHED_PERCENT_MAX),
+            false => best_bytes.min(layout_state.needs.settled_bytes() / 100 * REHASHED_PERCENT_MAX),
         };
         Some(self.prospect(&graph, Reason::Unlucky, shape, allowance_bytes))
     }
 
     /// For each graph, the layouts that might help it to fit `resized` nodes: on its own grid, and then on ever smaller ones.
     pub fn prospects_to_fit(mut self, resized: &[NodeEntry]) -> Vec<Vec<Prospect>> {
-        let ledger = self.survey.ledger;
+        let cluster_state = self.survey.cluster_state;
         let entry = |node: NodeEntry| resized.iter().find(|new| new.id == node.id).cloned().unwrap_or(node);
-        let members = Vec::from_iter(ledger.staying_members().into_iter().map(entry));
+        let members = Vec::from_iter(cluster_state.staying_members().into_iter().map(entry));
         self.plan = self.plan.for_members(members.clone());
         let workers = members.iter().filter(|node| node.roles.worker);
         let budgets = Vec::from_iter(workers.map(|node| (node.id, self.plan.budget_for(node))));
@@ -251,35 +262,36 @@ impl<'a> Layouts<'a> {
             };
             is_shrinking.then_some(own.grid).into_iter().chain(grids).map(on).collect()
         };
-        ledger.graphs().filter_map(|id| self.subject(id)).map(of).collect()
+        cluster_state.graphs().filter_map(|id| self.subject(id)).map(of).collect()
     }
 
-    fn subject(&self, id: MeasureId) -> Option<Subject<'a>> {
-        if !self.survey.ledger.can_export(id) {
+    fn subject(&self, id: LayoutId) -> Option<Subject<'a>> {
+        if !self.survey.cluster_state.can_export(id) {
             return None;
         }
-        let graph = &self.survey.ledger.board().measures[&id].graph;
+        let graph = &self.survey.cluster_state.placement().measures[&id].graph;
         let (kind, definition) = (self.kinds.get(&graph.definition.measure)?, &graph.definition);
         Some(Subject { id, kind, definition, layout: graph.layout, measure: kind.build(definition, &graph.layout) })
     }
 
-    fn reason(&self, graph: &Subject, refused: Option<MeasureId>) -> Option<Reason> {
-        let (track, setup) = (self.survey.ledger.track(graph.id), graph.layout.setup);
+    fn reason(&self, graph: &Subject, refused: Option<LayoutId>) -> Option<Reason> {
+        let (layout_state, setup) = (self.survey.cluster_state.layout_state(graph.id), graph.layout.setup);
         let (widest, _) = self.plan.widest_shape(graph.kind.is_urgent());
         // A small graph does no harm with two cells on a node, unless they keep a drain from ending.
         let split_count = if graph.kind.is_urgent() { self.plan.cells_per_worker_max() } else { 1 };
         let cells_per_worker_max = if self.is_drain_stuck { 1 } else { 2 * split_count };
-        let is_crowded = setup.grid.cell_count() * track.policy.copies
+        let is_crowded = setup.grid.cell_count() * layout_state.policy.copies
             > cells_per_worker_max * self.plan.worker_count()
             && setup.grid.cell_count() > widest.setup.grid.cell_count();
-        let stored_bytes = track.needs.need(Depth::Settled).stored_bytes(graph.measure.empty().need());
+        let stored_bytes = layout_state.needs.need(Depth::Settled).stored_bytes(graph.measure.empty().need());
         if is_crowded || setup.cell_bytes_max / 2 > widest.setup.cell_bytes_max {
             Some(Reason::Oversized)
         } else if refused == Some(graph.id) {
             // If it still has room of its own, smaller requests will fit.
-            (!track.needs.is_short_of_promise()).then_some(Reason::Full)
+            (!layout_state.needs.is_short_of_promise()).then_some(Reason::Full)
         } else {
-            (stored_bytes >= self.large_bytes(graph) && !self.survey.ledger.has_promises()).then_some(Reason::Large)
+            (stored_bytes >= self.large_bytes(graph) && !self.survey.cluster_state.has_promises())
+                .then_some(Reason::Large)
         }
     }
 
@@ -298,7 +310,7 @@ impl<'a> Layouts<'a> {
             share_bytes(free_bytes, grid, copies).min(spare_bytes)
         };
         // Where it is, it may use any node.
-        let copies = self.survey.ledger.track(graph.id).policy.copies;
+        let copies = self.survey.cluster_state.layout_state(graph.id).policy.copies;
         let here_bytes = self.free_bytes(graph.id, Reason::Full);
         let [present, present_memory] =
             [allowance_bytes(&here_bytes, setup.grid, copies), share_bytes(&here_bytes, setup.grid, copies)]
@@ -331,9 +343,9 @@ impl<'a> Layouts<'a> {
             let ((layout, policy), allowance_bytes) =
                 (self.shape(graph, grid), allowance_bytes(&free_bytes, grid, policy.copies));
             // A graph that fills its nodes may not be able to afford the working memory of a larger grid as well.
-            let frugal = Layout { working_room_bytes: graph.layout.working_room_bytes, ..layout };
+            let frugal = Layout { working_quota_bytes: graph.layout.working_quota_bytes, ..layout };
             let layouts =
-                [layout].into_iter().chain((frugal.working_room_bytes < layout.working_room_bytes).then_some(frugal));
+                [layout].into_iter().chain((frugal.working_quota_bytes < layout.working_quota_bytes).then_some(frugal));
             layouts.map(move |layout| self.prospect(graph, reason, (layout, policy), allowance_bytes))
         });
         prospects.take(PROSPECTS_MAX).collect()
@@ -351,15 +363,22 @@ impl<'a> Layouts<'a> {
     }
 
     /// What each worker could give one cell of a graph, were it rid of the present ones. The most comes first.
-    fn free_bytes(&self, id: MeasureId, reason: Reason) -> Vec<(u64, NodeId)> {
-        let (survey, claims) = (self.survey, reason.claims(self.survey.ledger).with(id, 0));
+    fn free_bytes(&self, id: LayoutId, reason: Reason) -> Vec<(u64, NodeId)> {
+        let (survey, reservations) = (self.survey, reason.reservations(self.survey.cluster_state).with(id, 0));
         let free = |mut member: Member| {
             member.forget(id);
             member.dropped.clear();
-            [Task::Run, Task::Relay].into_iter().for_each(|task| member.give(Duty { measure: id, task, number: 0 }));
-            member.room_bytes().saturating_sub(claims.on(&member))
+            [Task::Run, Task::Relay]
+                .into_iter()
+                .for_each(|task| member.give(Assignment { measure: id, task, number: 0 }));
+            member.quota_bytes().saturating_sub(reservations.on(&member))
         };
-        let workers = survey.ledger.seats.members.iter().filter(|&(&node, _)| survey.is_reliable(node, Task::Run));
+        let workers = survey
+            .cluster_state
+            .placement_state
+            .members
+            .iter()
+            .filter(|&(&node, _)| survey.is_reliable(node, Task::Run));
         let mut free_bytes = Vec::from_iter(workers.map(|(&node, member)| (free(member.clone()), node)));
         free_bytes.sort_unstable_by_key(|&(bytes, _)| Reverse(bytes));
         free_bytes
@@ -373,15 +392,17 @@ impl<'a> Layouts<'a> {
     ///
     /// But manual batches are for runs that must agree. With those, its seed follows from the last, which is as secret.
     fn rehashed(&self, graph: &Subject, (mut layout, policy): (Layout, Policy)) -> (Layout, Policy) {
-        layout.setup.seed = if self.survey.ledger.is_manual { mix(graph.layout.setup.seed) } else { self.fresh_seed };
+        layout.setup.seed =
+            if self.survey.cluster_state.is_manual { mix(graph.layout.setup.seed) } else { self.fresh_seed };
         (layout, policy)
     }
 
     fn prospect(&self, graph: &Subject, reason: Reason, shape: (Layout, Policy), allowance_bytes: u64) -> Prospect {
         let ((layout, policy), kind, definition) = (shape, graph.kind.clone(), graph.definition.clone());
-        let (from, track) = (graph.id, self.survey.ledger.track(graph.id));
-        let marks = [track.saved_updates, track.unpublished_updates(), track.needs.settled_bytes()];
-        let quota_bytes = self.survey.ledger.cell_quota_bytes(from, policy);
+        let (from, layout_state) = (graph.id, self.survey.cluster_state.layout_state(graph.id));
+        let marks =
+            [layout_state.saved_updates, layout_state.unpublished_updates(), layout_state.needs.settled_bytes()];
+        let quota_bytes = self.survey.cluster_state.cell_quota_bytes(from, policy);
         let allowance_bytes = allowance_bytes.min(quota_bytes.filter(|_| !reason.is_pressing()).unwrap_or(u64::MAX));
         Prospect { from, reason, kind, definition, layout, policy, allowance_bytes, budgets: Vec::new(), marks }
     }
@@ -396,51 +417,58 @@ fn share_bytes(free_bytes: &[(u64, NodeId)], grid: Grid, copies: usize) -> u64 {
 
 impl Survey<'_> {
     /// Finds nodes for a new layout, if there is room. It tries for those that leave each cell most of its allowance.
-    pub fn place_candidate(&self, candidate: Candidate) -> Option<Regrid> {
-        let ledger = self.ledger;
-        let (from, to) = (Some(candidate.regrid.from).filter(|&id| ledger.has(id))?, ledger.board().next_measure);
-        let need_bytes = ledger.need_by_now(&candidate.regrid).claim_bytes(0);
+    pub fn place_candidate(&self, candidate: Candidate) -> Option<MigrationPlan> {
+        let cluster_state = self.cluster_state;
+        let (from, to) = (
+            Some(candidate.migration_plan.from).filter(|&id| cluster_state.has(id))?,
+            cluster_state.placement().next_measure,
+        );
+        let need_bytes = cluster_state.need_by_now(&candidate.migration_plan).reservation_bytes(0);
         let wanted_bytes = need_bytes.max(candidate.allowance_bytes / 5 * 4);
         let place = |members: &BTreeMap<NodeId, Member>, old_bytes, new_bytes| {
-            let claims = candidate.reason.claims(ledger).with(from, old_bytes).with(to, new_bytes);
-            self.place_among(members.clone(), claims, candidate.regrid.policy, None)
+            let reservations = candidate.reason.reservations(cluster_state).with(from, old_bytes).with(to, new_bytes);
+            self.place_among(members.clone(), reservations, candidate.migration_plan.policy, None)
         };
-        let without_old = ledger.members_without(from);
+        let without_old = cluster_state.members_without(from);
         // Beside the old cells, a node must have room for both now, and for what is wanted once they have gone.
-        let beside_bytes = (ledger.claims().of(from) + need_bytes).saturating_sub(wanted_bytes);
+        let beside_bytes = (cluster_state.reservations().of(from) + need_bytes).saturating_sub(wanted_bytes);
         let mut resized = without_old.clone();
         for &(node, budget) in &candidate.budgets {
             resized.entry(node).and_modify(|member| member.budget = budget);
         }
         let placement = (Some(&resized).filter(|_| !candidate.budgets.is_empty()))
             .and_then(|resized| place(resized, 0, need_bytes))
-            .or_else(|| place(&ledger.seats.members, beside_bytes, wanted_bytes))
+            .or_else(|| place(&cluster_state.placement_state.members, beside_bytes, wanted_bytes))
             .or_else(|| place(&without_old, 0, wanted_bytes))
             .or_else(|| place(&without_old, 0, need_bytes))?;
-        Some(Regrid { placement, ..candidate.regrid })
+        Some(MigrationPlan { placement, ..candidate.migration_plan })
     }
 
     /// The moves after which the graphs fit the `resized` nodes, if there are any. `options` has a list for each graph,
     /// of its [`Layouts::prospects_to_fit`] that it fits. They are tried out on a copy of the ledger.
     ///
     /// Graphs keep their grids if that is enough. If not they get fewer cells, as each cell has working memory of its own.
-    pub fn moves_to_fit(&self, resized: &[Resized], options: &[Vec<Candidate>]) -> Option<Vec<Regrid>> {
-        let (ledger, claims) = (self.ledger, self.ledger.claims());
-        let mut options =
-            Vec::from_iter(options.iter().filter(|it| it.first().is_some_and(|it| ledger.has(it.regrid.from))));
-        let present = |list: &[Candidate]| (list[0].regrid.from, ledger.track(list[0].regrid.from).policy);
+    pub fn moves_to_fit(&self, resized: &[Resized], options: &[Vec<Candidate>]) -> Option<Vec<MigrationPlan>> {
+        let (cluster_state, reservations) = (self.cluster_state, self.cluster_state.reservations());
+        let mut options = Vec::from_iter(
+            options.iter().filter(|it| it.first().is_some_and(|it| cluster_state.has(it.migration_plan.from))),
+        );
+        let present = |list: &[Candidate]| {
+            (list[0].migration_plan.from, cluster_state.layout_state(list[0].migration_plan.from).policy)
+        };
         let present_bytes = |list: &[Candidate]| {
             let (id, policy) = present(list);
-            claims.of(id) * (policy.grid.cell_count() * policy.copies) as u64
+            reservations.of(id) * (policy.grid.cell_count() * policy.copies) as u64
         };
         // The largest are the hardest to place, so they go first.
         options.sort_by_key(|list| Reverse(present_bytes(list)));
-        let on_own_grid = |list: &&Vec<Candidate>| (list[0].regrid.policy.grid == present(list).1.grid).then_some(0);
+        let on_own_grid =
+            |list: &&Vec<Candidate>| (list[0].migration_plan.policy.grid == present(list).1.grid).then_some(0);
         let mut chosen = Vec::from_iter(options.iter().map(on_own_grid));
         loop {
             let moves = options.iter().zip(&chosen).filter_map(|(list, &at)| Some(&list[at?]));
-            if let Some(regrids) = self.try_moves(resized, moves) {
-                return Some(regrids);
+            if let Some(migration_plans) = self.try_moves(resized, moves) {
+                return Some(migration_plans);
             }
             let saving = |graph: usize| {
                 let list = options[graph];
@@ -455,24 +483,28 @@ impl Survey<'_> {
     }
 
     /// The first few of `moves` with their nodes, if the graphs fit the `resized` nodes after them.
-    fn try_moves<'c>(&self, resized: &[Resized], moves: impl Iterator<Item = &'c Candidate>) -> Option<Vec<Regrid>> {
-        let (mut trial, mut regrids) = (self.ledger.without_producers(), Vec::new());
+    fn try_moves<'c>(
+        &self,
+        resized: &[Resized],
+        moves: impl Iterator<Item = &'c Candidate>,
+    ) -> Option<Vec<MigrationPlan>> {
+        let (mut trial, mut migration_plans) = (self.cluster_state.without_producers(), Vec::new());
         let mut waiting = Vec::from_iter(moves);
         while !trial.can_resize(resized) {
             // One that cannot be placed yet may be once another has made room.
             let survey = Survey::new(&trial, self.roll, self.now_ms);
             let place = |(at, &it): (usize, &&Candidate)| Some((at, survey.place_candidate(it.clone())?));
-            let (at, regrid) = waiting.iter().enumerate().find_map(place)?;
-            trial.assume_moved(&regrid).then(|| waiting.remove(at))?;
-            regrids.push(regrid);
+            let (at, migration_plan) = waiting.iter().enumerate().find_map(place)?;
+            trial.assume_moved(&migration_plan).then(|| waiting.remove(at))?;
+            migration_plans.push(migration_plan);
         }
-        Some(regrids)
+        Some(migration_plans)
     }
 
     /// Whether every cell of `measure` is on a node that is up, and so could be asked.
-    pub fn has_live_cells(&self, measure: MeasureId) -> bool {
-        let runners = self.ledger.board().measures.get(&measure).map(|part| &part.runners);
-        runners.is_some_and(|cells| cells.iter().all(|nodes| nodes.iter().any(|&node| self.is_live(node))))
+    pub fn has_live_cells(&self, measure: LayoutId) -> bool {
+        let replica_nodes = self.cluster_state.placement().measures.get(&measure).map(|part| &part.replica_nodes);
+        replica_nodes.is_some_and(|cells| cells.iter().all(|nodes| nodes.iter().any(|&node| self.is_live(node))))
     }
 
     /// Whether no graph is moving, and every worker has long been either up or down.
@@ -480,11 +512,16 @@ impl Survey<'_> {
         let is_settled = |(&node, member): (&NodeId, &Member)| match self.roll.heard(node) {
             Some(heard) if self.is_live(node) => {
                 heard.steady_since_ms + STEADY_MS <= self.now_ms
-                    && !self.ledger.once_wound_down(member).is_releasing_much()
+                    && !self.cluster_state.once_wound_down(member).is_releasing_much()
             }
             _ => self.roll.silence_ms(node, self.now_ms) >= ABSENT_MS,
         };
-        let mut workers = self.ledger.seats.members.iter().filter(|&(&node, _)| self.ledger.seats.is_worker(node));
-        !self.ledger.is_moving() && workers.all(is_settled)
+        let mut workers = self
+            .cluster_state
+            .placement_state
+            .members
+            .iter()
+            .filter(|&(&node, _)| self.cluster_state.placement_state.is_worker(node));
+        !self.cluster_state.is_moving() && workers.all(is_settled)
     }
 }

@@ -5,14 +5,14 @@
 
 use std::collections::BTreeMap;
 
-use roundhouse_model::{MeasureId, NodeId};
+use roundhouse_model::{LayoutId, NodeId};
 use roundhouse_plan::REPLICAS;
 use roundhouse_protocol::{CellFailure, MeasureStatus, Vitals};
 use roundhouse_rounds::Kinds;
 
 use super::Survey;
 use crate::needs::Depth;
-use crate::{Duty, Task};
+use crate::{Assignment, Task};
 
 /// The most problems that are spelled out. The rest are counted.
 const PROBLEMS_MAX: usize = 12;
@@ -24,27 +24,34 @@ const NEARLY_FULL: f64 = 0.9;
 impl Survey<'_> {
     /// What is wrong with the workers and the results, in words for an operator.
     pub fn problems(&self) -> Vec<String> {
-        let stalls = self.ledger.measures().filter(|&id| !self.ledger.is_dropped(id)).filter_map(|measure| {
-            let track = self.ledger.track(measure);
-            let (batch, ran_ms) = (track.in_flight.front()?.job.batch, self.now_ms - track.running_since_ms()?);
-            let limit_ms = track.policy.overdue_ms.max(4 * track.typical(|timing| timing.ran_ms));
-            (ran_ms > limit_ms)
-                .then(|| format!("{} has worked on batch {batch} for {} s", self.ledger.name(measure), ran_ms / 1000))
-        });
-        let shortfalls =
-            self.ledger.seats.duties().filter(|&duty| !self.is_new(duty)).filter_map(|duty| self.shortfall(duty));
+        let stalls =
+            self.cluster_state.measures().filter(|&id| !self.cluster_state.is_dropped(id)).filter_map(|measure| {
+                let layout_state = self.cluster_state.layout_state(measure);
+                let (batch, ran_ms) =
+                    (layout_state.in_flight.front()?.job.batch, self.now_ms - layout_state.running_since_ms()?);
+                let limit_ms = layout_state.policy.overdue_ms.max(4 * layout_state.typical(|timing| timing.ran_ms));
+                (ran_ms > limit_ms).then(|| {
+                    format!("{} has worked on batch {batch} for {} s", self.cluster_state.name(measure), ran_ms / 1000)
+                })
+            });
+        let shortfalls = self
+            .cluster_state
+            .placement_state
+            .assignments()
+            .filter(|&assignment| !self.is_new(assignment))
+            .filter_map(|assignment| self.shortfall(assignment));
         let failures = self.failures().map(|(node, CellFailure { measure, cell, error })| {
             format!(
                 "the job of graph {} keeps failing in cell {cell} on node {node}: {error}. Its saved updates are kept: \
                  restart the nodes with a program that is mended, or drop the graph",
-                self.ledger.name(*measure)
+                self.cluster_state.name(*measure)
             )
         });
-        let stranded = self.ledger.graphs().filter(|&id| self.ledger.track(id).is_stranded).map(|id| {
+        let stranded = self.cluster_state.graphs().filter(|&id| self.cluster_state.layout_state(id).is_stranded).map(|id| {
             format!(
                 "the forced recovery has found no checkpoint of graph {}, which may have been dropped in the lost history. It \
                  takes no updates: start the workers that have one, or drop it and restore a backup",
-                self.ledger.name(id)
+                self.cluster_state.name(id)
             )
         });
         let mut all = self
@@ -52,7 +59,7 @@ impl Survey<'_> {
             .into_iter()
             .chain(self.short_log())
             .chain(stranded)
-            .chain(self.ledger.graphs().filter_map(|id| self.wait_for_room(id)))
+            .chain(self.cluster_state.graphs().filter_map(|id| self.wait_for_room(id)))
             .chain(failures)
             .chain(stalls)
             .chain(shortfalls);
@@ -61,9 +68,9 @@ impl Survey<'_> {
         problems
     }
 
-    fn wait_for_room(&self, graph: MeasureId) -> Option<String> {
-        let (name, needs) = (self.ledger.name(graph), &self.ledger.track(graph).needs);
-        self.ledger.lacks_nodes(graph).then(|| match needs.is_unknown() {
+    fn wait_for_room(&self, graph: LayoutId) -> Option<String> {
+        let (name, needs) = (self.cluster_state.name(graph), &self.cluster_state.layout_state(graph).needs);
+        self.cluster_state.lacks_nodes(graph).then(|| match needs.is_unknown() {
             true => format!("graph {name} waits until a worker with free room can read its checkpoint"),
             false => format!(
                 "graph {name} waits for room: since the forced recovery each of its cells needs {} MiB. Give the nodes more \
@@ -82,7 +89,7 @@ impl Survey<'_> {
         });
         self.nearly_full(kinds)
             .into_iter()
-            .chain(self.lost_twins())
+            .chain(self.lost_replicas())
             .chain(self.slow_nodes())
             .chain(restored)
             .chain(self.zone_warnings())
@@ -94,9 +101,9 @@ impl Survey<'_> {
     ///
     /// What is kept only for a replay does not count. On a quiet cluster it stays until an insert wants it, however much was deleted.
     fn nearly_full(&self, kinds: &Kinds) -> Option<String> {
-        let [settled, reserved] = [Depth::Settled, Depth::Reserved].map(|depth| self.ledger.fullness_at(depth));
+        let [settled, reserved] = [Depth::Settled, Depth::Reserved].map(|depth| self.cluster_state.fullness_at(depth));
         let is_refusing =
-            self.ledger.refused_percent.is_some_and(|then| 100. * settled > f64::from(then) * NEARLY_FULL);
+            self.cluster_state.refused_percent.is_some_and(|then| 100. * settled > f64::from(then) * NEARLY_FULL);
         let (fullness, remark) = match () {
             () if is_refusing => (settled, ", and has refused inserts"),
             () if settled > NEARLY_FULL => (settled, ""),
@@ -111,7 +118,7 @@ impl Survey<'_> {
     /// What would give the largest graph more room.
     fn remedies_for_room(&self, kinds: &Kinds) -> String {
         let largest = self.measures().into_iter().max_by_key(|(_, status)| status.memory_bytes);
-        let measure = |id| self.ledger.board().measures[id].graph.measure(kinds);
+        let measure = |id| self.cluster_state.placement().measures[id].graph.measure(kinds);
         match largest.as_ref().filter(|(id, _)| measure(id).is_some_and(|measure| measure.has_most_vertices())) {
             Some((_, MeasureStatus { name, .. })) => {
                 format!("add nodes, or delete edges. Larger nodes would hold no more of the vertices of {name}")
@@ -121,7 +128,8 @@ impl Survey<'_> {
     }
 
     fn slow_nodes(&self) -> Option<String> {
-        let slow = self.ledger.seats.members.keys().filter(|&&node| self.is_benched(node, Task::Keep));
+        let slow =
+            self.cluster_state.placement_state.members.keys().filter(|&&node| self.is_quarantined(node, Task::Keep));
         let nodes = Vec::from_iter(slow.map(|node| node.0).take(PROBLEMS_MAX));
         (!nodes.is_empty()).then(|| {
             format!(
@@ -132,14 +140,15 @@ impl Survey<'_> {
     }
 
     /// A lost twin is given a successor at once if there is room, so one that is missing needs an operator.
-    fn lost_twins(&self) -> Option<String> {
-        let is_short = |&duty: &Duty| {
-            let left = self.holders_where(duty, |node| self.is_live(node) || self.is_trusted(node, Task::Run)).len();
-            duty.task == Task::Run
-                && self.ledger.is_graph(duty.measure)
-                && (1..self.ledger.track(duty.measure).policy.copies).contains(&left)
+    fn lost_replicas(&self) -> Option<String> {
+        let is_short = |&assignment: &Assignment| {
+            let left =
+                self.holders_where(assignment, |node| self.is_live(node) || self.is_trusted(node, Task::Run)).len();
+            assignment.task == Task::Run
+                && self.cluster_state.is_graph(assignment.measure)
+                && (1..self.cluster_state.layout_state(assignment.measure).policy.copies).contains(&left)
         };
-        let count = self.ledger.seats.duties().filter(is_short).count();
+        let count = self.cluster_state.placement_state.assignments().filter(is_short).count();
         (count > 0).then(|| {
             format!(
                 "{count} cells have lost a replica that no worker has room for: bring its node back, or add a worker"
@@ -149,49 +158,59 @@ impl Survey<'_> {
 
     /// How many stable checkpoints lack a copy that the node `new`, or another worker that is up, could keep.
     pub fn checkpoints_to_copy(&self, new: NodeId) -> usize {
-        let seats = &self.ledger.seats;
-        let keepers = seats.members.keys().filter(|&&node| node == new || self.is_trusted(node, Task::Keep));
-        let wanted = keepers.count().min(seats.replicas);
-        let is_saved =
-            |duty: &Duty| duty.task == Task::Keep && self.ledger.board().measures[&duty.measure].has_checkpoint();
-        seats.duties().filter(is_saved).filter(|&duty| self.muster(duty).0.len() < wanted).count()
+        let placement_state = &self.cluster_state.placement_state;
+        let checkpoint_replicas =
+            placement_state.members.keys().filter(|&&node| node == new || self.is_trusted(node, Task::Keep));
+        let wanted = checkpoint_replicas.count().min(placement_state.replicas);
+        let is_saved = |assignment: &Assignment| {
+            assignment.task == Task::Keep
+                && self.cluster_state.placement().measures[&assignment.measure].has_checkpoint()
+        };
+        placement_state
+            .assignments()
+            .filter(is_saved)
+            .filter(|&assignment| self.muster(assignment).0.len() < wanted)
+            .count()
     }
 
     /// What would stop if one more worker were lost, if anything would.
     pub fn single_point_of_failure(&self) -> Option<String> {
-        self.ledger.single_point_of_failure(|node| self.is_live(node))
+        self.cluster_state.single_point_of_failure(|node| self.is_live(node))
     }
 
     /// How each measure is keeping up.
-    pub fn measures(&self) -> BTreeMap<MeasureId, MeasureStatus> {
-        self.ledger.measure_statuses(self.now_ms)
+    pub fn measures(&self) -> BTreeMap<LayoutId, MeasureStatus> {
+        self.cluster_state.measure_statuses(self.now_ms)
     }
 
     /// The memory and traffic of each member that has been heard from lately.
     pub fn vitals(&self) -> BTreeMap<NodeId, Vitals> {
-        let live = self.ledger.seats.members.keys().filter(|&&node| self.is_live(node));
-        live.filter_map(|&node| Some((node, self.roll.heard(node)?.pulse.vitals))).collect()
+        let live = self.cluster_state.placement_state.members.keys().filter(|&&node| self.is_live(node));
+        live.filter_map(|&node| Some((node, self.roll.heard(node)?.heartbeat.vitals))).collect()
     }
 
     /// Whether the nodes cannot have said yet that they do `duty`. Until its first checkpoint, the log has all of a graph.
-    fn is_new(&self, duty: Duty) -> bool {
-        self.ledger.track(duty.measure).created_ms.is_some_and(|created_ms| self.now_ms < created_ms + NEW_FOR_MS)
-            && !self.ledger.board().measures[&duty.measure].has_checkpoint()
+    fn is_new(&self, assignment: Assignment) -> bool {
+        self.cluster_state
+            .layout_state(assignment.measure)
+            .created_ms
+            .is_some_and(|created_ms| self.now_ms < created_ms + NEW_FOR_MS)
+            && !self.cluster_state.placement().measures[&assignment.measure].has_checkpoint()
     }
 
     /// A cluster that began with one node is promised three replicas from its third node on, and has them a little later.
     fn short_log(&self) -> Option<String> {
-        let seats = &self.ledger.seats;
-        (seats.members.len() >= REPLICAS && seats.replicas < REPLICAS).then(|| {
+        let placement_state = &self.cluster_state.placement_state;
+        (placement_state.members.len() >= REPLICAS && placement_state.replicas < REPLICAS).then(|| {
             format!(
                 "the log has {} of its {REPLICAS} replicas: if that lasts, run `roundhouse add` again",
-                seats.replicas
+                placement_state.replicas
             )
         })
     }
 
     fn strangers(&self) -> Option<String> {
-        let mut strangers = self.ledger.seats.members.keys().filter(|&&node| self.is_stranger(node));
+        let mut strangers = self.cluster_state.placement_state.members.keys().filter(|&&node| self.is_stranger(node));
         let (first, more) = (strangers.next()?, strangers.count());
         Some(format!(
             "node {first} and {more} more follow an earlier log with this cluster's id, whose disks were emptied or \
@@ -199,15 +218,17 @@ impl Survey<'_> {
         ))
     }
 
-    fn shortfall(&self, duty: Duty) -> Option<String> {
-        let (doing, missing) = self.muster(duty);
+    fn shortfall(&self, assignment: Assignment) -> Option<String> {
+        let (doing, missing) = self.muster(assignment);
         // A twin holds no saved data, so one that is lost for good, with no room to rebuild it, is no lasting problem.
-        let expected = self.holders_where(duty, |node| self.is_trusted(node, duty.task)).len();
-        let is_done = match duty.task {
+        let expected = self.holders_where(assignment, |node| self.is_trusted(node, assignment.task)).len();
+        let is_done = match assignment.task {
             Task::Keep => self.is_enough(&doing),
-            Task::Run | Task::Relay => doing.len() >= expected.clamp(1, self.ledger.track(duty.measure).policy.copies),
+            Task::Run | Task::Relay => {
+                doing.len() >= expected.clamp(1, self.cluster_state.layout_state(assignment.measure).policy.copies)
+            }
         };
-        let (what, state) = match duty.task {
+        let (what, state) = match assignment.task {
             _ if is_done => return None,
             Task::Run => ("cell", "is not caught up"),
             Task::Relay => ("relay", "is not running"),
@@ -215,6 +236,10 @@ impl Survey<'_> {
         };
         let missing: Vec<u32> = missing.iter().map(|node| node.0).collect();
         let place = if missing.is_empty() { "enough machines".to_owned() } else { format!("nodes {missing:?}") };
-        Some(format!("{what} {} of {} {state} on {place}", duty.number, self.ledger.name(duty.measure)))
+        Some(format!(
+            "{what} {} of {} {state} on {place}",
+            assignment.number,
+            self.cluster_state.name(assignment.measure)
+        ))
     }
 }

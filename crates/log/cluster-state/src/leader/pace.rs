@@ -17,13 +17,13 @@
 //!
 //! A graph that is not urgent rests between long jobs, for as long as its `refresh_ms` allows and nobody is waiting for it.
 
-use roundhouse_model::{Batch, MeasureId};
+use roundhouse_model::{Batch, LayoutId};
 
 use super::Roll;
+use crate::layout_state::{LayoutState, Wear};
 use crate::limits::{CHECKPOINT_EVERY_JOBS, checkpoint_every_work_ms};
 use crate::results::READABLE_MS;
-use crate::track::{Track, Wear};
-use crate::{Closing, DIAGONAL_UPDATES_MAX, Ledger};
+use crate::{Closing, ClusterState, DIAGONAL_UPDATES_MAX};
 
 /// The least time between two closes is this many times a job's, up to the second figure. Longer jobs follow each other at once.
 const PAUSE_PER_JOB: u64 = 3;
@@ -76,37 +76,60 @@ pub enum Turn {
 
 impl Pace<'_> {
     /// What to do at `now_ms`.
-    pub fn turn(self, ledger: &Ledger, now_ms: u64) -> Turn {
-        if ledger.is_manual || ledger.closing_obstacle().is_some() {
+    pub fn turn(self, cluster_state: &ClusterState, now_ms: u64) -> Turn {
+        if cluster_state.is_manual || cluster_state.closing_obstacle().is_some() {
             return Turn::Rest;
         }
-        let (bound, pause_ms) = (ledger.bound(), self.pause_ms(ledger));
+        let (bound, pause_ms) = (cluster_state.bound(), self.pause_ms(cluster_state));
         // A client's close is for every urgent graph, so it waits for them all.
-        let is_asked = |measure| self.is_asked && ledger.is_urgent(measure) && !ledger.track(measure).is_halted;
-        let awaits =
-            |&measure: &MeasureId| bound.contains(&measure) || (is_asked(measure) && !ledger.is_dropped(measure));
-        let reached = |(id, track): (_, &Track)| {
-            if bound.contains(id) && track.closed_ms.is_some() { track.newest_job() } else { track.touched }
+        let is_asked = |measure| {
+            self.is_asked && cluster_state.is_urgent(measure) && !cluster_state.layout_state(measure).is_halted
         };
-        let awaited =
-            ledger.tracks.iter().filter(|(id, _)| !ledger.is_dropped(**id)).map(reached).max().unwrap_or_default();
-        let wants = ledger.graphs().filter_map(|id| Some((id, self.wants_job_ms(ledger, id, pause_ms, awaited)?)));
+        let awaits =
+            |&measure: &LayoutId| bound.contains(&measure) || (is_asked(measure) && !cluster_state.is_dropped(measure));
+        let reached = |(id, layout_state): (_, &LayoutState)| {
+            if bound.contains(id) && layout_state.closed_ms.is_some() {
+                layout_state.newest_job()
+            } else {
+                layout_state.touched
+            }
+        };
+        let awaited = cluster_state
+            .layout_states
+            .iter()
+            .filter(|(id, _)| !cluster_state.is_dropped(**id))
+            .map(reached)
+            .max()
+            .unwrap_or_default();
+        let wants = cluster_state
+            .graphs()
+            .filter_map(|id| Some((id, self.wants_job_ms(cluster_state, id, pause_ms, awaited)?)));
         let wants = Vec::from_iter(wants);
-        let free = ledger.measures().filter(awaits).map(|measure| self.free_ms(ledger.track(measure), pause_ms));
+        let free = cluster_state
+            .measures()
+            .filter(awaits)
+            .map(|measure| self.free_ms(cluster_state.layout_state(measure), pause_ms));
         // Graphs that are ready at about the same time share a close, and from then on keep in step.
-        let last_close_ms =
-            ledger.tracks.values().filter_map(|track| track.closed_ms).max().filter(|_| bound.is_empty());
+        let last_close_ms = cluster_state
+            .layout_states
+            .values()
+            .filter_map(|layout_state| layout_state.closed_ms)
+            .max()
+            .filter(|_| bound.is_empty());
         let paced_ms = last_close_ms.map(|closed_ms| {
-            self.claims_free_ms(ledger, pause_ms).min(closed_ms + CLAIMS_PAUSE_MS_MAX).max(closed_ms + pause_ms / 2)
+            self.claims_free_ms(cluster_state, pause_ms)
+                .min(closed_ms + CLAIMS_PAUSE_MS_MAX)
+                .max(closed_ms + pause_ms / 2)
         });
         let wanted_ms = wants.iter().map(|&(_, at_ms)| at_ms).chain(self.is_asked.then_some(0)).min();
-        match wanted_ms.map(|wanted_ms| free.chain(paced_ms).chain(paid_ms(ledger)).fold(wanted_ms, u64::max)) {
+        match wanted_ms.map(|wanted_ms| free.chain(paced_ms).chain(paid_ms(cluster_state)).fold(wanted_ms, u64::max)) {
             None | Some(u64::MAX) => Turn::Rest,
             Some(at_ms) if at_ms > now_ms => Turn::WaitUntil(at_ms),
             Some(_) => {
                 let ready = wants.into_iter().filter(|(measure, at_ms)| !bound.contains(measure) && *at_ms <= now_ms);
                 let joining = Vec::from_iter(ready.map(|(measure, _)| measure));
-                let unworn = bound.iter().chain(&joining).filter(|&&id| self.puts_checkpoint_off(ledger, id, pause_ms));
+                let unworn =
+                    bound.iter().chain(&joining).filter(|&&id| self.puts_checkpoint_off(cluster_state, id, pause_ms));
                 let saving = unworn.copied().collect();
                 Turn::Close(Closing { joining, frees_room: self.wants_room, is_for_backup: false, saving })
             }
@@ -115,87 +138,104 @@ impl Pace<'_> {
 
     /// The least time between two jobs of an urgent measure. It is longer if so many are busy that their results would
     /// not all fit.
-    fn pause_ms(self, ledger: &Ledger) -> u64 {
-        let least_ms = if ledger.is_short_of_entries() { SPARING_PAUSE_MS } else { CLOSE_PAUSE_MS_MIN };
-        let is_busy = |track: &&Track| track.closed_ms.is_some_and(|at_ms| ledger.now_ms < at_ms + BUSY_FOR_MS);
-        let busy_count = ledger.tracks.values().filter(is_busy).count() as u64;
-        let sharing_ms = busy_count * READABLE_MS / (ledger.all_results_max() as u64 / 8 * 7);
+    fn pause_ms(self, cluster_state: &ClusterState) -> u64 {
+        let least_ms = if cluster_state.is_short_of_entries() { SPARING_PAUSE_MS } else { CLOSE_PAUSE_MS_MIN };
+        let is_busy = |layout_state: &&LayoutState| {
+            layout_state.closed_ms.is_some_and(|at_ms| cluster_state.now_ms < at_ms + BUSY_FOR_MS)
+        };
+        let busy_count = cluster_state.layout_states.values().filter(is_busy).count() as u64;
+        let sharing_ms = busy_count * READABLE_MS / (cluster_state.all_results_max() as u64 / 8 * 7);
         self.pause_ms.unwrap_or(0).clamp(least_ms, CLOSE_PAUSE_MS_MAX).max(sharing_ms)
     }
 
     /// From when another job would find the cells of the urgent `track` free by the time it reached them.
-    fn free_ms(self, track: &Track, pause_ms: u64) -> u64 {
-        let slack_ms = if self.wants_slack { 2 * track.typical(|timing| timing.busy_ms) } else { 0 };
-        free_ms(track, self.own_pause_ms(track, pause_ms).max(slack_ms.min(SLACK_PAUSE_MS_MAX)))
+    fn free_ms(self, layout_state: &LayoutState, pause_ms: u64) -> u64 {
+        let slack_ms = if self.wants_slack { 2 * layout_state.typical(|timing| timing.busy_ms) } else { 0 };
+        free_ms(layout_state, self.own_pause_ms(layout_state, pause_ms).max(slack_ms.min(SLACK_PAUSE_MS_MAX)))
     }
 
     /// The least time between two jobs of `track`, if that of any graph is `pause_ms`.
-    fn own_pause_ms(self, track: &Track, pause_ms: u64) -> u64 {
-        let earned_ms = (PAUSE_PER_JOB * track.typical(|timing| timing.busy_ms)).min(CLOSE_PAUSE_MS);
+    fn own_pause_ms(self, layout_state: &LayoutState, pause_ms: u64) -> u64 {
+        let earned_ms = (PAUSE_PER_JOB * layout_state.typical(|timing| timing.busy_ms)).min(CLOSE_PAUSE_MS);
         if self.pause_ms.is_some() { pause_ms } else { pause_ms.max(earned_ms) }
     }
 
     /// Whether a checkpoint is due only because the jobs of `measure` are so many. It would hold up results, and a replay of
     /// many small jobs takes hardly longer than one of a few large ones.
-    fn puts_checkpoint_off(self, ledger: &Ledger, measure: MeasureId, pause_ms: u64) -> bool {
-        let track = ledger.track(measure);
-        let (Wear { jobs, work_ms, .. }, pause_ms) = (track.wear, self.own_pause_ms(track, pause_ms));
+    fn puts_checkpoint_off(self, cluster_state: &ClusterState, measure: LayoutId, pause_ms: u64) -> bool {
+        let layout_state = cluster_state.layout_state(measure);
+        let (Wear { jobs, work_ms, .. }, pause_ms) = (layout_state.wear, self.own_pause_ms(layout_state, pause_ms));
         let excess = u64::from(jobs) * CLOSE_PAUSE_MS.saturating_sub(pause_ms) / CLOSE_PAUSE_MS;
-        let work_ms = work_ms.saturating_sub(excess * track.travel_ms);
+        let work_ms = work_ms.saturating_sub(excess * layout_state.travel_ms);
         let (wear, expected_ms) =
-            (Wear { jobs: jobs - excess as u32, work_ms, ..track.wear }, track.typical(|it| it.ran_ms));
-        track.policy.every_batch
-            && (track.has_updates || track.is_unfinished)
+            (Wear { jobs: jobs - excess as u32, work_ms, ..layout_state.wear }, layout_state.typical(|it| it.ran_ms));
+        layout_state.policy.every_batch
+            && (layout_state.has_updates || layout_state.is_unfinished)
             && !self.wants_room
-            && ledger.is_checkpoint_due(measure, expected_ms)
-            && !ledger.is_checkpoint_due_after(wear, measure, expected_ms)
+            && cluster_state.is_checkpoint_due(measure, expected_ms)
+            && !cluster_state.is_checkpoint_due_after(wear, measure, expected_ms)
     }
 
     /// From when the graphs that would join a close for the sake of their claims are ready for it, unless they are far behind.
-    fn claims_free_ms(self, ledger: &Ledger, pause_ms: u64) -> u64 {
-        let joining = ledger.graphs().filter(|&id| ledger.track(id).has_claims() && ledger.job_obstacle(id).is_none());
-        joining.map(|measure| self.free_ms(ledger.track(measure), pause_ms)).max().unwrap_or(0)
+    fn claims_free_ms(self, cluster_state: &ClusterState, pause_ms: u64) -> u64 {
+        let joining = cluster_state
+            .graphs()
+            .filter(|&id| cluster_state.layout_state(id).has_claims() && cluster_state.job_obstacle(id).is_none());
+        joining.map(|measure| self.free_ms(cluster_state.layout_state(measure), pause_ms)).max().unwrap_or(0)
     }
 
     /// How long after its last close `measure` may put the next off, to save work.
-    fn rest_ms(self, ledger: &Ledger, measure: MeasureId) -> u64 {
-        let track = ledger.track(measure);
-        let is_awaited = self.roll.and_then(|roll| roll.awaited.get(&measure)) > Some(&track.newest_job());
-        if track.policy.every_batch || is_awaited || self.is_asked || self.has_held_writes {
+    fn rest_ms(self, cluster_state: &ClusterState, measure: LayoutId) -> u64 {
+        let layout_state = cluster_state.layout_state(measure);
+        let is_awaited = self.roll.and_then(|roll| roll.awaited.get(&measure)) > Some(&layout_state.newest_job());
+        if layout_state.policy.every_batch || is_awaited || self.is_asked || self.has_held_writes {
             return 0;
         }
-        let refresh_ms = ledger.board().measures[&measure].graph.definition.refresh_ms;
-        refresh_ms.min(JOBS_PER_REFRESH * track.typical(|timing| timing.busy_ms))
+        let refresh_ms = cluster_state.placement().measures[&measure].graph.definition.refresh_ms;
+        refresh_ms.min(JOBS_PER_REFRESH * layout_state.typical(|timing| timing.busy_ms))
     }
 
     /// From when `measure` would like a job, if it has a use for one. Some reader may be waiting for the batch `awaited`.
-    fn wants_job_ms(self, ledger: &Ledger, measure: MeasureId, pause_ms: u64, awaited: Batch) -> Option<u64> {
-        let track = ledger.track(measure);
+    fn wants_job_ms(
+        self,
+        cluster_state: &ClusterState,
+        measure: LayoutId,
+        pause_ms: u64,
+        awaited: Batch,
+    ) -> Option<u64> {
+        let layout_state = cluster_state.layout_state(measure);
         // Slow empty jobs alone call for no checkpoint, or the job that makes one could lead to the next for ever.
-        let has_changed =
-            track.wear.first_update.is_some() || track.wear.jobs >= CHECKPOINT_EVERY_JOBS || track.has_much_to_forget();
-        let wants_checkpoint =
-            (has_changed && ledger.is_checkpoint_due(measure, 0)) || (self.wants_room && ledger.can_free_room(measure));
+        let has_changed = layout_state.wear.first_update.is_some()
+            || layout_state.wear.jobs >= CHECKPOINT_EVERY_JOBS
+            || layout_state.has_much_to_forget();
+        let wants_checkpoint = (has_changed && cluster_state.is_checkpoint_due(measure, 0))
+            || (self.wants_room && cluster_state.can_free_room(measure));
         // One job seldom finishes what the last left. So the next need not wait for its result, which on a slow network
         // would leave the cells idle for two hops in seven. That costs one empty job at the end.
-        let is_asked = self.is_asked && track.policy.every_batch;
+        let is_asked = self.is_asked && layout_state.policy.every_batch;
         // After a forced recovery, clients may have seen later batches than any of the old generation that is left.
-        let is_outdated = ledger.is_outdated(measure);
-        let has_work = track.has_updates || track.is_unfinished || wants_checkpoint || is_asked || is_outdated;
+        let is_outdated = cluster_state.is_outdated(measure);
+        let has_work =
+            layout_state.has_updates || layout_state.is_unfinished || wants_checkpoint || is_asked || is_outdated;
         // A client of the first two graphs may wait, in either, for a batch that any receipt named.
-        let is_behind = track.newest_job() < awaited && ledger.board().measures[&measure].graph.created == Batch(0);
-        let since_ms = if track.has_updates { track.closed_updates_ms } else { track.closed_ms };
+        let is_behind = layout_state.newest_job() < awaited
+            && cluster_state.placement().measures[&measure].graph.created == Batch(0);
+        let since_ms = if layout_state.has_updates { layout_state.closed_updates_ms } else { layout_state.closed_ms };
         match since_ms {
-            _ if ledger.job_obstacle(measure).is_some() => None,
-            _ if is_filling(track) => Some(0),
-            _ if track.policy.every_batch && has_work => Some(self.free_ms(track, pause_ms)),
-            _ if !track.in_flight.is_empty() || !(has_work || is_behind) => None,
+            _ if cluster_state.job_obstacle(measure).is_some() => None,
+            _ if is_filling(layout_state) => Some(0),
+            _ if layout_state.policy.every_batch && has_work => Some(self.free_ms(layout_state, pause_ms)),
+            _ if !layout_state.in_flight.is_empty() || !(has_work || is_behind) => None,
             since_ms => {
-                let is_pressing = track.is_unfinished || wants_checkpoint || is_outdated;
-                let rest_ms = if is_pressing { 0 } else { self.rest_ms(ledger, measure) };
+                let is_pressing = layout_state.is_unfinished || wants_checkpoint || is_outdated;
+                let rest_ms = if is_pressing { 0 } else { self.rest_ms(cluster_state, measure) };
                 let paced_ms = since_ms.map_or(0, |since_ms| since_ms + SKIPPING_PAUSE_MS.max(pause_ms).max(rest_ms));
                 let redone_ms = self.roll.map_or(0, |roll| roll.redone_ms(measure));
-                Some(paced_ms.max(ledger.pending(measure).map_or(0, |_| checkpoint_awaited_ms(track, redone_ms))))
+                Some(
+                    paced_ms.max(
+                        cluster_state.pending(measure).map_or(0, |_| checkpoint_awaited_ms(layout_state, redone_ms)),
+                    ),
+                )
             }
         }
     }
@@ -203,12 +243,13 @@ impl Pace<'_> {
 
 impl Roll {
     /// Notes the batches that a gateway's readers are waiting for, and says whether any has yet to get its job.
-    pub fn hear_readers(&mut self, ledger: &Ledger, awaited: &[(MeasureId, Batch)]) -> bool {
+    pub fn hear_readers(&mut self, cluster_state: &ClusterState, awaited: &[(LayoutId, Batch)]) -> bool {
         let mut is_news = false;
-        for &(measure, batch) in awaited.iter().filter(|&&(id, batch)| ledger.has(id) && batch > ledger.newest_job(id))
+        for &(measure, batch) in
+            awaited.iter().filter(|&&(id, batch)| cluster_state.has(id) && batch > cluster_state.newest_job(id))
         {
-            self.awaited.retain(|&known, _| ledger.has(known));
-            self.awaited.insert(measure, batch.min(ledger.open_batch));
+            self.awaited.retain(|&known, _| cluster_state.has(known));
+            self.awaited.insert(measure, batch.min(cluster_state.open_batch));
             is_news = true;
         }
         is_news
@@ -219,22 +260,26 @@ impl Roll {
 ///
 /// At the cap nothing closes until the oldest have expired. A pause for each graph cannot prevent that by itself, as it may be
 /// longer than a graph counts as busy. Beside a minute's results, each graph has an older one, and one of the newest close.
-fn paid_ms(ledger: &Ledger) -> Option<u64> {
-    let (closes, count_max) = (|| ledger.tracks.values().filter_map(|track| track.closed_ms), ledger.all_results_max());
-    let last_ms = closes().max().filter(|_| ledger.result_counts().sum::<usize>() >= count_max / 2)?;
+fn paid_ms(cluster_state: &ClusterState) -> Option<u64> {
+    let (closes, count_max) = (
+        || cluster_state.layout_states.values().filter_map(|layout_state| layout_state.closed_ms),
+        cluster_state.all_results_max(),
+    );
+    let last_ms = closes().max().filter(|_| cluster_state.result_counts().sum::<usize>() >= count_max / 2)?;
     let job_count = closes().filter(|&closed_ms| closed_ms == last_ms).count() as u64;
-    Some(last_ms + job_count * READABLE_MS / (count_max - 2 * ledger.graphs().count()) as u64)
+    Some(last_ms + job_count * READABLE_MS / (count_max - 2 * cluster_state.graphs().count()) as u64)
 }
 
 /// From when another job would find the cells of `track` free by the time it reached them.
-fn free_ms(track: &Track, pause_ms: u64) -> u64 {
-    let paced_ms = track.closed_ms.map_or(0, |closed_ms| closed_ms + pause_ms);
-    match (track.in_flight.front(), track.in_flight.len()) {
-        _ if is_filling(track) => 0,
+fn free_ms(layout_state: &LayoutState, pause_ms: u64) -> u64 {
+    let paced_ms = layout_state.closed_ms.map_or(0, |closed_ms| closed_ms + pause_ms);
+    match (layout_state.in_flight.front(), layout_state.in_flight.len()) {
+        _ if is_filling(layout_state) => 0,
         (None, _) => paced_ms,
-        (Some(running), 1) if !track.timings.is_empty() => {
-            let unhindered_ms = running.closed_ms.max(track.results.newest_ms().saturating_sub(track.travel_ms));
-            (unhindered_ms + track.typical(|timing| timing.busy_ms)).max(paced_ms)
+        (Some(running), 1) if !layout_state.timings.is_empty() => {
+            let unhindered_ms =
+                running.closed_ms.max(layout_state.results.newest_ms().saturating_sub(layout_state.travel_ms));
+            (unhindered_ms + layout_state.typical(|timing| timing.busy_ms)).max(paced_ms)
         }
         _ => u64::MAX,
     }
@@ -247,10 +292,10 @@ fn free_ms(track: &Track, pause_ms: u64) -> u64 {
 ///
 /// If the last job had to be done again, the wait counts from `redone_ms`, as the next could not have begun before. It
 /// still ends when updates become overdue, in case that replay never does.
-fn checkpoint_awaited_ms(track: &Track, redone_ms: u64) -> u64 {
-    let (ran_ms, published_ms) = (track.typical(|timing| timing.ran_ms), track.results.newest_ms());
-    let ended_ms = redone_ms.clamp(published_ms, published_ms + track.policy.overdue_ms);
-    let is_long = ran_ms >= checkpoint_every_work_ms(track.needs.settled_bytes(), track.policy);
+fn checkpoint_awaited_ms(layout_state: &LayoutState, redone_ms: u64) -> u64 {
+    let (ran_ms, published_ms) = (layout_state.typical(|timing| timing.ran_ms), layout_state.results.newest_ms());
+    let ended_ms = redone_ms.clamp(published_ms, published_ms + layout_state.policy.overdue_ms);
+    let is_long = ran_ms >= checkpoint_every_work_ms(layout_state.needs.settled_bytes(), layout_state.policy);
     if is_long { ended_ms + ran_ms.min(CHECKPOINT_WAIT_MS_MAX) } else { 0 }
 }
 
@@ -258,6 +303,6 @@ fn checkpoint_awaited_ms(track: &Track, redone_ms: u64) -> u64 {
 ///
 /// Claims do not count. A job can judge only so many, and takes no less time for having fewer updates, so closing early would
 /// judge no more of them and make every update wait behind the queue.
-fn is_filling(track: &Track) -> bool {
-    track.open_updates.iter().any(|&updates| updates >= DIAGONAL_UPDATES_MAX / 8 * 7)
+fn is_filling(layout_state: &LayoutState) -> bool {
+    layout_state.open_updates.iter().any(|&updates| updates >= DIAGONAL_UPDATES_MAX / 8 * 7)
 }

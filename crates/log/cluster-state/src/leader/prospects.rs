@@ -10,7 +10,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, CellId, Coin, MeasureId, NodeId, Update};
+use roundhouse_model::{Batch, CellId, Coin, LayoutId, NodeId, Update};
 use roundhouse_plan::Policy;
 use roundhouse_plan::budget::Budget;
 use roundhouse_protocol::{CountFor, Holding};
@@ -18,7 +18,7 @@ use roundhouse_rounds::{Definition, Forecast, Kind, Layout, Measure, Need, Setup
 
 use super::growth::{Candidate, Reason};
 use crate::needs::Depth;
-use crate::{Ledger, Regrid};
+use crate::{ClusterState, MigrationPlan};
 
 /// A hash is good enough if the fullest cell needs no more than this, in hundredths of what an even spread would.
 const EVEN_PERCENT_MAX: u64 = 115;
@@ -30,7 +30,7 @@ const JOB_WAIT_MS: RangeInclusive<u64> = 2_000..=60_000;
 #[derive(Clone)]
 pub struct Prospect {
     /// The graph's present layout.
-    pub from: MeasureId,
+    pub from: LayoutId,
     /// Why it would move.
     pub reason: Reason,
     pub(super) kind: Arc<dyn Kind>,
@@ -51,7 +51,7 @@ pub struct Question {
     /// The call to the first cell.
     pub call: CountFor,
     /// Who runs each cell.
-    pub runners: Vec<Vec<NodeId>>,
+    pub replica_nodes: Vec<Vec<NodeId>>,
     /// About how much each of them has to go through.
     pub cell_bytes: u64,
     published_edges: u64,
@@ -76,49 +76,49 @@ pub enum Finding {
 
 impl Prospect {
     /// What it has in common with the same choice at another time, which may have another seed.
-    pub(super) fn outline(&self) -> (MeasureId, Layout) {
+    pub(super) fn outline(&self) -> (LayoutId, Layout) {
         (self.from, self.with_seed(0))
     }
 
     /// The same with a need that fits, if that is known without a count.
-    pub fn without_count(&self, ledger: &Ledger) -> Option<Candidate> {
-        let (track, successor) = (ledger.tracks.get(&self.from)?, self.measure(&self.layout));
-        let need = match track.saved_updates {
+    pub fn without_count(&self, cluster_state: &ClusterState) -> Option<Candidate> {
+        let (layout_state, successor) = (cluster_state.layout_states.get(&self.from)?, self.measure(&self.layout));
+        let need = match layout_state.saved_updates {
             0 => successor.empty().need(),
             // There the next seed follows from the last, so whoever knows that could choose ids for it.
-            _ if ledger.is_manual => return None,
+            _ if cluster_state.is_manual => return None,
             // Chance gives a bound, and whether memory can be lowered should rest on a close one.
             _ if !self.budgets.is_empty() => return None,
             _ => {
-                let present = self.measure(&ledger.board().measures[&self.from].graph.layout);
-                let edges = self.published_edges(ledger) + track.unpublished_updates();
-                successor.need_by_chance(&*present, track.needs.need(Depth::Reserved), edges)?
+                let present = self.measure(&cluster_state.placement().measures[&self.from].graph.layout);
+                let edges = self.published_edges(cluster_state) + layout_state.unpublished_updates();
+                successor.need_by_chance(&*present, layout_state.needs.need(Depth::Reserved), edges)?
             }
         };
-        self.fits(need).then(|| self.candidate(self.layout, need, track.saved_updates))
+        self.fits(need).then(|| self.candidate(self.layout, need, layout_state.saved_updates))
     }
 
     /// What to ask about the hash of number `attempt`, unless the graph has gone.
-    pub fn question(&self, ledger: &Ledger, attempt: u64) -> Option<Question> {
-        let track = ledger.tracks.get(&self.from)?;
-        let after = Holding { measure: self.from, cell: CellId(0), batch: track.results.newest() };
+    pub fn question(&self, cluster_state: &ClusterState, attempt: u64) -> Option<Question> {
+        let layout_state = cluster_state.layout_states.get(&self.from)?;
+        let after = Holding { measure: self.from, cell: CellId(0), batch: layout_state.results.newest() };
         let layout = self.with_seed(Coin::new(self.layout.setup.seed).toss(attempt));
         // Jobs may follow each other without a pause. No other graph moves meanwhile, so only a need is worth the wait.
         let wait_ms = if self.reason.is_pressing() { JOB_WAIT_MS.end() } else { JOB_WAIT_MS.start() };
         Some(Question {
             call: CountFor { after, layout, wait_ms: *wait_ms as u32 },
-            runners: ledger.board().measures[&self.from].runners.clone(),
-            cell_bytes: track.needs.need(Depth::Reserved).claim_bytes(0),
-            published_edges: self.published_edges(ledger),
-            unpublished_updates: track.unpublished_updates(),
-            saved_updates: track.saved_updates,
-            is_flowing: self.waiting_since_ms(ledger).is_some(),
+            replica_nodes: cluster_state.placement().measures[&self.from].replica_nodes.clone(),
+            cell_bytes: layout_state.needs.need(Depth::Reserved).reservation_bytes(0),
+            published_edges: self.published_edges(cluster_state),
+            unpublished_updates: layout_state.unpublished_updates(),
+            saved_updates: layout_state.saved_updates,
+            is_flowing: self.waiting_since_ms(cluster_state).is_some(),
         })
     }
 
     /// Since when the oldest of the graph's updates has waited that will be published without a client's help.
-    pub fn waiting_since_ms(&self, ledger: &Ledger) -> Option<u64> {
-        ledger.tracks.get(&self.from)?.waiting_since_ms(ledger.is_manual)
+    pub fn waiting_since_ms(&self, cluster_state: &ClusterState) -> Option<u64> {
+        cluster_state.layout_states.get(&self.from)?.waiting_since_ms(cluster_state.is_manual)
     }
 
     /// Judges the `forecast` of all cells, which counted after jobs among `jobs`.
@@ -132,7 +132,7 @@ impl Prospect {
         let uncounted = (question.published_edges + question.unpublished_updates).saturating_sub(forecast.edges);
         let uncounted_bytes = (uncounted + doubtful).saturating_mul(update_bytes(&*successor));
         let need = counted.after(uncounted_bytes);
-        let is_even = 100 * counted.claim_bytes(0) <= EVEN_PERCENT_MAX * even.claim_bytes(0);
+        let is_even = 100 * counted.reservation_bytes(0) <= EVEN_PERCENT_MAX * even.reservation_bytes(0);
         let candidate = || Box::new(self.candidate(question.call.layout, need, question.saved_updates));
         match self.fits(need) {
             true if is_even => Finding::Fits(candidate()),
@@ -144,25 +144,28 @@ impl Prospect {
     }
 
     /// Whether a `candidate` of its also has room for the updates that were saved while the cells counted.
-    pub fn still_fits(&self, ledger: &Ledger, candidate: &Candidate) -> bool {
-        ledger.has(self.from) && self.fits(ledger.need_by_now(&candidate.regrid))
+    pub fn still_fits(&self, cluster_state: &ClusterState, candidate: &Candidate) -> bool {
+        cluster_state.has(self.from) && self.fits(cluster_state.need_by_now(&candidate.migration_plan))
     }
 
     /// A measure sizes its caps, such as how many vertices a cell can number, from the most that its layout allows a cell.
     fn fits(&self, need: Need) -> bool {
-        need.claim_bytes(0) <= self.allowance_bytes.min(self.layout.setup.cell_bytes_max)
+        need.reservation_bytes(0) <= self.allowance_bytes.min(self.layout.setup.cell_bytes_max)
     }
 
     fn candidate(&self, layout: Layout, need: Need, saved_updates: u64) -> Candidate {
         let (from, policy, update_bytes) = (self.from, self.policy, update_bytes(&*self.measure(&layout)));
-        let regrid = Regrid { from, layout, policy, placement: Vec::new(), need, saved_updates, update_bytes };
+        let migration_plan =
+            MigrationPlan { from, layout, policy, placement: Vec::new(), need, saved_updates, update_bytes };
         // Nodes that are about to shrink have nothing to spare.
         let allowance_bytes = if self.budgets.is_empty() { self.allowance_bytes } else { 0 };
-        Candidate { regrid, reason: self.reason, allowance_bytes, budgets: self.budgets.clone() }
+        Candidate { migration_plan, reason: self.reason, allowance_bytes, budgets: self.budgets.clone() }
     }
 
-    fn published_edges(&self, ledger: &Ledger) -> u64 {
-        self.kind.figures(ledger.track(self.from).results.newest_summary()).map_or(0, |figures| figures.edges)
+    fn published_edges(&self, cluster_state: &ClusterState) -> u64 {
+        self.kind
+            .figures(cluster_state.layout_state(self.from).results.newest_summary())
+            .map_or(0, |figures| figures.edges)
     }
 
     fn with_seed(&self, seed: u64) -> Layout {
@@ -196,7 +199,7 @@ pub enum Hindrance {
 }
 
 struct Setback {
-    outline: (MeasureId, Layout),
+    outline: (LayoutId, Layout),
     hindrance: Hindrance,
     allowance_bytes: u64,
     marks: [u64; 3],
@@ -209,8 +212,14 @@ impl Setbacks {
     const REST_MS_MIN: u64 = 2_000;
 
     /// Notes what has just been found, in `took_ms`.
-    pub fn note(&mut self, prospect: &Prospect, hindrance: Hindrance, ledger: &Ledger, [took_ms, now_ms]: [u64; 2]) {
-        self.0.retain(|it| it.outline != prospect.outline() && ledger.has(it.outline.0));
+    pub fn note(
+        &mut self,
+        prospect: &Prospect,
+        hindrance: Hindrance,
+        cluster_state: &ClusterState,
+        [took_ms, now_ms]: [u64; 2],
+    ) {
+        self.0.retain(|it| it.outline != prospect.outline() && cluster_state.has(it.outline.0));
         let rest_ms = match hindrance {
             Hindrance::NotYet => (Self::REST_PER_MS * took_ms).min(Self::REST_MS_MIN),
             _ => (Self::REST_PER_MS * took_ms).max(Self::REST_MS_MIN),

@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use roundhouse_model::{Batch, MeasureId, NodeId};
-use roundhouse_protocol::{Beacon, BoardNews, Bulletin, DatedPulse, Heartbeats, Holding, MayStop, Pulse};
+use roundhouse_model::{Batch, LayoutId, NodeId};
+use roundhouse_protocol::{Beacon, Bulletin, DatedHeartbeat, Heartbeat, Heartbeats, Holding, MayStop, PlacementNews};
 
 use super::Survey;
 use super::rosters::Rosters;
 use super::stragglers::Stragglers;
-use crate::Ledger;
+use crate::ClusterState;
 
 /// A node that has not been heard for this long is not counted on. Health must tell of a fault within two seconds.
 const SILENT_MS: u64 = 1_200;
@@ -16,7 +16,7 @@ const SILENT_MS: u64 = 1_200;
 const PROOF_AGE_MS_MAX: u64 = 1_800;
 /// A node is ailing once it has said so for this long. One that was cut off from all the others, or had no leader to
 /// reach, needs a moment to find that this is over.
-const AILING_AFTER_MS: u64 = 2_000;
+const DEGRADED_AFTER_MS: u64 = 2_000;
 /// It is also ailing once its pulses have quoted one beacon for this long: it is heard, and hears nothing.
 const DEAF_AFTER_MS: u64 = 5_000;
 /// A silence between two pulses adds no more than this to those times.
@@ -46,16 +46,16 @@ pub struct Roll {
     /// The nodes that are about to stop, each with its incarnation and until when that is believed.
     stopping: BTreeMap<NodeId, (u64, u64)>,
     /// When each measure was last seen to do a job again whose checkpoint is pending.
-    redone_ms: BTreeMap<MeasureId, u64>,
+    redone_ms: BTreeMap<LayoutId, u64>,
     /// The measures whose log a backup is copying, and until when that is believed.
-    pub log_holds: BTreeMap<MeasureId, u64>,
+    pub log_holds: BTreeMap<LayoutId, u64>,
     /// The latest batch that a reader of each graph has waited for.
-    pub(super) awaited: BTreeMap<MeasureId, Batch>,
+    pub(super) awaited: BTreeMap<LayoutId, Batch>,
 }
 
 #[derive(Clone, Debug)]
 pub(super) struct Heard {
-    pub pulse: Pulse,
+    pub heartbeat: Heartbeat,
     pub at_ms: u64,
     /// How much later than usual the next may come, because the cluster was at rest. Health makes no such allowance.
     leave_ms: u64,
@@ -71,9 +71,9 @@ pub(super) struct Heard {
 
 impl Heard {
     /// A pulse that comes at `now_ms`, and follows `last` in the same life of its node.
-    fn new(pulse: Pulse, made_after_ms: Option<u64>, last: Option<&Heard>, now_ms: u64) -> Self {
+    fn new(heartbeat: Heartbeat, made_after_ms: Option<u64>, last: Option<&Heard>, now_ms: u64) -> Self {
         let mut heard = Self {
-            pulse,
+            heartbeat,
             at_ms: now_ms,
             leave_ms: 0,
             made_after_ms,
@@ -85,12 +85,12 @@ impl Heard {
         if last.is_live(now_ms) {
             heard.steady_since_ms = last.steady_since_ms;
         }
-        if heard.pulse.is_ailing || made_after_ms == last.made_after_ms {
+        if heard.heartbeat.is_degraded || made_after_ms == last.made_after_ms {
             heard.unwell_ms = last.unwell_ms + (now_ms - last.at_ms).min(UNWELL_STEP_MS_MAX);
         }
         // An abridged pulse has the vitals that its deputy last sent, and counts must not seem to go back.
-        if last.pulse.vitals.messages > heard.pulse.vitals.messages {
-            heard.pulse.vitals = last.pulse.vitals;
+        if last.heartbeat.vitals.messages > heard.heartbeat.vitals.messages {
+            heard.heartbeat.vitals = last.heartbeat.vitals;
         }
         heard
     }
@@ -100,29 +100,30 @@ impl Heard {
     }
 
     /// Whether its work is better done elsewhere, by its own word or because nothing reaches it.
-    pub fn is_ailing(&self, slack_ms: u64) -> bool {
-        self.unwell_ms >= slack_ms + if self.pulse.is_ailing { AILING_AFTER_MS } else { DEAF_AFTER_MS }
+    pub fn is_degraded(&self, slack_ms: u64) -> bool {
+        self.unwell_ms >= slack_ms + if self.heartbeat.is_degraded { DEGRADED_AFTER_MS } else { DEAF_AFTER_MS }
     }
 
     fn silence_ms(&self, now_ms: u64) -> u64 {
         now_ms.saturating_sub(self.at_ms + self.leave_ms)
     }
 
-    fn says_the_same(&self, pulse: &Pulse) -> bool {
+    fn says_the_same(&self, heartbeat: &Heartbeat) -> bool {
         // No `..`, so that a new field cannot be forgotten.
-        let Pulse {
+        let Heartbeat {
             node: _,
             incarnation,
-            board_version,
+            placement_version,
             running,
             keeping,
-            is_ailing,
+            is_degraded,
             starvation: _,
             failures,
             vitals: _,
-        } = &self.pulse;
-        (*incarnation, *board_version, *is_ailing) == (pulse.incarnation, pulse.board_version, pulse.is_ailing)
-            && (running, keeping, failures) == (&pulse.running, &pulse.keeping, &pulse.failures)
+        } = &self.heartbeat;
+        (*incarnation, *placement_version, *is_degraded)
+            == (heartbeat.incarnation, heartbeat.placement_version, heartbeat.is_degraded)
+            && (running, keeping, failures) == (&heartbeat.running, &heartbeat.keeping, &heartbeat.failures)
     }
 }
 
@@ -168,53 +169,70 @@ impl Roll {
     }
 
     /// Notes the pulses of a deputy's call, and answers it.
-    pub fn hear_squad(&mut self, ledger: &Ledger, call: Heartbeats, now_ms: u64) -> Bulletin {
-        let news = BoardNews::of(ledger.board(), call.board_version);
-        if news.is_some() || ledger.tracks.iter().any(|(&id, track)| !track.in_flight.is_empty() && ledger.runs(id)) {
+    pub fn hear_heartbeat_group(&mut self, cluster_state: &ClusterState, call: Heartbeats, now_ms: u64) -> Bulletin {
+        let news = PlacementNews::of(cluster_state.placement(), call.placement_version);
+        if news.is_some()
+            || cluster_state
+                .layout_states
+                .iter()
+                .any(|(&id, layout_state)| !layout_state.in_flight.is_empty() && cluster_state.runs(id))
+        {
             self.stirred_ms = now_ms;
         }
         let all = self.rosters.read(&call, now_ms);
         let is_understood = all.is_some();
-        all.unwrap_or(call.pulses).into_iter().for_each(|pulse| self.hear(ledger, pulse, now_ms));
-        Bulletin { is_understood, is_at_rest: self.is_at_rest(ledger, now_ms), beacon: self.beacon(now_ms), news }
+        all.unwrap_or(call.heartbeats).into_iter().for_each(|heartbeat| self.hear(cluster_state, heartbeat, now_ms));
+        Bulletin {
+            is_understood,
+            is_at_rest: self.is_at_rest(cluster_state, now_ms),
+            beacon: self.beacon(now_ms),
+            news,
+        }
     }
 
-    fn is_at_rest(&self, ledger: &Ledger, now_ms: u64) -> bool {
-        ledger.seats.members.len() >= RESTING_MEMBERS_MIN && now_ms >= self.stirred_ms + REST_AFTER_MS
+    fn is_at_rest(&self, cluster_state: &ClusterState, now_ms: u64) -> bool {
+        cluster_state.placement_state.members.len() >= RESTING_MEMBERS_MIN && now_ms >= self.stirred_ms + REST_AFTER_MS
     }
 
     /// Notes a pulse, if it is a member's and has not been overtaken by a later one.
-    pub fn hear(&mut self, ledger: &Ledger, DatedPulse { pulse, after }: DatedPulse, now_ms: u64) {
-        if ledger.seats.entry(pulse.node).is_none() {
-            self.heard.remove(&pulse.node);
+    pub fn hear(
+        &mut self,
+        cluster_state: &ClusterState,
+        DatedHeartbeat { heartbeat, after }: DatedHeartbeat,
+        now_ms: u64,
+    ) {
+        if cluster_state.placement_state.entry(heartbeat.node).is_none() {
+            self.heard.remove(&heartbeat.node);
             return;
         }
         let own_beacon = after.filter(|beacon| beacon.term == self.term && beacon.at_ms <= now_ms);
-        let (made_after_ms, last) = (own_beacon.map(|beacon| beacon.at_ms), self.heard.get(&pulse.node));
+        let (made_after_ms, last) = (own_beacon.map(|beacon| beacon.at_ms), self.heard.get(&heartbeat.node));
         if made_after_ms.is_some() && last.is_some_and(|last| made_after_ms < last.made_after_ms) {
             return;
         }
-        let same_life = last.filter(|last| last.pulse.incarnation == pulse.incarnation);
+        let same_life = last.filter(|last| last.heartbeat.incarnation == heartbeat.incarnation);
         let restarted_ms = match last.map(|last| last.restarted_ms) {
             Some([_, latest_ms]) if same_life.is_none() => [latest_ms, Some(now_ms)],
             known => known.unwrap_or_default(),
         };
         if same_life.is_none() {
-            self.stragglers.forget(pulse.node);
+            self.stragglers.forget(heartbeat.node);
         }
         // A resting cell does not ask for pages, so there can be no rest while one may have missed any.
         let is_behind = |cell: &Holding| {
-            ledger.has(cell.measure)
-                && (cell.batch < ledger.newest(cell.measure) || ledger.weighing(cell.measure).is_some())
+            cluster_state.has(cell.measure)
+                && (cell.batch < cluster_state.newest(cell.measure)
+                    || cluster_state.usage_probe(cell.measure).is_some())
         };
-        let is_news = same_life.is_none_or(|last| !last.is_live(now_ms) || !last.says_the_same(&pulse));
-        if is_news || pulse.running.iter().any(is_behind) {
+        let is_news = same_life.is_none_or(|last| !last.is_live(now_ms) || !last.says_the_same(&heartbeat));
+        if is_news || heartbeat.running.iter().any(is_behind) {
             self.stirred_ms = now_ms;
         }
-        let leave_ms = if self.is_at_rest(ledger, now_ms) { Pulse::RESTING_PAUSE_MS - Pulse::PAUSE_MS } else { 0 };
+        let leave_ms =
+            if self.is_at_rest(cluster_state, now_ms) { Heartbeat::RESTING_PAUSE_MS - Heartbeat::PAUSE_MS } else { 0 };
         self.heard.insert(
-            pulse.node,
-            Heard { leave_ms, restarted_ms, ..Heard::new(pulse, made_after_ms, same_life, now_ms) },
+            heartbeat.node,
+            Heard { leave_ms, restarted_ms, ..Heard::new(heartbeat, made_after_ms, same_life, now_ms) },
         );
     }
 
@@ -225,7 +243,8 @@ impl Roll {
 
     /// Whether `node` has said so, and has not started again since.
     pub(super) fn is_stopping(&self, node: NodeId) -> bool {
-        let is_current = |&(incarnation, _): &_| self.heard(node).is_none_or(|it| it.pulse.incarnation == incarnation);
+        let is_current =
+            |&(incarnation, _): &_| self.heard(node).is_none_or(|it| it.heartbeat.incarnation == incarnation);
         self.stopping.get(&node).is_some_and(is_current)
     }
 
@@ -235,18 +254,18 @@ impl Roll {
     }
 
     /// Looks at who is behind, and whether they gain. It is meant to be called about twice a second.
-    pub fn review_stragglers(&mut self, ledger: &Ledger, now_ms: u64) {
-        let survey = Survey::new(ledger, self, now_ms);
+    pub fn review_stragglers(&mut self, cluster_state: &ClusterState, now_ms: u64) {
+        let survey = Survey::new(cluster_state, self, now_ms);
         let (lags, starved, redoing) = (survey.lags(), survey.starved(), survey.redoing());
-        self.stragglers.review_starved(&starved, ledger.seats.members.len(), now_ms);
-        self.stragglers.review(&lags, ledger.seats.members.len(), now_ms);
+        self.stragglers.review_starved(&starved, cluster_state.placement_state.members.len(), now_ms);
+        self.stragglers.review(&lags, cluster_state.placement_state.members.len(), now_ms);
         self.stopping.retain(|_, &mut (_, until_ms)| now_ms < until_ms);
-        self.redone_ms.retain(|&measure, _| ledger.has(measure));
+        self.redone_ms.retain(|&measure, _| cluster_state.has(measure));
         self.redone_ms.extend(redoing.into_iter().map(|measure| (measure, now_ms)));
     }
 
     /// The last time that `measure` may have been doing a published job again. A new leader cannot know that it was not.
-    pub(super) fn redone_ms(&self, measure: MeasureId) -> u64 {
+    pub(super) fn redone_ms(&self, measure: LayoutId) -> u64 {
         self.redone_ms.get(&measure).copied().unwrap_or(self.since_ms)
     }
 
@@ -258,9 +277,9 @@ impl Roll {
     /// The nodes that last said that they have `checkpoint`, those heard most lately first.
     pub fn holders(&self, checkpoint: Holding) -> Vec<NodeId> {
         let mut holders: Vec<_> =
-            self.heard.values().filter(|heard| heard.pulse.keeping.contains(&checkpoint)).collect();
+            self.heard.values().filter(|heard| heard.heartbeat.keeping.contains(&checkpoint)).collect();
         holders.sort_by_key(|heard| std::cmp::Reverse(heard.at_ms));
-        holders.into_iter().map(|heard| heard.pulse.node).collect()
+        holders.into_iter().map(|heard| heard.heartbeat.node).collect()
     }
 
     pub(super) fn heard(&self, node: NodeId) -> Option<&Heard> {

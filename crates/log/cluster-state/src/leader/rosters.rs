@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use roundhouse_model::NodeId;
-use roundhouse_protocol::{DatedPulse, Heartbeats, Roster};
+use roundhouse_protocol::{DatedHeartbeat, Heartbeats, Roster};
 
 /// The rosters kept for one deputy: twice the calls that it has under way. One that names an older must say it all again.
 const ROSTERS_MAX: usize = 6;
@@ -23,11 +23,11 @@ struct Calls {
 
 impl Rosters {
     /// All the pulses of `call`, or `None` if its base is not known.
-    pub fn read(&mut self, call: &Heartbeats, now_ms: u64) -> Option<Vec<DatedPulse>> {
+    pub fn read(&mut self, call: &Heartbeats, now_ms: u64) -> Option<Vec<DatedHeartbeat>> {
         self.0.retain(|_, calls| now_ms < calls.last_at_ms + KEPT_MS);
-        let calls = self.0.entry(call.deputy).or_default();
+        let calls = self.0.entry(call.aggregator).or_default();
         calls.last_at_ms = now_ms;
-        let (pulses, roster) = match call.base {
+        let (heartbeats, roster) = match call.base {
             Some(base) => call.read(&calls.rosters.iter().find(|&&(serial, _)| serial == base)?.1),
             None => call.read(&Roster::default()),
         };
@@ -35,7 +35,7 @@ impl Rosters {
             calls.rosters.pop_front();
         }
         calls.rosters.push_back((call.serial, roster));
-        Some(pulses)
+        Some(heartbeats)
     }
 }
 
@@ -44,10 +44,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_call_is_read_only_if_its_base_is_a_late_call_of_the_same_deputy() {
+    fn a_call_is_read_only_if_its_base_is_a_late_call_of_the_same_aggregator() {
         let mut rosters = Rosters::default();
-        let mut is_read = |deputy, serial, base, now_ms| {
-            let call = Heartbeats { deputy: NodeId(deputy), serial, base, ..Heartbeats::default() };
+        let mut is_read = |aggregator, serial, base, now_ms| {
+            let call = Heartbeats { aggregator: NodeId(aggregator), serial, base, ..Heartbeats::default() };
             rosters.read(&call, now_ms).is_some()
         };
         assert!(!is_read(1, 1, Some(0), 0) && !is_read(1, 2, Some(1), 0), "a call that was not read is no base");

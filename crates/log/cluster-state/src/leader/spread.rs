@@ -6,8 +6,8 @@ use roundhouse_model::NodeId;
 use roundhouse_protocol::{NodeEntry, Roles};
 
 use super::Survey;
-use crate::seats::Seats;
-use crate::{Duty, Task};
+use crate::placement_state::PlacementState;
+use crate::{Assignment, Task};
 
 /// With this many zones, or machines, the loss of one is promised to lose nothing.
 const SURVIVABLE_FROM: usize = 3;
@@ -21,8 +21,9 @@ pub(super) struct Spread {
 }
 
 impl Spread {
-    pub fn of(seats: &Seats, nodes: impl Iterator<Item = NodeId>) -> Self {
-        let entries: Vec<_> = nodes.map(|node| seats.entry(node).expect("only members are surveyed")).collect();
+    pub fn of(placement_state: &PlacementState, nodes: impl Iterator<Item = NodeId>) -> Self {
+        let entries: Vec<_> =
+            nodes.map(|node| placement_state.entry(node).expect("only members are surveyed")).collect();
         Self {
             nodes: entries.len(),
             machines: entries.iter().map(|entry| &entry.machine).collect::<BTreeSet<_>>().len(),
@@ -51,14 +52,15 @@ impl Spread {
 impl Survey<'_> {
     /// What the loss of one zone would cost beyond the contract's promise, in words for an operator.
     pub(super) fn zone_warnings(&self) -> Vec<String> {
-        let (seats, nodes) = (&self.ledger.seats, &self.ledger.board().nodes);
+        let (placement_state, nodes) = (&self.cluster_state.placement_state, &self.cluster_state.placement().nodes);
         let zones: BTreeSet<&str> = nodes.iter().filter_map(|node| node.zone.as_deref()).collect();
         let count = |zone: &str, has_role: fn(Roles) -> bool| {
             nodes.iter().filter(|node: &&NodeEntry| has_role(node.roles) && node.zone.as_deref() == Some(zone)).count()
         };
         let mut warnings = Vec::new();
         let worker_zone_count =
-            Spread::of(seats, nodes.iter().map(|node| node.id).filter(|&id| seats.is_worker(id))).zones;
+            Spread::of(placement_state, nodes.iter().map(|node| node.id).filter(|&id| placement_state.is_worker(id)))
+                .zones;
         if !zones.is_empty() && worker_zone_count < SURVIVABLE_FROM {
             warnings.push(format!(
                 "workers are in {worker_zone_count} of the three zones that it takes to lose one safely"
@@ -77,13 +79,18 @@ impl Survey<'_> {
                 warnings.push(format!("zone {zone} has no gateway, so its clients depend on another zone"));
             }
         }
-        let is_huddled = |&duty: &Duty| {
-            let Duty { measure, task, .. } = duty;
-            let copies = if task == Task::Keep { seats.replicas } else { self.ledger.track(measure).policy.copies };
-            let holders = self.holders_where(duty, |node| self.is_trusted(node, task));
-            Spread::of(seats, holders.into_iter()).zones < copies.min(worker_zone_count).min(2)
+        let is_huddled = |&assignment: &Assignment| {
+            let Assignment { measure, task, .. } = assignment;
+            let copies = if task == Task::Keep {
+                placement_state.replicas
+            } else {
+                self.cluster_state.layout_state(measure).policy.copies
+            };
+            let holders = self.holders_where(assignment, |node| self.is_trusted(node, task));
+            Spread::of(placement_state, holders.into_iter()).zones < copies.min(worker_zone_count).min(2)
         };
-        let huddled_count = if worker_zone_count > 1 { seats.duties().filter(is_huddled).count() } else { 0 };
+        let huddled_count =
+            if worker_zone_count > 1 { placement_state.assignments().filter(is_huddled).count() } else { 0 };
         if huddled_count > 0 {
             warnings.push(format!(
                 "{huddled_count} cells, relays and checkpoints are not spread over zones: if that lasts, add workers to the \

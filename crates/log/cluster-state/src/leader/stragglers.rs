@@ -11,11 +11,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use roundhouse_model::{MeasureId, NodeId};
+use roundhouse_model::{LayoutId, NodeId};
 use roundhouse_protocol::Starvation;
 
 use super::Survey;
-use crate::{Duty, Task};
+use crate::{Assignment, Task};
 
 /// How long a copy must have been behind for batches to wait. Most replays end sooner by themselves, and one that gains
 /// very slowly must not hold all the others back for good. Nobody is judged before the help has begun.
@@ -25,7 +25,7 @@ const LOADING_MS: u64 = 10_000;
 /// A copy must gain something within this many times the longest that a job may take.
 const PATIENCE_JOBS: u64 = 3;
 /// The time that a keeper has to fetch and sync one checkpoint.
-const KEEPER_PATIENCE_MS: u64 = 30_000;
+const CHECKPOINT_REPLICA_PATIENCE_MS: u64 = 30_000;
 /// A node is no straggler once it has kept up for this long. A slow one seems to for a moment after each checkpoint.
 const FORGIVEN_MS: u64 = 10_000;
 /// A starved node is benched once it has held results up for this much longer than it has not. One pause does not last so long.
@@ -35,12 +35,12 @@ const REVIEW_MS_MAX: u64 = 1_000;
 /// Jobs that are faster than this are not worth a move.
 const SLOW_JOB_MS: u64 = 250;
 /// How long a node is benched the first time, the second, and from then on.
-const BENCHED_MS: [u64; 3] = [60_000, 240_000, 960_000];
+const QUARANTINED_MS: [u64; 3] = [60_000, 240_000, 960_000];
 
 /// A live node that is behind in a duty, although another shows that it can be done.
 pub(super) struct Lag {
     node: NodeId,
-    duty: Duty,
+    assignment: Assignment,
     /// Grows if it gains: minus the batches that a copy is behind, or the batch of the checkpoint that a keeper lacks.
     standing: i128,
     patience_ms: u64,
@@ -51,8 +51,8 @@ pub(super) struct Lag {
 /// Who is behind, and who is benched. It is not replicated, so a new leader gives everyone a new chance.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Stragglers {
-    spells: BTreeMap<(NodeId, Duty), Spell>,
-    benches: BTreeMap<(NodeId, Task), Bench>,
+    spells: BTreeMap<(NodeId, Assignment), Spell>,
+    quarantines: BTreeMap<(NodeId, Task), Quarantine>,
     /// For how long each starved node has held results up.
     starved_ms: BTreeMap<NodeId, u64>,
     reviewed_ms: u64,
@@ -73,7 +73,7 @@ struct Spell {
 }
 
 #[derive(Clone, Debug, Default)]
-struct Bench {
+struct Quarantine {
     until_ms: u64,
     count: usize,
 }
@@ -84,13 +84,13 @@ impl Stragglers {
         self.spells.retain(|_, spell| now_ms < spell.seen_ms + FORGIVEN_MS);
         self.wants_slack = false;
         for lag in lags {
-            let spell = self.spells.entry((lag.node, lag.duty)).or_insert_with(|| Spell::new(now_ms));
+            let spell = self.spells.entry((lag.node, lag.assignment)).or_insert_with(|| Spell::new(now_ms));
             self.wants_slack |= lag.wants_slack && HELPED_MS.contains(&(now_ms - spell.since_ms));
             if spell.has_stalled(lag, now_ms)
-                && !self.is_benched(lag.node, lag.duty.task, now_ms)
-                && self.suspect_count(lags, lag.duty.task, now_ms) <= suspects_max(member_count)
+                && !self.is_quarantined(lag.node, lag.assignment.task, now_ms)
+                && self.suspect_count(lags, lag.assignment.task, now_ms) <= suspects_max(member_count)
             {
-                self.bench(lag.node, lag.duty.task, now_ms);
+                self.quarantine(lag.node, lag.assignment.task, now_ms);
             }
         }
     }
@@ -106,36 +106,37 @@ impl Stragglers {
             let ms = self.starved_ms.entry(node).or_default();
             *ms = STARVED_MS_MAX.min(*ms + passed_ms);
             if *ms == STARVED_MS_MAX
-                && !self.is_benched(node, Task::Run, now_ms)
+                && !self.is_quarantined(node, Task::Run, now_ms)
                 && self.suspect_count(&[], Task::Run, now_ms) < suspects_max(member_count).min(member_count / 2)
             {
-                self.bench(node, Task::Run, now_ms);
+                self.quarantine(node, Task::Run, now_ms);
             }
         }
     }
 
-    fn bench(&mut self, node: NodeId, task: Task, now_ms: u64) {
-        let bench = self.benches.entry((node, task)).or_default();
-        bench.until_ms = now_ms + BENCHED_MS[bench.count.min(BENCHED_MS.len() - 1)];
-        bench.count += 1;
+    fn quarantine(&mut self, node: NodeId, task: Task, now_ms: u64) {
+        let quarantine = self.quarantines.entry((node, task)).or_default();
+        quarantine.until_ms = now_ms + QUARANTINED_MS[quarantine.count.min(QUARANTINED_MS.len() - 1)];
+        quarantine.count += 1;
     }
 
     /// How many nodes are behind in `task`, or benched.
     fn suspect_count(&self, lags: &[Lag], task: Task, now_ms: u64) -> usize {
-        let benched = self.benches.iter().filter(|(_, bench)| now_ms < bench.until_ms).map(|(&(node, _), _)| node);
-        let behind = lags.iter().filter(|lag| lag.duty.task == task).map(|lag| lag.node);
-        benched.chain(behind).collect::<BTreeSet<_>>().len()
+        let quarantined =
+            self.quarantines.iter().filter(|(_, quarantine)| now_ms < quarantine.until_ms).map(|(&(node, _), _)| node);
+        let behind = lags.iter().filter(|lag| lag.assignment.task == task).map(|lag| lag.node);
+        quarantined.chain(behind).collect::<BTreeSet<_>>().len()
     }
 
     /// Gives a node that has restarted a clean slate, as that is what an operator does who has mended one.
     pub fn forget(&mut self, node: NodeId) {
         self.spells.retain(|&(other, _), _| other != node);
-        self.benches.retain(|&(other, _), _| other != node);
+        self.quarantines.retain(|&(other, _), _| other != node);
     }
 
     /// Whether `node` is to do no `task`. One that cannot run a cell does nothing, but a slow keeper may still run one.
-    pub fn is_benched(&self, node: NodeId, task: Task, now_ms: u64) -> bool {
-        [Task::Run, task].iter().any(|&task| self.benches.get(&(node, task)).is_some_and(|it| now_ms < it.until_ms))
+    pub fn is_quarantined(&self, node: NodeId, task: Task, now_ms: u64) -> bool {
+        [Task::Run, task].iter().any(|&task| self.quarantines.get(&(node, task)).is_some_and(|it| now_ms < it.until_ms))
     }
 
     pub fn want_slack(&self) -> bool {
@@ -168,35 +169,37 @@ impl Spell {
 impl Survey<'_> {
     /// Who is behind in what.
     pub(super) fn lags(&self) -> Vec<Lag> {
-        let lags = |duty: Duty| match duty.task {
-            Task::Run => self.runner_lags(duty),
-            Task::Keep => self.keeper_lags(duty),
+        let lags = |assignment: Assignment| match assignment.task {
+            Task::Run => self.replica_node_lags(assignment),
+            Task::Keep => self.checkpoint_replica_lags(assignment),
             Task::Relay => Vec::new(),
         };
-        let is_counted = |lag: &Lag| self.is_reliable(lag.node, lag.duty.task);
-        self.ledger.seats.duties().flat_map(lags).filter(is_counted).collect()
+        let is_counted = |lag: &Lag| self.is_reliable(lag.node, lag.assignment.task);
+        self.cluster_state.placement_state.assignments().flat_map(lags).filter(is_counted).collect()
     }
 
     /// The nodes that hold results up because their machines starve them, or that have done so and are still starved.
     ///
     /// On a machine whose cores are all busy, most of a graph's nodes are somewhat starved, and none is singled out.
     pub(super) fn starved(&self) -> BTreeSet<NodeId> {
-        let level = |node| self.roll.heard(node).filter(|_| self.is_live(node)).map(|heard| heard.pulse.starvation);
-        let holds_up = |node: NodeId, duty: Duty| {
-            let track = self.ledger.track(duty.measure);
-            let running_ms = track.running_since_ms().map_or(0, |since_ms| self.now_ms.saturating_sub(since_ms));
-            let runners = self.ledger.board().measures[&duty.measure].runners.iter().flatten();
+        let level = |node| self.roll.heard(node).filter(|_| self.is_live(node)).map(|heard| heard.heartbeat.starvation);
+        let holds_up = |node: NodeId, assignment: Assignment| {
+            let layout_state = self.cluster_state.layout_state(assignment.measure);
+            let running_ms = layout_state.running_since_ms().map_or(0, |since_ms| self.now_ms.saturating_sub(since_ms));
+            let replica_nodes =
+                self.cluster_state.placement().measures[&assignment.measure].replica_nodes.iter().flatten();
             let (sound, others): (BTreeSet<_>, BTreeSet<NodeId>) =
-                runners.filter(|&&peer| peer != node).partition(|&&peer| level(peer) == Some(Starvation::Little));
-            track.policy.every_batch
-                && running_ms.max(track.typical(|timing| timing.ran_ms)) >= SLOW_JOB_MS
-                && self.muster(duty).0.iter().all(|&doing| doing == node)
+                replica_nodes.filter(|&&peer| peer != node).partition(|&&peer| level(peer) == Some(Starvation::Little));
+            layout_state.policy.every_batch
+                && running_ms.max(layout_state.typical(|timing| timing.ran_ms)) >= SLOW_JOB_MS
+                && self.muster(assignment).0.iter().all(|&doing| doing == node)
                 && 2 * others.len() <= sound.len()
         };
-        let starved = self.ledger.seats.members.iter().filter(|&(&node, member)| {
-            let mut cells = member.duties.iter().filter(|duty| duty.task == Task::Run);
+        let starved = self.cluster_state.placement_state.members.iter().filter(|&(&node, member)| {
+            let mut cells = member.assignments.iter().filter(|assignment| assignment.task == Task::Run);
             let has_held_up = self.roll.stragglers.starved_ms.get(&node) == Some(&STARVED_MS_MAX);
-            level(node) == Some(Starvation::Severe) && (has_held_up || cells.any(|&duty| holds_up(node, duty)))
+            level(node) == Some(Starvation::Severe)
+                && (has_held_up || cells.any(|&assignment| holds_up(node, assignment)))
         });
         starved.map(|(&node, _)| node).collect()
     }
@@ -204,40 +207,57 @@ impl Survey<'_> {
     /// The measures with a cell that has lost a published job before its checkpoint was stable, and is doing it again.
     ///
     /// One whose node keeps restarting does not count. It will be moved only once a new job waits for it.
-    pub(super) fn redoing(&self) -> BTreeSet<MeasureId> {
-        let is_redone = |&duty: &Duty| {
-            let Some(batch) = self.ledger.reported_checkpoint(duty.measure) else { return false };
-            let published_ms = self.ledger.track(duty.measure).results.newest_ms();
+    pub(super) fn redoing(&self) -> BTreeSet<LayoutId> {
+        let is_redone = |&assignment: &Assignment| {
+            let Some(batch) = self.cluster_state.reported_checkpoint(assignment.measure) else { return false };
+            let published_ms = self.cluster_state.layout_state(assignment.measure).results.newest_ms();
             let is_restless = |node| self.roll.heard(node).is_some_and(|it| it.restarted_ms[0] > Some(published_ms));
-            let is_on_its_way = |&node: &NodeId| self.reached(node, duty) < Some(batch) && !is_restless(node);
-            self.ledger.seats.holders(duty).iter().all(is_on_its_way)
+            let is_on_its_way = |&node: &NodeId| self.reached(node, assignment) < Some(batch) && !is_restless(node);
+            self.cluster_state.placement_state.holders(assignment).iter().all(is_on_its_way)
         };
-        let cells = self.ledger.seats.duties().filter(|duty| duty.task == Task::Run);
-        cells.filter(is_redone).map(|duty| duty.measure).collect()
+        let cells = self.cluster_state.placement_state.assignments().filter(|assignment| assignment.task == Task::Run);
+        cells.filter(is_redone).map(|assignment| assignment.measure).collect()
     }
 
-    fn runner_lags(&self, duty: Duty) -> Vec<Lag> {
-        let (doing, behind) = self.muster(duty);
-        let (policy, newest) = (self.ledger.track(duty.measure).policy, self.ledger.newest(duty.measure));
+    fn replica_node_lags(&self, assignment: Assignment) -> Vec<Lag> {
+        let (doing, behind) = self.muster(assignment);
+        let (policy, newest) =
+            (self.cluster_state.layout_state(assignment.measure).policy, self.cluster_state.newest(assignment.measure));
         let lag = |node| {
             // One that is still loading will start from the stable checkpoint.
-            let reached = self.reached(node, duty).unwrap_or(self.ledger.stable(duty.measure));
+            let reached = self.reached(node, assignment).unwrap_or(self.cluster_state.stable(assignment.measure));
             let (standing, patience_ms) =
                 (i128::from(reached.0) - i128::from(newest.0), PATIENCE_JOBS * policy.overdue_ms);
-            Lag { node, duty, standing, patience_ms, wants_slack: policy.every_batch && doing.len() < policy.copies }
+            Lag {
+                node,
+                assignment,
+                standing,
+                patience_ms,
+                wants_slack: policy.every_batch && doing.len() < policy.copies,
+            }
         };
         behind.into_iter().map(lag).filter(|lag| !doing.is_empty() && lag.standing < 0).collect()
     }
 
-    fn keeper_lags(&self, duty: Duty) -> Vec<Lag> {
-        let wanted = [Some(self.ledger.stable(duty.measure)), self.ledger.pending(duty.measure)];
-        let keepers = self.ledger.seats.holders(duty);
-        let is_made = |&batch: &_| keepers.iter().any(|&node| self.is_live(node) && self.keeps(node, duty, batch));
-        let lag = |&node: &NodeId| {
-            let lacked = wanted.into_iter().flatten().filter(|&batch| !self.keeps(node, duty, batch)).find(is_made)?;
-            Some(Lag { node, duty, standing: lacked.0.into(), patience_ms: KEEPER_PATIENCE_MS, wants_slack: false })
+    fn checkpoint_replica_lags(&self, assignment: Assignment) -> Vec<Lag> {
+        let wanted =
+            [Some(self.cluster_state.stable(assignment.measure)), self.cluster_state.pending(assignment.measure)];
+        let checkpoint_replicas = self.cluster_state.placement_state.holders(assignment);
+        let is_made = |&batch: &_| {
+            checkpoint_replicas.iter().any(|&node| self.is_live(node) && self.keeps(node, assignment, batch))
         };
-        keepers.iter().filter_map(lag).collect()
+        let lag = |&node: &NodeId| {
+            let lacked =
+                wanted.into_iter().flatten().filter(|&batch| !self.keeps(node, assignment, batch)).find(is_made)?;
+            Some(Lag {
+                node,
+                assignment,
+                standing: lacked.0.into(),
+                patience_ms: CHECKPOINT_REPLICA_PATIENCE_MS,
+                wants_slack: false,
+            })
+        };
+        checkpoint_replicas.iter().filter_map(lag).collect()
     }
 }
 
@@ -245,42 +265,47 @@ impl Survey<'_> {
 mod tests {
     use super::*;
 
-    const CELL: Duty = Duty { measure: MeasureId(0), task: Task::Run, number: 0 };
+    const CELL: Assignment = Assignment { measure: LayoutId(0), task: Task::Run, number: 0 };
 
     /// The seconds at which node 0 of sixteen is benched, and those with slack, if `nodes` have this `standing`.
     fn follow(nodes: Range<u32>, standing: impl Fn(u64) -> i128) -> (Vec<u64>, Vec<u64>) {
-        let (mut stragglers, mut benched, mut slack) = (Stragglers::default(), Vec::new(), Vec::new());
+        let (mut stragglers, mut quarantined, mut slack) = (Stragglers::default(), Vec::new(), Vec::new());
         for (second, now_ms) in (0..2_000).map(|second| (second, second * 1_000)) {
-            let is_benched = |stragglers: &Stragglers, node| stragglers.is_benched(node, Task::Run, now_ms);
-            let lag =
-                |node| Lag { node, duty: CELL, standing: standing(second), patience_ms: 15_000, wants_slack: true };
-            let working = nodes.clone().map(NodeId).filter(|&node| !is_benched(&stragglers, node));
+            let is_quarantined = |stragglers: &Stragglers, node| stragglers.is_quarantined(node, Task::Run, now_ms);
+            let lag = |node| Lag {
+                node,
+                assignment: CELL,
+                standing: standing(second),
+                patience_ms: 15_000,
+                wants_slack: true,
+            };
+            let working = nodes.clone().map(NodeId).filter(|&node| !is_quarantined(&stragglers, node));
             let lags: Vec<_> = working.map(lag).filter(|lag| lag.standing < 0).collect();
             stragglers.review(&lags, 16, now_ms);
-            benched.extend(Some(second).filter(|_| !lags.is_empty() && is_benched(&stragglers, NodeId(0))));
+            quarantined.extend(Some(second).filter(|_| !lags.is_empty() && is_quarantined(&stragglers, NodeId(0))));
             slack.extend(Some(second).filter(|_| stragglers.want_slack()));
         }
-        (benched, slack)
+        (quarantined, slack)
     }
 
     #[test]
-    fn a_copy_that_gains_nothing_is_helped_and_then_benched_for_ever_longer() {
-        let (benched, slack) = follow(0..1, |_| -7);
-        assert_eq!((benched, slack[0]), (vec![35, 130, 405, 1_400], 20));
+    fn a_copy_that_gains_nothing_is_helped_and_then_quarantined_for_ever_longer() {
+        let (quarantined, slack) = follow(0..1, |_| -7);
+        assert_eq!((quarantined, slack[0]), (vec![35, 130, 405, 1_400], 20));
     }
 
     #[test]
-    fn a_copy_that_gains_is_never_benched_and_not_helped_for_ever() {
+    fn a_copy_that_gains_is_never_quarantined_and_not_helped_for_ever() {
         assert_eq!(follow(0..1, |second| i128::from(second / 10) - 1_000), (vec![], (20..140).collect()));
     }
 
     #[test]
-    fn a_copy_that_keeps_up_only_for_a_moment_after_each_checkpoint_is_benched() {
+    fn a_copy_that_keeps_up_only_for_a_moment_after_each_checkpoint_is_quarantined() {
         assert!(follow(0..1, |second| -i128::from(second % 13)).0[0] <= 55);
     }
 
     #[test]
-    fn nobody_is_benched_while_many_are_behind() {
+    fn nobody_is_quarantined_while_many_are_behind() {
         assert_eq!(follow(0..5, |_| -7).0, [0; 0]);
     }
 }

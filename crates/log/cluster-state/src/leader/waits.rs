@@ -5,9 +5,9 @@
 
 use std::collections::VecDeque;
 
-use roundhouse_model::MeasureId;
+use roundhouse_model::LayoutId;
 
-use crate::Ledger;
+use crate::ClusterState;
 
 /// A status may be this old when it is read, so it tells of a wait this much sooner.
 const STATUS_AGE_MS_MAX: u64 = 2_000;
@@ -29,16 +29,19 @@ struct Sample {
 
 impl Waits {
     /// Notes that `ledger` is current at `own_ms` by this node's clock.
-    pub fn sample(&mut self, ledger: &Ledger, own_ms: u64) {
+    pub fn sample(&mut self, cluster_state: &ClusterState, own_ms: u64) {
         if self.0.back().is_none_or(|last| last.own_ms + SAMPLE_PAUSE_MS <= own_ms) {
             self.0.drain(..self.0.len().saturating_sub(SAMPLES_MAX - 1));
-            self.0.push_back(Sample { log_ms: ledger.now_ms, own_ms });
+            self.0.push_back(Sample { log_ms: cluster_state.now_ms, own_ms });
         }
     }
 
     /// How long the oldest unpublished update of `measure` has waited at `own_ms`, less the error of sampling.
-    pub fn waited_ms(&self, ledger: &Ledger, measure: MeasureId, own_ms: u64) -> u64 {
-        let before = ledger.track(measure).waiting_since_ms(ledger.is_manual).and_then(|it| self.last_before(it));
+    pub fn waited_ms(&self, cluster_state: &ClusterState, measure: LayoutId, own_ms: u64) -> u64 {
+        let before = cluster_state
+            .layout_state(measure)
+            .waiting_since_ms(cluster_state.is_manual)
+            .and_then(|it| self.last_before(it));
         before.map_or(0, |sample| (own_ms - sample.own_ms).saturating_sub(2 * SAMPLE_PAUSE_MS))
     }
 
@@ -47,17 +50,17 @@ impl Waits {
     }
 
     /// The measures for which a saved update may have waited too long at `own_ms`, in words for an operator.
-    pub fn problems(&self, ledger: &Ledger, own_ms: u64) -> Vec<String> {
+    pub fn problems(&self, cluster_state: &ClusterState, own_ms: u64) -> Vec<String> {
         let problem = |measure| {
-            let (track, name) = (ledger.track(measure), ledger.name(measure));
-            let since_ms = track.waiting_since_ms(ledger.is_manual)?;
+            let (layout_state, name) = (cluster_state.layout_state(measure), cluster_state.name(measure));
+            let since_ms = layout_state.waiting_since_ms(cluster_state.is_manual)?;
             let Some(before) = self.last_before(since_ms) else {
                 return Some(format!("an update has waited for {name} for longer than the log's leader remembers"));
             };
             let waited_ms = own_ms - before.own_ms;
-            (waited_ms + STATUS_AGE_MS_MAX > track.policy.wait_ms_max)
+            (waited_ms + STATUS_AGE_MS_MAX > layout_state.policy.wait_ms_max)
                 .then(|| format!("an update has waited {} s for {name}", waited_ms / 1000))
         };
-        ledger.measures().filter(|&id| !ledger.is_dropped(id)).filter_map(problem).collect()
+        cluster_state.measures().filter(|&id| !cluster_state.is_dropped(id)).filter_map(problem).collect()
     }
 }

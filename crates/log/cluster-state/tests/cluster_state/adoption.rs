@@ -2,32 +2,32 @@
 
 use std::sync::Arc;
 
-use roundhouse_ledger::{Answer, Closing, Command, Duty, Mark, Move, Obstacle, Remains, Task};
-use roundhouse_model::{Batch, CellId, MeasureId, NodeId};
+use roundhouse_cluster_state::{Answer, Assignment, Closing, Command, Mark, Move, Obstacle, Remains, Task};
+use roundhouse_model::{Batch, CellId, LayoutId, NodeId};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
-use roundhouse_protocol::{Holding, Inventory, MeasureBoard, NotedLayout};
+use roundhouse_protocol::{Holding, Inventory, LayoutPlacement, NotedLayout};
 use roundhouse_rounds::Need;
 
 use crate::bench::{Bench, delete, from, insert, report};
 use crate::crew::Crew;
-use crate::handover::{NEW, bench, regrid, regrid_from};
+use crate::migration::{NEW, bench, migration_plan, migration_plan_from};
 use crate::tail::create;
 
 pub const LOST_BATCH: Batch = Batch(5);
 
 /// What a recovery does for both graphs, if the workers have only the files of `noted`.
 fn adoptions(crew: &Crew, noted: NotedLayout, are_exports: bool) -> Vec<Command> {
-    let cells = (0..).map(CellId).take(noted.part.keepers.len());
+    let cells = (0..).map(CellId).take(noted.part.checkpoint_replicas.len());
     let checkpoints = Vec::from_iter(cells.map(|cell| Holding { measure: noted.measure, cell, batch: LOST_BATCH }));
     let exports = if are_exports { checkpoints.clone() } else { Vec::new() };
     let mut remains = Remains::default();
     remains.add(Inventory { checkpoints, exports, layouts: Some(vec![noted]), ..Inventory::default() });
-    crew.bench.ledger.adoptions(&remains)
+    crew.bench.cluster_state.adoptions(&remains)
 }
 
-fn part(crew: &Crew) -> MeasureBoard {
-    crew.bench.ledger.board().measures[&MATCHING].clone()
+fn part(crew: &Crew) -> LayoutPlacement {
+    crew.bench.cluster_state.placement().measures[&MATCHING].clone()
 }
 
 #[test]
@@ -41,16 +41,19 @@ fn an_export_is_not_taken_for_a_checkpoint() {
 #[test]
 fn a_new_layout_goes_to_its_own_graph_and_finds_nodes_although_its_own_have_left() {
     let mut crew = Crew::new(Cluster::of_size(3), 0);
-    let (mut part, measure) = (part(&crew), MeasureId(7));
+    let (mut part, measure) = (part(&crew), LayoutId(7));
     Arc::make_mut(&mut part.graph).former_ids = vec![MATCHING];
-    let places = part.runners.iter_mut().chain(&mut part.keepers).chain(&mut part.relays);
+    let places = part.replica_nodes.iter_mut().chain(&mut part.checkpoint_replicas).chain(&mut part.relays);
     places.for_each(|nodes| *nodes = vec![NodeId(9)]);
     let commands = adoptions(&crew, NotedLayout { measure, part }, false);
     assert!(matches!(commands[..], [Command::Strand(BETWEENNESS), Command::AdoptMoved(MATCHING, ..)]));
     commands.into_iter().chain([Command::Begin(1)]).for_each(|command| drop(crew.bench.commit(command)));
     crew.run_ms(10_000);
-    let part = &crew.bench.ledger.board().measures[&measure];
-    assert!(part.stable.batch == LOST_BATCH && part.keepers.iter().all(|nodes| nodes.len() == 3), "{part:?}");
+    let part = &crew.bench.cluster_state.placement().measures[&measure];
+    assert!(
+        part.stable.batch == LOST_BATCH && part.checkpoint_replicas.iter().all(|nodes| nodes.len() == 3),
+        "{part:?}"
+    );
 }
 
 /// A ledger whose matching has a stable checkpoint.
@@ -64,17 +67,17 @@ pub fn checkpointed(manual_batches: bool) -> Bench {
 
 fn ending_in_a_move() -> Bench {
     let mut bench = checkpointed(false);
-    regrid(&mut bench, MIB);
-    assert!(bench.ledger.board().measures[&MATCHING].has_checkpoint() && bench.ledger.has(NEW));
+    migration_plan(&mut bench, MIB);
+    assert!(bench.cluster_state.placement().measures[&MATCHING].has_checkpoint() && bench.cluster_state.has(NEW));
     bench
 }
 
-pub fn remains_of(measure: MeasureId, part: MeasureBoard) -> Remains {
+pub fn remains_of(measure: LayoutId, part: LayoutPlacement) -> Remains {
     remains_at(measure, part, LOST_BATCH)
 }
 
-fn remains_at(measure: MeasureId, part: MeasureBoard, batch: Batch) -> Remains {
-    let cells = (0..).map(CellId).take(part.keepers.len());
+fn remains_at(measure: LayoutId, part: LayoutPlacement, batch: Batch) -> Remains {
+    let cells = (0..).map(CellId).take(part.checkpoint_replicas.len());
     let checkpoints = Vec::from_iter(cells.map(|cell| Holding { measure, cell, batch }));
     let (mut remains, noted) = (Remains::default(), part.graph.needs_note().then_some(NotedLayout { measure, part }));
     remains.add(Inventory { checkpoints, layouts: Some(Vec::from_iter(noted)), ..Inventory::default() });
@@ -82,17 +85,17 @@ fn remains_at(measure: MeasureId, part: MeasureBoard, batch: Batch) -> Remains {
 }
 
 /// Recovers from the checkpoints of one layout, and returns the matching's number and stable batch after that.
-pub fn recover(bench: &mut Bench, measure: MeasureId, part: MeasureBoard) -> (MeasureId, Batch) {
-    let commands = bench.ledger.adoptions(&remains_of(measure, part));
+pub fn recover(bench: &mut Bench, measure: LayoutId, part: LayoutPlacement) -> (LayoutId, Batch) {
+    let commands = bench.cluster_state.adoptions(&remains_of(measure, part));
     commands.into_iter().chain([Command::Begin(1)]).for_each(|command| drop(bench.commit(command)));
-    let measure = bench.ledger.find("compat").unwrap();
-    (measure, bench.ledger.board().measures[&measure].stable.batch)
+    let measure = bench.cluster_state.find("compat").unwrap();
+    (measure, bench.cluster_state.placement().measures[&measure].stable.batch)
 }
 
 #[test]
 fn a_move_that_was_never_committed_gets_no_files_of_another_that_was_given_its_number() {
     let mut bench = ending_in_a_move();
-    let mut others = bench.ledger.board().measures[&NEW].clone();
+    let mut others = bench.cluster_state.placement().measures[&NEW].clone();
     Arc::make_mut(&mut others.graph).name = "other".into();
     let (measure, stable) = recover(&mut bench, NEW, others);
     assert_eq!(stable, Batch(0), "it has adopted another graph");
@@ -103,11 +106,11 @@ fn a_move_that_was_never_committed_gets_no_files_of_another_that_was_given_its_n
 fn nor_does_it_hide_its_graphs_checkpoints_wherever_those_are() {
     for (measure, like) in [(MATCHING, MATCHING), (NEW, MATCHING), (NEW, NEW), (NEW.next(), NEW)] {
         let mut bench = ending_in_a_move();
-        let mut part = bench.ledger.board().measures[&like].clone();
+        let mut part = bench.cluster_state.placement().measures[&like].clone();
         Arc::make_mut(&mut part.graph).former_ids = Vec::from_iter((measure != MATCHING).then_some(MATCHING));
         let layout = part.graph.layout;
         assert_eq!(recover(&mut bench, measure, part), (measure, LOST_BATCH));
-        assert_eq!(bench.ledger.board().measures[&measure].graph.layout, layout);
+        assert_eq!(bench.cluster_state.placement().measures[&measure].graph.layout, layout);
     }
 }
 
@@ -117,11 +120,11 @@ fn nor_one_that_was_pending_when_it_began() {
     assert_eq!([MIB, MIB, MIB / 2].map(|bytes| bench.run(false, [bytes, 0]))[2], LOST_BATCH);
     bench.commit(Command::Checkpoint(MATCHING));
     bench.save(delete(MATCHING)).unwrap();
-    regrid(&mut bench, MIB);
-    let part = bench.ledger.board().measures[&MATCHING].clone();
+    migration_plan(&mut bench, MIB);
+    let part = bench.cluster_state.placement().measures[&MATCHING].clone();
     let (measure, _) = recover(&mut bench, MATCHING, part);
     assert_eq!(bench.status(delete(measure)), 200, "it is stranded");
-    assert_eq!(bench.ledger.board().measures[&MATCHING].stable.batch, LOST_BATCH);
+    assert_eq!(bench.cluster_state.placement().measures[&MATCHING].stable.batch, LOST_BATCH);
 }
 
 #[test]
@@ -130,8 +133,8 @@ fn nor_one_whose_result_the_log_has_missed() {
     (0..2).for_each(|_| _ = bench.run(false, [MIB, 0]));
     let closed =
         bench.commit(Command::Close(Closing { saving: vec![MATCHING], is_for_backup: true, ..Closing::default() }));
-    assert_eq!((closed, regrid(&mut bench, MIB)), (Answer::Closed(Ok(LOST_BATCH)), Answer::Noted));
-    let part = bench.ledger.board().measures[&MATCHING].clone();
+    assert_eq!((closed, migration_plan(&mut bench, MIB)), (Answer::Closed(Ok(LOST_BATCH)), Answer::Noted));
+    let part = bench.cluster_state.placement().measures[&MATCHING].clone();
     let (measure, _) = recover(&mut bench, MATCHING, part);
     assert_eq!(bench.status(delete(measure)), 200, "it is stranded");
 }
@@ -139,10 +142,10 @@ fn nor_one_whose_result_the_log_has_missed() {
 #[test]
 fn nor_a_new_graph_that_was_given_its_number() {
     let bench = ending_in_a_move();
-    let mut others = bench.ledger.board().measures[&NEW].clone();
+    let mut others = bench.cluster_state.placement().measures[&NEW].clone();
     Arc::make_mut(&mut others.graph).name = "other".into();
-    assert_eq!(bench.ledger.lost_graphs(&remains_of(NEW.next(), others.clone())).len(), 1);
-    assert_eq!(bench.ledger.lost_graphs(&remains_of(NEW, others)).len(), 1, "it does not come back");
+    assert_eq!(bench.cluster_state.lost_graphs(&remains_of(NEW.next(), others.clone())).len(), 1);
+    assert_eq!(bench.cluster_state.lost_graphs(&remains_of(NEW, others)).len(), 1, "it does not come back");
 }
 
 /// The first recovery keeps a log whose `end` gives a number to the graph "other". The second keeps the log that the first has
@@ -150,15 +153,16 @@ fn nor_a_new_graph_that_was_given_its_number() {
 fn recover_twice(end: impl Fn(&mut Bench)) {
     let (mut kept, mut given_up) = (checkpointed(false), ending_in_a_move());
     end(&mut kept);
-    let number = kept.ledger.find("other").unwrap();
-    (NEW.0..number.0).for_each(|refused| drop(given_up.commit(Command::Reimport(MeasureId(refused)))));
+    let number = kept.cluster_state.find("other").unwrap();
+    (NEW.0..number.0).for_each(|refused| drop(given_up.commit(Command::Reimport(LayoutId(refused)))));
     given_up.commit(Command::Adopt(number, LOST_BATCH, None));
-    assert!(given_up.ledger.board().measures[&number].has_checkpoint());
+    assert!(given_up.cluster_state.placement().measures[&number].has_checkpoint());
 
     kept.commit(Command::Begin(1));
-    let other = kept.ledger.find("other").unwrap();
-    let remains = remains_at(other, kept.ledger.board().measures[&other].clone(), kept.ledger.open_batch());
-    assert_eq!(given_up.ledger.lost_graphs(&remains).len(), 1, "it does not come back");
+    let other = kept.cluster_state.find("other").unwrap();
+    let remains =
+        remains_at(other, kept.cluster_state.placement().measures[&other].clone(), kept.cluster_state.open_batch());
+    assert_eq!(given_up.cluster_state.lost_graphs(&remains).len(), 1, "it does not come back");
 }
 
 #[test]
@@ -170,7 +174,7 @@ fn nor_one_whose_number_has_a_checkpoint_in_this_log() {
 fn also_if_it_got_that_number_by_a_move_while_it_was_empty() {
     recover_twice(|bench| {
         let from = create(bench, "other");
-        assert_eq!(regrid_from(bench, from, 0), Answer::Noted);
+        assert_eq!(migration_plan_from(bench, from, 0), Answer::Noted);
     });
 }
 
@@ -179,11 +183,11 @@ fn or_by_a_second_import_of_a_stable_export() {
     recover_twice(|bench| {
         let from = create(bench, "other");
         let batch = bench.save(delete(from)).unwrap().batch;
-        assert_eq!(regrid_from(bench, from, MIB), Answer::Noted);
+        assert_eq!(migration_plan_from(bench, from, MIB), Answer::Noted);
         bench.commit(Command::Publish(report(from, batch, MIB)));
         bench.commit(Command::SaveExport(from, Vec::new()));
-        bench.commit(Command::Stabilize(from, bench.ledger.open_batch()));
-        assert!(bench.ledger.board().measures[&from].runners.is_empty());
+        bench.commit(Command::Stabilize(from, bench.cluster_state.open_batch()));
+        assert!(bench.cluster_state.placement().measures[&from].replica_nodes.is_empty());
         bench.commit(Command::Reimport(from.next()));
     });
 }
@@ -194,25 +198,26 @@ fn a_layout_keeps_a_number_that_the_result_of_another_graph_proves() {
     for has_moved in [false, true] {
         let mut bench = checkpointed(false);
         let first = create(&mut bench, "other");
-        has_moved.then(|| regrid_from(&mut bench, first, 0));
-        let number = bench.ledger.find("other").unwrap();
-        let (batch, joining) = (bench.ledger.open_batch(), [MATCHING].into_iter().chain(has_moved.then_some(number)));
+        has_moved.then(|| migration_plan_from(&mut bench, first, 0));
+        let number = bench.cluster_state.find("other").unwrap();
+        let (batch, joining) =
+            (bench.cluster_state.open_batch(), [MATCHING].into_iter().chain(has_moved.then_some(number)));
         bench.commit(Command::Close(Closing { joining: joining.collect(), ..Closing::default() }));
         bench.commit(Command::Publish(report(MATCHING, batch, MIB)));
         bench.commit(Command::Begin(1));
-        assert_eq!((bench.ledger.find("other"), number != first), (Some(number), has_moved));
+        assert_eq!((bench.cluster_state.find("other"), number != first), (Some(number), has_moved));
     }
 }
 
 /// The matching adopts a checkpoint that takes most of the room, and `measure` is sent as much before any result says so.
-fn insert_after_an_adoption(measure: MeasureId) {
+fn insert_after_an_adoption(measure: LayoutId) {
     for manual_batches in [false, true] {
-        let mut bench = Bench::new(Cluster { manual_batches, room_bytes_max: Some(4 * MIB), ..Cluster::of_size(1) });
+        let mut bench = Bench::new(Cluster { manual_batches, quota_bytes_max: Some(4 * MIB), ..Cluster::of_size(1) });
         bench.commit(Command::Adopt(MATCHING, LOST_BATCH, None));
         bench.commit(Command::Begin(1));
         (!manual_batches).then(|| bench.try_close(false));
         bench.status(insert(measure, 3 * MIB));
-        bench.commit(Command::Publish(report(MATCHING, bench.ledger.newest_job(MATCHING), 3 * MIB)));
+        bench.commit(Command::Publish(report(MATCHING, bench.cluster_state.newest_job(MATCHING), 3 * MIB)));
         assert_eq!(bench.status(insert(measure, MIB / 8)), 200, "too much room was given out");
     }
 }
@@ -229,24 +234,24 @@ fn nor_does_another() {
 
 #[test]
 fn in_an_open_manual_batch_the_cells_are_asked_what_it_has_taken() {
-    let mut bench = Bench::new(Cluster { manual_batches: true, room_bytes_max: Some(4 * MIB), ..Cluster::of_size(1) });
+    let mut bench = Bench::new(Cluster { manual_batches: true, quota_bytes_max: Some(4 * MIB), ..Cluster::of_size(1) });
     bench.save(delete(BETWEENNESS)).unwrap();
     bench.commit(Command::Adopt(MATCHING, LOST_BATCH, None));
     bench.commit(Command::Begin(1));
     assert_eq!([MATCHING, BETWEENNESS].map(|measure| bench.status(insert(measure, 3 * MIB))), [429, 429]);
-    bench.ledger.remedies(Obstacle::Unweighed).into_iter().for_each(|remedy| drop(bench.commit(remedy)));
+    bench.cluster_state.remedies(Obstacle::Unweighed).into_iter().for_each(|remedy| drop(bench.commit(remedy)));
     let need = Need { cell_bytes: 3 * MIB, ..Need::default() };
-    bench.commit(Command::Weighed(MATCHING, bench.ledger.weighing(MATCHING).unwrap(), need));
+    bench.commit(Command::Weighed(MATCHING, bench.cluster_state.usage_probe(MATCHING).unwrap(), need));
     assert_eq!([3 * MIB, MIB / 8].map(|bytes| bench.status(insert(BETWEENNESS, bytes))), [507, 200]);
 }
 
 /// A node of 4 MiB, of which betweenness has 3, on which the matching has adopted a checkpoint with that `need`.
 fn adopt_beside_a_large_graph(need_bytes: Option<u64>) -> Bench {
-    let mut bench = Bench::new(Cluster { room_bytes_max: Some(4 * MIB), ..Cluster::of_size(1) });
+    let mut bench = Bench::new(Cluster { quota_bytes_max: Some(4 * MIB), ..Cluster::of_size(1) });
     bench.save(insert(BETWEENNESS, 3 * MIB)).unwrap();
     bench.run(false, [0, 3 * MIB]);
     bench.commit(Command::Adopt(MATCHING, LOST_BATCH, None));
-    assert_eq!(bench.ledger.unmeasured_adoptions(1), [MATCHING]);
+    assert_eq!(bench.cluster_state.unmeasured_adoptions(1), [MATCHING]);
     bench.commit(measured(need_bytes));
     bench.commit(Command::Begin(1));
     bench
@@ -259,9 +264,12 @@ fn measured(need_bytes: Option<u64>) -> Command {
 
 /// Offers the matching's cell to the node, and says whether that runs it then.
 fn is_run_once_offered(bench: &mut Bench) -> bool {
-    bench.commit(Command::Place(vec![Move::Give(NodeId(0), Duty { measure: MATCHING, task: Task::Run, number: 0 })]));
-    assert!(bench.ledger.fullness() <= 1.0, "it does not fit");
-    !bench.ledger.board().measures[&MATCHING].runners[0].is_empty()
+    bench.commit(Command::Place(vec![Move::Give(
+        NodeId(0),
+        Assignment { measure: MATCHING, task: Task::Run, number: 0 },
+    )]));
+    assert!(bench.cluster_state.fullness() <= 1.0, "it does not fit");
+    !bench.cluster_state.placement().measures[&MATCHING].replica_nodes[0].is_empty()
 }
 
 #[test]
@@ -285,10 +293,10 @@ fn a_graph_that_had_halted_gets_manual_batches_again_once_it_has_adopted_a_check
     let mut bench = checkpointed(true);
     bench.try_close(false).unwrap();
     bench.commit(Command::Halt(MATCHING));
-    let part = bench.ledger.board().measures[&MATCHING].clone();
+    let part = bench.cluster_state.placement().measures[&MATCHING].clone();
     assert_eq!(recover(&mut bench, MATCHING, part), (MATCHING, LOST_BATCH));
     let batch = bench.try_close(false).unwrap();
-    assert_eq!(bench.ledger.newest_job(MATCHING), batch);
+    assert_eq!(bench.cluster_state.newest_job(MATCHING), batch);
 }
 
 #[test]
@@ -299,23 +307,23 @@ fn and_its_relays_are_fed_the_job_that_it_was_owed() {
     for command in [Command::Halt(MATCHING), Command::Begin(1), adoption, Command::Begin(2)] {
         bench.commit(command);
     }
-    let after = bench.ledger.board().measures[&MATCHING].stable.closed_at;
-    for (_, mark) in bench.ledger.stretch(MATCHING, after).unwrap().marks {
+    let after = bench.cluster_state.placement().measures[&MATCHING].stable.closed_at;
+    for (_, mark) in bench.cluster_state.stretch(MATCHING, after).unwrap().marks {
         let Mark::Closed(job) = mark else { continue };
         bench.commit(Command::Publish(report(MATCHING, job.batch, MIB)));
     }
-    assert_eq!(bench.ledger.newest(MATCHING).generation(), 2);
+    assert_eq!(bench.cluster_state.newest(MATCHING).generation(), 2);
 }
 
 #[test]
 fn a_graph_stays_where_it_is_until_a_result_says_how_large_the_adopted_checkpoint_is() {
     let mut bench = checkpointed(false);
-    let part = bench.ledger.board().measures[&MATCHING].clone();
+    let part = bench.cluster_state.placement().measures[&MATCHING].clone();
     recover(&mut bench, MATCHING, part);
     let batch = bench.try_close(false).unwrap();
-    assert_eq!(regrid(&mut bench, MIB), Answer::Declined);
+    assert_eq!(migration_plan(&mut bench, MIB), Answer::Declined);
     bench.commit(Command::Publish(report(MATCHING, batch, MIB)));
-    assert_eq!(regrid(&mut bench, MIB), Answer::Noted);
+    assert_eq!(migration_plan(&mut bench, MIB), Answer::Noted);
 }
 
 #[test]
@@ -323,7 +331,7 @@ fn every_generation_has_numbers_of_its_own_for_its_layouts() {
     let (mut crew, mut last) = (Crew::new(Cluster::of_size(3), 0), 0);
     for generation in [1, 100, 101, 429, 430, 431, u16::MAX - 1, u16::MAX] {
         crew.bench.commit(Command::Begin(generation));
-        let MeasureId(first) = crew.bench.ledger.board().next_measure;
+        let LayoutId(first) = crew.bench.cluster_state.placement().next_measure;
         assert!(first - last >= 50_000 && u32::MAX - first >= 50_000, "generation {generation} begins at {first}");
         last = first;
     }
@@ -337,12 +345,13 @@ fn a_checkpoint_that_was_pending_at_the_cut_is_not_taken_without_the_updates_aft
     bench.commit(Command::Checkpoint(MATCHING));
     let update = bench.save(delete(MATCHING)).unwrap();
     let inventory = |batch| {
-        let cells = (0..).map(CellId).take(bench.ledger.board().measures[&MATCHING].keepers.len());
+        let cells =
+            (0..).map(CellId).take(bench.cluster_state.placement().measures[&MATCHING].checkpoint_replicas.len());
         let checkpoints = Vec::from_iter(cells.map(|cell| Holding { measure: MATCHING, cell, batch }));
         Inventory { checkpoints, layouts: Some(Vec::new()), ..Inventory::default() }
     };
     let adopted = |remains: &Remains, cut| {
-        let commands = bench.ledger.adoptions_after_cut(remains, cut);
+        let commands = bench.cluster_state.adoptions_after_cut(remains, cut);
         commands.iter().find_map(|it| if let Command::Adopt(MATCHING, batch, _) = it { Some(*batch) } else { None })
     };
     let mut remains = Remains::default();

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use roundhouse_ledger::leader::{Pace, Survey, Turn, Waiters};
-use roundhouse_ledger::{
-    Answer, Closing, Command, Entry, Ledger, Limits, Mark, Membership, NewGraph, Obstacle, Regrid, Remains, Standing,
-    Timestamp,
+use roundhouse_cluster_state::leader::{Pace, Survey, Turn, Waiters};
+use roundhouse_cluster_state::{
+    Answer, Closing, ClusterState, Command, Entry, Limits, Mark, Membership, MigrationPlan, NewGraph, Obstacle,
+    Remains, Standing, Timestamp,
 };
-use roundhouse_model::{Batch, CellId, Coin, Grid, MeasureId, NodeId};
+use roundhouse_model::{Batch, CellId, Coin, Grid, LayoutId, NodeId};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{Cluster, MATCHING};
 use roundhouse_protocol::{
@@ -26,7 +26,7 @@ struct Story {
     coin: Coin,
     toss_count: u64,
     /// It gets the same entries, and is saved and loaded in between.
-    reloaded: Ledger,
+    reloaded: ClusterState,
     /// Every command that was ever thought of. Any may reach the log at any later time.
     past: Vec<Command>,
     /// For each graph's name and id, the batch of each applied request and what it adds. One that adds nothing deletes all.
@@ -42,7 +42,7 @@ impl Story {
     fn new(seed: u64) -> Self {
         let (manual_batches, twins) = (seed.is_multiple_of(2), Some(seed.is_multiple_of(3)));
         let crew = Crew::new(Cluster { manual_batches, twins, ..Cluster::of_size(3 + (seed % 5) as u32) }, 0);
-        let (reloaded, (past, applied)) = (crew.bench.ledger.clone(), Default::default());
+        let (reloaded, (past, applied)) = (crew.bench.cluster_state.clone(), Default::default());
         Self {
             crew,
             coin: Coin::new(seed),
@@ -56,12 +56,12 @@ impl Story {
         }
     }
 
-    fn ledger(&self) -> &Ledger {
-        &self.crew.bench.ledger
+    fn cluster_state(&self) -> &ClusterState {
+        &self.crew.bench.cluster_state
     }
 
     fn survey(&self) -> Survey<'_> {
-        Survey::new(self.ledger(), &self.crew.roll, self.crew.bench.now_ms)
+        Survey::new(self.cluster_state(), &self.crew.roll, self.crew.bench.now_ms)
     }
 
     fn below(&mut self, bound: usize) -> usize {
@@ -75,23 +75,23 @@ impl Story {
     }
 
     fn commit(&mut self, command: Command) -> Answer {
-        let stamp = Timestamp { at_ms: self.crew.bench.now_ms, ..self.ledger().stamp() };
-        let fullness = self.ledger().fullness();
-        let twins_answer = self.reloaded.apply(stamp.committed + 1, &Entry { stamp, command: command.clone() });
+        let stamp = Timestamp { at_ms: self.crew.bench.now_ms, ..self.cluster_state().stamp() };
+        let fullness = self.cluster_state().fullness();
+        let replicas_answer = self.reloaded.apply(stamp.committed + 1, &Entry { stamp, command: command.clone() });
         let answer = self.crew.bench.commit(command.clone());
-        assert_eq!(answer, twins_answer);
+        assert_eq!(answer, replicas_answer);
         if matches!(command, Command::Begin(_)) {
             self.renumber();
         }
         if let (Command::Save(requests), Answer::Saved(fates)) = (&command, &answer) {
             requests.iter().zip(fates).for_each(|(request, fate)| self.note(request, fate.as_ref().ok()));
         }
-        self.ledger().measures().for_each(|measure| self.check_fingerprint(measure));
+        self.cluster_state().measures().for_each(|measure| self.check_fingerprint(measure));
         // These count something twice for a while that no node holds twice: its overheads, or the cells that import again.
-        let counts_twice = matches!(command, Command::Regrid(_) | Command::Reimport(_))
-            || (matches!(command, Command::Begin(_)) && !self.ledger().board().handovers.is_empty());
+        let counts_twice = matches!(command, Command::MigrationPlan(_) | Command::Reimport(_))
+            || (matches!(command, Command::Begin(_)) && !self.cluster_state().placement().migrations.is_empty());
         assert!(
-            counts_twice || self.has_adopted || self.ledger().fullness() <= fullness.max(1.0),
+            counts_twice || self.has_adopted || self.cluster_state().fullness() <= fullness.max(1.0),
             "{command:?} gives out too much room"
         );
         answer
@@ -103,16 +103,16 @@ impl Story {
             return;
         };
         assert!(self.last_receipt.replace(receipt).is_none_or(|last| last.batch <= receipt.batch));
-        if !request.only_moves_source() && self.ledger().has(request.measure) {
+        if !request.only_moves_source() && self.cluster_state().has(request.measure) {
             let bytes = request.reserve_bytes.first().map_or(0, |&(_, bytes)| bytes);
             self.applied.entry(self.id(request.measure)).or_default().push((receipt.batch, bytes));
         }
     }
 
     /// A forced recovery drops saved updates if a checkpoint's differs from its job's, so only the requests may decide it.
-    fn check_fingerprint(&mut self, measure: MeasureId) {
-        let Some(batch) = self.ledger().board().measures[&measure].pending else { return };
-        let Some(saved) = self.ledger().checkpoint_positions(measure, batch) else { return };
+    fn check_fingerprint(&mut self, measure: LayoutId) {
+        let Some(batch) = self.cluster_state().placement().measures[&measure].pending else { return };
+        let Some(saved) = self.cluster_state().checkpoint_positions(measure, batch) else { return };
         let id = self.id(measure);
         let count = self.applied.get(&id).into_iter().flatten().filter(|&&(at, _)| at <= batch).count();
         let is_alike = |((other, other_count), &it): (&(_, _), _)| {
@@ -124,23 +124,29 @@ impl Story {
 
     /// Follows a forced recovery, which gives new numbers to the batches that no result proves.
     fn renumber(&mut self) {
-        let news =
-            self.ledger().news(&Watch { gateway: NodeId(0), after: None, version: 0, wait_ms: 0, awaited: Vec::new() });
-        let (lost, generation) = (news.lost_batches.last().unwrap(), self.ledger().generation());
+        let news = self.cluster_state().news(&Watch {
+            gateway: NodeId(0),
+            after: None,
+            version: 0,
+            wait_ms: 0,
+            awaited: Vec::new(),
+        });
+        let (lost, generation) = (news.lost_batches.last().unwrap(), self.cluster_state().generation());
         let unproved = self.applied.values_mut().flatten().filter(|(batch, _)| lost.contains(batch));
         unproved.for_each(|(batch, _)| *batch = batch.in_generation(generation));
         // A source's last request may get a new position too. Its repeat is answered with that, and is not applied again.
-        let versions = self.ledger().graphs().filter_map(|id| Some(self.ledger().source(id, "s")?.version()));
+        let versions =
+            self.cluster_state().graphs().filter_map(|id| Some(self.cluster_state().source(id, "s")?.version()));
         let position = versions.fold(self.last_receipt.map_or(0, |it| it.position), u64::max);
         self.last_receipt = Some(Receipt { batch: Batch(0), position });
     }
 
-    fn id(&self, measure: MeasureId) -> (String, u64) {
-        (self.ledger().name(measure).into(), self.ledger().board().measures[&measure].graph.id)
+    fn id(&self, measure: LayoutId) -> (String, u64) {
+        (self.cluster_state().name(measure).into(), self.cluster_state().placement().measures[&measure].graph.id)
     }
 
     /// What a cell takes after the job of `batch`, and the most that all later updates can add.
-    fn bytes(&self, measure: MeasureId, batch: Batch) -> [u64; 2] {
+    fn bytes(&self, measure: LayoutId, batch: Batch) -> [u64; 2] {
         let mut sums = [0; 2];
         for &(at, bytes) in self.applied.get(&self.id(measure)).into_iter().flatten() {
             let sum = &mut sums[usize::from(at > batch)];
@@ -149,17 +155,17 @@ impl Story {
         sums
     }
 
-    fn need(&self, measure: MeasureId) -> Need {
-        Need { cell_bytes: self.bytes(measure, self.ledger().newest(measure)).iter().sum(), ..Need::default() }
+    fn need(&self, measure: LayoutId) -> Need {
+        Need { cell_bytes: self.bytes(measure, self.cluster_state().newest(measure)).iter().sum(), ..Need::default() }
     }
 
-    fn request(&mut self, measure: MeasureId) -> Request {
+    fn request(&mut self, measure: LayoutId) -> Request {
         let request = match self.below(8) {
             0 => delete(measure),
             1 => Request { job_share: Request::WHOLE_JOB / 3, ..insert(measure, 1) },
             _ => insert(measure, 1 + self.below(INSERT_BYTES_MAX as usize) as u64),
         };
-        let version = self.ledger().source(measure, "s").map_or(0, |state| state.version());
+        let version = self.cluster_state().source(measure, "s").map_or(0, |state| state.version());
         let source = Some(SourceStep { name: "s".into(), version, position: Some("p".into()), fingerprint: 0 });
         match self.below(12) {
             0 => from(&format!("p{}", self.below(40)), 1 + self.below(2) as u64, 0, request),
@@ -171,22 +177,26 @@ impl Story {
     }
 
     /// The report that the cells of `measure` owe, if the ledger would take it now.
-    fn next_report(&self, measure: MeasureId) -> Option<Finished> {
-        let ledger = self.ledger();
-        let mut after = ledger.board().measures[&measure].stable.closed_at;
-        while after.0 < ledger.stamp().committed {
-            let stretch = ledger.stretch(measure, after).unwrap();
+    fn next_report(&self, measure: LayoutId) -> Option<Finished> {
+        let cluster_state = self.cluster_state();
+        let mut after = cluster_state.placement().measures[&measure].stable.closed_at;
+        while after.0 < cluster_state.stamp().committed {
+            let stretch = cluster_state.stretch(measure, after).unwrap();
             for (index, mark) in stretch.marks {
-                assert!(index.0 > ledger.cut() || !matches!(mark, Mark::Saved { .. }), "a replay needs what is cut");
+                assert!(
+                    index.0 > cluster_state.cut() || !matches!(mark, Mark::Saved { .. }),
+                    "a replay needs what is cut"
+                );
                 let Mark::Closed(job) = mark else { continue };
-                let export = ledger.board().handover_from(measure).and_then(|it| it.saved_as);
-                let is_pending = ledger.board().measures[&measure].pending == Some(job.batch) && export.is_none();
-                let saved = ledger.checkpoint_positions(measure, job.batch);
+                let export = cluster_state.placement().migration_from(measure).and_then(|it| it.saved_as);
+                let is_pending =
+                    cluster_state.placement().measures[&measure].pending == Some(job.batch) && export.is_none();
+                let saved = cluster_state.checkpoint_positions(measure, job.batch);
                 let has_positions = saved.is_some();
                 assert!(job.checkpoint.zip(saved).is_none_or(|(order, saved)| order.fingerprint == saved.fingerprint));
                 assert!(has_positions || !(is_pending || job.checkpoint.is_some()), "a checkpoint could never be made");
                 let report = report(measure, job.batch, self.bytes(measure, job.batch)[0]);
-                if ledger.standing(&report) == Standing::Next {
+                if cluster_state.standing(&report) == Standing::Next {
                     return Some(report);
                 }
             }
@@ -197,21 +207,22 @@ impl Story {
 
     fn new_graph(&mut self, name: &str) -> NewGraph {
         let (is_urgent, grid) = (self.below(3) > 0, Grid::new(1, 1 + self.below(3) as u16));
-        let plan = self.crew.bench.plan.for_members(self.ledger().staying_members());
+        let plan = self.crew.bench.plan.for_members(self.cluster_state().staying_members());
         let ((layout, policy), definition) = (plan.shape(is_urgent, grid), plan.first_graph(MATCHING).definition);
         NewGraph { name: name.into(), definition, layout, policy, empty: outcome(0), ticket: None, placing: None }
     }
 
-    fn regrid(&mut self, from: MeasureId) -> Option<Command> {
+    fn migration_plan(&mut self, from: LayoutId) -> Option<Command> {
         let (new, need) = (self.new_graph(""), self.need(from));
         let (layout, policy, placement) = (new.layout, new.policy, self.survey().place(&new)?);
-        let saved_updates = self.ledger().graph_state(self.ledger().name(from))?.saved_updates;
-        let regrid = Regrid { from, layout, policy, placement, need, saved_updates, update_bytes: INSERT_BYTES_MAX };
-        self.ledger().is_graph(from).then(|| Command::Regrid(Box::new(regrid)))
+        let saved_updates = self.cluster_state().graph_state(self.cluster_state().name(from))?.saved_updates;
+        let migration_plan =
+            MigrationPlan { from, layout, policy, placement, need, saved_updates, update_bytes: INSERT_BYTES_MAX };
+        self.cluster_state().is_graph(from).then(|| Command::MigrationPlan(Box::new(migration_plan)))
     }
 
     fn change_of_members(&mut self) -> Option<Command> {
-        let node = self.pick(self.ledger().board().nodes.clone())?;
+        let node = self.pick(self.cluster_state().placement().nodes.clone())?;
         let joining = NodeEntry { id: NodeId(self.below(12) as u32), ..node.clone() };
         let resized = NodeEntry { memory_bytes: (40 + self.below(60) as u64) * MIB, ..node.clone() };
         let budget = |entry| self.crew.bench.plan.budget_for(entry);
@@ -226,11 +237,11 @@ impl Story {
     /// Something that a leader might propose now.
     fn think(&mut self) -> Option<Command> {
         let name = self.pick(NAMES)?;
-        let Some(measure) = self.pick(self.ledger().measures()).filter(|_| self.below(30) > 0) else {
+        let Some(measure) = self.pick(self.cluster_state().measures()).filter(|_| self.below(30) > 0) else {
             let new = self.new_graph(name);
             return self.survey().place(&new).map(|placement| Command::Create(Box::new(new), placement));
         };
-        let joining = Vec::from_iter(self.ledger().measures().filter(|_| self.below(3) > 0));
+        let joining = Vec::from_iter(self.cluster_state().measures().filter(|_| self.below(3) > 0));
         let count = 1 + self.below(4);
         match self.below(100) {
             0..22 => Some(Command::Save((0..count).map(|_| self.request(measure)).collect())),
@@ -241,15 +252,15 @@ impl Story {
                 saving: Vec::new(),
             })),
             32..56 => self.next_report(measure).map(Command::Publish),
-            56..64 => Some(Command::Stabilize(measure, self.ledger().board().measures[&measure].pending?)),
-            64..70 => self.regrid(measure),
-            70..73 => self.ledger().remedies([Obstacle::Past, Obstacle::Reservations][count % 2]).pop(),
-            73..76 => Some(Command::Weighed(measure, self.ledger().weighing(measure)?, self.need(measure))),
+            56..64 => Some(Command::Stabilize(measure, self.cluster_state().placement().measures[&measure].pending?)),
+            64..70 => self.migration_plan(measure),
+            70..73 => self.cluster_state().remedies([Obstacle::Past, Obstacle::Reservations][count % 2]).pop(),
+            73..76 => Some(Command::Weighed(measure, self.cluster_state().usage_probe(measure)?, self.need(measure))),
             76 => Some(Command::Reimport(measure)),
             77 => Some(Command::SaveExport(measure, Vec::new())),
             78 => Some(Command::Halt(measure)),
             79 if count == 1 => Some(Command::Drop(DropGraph { name: name.into(), ..DropGraph::default() })),
-            79 if count == 2 => Some(Command::Begin(self.ledger().generation() + 1)),
+            79 if count == 2 => Some(Command::Begin(self.cluster_state().generation() + 1)),
             79 => Some(Command::NoteFull),
             80 | 81 => self.change_of_members(),
             82 | 83 => self.precede(measure),
@@ -259,18 +270,18 @@ impl Story {
         }
     }
 
-    fn precede(&mut self, measure: MeasureId) -> Option<Command> {
+    fn precede(&mut self, measure: LayoutId) -> Option<Command> {
         let (request, now_ms, mut waiters) = (self.request(measure), self.crew.bench.now_ms, Waiters::default());
-        let mut refuse = |at_ms| waiters.refused(self.ledger(), &request, Obstacle::Past, at_ms);
+        let mut refuse = |at_ms| waiters.refused(self.cluster_state(), &request, Obstacle::Past, at_ms);
         refuse(now_ms - 2_000).or(refuse(now_ms)).map(Command::Precede)
     }
 
     fn pass_ms(&mut self, ms: u64) {
         self.crew.bench.now_ms += ms;
-        for NodeEntry { id, .. } in self.ledger().board().nodes.clone() {
+        for NodeEntry { id, .. } in self.cluster_state().placement().nodes.clone() {
             if !self.crew.down.contains(&id) {
-                let pulse = self.crew.pulse(id);
-                self.crew.roll.hear(&self.crew.bench.ledger, pulse, self.crew.bench.now_ms);
+                let heartbeat = self.crew.heartbeat(id);
+                self.crew.roll.hear(&self.crew.bench.cluster_state, heartbeat, self.crew.bench.now_ms);
             }
         }
     }
@@ -290,31 +301,43 @@ impl Story {
         }
         if self.below(10) == 0 {
             let saved = postcard::to_stdvec(&self.reloaded).unwrap();
-            assert!(saved == postcard::to_stdvec(self.ledger()).unwrap(), "a reload has changed the ledger");
+            assert!(saved == postcard::to_stdvec(self.cluster_state()).unwrap(), "a reload has changed the ledger");
             self.reloaded = postcard::from_bytes(&saved).unwrap();
             let survey = self.survey();
             let _only_not_to_panic = (survey.problems(), survey.warnings(&Default::default()), survey.measures());
-            self.ledger().news(&Watch { gateway: node, after: None, version: 0, wait_ms: 0, awaited: Vec::new() });
+            self.cluster_state().news(&Watch {
+                gateway: node,
+                after: None,
+                version: 0,
+                wait_ms: 0,
+                awaited: Vec::new(),
+            });
         }
     }
 
     /// Forces a recovery with one whole checkpoint for some graphs, on any layout. Says how many of those it has adopted.
     fn recover(&mut self) -> usize {
-        let (board, mut remains) = (self.ledger().board().clone(), Remains::default());
-        for (&id, part) in board.measures.iter().filter(|(_, part)| !part.runners.is_empty()) {
-            let (open, later) = (self.ledger().open_batch(), MeasureId(board.next_measure.0 + self.below(9) as u32));
-            let batches =
-                [part.stable.batch, self.ledger().newest(id), self.ledger().newest_job(id), open, open.next()];
+        let (placement, mut remains) = (self.cluster_state().placement().clone(), Remains::default());
+        for (&id, part) in placement.measures.iter().filter(|(_, part)| !part.replica_nodes.is_empty()) {
+            let (open, later) =
+                (self.cluster_state().open_batch(), LayoutId(placement.next_measure.0 + self.below(9) as u32));
+            let batches = [
+                part.stable.batch,
+                self.cluster_state().newest(id),
+                self.cluster_state().newest_job(id),
+                open,
+                open.next(),
+            ];
             let (batch, measure) = (self.pick(batches).unwrap(), self.pick([id, id, later]).unwrap());
-            let cells = (0..).map(CellId).take(part.keepers.len() - self.below(8) / 7);
+            let cells = (0..).map(CellId).take(part.checkpoint_replicas.len() - self.below(8) / 7);
             let checkpoints = cells.map(|cell| Holding { measure, cell, batch }).collect();
             let layouts = Some(vec![NotedLayout { measure, part: part.clone() }]);
             remains.add(Inventory { checkpoints, layouts, ..Inventory::default() });
         }
-        let mut commands = self.ledger().adoptions(&remains);
+        let mut commands = self.cluster_state().adoptions(&remains);
         let adopted_count = commands.iter().filter(|it| !matches!(it, Command::Strand(_))).count();
         self.has_adopted |= adopted_count > 0;
-        commands.push(Command::Begin(self.ledger().generation() + 1));
+        commands.push(Command::Begin(self.cluster_state().generation() + 1));
         self.past.extend(commands.clone());
         commands.into_iter().for_each(|command| drop(self.commit(command)));
         adopted_count
@@ -325,39 +348,40 @@ impl Story {
         self.crew.down.clear();
         for _ in 0..100 {
             self.pass_ms(500);
-            for measure in self.ledger().measures() {
+            for measure in self.cluster_state().measures() {
                 self.next_report(measure).map(|report| self.commit(Command::Publish(report)));
             }
             self.survey().chore(Limits::default()).map(|chore| self.commit(chore));
             self.commit(Command::Place(self.survey().upkeep()));
-            if let Turn::Close(closing) = Pace::default().turn(self.ledger(), self.crew.bench.now_ms) {
+            if let Turn::Close(closing) = Pace::default().turn(self.cluster_state(), self.crew.bench.now_ms) {
                 self.commit(Command::Close(closing));
             }
-            let is_waiting = |name: &&str| self.ledger().graph_state(name).is_some_and(|it| it.unpublished_updates > 0);
-            if !NAMES.iter().any(is_waiting) && self.ledger().board().handovers.is_empty() {
+            let is_waiting =
+                |name: &&str| self.cluster_state().graph_state(name).is_some_and(|it| it.unpublished_updates > 0);
+            if !NAMES.iter().any(is_waiting) && self.cluster_state().placement().migrations.is_empty() {
                 return;
             }
             if self.crew.bench.plan.cluster().manual_batches {
                 self.commit(Command::Close(Closing::default()));
             }
         }
-        panic!("seed {seed} never settles: {:?}", self.ledger().board());
+        panic!("seed {seed} never settles: {:?}", self.cluster_state().placement());
     }
 }
 
 #[test]
-fn no_order_of_entries_breaks_the_ledger_and_no_reload_changes_it() {
-    let mut handover_count = 0;
+fn no_order_of_entries_breaks_the_cluster_state_and_no_reload_changes_it() {
+    let mut migration_count = 0;
     for seed in 0..120 {
         let mut story = Story::new(seed);
         for _ in 0..1_000 {
-            let under_way = story.ledger().board().handovers.len();
+            let under_way = story.cluster_state().placement().migrations.len();
             story.step();
-            handover_count += under_way.saturating_sub(story.ledger().board().handovers.len());
+            migration_count += under_way.saturating_sub(story.cluster_state().placement().migrations.len());
         }
         story.settle(seed);
     }
-    assert!(handover_count > 200, "only {handover_count} moves have ended");
+    assert!(migration_count > 200, "only {migration_count} moves have ended");
 }
 
 #[test]

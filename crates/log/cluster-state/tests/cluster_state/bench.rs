@@ -1,28 +1,28 @@
 //! A ledger with a clock and a log of its own.
 
-use roundhouse_ledger::{Answer, Closing, Command, Entry, Ledger, Limits, Timestamp};
-use roundhouse_model::{Batch, CellId, MeasureId, Records};
+use roundhouse_cluster_state::{Answer, Closing, ClusterState, Command, Entry, Limits, Timestamp};
+use roundhouse_model::{Batch, CellId, LayoutId, Records};
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING, Plan};
 use roundhouse_protocol::{Finished, Producer, Receipt, Refusal, Request};
 use roundhouse_rounds::Outcome;
 
 pub struct Bench {
     pub plan: Plan,
-    pub ledger: Ledger,
+    pub cluster_state: ClusterState,
     pub now_ms: u64,
 }
 
 impl Bench {
     pub fn new(cluster: Cluster) -> Self {
         let plan = Plan::new(&cluster).unwrap();
-        let mut bench = Self { ledger: Ledger::new(&plan, &[outcome(0), outcome(0)]), plan, now_ms: 0 };
+        let mut bench = Self { cluster_state: ClusterState::new(&plan, &[outcome(0), outcome(0)]), plan, now_ms: 0 };
         bench.commit(Command::Limit(Limits::of(&cluster)));
         bench
     }
 
     pub fn commit(&mut self, command: Command) -> Answer {
-        let stamp = Timestamp { at_ms: self.now_ms, ..self.ledger.stamp() };
-        self.ledger.apply(stamp.committed + 1, &Entry { stamp, command })
+        let stamp = Timestamp { at_ms: self.now_ms, ..self.cluster_state.stamp() };
+        self.cluster_state.apply(stamp.committed + 1, &Entry { stamp, command })
     }
 
     pub fn pass_ms(&mut self, ms: u64) {
@@ -73,12 +73,12 @@ pub fn outcome(cell_bytes: u64) -> Outcome {
     }
 }
 
-pub fn report(measure: MeasureId, batch: Batch, cell_bytes: u64) -> Finished {
+pub fn report(measure: LayoutId, batch: Batch, cell_bytes: u64) -> Finished {
     Finished { measure, batch, outcome: outcome(cell_bytes), rounds: 4, idle_ms: 0, busy_ms: 0 }
 }
 
 /// One update that reserves nothing.
-pub fn delete(measure: MeasureId) -> Request {
+pub fn delete(measure: LayoutId) -> Request {
     Request {
         measure,
         producer: None,
@@ -94,7 +94,7 @@ pub fn delete(measure: MeasureId) -> Request {
 }
 
 /// One update that reserves room in the first cell.
-pub fn insert(measure: MeasureId, bytes: u64) -> Request {
+pub fn insert(measure: LayoutId, bytes: u64) -> Request {
     Request { reserve_bytes: vec![(CellId(0), bytes)], has_deletes: false, ..delete(measure) }
 }
 

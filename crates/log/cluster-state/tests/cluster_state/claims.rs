@@ -1,22 +1,22 @@
 //! P9: claims are judged before the updates of any later batch, so no job has both.
 
-use roundhouse_ledger::leader::{Pace, Turn};
-use roundhouse_ledger::{Answer, Closing, Command, Mark, NewGraph};
-use roundhouse_model::{Batch, MeasureId};
+use roundhouse_cluster_state::leader::{Pace, Turn};
+use roundhouse_cluster_state::{Answer, Closing, Command, Mark, NewGraph};
+use roundhouse_model::{Batch, LayoutId};
 use roundhouse_plan::{Cluster, MATCHING};
 use roundhouse_protocol::{LogIndex, Request};
 use roundhouse_rounds::Definition;
 
 use crate::bench::{Bench, delete, outcome, report};
 
-const OTHER: MeasureId = MeasureId(2);
+const OTHER: LayoutId = LayoutId(2);
 
 fn claim() -> Request {
     Request { job_share: 1, ..delete(MATCHING) }
 }
 
 fn create(bench: &mut Bench, name: &str) {
-    let (layout, policy) = bench.ledger.first_shape(&bench.plan, true);
+    let (layout, policy) = bench.cluster_state.first_shape(&bench.plan, true);
     let definition = Definition::new("matching", false);
     let new =
         NewGraph { name: name.into(), definition, layout, policy, empty: outcome(0), ticket: None, placing: None };
@@ -31,14 +31,14 @@ fn two_matchings() -> Bench {
 }
 
 /// Closes a batch for one graph.
-fn close(bench: &mut Bench, measure: MeasureId) -> Batch {
+fn close(bench: &mut Bench, measure: LayoutId) -> Batch {
     let closing = Closing { joining: vec![measure], ..Closing::default() };
     let Answer::Closed(closed) = bench.commit(Command::Close(closing)) else { panic!() };
     closed.unwrap()
 }
 
 fn last_job(bench: &Bench) -> Option<Batch> {
-    let marks = bench.ledger.stretch(MATCHING, LogIndex(0)).unwrap().marks;
+    let marks = bench.cluster_state.stretch(MATCHING, LogIndex(0)).unwrap().marks;
     marks.iter().rev().find_map(|(_, mark)| if let Mark::Closed(job) = mark { Some(job.batch) } else { None })
 }
 
@@ -64,18 +64,18 @@ fn a_graph_that_is_far_behind_holds_up_no_other_and_still_judges_its_claims_in_t
     let receipt = bench.save(claim()).unwrap();
     assert_eq!(bench.status(delete(MATCHING)), 200);
     bench.save(delete(OTHER)).unwrap();
-    assert!(matches!(Pace::default().turn(&bench.ledger, 1_200), Turn::Close(_)));
+    assert!(matches!(Pace::default().turn(&bench.cluster_state, 1_200), Turn::Close(_)));
     close(&mut bench, OTHER);
     assert_eq!(last_job(&bench), Some(receipt.batch));
 
     // That was its last place. Later updates wait for another job, and a claim would have none.
     assert_eq!([delete(MATCHING), claim(), delete(OTHER)].map(|request| bench.status(request)), [200, 429, 200]);
     bench.commit(Command::Publish(report(OTHER, receipt.batch, 0)));
-    assert!(matches!(Pace::default().turn(&bench.ledger, 100), Turn::Close(_)));
+    assert!(matches!(Pace::default().turn(&bench.cluster_state, 100), Turn::Close(_)));
     close(&mut bench, MATCHING);
     assert_eq!(last_job(&bench), Some(receipt.batch));
     bench.commit(Command::Publish(report(MATCHING, stuck[0], 0)));
-    assert_eq!(bench.ledger.job_obstacle(MATCHING), None, "claims keep a backup from ever getting a job");
+    assert_eq!(bench.cluster_state.job_obstacle(MATCHING), None, "claims keep a backup from ever getting a job");
     let receipt = bench.save(claim()).unwrap();
     create(&mut bench, "third");
     assert_eq!(last_job(&bench), Some(receipt.batch));
@@ -84,7 +84,7 @@ fn a_graph_that_is_far_behind_holds_up_no_other_and_still_judges_its_claims_in_t
 #[test]
 fn a_graph_that_has_all_the_results_it_may_keep_takes_no_claim_that_would_miss_its_batch() {
     let mut bench = two_matchings();
-    while bench.ledger.job_obstacle(MATCHING).is_none() {
+    while bench.cluster_state.job_obstacle(MATCHING).is_none() {
         let batch = close(&mut bench, MATCHING);
         bench.commit(Command::Publish(report(MATCHING, batch, 0)));
     }
@@ -96,7 +96,8 @@ fn a_close_waits_a_while_for_a_busy_graph_that_has_claims() {
     let mut bench = two_matchings();
     close(&mut bench, MATCHING);
     bench.save(delete(OTHER)).unwrap();
-    let closes_at = |bench: &Bench, now_ms| matches!(Pace::default().turn(&bench.ledger, now_ms), Turn::Close(_));
+    let closes_at =
+        |bench: &Bench, now_ms| matches!(Pace::default().turn(&bench.cluster_state, now_ms), Turn::Close(_));
     assert!(closes_at(&bench, 100));
     bench.save(claim()).unwrap();
     assert!(!closes_at(&bench, 1_000) && closes_at(&bench, 1_200));

@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use roundhouse_ledger::leader::{Roll, Survey};
-use roundhouse_ledger::{Command, Limits, Move};
+use roundhouse_cluster_state::leader::{Roll, Survey};
+use roundhouse_cluster_state::{Command, Limits, Move};
 use roundhouse_model::{CellId, FormatVersion, NodeId};
 use roundhouse_plan::Cluster;
-use roundhouse_protocol::{DatedPulse, Holding, Pulse, Vitals};
+use roundhouse_protocol::{DatedHeartbeat, Heartbeat, Holding, Vitals};
 
 use crate::bench::Bench;
 
@@ -34,7 +34,7 @@ impl Crew {
     /// A cluster whose cells take `cell_bytes`, and which has a stable checkpoint.
     pub fn new(cluster: Cluster, cell_bytes: u64) -> Self {
         let mut bench = Bench::new(Cluster { checkpoint_every_bytes: Some(1), ..cluster });
-        bench.ledger.measures().for_each(|measure| drop(bench.save(crate::bench::delete(measure))));
+        bench.cluster_state.measures().for_each(|measure| drop(bench.save(crate::bench::delete(measure))));
         bench.run(false, [cell_bytes, 0]);
         let mut crew = Self {
             bench,
@@ -47,12 +47,12 @@ impl Crew {
             moves: vec![],
         };
         crew.run_ms(5_000);
-        assert!(crew.bench.ledger.board().measures.values().all(|measure| measure.stable.batch.0 == 1));
+        assert!(crew.bench.cluster_state.placement().measures.values().all(|measure| measure.stable.batch.0 == 1));
         crew
     }
 
     pub fn problems(&self) -> Vec<String> {
-        Survey::new(&self.bench.ledger, &self.roll, self.bench.now_ms).problems()
+        Survey::new(&self.bench.cluster_state, &self.roll, self.bench.now_ms).problems()
     }
 
     /// Stops a node, which loses its disk.
@@ -64,19 +64,19 @@ impl Crew {
     pub fn run_ms(&mut self, ms: u64) {
         for _ in 0..ms / STEP_MS {
             self.bench.now_ms += STEP_MS;
-            let nodes: Vec<_> = self.bench.ledger.board().nodes.iter().map(|node| node.id).collect();
+            let nodes: Vec<_> = self.bench.cluster_state.placement().nodes.iter().map(|node| node.id).collect();
             let is_due = |node: &NodeId| (self.bench.now_ms / STEP_MS + u64::from(node.0)).is_multiple_of(2);
             for node in nodes.into_iter().filter(|node| is_due(node) && !self.down.contains(node)).collect::<Vec<_>>() {
-                let pulse = self.pulse(node);
-                self.roll.hear(&self.bench.ledger, pulse, self.bench.now_ms);
+                let heartbeat = self.heartbeat(node);
+                self.roll.hear(&self.bench.cluster_state, heartbeat, self.bench.now_ms);
             }
             self.lead();
-            assert!(self.bench.ledger.fullness() <= 1.0);
+            assert!(self.bench.cluster_state.fullness() <= 1.0);
         }
     }
 
     fn lead(&mut self) {
-        let survey = Survey::new(&self.bench.ledger, &self.roll, self.bench.now_ms);
+        let survey = Survey::new(&self.bench.cluster_state, &self.roll, self.bench.now_ms);
         let mut moves = survey.rescues();
         if moves.is_empty() && self.bench.now_ms.is_multiple_of(500) {
             moves = survey.upkeep();
@@ -89,18 +89,20 @@ impl Crew {
     }
 
     /// What `node` would say now.
-    pub fn pulse(&mut self, node: NodeId) -> DatedPulse {
-        let (ledger, now_ms) = (&self.bench.ledger, self.bench.now_ms);
+    pub fn heartbeat(&mut self, node: NodeId) -> DatedHeartbeat {
+        let (cluster_state, now_ms) = (&self.bench.cluster_state, self.bench.now_ms);
         let before = self.begun_ms.remove(&node).unwrap_or_default();
         let mut wanted = Vec::new();
-        for (&measure, board) in &ledger.board().measures {
+        for (&measure, placement) in &cluster_state.placement().measures {
             let own = |lists: &[Vec<NodeId>], batch| -> Vec<Holding> {
                 let cells = (0..).map(CellId).zip(lists).filter(|(_, nodes)| nodes.contains(&node));
                 cells.map(|(cell, _)| Holding { measure, cell, batch }).collect()
             };
-            wanted.extend(own(&board.runners, ledger.newest(measure)).into_iter().map(|held| (true, held)));
-            for batch in board.pending.into_iter().chain([board.stable.batch]) {
-                wanted.extend(own(&board.keepers, batch).into_iter().map(|held| (false, held)));
+            wanted.extend(
+                own(&placement.replica_nodes, cluster_state.newest(measure)).into_iter().map(|held| (true, held)),
+            );
+            for batch in placement.pending.into_iter().chain([placement.stable.batch]) {
+                wanted.extend(own(&placement.checkpoint_replicas, batch).into_iter().map(|held| (false, held)));
             }
         }
         let begun: BTreeMap<_, _> = wanted.into_iter().map(|key| (key, *before.get(&key).unwrap_or(&now_ms))).collect();
@@ -113,13 +115,13 @@ impl Crew {
         };
         let (running, keeping) = (if self.behind.contains(&node) { Vec::new() } else { done(true) }, done(false));
         self.begun_ms.insert(node, begun);
-        let pulse = Pulse {
+        let heartbeat = Heartbeat {
             node,
             incarnation: self.restarts.get(&node).copied().unwrap_or(0),
-            board_version: ledger.board().version,
+            placement_version: cluster_state.placement().version,
             running,
             keeping,
-            is_ailing: false,
+            is_degraded: false,
             starvation: Default::default(),
             failures: Vec::new(),
             vitals: Vitals {
@@ -127,7 +129,7 @@ impl Crew {
                 ..Vitals::default()
             },
         };
-        DatedPulse { pulse, after: Some(self.roll.beacon(now_ms)) }
+        DatedHeartbeat { heartbeat, after: Some(self.roll.beacon(now_ms)) }
     }
 
     /// The nodes that have been told to keep each stable checkpoint for long enough to have it.

@@ -1,7 +1,7 @@
 //! What a dropped graph takes while it is kept, and when it goes.
 
-use roundhouse_ledger::{Answer, Command};
-use roundhouse_model::{CellId, MeasureId};
+use roundhouse_cluster_state::{Answer, Command};
+use roundhouse_model::{CellId, LayoutId};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 use roundhouse_protocol::{DropGraph, Request};
@@ -10,24 +10,27 @@ use crate::bench::{delete, report};
 use crate::crew::Crew;
 
 /// Writes to a graph and drops it. Its last job comes to `cell_bytes`, or else never ends.
-fn write_and_drop(crew: &mut Crew, measure: MeasureId, cell_bytes: Option<u64>) {
+fn write_and_drop(crew: &mut Crew, measure: LayoutId, cell_bytes: Option<u64>) {
     let bench = &mut crew.bench;
     bench.save(delete(measure)).unwrap();
-    let call = DropGraph { name: bench.ledger.name(measure).into(), ..DropGraph::default() };
+    let call = DropGraph { name: bench.cluster_state.name(measure).into(), ..DropGraph::default() };
     assert_eq!(bench.commit(Command::DropAndKeep(call)), Answer::Dropped(Ok(())));
     if let Some(cell_bytes) = cell_bytes {
-        bench.commit(Command::Publish(report(measure, bench.ledger.newest_job(measure), cell_bytes)));
+        bench.commit(Command::Publish(report(measure, bench.cluster_state.newest_job(measure), cell_bytes)));
     }
     crew.run_ms(3_000);
 }
 
-fn create(crew: &mut Crew) -> MeasureId {
-    let (ledger, bench) = (&crew.bench.ledger, &crew.bench);
-    let ((layout, policy), measure) = (ledger.first_shape(&bench.plan, true), ledger.board().next_measure);
-    let definition = ledger.board().measures[&MATCHING].graph.definition.clone();
+fn create(crew: &mut Crew) -> LayoutId {
+    let (cluster_state, bench) = (&crew.bench.cluster_state, &crew.bench);
+    let ((layout, policy), measure) =
+        (cluster_state.first_shape(&bench.plan, true), cluster_state.placement().next_measure);
+    let definition = cluster_state.placement().measures[&MATCHING].graph.definition.clone();
     let (name, empty) = ("scratch".into(), crate::bench::outcome(0));
-    let new = roundhouse_ledger::NewGraph { name, definition, layout, policy, empty, ticket: None, placing: None };
-    let placement = roundhouse_ledger::leader::Survey::new(ledger, &crew.roll, bench.now_ms).place(&new).unwrap();
+    let new =
+        roundhouse_cluster_state::NewGraph { name, definition, layout, policy, empty, ticket: None, placing: None };
+    let placement =
+        roundhouse_cluster_state::leader::Survey::new(cluster_state, &crew.roll, bench.now_ms).place(&new).unwrap();
     crew.bench.commit(Command::Create(Box::new(new), placement));
     measure
 }
@@ -36,11 +39,11 @@ fn create(crew: &mut Crew) -> MeasureId {
 fn a_dropped_graph_gives_its_room_back_at_once_and_is_purged_after_a_day() {
     let mut crew = Crew::new(Cluster::of_size(3), 4 * MIB);
     write_and_drop(&mut crew, MATCHING, Some(4 * MIB));
-    assert_eq!(crew.bench.ledger.fullness(), 0.);
+    assert_eq!(crew.bench.cluster_state.fullness(), 0.);
     for (ms, is_kept) in [(24 * 3_600_000 - 10_000, true), (10_000, false)] {
         crew.bench.now_ms += ms;
         crew.run_ms(2_000);
-        assert_eq!(crew.bench.ledger.has(MATCHING), is_kept);
+        assert_eq!(crew.bench.cluster_state.has(MATCHING), is_kept);
     }
 }
 
@@ -53,7 +56,7 @@ fn the_oldest_dropped_graphs_go_early_once_they_are_too_large_or_too_many() {
             write_and_drop(&mut crew, measure, Some(cell_bytes));
             dropped.insert(0, measure);
         }
-        let left = crew.bench.ledger.find_dropped("scratch", None);
+        let left = crew.bench.cluster_state.find_dropped("scratch", None);
         assert!(kept.contains(&left.len()) && dropped.starts_with(&left), "{left:?}");
     }
 }
@@ -64,7 +67,7 @@ fn a_filling_log_costs_only_a_dropped_graph_that_could_make_no_last_checkpoint()
         let mut crew = Crew::new(Cluster { log_bytes_max: Some(MIB), ..Cluster::of_size(3) }, 0);
         write_and_drop(&mut crew, BETWEENNESS, cell_bytes);
         crew.run_ms(100_000);
-        assert!(crew.bench.ledger.has(BETWEENNESS) && crew.bench.ledger.winding_down().next().is_none());
+        assert!(crew.bench.cluster_state.has(BETWEENNESS) && crew.bench.cluster_state.winding_down().next().is_none());
         assert_eq!(crew.problems(), [""; 0]);
         for _ in 0..30 {
             crew.bench.save(Request { reserve_bytes: vec![(CellId(0), 0); 1 << 12], ..delete(MATCHING) }).unwrap();
@@ -72,6 +75,6 @@ fn a_filling_log_costs_only_a_dropped_graph_that_could_make_no_last_checkpoint()
             crew.bench.commit(Command::Publish(report(MATCHING, batch, 0)));
             crew.run_ms(2_000);
         }
-        assert_eq!(crew.bench.ledger.has(BETWEENNESS), cell_bytes.is_some());
+        assert_eq!(crew.bench.cluster_state.has(BETWEENNESS), cell_bytes.is_some());
     }
 }

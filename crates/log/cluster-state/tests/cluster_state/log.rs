@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use proptest::prelude::*;
-use roundhouse_ledger::leader::{Pace, Turn};
-use roundhouse_ledger::{Answer, Closing, Command, DIAGONAL_UPDATES_MAX, Mark};
-use roundhouse_model::{Batch, CellId, MeasureId};
+use roundhouse_cluster_state::leader::{Pace, Turn};
+use roundhouse_cluster_state::{Answer, Closing, Command, DIAGONAL_UPDATES_MAX, Mark};
+use roundhouse_model::{Batch, CellId, LayoutId};
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 use roundhouse_protocol::{FeedError, LogIndex, Refusal, Request, SourceStep};
 
@@ -32,18 +32,18 @@ fn event() -> impl Strategy<Value = Event> {
 }
 
 /// Everything that a new relay of `measure` would be fed.
-fn marks(bench: &Bench, measure: MeasureId) -> Vec<(LogIndex, Mark)> {
-    let (mut marks, mut after) = (Vec::new(), bench.ledger.board().measures[&measure].stable.closed_at);
-    while after.0 < bench.ledger.stamp().committed {
-        let stretch = bench.ledger.stretch(measure, after).unwrap();
+fn marks(bench: &Bench, measure: LayoutId) -> Vec<(LogIndex, Mark)> {
+    let (mut marks, mut after) = (Vec::new(), bench.cluster_state.placement().measures[&measure].stable.closed_at);
+    while after.0 < bench.cluster_state.stamp().committed {
+        let stretch = bench.cluster_state.stretch(measure, after).unwrap();
         marks.extend(stretch.marks);
         after = stretch.through;
     }
     marks
 }
 
-fn publish_next(bench: &mut Bench, measure: MeasureId) -> bool {
-    let newest = bench.ledger.newest(measure);
+fn publish_next(bench: &mut Bench, measure: LayoutId) -> bool {
+    let newest = bench.cluster_state.newest(measure);
     let next = marks(bench, measure).into_iter().find_map(|(_, mark)| match mark {
         Mark::Closed(job) if job.batch > newest => Some(job.batch),
         _ => None,
@@ -51,8 +51,8 @@ fn publish_next(bench: &mut Bench, measure: MeasureId) -> bool {
     next.map(|batch| bench.commit(Command::Publish(report(measure, batch, 0)))).is_some()
 }
 
-fn stabilize(bench: &mut Bench, measure: MeasureId) -> bool {
-    let pending = bench.ledger.board().measures[&measure].pending;
+fn stabilize(bench: &mut Bench, measure: LayoutId) -> bool {
+    let pending = bench.cluster_state.placement().measures[&measure].pending;
     pending.map(|batch| bench.commit(Command::Stabilize(measure, batch))).is_some()
 }
 
@@ -62,7 +62,7 @@ fn settle(bench: &mut Bench) {
         for measure in [MATCHING, BETWEENNESS] {
             while publish_next(bench, measure) || stabilize(bench, measure) {}
         }
-        match Pace::default().turn(&bench.ledger, bench.now_ms) {
+        match Pace::default().turn(&bench.cluster_state, bench.now_ms) {
             Turn::Close(closing) => drop(bench.commit(Command::Close(closing))),
             Turn::WaitUntil(at_ms) => bench.now_ms = at_ms,
             Turn::Rest => return,
@@ -80,34 +80,34 @@ proptest! {
         let mut bench = Bench::new(Cluster { log_bytes_max: Some(log_bytes_max), ..Cluster::of_size(3) });
         let (mut applied, mut named, mut position) = (Vec::new(), BTreeMap::new(), 0);
         for event in events {
-            let (cut, cut_point) = (bench.ledger.cut(), bench.ledger.cut_point());
+            let (cut, cut_point) = (bench.cluster_state.cut(), bench.cluster_state.cut_point());
             match event {
                 Event::Save(requests) => {
                     let numbered = requests.iter().scan(position, |seq, &(measure, step)| {
                         *seq += step;
-                        Some(from("p", *seq, 0, delete(MeasureId(measure.into()))))
+                        Some(from("p", *seq, 0, delete(LayoutId(measure.into()))))
                     });
                     let Answer::Saved(fates) = bench.commit(Command::Save(numbered.collect())) else { panic!() };
-                    named.insert(bench.ledger.stamp().committed, requests.iter().map(|request| MeasureId(request.0.into())).collect());
+                    named.insert(bench.cluster_state.stamp().committed, requests.iter().map(|request| LayoutId(request.0.into())).collect());
                     for (slot, receipt) in fates.into_iter().enumerate().filter_map(|(slot, fate)| Some((slot, fate.ok()?))) {
                         if receipt.position > std::mem::replace(&mut position, receipt.position) {
-                            applied.push((MeasureId(requests[slot].0.into()), bench.ledger.stamp().committed, slot, receipt.batch));
+                            applied.push((LayoutId(requests[slot].0.into()), bench.cluster_state.stamp().committed, slot, receipt.batch));
                         }
                     }
                 }
                 Event::Close => drop(bench.try_close(false)),
-                Event::Publish(measure) => drop(publish_next(&mut bench, MeasureId(measure.into()))),
-                Event::Stabilize(measure) => drop(stabilize(&mut bench, MeasureId(measure.into()))),
-                Event::Restart => bench.ledger = postcard::from_bytes(&postcard::to_stdvec(&bench.ledger).unwrap()).unwrap(),
+                Event::Publish(measure) => drop(publish_next(&mut bench, LayoutId(measure.into()))),
+                Event::Stabilize(measure) => drop(stabilize(&mut bench, LayoutId(measure.into()))),
+                Event::Restart => bench.cluster_state = postcard::from_bytes(&postcard::to_stdvec(&bench.cluster_state).unwrap()).unwrap(),
             }
-            prop_assert!(bench.ledger.cut() >= cut);
-            prop_assert!([cut_point, bench.ledger.stamp().committed].contains(&bench.ledger.cut_point()));
+            prop_assert!(bench.cluster_state.cut() >= cut);
+            prop_assert!([cut_point, bench.cluster_state.stamp().committed].contains(&bench.cluster_state.cut_point()));
             for measure in [MATCHING, BETWEENNESS] {
                 check_feed(&bench, measure, &applied, &named);
             }
         }
         settle(&mut bench);
-        prop_assert_eq!(bench.ledger.newest(BETWEENNESS).next(), bench.ledger.open_batch());
+        prop_assert_eq!(bench.cluster_state.newest(BETWEENNESS).next(), bench.cluster_state.open_batch());
         prop_assert_eq!(bench.status(delete(MATCHING)), 200, "a cluster at rest takes writes");
     }
 }
@@ -115,12 +115,12 @@ proptest! {
 /// `applied` has the measure, the entry, the slot and the batch of every applied request.
 fn check_feed(
     bench: &Bench,
-    measure: MeasureId,
-    applied: &[(MeasureId, u64, usize, Batch)],
-    named: &BTreeMap<u64, Vec<MeasureId>>,
+    measure: LayoutId,
+    applied: &[(LayoutId, u64, usize, Batch)],
+    named: &BTreeMap<u64, Vec<LayoutId>>,
 ) {
-    let stable = bench.ledger.board().measures[&measure].stable;
-    assert!(stable.batch <= bench.ledger.newest(measure));
+    let stable = bench.cluster_state.placement().measures[&measure].stable;
+    assert!(stable.batch <= bench.cluster_state.newest(measure));
     let mut owed = applied.iter().filter(|&&(of, .., batch)| of == measure && batch > stable.batch).peekable();
     // Entries with nothing for the measure are marked only to bridge a short gap in a run.
     let (mut fed_batch, mut gap) = (Batch(0), 0);
@@ -132,7 +132,7 @@ fn check_feed(
             }
             Mark::Weighed => unreachable!("these batches are not manual"),
             Mark::Saved { skipped } => {
-                assert!(index > bench.ledger.cut() && gap <= 8);
+                assert!(index > bench.cluster_state.cut() && gap <= 8);
                 gap += 1;
                 let slots = named.get(&index).into_iter().flatten().enumerate();
                 for (slot, _) in slots.filter(|&(slot, &of)| of == measure && skipped >> slot & 1 == 0) {
@@ -164,9 +164,9 @@ fn a_quiet_measure_does_not_pin_the_log() {
     for _ in 0..500 {
         bench.save(delete(MATCHING)).unwrap();
         settle(&mut bench);
-        assert!(bench.ledger.log_bytes() < 30_000);
+        assert!(bench.cluster_state.log_bytes() < 30_000);
     }
-    assert_eq!(bench.ledger.stretch(MATCHING, LogIndex(0)), Err(FeedError::Cut));
+    assert_eq!(bench.cluster_state.stretch(MATCHING, LogIndex(0)), Err(FeedError::Cut));
 }
 
 /// Only living sources have a cap. So each graph could otherwise keep half a megabyte, in the ledger and in a recovery's inventory.
@@ -176,7 +176,7 @@ fn a_quiet_graph_does_not_keep_the_long_positions_of_deleted_sources() {
         let mut bench = Bench::new(Cluster::of_size(3));
         let step_all = |bench: &mut Bench, position: Option<String>| {
             for name in (0..128).map(|number| format!("s{number}")) {
-                let version = bench.ledger.source(MATCHING, &name).map_or(0, |it| it.version());
+                let version = bench.cluster_state.source(MATCHING, &name).map_or(0, |it| it.version());
                 let source = Some(SourceStep { name, version, position: position.clone(), fingerprint: 0 });
                 bench.save(Request { source, update_count: 0, ..delete(MATCHING) }).unwrap();
             }
@@ -186,8 +186,8 @@ fn a_quiet_graph_does_not_keep_the_long_positions_of_deleted_sources() {
         settle(&mut bench);
         step_all(&mut bench, None);
         settle(&mut bench);
-        let stable = bench.ledger.board().measures[&MATCHING].stable.batch;
-        assert_eq!(bench.ledger.checkpoint_positions(MATCHING, stable).unwrap().positions.len(), kept_count);
+        let stable = bench.cluster_state.placement().measures[&MATCHING].stable.batch;
+        assert_eq!(bench.cluster_state.checkpoint_positions(MATCHING, stable).unwrap().positions.len(), kept_count);
     }
 }
 
@@ -197,10 +197,10 @@ fn a_graph_that_goes_quiet_is_told_once_to_forget_its_busy_minute() {
         let mut bench = Bench::new(Cluster::of_size(3));
         bench.save(Request { update_count, ..delete(MATCHING) }).unwrap();
         settle(&mut bench);
-        let (last, mut close_count) = (bench.ledger.newest(MATCHING), 0);
+        let (last, mut close_count) = (bench.cluster_state.newest(MATCHING), 0);
         for _ in 0..100 {
             bench.pass_ms(10_000);
-            if let Turn::Close(closing) = Pace::default().turn(&bench.ledger, bench.now_ms) {
+            if let Turn::Close(closing) = Pace::default().turn(&bench.cluster_state, bench.now_ms) {
                 bench.commit(Command::Close(closing));
                 let newest = marks(&bench, MATCHING).pop();
                 assert!(
@@ -220,7 +220,7 @@ fn entries_are_spared_before_a_long_job_of_betweenness_lets_them_run_out() {
     bench.save(delete(BETWEENNESS)).unwrap();
     bench.try_close(false).unwrap();
     let mut count = 0;
-    while !bench.ledger.is_short_of_entries() {
+    while !bench.cluster_state.is_short_of_entries() {
         assert_eq!(bench.status(delete(MATCHING)), 200);
         count += 1;
     }
@@ -231,7 +231,7 @@ fn entries_are_spared_before_a_long_job_of_betweenness_lets_them_run_out() {
 fn a_manual_batch_takes_its_updates_even_one_at_a_time() {
     let mut bench = Bench::new(Cluster { manual_batches: true, ..Cluster::of_size(1) });
     assert!((0..200_000).all(|_| bench.status(delete(MATCHING)) == 200));
-    assert!(postcard::to_stdvec(&bench.ledger).unwrap().len() < 1_000);
+    assert!(postcard::to_stdvec(&bench.cluster_state).unwrap().len() < 1_000);
 }
 
 #[test]

@@ -2,9 +2,9 @@
 
 use std::collections::VecDeque;
 
-use roundhouse_ledger::leader::{Pace, Roll, Turn};
-use roundhouse_ledger::{Answer, Command};
-use roundhouse_model::{Batch, MeasureId};
+use roundhouse_cluster_state::leader::{Pace, Roll, Turn};
+use roundhouse_cluster_state::{Answer, Command};
+use roundhouse_model::{Batch, LayoutId};
 use roundhouse_plan::budget::MEMORY_BYTES_MIN;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 
@@ -49,7 +49,7 @@ fn run(cells: Cells, betweenness_ms: u64) -> (Vec<(u64, u64)>, Vec<Batch>) {
                 bench.commit(Command::Stabilize(report.measure, report.batch));
             }
         }
-        if let Turn::Close(closing) = pace.turn(&bench.ledger, now_ms) {
+        if let Turn::Close(closing) = pace.turn(&bench.cluster_state, now_ms) {
             let Answer::Closed(Ok(batch)) = bench.commit(Command::Close(closing.clone())) else { panic!() };
             let idle_ms = (now_ms + cells.travel_ms[0]).saturating_sub(free_ms);
             let busy_ms = (cells.busy_ms)(jobs.len(), std::mem::take(&mut open_updates));
@@ -65,10 +65,10 @@ fn run(cells: Cells, betweenness_ms: u64) -> (Vec<(u64, u64)>, Vec<Batch>) {
             }
         }
     }
-    assert_eq!(Pace::default().turn(&bench.ledger, bench.now_ms), Turn::Rest);
+    assert_eq!(Pace::default().turn(&bench.cluster_state, bench.now_ms), Turn::Rest);
     assert_eq!(
-        [MATCHING, BETWEENNESS].map(|measure| bench.ledger.newest(measure).next()),
-        [bench.ledger.open_batch(); 2]
+        [MATCHING, BETWEENNESS].map(|measure| bench.cluster_state.newest(measure).next()),
+        [bench.cluster_state.open_batch(); 2]
     );
     (jobs, skipping)
 }
@@ -99,9 +99,9 @@ fn frequent_jobs_have_checkpoints_no_more_often_than_rare_ones() {
             bench.pass_ms(pause_ms);
             bench.save(delete(MATCHING)).unwrap();
             let pace = Pace { pause_ms: Some(pause_ms), ..Pace::default() };
-            let Turn::Close(closing) = pace.turn(&bench.ledger, bench.now_ms) else { panic!() };
+            let Turn::Close(closing) = pace.turn(&bench.cluster_state, bench.now_ms) else { panic!() };
             let Answer::Closed(Ok(batch)) = bench.commit(Command::Close(closing)) else { panic!() };
-            count += u32::from(bench.ledger.board().measures[&MATCHING].pending.is_some());
+            count += u32::from(bench.cluster_state.placement().measures[&MATCHING].pending.is_some());
             bench.commit(Command::Publish(report(MATCHING, batch, 0)));
             bench.commit(Command::Stabilize(MATCHING, batch));
         }
@@ -153,16 +153,19 @@ fn empty_batches_close_while_the_cells_have_work_left() {
     let mut unfinished = report(MATCHING, batch, 0);
     unfinished.outcome.unfinished = true;
     bench.commit(Command::Publish(unfinished));
-    assert_eq!(Pace::default().turn(&bench.ledger, 0), Turn::WaitUntil(20));
+    assert_eq!(Pace::default().turn(&bench.cluster_state, 0), Turn::WaitUntil(20));
     for (set_ms, at_ms) in [(0, 20), (250, 250), (u64::MAX, 1_000)] {
-        assert_eq!(Pace { pause_ms: Some(set_ms), ..Pace::default() }.turn(&bench.ledger, 0), Turn::WaitUntil(at_ms));
+        assert_eq!(
+            Pace { pause_ms: Some(set_ms), ..Pace::default() }.turn(&bench.cluster_state, 0),
+            Turn::WaitUntil(at_ms)
+        );
     }
 }
 
 #[test]
 fn a_long_job_waits_a_while_for_the_last_checkpoint_so_that_it_has_one_too() {
     let mut bench = Bench::new(Cluster::of_size(1));
-    let joins = |bench: &Bench| match Pace::default().turn(&bench.ledger, bench.now_ms) {
+    let joins = |bench: &Bench| match Pace::default().turn(&bench.cluster_state, bench.now_ms) {
         Turn::Close(closing) => closing.joining.contains(&BETWEENNESS),
         _ => false,
     };
@@ -201,19 +204,19 @@ fn wait_after_a_lost_job_ms(redo_ms: u64, restarts: u64) -> u64 {
         }
     }
     crew.bench.save(delete(BETWEENNESS)).unwrap();
-    let (board, published_ms) = (crew.bench.ledger.board().clone(), crew.bench.now_ms);
-    let victim = board.measures[&BETWEENNESS].runners[0][0];
+    let (placement, published_ms) = (crew.bench.cluster_state.placement().clone(), crew.bench.now_ms);
+    let victim = placement.measures[&BETWEENNESS].replica_nodes[0][0];
     loop {
         crew.bench.pass_ms(500);
         let (now_ms, waited_ms) = (crew.bench.now_ms, crew.bench.now_ms - published_ms);
         crew.restarts.insert(victim, restarts.min(1 + waited_ms / 4_000));
         crew.behind = (waited_ms <= redo_ms).then_some(victim).into_iter().collect();
-        for node in &board.nodes {
-            let pulse = crew.pulse(node.id);
-            crew.roll.hear(&crew.bench.ledger, pulse, now_ms);
+        for node in &placement.nodes {
+            let heartbeat = crew.heartbeat(node.id);
+            crew.roll.hear(&crew.bench.cluster_state, heartbeat, now_ms);
         }
-        crew.roll.review_stragglers(&crew.bench.ledger, now_ms);
-        let turn = Pace { roll: Some(&crew.roll), ..Pace::default() }.turn(&crew.bench.ledger, now_ms);
+        crew.roll.review_stragglers(&crew.bench.cluster_state, now_ms);
+        let turn = Pace { roll: Some(&crew.roll), ..Pace::default() }.turn(&crew.bench.cluster_state, now_ms);
         if matches!(turn, Turn::Close(closing) if closing.joining.contains(&BETWEENNESS)) {
             return waited_ms;
         }
@@ -242,15 +245,15 @@ fn longest_wait_ms(graph_count: u32, job_share: u32, is_written: fn(u32, u64) ->
         for graph in (0..graph_count).filter(|&graph| is_written(graph, now_ms)) {
             since_ms[graph as usize].get_or_insert_with(|| {
                 let job_share = if graph > 1 { job_share } else { 0 };
-                bench.save(Request { job_share, ..delete(MeasureId(graph)) }).unwrap();
+                bench.save(Request { job_share, ..delete(LayoutId(graph)) }).unwrap();
                 now_ms
             });
         }
         longest_ms = since_ms.iter().flatten().map(|since_ms| now_ms - since_ms).fold(longest_ms, u64::max);
-        let Turn::Close(closing) = Pace::default().turn(&bench.ledger, now_ms) else { continue };
+        let Turn::Close(closing) = Pace::default().turn(&bench.cluster_state, now_ms) else { continue };
         let Answer::Closed(Ok(batch)) = bench.commit(Command::Close(closing)) else { panic!() };
-        for graph in bench.ledger.measures() {
-            if bench.ledger.newest_job(graph) == batch {
+        for graph in bench.cluster_state.measures() {
+            if bench.cluster_state.newest_job(graph) == batch {
                 bench.commit(Command::Publish(report(graph, batch, 0)));
                 bench.commit(Command::Stabilize(graph, batch));
                 since_ms[graph.index()] = None;
@@ -290,11 +293,11 @@ fn betweenness_rests_after_a_dear_job_unless_a_reader_or_a_writer_waits() {
 
         let mut roll = Roll::new(1, None, 0);
         let turn = |roll: &Roll, has_held_writes| {
-            Pace { roll: Some(roll), has_held_writes, ..Pace::default() }.turn(&bench.ledger, 0)
+            Pace { roll: Some(roll), has_held_writes, ..Pace::default() }.turn(&bench.cluster_state, 0)
         };
-        assert!(!roll.hear_readers(&bench.ledger, &[(BETWEENNESS, first)]));
+        assert!(!roll.hear_readers(&bench.cluster_state, &[(BETWEENNESS, first)]));
         assert_eq!([turn(&roll, false), turn(&roll, true)], [rested_ms, 1_000].map(Turn::WaitUntil));
-        assert!(roll.hear_readers(&bench.ledger, &[(BETWEENNESS, second)]));
+        assert!(roll.hear_readers(&bench.cluster_state, &[(BETWEENNESS, second)]));
         assert_eq!(turn(&roll, false), Turn::WaitUntil(1_000));
     }
 }

@@ -1,8 +1,8 @@
 //! P8: a request that is sent again and again ends in 200 or 507, whatever other writers do.
 
-use roundhouse_ledger::leader::Waiters;
-use roundhouse_ledger::{Command, DIAGONAL_UPDATES_MAX, Verdict};
-use roundhouse_model::MeasureId;
+use roundhouse_cluster_state::leader::Waiters;
+use roundhouse_cluster_state::{Command, DIAGONAL_UPDATES_MAX, Verdict};
+use roundhouse_model::LayoutId;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 use roundhouse_protocol::Request;
 
@@ -16,18 +16,18 @@ struct Led {
 
 impl Led {
     fn new() -> Self {
-        let bench = Bench::new(Cluster { room_bytes_max: Some(1000), ..Cluster::of_size(1) });
+        let bench = Bench::new(Cluster { quota_bytes_max: Some(1000), ..Cluster::of_size(1) });
         let mut led = Self { bench, waiters: Waiters::default() };
         led.run_a_second();
         led
     }
 
     fn send(&mut self, request: &Request) -> u16 {
-        let Bench { ledger, now_ms, .. } = &self.bench;
-        if let Verdict::Refuse(why) = ledger.judge(request, *now_ms)
-            && let Some(claimant) = self.waiters.refused(ledger, request, why, *now_ms)
+        let Bench { cluster_state, now_ms, .. } = &self.bench;
+        if let Verdict::Refuse(why) = cluster_state.judge(request, *now_ms)
+            && let Some(contender) = self.waiters.refused(cluster_state, request, why, *now_ms)
         {
-            self.bench.commit(Command::Precede(claimant));
+            self.bench.commit(Command::Precede(contender));
         }
         self.bench.status(request.clone())
     }
@@ -51,7 +51,7 @@ impl Led {
     }
 }
 
-fn small_writes(measures: &[MeasureId]) -> Vec<Request> {
+fn small_writes(measures: &[LayoutId]) -> Vec<Request> {
     measures.iter().cycle().take(50).map(|&measure| insert(measure, 5)).collect()
 }
 

@@ -1,6 +1,6 @@
 //! P1: a saved request is applied exactly once.
 
-use roundhouse_ledger::{DIAGONAL_UPDATES_MAX, Verdict};
+use roundhouse_cluster_state::{DIAGONAL_UPDATES_MAX, Verdict};
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 use roundhouse_protocol::{Refusal, Request};
 
@@ -29,7 +29,7 @@ fn numbers_run_from_one_across_both_graphs() {
 
 #[test]
 fn a_repeat_gets_its_receipt_when_the_cluster_is_full_and_behind() {
-    let mut bench = Bench::new(Cluster { room_bytes_max: Some(100), ..Cluster::of_size(1) });
+    let mut bench = Bench::new(Cluster { quota_bytes_max: Some(100), ..Cluster::of_size(1) });
     let request = from("p", 1, 7, insert(MATCHING, 100));
     let receipt = bench.save(request.clone()).unwrap();
     bench.run(false, [100, 0]);
@@ -51,9 +51,9 @@ fn a_producer_is_remembered_for_an_hour_after_even_a_repeat() {
     for _ in 0..3 {
         // This repeat is answered without an entry.
         bench.pass_ms(4 * MINUTE_MS);
-        assert!(!bench.ledger.needs_refresh(&request, bench.now_ms));
+        assert!(!bench.cluster_state.needs_refresh(&request, bench.now_ms));
         bench.pass_ms(60 * MINUTE_MS);
-        assert!(bench.ledger.needs_refresh(&request, bench.now_ms));
+        assert!(bench.cluster_state.needs_refresh(&request, bench.now_ms));
         assert_eq!(bench.save(request.clone()), receipt);
     }
     bench.pass_ms(120 * MINUTE_MS);
@@ -68,14 +68,15 @@ fn a_full_table_turns_away_only_new_producers_and_stays_small() {
         count += 1;
         if count % 5_000 == 0 {
             let batch = bench.run(false, [0, 0]);
-            bench.commit(roundhouse_ledger::Command::Stabilize(MATCHING, batch));
+            bench.commit(roundhouse_cluster_state::Command::Stabilize(MATCHING, batch));
         }
     }
     assert_eq!(count, 110_000);
     // That is also about what it takes in memory.
-    assert!(postcard::to_stdvec(&bench.ledger).unwrap().len() < 5 << 19);
+    assert!(postcard::to_stdvec(&bench.cluster_state).unwrap().len() < 5 << 19);
     for number in 0..count {
-        let repeat = bench.ledger.judge(&from(&format!("{number:064}"), 1, u128::MAX, delete(MATCHING)), bench.now_ms);
+        let repeat =
+            bench.cluster_state.judge(&from(&format!("{number:064}"), 1, u128::MAX, delete(MATCHING)), bench.now_ms);
         assert!(matches!(repeat, Verdict::Repeat(receipt) if receipt.position == number + 1), "{repeat:?}");
     }
     assert_eq!(bench.status(from(&format!("{:064}", 0), 2, 1, delete(MATCHING))), 200);

@@ -1,6 +1,6 @@
 //! What a graph's quota keeps out.
 
-use roundhouse_ledger::{Answer, Command};
+use roundhouse_cluster_state::{Answer, Command};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 use roundhouse_protocol::{RESTORE_PREFIX, Refusal};

@@ -1,7 +1,7 @@
 //! An open manual batch gets 507 only if the graphs do not fit. All other room comes back without a close.
 
-use roundhouse_ledger::{Command, Mark, Obstacle, Verdict};
-use roundhouse_model::{Coin, MeasureId};
+use roundhouse_cluster_state::{Command, Mark, Obstacle, Verdict};
+use roundhouse_model::{Coin, LayoutId};
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 use roundhouse_protocol::{LogIndex, Request};
 use roundhouse_rounds::Need;
@@ -9,19 +9,19 @@ use roundhouse_rounds::Need;
 use crate::bench::{Bench, delete, insert, report};
 
 fn bench() -> Bench {
-    Bench::new(Cluster { room_bytes_max: Some(1000), manual_batches: true, ..Cluster::of_size(1) })
+    Bench::new(Cluster { quota_bytes_max: Some(1000), manual_batches: true, ..Cluster::of_size(1) })
 }
 
 /// Sees that `request` is told to wait for `obstacle`, and does what the leader would.
 fn wait(bench: &mut Bench, request: Request, obstacle: Obstacle) {
-    assert_eq!(bench.ledger.judge(&request, bench.now_ms), Verdict::Refuse(obstacle));
+    assert_eq!(bench.cluster_state.judge(&request, bench.now_ms), Verdict::Refuse(obstacle));
     assert_eq!(bench.status(request), 429);
-    bench.ledger.remedies(obstacle).into_iter().for_each(|remedy| drop(bench.commit(remedy)));
-    assert!(bench.ledger.remedies(obstacle).is_empty());
+    bench.cluster_state.remedies(obstacle).into_iter().for_each(|remedy| drop(bench.commit(remedy)));
+    assert!(bench.cluster_state.remedies(obstacle).is_empty());
 }
 
-pub fn weighed(bench: &Bench, measure: MeasureId, cell_bytes: u64) -> Command {
-    Command::Weighed(measure, bench.ledger.weighing(measure).unwrap(), Need { cell_bytes, ..Need::default() })
+pub fn weighed(bench: &Bench, measure: LayoutId, cell_bytes: u64) -> Command {
+    Command::Weighed(measure, bench.cluster_state.usage_probe(measure).unwrap(), Need { cell_bytes, ..Need::default() })
 }
 
 /// A batch that reserved 900 in the matching, of which it has turned out to need `cell_bytes`.
@@ -34,7 +34,7 @@ pub fn weighed_bench(cell_bytes: u64) -> Bench {
 }
 
 #[test]
-fn a_weighing_hands_back_what_the_open_batch_does_not_need() {
+fn a_usage_probe_hands_back_what_the_open_batch_does_not_need() {
     for measure in [MATCHING, BETWEENNESS] {
         let mut bench = weighed_bench(300);
         assert_eq!(bench.status(insert(measure, 701)), 507);
@@ -54,10 +54,10 @@ fn the_cells_are_fed_it_in_its_place_and_what_comes_later_stays_reserved() {
     bench.save(insert(MATCHING, 800)).unwrap();
     wait(&mut bench, insert(MATCHING, 300), Obstacle::Reservations);
     bench.save(insert(MATCHING, 200)).unwrap();
-    let marks = bench.ledger.stretch(MATCHING, LogIndex(0)).unwrap().marks;
+    let marks = bench.cluster_state.stretch(MATCHING, LogIndex(0)).unwrap().marks;
     let saved = Mark::Saved { skipped: 0 };
     assert!(marks.iter().map(|&(_, mark)| mark).eq([saved, Mark::Weighed, saved]));
-    assert_eq!(bench.ledger.weighing(MATCHING), Some(marks[1].0));
+    assert_eq!(bench.cluster_state.usage_probe(MATCHING), Some(marks[1].0));
 
     let first = weighed(&bench, MATCHING, 100);
     bench.commit(first.clone());
@@ -69,7 +69,7 @@ fn the_cells_are_fed_it_in_its_place_and_what_comes_later_stays_reserved() {
 }
 
 #[test]
-fn a_close_overtakes_a_weighing_and_the_next_waits_for_its_job() {
+fn a_close_overtakes_a_usage_probe_and_the_next_waits_for_its_job() {
     let mut bench = bench();
     bench.save(insert(MATCHING, 800)).unwrap();
     wait(&mut bench, insert(MATCHING, 300), Obstacle::Reservations);
@@ -78,7 +78,7 @@ fn a_close_overtakes_a_weighing_and_the_next_waits_for_its_job() {
     bench.commit(late);
     bench.save(insert(MATCHING, 200)).unwrap();
     wait(&mut bench, insert(MATCHING, 1), Obstacle::Reservations);
-    assert_eq!(bench.ledger.weighing(MATCHING), None);
+    assert_eq!(bench.cluster_state.usage_probe(MATCHING), None);
     bench.commit(Command::Publish(report(MATCHING, batch, 100)));
     assert_eq!(bench.status(insert(MATCHING, 700)), 200);
 }
@@ -94,7 +94,7 @@ fn what_an_open_batch_was_refused_as_full_needs_a_delete_and_not_just_a_close() 
 }
 
 #[test]
-fn nor_is_it_taken_after_a_later_weighing_with_a_smaller_margin() {
+fn nor_is_it_taken_after_a_later_usage_probe_with_a_smaller_margin() {
     let mut bench = weighed_bench(850);
     assert_eq!(bench.status(insert(MATCHING, 160)), 507);
     bench.run(true, [800, 0]);
@@ -112,7 +112,7 @@ fn the_room_of_the_past_comes_back_by_a_late_checkpoint_however_long_that_takes(
     bench.save(delete(MATCHING)).unwrap();
     let batch = bench.run(false, [100, 0]);
     wait(&mut bench, insert(BETWEENNESS, 500), Obstacle::Past);
-    assert_eq!(bench.ledger.board().measures[&MATCHING].pending, Some(batch));
+    assert_eq!(bench.cluster_state.placement().measures[&MATCHING].pending, Some(batch));
 
     bench.pass_ms(600_000);
     bench.save(insert(MATCHING, 200)).unwrap();
@@ -126,9 +126,9 @@ fn the_room_of_the_past_comes_back_by_a_late_checkpoint_however_long_that_takes(
 
 #[test]
 fn a_cluster_that_closes_its_own_batches_needs_neither() {
-    let mut bench = Bench::new(Cluster { room_bytes_max: Some(1000), ..Cluster::of_size(1) });
+    let mut bench = Bench::new(Cluster { quota_bytes_max: Some(1000), ..Cluster::of_size(1) });
     bench.save(insert(MATCHING, 900)).unwrap();
-    assert!(bench.ledger.remedies(Obstacle::Reservations).is_empty());
+    assert!(bench.cluster_state.remedies(Obstacle::Reservations).is_empty());
 }
 
 /// The checker's rule for 507, in any order of inserts, weighings and closes. A weighing errs by any margin, and a result by none.
@@ -142,12 +142,12 @@ fn nothing_that_was_refused_as_full_is_taken_while_nothing_is_deleted() {
             match coin.below(2, 8) {
                 0 => {
                     let batch = bench.run(true, true_bytes);
-                    bench.ledger.measures().for_each(|it| drop(bench.commit(Command::Stabilize(it, batch))));
+                    bench.cluster_state.measures().for_each(|it| drop(bench.commit(Command::Stabilize(it, batch))));
                 }
                 1 => drop(bench.commit(Command::Weigh(measure))),
                 2 => {
                     bench.commit(Command::Weigh(measure));
-                    if bench.ledger.weighing(measure).is_some() {
+                    if bench.cluster_state.usage_probe(measure).is_some() {
                         bench.commit(weighed(&bench, measure, true_bytes[at] + bytes));
                     }
                 }

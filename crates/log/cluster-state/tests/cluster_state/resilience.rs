@@ -16,9 +16,9 @@ fn a_cluster_names_a_single_point_of_failure_just_if_some_loss_leaves_a_cell_wit
             let mut crew = start();
             crew.kill(lost);
             crew.run_ms(20_000);
-            crew.bench.ledger.board().measures[&MATCHING].runners.iter().all(|nodes| *nodes != [lost])
+            crew.bench.cluster_state.placement().measures[&MATCHING].replica_nodes.iter().all(|nodes| *nodes != [lost])
         };
-        let is_foretold = start().bench.ledger.single_point_of_failure(|_| true).is_none();
+        let is_foretold = start().bench.cluster_state.single_point_of_failure(|_| true).is_none();
         let is_found = (0..node_count).map(NodeId).all(outlasts);
         assert_eq!([is_foretold, is_found], [survives; 2], "{node_count} nodes with cells of {cell_mib} MiB");
     }

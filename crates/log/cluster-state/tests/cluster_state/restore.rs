@@ -1,6 +1,6 @@
 //! The numbers of a restored cluster's batches.
 
-use roundhouse_ledger::{Answer, Command};
+use roundhouse_cluster_state::{Answer, Command};
 use roundhouse_model::Batch;
 use roundhouse_plan::{Cluster, MATCHING};
 
@@ -32,7 +32,7 @@ fn a_skip_gives_an_open_manual_batch_the_job_that_its_receipts_name() {
     let mut bench = Bench::new(Cluster { manual_batches: true, ..Cluster::of_size(3) });
     let receipt = bench.save(delete(MATCHING)).unwrap();
     skip(&mut bench, Batch(40), 1);
-    assert_eq!(bench.ledger.newest_job(MATCHING), receipt.batch);
+    assert_eq!(bench.cluster_state.newest_job(MATCHING), receipt.batch);
 }
 
 #[test]
@@ -41,7 +41,7 @@ fn the_first_forced_recovery_of_a_restored_cluster_goes_on_above_all_its_batches
     assert!(skip(&mut bench, old, 1) > old);
     let shown = bench.run(false, [0, 0]);
     bench.commit(Command::Begin(1));
-    assert_eq!((bench.ledger.recovery_number(), bench.ledger.generation()), (1, shown.generation() + 1));
+    assert_eq!((bench.cluster_state.recovery_number(), bench.cluster_state.generation()), (1, shown.generation() + 1));
 }
 
 #[test]
@@ -50,5 +50,5 @@ fn a_forced_recovery_whose_log_lacks_the_restore_goes_on_above_the_adopted_check
     let mut bench = Bench::new(Cluster::of_size(3));
     bench.commit(Command::Adopt(MATCHING, restored, Some(Default::default())));
     bench.commit(Command::Begin(1));
-    assert_eq!(bench.ledger.generation(), restored.generation() + 1);
+    assert_eq!(bench.cluster_state.generation(), restored.generation() + 1);
 }

@@ -1,6 +1,6 @@
 //! P7: inserts are refused before they can overflow a node, and deletes never are.
 
-use roundhouse_ledger::{Command, Duty, Move, Task};
+use roundhouse_cluster_state::{Assignment, Command, Move, Task};
 use roundhouse_model::{CellId, Grid, NodeId};
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 use roundhouse_protocol::Request;
@@ -8,7 +8,7 @@ use roundhouse_protocol::Request;
 use crate::bench::{Bench, delete, from, insert, report};
 
 fn bench(node_count: u32, manual_batches: bool) -> Bench {
-    Bench::new(Cluster { room_bytes_max: Some(1000), manual_batches, ..Cluster::of_size(node_count) })
+    Bench::new(Cluster { quota_bytes_max: Some(1000), manual_batches, ..Cluster::of_size(node_count) })
 }
 
 #[test]
@@ -85,14 +85,14 @@ fn room_that_one_measure_freed_goes_to_another_only_after_a_checkpoint() {
 fn a_node_that_stands_in_for_a_cell_of_another_graph_than_its_own_does_not_make_the_cluster_full() {
     let grid = Some(Grid::new(1, 1));
     let cluster = Cluster { matching_grid: grid, betweenness_grid: grid, ..Cluster::of_size(3) };
-    let mut bench = Bench::new(Cluster { room_bytes_max: Some(1000), manual_batches: true, ..cluster });
+    let mut bench = Bench::new(Cluster { quota_bytes_max: Some(1000), manual_batches: true, ..cluster });
     bench.save(insert(BETWEENNESS, 600)).unwrap();
     bench.run(false, [0, 600]);
-    let stand_in = bench.ledger.board().measures[&MATCHING].runners[0][0];
-    let duty = Duty { measure: BETWEENNESS, task: Task::Run, number: 0 };
-    bench.commit(Command::Place(vec![Move::Give(stand_in, duty)]));
+    let stand_in = bench.cluster_state.placement().measures[&MATCHING].replica_nodes[0][0];
+    let assignment = Assignment { measure: BETWEENNESS, task: Task::Run, number: 0 };
+    bench.commit(Command::Place(vec![Move::Give(stand_in, assignment)]));
     assert_eq!(bench.status(insert(MATCHING, 600)), 429);
-    bench.commit(Command::Place(vec![Move::Take(stand_in, duty), Move::Release(stand_in, u64::MAX)]));
+    bench.commit(Command::Place(vec![Move::Take(stand_in, assignment), Move::Release(stand_in, u64::MAX)]));
     assert_eq!(bench.status(insert(MATCHING, 600)), 200);
 }
 
@@ -100,22 +100,22 @@ fn a_node_that_stands_in_for_a_cell_of_another_graph_than_its_own_does_not_make_
 fn a_cell_moves_only_into_room_and_its_old_room_is_free_only_once_the_node_knows() {
     let mut bench = bench(3, false);
     let both = |bytes| Request { reserve_bytes: vec![(CellId(0), bytes), (CellId(1), bytes)], ..delete(MATCHING) };
-    let duty = Duty { measure: MATCHING, task: Task::Run, number: 0 };
-    let runners = |bench: &Bench| bench.ledger.board().measures[&MATCHING].runners[0].clone();
-    let stand_in = bench.ledger.board().measures[&MATCHING].runners[1][0];
+    let assignment = Assignment { measure: MATCHING, task: Task::Run, number: 0 };
+    let replica_nodes = |bench: &Bench| bench.cluster_state.placement().measures[&MATCHING].replica_nodes[0].clone();
+    let stand_in = bench.cluster_state.placement().measures[&MATCHING].replica_nodes[1][0];
 
-    let mut large = Bench { ledger: bench.ledger.clone(), plan: bench.plan.clone(), now_ms: 0 };
+    let mut large = Bench { cluster_state: bench.cluster_state.clone(), plan: bench.plan.clone(), now_ms: 0 };
     large.save(both(600)).unwrap();
-    large.commit(Command::Place(vec![Move::Give(stand_in, duty), Move::Take(NodeId(0), duty)]));
-    assert_eq!(runners(&large), [NodeId(0)]);
+    large.commit(Command::Place(vec![Move::Give(stand_in, assignment), Move::Take(NodeId(0), assignment)]));
+    assert_eq!(replica_nodes(&large), [NodeId(0)]);
 
-    bench.commit(Command::Place(vec![Move::Give(stand_in, duty)]));
-    assert_eq!(runners(&bench), [NodeId(0), stand_in]);
+    bench.commit(Command::Place(vec![Move::Give(stand_in, assignment)]));
+    assert_eq!(replica_nodes(&bench), [NodeId(0), stand_in]);
     assert_eq!(bench.status(both(600)), 429);
     bench.pass_ms(60_000);
     assert_eq!(bench.status(both(600)), 507);
-    let version = bench.ledger.board().version;
-    bench.commit(Command::Place(vec![Move::Take(stand_in, duty), Move::Release(stand_in, version)]));
+    let version = bench.cluster_state.placement().version;
+    bench.commit(Command::Place(vec![Move::Take(stand_in, assignment), Move::Release(stand_in, version)]));
     assert_eq!(bench.status(both(600)), 507);
     bench.commit(Command::Place(vec![Move::Release(stand_in, version + 1)]));
     assert_eq!(bench.status(both(600)), 200);
@@ -124,7 +124,7 @@ fn a_cell_moves_only_into_room_and_its_old_room_is_free_only_once_the_node_knows
 /// That is about the room of a node of 24 MiB.
 #[test]
 fn the_smallest_nodes_keep_room_for_a_restore_too() {
-    let mut bench = Bench::new(Cluster { room_bytes_max: Some(4 << 20), ..Cluster::of_size(1) });
+    let mut bench = Bench::new(Cluster { quota_bytes_max: Some(4 << 20), ..Cluster::of_size(1) });
     bench.save(insert(MATCHING, 1)).unwrap();
     bench.run(false, [(4 << 20) - (32 << 10), 0]);
     assert_eq!(bench.status(insert(MATCHING, 1)), 507);

@@ -1,13 +1,13 @@
 //! A source's position moves with its updates, once, and is never forgotten by itself.
 
-use roundhouse_ledger::{Answer, Closing, Command, Remains};
-use roundhouse_model::{Batch, CellId, MeasureId};
+use roundhouse_cluster_state::{Answer, Closing, Command, Remains};
+use roundhouse_model::{Batch, CellId, LayoutId};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 use roundhouse_protocol::{Holding, Inventory, Provenance, Refusal, Request, SourceStep};
 
 use crate::bench::{Bench, delete, insert, report};
-use crate::handover::{NEW, bench, regrid};
+use crate::migration::{NEW, bench, migration_plan};
 
 fn step(name: &str, version: u64, position: &str) -> SourceStep {
     SourceStep { name: name.into(), version, position: Some(position.into()), fingerprint: 7 }
@@ -17,8 +17,8 @@ fn read(step: SourceStep) -> Request {
     Request { source: Some(step), ..delete(MATCHING) }
 }
 
-fn position(bench: &Bench, measure: MeasureId) -> Option<&str> {
-    bench.ledger.source(measure, "s").map(|state| state.position.as_str())
+fn position(bench: &Bench, measure: LayoutId) -> Option<&str> {
+    bench.cluster_state.source(measure, "s").map(|state| state.position.as_str())
 }
 
 #[test]
@@ -36,7 +36,7 @@ fn of_two_requests_from_one_version_only_the_first_is_applied_however_late_the_s
 
 #[test]
 fn a_refused_request_leaves_the_position() {
-    let mut bench = Bench::new(Cluster { room_bytes_max: Some(100), ..Cluster::of_size(1) });
+    let mut bench = Bench::new(Cluster { quota_bytes_max: Some(100), ..Cluster::of_size(1) });
     assert_eq!(bench.status(Request { source: Some(step("s", 0, "a")), ..insert(MATCHING, 1_000) }), 507);
     assert_eq!(position(&bench, MATCHING), None);
 }
@@ -48,7 +48,7 @@ fn a_position_alone_neither_makes_a_job_nor_holds_the_log() {
     for _ in 0..100 {
         version = bench.save(Request::of_source(MATCHING, step("s", version, "a"))).unwrap().position;
     }
-    assert!(bench.ledger.log_bytes() < 4 << 10);
+    assert!(bench.cluster_state.log_bytes() < 4 << 10);
 }
 
 #[test]
@@ -68,7 +68,7 @@ fn a_forced_recovery_gives_out_no_version_that_the_lost_history_may_have() {
     let [first, _] = [&mut lost, &mut survivor].map(|bench| bench.save(read(step("s", 0, "a1"))).unwrap().position);
     let lost_version = lost.save(read(step("s", first, "a2"))).unwrap().position;
     // A result proves that the first request was committed, so its version stays.
-    let batch = survivor.ledger.open_batch();
+    let batch = survivor.cluster_state.open_batch();
     survivor.commit(Command::Close(Closing::default()));
     survivor.commit(Command::Publish(report(MATCHING, batch, 0)));
     survivor.commit(Command::Begin(1));
@@ -86,7 +86,7 @@ fn nor_does_it_keep_a_version_that_may_never_have_been_committed() {
     survivor.commit(Command::Begin(1));
     assert_eq!(survivor.status(read(step("s", lost_version, "a3"))), 409);
     let receipt = survivor.save(read(step("s", first, "b2"))).unwrap();
-    assert_eq!(receipt.batch, survivor.ledger.open_batch());
+    assert_eq!(receipt.batch, survivor.cluster_state.open_batch());
     assert_eq!(survivor.status(read(step("s", receipt.position, "b3"))), 200);
 }
 
@@ -116,7 +116,7 @@ fn a_manual_batch_keeps_entries_for_its_updates_however_often_a_source_moves() {
 
 /// Saves the next update of the source `s`.
 fn advance(bench: &mut Bench, position: &str) {
-    let version = bench.ledger.source(MATCHING, "s").map_or(0, |state| state.version());
+    let version = bench.cluster_state.source(MATCHING, "s").map_or(0, |state| state.version());
     bench.save(read(step("s", version, position))).unwrap();
 }
 
@@ -125,7 +125,7 @@ fn lost_checkpoint(positions: &[&str]) -> Provenance {
     let mut lost = bench(MIB, false);
     positions.iter().for_each(|position| advance(&mut lost, position));
     let batch = close_with_checkpoint(&mut lost);
-    lost.ledger.checkpoint_positions(MATCHING, batch).unwrap()
+    lost.cluster_state.checkpoint_positions(MATCHING, batch).unwrap()
 }
 
 fn close_with_checkpoint(bench: &mut Bench) -> Batch {
@@ -143,7 +143,7 @@ fn a_position_that_was_never_committed_does_not_get_ahead_of_an_adopted_checkpoi
         bench.run(false, [MIB, 0]);
         advance(&mut bench, "2");
         let batch = close_with_checkpoint(&mut bench);
-        assert_eq!(bench.ledger.board().measures[&MATCHING].pending, Some(batch));
+        assert_eq!(bench.cluster_state.placement().measures[&MATCHING].pending, Some(batch));
         // Only the receipt of a committed request lets its client send the next.
         (noted == "2").then(|| advance(&mut bench, "3"));
         let saved = lost_checkpoint(&["1", "2"][..noted.parse().unwrap()]);
@@ -172,7 +172,7 @@ fn a_graph_can_move_in_an_open_manual_batch_although_a_recovery_has_renumbered_t
     advance(&mut bench, "2");
     bench.commit(Command::Begin(1));
     bench.commit(Command::Publish(report(MATCHING, batch.in_generation(1), MIB)));
-    assert_eq!(regrid(&mut bench, MIB), Answer::Noted);
+    assert_eq!(migration_plan(&mut bench, MIB), Answer::Noted);
 }
 
 #[test]
@@ -181,10 +181,11 @@ fn both_layouts_of_a_move_know_the_positions_for_their_pending_checkpoints() {
     advance(&mut bench, "1");
     let batch = close_with_checkpoint(&mut bench);
     advance(&mut bench, "2");
-    assert_eq!(regrid(&mut bench, MIB), Answer::Noted);
-    let version = bench.ledger.source(NEW, "s").unwrap().version();
+    assert_eq!(migration_plan(&mut bench, MIB), Answer::Noted);
+    let version = bench.cluster_state.source(NEW, "s").unwrap().version();
     bench.save(Request { source: Some(step("s", version, "3")), ..delete(NEW) }).unwrap();
-    let at = |measure, batch| bench.ledger.checkpoint_positions(measure, batch).map(|it| it.positions["s"].clone());
+    let at =
+        |measure, batch| bench.cluster_state.checkpoint_positions(measure, batch).map(|it| it.positions["s"].clone());
     assert_eq!([at(MATCHING, batch), at(NEW, batch.next())], ["1", "2"].map(|it| Some(it.into())));
 }
 
@@ -193,7 +194,7 @@ fn adopt_before_a_request(is_ordered: bool, saved: &[&str]) -> Bench {
     let mut bench = bench(MIB, false);
     advance(&mut bench, "1");
     let saving = Vec::from_iter(is_ordered.then_some(MATCHING));
-    let batch = bench.ledger.open_batch();
+    let batch = bench.cluster_state.open_batch();
     bench.commit(Command::Close(Closing { saving, is_for_backup: is_ordered, ..Closing::default() }));
     advance(&mut bench, "2");
     let mut saved = lost_checkpoint(saved);
@@ -208,7 +209,7 @@ fn a_request_that_is_replayed_after_an_adopted_checkpoint_keeps_its_position() {
     for is_ordered in [false, true] {
         let bench = adopt_before_a_request(is_ordered, &["1"]);
         assert_eq!(position(&bench, MATCHING), Some("2"));
-        assert_eq!(bench.ledger.source(MATCHING, "other").unwrap().position, "7");
+        assert_eq!(bench.cluster_state.source(MATCHING, "other").unwrap().position, "7");
     }
 }
 
@@ -222,7 +223,7 @@ fn a_request_that_the_adopted_checkpoint_has_is_not_replayed() {
 }
 
 fn unpublished(bench: &Bench) -> u64 {
-    bench.ledger.graph_state("compat").unwrap().unpublished_updates
+    bench.cluster_state.graph_state("compat").unwrap().unpublished_updates
 }
 
 /// The log ends in a committed close and request. The lost history goes on from there, and orders the checkpoint only then.
@@ -238,16 +239,16 @@ fn but_one_that_was_acknowledged_is_however_late_that_was_ordered() {
         });
         is_published.then(|| lost.commit(Command::Publish(report(MATCHING, batch, MIB))));
         let (layout, _) = match is_move {
-            true => (NEW, regrid(&mut lost, MIB)),
+            true => (NEW, migration_plan(&mut lost, MIB)),
             false => (MATCHING, lost.commit(Command::Checkpoint(MATCHING))),
         };
-        let saved = lost.ledger.checkpoint_positions(layout, batch).unwrap();
-        let part = Box::new(lost.ledger.board().measures[&layout].clone());
+        let saved = lost.cluster_state.checkpoint_positions(layout, batch).unwrap();
+        let part = Box::new(lost.cluster_state.placement().measures[&layout].clone());
         kept.commit(match is_move {
             true => Command::AdoptMoved(MATCHING, NEW, part, batch, Some(saved)),
             false => Command::Adopt(MATCHING, batch, Some(saved)),
         });
-        assert_eq!(kept.ledger.board().measures[&layout].stable.batch, batch);
+        assert_eq!(kept.cluster_state.placement().measures[&layout].stable.batch, batch);
         assert_eq!((position(&kept, layout), unpublished(&kept)), (Some("2"), 1));
     }
 }
@@ -268,7 +269,7 @@ fn a_graph_with_a_source_can_move_while_its_jobs_queue() {
             }
             is_closed = matches!(bench.commit(Command::Close(Closing::default())), Answer::Closed(Ok(_)));
         }
-        assert_eq!(regrid(&mut bench, MIB), Answer::Noted, "the move waits, with a source: {has_source}");
+        assert_eq!(migration_plan(&mut bench, MIB), Answer::Noted, "the move waits, with a source: {has_source}");
     }
 }
 
@@ -279,12 +280,13 @@ fn a_checkpoint_that_has_more_than_the_logs_job_of_its_batch_is_adopted() {
         let mut bench = bench(MIB, false);
         advance(&mut bench, "1");
         let batch = bench.try_close(false).unwrap();
-        let cells = (0..).map(CellId).take(bench.ledger.board().measures[&MATCHING].keepers.len());
+        let cells =
+            (0..).map(CellId).take(bench.cluster_state.placement().measures[&MATCHING].checkpoint_replicas.len());
         let checkpoints = Vec::from_iter(cells.map(|cell| Holding { measure: MATCHING, cell, batch }));
         let provenances = vec![(checkpoints[0], lost_checkpoint(saved))];
         let mut remains = Remains::default();
         remains.add(Inventory { checkpoints, provenances, layouts: Some(Vec::new()), ..Inventory::default() });
-        let commands = bench.ledger.adoptions(&remains);
+        let commands = bench.cluster_state.adoptions(&remains);
         assert_eq!(commands.iter().any(|it| matches!(it, Command::Adopt(MATCHING, ..))), is_adopted);
     }
 }

@@ -1,13 +1,13 @@
 //! Inserts leave room for the cells of any one node, from the entry on that says so.
 
-use roundhouse_ledger::Command;
+use roundhouse_cluster_state::Command;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 
 use crate::bench::{Bench, delete, insert};
 
 fn sparing(cluster: Cluster) -> Bench {
-    let mut bench = Bench::new(Cluster { room_bytes_max: Some(1000), ..cluster });
-    if let Some(change) = bench.ledger.spare_room_change(true) {
+    let mut bench = Bench::new(Cluster { quota_bytes_max: Some(1000), ..cluster });
+    if let Some(change) = bench.cluster_state.spare_room_change(true) {
         bench.commit(change);
     }
     bench
@@ -19,11 +19,11 @@ fn cells_on_all_workers_get_half_of_a_node_and_what_is_only_reserved_is_waited_f
     assert_eq!([501, 400, 200].map(|bytes| bench.status(insert(MATCHING, bytes))), [507, 200, 429]);
     bench.run(false, [400, 0]);
     assert_eq!([201, 200].map(|bytes| bench.status(insert(BETWEENNESS, bytes))), [507, 200]);
-    assert_eq!((bench.status(delete(MATCHING)), bench.ledger.spare_room_warning()), (200, None));
+    assert_eq!((bench.status(delete(MATCHING)), bench.cluster_state.spare_room_warning()), (200, None));
 }
 
 #[test]
-fn no_room_is_kept_on_a_lone_node_or_beside_a_free_worker_or_for_a_cell_with_a_twin() {
+fn no_room_is_kept_on_a_lone_node_or_beside_a_free_worker_or_for_a_cell_with_a_peer_replica() {
     for node_count in [1, 5, 8] {
         assert_eq!(sparing(Cluster::of_size(node_count)).status(insert(MATCHING, 1000)), 200, "{node_count} nodes");
     }
@@ -31,9 +31,11 @@ fn no_room_is_kept_on_a_lone_node_or_beside_a_free_worker_or_for_a_cell_with_a_t
 
 #[test]
 fn a_log_without_the_entry_gets_its_old_verdicts_and_the_rule_waits_until_there_is_room() {
-    let mut bench = Bench::new(Cluster { room_bytes_max: Some(1000), ..Cluster::of_size(3) });
-    assert!(matches!(bench.ledger.spare_room_change(true), Some(Command::KeepSpareRoom(true))));
+    let mut bench = Bench::new(Cluster { quota_bytes_max: Some(1000), ..Cluster::of_size(3) });
+    assert!(matches!(bench.cluster_state.spare_room_change(true), Some(Command::KeepSpareRoom(true))));
     assert_eq!(bench.status(insert(MATCHING, 800)), 200);
     bench.run(false, [800, 0]);
-    assert!(bench.ledger.spare_room_change(true).is_none() && bench.ledger.spare_room_warning().is_some());
+    assert!(
+        bench.cluster_state.spare_room_change(true).is_none() && bench.cluster_state.spare_room_warning().is_some()
+    );
 }

@@ -2,32 +2,35 @@
 
 use std::sync::Arc;
 
-use roundhouse_ledger::{Answer, Closing, Command, Mark, NewGraph, Revival, Task};
-use roundhouse_model::{Batch, Grid, MeasureId, NodeId};
+use roundhouse_cluster_state::{Answer, Closing, Command, Mark, NewGraph, Revival, Task};
+use roundhouse_model::{Batch, Grid, LayoutId, NodeId};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{BETWEENNESS, MATCHING};
-use roundhouse_protocol::{GraphEntry, MeasureBoard, Receipt};
+use roundhouse_protocol::{GraphEntry, LayoutPlacement, Receipt};
 
 use crate::adoption::{LOST_BATCH, checkpointed, recover, remains_of};
 use crate::bench::{Bench, delete, outcome, report};
-use crate::handover::{NEW, regrid};
+use crate::migration::{NEW, migration_plan};
 
 /// A request in an entry of its own.
 #[derive(Clone, Copy, Debug, PartialEq)]
 struct Saved {
     index: u64,
-    measure: MeasureId,
+    measure: LayoutId,
     receipt: Receipt,
 }
 
-fn save(bench: &mut Bench, measure: MeasureId) -> Saved {
+fn save(bench: &mut Bench, measure: LayoutId) -> Saved {
     let receipt = bench.save(delete(measure)).unwrap();
-    Saved { index: bench.ledger.stamp().committed, measure, receipt }
+    Saved { index: bench.cluster_state.stamp().committed, measure, receipt }
 }
 
 /// Which of `all` a new relay of `measure` is fed, and the batches of its jobs.
-fn feed(bench: &Bench, measure: MeasureId, all: &[Saved]) -> (Vec<Saved>, Vec<Batch>) {
-    let stretch = bench.ledger.stretch(measure, bench.ledger.board().measures[&measure].stable.closed_at).unwrap();
+fn feed(bench: &Bench, measure: LayoutId, all: &[Saved]) -> (Vec<Saved>, Vec<Batch>) {
+    let stretch = bench
+        .cluster_state
+        .stretch(measure, bench.cluster_state.placement().measures[&measure].stable.closed_at)
+        .unwrap();
     let (mut fed, mut jobs) = (Vec::new(), Vec::new());
     for &(index, mark) in &stretch.marks {
         let own = stretch.former_at(index).unwrap_or(measure);
@@ -37,27 +40,27 @@ fn feed(bench: &Bench, measure: MeasureId, all: &[Saved]) -> (Vec<Saved>, Vec<Ba
     (fed, jobs)
 }
 
-pub fn create(bench: &mut Bench, name: &str) -> MeasureId {
+pub fn create(bench: &mut Bench, name: &str) -> LayoutId {
     let ((layout, policy), definition) =
         (bench.plan.shape(true, Grid::new(1, 1)), bench.plan.first_graph(MATCHING).definition);
     let new =
         NewGraph { name: name.into(), definition, layout, policy, empty: outcome(0), ticket: None, placing: None };
     let placement = [Task::Run, Task::Relay].map(|task| (NodeId(0), task, 0)).into();
     assert!(matches!(bench.commit(Command::Create(Box::new(new), placement)), Answer::Created(Ok(_))));
-    bench.ledger.find(name).unwrap()
+    bench.cluster_state.find(name).unwrap()
 }
 
 /// A log whose last result is of the batch before the lost checkpoint's.
 fn before_the_lost_batch() -> Bench {
     let mut bench = checkpointed(false);
     (0..2).for_each(|_| _ = bench.run(false, [MIB, 0]));
-    assert_eq!(bench.ledger.open_batch(), LOST_BATCH);
+    assert_eq!(bench.cluster_state.open_batch(), LOST_BATCH);
     bench
 }
 
 /// The matching as the lost history has moved it.
-fn moved(bench: &Bench) -> MeasureBoard {
-    let mut part = bench.ledger.board().measures[&MATCHING].clone();
+fn moved(bench: &Bench) -> LayoutPlacement {
+    let mut part = bench.cluster_state.placement().measures[&MATCHING].clone();
     let graph = Arc::make_mut(&mut part.graph);
     (graph.former_ids, graph.layout.setup.seed) = (vec![MATCHING], 77);
     part
@@ -67,11 +70,15 @@ fn moved(bench: &Bench) -> MeasureBoard {
 fn a_graph_goes_on_from_a_checkpoint_on_any_layout_with_all_that_the_log_has_after_it() {
     for (layout, is_moving) in [(MATCHING, true), (NEW, true), (NEW.next(), true), (NEW, false)] {
         let mut bench = before_the_lost_batch();
-        let part = if layout == MATCHING { bench.ledger.board().measures[&MATCHING].clone() } else { moved(&bench) };
+        let part = if layout == MATCHING {
+            bench.cluster_state.placement().measures[&MATCHING].clone()
+        } else {
+            moved(&bench)
+        };
         let mut all = Vec::new();
         for step in 0..4 {
-            (is_moving && step == 2).then(|| regrid(&mut bench, MIB));
-            let measure = bench.ledger.find("compat").unwrap();
+            (is_moving && step == 2).then(|| migration_plan(&mut bench, MIB));
+            let measure = bench.cluster_state.find("compat").unwrap();
             all.push(save(&mut bench, measure));
             (step < 3).then(|| bench.try_close(false).unwrap());
         }
@@ -81,7 +88,7 @@ fn a_graph_goes_on_from_a_checkpoint_on_any_layout_with_all_that_the_log_has_aft
         for batch in jobs.into_iter().chain([bench.try_close(false).unwrap()]) {
             bench.commit(Command::Publish(report(layout, batch, MIB)));
         }
-        assert_eq!(bench.ledger.graph_state("compat").unwrap().unpublished_updates, 0);
+        assert_eq!(bench.cluster_state.graph_state("compat").unwrap().unpublished_updates, 0);
     }
 }
 
@@ -89,9 +96,9 @@ fn a_graph_goes_on_from_a_checkpoint_on_any_layout_with_all_that_the_log_has_aft
 #[test]
 fn no_job_keeps_its_number_and_changes_its_layout() {
     let mut bench = before_the_lost_batch();
-    let part = bench.ledger.board().measures[&MATCHING].clone();
+    let part = bench.cluster_state.placement().measures[&MATCHING].clone();
     bench.try_close(false).unwrap();
-    regrid(&mut bench, MIB);
+    migration_plan(&mut bench, MIB);
     let later = bench.try_close(false).unwrap();
     [LOST_BATCH, later].into_iter().for_each(|it| drop(bench.commit(Command::Publish(report(BETWEENNESS, it, 0)))));
     assert_ne!(recover(&mut bench, MATCHING, part).0, MATCHING);
@@ -103,15 +110,15 @@ fn a_graph_that_was_never_created_gives_way_to_one_that_has_moved_to_its_number(
     let (part, _) = (moved(&bench), bench.try_close(false));
     assert_eq!(create(&mut bench, "late"), NEW);
     let all = [MATCHING, NEW, MATCHING].map(|measure| save(&mut bench, measure));
-    let commands = bench.ledger.adoptions(&remains_of(NEW, part.clone()));
+    let commands = bench.cluster_state.adoptions(&remains_of(NEW, part.clone()));
     assert_eq!(recover(&mut bench, NEW, part), (NEW, LOST_BATCH));
-    let late = bench.ledger.find("late").unwrap();
+    let late = bench.cluster_state.find("late").unwrap();
     assert_eq!((feed(&bench, NEW, &all).0, feed(&bench, late, &all).0), (vec![all[0], all[2]], vec![all[1]]));
-    assert_eq!(bench.ledger.heir(NEW), Some(NEW));
+    assert_eq!(bench.cluster_state.heir(NEW), Some(NEW));
 
-    let board = bench.ledger.board().clone();
+    let placement = bench.cluster_state.placement().clone();
     commands.into_iter().for_each(|late| drop(bench.commit(late)));
-    assert_eq!(*bench.ledger.board(), board, "an entry that comes late has changed the generation");
+    assert_eq!(*bench.cluster_state.placement(), placement, "an entry that comes late has changed the generation");
 }
 
 #[test]
@@ -119,23 +126,23 @@ fn and_to_one_that_was_created_in_its_place_however_far_the_logs_batches_have_ru
     for names in [&["late"][..], &["late", "lost"]] {
         let mut bench = checkpointed(false);
         let numbers = Vec::from_iter(names.iter().map(|name| create(&mut bench, name)));
-        while bench.ledger.open_batch() <= LOST_BATCH {
+        while bench.cluster_state.open_batch() <= LOST_BATCH {
             bench.commit(Command::Close(Closing::default()));
         }
-        let mut part = bench.ledger.board().measures[&numbers[0]].clone();
+        let mut part = bench.cluster_state.placement().measures[&numbers[0]].clone();
         part.graph = Arc::new(GraphEntry { name: "lost".into(), ..GraphEntry::clone(&part.graph) });
         let (remains, (_, policy)) = (remains_of(NEW, part), bench.plan.shape(true, Grid::new(1, 1)));
         let revive = |(noted, batch)| {
             Command::Revive(Box::new(Revival { noted, batch, provenance: None, policy, empty: outcome(0) }))
         };
-        let mut commands = bench.ledger.adoptions(&remains);
-        commands.extend(bench.ledger.lost_graphs(&remains).into_iter().map(revive).chain([Command::Begin(1)]));
+        let mut commands = bench.cluster_state.adoptions(&remains);
+        commands.extend(bench.cluster_state.lost_graphs(&remains).into_iter().map(revive).chain([Command::Begin(1)]));
         commands.into_iter().for_each(|command| drop(bench.commit(command)));
         assert_eq!(
-            (bench.ledger.find("lost"), bench.ledger.board().measures[&NEW].stable.batch),
+            (bench.cluster_state.find("lost"), bench.cluster_state.placement().measures[&NEW].stable.batch),
             (Some(NEW), LOST_BATCH)
         );
-        assert_eq!(bench.status(delete(bench.ledger.find("late").unwrap())), 200);
+        assert_eq!(bench.status(delete(bench.cluster_state.find("late").unwrap())), 200);
     }
 }
 
@@ -144,13 +151,13 @@ fn and_to_one_that_was_created_in_its_place_however_far_the_logs_batches_have_ru
 fn also_if_the_recovery_is_cut_off_after_its_first_entry() {
     let mut bench = checkpointed(false);
     assert_eq!(create(&mut bench, "late"), NEW);
-    while bench.ledger.open_batch() <= LOST_BATCH {
+    while bench.cluster_state.open_batch() <= LOST_BATCH {
         bench.commit(Command::Close(Closing::default()));
     }
-    let mut part = bench.ledger.board().measures[&NEW].clone();
+    let mut part = bench.cluster_state.placement().measures[&NEW].clone();
     Arc::make_mut(&mut part.graph).name = "lost".into();
     let remains = remains_of(NEW, part);
-    assert_eq!(bench.ledger.lost_graphs(&remains).len(), 1);
-    bench.commit(bench.ledger.adoptions(&remains).remove(0));
-    assert_eq!(bench.ledger.lost_graphs(&remains).len(), 1, "it does not come back");
+    assert_eq!(bench.cluster_state.lost_graphs(&remains).len(), 1);
+    bench.commit(bench.cluster_state.adoptions(&remains).remove(0));
+    assert_eq!(bench.cluster_state.lost_graphs(&remains).len(), 1, "it does not come back");
 }

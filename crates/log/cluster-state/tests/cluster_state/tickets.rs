@@ -1,6 +1,6 @@
 //! P1: a request that comes late is not applied a second time, nor behind those that were meant to follow it.
 
-use roundhouse_ledger::Command;
+use roundhouse_cluster_state::Command;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 use roundhouse_protocol::{Refusal, Request, Ticket};
 

@@ -1,6 +1,6 @@
 //! When the cluster's format rises.
 
-use roundhouse_ledger::Command;
+use roundhouse_cluster_state::Command;
 use roundhouse_model::{FormatVersion, NodeId};
 use roundhouse_plan::Cluster;
 
@@ -16,7 +16,7 @@ fn restart(crew: &mut Crew, node: u32, newest: FormatVersion) -> FormatVersion {
     crew.programs.insert(NodeId(node), newest);
     *crew.restarts.entry(NodeId(node)).or_default() += 1;
     crew.run_ms(5_000);
-    crew.bench.ledger.format()
+    crew.bench.cluster_state.format()
 }
 
 #[test]
@@ -43,6 +43,6 @@ fn an_upgrade_changes_the_format_of_no_batch_that_has_closed() {
     let after = bench.run(false, [0, 0]);
     // A leader may propose it twice.
     bench.commit(Command::Upgrade(NEXT));
-    let board = bench.ledger.board();
-    assert_eq!(([before, after].map(|batch| board.format_at(batch)), board.formats.len()), ([OLD, NEXT], 2));
+    let placement = bench.cluster_state.placement();
+    assert_eq!(([before, after].map(|batch| placement.format_at(batch)), placement.formats.len()), ([OLD, NEXT], 2));
 }

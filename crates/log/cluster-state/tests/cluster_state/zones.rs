@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use proptest::prelude::*;
-use roundhouse_ledger::leader::Survey;
+use roundhouse_cluster_state::leader::Survey;
 use roundhouse_model::NodeId;
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{Cluster, MATCHING};
@@ -16,7 +16,7 @@ fn zone_count(nodes: &[NodeId]) -> usize {
 }
 
 fn warnings(crew: &Crew) -> Vec<String> {
-    Survey::new(&crew.bench.ledger, &crew.roll, crew.bench.now_ms).warnings(&Default::default())
+    Survey::new(&crew.bench.cluster_state, &crew.roll, crew.bench.now_ms).warnings(&Default::default())
 }
 
 #[test]
@@ -36,7 +36,7 @@ fn a_checkpoint_is_stable_in_two_zones_of_three_and_never_in_one() {
         crew.bench.save(delete(MATCHING)).unwrap();
         let batch = crew.bench.run(false, [MIB, 0]);
         crew.run_ms(60_000);
-        assert_eq!(crew.bench.ledger.board().measures[&MATCHING].stable.batch == batch, is_stable);
+        assert_eq!(crew.bench.cluster_state.placement().measures[&MATCHING].stable.batch == batch, is_stable);
         assert_eq!(warnings(&crew).iter().any(|warning| warning.contains("not spread")), !is_stable);
     }
 }
@@ -67,10 +67,10 @@ proptest! {
         crew.moves.clear();
         crew.run_ms(5_000);
         prop_assert_eq!((&crew.moves, crew.problems(), warnings(&crew)), (&vec![], vec![], vec![]));
-        let part = &crew.bench.ledger.board().measures[&MATCHING];
-        prop_assert!(part.runners.iter().chain(&part.relays).all(|nodes| nodes.len() == 2 && zone_count(nodes) == 2));
+        let part = &crew.bench.cluster_state.placement().measures[&MATCHING];
+        prop_assert!(part.replica_nodes.iter().chain(&part.relays).all(|nodes| nodes.len() == 2 && zone_count(nodes) == 2));
         prop_assert!(crew.holders().values().all(|nodes| zone_count(nodes) == 3));
-        let runners = part.runners.concat();
-        prop_assert_eq!(runners.iter().collect::<BTreeSet<_>>().len(), runners.len());
+        let replica_nodes = part.replica_nodes.concat();
+        prop_assert_eq!(replica_nodes.iter().collect::<BTreeSet<_>>().len(), replica_nodes.len());
     }
 }

@@ -5,7 +5,7 @@
 use std::io;
 use std::sync::Arc;
 
-use roundhouse_host::Disk;
+use roundhouse_environment::Disk;
 
 use super::files::{self, Body};
 use super::{LocalCopy, Point, Saved};

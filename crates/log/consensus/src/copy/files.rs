@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use roundhouse_host::{Disk, File};
+use roundhouse_environment::{Disk, File};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 

@@ -9,7 +9,7 @@
 use std::io;
 use std::ops::Range;
 
-use roundhouse_host::{Disk, is_damage};
+use roundhouse_environment::{Disk, is_damage};
 
 use super::{Outline, Point, Record, files};
 use crate::recovery::history::History;

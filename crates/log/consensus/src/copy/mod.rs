@@ -19,7 +19,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use roundhouse_host::{Crew, Disk, Host, is_damage};
+use roundhouse_environment::{Crew, Disk, Host, is_damage};
 use tokio::sync::{Notify, RwLock, Semaphore, mpsc, oneshot, watch};
 
 pub(crate) use inspect::Damage;

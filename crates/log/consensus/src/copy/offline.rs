@@ -8,7 +8,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use roundhouse_host::{Disk, is_damage};
+use roundhouse_environment::{Disk, is_damage};
 use roundhouse_model::FormatVersion;
 use serde::de::DeserializeOwned;
 

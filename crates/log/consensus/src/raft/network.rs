@@ -14,7 +14,7 @@ use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable}
 use openraft::network::RPCOption;
 use openraft::raft::{AppendEntriesRequest, AppendResult, SnapshotResponse, VoteRequest, VoteResponse};
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
-use roundhouse_host::NoAnswer;
+use roundhouse_environment::NoAnswer;
 use roundhouse_model::NodeId;
 use tokio::time::{sleep, timeout};
 

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
-use roundhouse_host::Host;
+use roundhouse_environment::Host;
 use roundhouse_model::NodeId;
 
 use crate::COMMAND_BYTES_MAX;

@@ -7,7 +7,7 @@
 use std::io;
 
 use bytes::{Buf, BufMut};
-use roundhouse_host::File;
+use roundhouse_environment::File;
 
 pub(super) const HEADER_BYTES: usize = 24;
 /// How much is read at once while looking for the next header.

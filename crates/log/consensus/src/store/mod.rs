@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use roundhouse_host::{Disk, File, FileWriter};
+use roundhouse_environment::{Disk, File, FileWriter};
 use roundhouse_model::mix;
 
 use self::frame::{HEADER_BYTES, Header};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use roundhouse_consensus::{Failure, Unreadable};
-use roundhouse_host::FRAME_BYTES_MAX;
+use roundhouse_environment::FRAME_BYTES_MAX;
 use roundhouse_model::{Generation, NodeId};
 use roundhouse_sim_machine::{DiskCopy, Trouble};
 

@@ -17,7 +17,7 @@ const MESSAGE_BYTES_MAX: usize = 4 << 20;
 #[derive(Default)]
 pub struct Meter {
     /// What each cell may take now.
-    pub room_bytes: AtomicU64,
+    pub quota_bytes: AtomicU64,
     /// The most that any cell has taken.
     pub peak_bytes: AtomicU64,
     /// How many temporary files the cells have made.
@@ -71,9 +71,9 @@ impl Metered {
 
 impl MeteredCell {
     fn check(&self, what: &str, bytes: i64) {
-        let room_bytes = self.meter.room_bytes.load(Ordering::Relaxed);
+        let quota_bytes = self.meter.quota_bytes.load(Ordering::Relaxed);
         self.meter.peak_bytes.fetch_max(bytes as u64, Ordering::Relaxed);
-        assert!(bytes as u64 <= room_bytes, "{what} took {bytes} bytes of a room of {room_bytes}");
+        assert!(bytes as u64 <= quota_bytes, "{what} took {bytes} bytes of a room of {quota_bytes}");
     }
 
     fn run<T>(&mut self, what: &str, work: impl FnOnce(&mut Option<Box<dyn Cell>>) -> T) -> T {

@@ -1,7 +1,7 @@
 //! A grid of metered cells, run job by job.
 #![allow(dead_code, reason = "each test uses its own part of this")]
 
-#[path = "../../../sim/tests/cases/mod.rs"]
+#[path = "../../../../testing/sim/tests/cases/mod.rs"]
 mod cases;
 mod metered;
 
@@ -106,7 +106,7 @@ impl Published {
 impl Rig {
     pub fn new(measure: Betweenness) -> Self {
         let meter = Arc::new(Meter::default());
-        meter.room_bytes.store(measure.empty().cell_bytes, Ordering::Relaxed);
+        meter.quota_bytes.store(measure.empty().cell_bytes, Ordering::Relaxed);
         let measure = Arc::new(Metered { inner: Arc::new(measure), meter: meter.clone() });
         Self {
             cells: Lockstep::new(measure.clone()),
@@ -129,18 +129,18 @@ impl Rig {
         let mut charges = vec![0; self.measure.setup().grid.cell_count()];
         self.measure.reserve(updates, &mut charges);
         let charge = charges.into_iter().max().unwrap();
-        let granted =
-            Need { cell_bytes: self.meter.room_bytes.load(Ordering::Relaxed), ramp: self.ramp }.claim_bytes(charge);
-        self.meter.room_bytes.store(granted, Ordering::Relaxed);
+        let granted = Need { cell_bytes: self.meter.quota_bytes.load(Ordering::Relaxed), ramp: self.ramp }
+            .reservation_bytes(charge);
+        self.meter.quota_bytes.store(granted, Ordering::Relaxed);
         self.batch = self.batch.next();
         self.meter.peak_bytes.store(0, Ordering::Relaxed);
-        self.weighed_bytes = self.cells.weigh(updates).claim_bytes(0);
+        self.weighed_bytes = self.cells.weigh(updates).reservation_bytes(0);
         let report = self.cells.run(self.batch, &[]);
         let peak_bytes = self.meter.peak_bytes.load(Ordering::Relaxed);
         assert!(peak_bytes.max(report.outcome.cell_bytes) <= self.weighed_bytes, "the weighing found too little");
         assert!(peak_bytes <= report.outcome.peak_bytes, "a cell took {peak_bytes} bytes, and reported fewer");
         assert!(report.outcome.cell_bytes <= granted + 1, "the room grew by more than was reserved");
-        self.meter.room_bytes.store(report.outcome.cell_bytes, Ordering::Relaxed);
+        self.meter.quota_bytes.store(report.outcome.cell_bytes, Ordering::Relaxed);
         self.ramp = report.outcome.ramp;
         let [vertices, edges] =
             [RANKING_TABLE, RankedEdge::TABLE].map(|it| Vec::from_iter(self.cells.table(it).map(|it| it.1)));
@@ -166,7 +166,7 @@ impl Rig {
     }
 
     /// The most that a cell took in the last job, and its room now.
-    pub fn peak_and_room_bytes(&self) -> (u64, u64) {
-        (self.meter.peak_bytes.load(Ordering::Relaxed), self.meter.room_bytes.load(Ordering::Relaxed))
+    pub fn peak_and_quota_bytes(&self) -> (u64, u64) {
+        (self.meter.peak_bytes.load(Ordering::Relaxed), self.meter.quota_bytes.load(Ordering::Relaxed))
     }
 }

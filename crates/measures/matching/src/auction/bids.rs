@@ -193,7 +193,7 @@ impl<W: Weight> Market<W> {
         self.for_each_sure(Side::Right, judging.sales(), |sale| sale.carrier, sell);
         agenda.sweep[Side::Left][0] += (pairs_before - self.sums.pairs.count) as u32 * (SWEEP << rules.heat);
         self.method.undone += pairs_before - self.sums.pairs.count;
-        agenda.demands = crate::relay::collect(|| judging.demands());
+        agenda.demands = crate::collector::collect(|| judging.demands());
         for (&load, fate) in own.iter().zip(judging.fates_of(here)) {
             self.sides[Side::Left].queues.moving.clear(load);
             match fate {

@@ -6,10 +6,10 @@ use super::calls::Demand;
 use super::market::{BUSY, Market};
 use super::messages::{Seat, UNNAMED, seats, surplus};
 use super::rules::Rules;
+use crate::collector::collect;
 use crate::gauge::Shortlist;
 use crate::layout::Side;
 use crate::mail::{Inbox, Outbox};
-use crate::relay::collect;
 use crate::store::{Flag, Slot};
 use crate::weight::Weight;
 

@@ -7,9 +7,9 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use roundhouse_host::{Call, Host};
+use roundhouse_environment::{Call, Host};
 use roundhouse_model::NodeId;
-use roundhouse_protocol::{Board, Holding, Lookup, MeasureBoard, ReadError, ScanPage};
+use roundhouse_protocol::{Holding, LayoutPlacement, Lookup, Placement, ReadError, ScanPage};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -38,23 +38,24 @@ impl Patience {
 /// The way to the cells' views.
 pub(crate) struct Cells {
     host: Host,
-    board: watch::Receiver<Option<Arc<Board>>>,
+    placement: watch::Receiver<Option<Arc<Placement>>>,
     shunned_until: Mutex<BTreeMap<NodeId, Instant>>,
 }
 
 impl Cells {
-    pub fn new(host: Host, board: watch::Receiver<Option<Arc<Board>>>) -> Self {
-        Self { host, board, shunned_until: Mutex::default() }
+    pub fn new(host: Host, placement: watch::Receiver<Option<Arc<Placement>>>) -> Self {
+        Self { host, placement, shunned_until: Mutex::default() }
     }
 
     /// The newest board that this node has.
-    pub fn board(&self) -> Option<Arc<Board>> {
-        self.board.borrow().clone()
+    pub fn placement(&self) -> Option<Arc<Placement>> {
+        self.placement.borrow().clone()
     }
 
     /// Waits for a board of which `holds` is true.
-    pub async fn until(&self, holds: impl Fn(&Board) -> bool) {
-        let _or_stopping = self.board.clone().wait_for(|board| board.as_deref().is_some_and(&holds)).await.is_ok();
+    pub async fn until(&self, holds: impl Fn(&Placement) -> bool) {
+        let _or_stopping =
+            self.placement.clone().wait_for(|placement| placement.as_deref().is_some_and(&holds)).await.is_ok();
     }
 
     /// A few entries of a view, as a page for each of the lookup's `starts`.
@@ -95,11 +96,13 @@ impl Cells {
 
     /// The nodes that run a cell, best first. Gateways start at different copies, to share out the work.
     fn copies(&self, view: Holding) -> Vec<NodeId> {
-        let board = self.board();
+        let placement = self.placement();
         // A cell that was stopped to make room for the next layout has left its view with its runners, who are keepers too.
-        let holders =
-            |part: &MeasureBoard| part.runners.get(view.cell.index()).or(part.keepers.get(view.cell.index())).cloned();
-        let mut copies = board.and_then(|board| holders(board.measures.get(&view.measure)?)).unwrap_or_default();
+        let holders = |part: &LayoutPlacement| {
+            part.replica_nodes.get(view.cell.index()).or(part.checkpoint_replicas.get(view.cell.index())).cloned()
+        };
+        let mut copies =
+            placement.and_then(|placement| holders(placement.measures.get(&view.measure)?)).unwrap_or_default();
         let first = self.host.id().index() % copies.len().max(1);
         copies.rotate_left(first);
         let (shunned_until, now) = (self.shunned_until.lock(), Instant::now());

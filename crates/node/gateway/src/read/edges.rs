@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use roundhouse_model::{CellId, Op, Update};
-use roundhouse_protocol::{Board, CellEdges, Handover, Holding, Published, ReadEdges, Status, Terms};
+use roundhouse_protocol::{CellEdges, Holding, Migration, Placement, Published, ReadEdges, Status, Terms};
 use roundhouse_rounds::{EdgeSource, Neighbour, Side};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout};
@@ -86,14 +86,15 @@ impl EdgeReader {
     ///
     /// But a reader who gives `min_batch` has also said for how long it will wait, which is never over [`IMPORT_WAIT`].
     async fn await_import(&self, graph: &Graph, wanted: Wanted) -> Result<(), Error> {
-        let is_importing = |board: &Board| emptying_move(graph.readable(), board).is_some_and(|it| !it.is_imported);
-        let is_waiting = || self.cells.board().is_some_and(|board| is_importing(&board));
+        let is_importing =
+            |placement: &Placement| emptying_move(graph.readable(), placement).is_some_and(|it| !it.is_imported);
+        let is_waiting = || self.cells.placement().is_some_and(|placement| is_importing(&placement));
         let is_sound = |status: &Status| {
             status.silent.is_empty() && status.measures.get(&graph.newest().id).is_some_and(|it| !it.is_halted)
         };
         while is_waiting() {
             let deadline = Instant::now() + IMPORT_WAIT;
-            graph.results.long_poll(deadline, self.cells.until(|board| !is_importing(board))).await;
+            graph.results.long_poll(deadline, self.cells.until(|placement| !is_importing(placement))).await;
             // It ends early if newer waiting readers need its place.
             let may_go_on = async || {
                 wanted == Wanted::Newest
@@ -123,7 +124,7 @@ impl EdgeReader {
     /// The layout to ask. Edges that are read from the cells themselves go with those, so the next must be waited for.
     fn layout_of<'a>(&self, graph: &'a Graph) -> &'a Graph {
         let layout = graph.readable();
-        let is_gone = self.cells.board().is_some_and(|board| emptying_move(layout, &board).is_some());
+        let is_gone = self.cells.placement().is_some_and(|placement| emptying_move(layout, &placement).is_some());
         if is_gone { layout.newest() } else { layout }
     }
 
@@ -156,9 +157,9 @@ impl EdgeReader {
 }
 
 /// The move for which the cells that had the edges of `layout` in memory have been stopped, if they have.
-fn emptying_move(layout: &Graph, board: &Board) -> Option<Handover> {
+fn emptying_move(layout: &Graph, placement: &Placement) -> Option<Migration> {
     let is_in_cells = layout.measure.edge_source() == Some(EdgeSource::Cell);
-    board.handover_from(layout.id).filter(|&handover| is_in_cells && !board.runs_old_cells(handover))
+    placement.migration_from(layout.id).filter(|&migration| is_in_cells && !placement.runs_old_cells(migration))
 }
 
 /// The cells that would hear of the vertex's deletion.

@@ -35,7 +35,7 @@ use crate::{Format, Gateway, Limits};
 
 /// The contract's time for an outcome.
 const OUTCOME_TIMEOUT: Duration = Duration::from_secs(30);
-const CLAIM_BYTES_MAX: usize = 4 << 10;
+const RESERVATION_BYTES_MAX: usize = 4 << 10;
 /// The most claims in one request of [`import`], and the most that its body can then take.
 const IMPORTED_MAX: usize = 256;
 const IMPORT_BYTES_MAX: usize = IMPORTED_MAX * 64;
@@ -127,8 +127,8 @@ pub(super) async fn claim(
 ) -> Result<Response, Error> {
     let (sender, deadline) = (sender.checked()?, Instant::now() + OUTCOME_TIMEOUT);
     format.must_be(Format::Json, "application/json")?;
-    let unread = |cause| Error::larger_than(CLAIM_BYTES_MAX).or_unreadable(cause);
-    let claim = parse_claim(&to_bytes(body, CLAIM_BYTES_MAX).await.map_err(unread)?)?;
+    let unread = |cause| Error::larger_than(RESERVATION_BYTES_MAX).or_unreadable(cause);
+    let claim = parse_claim(&to_bytes(body, RESERVATION_BYTES_MAX).await.map_err(unread)?)?;
     let graph = match graph {
         Ok(OfMeasure(graph)) => graph,
         Err(absence) => {

@@ -38,7 +38,7 @@ pub(super) fn stamp(gateway: &Gateway, graph: &Graph, from: Option<u64>, respons
     let batch = response.headers().get("roundhouse-batch").and_then(|batch| decimal(batch.as_bytes()));
     let of = |batch: Option<u64>| fingerprint(gateway, graph, Batch(batch?));
     let headers = [
-        ("roundhouse-history", gateway.cells.board().map(|board| hex(board.history))),
+        ("roundhouse-history", gateway.cells.placement().map(|placement| hex(placement.history))),
         ("roundhouse-result", of(batch)),
         ("roundhouse-from-result", of(from)),
     ];

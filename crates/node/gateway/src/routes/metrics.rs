@@ -14,7 +14,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::Registry;
-use roundhouse_host::Version;
+use roundhouse_environment::Version;
 use roundhouse_matching::Summary;
 use roundhouse_model::NodeId;
 use roundhouse_protocol::{Status, Vitals};

@@ -62,7 +62,7 @@ struct Member {
 )]
 pub(super) async fn nodes(State(gateway): Shared) -> Result<Json<Layout>, Error> {
     let heard = gateway.vitals.ask().await;
-    let board = gateway.cells.board().ok_or_else(|| Error::unavailable("this node is catching up"))?;
+    let placement = gateway.cells.placement().ok_or_else(|| Error::unavailable("this node is catching up"))?;
     let member = |NodeEntry { id, machine, zone, roles, memory_bytes, .. }: &NodeEntry| {
         let vitals = heard.as_ref().and_then(|heard| heard.get(id));
         Member {
@@ -82,12 +82,12 @@ pub(super) async fn nodes(State(gateway): Shared) -> Result<Json<Layout>, Error>
             received_bytes: vitals.map(|vitals| vitals.received_bytes),
         }
     };
-    let grids = board.measures.values().filter(|measure| !measure.graph.is_dropped()).map(|measure| {
+    let grids = placement.measures.values().filter(|measure| !measure.graph.is_dropped()).map(|measure| {
         let cells: Vec<Vec<u32>> =
-            measure.runners.iter().map(|nodes| nodes.iter().map(|node| node.0).collect()).collect();
+            measure.replica_nodes.iter().map(|nodes| nodes.iter().map(|node| node.0).collect()).collect();
         let columns = measure.graph.layout.setup.grid.columns;
         (measure.graph.name.clone(), cells.chunks(columns.into()).map(<[_]>::to_vec).collect())
     });
-    let memory_bytes_max = board.nodes.iter().map(|node| node.memory_bytes).max().unwrap_or(0);
-    Ok(Json(Layout { memory_bytes_max, nodes: board.nodes.iter().map(member).collect(), grids: grids.collect() }))
+    let memory_bytes_max = placement.nodes.iter().map(|node| node.memory_bytes).max().unwrap_or(0);
+    Ok(Json(Layout { memory_bytes_max, nodes: placement.nodes.iter().map(member).collect(), grids: grids.collect() }))
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
-use roundhouse_host::Version;
+use roundhouse_environment::Version;
 use roundhouse_protocol::{MeasureStatus, Status};
 use serde::Serialize;
 use utoipa::ToSchema;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
-use roundhouse_model::MeasureId;
+use roundhouse_model::LayoutId;
 use roundhouse_protocol::{GetSource, ListSources, Request, SOURCE_POSITION_BYTES_MAX, SourceState, SourceStep};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -117,12 +117,12 @@ pub(super) async fn forget_source(State(gateway): Shared, names: Segments) -> Re
 }
 
 /// This gateway may have missed both a drop and a new graph of the same name, and a dropped graph has no sources.
-async fn present_id(gateway: &Gateway, graph: &str) -> Result<MeasureId, Error> {
+async fn present_id(gateway: &Gateway, graph: &str) -> Result<LayoutId, Error> {
     gateway.graphs.confirm().await?;
     Ok(gateway.graphs.get(graph).await?.id)
 }
 
-async fn find(gateway: &Gateway, names: Segments) -> Result<(MeasureId, String, SourceState), Error> {
+async fn find(gateway: &Gateway, names: Segments) -> Result<(LayoutId, String, SourceState), Error> {
     let [graph, name] = names.0.try_into().expect("the route has two segments");
     let measure = present_id(gateway, &graph).await?;
     match gateway.log.ask(&GetSource(measure, name.clone()), LOG_TIMEOUT).await? {

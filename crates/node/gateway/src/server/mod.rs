@@ -27,7 +27,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::http::Method;
 use axum::response::{IntoResponse, Response};
-use roundhouse_host::Disk;
+use roundhouse_environment::Disk;
 use roundhouse_keys::Tokens;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, mpsc};

@@ -9,7 +9,7 @@ use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use http_body::{Frame, SizeHint};
-use roundhouse_host::{Disk, File};
+use roundhouse_environment::{Disk, File};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 const PIECE_BYTES: usize = 64 << 10;

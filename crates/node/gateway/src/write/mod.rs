@@ -12,7 +12,7 @@ use std::time::Duration;
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use http_body_util::BodyExt;
-use roundhouse_host::Host;
+use roundhouse_environment::Host;
 use roundhouse_protocol::{LogClient, Producer, Receipt, Refusal, Request, SourceStep, Submit, Ticket};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout};

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use roundhouse_model::{CellId, MeasureId, Op, RecordsBuilder, Rules, Update};
+use roundhouse_model::{CellId, LayoutId, Op, RecordsBuilder, Rules, Update};
 use roundhouse_protocol::{Producer, Request};
 use roundhouse_rounds::Measure;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
@@ -27,7 +27,7 @@ pub(crate) fn claim_lines(claims: &[Update]) -> String {
 /// Packs one graph's updates.
 #[derive(Clone)]
 pub(crate) struct Packer {
-    pub id: MeasureId,
+    pub id: LayoutId,
     name: Arc<str>,
     rules: Rules,
     measure: Arc<dyn Measure>,
@@ -36,7 +36,7 @@ pub(crate) struct Packer {
 }
 
 impl Packer {
-    pub fn new(rules: Rules, id: MeasureId, name: &str, measure: Arc<dyn Measure>) -> Self {
+    pub fn new(rules: Rules, id: LayoutId, name: &str, measure: Arc<dyn Measure>) -> Self {
         let grid = measure.setup().grid;
         let mut diagonals = Vec::new();
         for cell in grid.cells() {

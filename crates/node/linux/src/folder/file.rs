@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use roundhouse_host::File;
+use roundhouse_environment::File;
 
 use super::janitor::Janitor;
 

@@ -12,7 +12,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use roundhouse_host::File;
+use roundhouse_environment::File;
 use rustix::fs::{FlockOperation, flock};
 
 use super::file::{LARGE_BYTES, OpenFile};

@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use parking_lot::Mutex;
-use roundhouse_host::{Disk, File};
+use roundhouse_environment::{Disk, File};
 use roundhouse_model::{FormatVersion, NodeId};
 use rustix::fs::{FlockOperation, flock};
 
@@ -88,7 +88,7 @@ impl Folder {
         let root = std::path::absolute(root)?;
         fs::create_dir_all(&root)?;
         let lock = lock(&root, FlockOperation::NonBlockingLockExclusive)?;
-        claim(&root.join("identity"), identity, FormatVersion::OLDEST)?;
+        take_ownership(&root.join("identity"), identity, FormatVersion::OLDEST)?;
         let files = root.join("files");
         private_folder().recursive(true).create(&files)?;
         let janitor = Janitor::new(Share { node_count: 1 });
@@ -164,7 +164,7 @@ fn read_identity(path: &Path) -> Result<Option<(FormatVersion, Identity)>, Folde
 }
 
 /// Checks the identity file, or writes it. It then names the format `least` or a later one, so that no older program opens the folder.
-fn claim(path: &Path, wanted: Identity, least: FormatVersion) -> Result<(), FolderError> {
+fn take_ownership(path: &Path, wanted: Identity, least: FormatVersion) -> Result<(), FolderError> {
     match read_identity(path)? {
         Some((_, found)) if found != wanted => Err(FolderError::Foreign { found, wanted }),
         Some((format, _)) if format >= least => Ok(()),
@@ -195,7 +195,7 @@ fn parse_identity(bytes: &[u8]) -> Option<(FormatVersion, Identity)> {
 
 impl Disk for Folder {
     fn require_format(&self, format: FormatVersion) -> io::Result<()> {
-        claim(&self.root.join("identity"), self.identity, format).map_err(io::Error::other)
+        take_ownership(&self.root.join("identity"), self.identity, format).map_err(io::Error::other)
     }
 
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {

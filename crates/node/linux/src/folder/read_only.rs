@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use roundhouse_host::{Disk, File};
+use roundhouse_environment::{Disk, File};
 use rustix::fs::FlockOperation;
 
 use super::file::OpenFile;

@@ -13,7 +13,7 @@ use roundhouse_model::FormatVersion;
 use rustix::fs::{FlockOperation, flock};
 
 use super::file::{OpenFile, is_at, redirect};
-use super::{Folder, claim};
+use super::{Folder, take_ownership};
 
 /// What a file is called, beside `files`, until all of it is back.
 const DRAFT: &str = "restoring";
@@ -60,7 +60,7 @@ impl Folder {
             fs::File::open(path.join(".."))?.sync_all()?;
             redirect(handle, &new)?;
         }
-        claim(&self.root.join("identity"), self.identity, FormatVersion::OLDEST).map_err(io::Error::other)
+        take_ownership(&self.root.join("identity"), self.identity, FormatVersion::OLDEST).map_err(io::Error::other)
     }
 
     fn restore_file(&self, name: &str, file: &OpenFile) -> io::Result<()> {
@@ -79,7 +79,7 @@ impl Folder {
 mod tests {
     use std::path::Path;
 
-    use roundhouse_host::Disk;
+    use roundhouse_environment::Disk;
     use roundhouse_model::NodeId;
 
     use super::*;

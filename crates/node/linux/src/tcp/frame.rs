@@ -2,7 +2,7 @@
 
 use std::io::{self, ErrorKind};
 
-use roundhouse_host::FRAME_BYTES_MAX;
+use roundhouse_environment::FRAME_BYTES_MAX;
 
 pub(super) const HEAD_BYTES: usize = 8;
 /// A frame up to this size is *small*. Small frames keep a cluster alive, so they never wait for large ones' memory.

@@ -27,8 +27,8 @@ pub(super) struct Intake {
 }
 
 impl Intake {
-    pub(super) fn new(room_bytes: usize) -> Self {
-        Self { room: Semaphore::new(room_bytes), charge_bytes_max: room_bytes / 4 * 3, waiting_count: 0.into() }
+    pub(super) fn new(quota_bytes: usize) -> Self {
+        Self { room: Semaphore::new(quota_bytes), charge_bytes_max: quota_bytes / 4 * 3, waiting_count: 0.into() }
     }
 
     /// Delivers frames until the connection fails.

@@ -24,7 +24,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use roundhouse_host::{FRAME_BYTES_MAX, Host, Net};
+use roundhouse_environment::{FRAME_BYTES_MAX, Host, Net};
 use roundhouse_keys::NodeTls;
 use roundhouse_model::NodeId;
 use tokio::net::{TcpListener, TcpStream};

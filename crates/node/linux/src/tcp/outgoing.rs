@@ -30,9 +30,9 @@ struct Pool {
 }
 
 impl Pools {
-    pub(super) fn new(room_bytes: usize) -> Self {
+    pub(super) fn new(quota_bytes: usize) -> Self {
         let pool = |bytes| Pool { room: Arc::new(Semaphore::new(bytes)), share_bytes: bytes / 4 * 3 };
-        Self([pool(room_bytes / 6), pool(room_bytes / 6 * 5)])
+        Self([pool(quota_bytes / 6), pool(quota_bytes / 6 * 5)])
     }
 }
 

@@ -100,9 +100,9 @@ impl Peer {
 }
 
 impl Peers {
-    pub(super) fn new(own_id: NodeId, room_bytes: usize) -> Self {
+    pub(super) fn new(own_id: NodeId, quota_bytes: usize) -> Self {
         let (addresses, peers) = Default::default();
-        Self { own_id, addresses, peers, pools: Pools::new(room_bytes), link_count: 0, dropped_count: 0 }
+        Self { own_id, addresses, peers, pools: Pools::new(quota_bytes), link_count: 0, dropped_count: 0 }
     }
 
     pub(super) fn learn(&mut self, node: NodeId, address: &str) {

@@ -34,8 +34,8 @@ impl Kind for BetweennessKind {
         let betweenness = Betweenness::new(layout.setup).with_effort(self.0);
         let betweenness = if definition.is_directed { betweenness.directed() } else { betweenness };
         let matching = Matching::new(Setup { grid: layout.urgent_grid, ..layout.setup });
-        Arc::new(match layout.shared_room_bytes {
-            Some(room_bytes) => betweenness.on_shared_nodes(room_bytes, kept_bytes(&matching, room_bytes)),
+        Arc::new(match layout.shared_quota_bytes {
+            Some(quota_bytes) => betweenness.on_shared_nodes(quota_bytes, kept_bytes(&matching, quota_bytes)),
             None => betweenness.on_own_nodes(),
         })
     }
@@ -63,10 +63,10 @@ impl Kind for BetweennessKind {
 ///
 /// That is all of its working memory, which even a small graph takes, and half as much again for edges and reservations.
 /// On a small grid that would be few edges, so there it is more, up to half the room.
-fn kept_bytes(matching: &Matching, room_bytes: u64) -> u64 {
+fn kept_bytes(matching: &Matching, quota_bytes: u64) -> u64 {
     /// What half a million edges that share no vertex take, over all cells.
     const EDGES_BYTES: u64 = 25 << 20;
     let (empty, cells) = (matching.empty(), matching.setup().grid.cell_count() as u64);
     let working_bytes = empty.cell_bytes + empty.ramp.bytes_max;
-    (working_bytes + EDGES_BYTES / cells).min(room_bytes / 2).max(working_bytes * 3 / 2)
+    (working_bytes + EDGES_BYTES / cells).min(quota_bytes / 2).max(working_bytes * 3 / 2)
 }

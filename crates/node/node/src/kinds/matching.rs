@@ -42,7 +42,7 @@ impl Kind for MatchingKind {
             Matching::new(layout.setup)
                 .by(self.0)
                 .weighted(definition.is_weighted)
-                .working_within(layout.working_room_bytes),
+                .working_within(layout.working_quota_bytes),
         )
     }
 

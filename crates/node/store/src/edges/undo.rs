@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::Arc;
 
-use roundhouse_host::Disk;
+use roundhouse_environment::Disk;
 use roundhouse_model::Batch;
 use roundhouse_protocol::Stamp;
 use roundhouse_rounds::EdgeChange;
@@ -108,7 +108,7 @@ impl UndoStretch {
     /// Visits the changes. Returns false if they were dropped meanwhile.
     pub fn read(mut self, mut visit: impl FnMut(EdgeChange)) -> io::Result<bool> {
         while Some(self.start) <= self.last {
-            let blocks = self.blocks.read(0, self.start, 2 * BLOCK_BYTES)?.letters;
+            let blocks = self.blocks.read(0, self.start, 2 * BLOCK_BYTES)?.messages;
             let Some(newest) = blocks.last() else { return Ok(false) };
             self.start = newest.stamp.next();
             for block in blocks.iter().filter(|block| Some(block.stamp) <= self.last) {

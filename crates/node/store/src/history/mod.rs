@@ -5,9 +5,9 @@
 //! small runs. Merging also forgets what lies before the horizon. Runs never change, so readers need no lock.
 
 mod block;
-mod handover;
 mod index;
 mod merge;
+mod migration;
 mod results;
 mod run;
 mod version;
@@ -15,12 +15,12 @@ mod version;
 use std::io::{self, Read};
 use std::sync::Arc;
 
-use roundhouse_host::Disk;
+use roundhouse_environment::Disk;
 use roundhouse_model::Batch;
 use roundhouse_rounds::{Change, Key, View};
 
-pub(crate) use handover::PackedVersions;
 use merge::{Merge, condense};
+pub(crate) use migration::PackedVersions;
 pub use results::Results;
 use run::Run;
 use version::Version;

@@ -3,7 +3,7 @@
 use std::io::{self, Read, Write};
 use std::sync::Arc;
 
-use roundhouse_host::Disk;
+use roundhouse_environment::Disk;
 use roundhouse_model::Batch;
 use roundhouse_protocol::{PackedChanges, ScanPage};
 use roundhouse_rounds::{Change, Key};

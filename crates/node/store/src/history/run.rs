@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use roundhouse_host::{Disk, File};
+use roundhouse_environment::{Disk, File};
 use roundhouse_model::Batch;
 use roundhouse_rounds::Key;
 

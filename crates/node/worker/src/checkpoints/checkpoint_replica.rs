@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use roundhouse_host::Crew;
-use roundhouse_model::{Batch, CellId, MeasureId, NodeId};
-use roundhouse_protocol::{Board, Holding, NotedLayout};
+use roundhouse_environment::Crew;
+use roundhouse_model::{Batch, CellId, LayoutId, NodeId};
+use roundhouse_protocol::{Holding, NotedLayout, Placement};
 use roundhouse_store::layouts;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -21,28 +21,28 @@ const FAR_BEHIND_BATCHES: u64 = 8;
 
 /// Fetches what this node should hold and does not, and drops what a newer stable checkpoint or a drop has made needless.
 pub(crate) async fn keep(shared: &Arc<Shared>) {
-    let (mut boards, files) = (shared.board.clone(), &shared.checkpoint_files);
+    let (mut placements, files) = (shared.placement.clone(), &shared.checkpoint_files);
     let mut noted = Vec::new();
     loop {
         sleep(RETRY_PAUSE).await;
-        let Some(board) = boards.borrow_and_update().clone() else { continue };
-        note_layouts(shared, &board, &mut noted).await;
-        let needless = files.held().into_iter().chain(files.unproved()).filter(|&which| is_needless(&board, which));
+        let Some(placement) = placements.borrow_and_update().clone() else { continue };
+        note_layouts(shared, &placement, &mut noted).await;
+        let needless = files.held().into_iter().chain(files.unproved()).filter(|&which| is_needless(&placement, which));
         let (leased, free): (Vec<_>, Vec<_>) = needless.partition(|&which| files.leases.cover(which, Instant::now()));
         for which in free {
             let files = files.clone();
             shared.host.blocking(move || files.discard(which)).await;
         }
-        let wanted = wanted(&board, shared.host.id());
+        let wanted = wanted(&placement, shared.host.id());
         for &which in wanted.iter().filter(|&&which| !files.has(which)) {
-            if Some(which.batch) == stable(&board, which.measure) {
+            if Some(which.batch) == stable(&placement, which.measure) {
                 fetch_stable(shared, which).await;
             } else {
                 seek_pending(shared, which).await;
             }
         }
         if wanted.iter().all(|&which| files.is_held(which)) {
-            let _ = timeout(REST_PAUSE, boards.changed()).await;
+            let _ = timeout(REST_PAUSE, placements.changed()).await;
             // Either of those ends the cluster's rest: a file that is dropped shows in the pulse. A lease's end does not.
             if leased.is_empty() {
                 shared.stirring().await;
@@ -56,17 +56,17 @@ pub(crate) async fn keep(shared: &Arc<Shared>) {
 /// A log that has lost a move knows nothing of the new layout, and the old one's checkpoints are gone. One that ends in a
 /// move or a drop which was never committed has forgotten the old one. Only the keepers of a layout's first cell note it: no
 /// checkpoint is whole without one of them.
-async fn note_layouts(shared: &Shared, board: &Board, noted: &mut Vec<MeasureId>) {
-    let kept = board.measures.iter().filter(|(_, part)| part.keepers[0].contains(&shared.host.id()));
+async fn note_layouts(shared: &Shared, placement: &Placement, noted: &mut Vec<LayoutId>) {
+    let kept = placement.measures.iter().filter(|(_, part)| part.checkpoint_replicas[0].contains(&shared.host.id()));
     // A recovery must not revive a graph that has been dropped.
     let due = Vec::from_iter(kept.filter(|(_, part)| !part.graph.is_dropped()).map(|(&measure, _)| measure));
     // A stale board may be older than the notes on the disk, which a forced recovery would then need.
-    if due == *noted || board.version == shared.stale_board_version.load(Ordering::Relaxed) {
+    if due == *noted || placement.version == shared.stale_placement_version.load(Ordering::Relaxed) {
         return;
     }
-    let note = |&measure| NotedLayout { measure, part: board.measures[&measure].clone() };
-    let (notes, disk, history) = (Vec::from_iter(due.iter().map(note)), shared.host.disk().clone(), board.history);
-    let format = board.format();
+    let note = |&measure| NotedLayout { measure, part: placement.measures[&measure].clone() };
+    let (notes, disk, history) = (Vec::from_iter(due.iter().map(note)), shared.host.disk().clone(), placement.history);
+    let format = placement.format();
     // If it fails, it is tried again at the next look.
     if shared.host.blocking_on(Crew::Syncs, move || layouts::write(&*disk, format, history, &notes)).await.is_ok() {
         *noted = due;
@@ -90,30 +90,36 @@ async fn seek_pending(shared: &Arc<Shared>, which: Holding) {
 /// One that is far behind its twin takes the twin's instead, and starts again from it once it is stable. On a busy
 /// cluster a replay gains on the others only slowly, and would hold up the checkpoint all that time.
 fn will_make(shared: &Shared, copy: &CopyHandle, which: Holding) -> bool {
-    let has_twin = shared.with_board(which.measure, |board| board.copies(copy.sender).len() > 1);
-    copy.reached() < which.batch && !(has_twin && copy.reached().0 + FAR_BEHIND_BATCHES <= which.batch.0)
+    let has_peer_replica = shared.with_placement(which.measure, |placement| placement.copies(copy.sender).len() > 1);
+    copy.reached() < which.batch && !(has_peer_replica && copy.reached().0 + FAR_BEHIND_BATCHES <= which.batch.0)
 }
 
 /// This is safe on any board, however old: stable only moves forward, and a dropped graph's number is never used again.
-fn is_needless(board: &Board, which: Holding) -> bool {
+fn is_needless(placement: &Placement, which: Holding) -> bool {
     // A forced recovery cannot go on from an export. So a layout that is being left keeps what it has until the move is over.
-    if board.handover_from(which.measure).is_some() {
+    if placement.migration_from(which.measure).is_some() {
         return false;
     }
-    stable(board, which.measure).map_or(which.measure < board.next_measure, |stable| which.batch < stable)
+    stable(placement, which.measure).map_or(which.measure < placement.next_measure, |stable| which.batch < stable)
 }
 
-fn stable(board: &Board, measure: MeasureId) -> Option<Batch> {
-    board.measures.get(&measure).map(|part| part.stable.batch)
+fn stable(placement: &Placement, measure: LayoutId) -> Option<Batch> {
+    placement.measures.get(&measure).map(|part| part.stable.batch)
 }
 
 /// The stable and pending checkpoints of the cells that `node` keeps, which include those that it runs.
-fn wanted(board: &Board, node: NodeId) -> Vec<Holding> {
+fn wanted(placement: &Placement, node: NodeId) -> Vec<Holding> {
     let mut wanted = Vec::new();
-    for (&measure, part) in &board.measures {
-        let batches =
-            [part.has_checkpoint().then_some(part.stable.batch), part.pending.filter(|_| !part.runners.is_empty())];
-        for (cell, _) in (0..).map(CellId).zip(&part.keepers).filter(|(_, keepers)| keepers.contains(&node)) {
+    for (&measure, part) in &placement.measures {
+        let batches = [
+            part.has_checkpoint().then_some(part.stable.batch),
+            part.pending.filter(|_| !part.replica_nodes.is_empty()),
+        ];
+        for (cell, _) in (0..)
+            .map(CellId)
+            .zip(&part.checkpoint_replicas)
+            .filter(|(_, checkpoint_replicas)| checkpoint_replicas.contains(&node))
+        {
             wanted.extend(batches.into_iter().flatten().map(|batch| Holding { measure, cell, batch }));
         }
     }

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roundhouse_host::File;
+use roundhouse_environment::File;
 use roundhouse_protocol::{CheckpointPositions, Holding, Provenance};
 use roundhouse_store::checkpoint::Draft;
 use tokio::time::{Instant, sleep};
 
-use super::{Claim, RETRY_PAUSE};
+use super::{RETRY_PAUSE, WriteLock};
 use crate::shared::Shared;
 
 /// All cells checkpoint together, and may share a machine's cores and disk. So they take turns to begin, at about this
@@ -22,18 +22,23 @@ const POSITIONS_PATIENCE: Duration = Duration::from_secs(30);
 /// Finishes and syncs a checkpoint that a copy has just begun, when this node's turn comes.
 ///
 /// Unless its provenance is `known`, the log is asked. It is never made without, since a forced recovery may adopt it as soon as it has its name.
-pub(crate) async fn finish_in_turn(shared: Arc<Shared>, claim: Claim, draft: Draft, known: Option<Provenance>) {
-    let cell_count = shared.with_board(claim.which.measure, |board| board.runners.len() as u64);
+pub(crate) async fn finish_in_turn(
+    shared: Arc<Shared>,
+    write_lock: WriteLock,
+    draft: Draft,
+    known: Option<Provenance>,
+) {
+    let cell_count = shared.with_placement(write_lock.which.measure, |placement| placement.replica_nodes.len() as u64);
     let spread_ms = (draft.expected_bytes() * cell_count / SYNC_BYTES_PER_MS).min(SYNC_SPREAD_MS_MAX);
     // Multiples of the golden ratio fall more evenly than random turns do.
     let turn = shared.host.id().0.wrapping_mul(0x9e37_79b9);
     sleep(Duration::from_millis((spread_ms * u64::from(turn)) >> u32::BITS)).await;
-    let provenance = if known.is_some() { known } else { ask_for_positions(&shared, claim.which).await };
+    let provenance = if known.is_some() { known } else { ask_for_positions(&shared, write_lock.which).await };
     // As after a fault of the disk, the keeper fetches the file, or has a replay make it.
     let Some(provenance) = provenance else { return };
     match shared.host.blocking(move || draft.finish(&provenance)).await {
-        Ok(file) => commit_gently(shared, claim, file).await,
-        Err(error) => shared.ailments.note_disk_error("finishing a checkpoint", &error),
+        Ok(file) => commit_gently(shared, write_lock, file).await,
+        Err(error) => shared.degradation.note_disk_error("finishing a checkpoint", &error),
     }
 }
 
@@ -51,7 +56,7 @@ async fn ask_for_positions(shared: &Shared, which: Holding) -> Option<Provenance
                 return Some(provenance);
             }
         }
-        if Instant::now() >= deadline || !shared.with_board(which.measure, |part| part.stable.batch < which.batch) {
+        if Instant::now() >= deadline || !shared.with_placement(which.measure, |part| part.stable.batch < which.batch) {
             return None;
         }
         sleep(RETRY_PAUSE).await;
@@ -60,16 +65,16 @@ async fn ask_for_positions(shared: &Shared, which: Holding) -> Option<Provenance
 
 /// Commits a file that nobody is waiting for. It goes to the device a piece at a time, so that no sync of the log queues
 /// behind all of it.
-pub(crate) async fn commit_gently(shared: Arc<Shared>, claim: Claim, file: Arc<dyn File>) {
+pub(crate) async fn commit_gently(shared: Arc<Shared>, write_lock: WriteLock, file: Arc<dyn File>) {
     let commit = async {
         loop {
             let file = file.clone();
-            let Some(pause) = shared.ailments.sync(&shared.host, move || file.write_back()).await? else { break };
+            let Some(pause) = shared.degradation.sync(&shared.host, move || file.write_back()).await? else { break };
             sleep(pause).await;
         }
-        shared.ailments.sync(&shared.host, move || claim.commit(&*file)).await
+        shared.degradation.sync(&shared.host, move || write_lock.commit(&*file)).await
     };
     if let Err(error) = commit.await {
-        shared.ailments.note_disk_error("syncing a checkpoint", &error);
+        shared.degradation.note_disk_error("syncing a checkpoint", &error);
     }
 }

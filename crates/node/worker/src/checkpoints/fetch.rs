@@ -5,13 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::{self, StreamExt};
-use roundhouse_host::File;
+use roundhouse_environment::File;
 use roundhouse_model::NodeId;
 use roundhouse_protocol::{FetchPiece, Holders, Holding, Piece, Recheck};
 use roundhouse_store::checkpoint;
 use tokio::sync::Semaphore;
 
-use super::Claim;
+use super::WriteLock;
 use super::commit::commit_gently;
 use crate::shared::Shared;
 
@@ -36,24 +36,24 @@ impl Default for FetchTurns {
 }
 
 /// A sound copy that is not synced yet.
-type Fetched = (Claim, Arc<dyn File>);
+type Fetched = (WriteLock, Arc<dyn File>);
 
 /// Fetches a stable checkpoint and syncs it at once, as a cell is waiting for it or it is short of copies.
 ///
 /// Its keepers may all have changed, so the leader is asked who else has it. Returns whether it is now on this disk, or
 /// on its way there.
 pub(super) async fn fetch_stable(shared: &Shared, which: Holding) -> bool {
-    let keepers = keepers(shared, which);
-    let mut fetched = from_any(shared, which, &keepers).await;
+    let checkpoint_replicas = checkpoint_replicas(shared, which);
+    let mut fetched = from_any(shared, which, &checkpoint_replicas).await;
     if fetched.is_none() {
         let mut holders = shared.log.ask(&Holders(which), HOLDERS_TIMEOUT).await.unwrap_or_default();
-        holders.retain(|node| !keepers.contains(node));
+        holders.retain(|node| !checkpoint_replicas.contains(node));
         fetched = from_any(shared, which, &holders).await;
     }
-    if let Some((claim, file)) = fetched
-        && let Err(error) = shared.ailments.sync(&shared.host, move || claim.commit(&*file)).await
+    if let Some((write_lock, file)) = fetched
+        && let Err(error) = shared.degradation.sync(&shared.host, move || write_lock.commit(&*file)).await
     {
-        shared.ailments.note_disk_error("syncing a checkpoint", &error);
+        shared.degradation.note_disk_error("syncing a checkpoint", &error);
     }
     shared.checkpoint_files.has(which)
 }
@@ -62,15 +62,15 @@ pub(super) async fn fetch_stable(shared: &Shared, which: Holding) -> bool {
 ///
 /// Returns whether it is now on this disk, or on its way there.
 pub(super) async fn fetch_pending(shared: &Arc<Shared>, which: Holding) -> bool {
-    if let Some((claim, file)) = from_any(shared, which, &keepers(shared, which)).await {
-        tokio::spawn(commit_gently(shared.clone(), claim, file));
+    if let Some((write_lock, file)) = from_any(shared, which, &checkpoint_replicas(shared, which)).await {
+        tokio::spawn(commit_gently(shared.clone(), write_lock, file));
     }
     shared.checkpoint_files.has(which)
 }
 
 /// The cell's runners are among them.
-fn keepers(shared: &Shared, which: Holding) -> Vec<NodeId> {
-    shared.with_board(which.measure, |board| board.keepers[which.cell.index()].clone())
+fn checkpoint_replicas(shared: &Shared, which: Holding) -> Vec<NodeId> {
+    shared.with_placement(which.measure, |placement| placement.checkpoint_replicas[which.cell.index()].clone())
 }
 
 /// A sound copy from the first of `sources` to answer that has one.
@@ -88,19 +88,24 @@ async fn from_any(shared: &Shared, which: Holding, sources: &[NodeId]) -> Option
         let _turn = if is_large { shared.fetch_turns.downloads.acquire().await.ok() } else { None };
         // Only now. A claim held while a dead source times out would keep a replay that passes by from writing the file
         // itself. If nobody else has it, that replay is then started again, and may meet the same claim each time.
-        let claim = shared.checkpoint_files.claim(which)?;
-        let downloaded = download(shared, &claim, source, first).await;
-        let noted = downloaded.inspect_err(|error| shared.ailments.note_disk_error("copying a checkpoint", error));
+        let write_lock = shared.checkpoint_files.write_lock(which)?;
+        let downloaded = download(shared, &write_lock, source, first).await;
+        let noted = downloaded.inspect_err(|error| shared.degradation.note_disk_error("copying a checkpoint", error));
         if let Some(file) = noted.ok()? {
-            return Some((claim, file));
+            return Some((write_lock, file));
         }
     }
     None
 }
 
 /// The whole file that begins with `first`, if it comes and is sound. Only this node's own disk gives an error.
-async fn download(shared: &Shared, claim: &Claim, source: NodeId, first: Piece) -> io::Result<Option<Arc<dyn File>>> {
-    let (which, file) = (claim.which, claim.create()?);
+async fn download(
+    shared: &Shared,
+    write_lock: &WriteLock,
+    source: NodeId,
+    first: Piece,
+) -> io::Result<Option<Arc<dyn File>>> {
+    let (which, file) = (write_lock.which, write_lock.create()?);
     let offsets = (Piece::BYTES_MAX..first.file_bytes).step_by(Piece::BYTES_MAX as usize);
     let rest = stream::iter(offsets).map(|offset| piece(shared, source, which, offset, PIECE_ATTEMPTS));
     let mut pieces = stream::iter([Some(first)]).chain(rest.buffered(PIECES_IN_FLIGHT));
@@ -132,7 +137,7 @@ async fn piece(shared: &Shared, source: NodeId, checkpoint: Holding, offset: u64
 mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering};
 
-    use roundhouse_model::{Batch, CellId, MeasureId};
+    use roundhouse_model::{Batch, CellId, LayoutId};
     use roundhouse_protocol::LogClient;
     use roundhouse_sim_machine::World;
     use tokio::sync::watch;
@@ -160,11 +165,18 @@ mod tests {
         world.start(wiped, drop);
         world.run(wiped, |host| async move {
             let (log, kinds) = (LogClient::start(host.clone(), vec![source]), Default::default());
-            let (board, is_at_rest) = (watch::channel(None).1, watch::channel(false).1);
-            let shared =
-                &Shared::new(Parts { host, log, board, is_at_rest, kinds, round_delay: Duration::ZERO, mail_bytes: 0 });
-            shared.checkpoint_files.take_stock(1).unwrap();
-            let which = |number| Holding { measure: MeasureId(number), cell: CellId(0), batch: Batch(1) };
+            let (placement, is_at_rest) = (watch::channel(None).1, watch::channel(false).1);
+            let shared = &Shared::new(Parts {
+                host,
+                log,
+                placement,
+                is_at_rest,
+                kinds,
+                round_delay: Duration::ZERO,
+                messaging_bytes: 0,
+            });
+            shared.checkpoint_files.find_existing(1).unwrap();
+            let which = |number| Holding { measure: LayoutId(number), cell: CellId(0), batch: Batch(1) };
             let fetch = |number| async move { from_any(shared, which(number), &[source]).await.is_some() };
             futures::future::join_all((0..50).map(fetch)).await
         });

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use roundhouse_host::{Disk, File};
+use roundhouse_environment::{Disk, File};
 use roundhouse_protocol::{Holding, Piece};
 use roundhouse_store::{checkpoint, inventory};
 
@@ -33,13 +33,13 @@ pub(crate) struct CheckpointFiles {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Entry {
-    Claimed,
+    Locked,
     /// With the checksum that its file ends in.
     Held(u32),
 }
 
 /// The sole right to make one checkpoint's file. Dropping it gives up.
-pub(crate) struct Claim {
+pub(crate) struct WriteLock {
     checkpoint_files: Arc<CheckpointFiles>,
     pub(super) which: Holding,
 }
@@ -62,7 +62,7 @@ impl CheckpointFiles {
     }
 
     pub(crate) fn held(&self) -> Vec<Holding> {
-        self.entries.lock().iter().filter(|&(_, &entry)| entry != Entry::Claimed).map(|(&which, _)| which).collect()
+        self.entries.lock().iter().filter(|&(_, &entry)| entry != Entry::Locked).map(|(&which, _)| which).collect()
     }
 
     /// Whether a checkpoint is here or on its way.
@@ -71,11 +71,11 @@ impl CheckpointFiles {
     }
 
     /// The right to make a checkpoint, unless it is here already or on its way.
-    pub(crate) fn claim(self: &Arc<Self>, which: Holding) -> Option<Claim> {
+    pub(crate) fn write_lock(self: &Arc<Self>, which: Holding) -> Option<WriteLock> {
         let mut entries = self.entries.lock();
         (!entries.contains_key(&which)).then(|| {
-            entries.insert(which, Entry::Claimed);
-            Claim { checkpoint_files: self.clone(), which }
+            entries.insert(which, Entry::Locked);
+            WriteLock { checkpoint_files: self.clone(), which }
         })
     }
 
@@ -94,7 +94,7 @@ impl CheckpointFiles {
         self.disk.open(&self.name(which))
     }
 
-    pub(super) fn take_stock(&self, history: u64) -> io::Result<()> {
+    pub(super) fn find_existing(&self, history: u64) -> io::Result<()> {
         let history = *self.history.get_or_init(|| history);
         for name in self.disk.list()? {
             if name.ends_with(UNFINISHED_SUFFIX) {
@@ -147,7 +147,7 @@ impl CheckpointFiles {
     }
 
     pub(super) fn discard(&self, which: Holding) {
-        if self.entries.lock().insert(which, Entry::Claimed) == Some(Entry::Claimed) {
+        if self.entries.lock().insert(which, Entry::Locked) == Some(Entry::Locked) {
             return;
         }
         self.unproved.lock().remove(&which);
@@ -170,7 +170,7 @@ impl CheckpointFiles {
     }
 }
 
-impl Claim {
+impl WriteLock {
     pub(crate) fn create(&self) -> io::Result<Arc<dyn File>> {
         self.checkpoint_files.disk.create(&self.unfinished_name())
     }
@@ -199,7 +199,7 @@ impl Claim {
     }
 }
 
-impl Drop for Claim {
+impl Drop for WriteLock {
     fn drop(&mut self) {
         if !self.checkpoint_files.is_held(self.which) {
             let _ = self.checkpoint_files.disk.remove(&self.unfinished_name());

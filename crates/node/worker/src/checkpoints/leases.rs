@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use parking_lot::Mutex;
-use roundhouse_model::{Batch, MeasureId};
+use roundhouse_model::{Batch, LayoutId};
 use roundhouse_protocol::{Holding, Lease};
 use tokio::time::Instant;
 
@@ -17,7 +17,7 @@ const LEASES_MAX: usize = 8;
 pub(crate) struct Leases(Mutex<BTreeMap<u64, Granted>>);
 
 struct Granted {
-    checkpoints: Vec<(MeasureId, Batch)>,
+    checkpoints: Vec<(LayoutId, Batch)>,
     until: Instant,
 }
 
@@ -43,7 +43,7 @@ mod tests {
 
     #[test]
     fn a_lease_lasts_until_it_is_replaced_or_not_renewed() {
-        let (leases, start, measure) = (Leases::default(), Instant::now(), MeasureId(0));
+        let (leases, start, measure) = (Leases::default(), Instant::now(), LayoutId(0));
         let grant = |lessee, batch| leases.grant(Lease { lessee, checkpoints: vec![(measure, Batch(batch))] }, start);
         let covered =
             |now| [5, 6, 7].map(|batch| leases.cover(Holding { measure, cell: CellId(3), batch: Batch(batch) }, now));

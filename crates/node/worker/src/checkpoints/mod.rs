@@ -3,26 +3,26 @@
 //! A copy writes its own after the job that the log names ([`commit`]). The cell's other keepers [`fetch`] that, as the
 //! board tells them to ([`keeper`]). [`files`] knows which are synced, and the pulse tells the leader.
 
+mod checkpoint_replica;
 mod commit;
 mod fetch;
 mod files;
-mod keeper;
 mod leases;
 mod weigh;
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use roundhouse_host::{File, Host};
+use roundhouse_environment::{File, Host};
 use roundhouse_protocol::{Holding, Inventory, ListCheckpoints};
 use roundhouse_store::inventory;
 use tokio::time::sleep;
 
 use crate::shared::Shared;
+pub(crate) use checkpoint_replica::keep;
 pub(crate) use commit::{commit_gently, finish_in_turn};
 pub(crate) use fetch::FetchTurns;
-pub(crate) use files::{CheckpointFiles, Claim};
-pub(crate) use keeper::keep;
+pub(crate) use files::{CheckpointFiles, WriteLock};
 pub(crate) use weigh::serve_weights;
 
 /// The time between two tries for a checkpoint that could not be had.
@@ -62,13 +62,14 @@ fn find_damaged(host: &Host, history: u64) -> Arc<OnceLock<Vec<Holding>>> {
 }
 
 /// Checks what an earlier life of this node left on the disk, once a board has said whose checkpoints count.
-pub(crate) async fn take_stock(shared: &Shared) {
-    let first_board = shared.board.clone().wait_for(Option::is_some).await.ok().and_then(|board| board.clone());
-    let Some(history) = first_board.map(|board| board.history) else { return std::future::pending().await };
+pub(crate) async fn find_existing(shared: &Shared) {
+    let first_placement =
+        shared.placement.clone().wait_for(Option::is_some).await.ok().and_then(|placement| placement.clone());
+    let Some(history) = first_placement.map(|placement| placement.history) else { return std::future::pending().await };
     loop {
         let checkpoint_files = shared.checkpoint_files.clone();
-        let Err(error) = shared.host.blocking(move || checkpoint_files.take_stock(history)).await else { break };
-        shared.ailments.note_disk_error("looking for checkpoints", &error);
+        let Err(error) = shared.host.blocking(move || checkpoint_files.find_existing(history)).await else { break };
+        shared.degradation.note_disk_error("looking for checkpoints", &error);
         sleep(4 * RETRY_PAUSE).await;
     }
     prove(shared).await;
@@ -78,14 +79,15 @@ pub(crate) async fn take_stock(shared: &Shared) {
 async fn prove(shared: &Shared) {
     for which in shared.checkpoint_files.unproved() {
         // Claimed first, or the file could be discarded between its check and its being held.
-        let (Some(claim), checkpoint_files) = (shared.checkpoint_files.claim(which), shared.checkpoint_files.clone())
+        let (Some(write_lock), checkpoint_files) =
+            (shared.checkpoint_files.write_lock(which), shared.checkpoint_files.clone())
         else {
             continue;
         };
         match shared.host.blocking(move || checkpoint_files.verify(which)).await {
             Ok(file) => {
-                if let Err(error) = shared.ailments.sync(&shared.host, move || claim.adopt(&*file)).await {
-                    shared.ailments.note_disk_error("syncing a checkpoint", &error);
+                if let Err(error) = shared.degradation.sync(&shared.host, move || write_lock.adopt(&*file)).await {
+                    shared.degradation.note_disk_error("syncing a checkpoint", &error);
                 }
             }
             Err(error) => tracing::error!(%error, ?which, "a checkpoint cannot be trusted, and will be fetched again"),
@@ -122,7 +124,7 @@ pub(crate) async fn scrub(shared: &Shared) {
             sleep(LOOK_PAUSE).await;
             let checkpoint_files = shared.checkpoint_files.clone();
             if let Err(error) = shared.host.blocking(move || checkpoint_files.check_ends()).await {
-                shared.ailments.note_disk_error("putting back lost files", &error);
+                shared.degradation.note_disk_error("putting back lost files", &error);
             }
             prove(shared).await;
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use roundhouse_host::contain_panic;
+use roundhouse_environment::contain_panic;
 use roundhouse_protocol::{CheckpointWeight, Holding, WeighCheckpoint};
 use roundhouse_store::{checkpoint, inventory};
 
@@ -39,6 +39,6 @@ pub(crate) fn serve_weights(shared: &Arc<Shared>) {
 fn weigh(shared: &Shared, call: &WeighCheckpoint) -> io::Result<Bytes> {
     let measure = call.graph.measure(&shared.kinds).ok_or(io::ErrorKind::Unsupported)?;
     let file = shared.host.disk().open(&inventory::file_name(call.history, call.which))?;
-    let weigh = || Ok(checkpoint::read_cell(&file, call.which, &*measure, call.room_bytes)?.weigh());
+    let weigh = || Ok(checkpoint::read_cell(&file, call.which, &*measure, call.quota_bytes)?.weigh());
     contain_panic(weigh).map_err(io::Error::other)?
 }

@@ -10,16 +10,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use roundhouse_model::{CellId, NodeId};
-use roundhouse_protocol::{Letter, MeasureBoard, Resend, Resent, Route, Sender, Stage, Stamp};
+use roundhouse_protocol::{LayoutPlacement, Message, Resend, Resent, Route, Sender, Stage, Stamp};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
-use super::chase::{Ask, Chase, Delays};
 use super::mailbox::{EarlyBytes, Mailbox};
 use super::plane::Plane;
 use super::post::GRACE;
+use super::prefetch::Prefetches;
+use super::retransmit::{Ask, Delays, Retransmit};
 use super::round_trip::RoundTrip;
-use super::stock::Stocks;
 use crate::handle::CopyHandle;
 use crate::shared::Shared;
 
@@ -48,13 +48,13 @@ impl Inbox {
         &self,
         from: Sender,
         newest: Option<Stamp>,
-        letters: impl IntoIterator<Item = Letter>,
+        messages: impl IntoIterator<Item = Message>,
         ready_at: Instant,
     ) {
         let mut mailbox = self.mailbox.lock();
         let awaited = mailbox.awaited();
         newest.inspect(|&stamp| mailbox.hear(from, stamp));
-        letters.into_iter().for_each(|letter| mailbox.put(from, letter, ready_at));
+        messages.into_iter().for_each(|message| mailbox.put(from, message, ready_at));
         if mailbox.awaited() != awaited || mailbox.has_lost(from) {
             self.news.notify_one();
         }
@@ -86,33 +86,33 @@ pub(crate) struct Collector<'a> {
     shared: &'a Arc<Shared>,
     handle: &'a Arc<CopyHandle>,
     cell: CellId,
-    chase: Chase,
-    stocks: Stocks,
+    retransmit: Retransmit,
+    prefetches: Prefetches,
     plane: Plane,
     hushed: Vec<NodeId>,
 }
 
 impl<'a> Collector<'a> {
     pub(crate) fn new(shared: &'a Arc<Shared>, handle: &'a Arc<CopyHandle>, cell: CellId) -> Self {
-        let (chase, stocks, plane, hushed) = Default::default();
-        Self { shared, handle, cell, chase, stocks, plane, hushed }
+        let (retransmit, prefetches, plane, hushed) = Default::default();
+        Self { shared, handle, cell, retransmit, prefetches, plane, hushed }
     }
 
     /// The bodies of the letters that `senders` sent at `stamp`, however long that takes.
     pub(crate) async fn receive(&mut self, stamp: Stamp, senders: &[Sender]) -> Vec<Bytes> {
         let inbox = &self.handle.inbox;
         inbox.mailbox.lock().want(stamp, senders);
-        self.chase.begin(Instant::now());
-        self.stocks.tidy();
+        self.retransmit.begin(Instant::now());
+        self.prefetches.tidy();
         self.plane.refresh(self.shared, self.handle);
         let (bodies, ready_at) = loop {
             if let Some(taken) = inbox.mailbox.lock().take() {
                 break taken;
             }
-            self.chase.cut_off = self.shared.cut_off(self.handle.measure, senders);
-            let look_again_at = self.chase_missing();
+            self.retransmit.cut_off = self.shared.cut_off(self.handle.measure, senders);
+            let look_again_at = self.retransmit_missing();
             // A page is a single letter, and an answer may come from any copy.
-            let is_calm_round = matches!(stamp.stage, Stage::Round(_)) && !self.chase.has_asked();
+            let is_calm_round = matches!(stamp.stage, Stage::Round(_)) && !self.retransmit.has_asked();
             let awaited = inbox.mailbox.lock().awaited();
             self.hush(|sender| is_calm_round && Some(sender) != awaited);
             let overdue = async {
@@ -124,7 +124,7 @@ impl<'a> Collector<'a> {
             };
             tokio::select! {
                 biased;
-                () = self.reassigned(senders), if self.chase.has_asked() => self.chase.hurry(),
+                () = self.reassigned(senders), if self.retransmit.has_asked() => self.retransmit.hurry(),
                 () = inbox.news.notified() => {}
                 () = overdue => {}
             }
@@ -141,29 +141,30 @@ impl<'a> Collector<'a> {
     /// Returns once the board has other copies for one of `senders`.
     async fn reassigned(&self, senders: &[Sender]) {
         let copies = || {
-            let of_all =
-                |board: &MeasureBoard| Vec::from_iter(senders.iter().flat_map(|&it| board.copies(it)).copied());
-            self.shared.with_board(self.handle.measure, of_all)
+            let of_all = |placement: &LayoutPlacement| {
+                Vec::from_iter(senders.iter().flat_map(|&it| placement.copies(it)).copied())
+            };
+            self.shared.with_placement(self.handle.measure, of_all)
         };
-        let (known, mut boards) = (copies(), self.shared.board.clone());
+        let (known, mut placements) = (copies(), self.shared.placement.clone());
         while copies() == known {
-            if boards.changed().await.is_err() {
+            if placements.changed().await.is_err() {
                 std::future::pending().await
             }
         }
     }
 
     /// Asks for the letters that are overdue. Returns when to look again.
-    fn chase_missing(&mut self) -> Instant {
+    fn retransmit_missing(&mut self) -> Instant {
         let inbox = &self.handle.inbox;
         let delays = Delays { network: inbox.round_trip.lock().estimate(), held: self.shared.round_delay };
-        let (asks, next) = self.chase.plan(&inbox.mailbox.lock(), Instant::now(), delays);
+        let (asks, next) = self.retransmit.plan(&inbox.mailbox.lock(), Instant::now(), delays);
         for ask in asks {
-            if self.stocks.answer(self.handle, &ask) {
+            if self.prefetches.answer(self.handle, &ask) {
                 continue;
             }
             if inbox.is_far_behind(ask.from) && delays.network + delays.held >= GRACE {
-                self.stocks.begin(self.shared, self.handle, self.cell, ask);
+                self.prefetches.begin(self.shared, self.handle, self.cell, ask);
             } else {
                 tokio::spawn(ask_again(self.shared.clone(), self.handle.clone(), self.cell, ask));
             }
@@ -195,7 +196,7 @@ async fn ask_again(shared: Arc<Shared>, handle: Arc<CopyHandle>, to: CellId, ask
         {
             handle.inbox.mailbox.lock().fall_back(ask.from, newest);
         }
-        handle.inbox.put(ask.from, resent.newest, resent.letters, Instant::now() + shared.round_delay);
+        handle.inbox.put(ask.from, resent.newest, resent.messages, Instant::now() + shared.round_delay);
     }
 }
 
@@ -204,8 +205,8 @@ pub(super) async fn ask_copy(shared: &Shared, handle: &CopyHandle, to: CellId, a
     let Ask { from, turn, start, bytes_max } = ask;
     // Askers start at different copies, to share the work.
     let turn = turn + shared.host.id().index();
-    let node = shared.with_board(handle.measure, |board| {
-        let copies = board.copies(from);
+    let node = shared.with_placement(handle.measure, |placement| {
+        let copies = placement.copies(from);
         turn.checked_rem(copies.len()).map(|place| copies[place])
     })?;
     let call = Resend { route: Route { measure: handle.measure, from, to }, start, bytes_max, offset: 0 };
@@ -213,12 +214,12 @@ pub(super) async fn ask_copy(shared: &Shared, handle: &CopyHandle, to: CellId, a
     let mut resent = shared.call(node, &call, RESEND_TIMEOUT).await.ok()?;
     handle.inbox.round_trip.lock().note(asked_at.elapsed().saturating_sub(shared.round_delay));
     while resent.has_more {
-        let letter = resent.letters.first_mut()?;
-        let call = Resend { start: letter.stamp, offset: letter.body.len() as u64, ..call };
+        let message = resent.messages.first_mut()?;
+        let call = Resend { start: message.stamp, offset: message.body.len() as u64, ..call };
         let more = shared.call(node, &call, RESEND_TIMEOUT).await.ok()?;
         let part =
-            more.letters.first().filter(|part| (part.stamp, part.checksum) == (letter.stamp, letter.checksum))?;
-        (letter.body, resent.has_more) = ([&letter.body[..], &part.body].concat().into(), more.has_more);
+            more.messages.first().filter(|part| (part.stamp, part.checksum) == (message.stamp, message.checksum))?;
+        (message.body, resent.has_more) = ([&message.body[..], &part.body].concat().into(), more.has_more);
     }
     Some(resent)
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
-use roundhouse_protocol::{Letter, Sender, Stamp};
+use roundhouse_protocol::{Message, Sender, Stamp};
 use tokio::time::Instant;
 
 /// The room for letters that are not wanted yet. At the cap the latest are dropped, to be asked for in their turn.
@@ -41,7 +41,7 @@ pub(super) struct Mailbox {
     /// Those of them whose letter is not here.
     missing: Vec<Sender>,
     is_taken: bool,
-    letters: BTreeMap<(Stamp, Sender), Waiting>,
+    messages: BTreeMap<(Stamp, Sender), Waiting>,
     early_bytes: usize,
     node_early_bytes: EarlyBytes,
     /// The latest stamp that some copy of each sender is known to have sent.
@@ -50,7 +50,7 @@ pub(super) struct Mailbox {
 }
 
 struct Waiting {
-    letter: Letter,
+    message: Message,
     ready_at: Instant,
 }
 
@@ -61,7 +61,7 @@ impl Mailbox {
             senders: Vec::new(),
             missing: Vec::new(),
             is_taken: false,
-            letters: BTreeMap::new(),
+            messages: BTreeMap::new(),
             early_bytes: 0,
             node_early_bytes,
             heard: BTreeMap::new(),
@@ -75,13 +75,13 @@ impl Mailbox {
 
     pub(super) fn want(&mut self, stamp: Stamp, senders: &[Sender]) {
         if stamp > self.wanted {
-            let no_longer_early = self.letters.iter().take_while(|((sent, _), _)| *sent <= stamp);
-            self.release(no_longer_early.map(|(_, waiting)| cost(&waiting.letter)).sum());
+            let no_longer_early = self.messages.iter().take_while(|((sent, _), _)| *sent <= stamp);
+            self.release(no_longer_early.map(|(_, waiting)| cost(&waiting.message)).sum());
         }
         (self.wanted, self.is_taken) = (stamp, false);
         senders.clone_into(&mut self.senders);
         senders.clone_into(&mut self.missing);
-        self.missing.retain(|&from| !self.letters.contains_key(&(stamp, from)));
+        self.missing.retain(|&from| !self.messages.contains_key(&(stamp, from)));
     }
 
     pub(super) fn hear(&mut self, from: Sender, stamp: Stamp) {
@@ -105,31 +105,31 @@ impl Mailbox {
     ///
     /// # Panics
     /// If two copies differ. A cell is then not deterministic, and going on could mix two computations.
-    pub(super) fn put(&mut self, from: Sender, letter: Letter, ready_at: Instant) {
-        let stamp = letter.stamp;
+    pub(super) fn put(&mut self, from: Sender, message: Message, ready_at: Instant) {
+        let stamp = message.stamp;
         self.hear(from, stamp);
         let is_opened = stamp < self.wanted || (stamp == self.wanted && self.is_taken);
         let first_checksum = match is_opened {
             true => self.opened.iter().rev().find(|old| (old.0, old.1) == (stamp, from)).map(|old| old.2),
-            false => self.letters.get(&(stamp, from)).map(|waiting| waiting.letter.checksum),
+            false => self.messages.get(&(stamp, from)).map(|waiting| waiting.message.checksum),
         };
         assert!(
-            first_checksum.is_none_or(|first| first == letter.checksum),
+            first_checksum.is_none_or(|first| first == message.checksum),
             "copies of {from:?} disagree at {stamp:?}"
         );
         if is_opened || first_checksum.is_some() {
             return;
         }
         if stamp > self.wanted {
-            self.early_bytes += cost(&letter);
-            self.node_early_bytes.taken.fetch_add(cost(&letter), Relaxed);
+            self.early_bytes += cost(&message);
+            self.node_early_bytes.taken.fetch_add(cost(&message), Relaxed);
         } else {
             self.missing.retain(|&sender| sender != from);
         }
-        self.letters.insert((stamp, from), Waiting { letter, ready_at });
+        self.messages.insert((stamp, from), Waiting { message, ready_at });
         while self.early_bytes > self.early_bytes_max() {
-            let (_, latest) = self.letters.pop_last().expect("early bytes belong to letters");
-            self.release(cost(&latest.letter));
+            let (_, latest) = self.messages.pop_last().expect("early bytes belong to letters");
+            self.release(cost(&latest.message));
         }
     }
 
@@ -178,10 +178,10 @@ impl Mailbox {
         self.is_taken = true;
         let (mut bodies, mut last_ready_at) = (Vec::with_capacity(self.senders.len() + 1), None);
         for from in self.senders.drain(..) {
-            let Waiting { letter, ready_at } = self.letters.remove(&(self.wanted, from)).expect("all are here");
-            self.opened.push_back((self.wanted, from, letter.checksum));
+            let Waiting { message, ready_at } = self.messages.remove(&(self.wanted, from)).expect("all are here");
+            self.opened.push_back((self.wanted, from, message.checksum));
             last_ready_at = last_ready_at.max(Some(ready_at));
-            bodies.push(letter.body);
+            bodies.push(message.body);
         }
         self.opened.drain(..self.opened.len().saturating_sub(OPENED_MAX));
         Some((bodies, last_ready_at))
@@ -194,8 +194,8 @@ impl Drop for Mailbox {
     }
 }
 
-fn cost(letter: &Letter) -> usize {
-    letter.body.len() + OVERHEAD_BYTES
+fn cost(message: &Message) -> usize {
+    message.body.len() + OVERHEAD_BYTES
 }
 
 #[cfg(test)]
@@ -205,26 +205,26 @@ pub(super) mod tests {
 
     use super::*;
 
-    pub(in crate::mail) const PEERS: [Sender; 2] = [Sender::Cell(CellId(1)), Sender::Cell(CellId(2))];
+    pub(in crate::messaging) const PEERS: [Sender; 2] = [Sender::Cell(CellId(1)), Sender::Cell(CellId(2))];
 
-    pub(in crate::mail) fn stamp(after: u64) -> Stamp {
+    pub(in crate::messaging) fn stamp(after: u64) -> Stamp {
         Stamp { after: Batch(after), stage: Stage::Round(Round(0)) }
     }
 
-    pub(in crate::mail) fn put(mailbox: &mut Mailbox, peer: usize, after: u64, body: &[u8]) {
+    pub(in crate::messaging) fn put(mailbox: &mut Mailbox, peer: usize, after: u64, body: &[u8]) {
         let checksum = body.iter().map(|&byte| u32::from(byte)).sum();
-        let letter = Letter { stamp: stamp(after), checksum, body: Bytes::copy_from_slice(body) };
-        mailbox.put(PEERS[peer], letter, Instant::now());
+        let message = Message { stamp: stamp(after), checksum, body: Bytes::copy_from_slice(body) };
+        mailbox.put(PEERS[peer], message, Instant::now());
     }
 
-    pub(in crate::mail) fn wanting(after: u64) -> Mailbox {
+    pub(in crate::messaging) fn wanting(after: u64) -> Mailbox {
         let mut mailbox = Mailbox::new(stamp(after), EarlyBytes::default());
         mailbox.want(stamp(after), &PEERS);
         mailbox
     }
 
     #[test]
-    fn letters_are_opened_in_sender_order_whatever_order_they_came_in() {
+    fn messages_are_opened_in_sender_order_whatever_order_they_came_in() {
         let mut mailbox = wanting(5);
         put(&mut mailbox, 1, 6, b"early");
         put(&mut mailbox, 1, 5, b"second");
@@ -236,7 +236,7 @@ pub(super) mod tests {
     }
 
     #[test]
-    fn at_the_cap_the_latest_letters_go_and_the_wanted_stay() {
+    fn at_the_cap_the_latest_messages_go_and_the_wanted_stay() {
         let mut mailbox = wanting(0);
         for after in (0..10).rev() {
             (0..2).for_each(|peer| put(&mut mailbox, peer, after, &vec![0; EARLY_BYTES_MAX / 5]));
@@ -258,9 +258,9 @@ pub(super) mod tests {
             mailbox
         };
         let mailboxes = Vec::from_iter((0..30).map(fill));
-        assert!(mailboxes.iter().all(|mailbox| !mailbox.letters.is_empty()));
+        assert!(mailboxes.iter().all(|mailbox| !mailbox.messages.is_empty()));
         let kept_bytes: usize =
-            mailboxes.iter().flat_map(|it| it.letters.values()).map(|it| it.letter.body.len()).sum();
+            mailboxes.iter().flat_map(|it| it.messages.values()).map(|it| it.message.body.len()).sum();
         assert!(kept_bytes <= NODE_EARLY_BYTES_MAX + 30 * OWN_EARLY_BYTES);
         drop(mailboxes);
         assert_eq!(shared.taken.load(Relaxed), 0);
@@ -268,7 +268,7 @@ pub(super) mod tests {
 
     #[test]
     #[should_panic = "disagree"]
-    fn a_twin_that_disagrees_stops_the_node_even_after_the_letter_was_opened() {
+    fn a_peer_replica_that_disagrees_stops_the_node_even_after_the_message_was_opened() {
         let mut mailbox = wanting(0);
         (0..2).for_each(|peer| put(&mut mailbox, peer, 0, b"heads"));
         mailbox.take().unwrap();

@@ -1,7 +1,7 @@
 //! The nodes that one copy exchanges letters with, worked out once for each board.
 
-use roundhouse_model::{CellId, MeasureId, NodeId};
-use roundhouse_protocol::{Board, Sender};
+use roundhouse_model::{CellId, LayoutId, NodeId};
+use roundhouse_protocol::{Placement, Sender};
 
 use super::post::GRACE;
 use crate::handle::CopyHandle;
@@ -10,7 +10,7 @@ use crate::shared::Shared;
 /// The copies in the same place on the board as this one. On a calm day its letters stay among them.
 #[derive(Default)]
 pub(super) struct Plane {
-    board_version: u64,
+    placement_version: u64,
     /// The other copies of the same sender.
     pub(super) twins: Vec<NodeId>,
     /// Whether it shares the posting with them.
@@ -33,15 +33,15 @@ pub(super) struct Way {
 impl Plane {
     /// Follows the newest board.
     pub(super) fn refresh(&mut self, shared: &Shared, handle: &CopyHandle) {
-        shared.with_whole_board(|board| {
-            if board.version != self.board_version && board.measures.contains_key(&handle.measure) {
-                *self = Self::new(board, shared, handle);
+        shared.with_whole_placement(|placement| {
+            if placement.version != self.placement_version && placement.measures.contains_key(&handle.measure) {
+                *self = Self::new(placement, shared, handle);
             }
         });
     }
 
-    fn new(board: &Board, shared: &Shared, handle: &CopyHandle) -> Self {
-        let (here, part) = (shared.host.id(), &board.measures[&handle.measure]);
+    fn new(placement: &Placement, shared: &Shared, handle: &CopyHandle) -> Self {
+        let (here, part) = (shared.host.id(), &placement.measures[&handle.measure]);
         let copies = part.copies(handle.sender);
         // On a slow network the word between twins, which is held like any message, would always come too late.
         let place = copies.iter().position(|&node| node == here);
@@ -58,21 +58,21 @@ impl Plane {
         let partners = ways.iter().flat_map(|way| way.partners.iter().map(|&node| (node, Sender::Cell(way.to))));
         let nodes =
             partners.filter(|&(_, cell)| cell != handle.sender).chain(twins.iter().map(|&it| (it, handle.sender)));
-        let may_doze = is_first_cell(board, here, handle.measure);
-        let quiet = nodes.filter(|&(node, _)| may_doze && is_only_worker(board, node)).collect();
-        Self { board_version: board.version, twins, is_paired: place.is_some(), ways, quiet }
+        let may_doze = is_first_cell(placement, here, handle.measure);
+        let quiet = nodes.filter(|&(node, _)| may_doze && is_only_worker(placement, node)).collect();
+        Self { placement_version: placement.version, twins, is_paired: place.is_some(), ways, quiet }
     }
 }
 
 /// Clients wait for the log and the gateways, so nothing to them or from them is ever held up.
-fn is_only_worker(board: &Board, node: NodeId) -> bool {
-    let entry = board.nodes.binary_search_by_key(&node, |entry| entry.id).map(|place| &board.nodes[place]);
+fn is_only_worker(placement: &Placement, node: NodeId) -> bool {
+    let entry = placement.nodes.binary_search_by_key(&node, |entry| entry.id).map(|place| &placement.nodes[place]);
     entry.is_ok_and(|entry| entry.roles.is_only_worker())
 }
 
 /// Whether `node` runs no other cell of `measure` or of an earlier one. Only one cell can say when a node sleeps, and
 /// with two of one grid it could sleep through a letter without which the awaited one is never sent.
-fn is_first_cell(board: &Board, node: NodeId, measure: MeasureId) -> bool {
-    let runners = board.measures.range(..=measure).flat_map(|(_, part)| &part.runners);
-    runners.filter(|runners| runners.contains(&node)).count() == 1
+fn is_first_cell(placement: &Placement, node: NodeId, measure: LayoutId) -> bool {
+    let replica_nodes = placement.measures.range(..=measure).flat_map(|(_, part)| &part.replica_nodes);
+    replica_nodes.filter(|replica_nodes| replica_nodes.contains(&node)).count() == 1
 }

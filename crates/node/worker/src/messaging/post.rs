@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use roundhouse_model::{CellId, NodeId, mix};
-use roundhouse_protocol::{Letter, Post, Posted, Route, Sender, Stamp};
+use roundhouse_protocol::{Message, Post, Posted, Route, Sender, Stamp};
 use tokio::sync::watch;
 
 use super::plane::Plane;
@@ -29,7 +29,7 @@ pub(super) const GRACE: Duration = Duration::from_millis(25);
 
 /// What a copy knows of its twins.
 #[derive(Default)]
-pub(crate) struct Twin {
+pub(crate) struct PeerReplica {
     /// The last that each has posted.
     posted: watch::Sender<BTreeMap<NodeId, Stamp>>,
     /// Whether one missed its last moment. Then they are not waited for.
@@ -38,10 +38,10 @@ pub(crate) struct Twin {
     leading: Mutex<Option<Posted>>,
 }
 
-impl Twin {
-    pub(crate) fn hear(&self, twin: NodeId, posted: Posted) {
+impl PeerReplica {
+    pub(crate) fn hear(&self, peer_replica: NodeId, posted: Posted) {
         self.compare(posted);
-        self.posted.send_modify(|last| _ = last.insert(twin, posted.stamp));
+        self.posted.send_modify(|last| _ = last.insert(peer_replica, posted.stamp));
     }
 
     fn furthest(&self) -> Option<Stamp> {
@@ -68,7 +68,7 @@ impl Twin {
 }
 
 fn have_posted(posted: &BTreeMap<NodeId, Stamp>, twins: &[NodeId], stamp: Stamp) -> bool {
-    twins.iter().all(|twin| posted.get(twin) >= Some(&stamp))
+    twins.iter().all(|peer_replica| posted.get(peer_replica) >= Some(&stamp))
 }
 
 /// The copies of its receivers that have asked a cell for letters, each with the stamps that are posted to it in any case.
@@ -85,7 +85,7 @@ impl CopyHandle {
     pub(crate) fn subscribe(&self, to: CellId, node: NodeId, start: Stamp) {
         // A relay replays far faster than a cell, and its pages would overflow the mailbox.
         let Sender::Cell(_) = self.sender else { return };
-        if let Some(end) = self.twin.furthest().max(self.inbox.heard(Sender::Cell(to))) {
+        if let Some(end) = self.peer_replica.furthest().max(self.inbox.heard(Sender::Cell(to))) {
             self.subscribers.0.lock().insert((to, node), start..=end);
         }
     }
@@ -104,32 +104,32 @@ impl<'a> Poster<'a> {
     }
 
     /// Posts one stamp's letters, one for each of the copy's receivers.
-    pub(crate) fn post(&mut self, letters: Vec<Letter>) {
+    pub(crate) fn post(&mut self, messages: Vec<Message>) {
         let Self { shared, handle, plane } = self;
-        let (measure, from, stamp) = (handle.measure, handle.sender, letters[0].stamp);
-        let digest = letters.iter().fold(0, |digest, letter| mix(digest ^ u64::from(letter.checksum)));
+        let (measure, from, stamp) = (handle.measure, handle.sender, messages[0].stamp);
+        let digest = messages.iter().fold(0, |digest, message| mix(digest ^ u64::from(message.checksum)));
         let posted = Posted { measure, from, stamp, digest };
-        handle.twin.compare(posted);
+        handle.peer_replica.compare(posted);
         let is_long_past = |other: Option<Stamp>| other.is_some_and(|other| other.after > stamp.after.next());
-        let is_replay = is_long_past(handle.twin.furthest());
+        let is_replay = is_long_past(handle.peer_replica.furthest());
         let mut subscribers = handle.subscribers.0.lock();
         subscribers.retain(|_, stamps| stamp <= *stamps.end());
 
         plane.refresh(shared, handle);
-        let is_twin_ahead = have_posted(&handle.twin.posted.borrow(), &plane.twins, stamp);
-        let is_twin_trusted = is_twin_ahead || !handle.twin.is_late.load(Ordering::Relaxed);
+        let is_peer_replica_ahead = have_posted(&handle.peer_replica.posted.borrow(), &plane.twins, stamp);
+        let is_peer_replica_trusted = is_peer_replica_ahead || !handle.peer_replica.is_late.load(Ordering::Relaxed);
         let mut withheld = Vec::new();
-        for (way, letter) in plane.ways.iter().zip(letters).filter(|(way, _)| Sender::Cell(way.to) != from) {
-            let post = Post(Route { measure, from, to: way.to }, letter);
+        for (way, message) in plane.ways.iter().zip(messages).filter(|(way, _)| Sender::Cell(way.to) != from) {
+            let post = Post(Route { measure, from, to: way.to }, message);
             let is_wanted = !is_replay && !is_long_past(handle.inbox.heard(Sender::Cell(way.to)));
             let has_asked = |node| subscribers.get(&(way.to, node)).is_some_and(|stamps| stamps.contains(&stamp));
             let partners = way.partners.iter().filter(|&&node| is_wanted || has_asked(node));
-            let others = way.others.iter().filter(|&&node| (is_wanted && !is_twin_trusted) || has_asked(node));
+            let others = way.others.iter().filter(|&&node| (is_wanted && !is_peer_replica_trusted) || has_asked(node));
             let mut nodes = partners.chain(others).copied().peekable();
             if nodes.peek().is_some() {
                 shared.host.tell(nodes, &post);
             }
-            if is_wanted && is_twin_trusted && !is_twin_ahead {
+            if is_wanted && is_peer_replica_trusted && !is_peer_replica_ahead {
                 withheld.extend(way.others.iter().map(|&node| (node, post.clone())));
             }
         }
@@ -137,8 +137,8 @@ impl<'a> Poster<'a> {
             return;
         }
         shared.host.tell(plane.twins.iter().copied(), &posted);
-        if is_twin_ahead {
-            handle.twin.is_late.store(false, Ordering::Relaxed);
+        if is_peer_replica_ahead {
+            handle.peer_replica.is_late.store(false, Ordering::Relaxed);
         } else if plane.is_paired {
             tokio::spawn(stand_in(shared.clone(), handle.clone(), plane.twins.clone(), stamp, withheld));
         }
@@ -152,8 +152,8 @@ async fn stand_in(
     stamp: Stamp,
     withheld: Vec<(NodeId, Post)>,
 ) {
-    let is_late = !handle.twin.keep_up_with(&twins, stamp).await;
-    handle.twin.is_late.store(is_late, Ordering::Relaxed);
+    let is_late = !handle.peer_replica.keep_up_with(&twins, stamp).await;
+    handle.peer_replica.is_late.store(is_late, Ordering::Relaxed);
     if is_late {
         withheld.iter().for_each(|(node, post)| shared.host.tell([*node], post));
     }

@@ -10,14 +10,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roundhouse_model::CellId;
-use roundhouse_protocol::{Letter, Resent, Sender};
+use roundhouse_protocol::{Message, Resent, Sender};
 use roundhouse_store::Outbox;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
 use super::Inbox;
-use super::chase::Ask;
 use super::collect::ask_copy;
+use super::retransmit::Ask;
 use crate::handle::CopyHandle;
 use crate::shared::Shared;
 
@@ -28,26 +28,26 @@ const RETRY_PAUSE: Duration = Duration::from_millis(40);
 
 /// The stocks of one copy of a cell. Each lasts until the replay has caught up with its sender.
 #[derive(Default)]
-pub(super) struct Stocks(BTreeMap<Sender, Stock>);
+pub(super) struct Prefetches(BTreeMap<Sender, Prefetch>);
 
-struct Stock {
+struct Prefetch {
     /// They have one receiver, which is this copy.
-    letters: Arc<Outbox>,
+    messages: Arc<Outbox>,
     filling: JoinHandle<()>,
 }
 
-impl Stocks {
+impl Prefetches {
     /// Answers `ask` from its sender's stock, at once or when the letters come. Says whether there is such a stock.
     pub(super) fn answer(&self, handle: &CopyHandle, ask: &Ask) -> bool {
-        let stock = self.0.get(&ask.from).filter(|stock| !stock.filling.is_finished());
-        stock.is_some_and(|stock| hand_over(&stock.letters, &handle.inbox, ask).is_ok())
+        let prefetch = self.0.get(&ask.from).filter(|prefetch| !prefetch.filling.is_finished());
+        prefetch.is_some_and(|prefetch| hand_over(&prefetch.messages, &handle.inbox, ask).is_ok())
     }
 
     /// Begins a stock with the letters that `ask` is for, in place of any earlier one from that sender.
     pub(super) fn begin(&mut self, shared: &Arc<Shared>, handle: &Arc<CopyHandle>, to: CellId, ask: Ask) {
-        let (shared, handle, letters) =
+        let (shared, handle, messages) =
             (shared.clone(), handle.clone(), Arc::new(Outbox::new(shared.host.disk().clone())));
-        let stock = letters.clone();
+        let prefetch = messages.clone();
         let filling = tokio::spawn(async move {
             let (shared, handle, lone_bytes_max) = (&shared, &handle, ask.bytes_max.min(LONE_FETCH_BYTES) as usize);
             let fetch = |ask: Ask, is_behind: bool| async move {
@@ -64,20 +64,20 @@ impl Stocks {
                 shared.hold().await;
                 resent.unwrap_or_default()
             };
-            if let Err(error) = fill(&stock, &handle.inbox, ask, fetch).await {
-                shared.ailments.note_disk_error("stocking up for a replay", &error);
+            if let Err(error) = fill(&prefetch, &handle.inbox, ask, fetch).await {
+                shared.degradation.note_disk_error("stocking up for a replay", &error);
             }
         });
-        self.0.insert(ask.from, Stock { letters, filling });
+        self.0.insert(ask.from, Prefetch { messages, filling });
     }
 
     /// Drops the stocks that are used up.
     pub(super) fn tidy(&mut self) {
-        self.0.retain(|_, stock| !stock.filling.is_finished());
+        self.0.retain(|_, prefetch| !prefetch.filling.is_finished());
     }
 }
 
-impl Drop for Stock {
+impl Drop for Prefetch {
     fn drop(&mut self) {
         self.filling.abort();
     }
@@ -86,7 +86,7 @@ impl Drop for Stock {
 /// Fetches letters into `stock` until the replay has used all of them, and is close behind their sender.
 ///
 /// `fetch` is told whether the last answer had to leave letters out.
-async fn fill<F>(stock: &Outbox, inbox: &Inbox, ask: Ask, fetch: impl Fn(Ask, bool) -> F) -> io::Result<()>
+async fn fill<F>(prefetch: &Outbox, inbox: &Inbox, ask: Ask, fetch: impl Fn(Ask, bool) -> F) -> io::Result<()>
 where
     F: Future<Output = Resent>,
 {
@@ -95,18 +95,18 @@ where
         // Posted letters may have taken the copy further meanwhile, and the sender may have dropped the older ones.
         next.start = next.start.max(inbox.wanted());
         let resent = fetch(next, is_behind).await;
-        let last = resent.letters.last().map(|letter| letter.stamp);
+        let last = resent.messages.last().map(|message| message.stamp);
         is_behind = last.is_some() && last < resent.newest;
-        let is_used_up = stock.newest() < Some(inbox.wanted());
+        let is_used_up = prefetch.newest() < Some(inbox.wanted());
         if is_used_up && !inbox.is_far_behind(ask.from) && !is_behind {
-            inbox.put(ask.from, resent.newest, resent.letters, Instant::now());
+            inbox.put(ask.from, resent.newest, resent.messages, Instant::now());
             return Ok(());
         }
-        for Letter { stamp, body, .. } in resent.letters.into_iter().filter(|it| Some(it.stamp) > stock.newest()) {
-            stock.append(stamp, vec![body])?;
+        for Message { stamp, body, .. } in resent.messages.into_iter().filter(|it| Some(it.stamp) > prefetch.newest()) {
+            prefetch.append(stamp, vec![body])?;
         }
         if inbox.is_missing(ask.from) {
-            hand_over(stock, inbox, &ask)?;
+            hand_over(prefetch, inbox, &ask)?;
         }
         match last {
             Some(last) => next.start = last.next(),
@@ -119,9 +119,9 @@ where
 }
 
 /// Puts as many of the next letters in the mailbox as `ask` has room for.
-fn hand_over(stock: &Outbox, inbox: &Inbox, ask: &Ask) -> io::Result<()> {
-    let letters = stock.read(0, inbox.wanted(), ask.bytes_max as usize)?.letters;
-    inbox.put(ask.from, None, letters, Instant::now());
+fn hand_over(prefetch: &Outbox, inbox: &Inbox, ask: &Ask) -> io::Result<()> {
+    let messages = prefetch.read(0, inbox.wanted(), ask.bytes_max as usize)?.messages;
+    inbox.put(ask.from, None, messages, Instant::now());
     Ok(())
 }
 
@@ -135,16 +135,17 @@ mod tests {
 
     /// The fetching began at job 1, posted letters have since taken the copy to job 5, and the sender has dropped the rest.
     #[tokio::test(start_paused = true)]
-    async fn a_replay_that_overtakes_its_own_fetching_gets_the_letters_that_it_wants_now() {
-        let (stock, inbox) = (Outbox::new(SimDisk::new(0).mount()), Inbox::new(stamp(5), Default::default()));
+    async fn a_replay_that_overtakes_its_own_fetching_gets_the_messages_that_it_wants_now() {
+        let (prefetch, inbox) = (Outbox::new(SimDisk::new(0).mount()), Inbox::new(stamp(5), Default::default()));
         inbox.put(PEERS[0], Some(stamp(9)), [], Instant::now());
         let sender = |ask: Ask, _| async move {
-            let letter = |after| Letter { stamp: stamp(after), checksum: 0, body: Bytes::new() };
+            let message = |after| Message { stamp: stamp(after), checksum: 0, body: Bytes::new() };
             let kept = (5..=9).filter(|&after| (stamp(5)..=stamp(after)).contains(&ask.start));
-            Resent::new(kept.map(letter).collect(), Some(stamp(9)))
+            Resent::new(kept.map(message).collect(), Some(stamp(9)))
         };
-        let filling = fill(&stock, &inbox, Ask { from: PEERS[0], turn: 0, start: stamp(1), bytes_max: 1000 }, sender);
+        let filling =
+            fill(&prefetch, &inbox, Ask { from: PEERS[0], turn: 0, start: stamp(1), bytes_max: 1000 }, sender);
         let _goes_on = tokio::time::timeout(10 * RETRY_PAUSE, filling).await;
-        assert_eq!(stock.newest(), Some(stamp(9)));
+        assert_eq!(prefetch.newest(), Some(stamp(9)));
     }
 }

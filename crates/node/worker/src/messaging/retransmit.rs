@@ -39,7 +39,7 @@ pub(super) struct Ask {
 }
 
 #[derive(Default)]
-pub(super) struct Chase {
+pub(super) struct Retransmit {
     waiting_since: Option<Instant>,
     /// For the present wait: how often each sender was asked, and when last.
     asked: BTreeMap<Sender, (u32, Instant)>,
@@ -48,7 +48,7 @@ pub(super) struct Chase {
     pub(super) cut_off: Vec<Sender>,
 }
 
-impl Chase {
+impl Retransmit {
     pub(super) fn begin(&mut self, now: Instant) {
         self.waiting_since = Some(now);
         self.asked.clear();
@@ -113,41 +113,41 @@ mod tests {
     use super::super::mailbox::tests::{PEERS, put, wanting};
     use super::*;
 
-    fn plan(chase: &mut Chase, mailbox: &Mailbox, now: Instant) -> (Vec<(Sender, usize)>, Instant) {
-        let (asks, next) = chase.plan(mailbox, now, Delays::default());
+    fn plan(retransmit: &mut Retransmit, mailbox: &Mailbox, now: Instant) -> (Vec<(Sender, usize)>, Instant) {
+        let (asks, next) = retransmit.plan(mailbox, now, Delays::default());
         (asks.iter().map(|ask| (ask.from, ask.turn)).collect(), next)
     }
 
     #[test]
-    fn a_late_letter_is_waited_for_and_then_asked_of_each_copy_in_turn() {
-        let (mut mailbox, mut chase, now) = (wanting(5), Chase::default(), Instant::now());
+    fn a_late_message_is_waited_for_and_then_asked_of_each_copy_in_turn() {
+        let (mut mailbox, mut retransmit, now) = (wanting(5), Retransmit::default(), Instant::now());
         put(&mut mailbox, 0, 5, b"");
         put(&mut mailbox, 1, 4, b"");
-        chase.begin(now);
-        assert_eq!(plan(&mut chase, &mailbox, now), (vec![], now + PATIENCE));
-        let (asks, next) = plan(&mut chase, &mailbox, now + PATIENCE);
+        retransmit.begin(now);
+        assert_eq!(plan(&mut retransmit, &mailbox, now), (vec![], now + PATIENCE));
+        let (asks, next) = plan(&mut retransmit, &mailbox, now + PATIENCE);
         assert_eq!(asks, [(PEERS[1], 0)]);
-        assert_eq!(plan(&mut chase, &mailbox, next).0, [(PEERS[1], 1)]);
+        assert_eq!(plan(&mut retransmit, &mailbox, next).0, [(PEERS[1], 1)]);
     }
 
     #[test]
-    fn on_a_slow_network_both_the_letter_and_the_answer_are_given_a_round_trip() {
-        let (mut mailbox, mut chase, now) = (wanting(5), Chase::default(), Instant::now());
+    fn on_a_slow_network_both_the_message_and_the_answer_are_given_a_round_trip() {
+        let (mut mailbox, mut retransmit, now) = (wanting(5), Retransmit::default(), Instant::now());
         let delays = Delays { network: Duration::from_millis(300), held: Duration::ZERO };
         (0..2).for_each(|peer| put(&mut mailbox, peer, 4, b""));
-        chase.begin(now);
+        retransmit.begin(now);
         let overdue = now + delays.network + PATIENCE;
-        assert_eq!(chase.plan(&mailbox, now + PATIENCE, delays), (vec![], overdue));
-        let (asks, next) = chase.plan(&mailbox, overdue, delays);
+        assert_eq!(retransmit.plan(&mailbox, now + PATIENCE, delays), (vec![], overdue));
+        let (asks, next) = retransmit.plan(&mailbox, overdue, delays);
         assert_eq!((asks.len(), next), (2, overdue + delays.network + RETRY_FIRST));
     }
 
     #[test]
-    fn a_replay_stocks_up_from_every_sender_at_once() {
-        let (mut mailbox, mut chase, now) = (wanting(5), Chase::default(), Instant::now());
+    fn a_replay_prefetches_up_from_every_sender_at_once() {
+        let (mut mailbox, mut retransmit, now) = (wanting(5), Retransmit::default(), Instant::now());
         put(&mut mailbox, 0, 5, b"");
         (0..2).for_each(|peer| put(&mut mailbox, peer, 90, b""));
-        chase.begin(now);
-        assert_eq!(plan(&mut chase, &mailbox, now).0, [(PEERS[0], 0), (PEERS[1], 0)]);
+        retransmit.begin(now);
+        assert_eq!(plan(&mut retransmit, &mailbox, now).0, [(PEERS[0], 0), (PEERS[1], 0)]);
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::select_all;
-use roundhouse_model::{LaneSet, MeasureId, NodeId};
+use roundhouse_model::{LaneSet, LayoutId, NodeId};
 use roundhouse_protocol::{FeedItem, Follow, LogIndex};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -28,7 +28,7 @@ pub(super) struct Follower<'a> {
 }
 
 impl<'a> Follower<'a> {
-    pub(super) fn new(shared: &'a Shared, measure: MeasureId, lanes: LaneSet, after: LogIndex) -> Self {
+    pub(super) fn new(shared: &'a Shared, measure: LayoutId, lanes: LaneSet, after: LogIndex) -> Self {
         Self { shared, call: Follow { measure, lanes, after, pipe: None }, line: None, stand_in: None }
     }
 
@@ -44,7 +44,7 @@ impl<'a> Follower<'a> {
             lines.extend(unasked.filter(|_| wants_another).map(|node| self.open_line(node)));
             wants_another = true;
             if lines.iter().all(|line| line.has_failed) {
-                self.shared.ailments.doubt_log();
+                self.shared.degradation.doubt_log();
             }
             if lines.is_empty() {
                 sleep(HEDGE_AFTER).await;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use roundhouse_host::Host;
+use roundhouse_environment::Host;
 use roundhouse_model::{NodeId, mix};
 use roundhouse_protocol::{Feed, Follow};
 use tokio::time::{Instant, sleep};

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use roundhouse_protocol::{Checkpoint, FeedItem, Job};
 
 use crate::handle::CopyHandle;
-use crate::mail::Poster;
+use crate::messaging::Poster;
 use crate::shared::Shared;
 use follow::Follower;
 use pager::{Pager, Pages};
@@ -44,15 +44,17 @@ pub(crate) async fn run(shared: &Arc<Shared>, handle: &Arc<CopyHandle>, from: Ch
             };
             let is_large =
                 matches!(&item, FeedItem::Updates(records, _) if records.as_bytes().len() > INLINE_BYTES_MAX);
-            let keeper = handle.clone();
+            let checkpoint_replica = handle.clone();
             let cut = move || {
-                let kept =
-                    pager.take(item).into_iter().map(|Pages { stamp, bodies }| keeper.outbox.append(stamp, bodies));
+                let kept = pager
+                    .take(item)
+                    .into_iter()
+                    .map(|Pages { stamp, bodies }| checkpoint_replica.outbox.append(stamp, bodies));
                 kept.collect::<io::Result<Vec<_>>>().map(|posts| (pager, posts))
             };
             let posts;
             (pager, posts) = if is_large { shared.host.blocking(cut).await } else { cut() }?;
-            posts.into_iter().filter(|letters| letters[0].stamp.after >= published).for_each(|it| poster.post(it));
+            posts.into_iter().filter(|messages| messages[0].stamp.after >= published).for_each(|it| poster.post(it));
             if let Some(job) = close {
                 finish(shared, handle, job).await;
             }
@@ -65,7 +67,7 @@ async fn finish(shared: &Shared, handle: &Arc<CopyHandle>, job: Job) {
     if job.checkpoint.is_some() {
         handle.outbox.seal();
     }
-    let stable = shared.with_board(handle.measure, |board| board.stable.batch);
+    let stable = shared.with_placement(handle.measure, |placement| placement.stable.batch);
     if handle.outbox.can_trim(stable) {
         let handle = handle.clone();
         shared.host.blocking(move || handle.outbox.trim(stable)).await;

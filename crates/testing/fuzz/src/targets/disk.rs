@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roundhouse_consensus::{Log, Settings, StateMachine};
-use roundhouse_host::{Disk, File};
-use roundhouse_machine::{Folder, Identity};
+use roundhouse_environment::{Disk, File};
+use roundhouse_linux::{Folder, Identity};
 use roundhouse_model::NodeId;
 use roundhouse_sim_machine::World;
 use serde::{Deserialize, Serialize};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use roundhouse_betweenness::{Betweenness, Effort};
 use roundhouse_matching::Matching;
-use roundhouse_model::{Batch, CellId, Grid, MeasureId, Update};
+use roundhouse_model::{Batch, CellId, Grid, LayoutId, Update};
 use roundhouse_plan::{BETWEENNESS, MATCHING};
 use roundhouse_protocol::Holding;
 use roundhouse_rounds::{Cell, Change, Key, Lockstep, Measure, Moment, Setup, View};
@@ -31,7 +31,7 @@ struct Job {
 }
 
 /// A load, and then some changes.
-fn record(id: MeasureId) -> (Arc<dyn Measure>, Vec<Job>) {
+fn record(id: LayoutId) -> (Arc<dyn Measure>, Vec<Job>) {
     let setup = Setup { seed: 1, grid: Grid::new(2, 2), cell_bytes_max: 47 << 20, epsilon_thousandths: 100 };
     let (measure, batches): (Arc<dyn Measure>, _) = if id == MATCHING {
         let mut graph = Workload::wide(1_000, 1);
@@ -61,9 +61,9 @@ impl Job {
     }
 
     /// Replays the job up to `round`, and has `letter` arrive then in place of the one from `sender`.
-    fn replay(&self, measure: &dyn Measure, round: usize, sender: usize, letter: &[u8]) -> Option<()> {
+    fn replay(&self, measure: &dyn Measure, round: usize, sender: usize, message: &[u8]) -> Option<()> {
         let (at, mut inbox) = self.inboxes.get(round)?.clone();
-        *inbox.get_mut(sender)? = Bytes::copy_from_slice(letter);
+        *inbox.get_mut(sender)? = Bytes::copy_from_slice(message);
         let (mut cell, mut view) = (self.load(measure), Vec::new());
         cell.apply(&self.updates);
         for (at, inbox) in self.inboxes[..round].iter().cloned().chain([(at, inbox)]) {
@@ -77,25 +77,25 @@ impl Job {
 ///
 /// A cell may stop at a letter that contradicts what it knows. Such a letter has passed two checksums and comes from a
 /// node of this cluster, so it shows a bug, and going on could publish a wrong result.
-pub(super) fn letters(id: MeasureId) -> Target {
+pub(super) fn messages(id: LayoutId) -> Target {
     let ((measure, jobs), mut samples) = (record(id), Vec::new());
     for (number, job) in jobs.iter().enumerate() {
         for (round, (_, inbox)) in job.inboxes.iter().enumerate() {
-            let letters = inbox.iter().enumerate();
-            samples.extend(letters.map(|(sender, letter)| chosen(number, &chosen(round, &chosen(sender, letter)))));
+            let messages = inbox.iter().enumerate();
+            samples.extend(messages.map(|(sender, message)| chosen(number, &chosen(round, &chosen(sender, message)))));
         }
     }
     let target = Target::new(samples, move |input| match choose(&jobs, input) {
-        Some((job, &[round, sender, ref letter @ ..])) => {
-            job.replay(&*measure, round.into(), sender.into(), letter).is_some()
+        Some((job, &[round, sender, ref message @ ..])) => {
+            job.replay(&*measure, round.into(), sender.into(), message).is_some()
         }
         _ => false,
     });
-    Target { may_stop: |file| !file.starts_with("crates/fuzz"), ..target }
+    Target { may_stop: |file| !file.starts_with("crates/testing/fuzz"), ..target }
 }
 
 /// An input is a checkpoint's file without its checksum, which is added, so that the damage gets past it.
-pub(super) fn checkpoints(id: MeasureId) -> Target {
+pub(super) fn checkpoints(id: LayoutId) -> Target {
     let ((measure, jobs), disk) = (record(id), SimDisk::new(0).mount());
     let (which, key) = (Holding { measure: id, cell: VICTIM, batch: Batch(1) }, Key::first(0, 0));
     let mut history = History::new(disk.clone());

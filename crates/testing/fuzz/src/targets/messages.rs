@@ -1,8 +1,8 @@
 //! What nodes say to each other, and what the log holds: calls, answers, pages of updates, entries and the ledger.
 
 use fastrand::Rng;
-use roundhouse_host::Call;
-use roundhouse_ledger::{Entry, Ledger};
+use roundhouse_cluster_state::{ClusterState, Entry};
+use roundhouse_environment::Call;
 use roundhouse_model::{Lane, Records, RecordsBuilder, Update};
 use roundhouse_node::kinds;
 use roundhouse_plan::{Cluster, Plan};
@@ -43,18 +43,18 @@ pub(super) fn all() -> Target {
     }
     let plain = [
         calls![Submit, CloseBatch, Follow, Finished, Heartbeats, Holders, MayStop, Newest, GetStatus],
-        calls![AskWitness, GetLogObstacle, ListCheckpoints, GetStaleBoard, WatchStale, WeighCheckpoint, Recheck],
+        calls![AskWitness, GetLogObstacle, ListCheckpoints, GetStalePlacement, WatchStale, WeighCheckpoint, Recheck],
         calls![WhoLeads, Admin, Lookup, Scan, Resend, FetchPiece, Forward<Resend>, Forward<FetchPiece>],
         calls![CreateGraph, DropGraph, GetGraph, Watch, ReadEdges, Probe, FetchExport, CountFor],
-        calls![roundhouse_protocol::GetBoard, roundhouse_protocol::Lease, roundhouse_protocol::HoldLog],
-        vec![decodes::<Post>, decodes::<Posted>, decodes::<BoardNews>, decodes::<Page>, decodes::<Entry>],
+        calls![roundhouse_protocol::GetPlacement, roundhouse_protocol::Lease, roundhouse_protocol::HoldLog],
+        vec![decodes::<Post>, decodes::<Posted>, decodes::<PlacementNews>, decodes::<Page>, decodes::<Entry>],
         roundhouse_consensus::decoders(),
     ];
     let (mut decoders, mut samples) = (plain.concat(), Vec::new());
     for (place, &decoder) in decoders.iter().enumerate() {
         samples.extend(guess(decoder, place).iter().map(|wire| chosen(place, wire)));
     }
-    for (decoder, wire) in [(decodes::<Ledger> as Decoder, a_ledger()), (updates, some_updates())] {
+    for (decoder, wire) in [(decodes::<ClusterState> as Decoder, a_cluster_state()), (updates, some_updates())] {
         samples.push(chosen(decoders.len(), &wire.expect("they are plain data")));
         decoders.push(decoder);
     }
@@ -70,10 +70,10 @@ fn guess(decoder: Decoder, place: usize) -> Vec<Vec<u8>> {
     found
 }
 
-fn a_ledger() -> postcard::Result<Vec<u8>> {
+fn a_cluster_state() -> postcard::Result<Vec<u8>> {
     let plan = Plan::new(&Cluster::of_size(3)).expect("three nodes are a cluster");
     let empty = plan.first_measures(&kinds(plan.cluster())).map(|measure| measure.empty());
-    postcard::to_stdvec(&Ledger::new(&plan, &empty))
+    postcard::to_stdvec(&ClusterState::new(&plan, &empty))
 }
 
 fn some_updates() -> postcard::Result<Vec<u8>> {

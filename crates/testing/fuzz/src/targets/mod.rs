@@ -36,8 +36,8 @@ targets! {
     peers => sockets::peers(),
     messages => messages::all(),
     summaries => measures::summaries(),
-    matching_letters => measures::letters(MATCHING),
-    betweenness_letters => measures::letters(BETWEENNESS),
+    matching_letters => measures::messages(MATCHING),
+    betweenness_letters => measures::messages(BETWEENNESS),
     // From a node's own disk.
     identity => disk::identity(),
     log_files => disk::log_files(),

@@ -27,7 +27,7 @@ pub(super) fn configuration() -> Target {
     Target::new(samples, |text| {
         let cluster = Cluster::from_json(&String::from_utf8_lossy(text));
         let plan = cluster.ok().and_then(|cluster| Plan::new(&cluster).ok());
-        plan.map(|plan| plan.first_board(plan.first_measures(&kinds(plan.cluster())).len())).is_some()
+        plan.map(|plan| plan.first_placement(plan.first_measures(&kinds(plan.cluster())).len())).is_some()
     })
 }
 

@@ -5,10 +5,10 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use roundhouse_environment::{FRAME_BYTES_MAX, Host, Notice};
 use roundhouse_gateway::{Limits, serve, serve_tls};
-use roundhouse_host::{FRAME_BYTES_MAX, Host, Notice};
 use roundhouse_keys::{Keys, client_tls};
-use roundhouse_machine::{Folder, Identity, Port};
+use roundhouse_linux::{Folder, Identity, Port};
 use roundhouse_model::NodeId;
 use roundhouse_node::{Node, kinds};
 use roundhouse_plan::{Cluster, Plan};
@@ -67,7 +67,7 @@ async fn start_host(folder: &TempDir, id: u32) -> (Host, String) {
     let port = port.expect("there is a free port");
     let disk = Folder::open(&folder.path().join(id.to_string()), identity).expect("the disk works");
     let address = port.address().to_owned();
-    (roundhouse_machine::start(identity, disk, port, 6 << 20, None), address)
+    (roundhouse_linux::start(identity, disk, port, 6 << 20, None), address)
 }
 
 /// A whole node behind its HTTP port: heads, chunks, tokens, paths, queries and bodies.

@@ -6,9 +6,9 @@ mod schema;
 mod verdicts;
 
 use expect_test::{ExpectFile, expect_file};
+use roundhouse_cluster_state::{ClusterState, Entry};
+use roundhouse_environment::{Call, Notice};
 use roundhouse_fuzz::Target;
-use roundhouse_host::{Call, Notice};
-use roundhouse_ledger::{Entry, Ledger};
 use roundhouse_model::{Lane, Op, RecordsBuilder, Update};
 use roundhouse_protocol::*;
 
@@ -19,14 +19,14 @@ A stored or sent format has changed, as the difference above shows. If that is p
 
     UPDATE_EXPECT=1 cargo nextest run -p roundhouse-fuzz --test golden
 
-and commit crates/fuzz/tests/golden/*.txt. The same command settles a merge conflict in those files.";
+and commit crates/testing/fuzz/tests/golden/*.txt. The same command settles a merge conflict in those files.";
 
 fn assert_golden(file: ExpectFile, text: &str) {
     assert!(std::panic::catch_unwind(|| file.assert_eq(text)).is_ok(), "{AFTER_A_PLANNED_CHANGE}");
 }
 
 fn stored_types() -> Schema {
-    Schema::default().with::<Entry>().with::<Ledger>().with::<NotedLayout>().with::<Provenance>()
+    Schema::default().with::<Entry>().with::<ClusterState>().with::<NotedLayout>().with::<Provenance>()
 }
 
 #[test]
@@ -48,12 +48,12 @@ fn messages_have_their_golden_numbers_and_schema() {
     calls![MayStop];
     calls![AskWitness, ListCheckpoints, Recheck, WhoLeads, Admin, Lookup, Scan, Resend, FetchPiece, FetchExport];
     calls![Forward<Resend>, Forward<FetchPiece>, Forward<FetchExport>, CreateGraph, DropGraph, GetGraph, Watch];
-    calls![ReadEdges, Probe, CountFor, GetBoard, Lease, HoldLog];
+    calls![ReadEdges, Probe, CountFor, GetPlacement, Lease, HoldLog];
     calls![SkipPast, DropAndKeep, ListDropped, Undrop, Purge, SetQuota];
-    calls![GetStaleBoard, WatchStale];
+    calls![GetStalePlacement, WatchStale];
     calls![GetSource, ListSources, PositionsAt, CheckpointPositions, GetLogObstacle, WeighCheckpoint];
-    text += &format!("notices: Post {}, Posted {}, BoardNews {}\n", Post::KIND, Posted::KIND, BoardNews::KIND);
-    let schema = schema.with::<Post>().with::<Posted>().with::<BoardNews>().with::<Page>();
+    text += &format!("notices: Post {}, Posted {}, BoardNews {}\n", Post::KIND, Posted::KIND, PlacementNews::KIND);
+    let schema = schema.with::<Post>().with::<Posted>().with::<PlacementNews>().with::<Page>();
     assert_golden(expect_file!["messages.txt"], &(text + &schema.describe_beyond(&stored_types())));
 }
 

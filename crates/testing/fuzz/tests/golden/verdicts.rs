@@ -3,20 +3,22 @@
 //! `verdicts-0.1.0.zst` was recorded in `Ledger::apply`, while that release ran its own tests of the ledger. It has the 120 runs with
 //! the most kinds of refusal, and is never made again.
 
-use roundhouse_ledger::{Answer, Entry, Ledger};
+use roundhouse_cluster_state::{Answer, ClusterState, Entry};
 use roundhouse_model::FormatVersion;
 
 /// The name of a test, a saved ledger, and its next entries, each with its index and its [`effects`].
 type Run<'a> = (&'a str, &'a [u8], Vec<(&'a [u8], Vec<u64>)>);
 
 /// What clients and cells can tell of an entry: each request's position or 0, the open batch, and each graph's jobs.
-fn effects(ledger: &mut Ledger, (index, entry): (u64, Entry)) -> Vec<u64> {
-    let mut effects = match ledger.apply(index, &entry) {
+fn effects(cluster_state: &mut ClusterState, (index, entry): (u64, Entry)) -> Vec<u64> {
+    let mut effects = match cluster_state.apply(index, &entry) {
         Answer::Saved(fates) => Vec::from_iter(fates.into_iter().map(|fate| fate.map_or(0, |it| it.position))),
         _ => Vec::new(),
     };
-    effects.push(ledger.open_batch().0);
-    effects.extend(ledger.graphs().flat_map(|id| [id.0.into(), ledger.newest_job(id).0, ledger.newest(id).0]));
+    effects.push(cluster_state.open_batch().0);
+    effects.extend(
+        cluster_state.graphs().flat_map(|id| [id.0.into(), cluster_state.newest_job(id).0, cluster_state.newest(id).0]),
+    );
     effects
 }
 
@@ -26,10 +28,10 @@ fn a_released_log_gets_the_verdicts_that_its_clients_were_told() {
     let runs: Vec<Run> = postcard::from_bytes(&bytes).unwrap();
     assert_eq!(runs.len(), 120);
     for (test, saved, entries) in runs {
-        let mut ledger = FormatVersion::decode(saved).expect("a new field needs `Since`: see docs/formats.md");
+        let mut cluster_state = FormatVersion::decode(saved).expect("a new field needs `Since`: see docs/formats.md");
         for (place, (entry, expected)) in entries.into_iter().enumerate() {
             assert_eq!(
-                effects(&mut ledger, FormatVersion::decode(entry).unwrap()),
+                effects(&mut cluster_state, FormatVersion::decode(entry).unwrap()),
                 expected,
                 "entry {place} of {test} has another effect, so an upgrade could lose an acknowledged write. \
                  Apply the new rule only if `Ledger::format()` is above `FormatVersion::FIRST`"

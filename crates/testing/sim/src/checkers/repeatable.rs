@@ -23,8 +23,11 @@ pub(super) fn check(truth: &Truth, plan: &Plan, layouts: &Layouts) -> Verdict {
     for batch in &truth.batches {
         while let Some(next) = layouts.next_if(|next| next.since.0 < batch.number) {
             let successor = next.measure(&kinds).expect("it is a matching");
-            calm =
-                if next.since == next.created { Lockstep::new(successor) } else { calm.regrid(successor, next.since) };
+            calm = if next.since == next.created {
+                Lockstep::new(successor)
+            } else {
+                calm.migration_plan(successor, next.since)
+            };
         }
         if batch.number > 0 {
             outcome = calm.run(Batch(batch.number), &batch.updates).outcome;

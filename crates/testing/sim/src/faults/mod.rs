@@ -27,7 +27,7 @@ const LENGTHS_MS_MAX: [u64; 6] = [50, 1000, 1000, 4000, 4000, 15_000];
 /// Whether a cramped cluster is being drained. That may use up the room of a lost worker's successor, and results go on only
 /// if there is room.
 fn is_giving_up_room(sim: &Simulation) -> bool {
-    sim.machines.plan.cluster().room_bytes_max.is_some()
+    sim.machines.plan.cluster().quota_bytes_max.is_some()
         && sim.operation.as_ref().is_some_and(|operation| matches!(operation.call, Admin::Drain(_)))
 }
 
@@ -62,7 +62,7 @@ pub(crate) struct Nemesis {
     /// No disk may be lost until a status that was asked for after this time says healthy.
     fragile_since: Option<Duration>,
     /// How many handovers it has seen begin.
-    handover_count: usize,
+    migration_count: usize,
     has_been_healthy: bool,
     /// Whether a cramped cluster has lost a worker, and not been healthy since.
     pub(crate) is_replacing: bool,
@@ -70,7 +70,7 @@ pub(crate) struct Nemesis {
 
 impl Nemesis {
     pub(crate) fn new(rng: Rng, mischief: Mischief) -> Self {
-        let (next_at, planned, active, backups, fragile_since, handover_count, has_been_healthy) = Default::default();
+        let (next_at, planned, active, backups, fragile_since, migration_count, has_been_healthy) = Default::default();
         Self {
             rng,
             mischief,
@@ -79,7 +79,7 @@ impl Nemesis {
             active,
             backups,
             fragile_since,
-            handover_count,
+            migration_count,
             has_been_healthy,
             is_replacing: false,
         }
@@ -99,7 +99,7 @@ impl Nemesis {
             self.fragile_since = self.fragile_since.max(Some(now + STATUS_AGE_MAX));
         }
         if self.mischief.has_growth {
-            self.aim_at_handovers(sim);
+            self.aim_at_migrations(sim);
         }
         if now >= self.next_at {
             self.next_at = now + self.up_to_ms(self.mischief.gap_ms_max);
@@ -134,9 +134,9 @@ impl Nemesis {
 
     /// Plans a few faults for the first moments of each handover. No graph begins to move while a node is down, so chance
     /// alone would seldom strike one.
-    fn aim_at_handovers(&mut self, sim: &Simulation) {
-        let count = sim.machines.layouts.handovers.len();
-        if std::mem::replace(&mut self.handover_count, count) < count {
+    fn aim_at_migrations(&mut self, sim: &Simulation) {
+        let count = sim.machines.layouts.migrations.len();
+        if std::mem::replace(&mut self.migration_count, count) < count {
             for _ in 0..self.rng.u8(..4) {
                 let delay_ms_max = pick(&mut self.rng, &[30, 300, 2000]);
                 let delay = self.up_to_ms(delay_ms_max);
@@ -222,7 +222,7 @@ impl Nemesis {
         if fault.loses_disk() {
             self.fragile_since = Some(if fault.is_hidden() { ends_at } else { now } + STATUS_AGE_MAX);
         }
-        if fault == Fault::LoseForGood && sim.machines.plan.cluster().room_bytes_max.is_some() {
+        if fault == Fault::LoseForGood && sim.machines.plan.cluster().quota_bytes_max.is_some() {
             self.is_replacing = true;
             sim.send_for_successor(node);
         }

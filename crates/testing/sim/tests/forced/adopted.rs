@@ -166,9 +166,10 @@ fn other_graphs_take_inserts_again_whether_or_not_an_adopted_checkpoint_can_be_l
 fn the_recovery_waits_for_enough_workers_to_hide_no_checkpoint() {
     let mut sim = start(Cluster::of_size(9));
     let old_log = log_of(&mut sim, KEPT);
-    let keepers = |sim: &Simulation| sim.machines.layouts.board().unwrap().measures[&MATCHING].keepers[0].clone();
+    let checkpoint_replicas =
+        |sim: &Simulation| sim.machines.layouts.placement().unwrap().measures[&MATCHING].checkpoint_replicas[0].clone();
     load(&mut sim, "compat", 0);
-    let late = keepers(&sim);
+    let late = checkpoint_replicas(&sim);
     recover_from(&mut sim, KEPT, old_log);
     late.iter().for_each(|&node| sim.machines.world.cut_power(node));
     sim.run_for(80 * SECOND);
@@ -271,7 +272,7 @@ fn a_close_that_was_never_committed_does_not_hide_a_move_from_before_it() {
     let (deposed, log) = log_with_uncommitted(&mut sim, &[write, (Method::POST, "/v1/batches", "")]);
     (0..4).for_each(|_| sim.make(Change::AddWorker));
     sim.run_for(20 * SECOND);
-    assert!(!sim.machines.layouts.board().unwrap().measures.contains_key(&MATCHING));
+    assert!(!sim.machines.layouts.placement().unwrap().measures.contains_key(&MATCHING));
     recover_from(&mut sim, deposed, log);
     let summary = insist(&mut sim, Method::GET, "graphs/compat/matching", "");
     assert_eq!([&summary["edges"], &summary["size"]], [101, 101]);
@@ -338,7 +339,7 @@ fn no_result_is_read_from_the_checkpoint_of_a_history_that_never_had_it() {
 fn a_graph_goes_back_to_the_layout_that_the_cluster_began_with() {
     let mut sim = start(Cluster { spread_from_bytes: Some(1), ..Cluster::of_size(3) });
     load(&mut sim, "compat", 0);
-    let has_first = |sim: &Simulation| sim.machines.layouts.board().unwrap().measures.contains_key(&MATCHING);
+    let has_first = |sim: &Simulation| sim.machines.layouts.placement().unwrap().measures.contains_key(&MATCHING);
     let early = Vec::from_iter(sim.machines.nodes().into_iter().map(|id| (id, sim.machines.world.disk(id).copy())));
     assert!(has_first(&sim));
     let added = [3, 4, 5, 6].map(NodeId);
@@ -413,7 +414,7 @@ fn fill(sim: &mut Simulation, graph: &str) -> u64 {
 #[test]
 fn an_adopted_checkpoint_waits_for_room_and_says_so_and_goes_on_whole_once_there_is_some() {
     for size in [1, 3] {
-        let mut sim = start(Cluster { room_bytes_max: Some(8 << 20), ..Cluster::of_size(size) });
+        let mut sim = start(Cluster { quota_bytes_max: Some(8 << 20), ..Cluster::of_size(size) });
         insist(&mut sim, Method::PUT, "graphs/old", r#"{"measure": "matching"}"#);
         let old_count = fill(&mut sim, "old");
         let old_disks = Vec::from_iter(sim.machines.nodes().into_iter().map(|it| sim.machines.world.disk(it).copy()));

@@ -439,7 +439,7 @@ fn a_graph_that_the_lost_history_has_purged_saves_nothing_and_says_why() {
 }
 
 #[test]
-fn a_graph_whose_keepers_are_late_for_the_recovery_goes_on_once_they_are_back() {
+fn a_graph_whose_checkpoint_replicas_are_late_for_the_recovery_goes_on_once_they_are_back() {
     let (mut sim, _) = start(Cluster { checkpoint_every_bytes: Some(200), ..Cluster::of_size(9) });
     publish(&mut sim, edges(1000..1100));
     sim.run_for(Duration::from_secs(5));
@@ -457,22 +457,22 @@ fn a_graph_whose_keepers_are_late_for_the_recovery_goes_on_once_they_are_back() 
 
 /// The log is the newest, and nobody has named them as lost. They return, or the operator does as the status says.
 #[test]
-fn a_recovery_that_waits_for_keepers_goes_on_when_they_return_or_are_given_up() {
+fn a_recovery_that_waits_for_checkpoint_replicas_goes_on_when_they_return_or_are_given_up() {
     for is_forced_again in [false, true] {
         let (mut sim, _) = start(Cluster { checkpoint_every_bytes: Some(200), ..Cluster::of_size(9) });
-        let keepers = Vec::from_iter((3..9).map(NodeId));
+        let checkpoint_replicas = Vec::from_iter((3..9).map(NodeId));
         publish(&mut sim, edges(1000..1100));
         sim.run_for(Duration::from_secs(5));
         sim.machines.force_recovery(&[]);
-        keepers.iter().for_each(|&node| sim.machines.world.cut_power(node));
+        checkpoint_replicas.iter().for_each(|&node| sim.machines.world.cut_power(node));
         sim.run_for(Duration::from_secs(80));
         sim.change_producer();
         let write = sim.draft(edges(100..105));
         let answer = sim.ask(NodeId(0), write);
         assert!(matches!(answer, Answer::Error(503, _)), "{answer:?}");
         if is_forced_again {
-            sim.machines.force_recovery(&keepers);
-            keepers.iter().for_each(|&node| sim.machines.world.cut_power(node));
+            sim.machines.force_recovery(&checkpoint_replicas);
+            checkpoint_replicas.iter().for_each(|&node| sim.machines.world.cut_power(node));
             sim.run_for(Duration::from_secs(20));
             assert_eq!(send(&mut sim, Method::PUT, "/v1/graphs/other", r#"{"measure": "matching"}"#).0, 201);
         }
@@ -520,9 +520,9 @@ fn a_graph_that_the_lost_history_has_moved_goes_on_from_its_new_cells() {
         };
         save_route(&mut sim, 0);
         sim.run_for(Duration::from_secs(15));
-        let (mut old_log, move_count) = (log_of(&mut sim, kept), sim.machines.layouts.handovers.len());
+        let (mut old_log, move_count) = (log_of(&mut sim, kept), sim.machines.layouts.migrations.len());
         (0..9).for_each(|_| sim.make(Change::AddWorker));
-        while sim.machines.layouts.handovers.len() == move_count {
+        while sim.machines.layouts.migrations.len() == move_count {
             sim.step();
         }
         if is_in_the_move {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use axum::http::Method;
 use roundhouse_model::NodeId;
 use roundhouse_plan::Cluster;
-use roundhouse_protocol::{CloseForAll, GetBoard, LogClient};
+use roundhouse_protocol::{CloseForAll, GetPlacement, LogClient};
 use roundhouse_sim::Simulation;
 use serde_json::{Value, json};
 
@@ -85,7 +85,7 @@ fn a_graph_whose_cells_are_slow_holds_up_no_other() {
 
 #[test]
 fn a_drop_gives_back_the_room_and_a_purge_the_files() {
-    let cluster = Cluster { checkpoint_every_bytes: Some(1), room_bytes_max: Some(6 << 20), ..Cluster::of_size(3) };
+    let cluster = Cluster { checkpoint_every_bytes: Some(1), quota_bytes_max: Some(6 << 20), ..Cluster::of_size(3) };
     let mut sim = Simulation::start(&cluster, 1);
     sim.await_health();
     let checkpoint_count = |sim: &Simulation| {
@@ -163,13 +163,13 @@ fn order_checkpoints_of_busy_graphs(round_delay_ms: u64) {
         let log_nodes = sim.machines.log_nodes();
         let mut backups = sim.machines.world.spawn(NodeId(0), |host| async move {
             let (log, mut missed) = (LogClient::start(host, log_nodes), Vec::new());
-            let graphs = Vec::from_iter(log.ask(&GetBoard, SECOND).await.unwrap().measures.keys().copied());
+            let graphs = Vec::from_iter(log.ask(&GetPlacement, SECOND).await.unwrap().measures.keys().copied());
             let call = CloseForAll { graphs, with_checkpoints: true };
             for _ in 0..5 {
                 tokio::time::sleep(5 * SECOND).await;
                 let batch = log.ask(&call, 60 * SECOND).await.unwrap().unwrap();
-                let board = log.ask(&GetBoard, SECOND).await.unwrap();
-                let lacking = board.measures.values().filter(|part| part.pending != Some(batch));
+                let placement = log.ask(&GetPlacement, SECOND).await.unwrap();
+                let lacking = placement.measures.values().filter(|part| part.pending != Some(batch));
                 missed.extend(lacking.map(|part| (part.graph.name.clone(), batch)));
             }
             missed

@@ -15,8 +15,8 @@ const GAP_S: u64 = 7;
 fn crashes(scenario: &Scenario) -> Vec<Disks> {
     let (mut crashes, mut last_stage) = (Vec::new(), (0, Vec::new()));
     let watch = |sim: &mut Simulation| {
-        let Some(board) = sim.machines.layouts.board() else { return };
-        let moves = Vec::from_iter(board.handovers.iter().map(|&it| (it, board.runs_old_cells(it))));
+        let Some(placement) = sim.machines.layouts.placement() else { return };
+        let moves = Vec::from_iter(placement.migrations.iter().map(|&it| (it, placement.runs_old_cells(it))));
         let stage = (sim.machines.world.now().as_secs() / GAP_S, moves);
         if stage != last_stage {
             last_stage = stage;

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use roundhouse_host::Disk;
-use roundhouse_ledger::{Base, Command, Entry, Fit, Form, Ledger, Mark, Salvageable};
-use roundhouse_model::{Batch, MeasureId, RecordsBuilder, Update};
+use roundhouse_cluster_state::{Base, ClusterState, Command, Entry, Fit, Form, Mark, Salvageable};
+use roundhouse_environment::Disk;
+use roundhouse_model::{Batch, LayoutId, RecordsBuilder, Update};
 use roundhouse_protocol::Holding;
 use roundhouse_rounds::{Figures, Kind, Kinds};
 use roundhouse_store::Runs;
@@ -29,8 +29,8 @@ impl Salvage {
         scratch: &Arc<dyn Disk>,
     ) -> Result<Contents> {
         let kind = kinds.get(&base.graph.definition.measure).context("this program lacks its measure")?;
-        let log = self.ledger.as_ref().zip(found.measure).filter(|_| base.fit == Fit::Joined);
-        let last_graph = log.map_or(&base.graph, |(ledger, id)| &ledger.board().measures[&id].graph);
+        let log = self.cluster_state.as_ref().zip(found.measure).filter(|_| base.fit == Fit::Joined);
+        let last_graph = log.map_or(&base.graph, |(cluster_state, id)| &cluster_state.placement().measures[&id].graph);
         let [measure, last_measure] = [&base.graph, last_graph].map(|it| kind.build(&it.definition, &it.layout));
 
         // The updates may have been tagged for another layout than that of the checkpoint.
@@ -54,7 +54,9 @@ impl Salvage {
             }
         }
         job_ends.push(updates.places.len());
-        for (index, mark, layout) in log.into_iter().flat_map(|(ledger, id)| ledger.marks_after(id, base.batch)) {
+        for (index, mark, layout) in
+            log.into_iter().flat_map(|(cluster_state, id)| cluster_state.marks_after(id, base.batch))
+        {
             if let Mark::Closed(_) = mark {
                 job_ends.push(updates.places.len());
             } else if let Mark::Saved { skipped } = mark
@@ -76,11 +78,12 @@ impl Salvage {
             Some(_) => claims::replay(&makings, &job_ends, last_measure)?,
             None => Vec::new(),
         };
-        let max_bytes = log.and_then(|(ledger, _)| ledger.graph_state(&base.graph.name)?.max_bytes);
+        let max_bytes = log.and_then(|(cluster_state, _)| cluster_state.graph_state(&base.graph.name)?.max_bytes);
         let mut contents = Contents::of(&base.graph, max_bytes)?;
         makings.store(draft, &mut contents, claims, found.positions.clone(), scratch).await?;
         (contents.edges, contents.graph_digest) = tally(&draft.archive, &contents, is_undirected).await?;
-        log.into_iter().try_for_each(|(ledger, id)| hold_against_result(&contents, &**kind, ledger, id))?;
+        log.into_iter()
+            .try_for_each(|(cluster_state, id)| hold_against_result(&contents, &**kind, cluster_state, id))?;
         Ok(contents)
     }
 
@@ -92,8 +95,13 @@ impl Salvage {
 }
 
 /// Fails if the cluster has published all of the graph's updates, and came to another graph.
-fn hold_against_result(contents: &Contents, kind: &dyn Kind, ledger: &Ledger, measure: MeasureId) -> Result<()> {
-    let Some(summary) = ledger.final_summary(measure) else { return Ok(()) };
+fn hold_against_result(
+    contents: &Contents,
+    kind: &dyn Kind,
+    cluster_state: &ClusterState,
+    measure: LayoutId,
+) -> Result<()> {
+    let Some(summary) = cluster_state.final_summary(measure) else { return Ok(()) };
     let Figures { edges, graph_digest, .. } = kind.figures(summary).context("its last result cannot be read")?;
     let published = (edges, format!("{graph_digest:016x}"), kind.claims(summary).map_or(0, |table| table.count));
     let found = (contents.edges, contents.graph_digest.clone(), contents.claims);

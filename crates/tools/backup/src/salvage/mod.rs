@@ -10,9 +10,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
+use roundhouse_cluster_state::{ClusterState, Command, Entry, Fit, Remains, Salvageable};
 use roundhouse_consensus::{JoinedLog, StoredLog};
-use roundhouse_host::{Disk, is_damage};
-use roundhouse_ledger::{Command, Entry, Fit, Ledger, Remains, Salvageable};
+use roundhouse_environment::{Disk, is_damage};
 use roundhouse_model::{Batch, NodeId};
 use roundhouse_protocol::{Holding, Status};
 use roundhouse_rounds::Kinds;
@@ -36,7 +36,7 @@ pub struct StoppedDisk {
 pub struct Salvage {
     history: u64,
     log: JoinedLog,
-    ledger: Option<Ledger>,
+    cluster_state: Option<ClusterState>,
     /// The nodes whose logs have all that they had synced.
     intact_logs: BTreeSet<NodeId>,
     /// For each checkpoint, a disk with a sound copy.
@@ -53,7 +53,7 @@ impl Salvage {
         let logs = Vec::from_iter(disks.iter().zip(logs).filter(|(_, log)| log.history == Some(history)));
         let intact_logs = logs.iter().filter(|(_, log)| log.is_intact).filter_map(|(disk, _)| disk.node).collect();
         let log = JoinedLog::of(logs.into_iter().map(|(_, log)| log).collect());
-        let ledger = replay(&log).context("cannot replay the log")?;
+        let cluster_state = replay(&log).context("cannot replay the log")?;
 
         let (mut remains, mut holders) = (Remains::default(), BTreeMap::new());
         for stopped @ StoppedDisk { disk, .. } in disks {
@@ -71,18 +71,18 @@ impl Salvage {
             }
             remains.add(found);
         }
-        let graphs = remains.salvageable(ledger.as_ref().map(|ledger| (ledger, log.cut())));
+        let graphs = remains.salvageable(cluster_state.as_ref().map(|cluster_state| (cluster_state, log.cut())));
         ensure!(
             graphs.values().any(|it| it.base.is_some()),
             "the folders have no graph whole: give those of all nodes"
         );
-        Ok(Self { history, log, ledger, intact_logs, holders, graphs })
+        Ok(Self { history, log, cluster_state, intact_logs, holders, graphs })
     }
 
     /// Each reason to think that the backup would lack acknowledged updates, in words for an operator.
     pub fn losses(&self) -> Vec<String> {
-        let of_log = self.ledger.as_ref().map_or(Some("no log is left".into()), |ledger| {
-            let log_nodes = ledger.board().nodes.iter().filter(|node| node.roles.log).map(|node| node.id.0);
+        let of_log = self.cluster_state.as_ref().map_or(Some("no log is left".into()), |cluster_state| {
+            let log_nodes = cluster_state.placement().nodes.iter().filter(|node| node.roles.log).map(|node| node.id.0);
             let (intact, lacking): (Vec<_>, Vec<_>) = log_nodes.partition(|&id| self.intact_logs.contains(&NodeId(id)));
             (intact.len() <= lacking.len()).then(|| {
                 format!(
@@ -120,11 +120,12 @@ impl Salvage {
         }
         // The log knows how large the graphs are only if they end where it does.
         let joined = kept.iter().map(|(found, base)| found.measure.filter(|_| base.fit == Fit::Joined));
-        if let Some((ledger, ids)) = self.ledger.as_ref().zip(Option::<Vec<_>>::from_iter(joined)) {
-            let chosen = Vec::from_iter(ids.into_iter().map(|id| (id, &ledger.board().measures[&id])));
-            let (fullness, measures) = (ledger.fullness(), ledger.measure_statuses(ledger.stamp().at_ms));
+        if let Some((cluster_state, ids)) = self.cluster_state.as_ref().zip(Option::<Vec<_>>::from_iter(joined)) {
+            let chosen = Vec::from_iter(ids.into_iter().map(|id| (id, &cluster_state.placement().measures[&id])));
+            let (fullness, measures) =
+                (cluster_state.fullness(), cluster_state.measure_statuses(cluster_state.stamp().at_ms));
             if let Some(layouts) =
-                Layouts::of(&chosen, ledger.board(), &Status { fullness, measures, ..Status::default() })
+                Layouts::of(&chosen, cluster_state.placement(), &Status { fullness, measures, ..Status::default() })
             {
                 layouts.store(draft).await?;
             }
@@ -135,14 +136,14 @@ impl Salvage {
     /// No graph has an update of a later one.
     fn last_batch(&self) -> Batch {
         let of_bases = self.graphs.values().filter_map(|found| Some(found.base.as_ref()?.batch));
-        of_bases.chain(self.ledger.as_ref().map(Ledger::open_batch)).max().unwrap_or_default()
+        of_bases.chain(self.cluster_state.as_ref().map(ClusterState::open_batch)).max().unwrap_or_default()
     }
 }
 
 fn open_log(stopped: &StoppedDisk) -> Result<StoredLog> {
     let mut log = StoredLog::open(stopped.disk.clone())?;
     if log.history.is_none() {
-        log.history = log.cut_state::<Ledger>()?.map(|ledger| ledger.board().history);
+        log.history = log.cut_state::<ClusterState>()?.map(|cluster_state| cluster_state.placement().history);
     }
     Ok(log)
 }
@@ -175,14 +176,14 @@ fn only_history(disks: &[StoppedDisk], logs: &[StoredLog]) -> Result<u64> {
 }
 
 /// The ledger at the end of `log`, if that has a beginning.
-fn replay(log: &JoinedLog) -> Result<Option<Ledger>> {
-    let mut ledger = log.first_state::<Ledger>()?;
+fn replay(log: &JoinedLog) -> Result<Option<ClusterState>> {
+    let mut cluster_state = log.first_state::<ClusterState>()?;
     for index in log.replayed() {
         let Some(entry) = log.command::<Entry>(index)? else { continue };
         if let Command::Found(first) = &entry.command {
-            ledger.get_or_insert_with(|| Ledger::clone(first));
+            cluster_state.get_or_insert_with(|| ClusterState::clone(first));
         }
-        ledger.iter_mut().for_each(|ledger| drop(ledger.apply(index, &entry)));
+        cluster_state.iter_mut().for_each(|cluster_state| drop(cluster_state.apply(index, &entry)));
     }
-    Ok(ledger)
+    Ok(cluster_state)
 }

@@ -34,7 +34,7 @@ impl Block {
     pub fn claim(dir: &Path) -> Result<Self> {
         let _lock = lock_claims();
         let count = SUBNETS.len() as u32 / SUBNETS_PER_BLOCK;
-        let first = roundhouse_machine::random() as u32 % count;
+        let first = roundhouse_linux::random() as u32 % count;
         let blocks = (first..first + count).map(|block| SUBNETS.start + block % count * SUBNETS_PER_BLOCK);
         let mut free = blocks.map(|first_subnet| Self { first_subnet }).filter(|block| !block.is_in_use());
         free.find(|block| block.link(dir)).context("no loopback addresses are free")

@@ -33,7 +33,7 @@ pub fn separate(dir: &Path) -> Result<()> {
             *address = own.in_place_of(block, address);
         }
     }
-    cluster.copy = Some(roundhouse_machine::random() >> 11);
+    cluster.copy = Some(roundhouse_linux::random() >> 11);
     super::write_json(&path, &cluster)?;
     // It names the original's nodes. `up` writes it anew.
     let _may_be_missing = fs::remove_file(dir.join("cluster.json"));

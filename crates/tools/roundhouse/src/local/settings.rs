@@ -9,7 +9,7 @@ use roundhouse_plan::Cluster;
 
 /// What is not given keeps its default in a new cluster, and its stored value in an old one.
 // Those that are off by default are `round_delay`, `manual_batches`, `auction`, `twins` and `json_messages`. The fields of the same names
-// in plan/src/cluster.rs say what each gains, why it is off and when to turn it on, and name its entry in the journal.
+// in core/plan/src/cluster.rs say what each gains, why it is off and when to turn it on, and name its entry in the journal.
 #[derive(clap::Args, Clone, Default)]
 pub struct Settings {
     /// The source of all randomness that reaches a result [default: a secret one].

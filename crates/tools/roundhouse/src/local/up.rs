@@ -126,7 +126,7 @@ impl Up {
         let block = Block::claim(dir)?;
         let node = |id| NodeConfig::new(NodeId(id), block.address(id).to_string());
         // Tools that read JSON numbers as floats can hold 53 bits.
-        let id = roundhouse_machine::random() >> 11;
+        let id = roundhouse_linux::random() >> 11;
         let (seed, memory_bytes) = (None, memory::default_bytes(count));
         let cluster = Cluster { id, seed, memory_bytes, nodes: (0..count).map(node).collect(), ..Cluster::default() };
         let cluster = self.zones.into_iter().fold(cluster, Cluster::in_zones);

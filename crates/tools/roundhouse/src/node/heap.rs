@@ -9,7 +9,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use roundhouse_host::Host;
+use roundhouse_environment::Host;
 use roundhouse_plan::budget::MIB;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -45,7 +45,7 @@ pub(super) async fn look_after_several(host: Host, memory_bytes: u64, is_at_rest
         let tend = move || {
             let heaps = system::heaps();
             let span_bytes: u64 = heaps.iter().map(|heap| heap.len() as u64).sum();
-            let is_affordable = span_bytes.max(roundhouse_machine::resident_bytes()) <= span_bytes_max
+            let is_affordable = span_bytes.max(roundhouse_linux::resident_bytes()) <= span_bytes_max
                 && system::heap()
                     .is_some_and(|all| all.free_bytes <= (span_bytes_max / HOLES_SHARE).min(span_bytes / 2));
             let pages = heaps.into_iter().map(whole_pages).filter(|pages| is_affordable && !pages.is_empty());

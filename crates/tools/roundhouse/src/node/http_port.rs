@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use axum::Router;
+use roundhouse_environment::Disk;
 use roundhouse_gateway::{Limits, Names, same_origin, serve, serve_tls};
-use roundhouse_host::Disk;
 use roundhouse_keys::{Keys, Tokens};
-use roundhouse_machine::Port;
+use roundhouse_linux::Port;
 use roundhouse_model::NodeId;
 use roundhouse_plan::Plan;
 use rustls::ServerConfig;

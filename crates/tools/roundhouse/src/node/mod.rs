@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result};
-use roundhouse_machine::{EventLoop, Folder, FolderError, Identity, Port, Thrift};
+use roundhouse_linux::{EventLoop, Folder, FolderError, Identity, Port, Thrift};
 use roundhouse_model::NodeId;
 use roundhouse_node::{Departure, Node, Started, kinds};
 use roundhouse_plan::Plan;
@@ -66,7 +66,7 @@ impl Run {
         system::tune_allocator();
         let mut cluster = config::read(&self.config)?;
         // It counts only if this node is the log's first leader.
-        cluster.seed.get_or_insert_with(roundhouse_machine::random);
+        cluster.seed.get_or_insert_with(roundhouse_linux::random);
         cluster.open_files_max = system::open_files_max();
         cluster.computer_cores = std::thread::available_parallelism().ok();
         let plan = Plan::new(&cluster)?;
@@ -142,7 +142,7 @@ impl Run {
         tracing::info!(address = port.address(), ?roles, "starting {identity}");
 
         let identity = config::identity_on_the_network(&plan, id);
-        let host = roundhouse_machine::start(identity, folder, port, plan.budget(id).network_bytes as usize, thrift);
+        let host = roundhouse_linux::start(identity, folder, port, plan.budget(id).network_bytes as usize, thrift);
         let (kinds, disk) = (kinds(plan.cluster()), host.disk().clone());
         let (memory_bytes, cores) = (plan.cluster().memory_bytes_of(id), plan.cluster().cores_of(config));
         let plan = Arc::new(plan);

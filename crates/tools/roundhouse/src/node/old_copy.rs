@@ -10,7 +10,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
-use roundhouse_host::Host;
+use roundhouse_environment::Host;
 use roundhouse_node::Sighting;
 use tokio::sync::watch;
 

@@ -28,7 +28,7 @@ pub fn begin(path: Option<&Path>, is_json: bool) -> Result<()> {
     tracing_subscriber::registry().with(chosen.unwrap_or(usual)).with(lines).init();
     std::panic::set_hook(Box::new(|panic| {
         // Making a backtrace takes more memory than a node that goes on can spare.
-        match roundhouse_host::is_panic_contained() {
+        match roundhouse_environment::is_panic_contained() {
             true => tracing::error!("{panic}"),
             false => tracing::error!("{panic}\n{}", std::backtrace::Backtrace::capture()),
         }

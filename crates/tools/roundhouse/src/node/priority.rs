@@ -11,7 +11,7 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::Duration;
 
-use roundhouse_model::{MeasureId, NodeId};
+use roundhouse_model::{LayoutId, NodeId};
 use roundhouse_plan::{BETWEENNESS, MATCHING, Plan};
 use tokio::time::sleep;
 
@@ -40,8 +40,8 @@ pub(super) async fn lower_if_local_worker(plan: Arc<Plan>, id: NodeId) {
         return;
     }
     let count = plan.cluster().present().filter(|node| is_local_worker(node.id)).count();
-    let board = plan.first_board(BETWEENNESS.index() + 1);
-    let runs = |measure: MeasureId| board.measures[&measure].runners.iter().flatten().any(|&node| node == id);
+    let placement = plan.first_placement(BETWEENNESS.index() + 1);
+    let runs = |measure: LayoutId| placement.measures[&measure].replica_nodes.iter().flatten().any(|&node| node == id);
     let further = if runs(BETWEENNESS) && !runs(MATCHING) { BETWEENNESS_NICENESS } else { 0 };
     let niceness = ((count as f64 / SESSIONS).log(SHARE_PER_STEP) as u32 + further).min(NICENESS_MAX);
     // A kernel without autogroups has no such file, and needs none.

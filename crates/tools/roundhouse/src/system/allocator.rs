@@ -87,7 +87,7 @@ fn make_room(bytes: usize) {
         } else if count.is_multiple_of(SMALL_BLOCKS_PER_GLANCE) {
             glance(0);
         }
-    } else if WATCH.get().is_some_and(|watch| watch.is_tight(bytes as u64, roundhouse_machine::resident_bytes)) {
+    } else if WATCH.get().is_some_and(|watch| watch.is_tight(bytes as u64, roundhouse_linux::resident_bytes)) {
         super::release_free_memory();
         release_code_if_short(bytes as u64);
     } else {
@@ -96,7 +96,7 @@ fn make_room(bytes: usize) {
 }
 
 fn glance(more_bytes: u64) {
-    if WATCH.get().is_some_and(|watch| watch.cannot_wait(more_bytes, roundhouse_machine::resident_bytes)) {
+    if WATCH.get().is_some_and(|watch| watch.cannot_wait(more_bytes, roundhouse_linux::resident_bytes)) {
         super::release_code();
     }
 }
@@ -105,7 +105,7 @@ fn glance(more_bytes: u64) {
 pub fn release_code_if_short(more_bytes: u64) {
     static SMALL_PIECES: Once = Once::new();
     let Some(watch) = WATCH.get() else { return };
-    let resident_bytes = roundhouse_machine::resident_bytes().saturating_add(more_bytes);
+    let resident_bytes = roundhouse_linux::resident_bytes().saturating_add(more_bytes);
     if resident_bytes.saturating_add(SMALL_PIECES_MARGIN_BYTES) > watch.cap_bytes {
         SMALL_PIECES.call_once(super::map_code_in_small_pieces);
     }

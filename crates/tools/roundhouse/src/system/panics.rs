@@ -7,7 +7,7 @@ pub fn abort_on_panic() {
     let report = take_hook();
     set_hook(Box::new(move |panic| {
         report(panic);
-        if !roundhouse_host::is_panic_contained() {
+        if !roundhouse_environment::is_panic_contained() {
             std::process::abort();
         }
     }));
@@ -27,7 +27,7 @@ mod tests {
     fn only_a_contained_panic_leaves_the_process_running() {
         if std::env::var_os(IS_CHILD).is_some() {
             abort_on_panic();
-            eprintln!("survived {:?}", roundhouse_host::contain_panic::<()>(|| panic!("in a {}", "cell")));
+            eprintln!("survived {:?}", roundhouse_environment::contain_panic::<()>(|| panic!("in a {}", "cell")));
             let _ = std::thread::spawn(|| panic!("elsewhere")).join();
             return;
         }

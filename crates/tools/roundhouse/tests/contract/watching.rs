@@ -101,7 +101,7 @@ fn the_metrics_have_every_figure_that_an_alert_uses() {
     ] {
         assert!(answer.text().lines().any(|found| found.trim_end_matches(".0") == line), "{line} in {}", answer.body);
     }
-    let words = include_str!("../../../../deploy/alerts.yml").split(|c: char| !c.is_ascii_lowercase() && c != '_');
+    let words = include_str!("../../../../../deploy/alerts.yml").split(|c: char| !c.is_ascii_lowercase() && c != '_');
     for name in words.filter(|word| word.starts_with("roundhouse_")) {
         assert!(answer.body.contains(&format!("# TYPE {name} ")), "{name}");
     }
@@ -121,7 +121,7 @@ fn promtool_accepts_the_metrics_and_the_alerts() {
     let scraped = cluster.dir.path().join("metrics.txt");
     std::fs::write(&scraped, cluster.gateway(0).get("/metrics").text()).unwrap();
     stdout(Command::new("promtool").args(["check", "metrics"]).stdin(std::fs::File::open(scraped).unwrap()).output());
-    let rules = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/alerts.yml");
+    let rules = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../deploy/alerts.yml");
     stdout(Command::new("promtool").args(["check", "rules", rules]).output());
     stdout(Command::new("promtool").args(["test", "rules", &rules.replace(".yml", ".test.yml")]).output());
 }
@@ -130,7 +130,7 @@ fn promtool_accepts_the_metrics_and_the_alerts() {
 #[ignore = "needs systemd-analyze; CI runs it"]
 fn systemd_accepts_the_unit() {
     let folder = tempfile::tempdir().unwrap();
-    let (unit, path) = (include_str!("../../../../deploy/roundhouse.service"), folder.path().join("a.service"));
+    let (unit, path) = (include_str!("../../../../../deploy/roundhouse.service"), folder.path().join("a.service"));
     std::fs::write(&path, unit.replace("/usr/local/bin/roundhouse", env!("CARGO_BIN_EXE_roundhouse"))).unwrap();
     let output = Command::new("systemd-analyze").arg("verify").arg(path).output().unwrap();
     // A key that it does not know is only a warning.

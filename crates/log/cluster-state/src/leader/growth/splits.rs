@@ -3,7 +3,7 @@
 //! Each cell more is another copy of some vertices, and more letters in every job. So a graph is split only once its jobs take
 //! long, and only while it has memory to spare. It goes to its last grid at once, as a move costs more the later it comes.
 
-use roundhouse_model::MeasureId;
+use roundhouse_model::LayoutId;
 use roundhouse_plan::Policy;
 use roundhouse_rounds::Layout;
 
@@ -20,22 +20,23 @@ const ROOMIER_PERCENT_MAX: u64 = 90;
 
 impl Layouts<'_> {
     /// The moves to and from split layouts that are worth trying, when an insert of `full` has been refused.
-    pub(super) fn splits_and_merges(&self, full: Option<MeasureId>) -> Vec<Prospect> {
+    pub(super) fn splits_and_merges(&self, full: Option<LayoutId>) -> Vec<Prospect> {
         if self.plan.cells_per_worker_max() == 1 {
             return Vec::new();
         }
-        let (ledger, split, widest) = (self.survey.ledger, self.plan.split_shape(), self.plan.widest_shape(true));
+        let (cluster_state, split, widest) =
+            (self.survey.cluster_state, self.plan.split_shape(), self.plan.widest_shape(true));
         let mut prospects = Vec::new();
-        for graph in ledger.graphs().filter_map(|id| self.subject(id)).filter(|graph| graph.kind.is_urgent()) {
+        for graph in cluster_state.graphs().filter_map(|id| self.subject(id)).filter(|graph| graph.kind.is_urgent()) {
             let cell_count = graph.layout.setup.grid.cell_count();
-            let all_bytes = ledger.track(graph.id).needs.settled_bytes() * cell_count as u64;
+            let all_bytes = cluster_state.layout_state(graph.id).needs.settled_bytes() * cell_count as u64;
             let merged = Some(widest).filter(|(_, policy)| policy.grid.cell_count() < cell_count);
             let mut offer = |reason, shape, allowance_bytes| {
                 prospects.push(self.prospect(&graph, reason, self.rehashed(&graph, shape), allowance_bytes));
             };
-            match full.filter(|&id| ledger.is_graph(id)) {
+            match full.filter(|&id| cluster_state.is_graph(id)) {
                 // Fewer cells have fewer copies of vertices, and more cells can number more of them.
-                Some(id) if id == graph.id && !ledger.track(id).needs.is_short_of_promise() => {
+                Some(id) if id == graph.id && !cluster_state.layout_state(id).needs.is_short_of_promise() => {
                     let is_larger = |(layout, _): &(Layout, _)| {
                         layout.setup.grid.cell_count() > cell_count
                             || layout.setup.cell_bytes_max > graph.layout.setup.cell_bytes_max
@@ -44,10 +45,10 @@ impl Layouts<'_> {
                         offer(Reason::Full, shape, self.share_bytes(&graph, shape, ROOMIER_PERCENT_MAX));
                     }
                 }
-                _ if ledger.has_promises() => {}
+                _ if cluster_state.has_promises() => {}
                 Some(id) => merged.into_iter().for_each(|shape| {
                     let allowance_bytes = all_bytes / shape.1.grid.cell_count() as u64 / 100 * ROOMIER_PERCENT_MAX;
-                    offer(Reason::MakesWayFor(id, ledger.claims().of(id)), shape, allowance_bytes);
+                    offer(Reason::MakesWayFor(id, cluster_state.reservations().of(id)), shape, allowance_bytes);
                 }),
                 None => {
                     let gains = |(_, policy): &(_, Policy)| 2 * policy.grid.cell_count() >= 3 * cell_count;
@@ -66,14 +67,16 @@ impl Layouts<'_> {
 
     /// Time must not decide anything under manual batches, and on a slow network it is not the cores that jobs wait for.
     fn is_busy(&self, graph: &Subject) -> bool {
-        let (ledger, track) = (self.survey.ledger, self.survey.ledger.track(graph.id));
-        let running_ms = track.running_since_ms().map_or(0, |since_ms| self.survey.now_ms.saturating_sub(since_ms));
-        let is_swamped =
-            running_ms >= 10 * BUSY_JOB_MS && track.unpublished_updates() * UPDATE_BYTES >= self.large_bytes(graph);
-        !ledger.is_manual
+        let (cluster_state, layout_state) =
+            (self.survey.cluster_state, self.survey.cluster_state.layout_state(graph.id));
+        let running_ms =
+            layout_state.running_since_ms().map_or(0, |since_ms| self.survey.now_ms.saturating_sub(since_ms));
+        let is_swamped = running_ms >= 10 * BUSY_JOB_MS
+            && layout_state.unpublished_updates() * UPDATE_BYTES >= self.large_bytes(graph);
+        !cluster_state.is_manual
             && self.plan.cluster().round_delay_ms < BUSY_JOB_MS
-            && track.saved_updates * UPDATE_BYTES >= self.large_bytes(graph)
-            && (track.typical(|timing| timing.busy_ms) >= BUSY_JOB_MS || is_swamped)
+            && layout_state.saved_updates * UPDATE_BYTES >= self.large_bytes(graph)
+            && (layout_state.typical(|timing| timing.busy_ms) >= BUSY_JOB_MS || is_swamped)
     }
 
     /// So many `percent` of what each cell of `shape` could have, or less if the spare room calls for that.

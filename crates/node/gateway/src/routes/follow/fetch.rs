@@ -3,7 +3,7 @@
 //! Between two pages only a cursor is kept, so a slow client costs no memory.
 
 use roundhouse_matching::{Side, Table};
-use roundhouse_model::{Batch, CellId, MeasureId};
+use roundhouse_model::{Batch, CellId, LayoutId};
 use roundhouse_protocol::{Holding, Lookup, Scan};
 use roundhouse_rounds::{Change, Key};
 
@@ -24,7 +24,7 @@ pub(super) struct Cursor {
     pub batch: Batch,
     start: Key,
     /// Claims lie with their left vertices, so the changes of a right one's are sought in every cell of one layout.
-    claims_in: Option<(MeasureId, CellId)>,
+    claims_in: Option<(LayoutId, CellId)>,
 }
 
 impl Cursor {
@@ -75,14 +75,14 @@ impl Cursor {
         Ok((rows, more_pairs.or(claims)))
     }
 
-    fn to_claims_in(self, layout: MeasureId, cell: CellId) -> Self {
+    fn to_claims_in(self, layout: LayoutId, cell: CellId) -> Self {
         Self { start: Key::first(Table::Claims as u8, 0), claims_in: Some((layout, cell)), ..self }
     }
 
     async fn fetch_claims(
         self,
         Interest { graph, vertex: (side, id), .. }: &Interest,
-        (measure, cell): (MeasureId, CellId),
+        (measure, cell): (LayoutId, CellId),
     ) -> Result<(Vec<Row>, Option<Self>), Error> {
         let layout = Some(graph.readable()).filter(|layout| layout.id == measure);
         let layout = layout.ok_or_else(|| Error::unavailable("the graph has just moved: resume"))?;

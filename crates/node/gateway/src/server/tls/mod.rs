@@ -19,7 +19,7 @@ use axum::Router;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use roundhouse_host::Disk;
+use roundhouse_environment::Disk;
 use roundhouse_keys::Tokens;
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;

@@ -66,14 +66,15 @@ impl Story {
 
     /// Sees the coming move through. The `fault` befalls the runner of one old cell a `delay` after it has exported.
     fn strike_an_exporter(&mut self, fault: Fault, delay: Duration) -> Seen {
-        self.await_that("it moves", |story| story.handover().is_some());
-        let handover = self.handover().unwrap();
-        let runners = self.sim.machines.layouts.board().unwrap().measures[&handover.from].runners.clone();
+        self.await_that("it moves", |story| story.migration().is_some());
+        let migration = self.migration().unwrap();
+        let replica_nodes =
+            self.sim.machines.layouts.placement().unwrap().measures[&migration.from].replica_nodes.clone();
         // Node 0 is the one that asks.
-        let (cell, victim) = (0..).map(CellId).zip(runners).find(|(_, nodes)| nodes[0] != NodeId(0)).unwrap();
-        let export = Holding { measure: handover.from, cell, batch: handover.saved_as.unwrap_or_default() };
+        let (cell, victim) = (0..).map(CellId).zip(replica_nodes).find(|(_, nodes)| nodes[0] != NodeId(0)).unwrap();
+        let export = Holding { measure: migration.from, cell, batch: migration.saved_as.unwrap_or_default() };
         let (mut seen, mut struck_at, began) = (Seen::default(), None, self.sim.machines.world.now());
-        while self.handover().is_some() {
+        while self.migration().is_some() {
             let now = self.sim.machines.world.now();
             assert!(now < began + PATIENCE, "the move of {} never ends after {fault:?}: {seen:?}", self.measure);
             for list in self.lists(export) {
@@ -161,7 +162,7 @@ fn and_one_of_degrees() {
 #[test]
 fn so_they_do_by_way_of_the_disks() {
     side_by_side((1..).zip(MEASURES), |(seed, measure)| {
-        let mut story = Story::new(&Cluster { room_bytes_max: Some(4 << 20), ..cluster() }, seed, measure);
+        let mut story = Story::new(&Cluster { quota_bytes_max: Some(4 << 20), ..cluster() }, seed, measure);
         story.load_clique(10_000);
         story.move_and_touch();
         let mut edges = clique().skip(10_000);
@@ -173,7 +174,7 @@ fn so_they_do_by_way_of_the_disks() {
         story.publish();
         story.add_workers(3);
         story.press_until_it_moves();
-        assert!(story.handover().unwrap().saved_as.is_some(), "{measure} has room for both layouts");
+        assert!(story.migration().unwrap().saved_as.is_some(), "{measure} has room for both layouts");
         let seen = story.strike_an_exporter(Fault::Wipe, Duration::ZERO);
         story.publish();
         seen.assert_alike(measure, Fault::Wipe);
@@ -183,7 +184,7 @@ fn so_they_do_by_way_of_the_disks() {
 /// In the test above, checkpoints have netted the past out by the second move. Here none comes between the two.
 #[test]
 fn and_when_that_follows_another_move_at_once() {
-    let mut story = Story::new(&Cluster { room_bytes_max: Some(4 << 20), ..cluster() }, 1, "betweenness");
+    let mut story = Story::new(&Cluster { quota_bytes_max: Some(4 << 20), ..cluster() }, 1, "betweenness");
     let (first, mut edges) = (story.layout().0, clique());
     while story.write(&Vec::from_iter(edges.by_ref().take(10_000))) {
         story.publish();
@@ -193,12 +194,12 @@ fn and_when_that_follows_another_move_at_once() {
     story.await_move_from(first);
     story.touch();
     for node in [5, 4] {
-        if story.handover().is_none() {
+        if story.migration().is_none() {
             story.change(Change::Drain(NodeId(node)));
         }
     }
-    story.await_that("it moves", |story| story.handover().is_some());
-    assert!(story.handover().unwrap().saved_as.is_some(), "there is room for both layouts");
+    story.await_that("it moves", |story| story.migration().is_some());
+    assert!(story.migration().unwrap().saved_as.is_some(), "there is room for both layouts");
     let seen = story.strike_an_exporter(Fault::Wipe, Duration::ZERO);
     story.publish();
     seen.assert_alike("betweenness", Fault::Wipe);
@@ -221,7 +222,7 @@ fn parts_of_exports_that_differ_are_never_mixed() {
     let mut story = flawed_story(Flaw::ExportsInAnotherOrder);
     let first = story.layout().0;
     story.add_workers(3);
-    story.await_that("it moves", |story| story.handover().is_some());
+    story.await_that("it moves", |story| story.migration().is_some());
     // By then the new cells have their first parts.
     let seen = story.strike_an_exporter(Fault::Restart, 2 * Duration::from_millis(cluster().round_delay_ms));
     assert!(seen.part_count > 1 && seen.checksums[0] != seen.checksums[1], "{seen:?}");
@@ -236,7 +237,7 @@ fn an_import_that_lacks_edges_is_refused_and_made_again() {
     // Updates for the old layout, for the refused one and for the last are all kept.
     assert!(story.write(&[((1, 2), 3)]));
     story.add_workers(3);
-    story.await_that("it moves", |story| story.handover().is_some());
+    story.await_that("it moves", |story| story.migration().is_some());
     assert!(story.write(&[((4, 5), 6)]) && story.layout().0 == first.next());
     story.await_move_from(first);
     assert!(story.write(&[((7, 8), 9)]));
@@ -250,12 +251,12 @@ fn one_that_is_always_refused_keeps_no_other_graph_from_moving() {
     let mut story = flawed_story(Flaw::AlwaysLosesImportedEdges);
     assert_eq!(story.insist(Method::PUT, "graphs/other", r#"{"measure": "matching"}"#).0, 201);
     story.add_workers(3);
-    story.await_that("it moves", |story| story.handover().is_some());
+    story.await_that("it moves", |story| story.migration().is_some());
     let lines = String::from_iter((0..3000).map(|id| format!("insert,{id},{id}\n")));
     assert_eq!(story.insist(Method::POST, "graphs/other/updates", &lines).0, 200);
     assert_eq!(story.insist(Method::POST, "batches", "").0, 200);
     story.await_that("the other graph has spread", |story| {
-        let board = story.sim.machines.layouts.board().unwrap();
-        board.measures.values().filter(|part| part.graph.name == "other").all(|part| part.runners.len() > 3)
+        let placement = story.sim.machines.layouts.placement().unwrap();
+        placement.measures.values().filter(|part| part.graph.name == "other").all(|part| part.replica_nodes.len() > 3)
     });
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
-use roundhouse_host::FRAME_BYTES_MAX;
+use roundhouse_environment::FRAME_BYTES_MAX;
 use roundhouse_model::{CellId, Lane, Update, mix};
 use roundhouse_plan::Cluster;
 use roundhouse_rounds::{
@@ -168,7 +168,7 @@ fn a_message_that_no_frame_holds_still_arrives() {
     sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.kill(node));
     sim.machines.start_all();
     let mut story = Story::within(sim, "degree");
-    assert!(story.layout().1.runners.len() > 1);
+    assert!(story.layout().1.replica_nodes.len() > 1);
     for edge in clique().take(2) {
         assert!(story.write(&[edge]));
         story.publish();

@@ -13,9 +13,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use axum::http::Method;
-use roundhouse_model::{MeasureId, NodeId, mix};
+use roundhouse_model::{LayoutId, NodeId, mix};
 use roundhouse_plan::Cluster;
-use roundhouse_protocol::{Handover, MeasureBoard};
+use roundhouse_protocol::{LayoutPlacement, Migration};
 use roundhouse_sim::{Change, Simulation};
 use roundhouse_sim_machine::DiskCopy;
 use serde_json::{Value, json};
@@ -111,7 +111,7 @@ impl Story {
     fn press_until_it_moves(&mut self) {
         let lines = self.edges.iter().take(15_000).map(|((src, dst), weight)| format!("insert,{src},{dst},{weight}\n"));
         let (body, deadline) = (String::from_iter(lines), self.sim.machines.world.now() + PATIENCE);
-        while self.handover().is_none() {
+        while self.migration().is_none() {
             assert!(self.sim.machines.world.now() < deadline, "the full graph of {} never moves", self.measure);
             super::ask(&mut self.sim, 0, Method::POST, "graphs/g/updates", &body);
             self.sim.run_for(SECOND / 10);
@@ -119,19 +119,19 @@ impl Story {
     }
 
     /// The graph's newest layout.
-    fn layout(&self) -> (MeasureId, MeasureBoard) {
-        let board = self.sim.machines.layouts.board().expect("the nodes have a board");
-        board.measures.clone().pop_last().expect("there is a graph")
+    fn layout(&self) -> (LayoutId, LayoutPlacement) {
+        let placement = self.sim.machines.layouts.placement().expect("the nodes have a board");
+        placement.measures.clone().pop_last().expect("there is a graph")
     }
 
-    fn handover(&self) -> Option<Handover> {
-        self.sim.machines.layouts.board()?.handovers.first().copied()
+    fn migration(&self) -> Option<Migration> {
+        self.sim.machines.layouts.placement()?.migrations.first().copied()
     }
 
     /// Sees a change of members through, or until it has made the graph move.
     fn change(&mut self, change: Change) {
         self.sim.begin(change);
-        self.await_that("the change ends", |story| !story.sim.is_operating() || story.handover().is_some());
+        self.await_that("the change ends", |story| !story.sim.is_operating() || story.migration().is_some());
     }
 
     fn add_workers(&mut self, count: usize) {
@@ -153,8 +153,8 @@ impl Story {
     }
 
     /// Waits until the graph has left the layout `from` behind.
-    fn await_move_from(&mut self, from: MeasureId) {
-        self.await_that("it has moved", |story| story.layout().0 > from && story.handover().is_none());
+    fn await_move_from(&mut self, from: LayoutId) {
+        self.await_that("it has moved", |story| story.layout().0 > from && story.migration().is_none());
     }
 
     fn restart(&mut self, node: NodeId) {

@@ -42,7 +42,7 @@ fn a_graph_on_every_node_is_not_full_while_its_neighbour_can_leave_the_tightest(
 fn two_graphs_fit_whichever_is_written_first() {
     let fit = |counts| {
         let cluster =
-            Cluster { seed: Some(1), spare_room: Some(false), room_bytes_max: Some(4 * MIB), ..Cluster::of_size(5) };
+            Cluster { seed: Some(1), spare_room: Some(false), quota_bytes_max: Some(4 * MIB), ..Cluster::of_size(5) };
         let mut story = Story::new(&cluster, 1, "matching");
         assert_eq!(story.insist(Method::PUT, "graphs/large", r#"{"measure": "matching"}"#).0, 201);
         fits(&mut story, counts, 2000)

@@ -56,12 +56,12 @@ fn a_download_goes_on_across_two_moves() {
 
 #[test]
 fn pairs_can_be_read_all_the_way_through_a_slow_move_by_way_of_the_disks() {
-    let mut story = paired(Cluster { round_delay_ms: 500, room_bytes_max: Some(18 * MIB), ..Cluster::of_size(3) });
+    let mut story = paired(Cluster { round_delay_ms: 500, quota_bytes_max: Some(18 * MIB), ..Cluster::of_size(3) });
     let path = format!("graphs/g/matching/left/{}?batch={}", mix(0), story.batch);
     story.add_workers(3);
-    story.await_that("it moves", |story| story.handover().is_some());
-    assert!(story.handover().unwrap().saved_as.is_some());
-    while story.handover().is_some() {
+    story.await_that("it moves", |story| story.migration().is_some());
+    assert!(story.migration().unwrap().saved_as.is_some());
+    while story.migration().is_some() {
         let (status, pair) = crate::graphs::ask(&mut story.sim, 0, Method::GET, &path, "");
         assert_eq!((status, pair["right"].as_u64()), (200, Some(mix(!0))), "{pair}");
         story.sim.run_for(SECOND / 10);
@@ -70,12 +70,12 @@ fn pairs_can_be_read_all_the_way_through_a_slow_move_by_way_of_the_disks() {
 
 /// Reads a vertex's edges again and again while its graph goes by way of the disks. Returns the longest wait.
 fn read_edges_through_a_move(round_delay_ms: u64) -> Duration {
-    let mut story = paired(Cluster { round_delay_ms, room_bytes_max: Some(18 * MIB), ..Cluster::of_size(3) });
+    let mut story = paired(Cluster { round_delay_ms, quota_bytes_max: Some(18 * MIB), ..Cluster::of_size(3) });
     let (path, mut longest) = (format!("graphs/g/edges?left={}", mix(0)), Duration::ZERO);
     story.add_workers(3);
-    story.await_that("it moves", |story| story.handover().is_some());
-    assert!(story.handover().unwrap().saved_as.is_some());
-    while story.handover().is_some() {
+    story.await_that("it moves", |story| story.migration().is_some());
+    assert!(story.migration().unwrap().saved_as.is_some());
+    while story.migration().is_some() {
         let began = story.sim.machines.world.now();
         let (status, edges) = crate::graphs::ask(&mut story.sim, 0, Method::GET, &path, "");
         assert!(status != 503, "edges are out of reach during a move: {edges}");
@@ -99,8 +99,8 @@ fn and_for_one_that_takes_over_half_a_minute() {
 }
 
 /// Whether a steady download is whole, if its batch expires meanwhile and workers are then added.
-fn is_a_long_download_whole(added_count: usize, room_bytes_max: Option<u64>) -> bool {
-    let mut story = paired(Cluster { room_bytes_max, ..Cluster::of_size(3) });
+fn is_a_long_download_whole(added_count: usize, quota_bytes_max: Option<u64>) -> bool {
+    let mut story = paired(Cluster { quota_bytes_max, ..Cluster::of_size(3) });
     let (routes, is_slow) = (story.sim.machines.routes(NodeId(0)), Arc::new(AtomicBool::new(true)));
     let (first, path) = (story.layout().0, format!("graphs/g/matching?batch={}", story.batch));
     let is_still_slow = is_slow.clone();
@@ -123,8 +123,8 @@ fn is_a_long_download_whole(added_count: usize, room_bytes_max: Option<u64>) -> 
     assert!(download.poll().is_none(), "the download is over too soon");
     if added_count > 0 {
         story.add_workers(added_count);
-        story.await_that("it moves", |story| story.handover().is_some() || story.layout().0 > first);
-        assert!(room_bytes_max.is_none() || story.handover().unwrap().saved_as.is_some());
+        story.await_that("it moves", |story| story.migration().is_some() || story.layout().0 > first);
+        assert!(quota_bytes_max.is_none() || story.migration().unwrap().saved_as.is_some());
         story.await_move_from(first);
     }
     is_slow.store(false, Ordering::Relaxed);

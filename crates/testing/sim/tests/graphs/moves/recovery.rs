@@ -3,7 +3,7 @@
 use roundhouse_model::{NodeId, mix};
 use roundhouse_plan::Cluster;
 use roundhouse_plan::budget::MIB;
-use roundhouse_protocol::Handover;
+use roundhouse_protocol::Migration;
 
 use super::Story;
 use crate::graphs::SECOND;
@@ -11,17 +11,17 @@ use crate::graphs::SECOND;
 const KEPT: NodeId = NodeId(0);
 
 /// Loses the log once the move `has_come` far enough. The one that survives names a checkpoint that has been replaced.
-fn recover_when(has_come: impl Fn(&mut Story, Handover) -> bool) {
+fn recover_when(has_come: impl Fn(&mut Story, Migration) -> bool) {
     recover(false, has_come);
 }
 
 /// The same, perhaps from a log that is older than the layout which is being left.
-fn recover(is_layout_lost: bool, has_come: impl Fn(&mut Story, Handover) -> bool) {
+fn recover(is_layout_lost: bool, has_come: impl Fn(&mut Story, Migration) -> bool) {
     let cluster = Cluster {
         seed: Some(1),
         manual_batches: true,
         round_delay_ms: 1000,
-        room_bytes_max: Some(18 * MIB),
+        quota_bytes_max: Some(18 * MIB),
         spread_from_bytes: Some(4096),
         checkpoint_every_bytes: Some(200),
         ..Cluster::of_size(if is_layout_lost { 1 } else { 3 })
@@ -56,9 +56,9 @@ fn recover(is_layout_lost: bool, has_come: impl Fn(&mut Story, Handover) -> bool
     }
 
     story.add_workers(3);
-    story.await_that("it moves", |story| story.handover().is_some());
-    while let handover = story.handover().expect("the move is not over")
-        && !has_come(&mut story, handover)
+    story.await_that("it moves", |story| story.migration().is_some());
+    while let migration = story.migration().expect("the move is not over")
+        && !has_come(&mut story, migration)
     {
         story.sim.step();
     }
@@ -71,9 +71,9 @@ fn recover(is_layout_lost: bool, has_come: impl Fn(&mut Story, Handover) -> bool
 
 #[test]
 fn an_export_that_has_only_just_been_saved_is_not_taken_for_a_checkpoint() {
-    recover_when(|story, Handover { from, saved_as, .. }| {
+    recover_when(|story, Migration { from, saved_as, .. }| {
         let machines = &mut story.sim.machines;
-        let cell_count = machines.layouts.board().unwrap().measures[&from].keepers.len();
+        let cell_count = machines.layouts.placement().unwrap().measures[&from].checkpoint_replicas.len();
         let disks = machines.nodes().into_iter().map(|node| machines.world.disk(node).copy());
         let names = Vec::from_iter(disks.flat_map(|disk| disk.0.into_keys()).filter(|it| it.ends_with(".checkpoint")));
         let mut starts = (0..cell_count).map(|cell| format!("{from}-{cell}-{}.", saved_as.unwrap()));
@@ -83,8 +83,8 @@ fn an_export_that_has_only_just_been_saved_is_not_taken_for_a_checkpoint() {
 
 #[test]
 fn a_graph_whose_old_cells_have_stopped_goes_on_from_their_last_checkpoint() {
-    recover_when(|story, handover| {
-        let has_stopped = !story.sim.machines.layouts.board().unwrap().runs_old_cells(handover);
+    recover_when(|story, migration| {
+        let has_stopped = !story.sim.machines.layouts.placement().unwrap().runs_old_cells(migration);
         if has_stopped {
             story.sim.run_for(5 * SECOND);
         }
@@ -93,9 +93,9 @@ fn a_graph_whose_old_cells_have_stopped_goes_on_from_their_last_checkpoint() {
 }
 
 #[test]
-fn so_does_one_whose_old_layout_the_log_has_never_known_and_whose_keepers_have_restarted() {
-    recover(true, |story, handover| {
-        let has_stopped = !story.sim.machines.layouts.board().unwrap().runs_old_cells(handover);
+fn so_does_one_whose_old_layout_the_log_has_never_known_and_whose_checkpoint_replicas_have_restarted() {
+    recover(true, |story, migration| {
+        let has_stopped = !story.sim.machines.layouts.placement().unwrap().runs_old_cells(migration);
         if has_stopped {
             story.sim.machines.nodes().into_iter().for_each(|node| story.sim.machines.world.kill(node));
             story.sim.machines.start_all();

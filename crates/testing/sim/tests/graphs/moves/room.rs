@@ -6,7 +6,7 @@ use roundhouse_model::{Grid, NodeId, Update};
 use roundhouse_node::kinds;
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{Cluster, Plan};
-use roundhouse_protocol::{Admin, AdminError, GetBoard, GetStatus, LogClient, Placing, Progress};
+use roundhouse_protocol::{Admin, AdminError, GetPlacement, GetStatus, LogClient, Placing, Progress};
 use roundhouse_rounds::Layout;
 use roundhouse_sim::Change;
 use serde_json::json;
@@ -18,7 +18,7 @@ use crate::graphs::SECOND;
 type Edge = ((u64, u64), u32);
 
 fn small(node_count: u32, seed: u64) -> Cluster {
-    Cluster { seed: Some(seed), manual_batches: true, room_bytes_max: Some(4 * MIB), ..Cluster::of_size(node_count) }
+    Cluster { seed: Some(seed), manual_batches: true, quota_bytes_max: Some(4 * MIB), ..Cluster::of_size(node_count) }
 }
 
 fn lone_edges() -> impl Iterator<Item = Edge> {
@@ -66,17 +66,17 @@ impl Story {
     /// What a backup would note of each graph.
     fn placings(&mut self) -> BTreeMap<String, Placing> {
         self.sim.run_for(5 * SECOND);
-        self.await_that("no graph moves", |story| story.handover().is_none());
+        self.await_that("no graph moves", |story| story.migration().is_none());
         let log_nodes = self.sim.machines.log_nodes();
         let mut asking = self.sim.machines.world.spawn(NodeId(0), |host| async move {
             let log = LogClient::start(host, log_nodes);
-            (log.ask(&GetBoard, PATIENCE).await.unwrap(), log.ask(&GetStatus, PATIENCE).await.unwrap())
+            (log.ask(&GetPlacement, PATIENCE).await.unwrap(), log.ask(&GetStatus, PATIENCE).await.unwrap())
         });
-        let (board, status) = self.sim.machines.world.run_until(PATIENCE, |_| asking.poll()).flatten().unwrap();
+        let (placement, status) = self.sim.machines.world.run_until(PATIENCE, |_| asking.poll()).flatten().unwrap();
         status
             .measures
             .into_iter()
-            .map(|(id, it)| (it.name, Placing::of(&board.measures[&id], it.memory_bytes)))
+            .map(|(id, it)| (it.name, Placing::of(&placement.measures[&id], it.memory_bytes)))
             .collect()
     }
 
@@ -202,7 +202,7 @@ fn restore_full_clusters(is_laid_out: bool, keeps_spare_room: bool) {
         let cluster = Cluster {
             manual_batches: false,
             spare_room: Some(keeps_spare_room),
-            room_bytes_max: Some(8 * MIB),
+            quota_bytes_max: Some(8 * MIB),
             ..small(3, 1)
         };
         Story::new(&cluster, seed, "matching")
@@ -253,8 +253,8 @@ fn the_room_that_was_kept_for_a_restore_comes_back_if_that_is_given_up() {
 #[test]
 fn the_placing_of_a_graph_on_thousands_of_nodes_is_not_too_long_to_be_read() {
     let mut story = Story::new(&small(3, 1), 1, "matching");
-    let runners = Vec::from_iter((0..1024).map(|cell| vec![NodeId(2048 + cell), NodeId(4095 - cell)]));
-    let placing = Placing { grid: Grid::new(32, 32), runners, ..story.placings()["g"].clone() };
+    let replica_nodes = Vec::from_iter((0..1024).map(|cell| vec![NodeId(2048 + cell), NodeId(4095 - cell)]));
+    let placing = Placing { grid: Grid::new(32, 32), replica_nodes, ..story.placings()["g"].clone() };
     let body = json!({ "measure": "matching", "placing": placing }).to_string();
     // This cluster has no such grid.
     assert_eq!(story.insist(axum::http::Method::PUT, "graphs/wide", &body).0, 507);
@@ -285,13 +285,14 @@ fn and_keeps_out_no_insert_and_no_new_graph_meanwhile() {
 #[test]
 fn a_restored_graph_waits_for_its_own_node_while_that_lets_go_of_a_dropped_one() {
     let mut story = Story::new(&small(3, 1), 1, "matching");
-    let (runners, relays) = (vec![vec![NodeId(1)]], vec![vec![NodeId(1)]]);
-    let placing = Placing { grid: Grid::new(1, 1), memory_bytes: 2 * MIB, runners, relays, ..story.placings()["g"] };
+    let (replica_nodes, relays) = (vec![vec![NodeId(1)]], vec![vec![NodeId(1)]]);
+    let placing =
+        Placing { grid: Grid::new(1, 1), memory_bytes: 2 * MIB, replica_nodes, relays, ..story.placings()["g"] };
     let body = json!({ "measure": "matching", "placing": placing }).to_string();
     for _ in 0..3 {
         assert_eq!(story.insist(axum::http::Method::PUT, "graphs/kept", &body).0, 201);
         story.await_that("it is on the board", |story| story.layout().1.graph.name == "kept");
-        assert_eq!(story.layout().1.runners, placing.runners);
+        assert_eq!(story.layout().1.replica_nodes, placing.replica_nodes);
         assert_eq!(story.insist(axum::http::Method::DELETE, "graphs/kept", "").0, 200);
     }
 }
@@ -360,7 +361,7 @@ fn a_drain_ends_although_more_updates_are_always_on_their_way_than_the_new_cells
     let (mut story, edges) = (Story::new(&cluster, 1, "matching"), Vec::from_iter(lone_edges().take(70_000)));
     story.fill(edges.iter().copied());
     story.await_that("it has spread", |story| story.present_layout().setup.grid.cell_count() == 4);
-    story.await_that("it has moved", |story| story.handover().is_none());
+    story.await_that("it has moved", |story| story.migration().is_none());
     story.sim.begin(Change::Drain(NodeId(3)));
     let deadline = story.sim.machines.world.now() + PATIENCE / 2;
     // Edges that are not there, so that the graph neither grows nor shrinks.
@@ -406,7 +407,7 @@ fn a_drain_begins_soon_although_every_job_takes_several_seconds() {
         let mut story = Story::new(&cluster, 1, "matching");
         story.fill(lone_edges().take(3000));
         story.await_that("it has spread", |story| story.present_layout().setup.grid.cell_count() == 4);
-        story.await_that("it has moved", |story| story.handover().is_none());
+        story.await_that("it has moved", |story| story.migration().is_none());
         story.fill(lone_edges().skip(3000).take(67_000));
         let churn = Vec::from_iter((0..delete_count).map(|id| ((id, id), 0)).chain(lone_edges().take(10)));
         let press = |story: &mut Story| {
@@ -442,7 +443,7 @@ fn a_full_cluster_of_three_gains_room_from_a_fourth_node() {
 
 #[test]
 fn memory_can_be_lowered_from_gigabytes_although_records_cost_far_more_there() {
-    let cluster = Cluster { room_bytes_max: None, memory_bytes: 4096 * MIB, ..small(3, 1) };
+    let cluster = Cluster { quota_bytes_max: None, memory_bytes: 4096 * MIB, ..small(3, 1) };
     let mut story = Story::new(&cluster, 1, "matching");
     assert_eq!(story.fill(lone_edges().take(200_000)), 200_000);
     assert_eq!(story.lower_memory(64 * MIB), Ok(()));
@@ -451,7 +452,7 @@ fn memory_can_be_lowered_from_gigabytes_although_records_cost_far_more_there() {
 
 #[test]
 fn a_lowering_of_memory_that_is_refused_moves_no_graph() {
-    let mut story = Story::new(&Cluster { room_bytes_max: None, ..small(6, 1) }, 1, "matching");
+    let mut story = Story::new(&Cluster { quota_bytes_max: None, ..small(6, 1) }, 1, "matching");
     story.fill(lone_edges().take(300_000));
     let first = story.layout().0;
     // The closer it comes to fitting, the more there is to try.

@@ -85,7 +85,7 @@ fn so_it_does_if_that_is_the_first_checkpoint_after_a_move() {
             let from = story.layout().0;
             bring(story, "b", 1);
             story.add_workers(3);
-            while story.layout().0 == from || story.handover().is_some() {
+            while story.layout().0 == from || story.migration().is_some() {
                 bring(story, "b", 1);
                 story.sim.run_for(SECOND / 20);
             }
@@ -104,7 +104,7 @@ fn begin_with(count: usize, seed: u64) -> (Story, DiskCopy) {
 }
 
 fn maker(story: &Story) -> NodeId {
-    story.layout().1.runners[0][0]
+    story.layout().1.replica_nodes[0][0]
 }
 
 /// The files whose names have this `ending`, on the `node` that runs the first cell.
@@ -215,7 +215,7 @@ fn a_checkpoint_whose_maker_was_long_cut_off_from_the_log_still_becomes_stable()
     for seconds in [5, 100] {
         let (mut story, _) = begin_with(2, 1);
         story.add_workers(3);
-        story.await_that("it has settled", |story| story.handover().is_none());
+        story.await_that("it has settled", |story| story.migration().is_none());
         bring_until_file(&mut story, ".unfinished");
         let before = story.layout().1.stable.batch;
         (0..3).for_each(|node| story.sim.machines.world.set_paused(NodeId(node), true));

@@ -11,7 +11,7 @@ use crate::cases::side_by_side;
 use crate::graphs::{SECOND, ask};
 
 fn small(node_count: u32) -> Cluster {
-    Cluster { room_bytes_max: Some(4 * MIB), ..Cluster::of_size(node_count) }
+    Cluster { quota_bytes_max: Some(4 * MIB), ..Cluster::of_size(node_count) }
 }
 
 impl Story {
@@ -61,14 +61,14 @@ fn a_graph_on_every_worker_leaves_one_so_that_its_neighbour_has_spare_room() {
     let (body, other) = (json!({ "measure": "betweenness" }).to_string(), ("other", "betweenness"));
     assert_eq!(story.insist(Method::PUT, "graphs/other", &body).0, 201);
     let cell_count = |story: &Story| {
-        let board = story.sim.machines.layouts.board().unwrap();
-        board.measures.values().rfind(|part| part.graph.name == "other").unwrap().runners.len()
+        let placement = story.sim.machines.layouts.placement().unwrap();
+        placement.measures.values().rfind(|part| part.graph.name == "other").unwrap().replica_nodes.len()
     };
     for first in (0..2000).step_by(500) {
         let lines = String::from_iter((first..first + 500).map(|id| format!("insert,{},{}\n", 2 * id, 2 * id + 1)));
         assert_eq!(story.insist(Method::POST, "graphs/other/updates", &lines).0, 200);
     }
-    story.await_that("the other graph spreads", |story| cell_count(story) == 3 && story.handover().is_none());
+    story.await_that("the other graph spreads", |story| cell_count(story) == 3 && story.migration().is_none());
     story.fill_up();
     assert_eq!(cell_count(&story), 2);
     for node in story.sim.machines.nodes() {

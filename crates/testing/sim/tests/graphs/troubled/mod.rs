@@ -186,8 +186,8 @@ fn add_workers(sim: &mut Simulation) {
 }
 
 fn cell_count(sim: &Simulation, name: &str) -> usize {
-    let board = sim.machines.layouts.board().unwrap();
-    board.measures.values().rfind(|part| part.graph.name == name).unwrap().runners.len()
+    let placement = sim.machines.layouts.placement().unwrap();
+    placement.measures.values().rfind(|part| part.graph.name == name).unwrap().replica_nodes.len()
 }
 
 #[test]
@@ -268,9 +268,9 @@ fn and_while_its_export_does() {
 
 /// Drains every node that runs a cell of any layout of `name`, but for the one whose gateway is asked.
 fn drain_the_nodes_of(sim: &mut Simulation, name: &str) {
-    let board = sim.machines.layouts.board().unwrap();
-    let parts = board.measures.values().filter(|part| part.graph.name == name);
-    let nodes = BTreeSet::from_iter(parts.flat_map(|part| part.runners.iter().flatten().copied()));
+    let placement = sim.machines.layouts.placement().unwrap();
+    let parts = placement.measures.values().filter(|part| part.graph.name == name);
+    let nodes = BTreeSet::from_iter(parts.flat_map(|part| part.replica_nodes.iter().flatten().copied()));
     for node in nodes.into_iter().filter(|&node| node != NodeId(0)) {
         let is_log = sim.machines.plan.roles(node).log;
         sim.make(if is_log { Change::ReplaceLogNode(node) } else { Change::Drain(node) });
@@ -329,7 +329,7 @@ fn a_stand_in_that_can_never_catch_up_keeps_no_room_from_a_drain() {
     let full = Cluster {
         spare_room: Some(false),
         spread_from_bytes: Some(4096),
-        room_bytes_max: Some(4 << 20),
+        quota_bytes_max: Some(4 << 20),
         ..Cluster::of_size(3)
     };
     let (mut sim, compat, mut count) = (planted(&full), FIRST_GRAPHS[1], 2001);
@@ -339,7 +339,10 @@ fn a_stand_in_that_can_never_catch_up_keeps_no_room_from_a_drain() {
     add_workers(&mut sim);
     press(&mut sim, &mut count);
     assert_status_names(&mut sim, "compat");
-    assert!(sim.machines.layouts.board().unwrap().handovers[0].saved_as.is_some(), "there is room for both layouts");
+    assert!(
+        sim.machines.layouts.placement().unwrap().migrations[0].saved_as.is_some(),
+        "there is room for both layouts"
+    );
 
     // The only free node stands in for one that then comes back, and both are taken for nodes that keep restarting.
     sim.make(Change::AddWorker);
