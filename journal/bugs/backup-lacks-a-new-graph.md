@@ -9,6 +9,6 @@ a word too.
 **Fix.** Once the batch is closed, the command reads the board again from a leader that has proved itself, and starts over if a
 graph is missing. While it waits, it starts over as soon as one is created. A named graph that did not exist yet is an error.
 
-**Cost.** One more call between nodes, `GetBoard`.
+**Cost.** One more call between nodes, `GetPlacement`.
 
 **Test.** `test_a_graph_that_is_created_while_a_backup_waits_is_in_it` in `python/tests/test_whole_backups.py`.

@@ -14,10 +14,10 @@ nothing at 24, or where replicas take the process's share as room. Without leewa
 Two busy graphs keep their pace, and ten get a batch every 480 ms. Manual closes are spaced out from an eighth of the usual number a minute, and relays read more entries in vain in a long manual batch.
 If a node's memory is lowered while more results are readable than its leeway allows, batches wait until those have expired, for up to a minute. The saved ledger's format has changed.
 
-**Test.** `a_ledger_at_every_cap_fits_the_logs_share` and `the_tightest_node_that_holds_the_log_…` in `log/cluster-state/tests/cluster_state/size.rs`.
+**Test.** `a_cluster_state_at_every_cap_fits_the_logs_share` and `the_tightest_node_that_holds_the_log_…` in `log/cluster-state/tests/cluster_state/size.rs`.
 
 **Still open.** Where replicas take the process's share as room, the ledger has only the log's 5 MiB, and rests on the slack of the other parts. Full nodes of 64 MiB with twins
 peaked at 61.1 with a ledger of 3.4 MB, and none has been run with every cap reached. Less room would leave three nodes with twins short of their 500,000 edges.
-`a_ledger_at_every_cap_fits_the_logs_share_beside_a_whole_replica` is expected to fail.
+`a_cluster_state_at_every_cap_fits_the_logs_share_beside_a_whole_replica` is expected to fail.
 
 The smaller cap [at first stalled very many busy graphs](busy-graphs-use-up-results.md).

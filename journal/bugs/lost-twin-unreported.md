@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `a_twin_that_is_lost_and_finds_no_room_is_a_warning` in the ledger.
+**Test.** `a_peer_replica_that_is_lost_and_finds_no_room_is_a_warning` in the ledger.

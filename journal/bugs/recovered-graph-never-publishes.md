@@ -13,4 +13,4 @@ A dropped graph's data is gone, and an empty graph in its place would be a wrong
 **Cost.** A file `layouts`, synced on a few nodes for each move. Two more kinds of entry, a flag in the ledger, and a longer answer to `ListCheckpoints`.
 
 **Test.** `a_graph_that_the_lost_history_has_moved_goes_on_from_its_new_cells`, `a_graph_that_the_lost_history_has_dropped_saves_nothing_and_says_why`
-and `a_graph_whose_keepers_are_late_for_the_recovery_goes_on_once_they_are_back` in `sim`; the module `adoption` in `ledger`.
+and `a_graph_whose_checkpoint_replicas_are_late_for_the_recovery_goes_on_once_they_are_back` in `sim`; the module `adoption` in `ledger`.

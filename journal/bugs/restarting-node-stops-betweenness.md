@@ -10,4 +10,4 @@ started on another node and taken from that one. It can move back once the job h
 
 **Cost.** A node that restarts twice and is then sound loses what it had done of the job since.
 
-**Test.** `a_cell_without_a_twin_leaves_a_node_that_keeps_restarting_within_its_job` in `log/cluster-state/tests/cluster_state/placement.rs`.
+**Test.** `a_cell_without_a_peer_replica_leaves_a_node_that_keeps_restarting_within_its_job` in `log/cluster-state/tests/cluster_state/placement.rs`.

@@ -10,4 +10,4 @@ is no equal, and the graphs are placed in the ordinary way.
 
 **Cost.** A nearly full backup may not fit a cluster whose zones are otherwise.
 
-**Test.** `the_twins_of_a_cell_are_not_put_into_one_zone` in `crates/tools/backup/src/layouts.rs`.
+**Test.** `the_replicas_of_a_cell_are_not_put_into_one_zone` in `crates/tools/backup/src/layouts.rs`.

@@ -15,15 +15,15 @@
 //! What remains is *room*, which the log hands out to cells before it acknowledges an insert. Of any more memory, a
 //! sixteenth is for the allocator's waste and the rest is room. With less, all but the process shrink, a little faster
 //! than in proportion. Beyond 256 MiB, a quarter of that sixteenth, up to 128 MiB, buys the buffers that high rates need:
-//! equal parts for the connections, the log, the gateway and the cells' early letters.
+//! equal parts for the connections, the log, the gateway and the cells' early messages.
 //!
-//! Half of the process's 12 is for the log's state, the ledger. The program's own pages have it only until the node nears its cap,
-//! and are then unmapped. What the ledger promises clients fits that, on a node of any size. Beyond it, the ledger has *leeway*
+//! Half of the process's 12 is for the log's state, the cluster state. The program's own pages have it only until the node nears its cap,
+//! and are then unmapped. What the cluster state promises clients fits that, on a node of any size. Beyond it, the cluster state has *leeway*
 //! for what only buys speed. The usual node takes that from its log's share, and the smallest has none.
 //!
 //! Among three workers, replicas leave a matching only one cell, and a node holds the whole graph. So in a cluster that asks for
 //! replicas, whatever size it begins with, 7 of the 12 of a log node's process are room.
-//! Its ledger then lives in the log's share, and has no leeway unless the node is large.
+//! Its cluster state then lives in the log's share, and has no leeway unless the node is large.
 
 use roundhouse_protocol::Roles;
 use serde::{Deserialize, Serialize};
@@ -32,7 +32,7 @@ use serde::{Deserialize, Serialize};
 pub const MIB: u64 = 1 << 20;
 /// The least memory that a node can be given.
 pub const MEMORY_BYTES_MIN: u64 = 24 * MIB;
-/// What the ledger may take on any log node.
+/// What the cluster state may take on any log node.
 pub const CLUSTER_STATE_BYTES: u64 = SERVER_PROCESS_BYTES / 2;
 /// The most that its leeway adds to that.
 pub const CLUSTER_STATE_LEEWAY_BYTES_MAX: u64 = 3 * MIB;
@@ -53,7 +53,7 @@ fn ample_bytes(memory_bytes: u64) -> u64 {
     (memory_bytes.saturating_sub(AMPLE_FROM_BYTES) / 64).min(AMPLE_BYTES_MAX)
 }
 
-/// What a worker with `memory_bytes` has for early letters, beyond what any has.
+/// What a worker with `memory_bytes` has for early messages, beyond what any has.
 pub fn mail_bytes(memory_bytes: u64) -> u64 {
     ample_bytes(memory_bytes) / 4
 }
@@ -65,7 +65,7 @@ pub struct Budget {
     pub network_bytes: u64,
     /// The log's store and caches, and the proposals in flight.
     pub log_bytes: u64,
-    /// What the ledger, and a gateway's copy of its results, may take beyond the least that they need.
+    /// What the cluster state, and a gateway's copy of its results, may take beyond the least that they need.
     pub cluster_state_leeway_bytes: u64,
     /// Clients' connections, bodies and answers.
     pub gateway_bytes: u64,

@@ -59,7 +59,7 @@ pub struct Cluster {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub checkpoint_replicas: Option<usize>,
     /// Another way to ask for 2 `replicas`, or for 1.
-    // With twins a failed worker left gaps of 0.3 to 1.4 s between results, and without them 1.9 to 3.3 s (128 nodes). They are
+    // With replicas a failed worker left gaps of 0.3 to 1.4 s between results, and without them 1.9 to 3.3 s (128 nodes). They are
     // off below eight nodes, as the same nodes then hold half as many cells, for a third more CPU. Turn them on in a small
     // cluster that has the room, and must not go 2 s without a result. See journal/twins.md.
     #[serde(skip_serializing_if = "Option::is_none")]

@@ -117,7 +117,7 @@ impl Plan {
         &self.cluster
     }
 
-    /// A node of the configuration, as the board has it or would have it.
+    /// A node of the configuration, as the placement has it or would have it.
     pub fn entry(&self, node: NodeId) -> Option<NodeEntry> {
         let founder =
             self.founders.binary_search_by_key(&node, |founder| founder.id).ok().map(|at| self.founders[at].clone());
@@ -249,7 +249,7 @@ impl Plan {
         }
     }
 
-    /// The board of a new cluster that has the first `measure_count` of its two graphs.
+    /// The placement of a new cluster that has the first `measure_count` of its two graphs.
     pub fn first_placement(&self, measure_count: usize) -> Placement {
         let mut seating = Seating::new(&self.founders);
         let place = |id| (id, seating.place(Arc::new(self.first_graph(id)), self.policy(id).copies, self.replicas()));

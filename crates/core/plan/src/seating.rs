@@ -1,4 +1,4 @@
-//! The first placement of cells, relays and checkpoints. The ledger makes all later ones.
+//! The first placement of cells, relays and checkpoints. The cluster state makes all later ones.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -39,15 +39,15 @@ impl Seating {
                 Seat { node: node.id, machine: *machine, zone, is_shared, cells: 0, other_cells: 0, kept: 0 },
             ));
         }
-        // Machines take turns, or the last free seats would all be on one machine, where twins cannot both sit.
-        // Within a turn, the first half of them alternates with the second: twins take adjacent seats, and machines that
+        // Machines take turns, or the last free seats would all be on one machine, where replicas cannot both sit.
+        // Within a turn, the first half of them alternates with the second: replicas take adjacent seats, and machines that
         // are listed together often share a rack.
         let half = machines.len().div_ceil(2);
         seats.sort_by_key(|(turn, seat)| (*turn, seat.machine % half));
         Self(seats.into_iter().map(|(_, seat)| seat).collect())
     }
 
-    /// Places one measure, with `copies` runners and `replicas` keepers of each cell.
+    /// Places one measure, with `copies` replica nodes and `replicas` checkpoint replicas of each cell.
     pub fn place(&mut self, graph: Arc<GraphEntry>, copies: usize, replicas: usize) -> LayoutPlacement {
         let grid = graph.layout.setup.grid;
         self.0.iter_mut().for_each(|seat| seat.other_cells += std::mem::take(&mut seat.cells));

@@ -10,7 +10,7 @@ use roundhouse_protocol::{Roles, zones_in_turn};
 
 use crate::{Cluster, NodeConfig, Policy};
 
-/// The number of nodes from which matching cells have twins.
+/// The number of nodes from which matching cells have replicas.
 pub(crate) const REPLICAS_FROM: usize = 8;
 const LOG_APART_FROM: usize = 16;
 const GATEWAYS_APART_FROM: usize = 48;

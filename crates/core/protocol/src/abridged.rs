@@ -1,6 +1,6 @@
-//! Says many pulses in few bytes, by what they have in common and by what the leader has been told before.
+//! Says many heartbeats in few bytes, by what they have in common and by what the leader has been told before.
 //!
-//! Nothing is rounded or merged: each pulse comes back as its node made it, with its own beacon. Only its vitals are
+//! Nothing is rounded or merged: each heartbeat comes back as its node made it, with its own beacon. Only its vitals are
 //! those that were last sent in full.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,19 +11,19 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Beacon, DatedHeartbeat, Heartbeat, Holding};
 
-/// The most nodes in a roster, which is a squad of a cluster of 4,096. The pulses of others are sent in full.
+/// The most nodes in a roster, which is a heartbeat group of a cluster of 4,096. The heartbeats of others are sent in full.
 const ROSTER_NODES_MAX: usize = Places::BITS as usize;
-/// The most holdings in one list of an abridged pulse. A pulse with more is sent in full.
+/// The most holdings in one list of an abridged heartbeat. A heartbeat with more is sent in full.
 const HOLDINGS_MAX: usize = 1_024;
 
 /// A set of places in a list, one bit for each.
 type Places = u64;
 
-/// The last pulse of each node, as of one call from a deputy. The deputy and the leader each work it out from the call.
+/// The last heartbeat of each node, as of one call from an aggregator. The aggregator and the leader each work it out from the call.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Roster(BTreeMap<NodeId, Arc<Heartbeat>>);
 
-/// Pulses that can be read only with the [`Roster`] that abridged them.
+/// Heartbeats that can be read only with the [`Roster`] that abridged them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Abridged {
     /// Whose they are, as places in the roster.
@@ -34,7 +34,7 @@ pub struct Abridged {
     keeping: Column<Change>,
 }
 
-/// One field of several pulses, with each value said once.
+/// One field of several heartbeats, with each value said once.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Column<T> {
     usual: T,
@@ -59,7 +59,7 @@ impl Roster {
         self.0.len() >= ROSTER_NODES_MAX
     }
 
-    /// This roster, after `pulses` have been heard.
+    /// This roster, after `heartbeats` have been heard.
     pub(crate) fn with(&self, heartbeats: &[DatedHeartbeat]) -> Self {
         let mut next = self.clone();
         for DatedHeartbeat { heartbeat, .. } in heartbeats {
@@ -70,7 +70,7 @@ impl Roster {
         next
     }
 
-    /// Abridges those of `pulses` that it can, and leaves the rest: those of nodes that are new to it or have restarted.
+    /// Abridges those of `heartbeats` that it can, and leaves the rest: those of nodes that are new to it or have restarted.
     pub fn abridge(&self, heartbeats: &mut BTreeMap<NodeId, DatedHeartbeat>) -> Option<Abridged> {
         let (mut nodes, mut rows) = (0, Vec::new());
         for (place, (node, old)) in self.0.iter().enumerate() {
@@ -88,7 +88,7 @@ impl Roster {
         })
     }
 
-    /// The pulses that were abridged, with their holdings in order.
+    /// The heartbeats that were abridged, with their holdings in order.
     pub(crate) fn restore<'a>(&'a self, abridged: &'a Abridged) -> impl Iterator<Item = DatedHeartbeat> + 'a {
         let olds = self.0.values().enumerate().filter(|&(place, _)| has(abridged.nodes, place));
         olds.enumerate().map(|(row, (_, old))| DatedHeartbeat {

@@ -59,7 +59,7 @@ pub enum AdminError {
     /// A node's cells would not fit its new memory.
     #[error("the graphs do not fit in that much memory: delete edges, drop a graph or add nodes first")]
     TooLittleMemory,
-    /// The board has no space for another node.
+    /// The placement has no space for another node.
     #[error("the cluster has as many nodes as it can")]
     TooManyNodes,
     /// The new node was withdrawn while this change waited for it.

@@ -90,7 +90,7 @@ call!(155, SetQuota => FromLeader<bool>);
 pub struct Placing {
     /// Its grid.
     pub grid: Grid,
-    /// Its layout's [`Layout::working_room_bytes`].
+    /// Its layout's [`Layout::working_quota_bytes`].
     #[serde(rename = "working_room_bytes")]
     pub working_quota_bytes: u64,
     /// What all copies of its cells needed together. As much is kept for it while it is restored.
@@ -220,7 +220,7 @@ call!(32, Watch => FromLeader<Watched>);
 pub struct Watched {
     /// The last entry that it reflects.
     pub through: LogIndex,
-    /// The [`members_version`](crate::Board::members_version) of the board at that entry.
+    /// The [`members_version`](crate::Placement::members_version) of the placement at that entry.
     pub version: u64,
     /// The [ticket](crate::Ticket) that was handed out at that entry.
     pub ticket: u64,

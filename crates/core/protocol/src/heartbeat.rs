@@ -1,4 +1,4 @@
-//! What each node runs and holds. It comes up to the log's leader, by way of a deputy.
+//! What each node runs and holds. It comes up to the log's leader, by way of an aggregator.
 
 use roundhouse_model::{CellId, LayoutId, NodeId};
 use serde::{Deserialize, Serialize};
@@ -12,7 +12,7 @@ pub struct Heartbeat {
     pub node: NodeId,
     /// Differs at each of its starts.
     pub incarnation: u64,
-    /// The board that it has acted on: it runs nothing that this version does not give it.
+    /// The placement that it has acted on: it runs nothing that this version does not give it.
     pub placement_version: u64,
     /// The cells that it runs, each with the last job it finished. One that is still being loaded is left out.
     pub running: Vec<Holding>,
@@ -28,7 +28,7 @@ pub struct Heartbeat {
     pub vitals: Vitals,
 }
 
-/// How much of the time a node waits for its machine. It is coarse, as a pulse in which it changes cannot be abridged.
+/// How much of the time a node waits for its machine. It is coarse, as a heartbeat in which it changes cannot be abridged.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Starvation {
     /// Under a quarter.
@@ -52,22 +52,22 @@ pub struct CellFailure {
 }
 
 impl Heartbeat {
-    /// The time between two of a node's pulses.
+    /// The time between two of a node's heartbeats.
     pub const PAUSE_MS: u64 = 250;
     /// The same while the cluster is at rest. A node's failure must still show within two seconds.
     pub const RESTING_PAUSE_MS: u64 = 750;
 }
 
-/// A reading of one leader's clock. A pulse that quotes it was made later, whatever any other clock says.
+/// A reading of one leader's clock. A heartbeat that quotes it was made later, whatever any other clock says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Beacon {
     /// The leader's term.
     pub term: u64,
-    /// The ledger's time.
+    /// The cluster state's time.
     pub at_ms: u64,
 }
 
-/// A pulse, with proof of how old it is at most. It may have lain in a paused deputy while its node lost its disk.
+/// A heartbeat, with proof of how old it is at most. It may have lain in a paused aggregator while its node lost its disk.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DatedHeartbeat {
     /// What the node said.
@@ -76,7 +76,7 @@ pub struct DatedHeartbeat {
     pub after: Option<Beacon>,
 }
 
-/// Brings the leader the pulses that a deputy has heard since its last call.
+/// Brings the leader the heartbeats that an aggregator has heard since its last call.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Heartbeats {
     /// Who calls.
@@ -85,17 +85,17 @@ pub struct Heartbeats {
     pub serial: u64,
     /// The call whose roster this one builds on, if any.
     pub base: Option<u64>,
-    /// The pulses that are sent in full.
+    /// The heartbeats that are sent in full.
     pub heartbeats: Vec<DatedHeartbeat>,
     /// The rest, as the roster of `base` abridged them.
     pub abridged: Option<Abridged>,
-    /// The sender's board; 0 if it has none.
+    /// The sender's placement; 0 if it has none.
     pub placement_version: u64,
 }
 call!(24, Heartbeats => FromLeader<Bulletin>);
 
 impl Heartbeats {
-    /// All of its pulses, and the roster that it makes, given that of its base.
+    /// All of its heartbeats, and the roster that it makes, given that of its base.
     pub fn read(&self, base: &Roster) -> (Vec<DatedHeartbeat>, Roster) {
         let restored = self.abridged.iter().flat_map(|abridged| base.restore(abridged));
         let heartbeats: Vec<_> = restored.chain(self.heartbeats.iter().cloned()).collect();
@@ -107,17 +107,17 @@ impl Heartbeats {
 /// The leader's answer to [`Heartbeats`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Bulletin {
-    /// If not, the leader lacks the call's base. It has heard only the pulses in full, and has kept no roster.
+    /// If not, the leader lacks the call's base. It has heard only the heartbeats in full, and has kept no roster.
     pub is_understood: bool,
-    /// Whether nothing has happened for a while. The pulses of this call may then be followed by slow ones.
+    /// Whether nothing has happened for a while. The heartbeats of this call may then be followed by slow ones.
     pub is_at_rest: bool,
-    /// For the next pulses to quote.
+    /// For the next heartbeats to quote.
     pub beacon: Beacon,
-    /// What the sender's board lacks, if anything.
+    /// What the sender's placement lacks, if anything.
     pub news: Option<PlacementNews>,
 }
 
-/// Asks the leader which nodes last said that they hold a checkpoint, when its keepers do not.
+/// Asks the leader which nodes last said that they hold a checkpoint, when its checkpoint replicas do not.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Holders(pub Holding);
 call!(25, Holders => FromLeader<Vec<NodeId>>);

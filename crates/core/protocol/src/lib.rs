@@ -1,7 +1,7 @@
 //! What nodes say to each other, and how a call finds the leader of the log.
 //!
 //! Kinds 0 to 19 belong to the consensus under the log, 20 to 39 to the log's services, 40 to 59 to the workers, and
-//! 60 and 61 to the heartbeat. Reads are numbered from [`READ_KIND_MIN`](roundhouse_host::READ_KIND_MIN).
+//! 60 and 61 to the heartbeat. Reads are numbered from [`READ_KIND_MIN`](roundhouse_environment::READ_KIND_MIN).
 //!
 //! ```
 //! use std::time::Duration;

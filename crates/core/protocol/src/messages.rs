@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Job, LogIndex};
 
-/// When a letter is sent, in logical time. Stamps are ordered as a cell needs them.
+/// When a message is sent, in logical time. Stamps are ordered as a cell needs them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Stamp {
     /// The job before this one. The job's own batch is not known until its last page.
@@ -19,11 +19,11 @@ pub struct Stamp {
 /// A job is some pages of updates from a relay, and then some rounds among the cells.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Stage {
-    /// The letter is of a [`Conversion`](crate::Conversion), which ends where this job begins.
+    /// The message is of a [`Conversion`](crate::Conversion), which ends where this job begins.
     Conversion(u32),
-    /// The letter is a [`Page`].
+    /// The message is a [`Page`].
     Page(u32),
-    /// The letter is what a cell's step gave in this round.
+    /// The message is what a cell's step gave in this round.
     Round(Round),
 }
 
@@ -44,7 +44,7 @@ impl Stamp {
     }
 }
 
-/// Who sends a letter, whichever copy does the work.
+/// Who sends a message, whichever copy does the work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Sender {
     /// The relay of a diagonal.
@@ -69,7 +69,7 @@ pub struct Route {
 pub struct Message {
     /// When it was sent.
     pub stamp: Stamp,
-    /// The CRC-32 of the body. It guards the letter on disk, and shows up twins that disagree.
+    /// The CRC-32 of the body. It guards the message on disk, and shows up replicas that disagree.
     pub checksum: u32,
     /// What it says.
     pub body: Bytes,
@@ -80,7 +80,7 @@ pub struct Message {
 pub struct Page {
     /// The updates.
     pub records: Records,
-    /// The version of the board that a node must have acted on first, as they may need the room of cells that it stops.
+    /// The version of the placement that a node must have acted on first, as they may need the room of cells that it stops.
     pub fence: u64,
     /// Set if the cell is to be weighed after them, to the entry that asks for it.
     pub weigh: Option<LogIndex>,
@@ -88,7 +88,7 @@ pub struct Page {
     pub close: Option<(Job, FormatVersion)>,
 }
 
-/// A letter on its first, unconfirmed trip to a copy of its cell.
+/// A message on its first, unconfirmed trip to a copy of its cell.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Post(pub Route, pub Message);
 
@@ -96,16 +96,16 @@ impl Notice for Post {
     const KIND: u8 = 42;
 }
 
-/// From a copy to its twin: it has posted its letters of one stamp, so the twin need not stand in for it.
+/// From a copy to its peer replica: it has posted its messages of one stamp, so the peer replica need not stand in for it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Posted {
     /// Whose grid.
     pub measure: LayoutId,
-    /// Whose letters.
+    /// Whose messages.
     pub from: Sender,
-    /// Which letters.
+    /// Which messages.
     pub stamp: Stamp,
-    /// A hash of their checksums, which shows up twins that disagree.
+    /// A hash of their checksums, which shows up replicas that disagree.
     pub digest: u64,
 }
 
@@ -113,41 +113,41 @@ impl Notice for Posted {
     const KIND: u8 = 45;
 }
 
-/// Asks a copy of a sender for letters again. It has all that it sent since the stable checkpoint.
+/// Asks a copy of a sender for messages again. It has all that it sent since the stable checkpoint.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Resend {
-    /// Whose letters to whom.
+    /// Whose messages to whom.
     pub route: Route,
     /// The first that is wanted.
     pub start: Stamp,
-    /// How many bytes are wanted. The first letter is sent whatever its size, if need be in parts.
+    /// How many bytes are wanted. The first message is sent whatever its size, if need be in parts.
     pub bytes_max: u32,
-    /// How much of the first letter's body has come already.
+    /// How much of the first message's body has come already.
     pub offset: u64,
 }
 call!(43, Resend => Resent);
 
-/// Letters sent again.
+/// Messages sent again.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Resent {
     /// In order, and with none left out.
     pub messages: Vec<Message>,
     /// How far this copy of the sender has got.
     pub newest: Option<Stamp>,
-    /// Set if there is only one letter, whose body is a part that more follow.
+    /// Set if there is only one message, whose body is a part that more follow.
     pub has_more: bool,
 }
 
 impl Resent {
-    /// The longest part of a body. A letter that no frame holds cannot be posted, and is asked for like one that was lost.
+    /// The longest part of a body. A message that no frame holds cannot be posted, and is asked for like one that was lost.
     const PART_BYTES_MAX: usize = FRAME_BYTES_MAX / 3 * 2;
 
-    /// Whole `letters`.
+    /// Whole `messages`.
     pub fn new(messages: Vec<Message>, newest: Option<Stamp>) -> Self {
         Self { messages, newest, has_more: false }
     }
 
-    /// The part from `offset` on, if the first letter is one that goes in parts.
+    /// The part from `offset` on, if the first message is one that goes in parts.
     #[must_use]
     pub fn part(mut self, offset: u64) -> Self {
         if let Some(first) = self.messages.first_mut().filter(|first| first.body.len() > Self::PART_BYTES_MAX) {

@@ -38,17 +38,17 @@ pub struct Migration {
 }
 
 impl Placement {
-    /// The handover in which `measure` is the old layout.
+    /// The migration in which `measure` is the old layout.
     pub fn migration_from(&self, measure: LayoutId) -> Option<Migration> {
         self.migrations.iter().copied().find(|migration| migration.from == measure)
     }
 
-    /// The handover in which `measure` is the new layout.
+    /// The migration in which `measure` is the new layout.
     pub fn migration_to(&self, measure: LayoutId) -> Option<Migration> {
         self.migrations.iter().copied().find(|migration| migration.to == measure)
     }
 
-    /// Whether the old cells of `handover` still run.
+    /// Whether the old cells of `migration` still run.
     pub fn runs_old_cells(&self, migration: Migration) -> bool {
         !self.measures[&migration.from].replica_nodes.is_empty()
     }

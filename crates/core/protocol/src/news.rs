@@ -1,6 +1,6 @@
-//! What a node is told when its board is out of date.
+//! What a node is told when its placement is out of date.
 //!
-//! A board grows with the cluster, and changes twice for every checkpoint. Sent whole to the √N nodes that each sender
+//! A placement grows with the cluster, and changes twice for every checkpoint. Sent whole to the √N nodes that each sender
 //! serves, it would cost N^1.5 bytes each time. So only a node that starts, or a change of members or graphs, needs all of it.
 
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Checkpoint, Placement, Sender};
 
-/// Brings an older board up to date.
+/// Brings an older placement up to date.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PlacementNews {
     /// The whole of the newer one.
@@ -19,12 +19,12 @@ pub enum PlacementNews {
     Amendment(Amendment),
 }
 
-/// It usually comes with the answer to a pulse. The leader also sends it straight to a node that has been given work.
+/// It usually comes with the answer to a heartbeat. The leader also sends it straight to a node that has been given work.
 impl roundhouse_environment::Notice for PlacementNews {
     const KIND: u8 = 61;
 }
 
-/// All that has changed between two versions of the board, which have the same members and graphs.
+/// All that has changed between two versions of the placement, which have the same members and graphs.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Amendment {
     since_version: u64,
@@ -44,7 +44,7 @@ struct Moved {
 }
 
 impl PlacementNews {
-    /// What `board` has to tell a node whose own is of `known_version`, if anything.
+    /// What `placement` has to tell a node whose own is of `known_version`, if anything.
     pub fn of(placement: &Arc<Placement>, known_version: u64) -> Option<Self> {
         match known_version {
             known if known >= placement.version => None,
@@ -53,7 +53,7 @@ impl PlacementNews {
         }
     }
 
-    /// The board that follows `known`. `None` if this is old news, or was meant for a newer board than that.
+    /// The placement that follows `known`. `None` if this is old news, or was meant for a newer placement than that.
     pub fn update(self, known: Option<&Placement>) -> Option<Arc<Placement>> {
         match self {
             Self::Whole(placement) => known.is_none_or(|known| known.version < placement.version).then_some(placement),
@@ -85,7 +85,7 @@ impl Amendment {
         }
     }
 
-    /// It suits any board between its two versions, as it says where things are and not how they got there.
+    /// It suits any placement between its two versions, as it says where things are and not how they got there.
     fn apply_to(self, known: &Placement) -> Option<Placement> {
         let mut placement = (self.since_version..self.version).contains(&known.version).then(|| known.clone())?;
         placement.version = self.version;
@@ -96,7 +96,7 @@ impl Amendment {
             let part = placement.measures.get_mut(&measure)?;
             match sender {
                 Sender::Cell(cell) => {
-                    // An old layout that has been stopped has keepers only.
+                    // An old layout that has been stopped has checkpoint replicas only.
                     part.replica_nodes
                         .get_mut(cell.index())
                         .into_iter()

@@ -24,9 +24,9 @@ pub struct Placement {
     pub next_measure: LayoutId,
     /// The graphs that have two layouts in the catalogue just now.
     pub migrations: Vec<Migration>,
-    /// The version that last changed `nodes` or `handovers`, or which graphs there are.
+    /// The version that last changed `nodes` or `migrations`, or which graphs there are.
     pub members_version: u64,
-    /// For each cell and relay that has ever been moved, the version that last changed its runners or keepers.
+    /// For each cell and relay that has ever been moved, the version that last changed its replica nodes or checkpoint replicas.
     pub moved_versions: BTreeMap<(LayoutId, Sender), u64>,
     /// Each format that the cluster has had since the first, with the batch that was open when it began.
     #[serde(with = "Since::<15>")]
@@ -180,7 +180,7 @@ pub struct Holding {
     pub batch: Batch,
 }
 
-/// Asks the leader for the board. It first proves that it still leads, so no graph that was created before is missing.
+/// Asks the leader for the placement. It first proves that it still leads, so no graph that was created before is missing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetPlacement;
 call!(171, GetPlacement => FromLeader<Arc<Placement>>);

@@ -8,26 +8,26 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Placement, Watch, Watched};
 
-/// Asks for a committed board that is later than this version.
+/// Asks for a committed placement that is later than this version.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetStalePlacement(pub u64);
 call!(88, GetStalePlacement => StaleAnswer);
 
-/// The answer to [`GetStaleBoard`].
+/// The answer to [`GetStalePlacement`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum StaleAnswer {
-    /// The log has a leader, whose board the heartbeats will bring.
+    /// The log has a leader, whose placement the heartbeats will bring.
     HasLeader,
-    /// This node has no such board.
+    /// This node has no such placement.
     Nothing,
     /// It has.
     Found(StalePlacement),
 }
 
-/// A board that was committed, and may be far from the newest.
+/// A placement that was committed, and may be far from the newest.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StalePlacement {
-    /// The board.
+    /// The placement.
     #[serde(rename = "board")]
     pub placement: Arc<Placement>,
     /// What each measure had published by then.

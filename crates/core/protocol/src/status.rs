@@ -116,7 +116,7 @@ pub enum CheckpointWeight {
 pub struct NotedLayout {
     /// The layout's number.
     pub measure: LayoutId,
-    /// Its part of the board, at some time.
+    /// Its part of the placement, at some time.
     pub part: LayoutPlacement,
 }
 

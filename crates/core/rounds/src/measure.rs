@@ -32,7 +32,7 @@ pub struct Setup {
 /// its inbox and its outbox, is at most the last [`Outcome::cell_bytes`] (at first [`Measure::empty`]'s) plus what
 /// [`Measure::reserve`] has charged that cell since, plus the [`Ramp`] on the busiest cell's charges. Deletions are
 /// charged nothing, so that a full cluster takes them. The next outcome asks for no more than that either.
-/// [`Need::claim_bytes`] adds it up, and holds it under the ramp's ceiling if there is one.
+/// [`Need::reservation_bytes`] adds it up, and holds it under the ramp's ceiling if there is one.
 ///
 /// Charges are for the worst case, and most are handed back when the job ends. If the log cannot wait for that, it has
 /// the cells [weigh](Cell::weigh) what they have applied so far. The promise then holds from the [`Need`] that they find.

@@ -10,7 +10,7 @@ use crate::limits::{ENTRIES_MAX, MANUAL_UPDATES_MIN};
 use crate::precedence::key;
 use crate::{ClusterState, DIAGONAL_UPDATES_MAX, REQUESTS_PER_ENTRY_MAX};
 
-/// What the ledger would do with a request.
+/// What the cluster state would do with a request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Verdict {
     /// Apply it.

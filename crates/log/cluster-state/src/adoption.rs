@@ -30,7 +30,7 @@ impl ClusterState {
         self.adoptions_after_cut(remains, self.cut())
     }
 
-    /// The same for a log that is cut at the entry `cut`. If it has lost its end, that may be later than this ledger allows.
+    /// The same for a log that is cut at the entry `cut`. If it has lost its end, that may be later than this cluster state allows.
     pub fn adoptions_after_cut(&self, remains: &Remains, cut: u64) -> Vec<Command> {
         let (vacancies, mut cluster_state) = (self.vacancies(remains), Cow::Borrowed(self));
         vacancies.iter().for_each(|&(measure, to)| cluster_state.to_mut().vacate(measure, to));
@@ -218,7 +218,7 @@ impl ClusterState {
         }
     }
 
-    /// The duties that `noted` gives out. Those whose nodes have all left go round the workers, and the leader moves them on.
+    /// The assignments that `noted` gives out. Those whose nodes have all left go round the workers, and the leader moves them on.
     pub(crate) fn assignments_as_noted(&self, measure: LayoutId, noted: &LayoutPlacement) -> Vec<(NodeId, Assignment)> {
         let is_worker = |node: &NodeId| self.placement_state.is_worker(*node);
         let (mut stand_ins, mut assignments) =

@@ -1,7 +1,7 @@
 //! What a graph can be rebuilt from, given a log and some checkpoints that need not be of the same time.
 //!
 //! A graph is a checkpoint and the requests after it. So a checkpoint stands to the log in one of three ways, which are a [`Fit`].
-//! A forced recovery and a salvage both choose by that. Nothing here changes the ledger.
+//! A forced recovery and a salvage both choose by that. Nothing here changes the cluster state.
 
 use std::sync::Arc;
 

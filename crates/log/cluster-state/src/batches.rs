@@ -52,7 +52,7 @@ impl ClusterState {
         }
     }
 
-    /// Whether `track` may be given claims. Their job cannot wait, as any graph may end their batch at any time.
+    /// Whether `layout_state` may be given claims. Their job cannot wait, as any graph may end their batch at any time.
     /// So they are taken only while the caps on jobs and results have a place for it.
     pub(crate) fn has_place_for_claims(&self, layout_state: &LayoutState) -> bool {
         let job_count = layout_state.in_flight.len();
@@ -68,7 +68,7 @@ impl ClusterState {
         self.layout_state(measure).newest_job()
     }
 
-    /// Whether `track` must wait for a checkpoint, because of the jobs that the ledger keeps for a replay.
+    /// Whether `layout_state` must wait for a checkpoint, because of the jobs that the cluster state keeps for a replay.
     pub(crate) fn has_too_many_jobs(&self, layout_state: &LayoutState) -> bool {
         let (count, all_count) =
             (layout_state.trail.job_count(), || self.layout_states.values().map(|it| it.trail.job_count()));

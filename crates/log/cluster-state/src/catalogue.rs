@@ -1,7 +1,7 @@
 //! Creating and dropping graphs.
 //!
 //! A graph's number is never used again. So whatever is still on its way for a dropped graph, be it a request, a report
-//! or a move, names a number that the ledger lacks, and does nothing.
+//! or a move, names a number that the cluster state lacks, and does nothing.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,7 +24,7 @@ use crate::{Assignment, Closing, ClusterState, Task};
 /// Under manual batches, graphs start on the widest grid until there are this many.
 const WIDE_GRAPHS_MAX: usize = 4;
 
-/// All that the ledger needs to start a graph. It builds no measure itself.
+/// All that the cluster state needs to start a graph. It builds no measure itself.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NewGraph {
     /// Its name.
@@ -50,7 +50,7 @@ impl NewGraph {
         (all_bytes / (self.policy.grid.cell_count() * self.policy.copies) as u64).min(self.layout.setup.cell_bytes_max)
     }
 
-    /// The first claim of each of its cells.
+    /// The first reservation of each of its cells.
     pub(crate) fn reservation_bytes(&self) -> u64 {
         self.promised_bytes().max(self.empty.cell_bytes)
     }
@@ -160,7 +160,7 @@ impl ClusterState {
         Ok(Created { batch: created, is_new: true })
     }
 
-    /// Whether the `members` are still workers, and have room for the new `duties`.
+    /// Whether the `members` are still workers, and have room for the new `assignments`.
     pub(crate) fn can_place(
         &self,
         mut assignments: impl Iterator<Item = (NodeId, Assignment)>,

@@ -60,10 +60,10 @@ pub struct ClusterState {
     pub(crate) applies_retries_twice: bool,
 }
 
-/// How a report of a finished job stands to the ledger.
+/// How a report of a finished job stands to the cluster state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standing {
-    /// An earlier job must be published first, or this ledger does not know the job.
+    /// An earlier job must be published first, or this cluster state does not know the job.
     Early,
     /// It is the next to be published.
     Next,
@@ -74,7 +74,7 @@ pub enum Standing {
 }
 
 impl ClusterState {
-    /// The ledger of a new cluster, whose measures have the given outcomes for the empty graph.
+    /// The cluster state of a new cluster, whose measures have the given outcomes for the empty graph.
     pub fn new(plan: &Plan, empty: &[Outcome]) -> Self {
         let layout_state = |(measure, empty)| (measure, LayoutState::new(plan.policy(measure), empty, Batch(0), 0));
         Self {
@@ -107,16 +107,16 @@ impl ClusterState {
 
     /// A stand-in until the log's first [`Command::Found`]. Nothing may be decided by it.
     ///
-    /// Log nodes could not each make the first ledger for themselves: they may draw different seeds, and one that replays
+    /// Log nodes could not each make the first cluster state for themselves: they may draw different seeds, and one that replays
     /// the log from its start may have been given other memory since.
-    /// `history` is a random number, which the cluster takes if this ledger becomes its first.
+    /// `history` is a random number, which the cluster takes if this cluster state becomes its first.
     #[must_use]
     pub fn provisional(mut self, history: u64) -> Self {
         Arc::make_mut(&mut self.placement_state.placement).history = history;
         Self { is_founded: false, ..self }
     }
 
-    /// The entry that makes this ledger the cluster's, if it is provisional.
+    /// The entry that makes this cluster state the cluster's, if it is provisional.
     pub fn founding(&self) -> Option<Command> {
         (!self.is_founded).then(|| Command::Found(Box::new(self.clone())))
     }
@@ -307,7 +307,7 @@ impl ClusterState {
 
     /// The first entries after `after` that matter to `measure`.
     pub fn stretch(&self, measure: LayoutId, after: LogIndex) -> Result<Stretch, FeedError> {
-        // A ledger that is behind may not have heard of the graph yet.
+        // A cluster state that is behind may not have heard of the graph yet.
         let missing = if measure < self.placement().next_measure { FeedError::Cut } else { FeedError::Unable };
         self.layout_states.get(&measure).ok_or(missing)?.trail.stretch(after, self.end.index, &self.skips)
     }

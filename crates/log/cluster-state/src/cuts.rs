@@ -1,6 +1,6 @@
 //! Where the log may be cut.
 //!
-//! The log can only be cut where its nodes saved the ledger, and that must be arranged as the entry is applied. So
+//! The log can only be cut where its nodes saved the cluster state, and that must be arranged as the entry is applied. So
 //! *cut points* are laid down ahead, and the newest one before every entry that is still needed becomes the *cut*.
 
 use std::collections::VecDeque;

@@ -138,7 +138,7 @@ impl ClusterState {
             .or_else(|| unfinished().map(Command::WindDown))
     }
 
-    /// The cap on graphs bounds the board and the heartbeats, which list the dropped ones too.
+    /// The cap on graphs bounds the placement and the heartbeats, which list the dropped ones too.
     fn are_too_many(&self, dropped: &[LayoutId]) -> bool {
         let kept_bytes: u64 = dropped.iter().map(|&measure| self.layout_state(measure).state_bytes()).sum();
         let workers = self.placement_state.members.iter().filter(|&(&node, _)| self.placement_state.is_worker(node));

@@ -22,7 +22,7 @@ pub struct Entry {
     pub command: Command,
 }
 
-/// A reading of the ledger's clock, which only leaders advance, and never faster than real time.
+/// A reading of the cluster state's clock, which only leaders advance, and never faster than real time.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Timestamp {
     /// The time.
@@ -31,7 +31,7 @@ pub struct Timestamp {
     pub committed: u64,
 }
 
-/// One change to the ledger.
+/// One change to the cluster state.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     /// Judges up to [`REQUESTS_PER_ENTRY_MAX`](crate::REQUESTS_PER_ENTRY_MAX) requests, one after another.
@@ -78,7 +78,7 @@ pub enum Command {
     SaveExport(LayoutId, Vec<Move>),
     /// Changes how much memory some nodes have.
     Resize(Vec<Resized>),
-    /// Replaces a [provisional](Ledger::provisional) ledger by the first leader's.
+    /// Replaces a [provisional](ClusterState::provisional) cluster state by the first leader's.
     Found(Box<ClusterState>),
     /// Notes that a measure's job keeps failing. No batch waits for it until it has published again.
     Halt(LayoutId),
@@ -142,7 +142,7 @@ pub enum Answer {
     Dropped(Result<(), DropError>),
     /// What became of a [`Command::Undrop`].
     Undropped(Result<Batch, UndropError>),
-    /// A [`Command::Regrid`] or a [`Command::Resize`] no longer fitted, and did nothing.
+    /// A [`Command::MigrationPlan`] or a [`Command::Resize`] no longer fitted, and did nothing.
     Declined,
     /// Any other command was carried out, as far as it still made sense.
     Noted,

@@ -1,20 +1,20 @@
 //! Taking room back from a node that does not say that it has let go of it.
 //!
-//! A node that is cut off from the leader may still run cells that the board has taken from it, and yet be sent updates.
+//! A node that is cut off from the leader may still run cells that the placement has taken from it, and yet be sent updates.
 //! If their room went to its other cells, it would pass its cap. So the entry that frees the room also sets a *fence*: no
-//! cell applies a later update until its node has acted on a given version of the board.
+//! cell applies a later update until its node has acted on a given version of the placement.
 
 use roundhouse_protocol::LogIndex;
 use serde::{Deserialize, Serialize};
 
 use crate::ClusterState;
 
-/// The entries that have set a fence, each with its version of the board. Both rise.
+/// The entries that have set a fence, each with its version of the placement. Both rise.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Fences(Vec<(u64, u64)>);
 
 impl Fences {
-    /// The board that a node must have acted on before it applies the updates of an entry after the cut.
+    /// The placement that a node must have acted on before it applies the updates of an entry after the cut.
     pub fn at(&self, LogIndex(index): LogIndex) -> u64 {
         self.0.iter().rfind(|&&(set_at, _)| set_at < index).map_or(0, |&(_, version)| version)
     }

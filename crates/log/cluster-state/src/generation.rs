@@ -34,7 +34,7 @@ impl ClusterState {
         self.newest_job(measure).generation() < self.generation() || self.lacks_readable_job(measure)
     }
 
-    /// Whether any cell has reported on `measure`. A graph's first result is the ledger's own, and proves nothing.
+    /// Whether any cell has reported on `measure`. A graph's first result is the cluster state's own, and proves nothing.
     pub(crate) fn has_reported(&self, measure: LayoutId) -> bool {
         self.newest(measure) > self.placement().measures[&measure].graph.created
     }

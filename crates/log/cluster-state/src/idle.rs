@@ -1,8 +1,8 @@
 //! Which graphs are idle.
 //!
 //! A relay keeps calls waiting at the log, and a cell asks its relay about once a second, because a lone update's messages
-//! may be lost with none to follow. Over many graphs that adds up. So the board says which graphs have nothing coming,
-//! and their copies wait for the board to change. Heartbeats bring every change of it, whatever else is lost.
+//! may be lost with none to follow. Over many graphs that adds up. So the placement says which graphs have nothing coming,
+//! and their copies wait for the placement to change. Heartbeats bring every change of it, whatever else is lost.
 
 use roundhouse_model::{Batch, LayoutId};
 
@@ -13,7 +13,7 @@ use crate::layout_state::LayoutState;
 const IDLE_AFTER_MS: u64 = 10_000;
 
 impl ClusterState {
-    /// The graphs of which the board should say otherwise at `now_ms`, with what it should say.
+    /// The graphs of which the placement should say otherwise at `now_ms`, with what it should say.
     pub(crate) fn idle_changes(&self, now_ms: u64) -> Vec<(LayoutId, Option<Batch>)> {
         let parts = self.placement().measures.iter().zip(self.layout_states.values());
         // The first two graphs follow the batches of all the others.
@@ -26,7 +26,7 @@ impl ClusterState {
         states.filter(|(_, said, state)| said != state).map(|(measure, _, state)| (measure, state)).collect()
     }
 
-    /// Brings the board up to date in the entry that has just been applied.
+    /// Brings the placement up to date in the entry that has just been applied.
     pub(crate) fn note_idle(&mut self) {
         for (measure, state) in self.idle_changes(self.now_ms) {
             self.placement_state.edit(measure).idle_after = state;

@@ -64,7 +64,7 @@ pub(crate) struct LayoutState {
     pub wear: Wear,
     /// The newest result that came after very many updates, until the cells are told to forget those before it.
     churned: Option<Batch>,
-    /// What [`Track::published_updates`] was then.
+    /// What [`LayoutState::published_updates`] was then.
     churned_updates: u64,
     pub needs: Needs,
     pub results: Results,
@@ -82,7 +82,7 @@ pub(crate) struct InFlight {
     opened_ms: Option<u64>,
     /// How many updates had been saved by its close.
     saved_updates: u64,
-    /// What [`Track::fingerprint`] was then.
+    /// What [`LayoutState::fingerprint`] was then.
     fingerprint: u32,
 }
 
@@ -107,7 +107,7 @@ pub(crate) struct Wear {
 }
 
 impl LayoutState {
-    /// The track of a graph that is empty at the batch `created`, and was created by the entry `index`.
+    /// The layout state of a graph that is empty at the batch `created`, and was created by the entry `index`.
     pub fn new(policy: Policy, empty: &Outcome, created: Batch, index: u64) -> Self {
         Self {
             policy,
@@ -335,9 +335,9 @@ impl LayoutState {
         if self.has_updates { self.saved_updates - closed } else { 0 }
     }
 
-    /// The track of the graph's next layout, whose cells have `need`, and the entry after which its relays start.
+    /// The layout state of the graph's next layout, whose cells have `need`, and the entry after which its relays start.
     ///
-    /// It takes over the results and the open batch. `former` is this track's number, and the entry that ends it.
+    /// It takes over the results and the open batch. `former` is this layout state's number, and the entry that ends it.
     pub fn successor(
         &mut self,
         policy: Policy,
@@ -369,7 +369,7 @@ impl LayoutState {
         (successor, start)
     }
 
-    /// This track under another `policy`, with the jobs of the layout that it has `left` in place of its import.
+    /// This layout state under another `policy`, with the jobs of the layout that it has `left` in place of its import.
     ///
     /// No job ends in a checkpoint. The trail begins with that of the `stable` one, so it is for an adoption to drop.
     pub fn relaid(&self, left: Option<(LayoutId, &Self)>, policy: Policy, stable: Option<Batch>) -> Self {

@@ -1,10 +1,10 @@
 //! The state that the log replicates, and the decisions that its leader makes.
 //!
 //! Whatever depends on time or luck is decided once, by the leader, and written down as an [`Entry`]. Every log node
-//! applies the same entries to its [`Ledger`], which gives requests their receipts, cuts them into batches, reserves
+//! applies the same entries to its [`ClusterState`], which gives requests their receipts, cuts them into batches, reserves
 //! room for them, and records what is published and who does which work. Nothing here has a clock, a socket or a file.
 //!
-//! The leader's decisions ([`leader`]) may be late, stale or repeated. Safety rests only on what the ledger checks as
+//! The leader's decisions ([`leader`]) may be late, stale or repeated. Safety rests only on what the cluster state checks as
 //! it applies them.
 //!
 //! ```

@@ -1,7 +1,7 @@
-//! Every cap of the ledger, and what happens at it.
+//! Every cap of the cluster state, and what happens at it.
 //!
 //! These decide which requests are applied, so all log nodes must use the same ones for the same entries. That is why
-//! the two that can be configured reach the ledger through the log, and never straight from a file.
+//! the two that can be configured reach the cluster state through the log, and never straight from a file.
 
 use std::ops::RangeInclusive;
 
@@ -61,7 +61,7 @@ impl ClusterState {
         self.within_leeway(ALL_RESULTS_MAX)
     }
 
-    /// How many times further apart than usual clients' closes must be, once the ledger [is short of results](Self::is_short_of_results).
+    /// How many times further apart than usual clients' closes must be, once the cluster state [is short of results](Self::is_short_of_results).
     pub fn results_scarcity(&self) -> u32 {
         ALL_RESULTS_MAX.end().div_ceil(self.all_results_max()) as u32
     }
@@ -91,7 +91,7 @@ pub(crate) fn checkpoint_every_expired_updates(state_bytes: u64) -> u64 {
 
 /// It is also due after this much work, which a replay would repeat, by cells that take `cell_bytes`.
 ///
-/// Small cells are cheap to save, so they are saved often. Without a twin, every cell waits for the replay, and a
+/// Small cells are cheap to save, so they are saved often. Without a peer replica, every cell waits for the replay, and a
 /// measure that publishes every batch has less than a second for it.
 pub(crate) fn checkpoint_every_work_ms(cell_bytes: u64, policy: Policy) -> u64 {
     let work_ms = (cell_bytes * 1_000 / MIB).clamp(5_000, 25_000);

@@ -22,7 +22,7 @@ impl ClusterState {
         self.fits(nodes.iter().map(|&(node, _, budget)| (node, budget)), &self.reservations())
     }
 
-    /// Whether each node would have room for its `claims` with another budget. More room than now always counts as enough.
+    /// Whether each node would have room for its `reservations` with another budget. More room than now always counts as enough.
     pub(crate) fn fits(
         &self,
         mut budgets: impl Iterator<Item = (NodeId, Budget)>,

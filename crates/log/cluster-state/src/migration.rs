@@ -1,12 +1,12 @@
 //! Moving a graph to another layout.
 //!
-//! A new layout is a new track, with a number, cells and checkpoints of its own. One entry ends the old track's jobs and
+//! A new layout is a new layout state, with a number, cells and checkpoints of its own. One entry ends the old layout state's jobs and
 //! gives all later updates to the new one. That begins with a job of the same batch as the old one's last, whose input
 //! is the old cells' export, and which is never published. So the new cells are a function of the log like any others.
 //!
-//! The leader accepts that job only if it comes to the edges, the digest and the claims of the old track's last result.
+//! The leader accepts that job only if it comes to the edges, the digest and the claims of the old layout state's last result.
 //!
-//! The old track stays until the new one has a stable checkpoint, because until then a new cell that is lost needs the
+//! The old layout state stays until the new one has a stable checkpoint, because until then a new cell that is lost needs the
 //! export again, and an export that is lost needs a replay of its old cell.
 
 use std::collections::BTreeMap;
@@ -24,7 +24,7 @@ use crate::{Assignment, Closing, ClusterState, FirstPlacement, Move, Standing};
 /// A graph whose import has been refused this often has halted, although it goes on trying.
 const REFUSED_IMPORTS_MAX: usize = 3;
 
-/// All that the ledger needs to give a graph another layout.
+/// All that the cluster state needs to give a graph another layout.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MigrationPlan {
     /// Its present layout.
@@ -49,7 +49,7 @@ impl ClusterState {
         Vec::from_iter(self.measures().filter(|&measure| self.is_graph(measure))).into_iter()
     }
 
-    /// Whether `measure` is one of [`Ledger::graphs`].
+    /// Whether `measure` is one of [`ClusterState::graphs`].
     pub fn is_graph(&self, measure: LayoutId) -> bool {
         self.has(measure) && !self.is_dropped(measure) && self.placement().migration_from(measure).is_none()
     }
@@ -72,7 +72,7 @@ impl ClusterState {
         !self.layout_state(measure).is_halted && !self.has_adopted(measure) && self.unweighed().next().is_none()
     }
 
-    /// Begins a handover in the entry that has just been counted, and says whether that was still possible.
+    /// Begins a migration in the entry that has just been counted, and says whether that was still possible.
     pub(crate) fn migration_plan(&mut self, migration_plan: &MigrationPlan) -> bool {
         let (from, to) = (migration_plan.from, self.placement().next_measure);
         if !self.is_graph(from) || self.is_moving() || !self.can_export(from) {
@@ -122,21 +122,21 @@ impl ClusterState {
         let old_part = self.placement_state.edit(from);
         old_part.pending = saved_as.or(old_part.pending);
         self.placement_state.edit_migrations().push(Migration { from, to, saved_as, is_imported: false });
-        // With nothing to export, the handover ends here: a node stops the old cells and then starts the new ones.
+        // With nothing to export, the migration ends here: a node stops the old cells and then starts the new ones.
         if !has_import {
             self.remove_layout_state(from);
         }
         true
     }
 
-    /// The most that a new cell of `regrid` needs for all updates so far.
+    /// The most that a new cell of `migration_plan` needs for all updates so far.
     pub(crate) fn need_by_now(&self, migration_plan: &MigrationPlan) -> Need {
         let later_updates =
             self.layout_state(migration_plan.from).saved_updates.saturating_sub(migration_plan.saved_updates);
         migration_plan.need.after(later_updates.saturating_mul(migration_plan.update_bytes))
     }
 
-    /// Makes a leader's copy of the ledger what it would be once `regrid` is over, and says whether that is possible.
+    /// Makes a leader's copy of the cluster state what it would be once `migration_plan` is over, and says whether that is possible.
     pub(crate) fn assume_moved(&mut self, migration_plan: &MigrationPlan) -> bool {
         let is_possible = self.migration_plan(migration_plan);
         if is_possible && self.has(migration_plan.from) {
@@ -194,7 +194,7 @@ impl ClusterState {
         is_import.then(|| self.layout_state(report.measure).results.newest_summary())
     }
 
-    /// Has the two layouts of a handover take turns in their nodes' memory from now on, and makes `moves` into that room.
+    /// Has the two layouts of a migration take turns in their nodes' memory from now on, and makes `moves` into that room.
     pub(crate) fn save_export(&mut self, from: LayoutId, moves: &[Move]) {
         if self.placement().migration_from(from).is_none_or(|migration| migration.saved_as.is_some()) {
             return;
@@ -211,7 +211,7 @@ impl ClusterState {
         moves.iter().for_each(|&step| self.make_move(step));
     }
 
-    /// The members as they would be without the duties of `measure`.
+    /// The members as they would be without the assignments of `measure`.
     pub(crate) fn members_without(&self, measure: LayoutId) -> BTreeMap<NodeId, Member> {
         let mut members = self.placement_state.members.clone();
         members.values_mut().for_each(|member| member.forget(measure));
@@ -261,7 +261,7 @@ impl ClusterState {
         (part.stable.batch, part.pending) = (export, None);
     }
 
-    /// Takes one layout out of the catalogue, with any handover that it is the old one of.
+    /// Takes one layout out of the catalogue, with any migration that it is the old one of.
     pub(crate) fn remove_layout_state(&mut self, measure: LayoutId) {
         self.placement_state.remove_graph(measure, &self.reservations());
         self.layout_states.remove(&measure);

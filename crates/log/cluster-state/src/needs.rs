@@ -11,10 +11,10 @@ use roundhouse_protocol::Request;
 use roundhouse_rounds::{Need, Outcome};
 use serde::{Deserialize, Serialize};
 
-/// The claim of a cell whose need is not known. No node has that much room, and sums of it do not overflow.
+/// The reservation of a cell whose need is not known. No node has that much room, and sums of it do not overflow.
 const UNKNOWN_RESERVATION_BYTES: u64 = 1 << 46;
 
-/// Which parts of a cell's claim are counted. Each includes those before it.
+/// Which parts of a cell's reservation are counted. Each includes those before it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Depth {
     /// What the cells have said that they need.
@@ -27,14 +27,14 @@ pub(crate) enum Depth {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Needs {
-    /// As of the newest result, or of a weighing since.
+    /// As of the newest result, or of a usage probe since.
     settled: Need,
-    /// The most that a weighing has found, unless something may have been deleted since its batch was opened.
+    /// The most that a usage probe has found, unless something may have been deleted since its batch was opened.
     ///
-    /// A weighing errs a little on the safe side. Were that handed back with the result, an insert that got 507 in an
+    /// A usage probe errs a little on the safe side. Were that handed back with the result, an insert that got 507 in an
     /// open batch might be taken after the close. So full stays full until something is deleted.
     floor: Option<Box<Need>>,
-    /// The least claim of a cell whose graph is being restored: what it needed in the cluster that it came from.
+    /// The least reservation of a cell whose graph is being restored: what it needed in the cluster that it came from.
     pub promised_bytes: u64,
     /// The most that any cell needed in a published job since the stable checkpoint.
     peak_bytes: u64,
@@ -134,7 +134,7 @@ impl Needs {
         }
     }
 
-    /// Makes the open batch's reservations a job's. A weighing is then of no more use.
+    /// Makes the open batch's reservations a job's. A usage probe is then of no more use.
     pub fn close(&mut self) {
         let job_bytes =
             self.take_open_bytes() + self.usage_probe.take().map_or(0, |usage_probe| usage_probe.reserved_bytes);
@@ -158,12 +158,12 @@ impl Needs {
         self.settled = self.settled.after(self.jobs_bytes.pop_front().expect("a skipped job was closed"));
     }
 
-    /// Whether a weighing could start now, and might hand something back or end a guess. The cells must be through with earlier jobs.
+    /// Whether a usage probe could start now, and might hand something back or end a guess. The cells must be through with earlier jobs.
     pub fn can_weigh(&self) -> bool {
         self.jobs_bytes.is_empty() && self.usage_probe.is_none() && (self.open_bytes_max(&[]) > 0 || self.is_guess)
     }
 
-    /// The entry that asked for the weighing that is under way.
+    /// The entry that asked for the usage probe that is under way.
     pub fn usage_probe(&self) -> Option<u64> {
         self.usage_probe.map(|usage_probe| usage_probe.index)
     }
@@ -172,13 +172,13 @@ impl Needs {
         self.usage_probe = Some(UsageProbe { index, reserved_bytes: self.take_open_bytes() });
     }
 
-    /// Hands back the reservations before the entry `index`, if that is the weighing under way.
+    /// Hands back the reservations before the entry `index`, if that is the usage probe under way.
     pub fn end_usage_probe(&mut self, index: u64, mut found: Need) {
         let Some(UsageProbe { reserved_bytes, .. }) = self.usage_probe.take_if(|it| it.index == index) else { return };
         // A replay of the open batch starts from the last result's need, and no checkpoint can come between the two.
         found.cell_bytes = found.cell_bytes.max(self.settled.reservation_bytes(0));
-        // Both are true bounds, unless one is a guess. A weighing's margin may be more than a small reservation was, and
-        // no claim may grow.
+        // Both are true bounds, unless one is a guess. A usage probe's margin may be more than a small reservation was, and
+        // no reservation may grow.
         let (granted, open_bytes) = (self.settled.after(reserved_bytes), self.open_bytes_max(&[]));
         let is_closer = std::mem::take(&mut self.is_guess)
             || found.reservation_bytes(open_bytes) <= granted.reservation_bytes(open_bytes);
@@ -222,7 +222,7 @@ impl Needs {
         earlier_bytes.fold(self.open_bytes_max(more_bytes), u64::saturating_add)
     }
 
-    /// The claim of a cell in which `reserved_bytes` are reserved.
+    /// The reservation of a cell in which `reserved_bytes` are reserved.
     pub fn reservation_bytes(&self, reserved_bytes: u64, depth: Depth) -> u64 {
         self.own_reservation_bytes(reserved_bytes, depth).max(self.promised_bytes)
     }

@@ -1,4 +1,4 @@
-//! The members, and who does which work: the board, and the same again by node.
+//! The members, and who does which work: the placement, and the same again by node.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -16,7 +16,7 @@ use crate::room::Reservations;
 /// A kind of work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Task {
-    /// Running a copy of a cell. A runner always keeps the cell's checkpoints too.
+    /// Running a copy of a cell. A replica node always keeps the cell's checkpoints too.
     Run,
     /// Running a copy of a diagonal's relay.
     Relay,
@@ -38,11 +38,11 @@ pub struct Assignment {
 /// One step of a change of placement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Move {
-    /// Gives a node a duty, if it still has the room.
+    /// Gives a node an assignment, if it still has the room.
     Give(NodeId, Assignment),
-    /// Takes a duty from a node. The room stays taken until a [`Move::Release`].
+    /// Takes an assignment from a node. The room stays taken until a [`Move::Release`].
     Take(NodeId, Assignment),
-    /// Frees the room of what had been taken from a node by the board of this version, on which it has acted.
+    /// Frees the room of what had been taken from a node by the placement of this version, on which it has acted.
     Release(NodeId, u64),
     /// The same for a node that is not heard from, behind a [fence](crate::Fences).
     Reclaim(NodeId),
@@ -75,25 +75,25 @@ pub(crate) struct PlacementState {
     retired: BTreeSet<NodeId>,
 }
 
-/// One node's part of the board.
+/// One node's part of the placement.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Member {
     pub budget: Budget,
     pub assignments: Vec<Assignment>,
-    /// Duties that it may still be doing: a node that was cut off goes on with its cells, and they go on growing.
+    /// Assignments that it may still be doing: a node that was cut off goes on with its cells, and they go on growing.
     pub vacated: Vec<Assignment>,
-    /// The board that last added to those.
+    /// The placement that last added to those.
     vacated_version: u64,
-    /// The claims of the cells of dropped graphs that it may still be running, each after the board that dropped them.
+    /// The reservations of the cells of dropped graphs that it may still be running, each after the placement that dropped them.
     pub dropped: Vec<(u64, u64)>,
-    /// The duties that it was given after the first board, and by which.
+    /// The assignments that it was given after the first placement, and by which.
     given_versions: Vec<(Assignment, u64)>,
     pub is_draining: bool,
     /// When it was last given a cell, unless that was at the start, or when a move left it with too many.
     pub given_cell_ms: Option<u64>,
     /// Whether no fault was the cause of that: see [`Move::NoteBalance`].
     pub is_given_for_balance: bool,
-    /// The cells that the first board gave it.
+    /// The cells that the first placement gave it.
     first_cells: Vec<Assignment>,
 }
 
@@ -110,7 +110,7 @@ impl Assignment {
         }
     }
 
-    /// The duty of the same cell with another task.
+    /// The assignment of the same cell with another task.
     pub(crate) fn with(self, task: Task) -> Self {
         Self { task, ..self }
     }
@@ -133,7 +133,7 @@ impl Member {
         }
     }
 
-    /// The duties of one kind that may be taking its memory.
+    /// The assignments of one kind that may be taking its memory.
     pub fn tenants(&self, task: Task) -> impl Iterator<Item = Assignment> {
         self.assignments.iter().chain(&self.vacated).copied().filter(move |assignment| assignment.task == task)
     }
@@ -147,7 +147,7 @@ impl Member {
         self.dropped_bytes() > self.quota_bytes() / 8
     }
 
-    /// The boards that it has yet to act on before all the room that was taken from it is free.
+    /// The placements that it has yet to act on before all the room that was taken from it is free.
     pub fn owed_versions(&self) -> impl Iterator<Item = u64> {
         let vacated = (!self.vacated.is_empty()).then_some(self.vacated_version);
         self.dropped.iter().map(|&(version, _)| version).chain(vacated)
@@ -170,12 +170,12 @@ impl Member {
         self.given_cell_ms.filter(|_| self.tenants(Task::Run).any(|one| has_sibling(one) || is_guest(one)))
     }
 
-    /// The board since which it has had `duty`. An older pulse may tell of a copy that it has dropped in between.
+    /// The placement since which it has had `assignment`. An older heartbeat may tell of a copy that it has dropped in between.
     pub fn given_version(&self, assignment: Assignment) -> u64 {
         self.given_versions.iter().find(|&&(given, _)| given == assignment).map_or(1, |&(_, version)| version)
     }
 
-    /// Whether the first board gave it some cell of the same measure, but not this one.
+    /// Whether the first placement gave it some cell of the same measure, but not this one.
     pub fn is_home_of_another(&self, assignment: Assignment) -> bool {
         !self.first_cells.contains(&assignment)
             && self.first_cells.iter().any(|first| first.measure == assignment.measure)
@@ -191,7 +191,7 @@ impl Member {
         }
     }
 
-    /// Drops every trace of the duties of `measure`.
+    /// Drops every trace of the assignments of `measure`.
     pub fn forget(&mut self, measure: LayoutId) {
         let stays = |assignment: &Assignment| assignment.measure != measure;
         [&mut self.assignments, &mut self.vacated, &mut self.first_cells]
@@ -225,7 +225,7 @@ impl PlacementState {
         placement_state
     }
 
-    /// Every duty: for each measure its cells, its relays and its checkpoints.
+    /// Every assignment: for each measure its cells, its relays and its checkpoints.
     pub fn assignments(&self) -> impl Iterator<Item = Assignment> {
         self.placement.measures.iter().flat_map(|(&measure, placement)| {
             let tasks = [
@@ -239,7 +239,7 @@ impl PlacementState {
         })
     }
 
-    /// Whether there is such a duty. There is not if its graph has been dropped, or its layout stopped.
+    /// Whether there is such an assignment. There is not if its graph has been dropped, or its layout stopped.
     fn has_assignment(&self, assignment: Assignment) -> bool {
         self.placement
             .measures
@@ -247,7 +247,7 @@ impl PlacementState {
             .is_some_and(|part| assignment.task == Task::Keep || !part.replica_nodes.is_empty())
     }
 
-    /// The nodes that have `duty`.
+    /// The nodes that have `assignment`.
     pub fn holders(&self, assignment: Assignment) -> &[NodeId] {
         let placement = &self.placement.measures[&assignment.measure];
         match assignment.task {
@@ -257,7 +257,7 @@ impl PlacementState {
         }
     }
 
-    /// Whether `duty` is a cell that runs on some node that the first board did not give it to.
+    /// Whether `assignment` is a cell that runs on some node that the first placement did not give it to.
     pub fn is_away_from_home(&self, assignment: Assignment) -> bool {
         assignment.task == Task::Run
             && self.holders(assignment).iter().any(|node| !self.members[node].first_cells.contains(&assignment))
@@ -272,19 +272,19 @@ impl PlacementState {
         self.entry(node).is_some_and(|entry| entry.roles.worker) && !self.members[&node].is_draining
     }
 
-    /// One measure's part of the next version of the board.
+    /// One measure's part of the next version of the placement.
     pub fn edit(&mut self, measure: LayoutId) -> &mut LayoutPlacement {
         self.next_placement().measures.get_mut(&measure).expect("the graph is in the catalogue")
     }
 
-    /// The catalogue of the next version of the board, which every node is then sent whole.
+    /// The catalogue of the next version of the placement, which every node is then sent whole.
     pub fn edit_catalogue(&mut self) -> &mut BTreeMap<LayoutId, LayoutPlacement> {
         let placement = self.next_placement();
         placement.members_version = placement.version;
         &mut placement.measures
     }
 
-    /// Adds a graph whose `part` of the board names no nodes yet, and gives out its `duties`.
+    /// Adds a graph whose `part` of the placement names no nodes yet, and gives out its `assignments`.
     pub fn add_graph(
         &mut self,
         measure: LayoutId,
@@ -302,7 +302,7 @@ impl PlacementState {
         self.forget_moves(measure);
     }
 
-    /// Takes a graph's duties from all. What its cells have of `claims` stays taken until a [`Move::Release`].
+    /// Takes a graph's assignments from all. What its cells have of `reservations` stays taken until a [`Move::Release`].
     pub fn remove_graph(&mut self, measure: LayoutId, reservations: &Reservations) {
         self.forget_moves(measure);
         self.edit_migrations().retain(|migration| migration.from != measure);
@@ -356,13 +356,13 @@ impl PlacementState {
         self.reassign(node, member, cell);
     }
 
-    /// The handovers of the next version of the board, which every node is then sent whole.
+    /// The migrations of the next version of the placement, which every node is then sent whole.
     pub fn edit_migrations(&mut self) -> &mut Vec<Migration> {
         self.edit_catalogue();
         &mut Arc::make_mut(&mut self.placement).migrations
     }
 
-    /// The next version of the board, which every node is then sent whole.
+    /// The next version of the placement, which every node is then sent whole.
     pub fn edit_whole(&mut self) -> &mut Placement {
         self.edit_catalogue();
         Arc::make_mut(&mut self.placement)
@@ -387,7 +387,7 @@ impl PlacementState {
         placement.members_version = placement.version;
     }
 
-    /// The members of the next version of the board.
+    /// The members of the next version of the placement.
     fn edit_members(&mut self) -> &mut Vec<NodeEntry> {
         let placement = self.next_placement();
         placement.members_version = placement.version;
@@ -400,7 +400,7 @@ impl PlacementState {
         placement
     }
 
-    /// Replaces a member, and brings the board's lists for `duty` into line with it.
+    /// Replaces a member, and brings the placement's lists for `assignment` into line with it.
     fn reassign(&mut self, node: NodeId, mut member: Member, assignment: Assignment) {
         let placement = self.next_placement();
         let version = placement.version;

@@ -52,7 +52,7 @@ impl ClusterState {
         self.precedence.filter(|first| now_ms < first.seen_ms + GIVEN_UP_MS)
     }
 
-    /// Whether `claimant` has precedence already, or has waited longer than the request that has.
+    /// Whether `contender` has precedence already, or has waited longer than the request that has.
     pub(crate) fn may_precede(&self, contender: Precedence, now_ms: u64) -> bool {
         self.precedence(now_ms).is_none_or(|first| first.key == contender.key || contender.since_ms < first.since_ms)
     }

@@ -46,7 +46,7 @@ impl ClusterState {
         true
     }
 
-    /// As [`Ledger::forestall`], for a graph that is to have `max_bytes`.
+    /// As [`ClusterState::forestall`], for a graph that is to have `max_bytes`.
     pub fn forestall_within(&self, new: &NewGraph, max_bytes: Option<u64>) -> Option<Result<Created, CreateError>> {
         let other = self.find(&new.name).map(|measure| self.max_bytes(measure)).filter(|&bytes| bytes != max_bytes);
         Some(self.forestall(new)?.and_then(|created| other.map_or(Ok(created), |_| Err(CreateError::OtherQuota))))

@@ -3,7 +3,7 @@
 //! Usually the leader closes a batch for that: its job settles the reservations, and may end in a checkpoint. Under
 //! manual batches only a client can, and it is promised a whole batch first. So there is another way to each.
 //!
-//! - A *weighing* has the cells say what the open batch has really added to them so far. It changes no cell, and so no
+//! - A *usage probe* has the cells say what the open batch has really added to them so far. It changes no cell, and so no
 //!   result. It is an entry, so that all cells weigh the same updates.
 //! - A *late checkpoint* is one of a job that has already run. The cells have gone on into the open batch, so they make
 //!   it by a replay, as they would if its files were lost.
@@ -29,12 +29,12 @@ impl ClusterState {
         self.graphs().filter_map(remedy).collect()
     }
 
-    /// The entry that asked the cells of `measure` for weights which the ledger is still waiting for.
+    /// The entry that asked the cells of `measure` for weights which the cluster state is still waiting for.
     pub fn usage_probe(&self, measure: LayoutId) -> Option<LogIndex> {
         self.layout_states.get(&measure).filter(|_| !self.is_dropped(measure))?.needs.usage_probe().map(LogIndex)
     }
 
-    /// Begins a weighing in the entry that has just been counted, if there is still a use for one.
+    /// Begins a usage probe in the entry that has just been counted, if there is still a use for one.
     pub(crate) fn weigh(&mut self, measure: LayoutId) {
         let (index, layout_state) = (self.end.index, self.layout_state_mut(measure));
         if layout_state.needs.can_weigh() {

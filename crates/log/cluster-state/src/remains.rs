@@ -49,7 +49,7 @@ impl Remains {
         }
         self.exports.extend(exports.iter().map(|it| (it.measure, it.batch)));
         for noted in layouts.into_iter().flatten() {
-            // An old layout that has been stopped has no runners left to go by.
+            // An old layout that has been stopped has no replica nodes left to go by.
             if !noted.part.replica_nodes.is_empty() {
                 self.layouts.insert(noted.measure, noted.part);
             }

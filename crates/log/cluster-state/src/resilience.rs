@@ -12,7 +12,7 @@ use crate::{Assignment, ClusterState, Task};
 /// Only this many of the emptiest workers are tried, as every request is checked.
 const HOSTS_MAX: usize = 8;
 
-/// A worker, as it would be with some of another's duties.
+/// A worker, as it would be with some of another's assignments.
 #[derive(Clone, Copy)]
 struct Host<'a> {
     node: NodeId,
@@ -69,7 +69,7 @@ impl<'a> Hosts<'a> {
         Self { cluster_state, reservations, emptiest }
     }
 
-    /// One of the `duties` of the node `lost` that finds no room. The largest goes first, each to the host with the most.
+    /// One of the `assignments` of the node `lost` that finds no room. The largest goes first, each to the host with the most.
     pub fn homeless(&self, lost: NodeId, assignments: impl Iterator<Item = Assignment>) -> Option<Assignment> {
         let mut assignments =
             Vec::from_iter(assignments.filter(|assignment| self.cluster_state.goes_on_taking_room(assignment)));

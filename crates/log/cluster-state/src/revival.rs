@@ -15,7 +15,7 @@ use crate::limits::GRAPHS_MAX;
 use crate::remains::is_same_graph;
 use crate::{ClusterState, Remains};
 
-/// All that the ledger needs to bring back a graph that it has never heard of.
+/// All that the cluster state needs to bring back a graph that it has never heard of.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Revival {
     /// The layout that its checkpoint is of.

@@ -1,12 +1,12 @@
 //! Reserving memory before an insert is acknowledged.
 //!
-//! An acknowledged overflow would kill a cell, its twin and every replay. So each cell has a *claim*, which is never
-//! less than any copy of it can take, and the claims of a node's cells always fit its room. A copy may be anywhere
-//! between the stable checkpoint and the newest update, so the claim is the larger of the cell's past since that
+//! An acknowledged overflow would kill a cell, its peer replica and every replay. So each cell has a *reservation*, which is never
+//! less than any copy of it can take, and the reservations of a node's cells always fit its room. A copy may be anywhere
+//! between the stable checkpoint and the newest update, so the reservation is the larger of the cell's past since that
 //! checkpoint and its worst future.
 //!
-//! Only the settled part of a claim can make a cluster *full*. The rest comes back without a client's help, so a request
-//! that it keeps out is told to wait: reservations end with their job or a weighing, and the past with a checkpoint.
+//! Only the settled part of a reservation can make a cluster *full*. The rest comes back without a client's help, so a request
+//! that it keeps out is told to wait: reservations end with their job or a usage probe, and the past with a checkpoint.
 //!
 //! Whether many graphs fit depends on which of them share a node. So a restore may have each put where it was, with a
 //! *promise* of the room that it had there. Promises keep out only the restore's own requests: any other ends them.
@@ -31,7 +31,7 @@ pub(crate) fn is_restore(request: &Request) -> bool {
     request.producer.as_ref().is_some_and(|producer| producer.name.starts_with(RESTORE_PREFIX))
 }
 
-/// Whether `request` must be refused, however small it is, once `member` has given out `claimed_bytes`.
+/// Whether `request` must be refused, however small it is, once `member` has given out `taken_bytes`.
 ///
 /// A graph's need depends a little on the seed and on the order of its updates. So the last 3% is kept for restores, or
 /// a full cluster's backup might not fit its equal. None is kept of the first mebibytes, which empty cells need,
@@ -182,12 +182,12 @@ impl ClusterState {
             .for_each(|(_, layout_state)| layout_state.needs.promised_bytes = 0);
     }
 
-    /// The claims as they are.
+    /// The reservations as they are.
     pub(crate) fn reservations(&self) -> Reservations {
         self.reservations_bytes(Depth::Past, None, true)
     }
 
-    /// The claims once `new` has been created. One without a placing ends the promises.
+    /// The reservations once `new` has been created. One without a placing ends the promises.
     pub(crate) fn reservations_with(&self, new: &NewGraph) -> Reservations {
         self.reservations_bytes(Depth::Past, None, new.placing.is_some())
             .with(self.placement().next_measure, new.reservation_bytes())
@@ -214,7 +214,7 @@ impl ClusterState {
         self.placement_state.members.values().map(share).fold(0.0, f64::max)
     }
 
-    /// For each measure, the claim of one of its cells once `request` is in.
+    /// For each measure, the reservation of one of its cells once `request` is in.
     pub(crate) fn reservations_bytes(
         &self,
         depth: Depth,
@@ -239,7 +239,7 @@ impl ClusterState {
     }
 }
 
-/// For each measure, the claim of one of its cells.
+/// For each measure, the reservation of one of its cells.
 pub(crate) struct Reservations {
     cell_bytes: BTreeMap<LayoutId, u64>,
     /// Old and new layouts that a node never runs at the same time.
@@ -251,19 +251,19 @@ impl Reservations {
         self.cell_bytes[&measure]
     }
 
-    /// The same with another claim for `measure`, which need not exist yet.
+    /// The same with another reservation for `measure`, which need not exist yet.
     pub fn with(mut self, measure: LayoutId, cell_bytes: u64) -> Self {
         self.cell_bytes.insert(measure, cell_bytes);
         self
     }
 
-    /// The same if no node ever ran both layouts of `handover` at once.
+    /// The same if no node ever ran both layouts of `migration` at once.
     pub fn in_turns(mut self, migration: Migration) -> Self {
         self.exclusive.push([migration.from, migration.to]);
         self
     }
 
-    /// The sum of the claims on `member`.
+    /// The sum of the reservations on `member`.
     pub fn on(&self, member: &Member) -> u64 {
         let cells = || member.tenants(Task::Run).map(|assignment| assignment.measure);
         let sum = |measure| self.of(measure).saturating_mul(cells().filter(|&id| id == measure).count() as u64);

@@ -20,7 +20,7 @@ pub struct Salvageable {
 }
 
 impl Remains {
-    /// What is left of each graph, by its name. With the ledger comes the entry through which its log is cut.
+    /// What is left of each graph, by its name. With the cluster state comes the entry through which its log is cut.
     pub fn salvageable(&self, log: Option<(&ClusterState, u64)>) -> BTreeMap<String, Salvageable> {
         let saved_positions = |base: &Base| self.provenance(base.layout, base.batch).unwrap_or_default().positions;
         let mut found = BTreeMap::new();

@@ -1,6 +1,6 @@
 //! Keeping room spare for the work of any one node.
 //!
-//! Without it, a graph whose cell has no twin publishes nothing while that cell's node is away. So an insert or a new graph
+//! Without it, a graph whose cell has no peer replica publishes nothing while that cell's node is away. So an insert or a new graph
 //! is refused if the others could then not take some node's cells over. A node that is away counts as if it were back, and empty.
 //!
 //! The rule is off until the leader finds that the cluster has that room. So an older log replays with its old verdicts, and
@@ -39,7 +39,7 @@ impl ClusterState {
         })
     }
 
-    /// Whether the rule is in force, and would be broken by `claims`.
+    /// Whether the rule is in force, and would be broken by `reservations`.
     pub(crate) fn takes_spare_room(&self, reservations: &Reservations) -> bool {
         self.keeps_spare_room && !self.has_spare_room(reservations)
     }
@@ -60,7 +60,7 @@ impl ClusterState {
         reservations: &Reservations,
     ) -> Option<NodeId> {
         let hosts = Hosts::new(self, members, reservations, |_| true);
-        // A graph that is being created has no track yet.
+        // A graph that is being created has no layout state yet.
         let is_alone = |assignment: &Assignment| match self.layout_states.get(&assignment.measure) {
             Some(layout_state) => layout_state.policy.copies == 1,
             None => members.values().filter(|member| member.assignments.contains(assignment)).count() == 1,

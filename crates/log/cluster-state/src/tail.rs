@@ -1,6 +1,6 @@
 //! Getting past the last entries of a surviving log, which may never have been committed.
 //!
-//! The lost history has then gone another way, and its checkpoints do not fit this log's layouts or their numbers. A ledger
+//! The lost history has then gone another way, and its checkpoints do not fit this log's layouts or their numbers. A cluster state
 //! cannot always tell which entries those are. So it takes none back, and gives up no update that a checkpoint lacks: a graph
 //! only changes its number, or the layout that its unpublished jobs run on.
 
@@ -64,7 +64,7 @@ impl ClusterState {
         (!migration.is_imported && self.placement().runs_old_cells(migration)).then_some(migration.from)
     }
 
-    /// A track with `policy` that has all the jobs and updates of the graph under `measure` since its stable checkpoint.
+    /// A layout state with `policy` that has all the jobs and updates of the graph under `measure` since its stable checkpoint.
     pub(crate) fn whole_layout_state(&self, measure: LayoutId, policy: Policy) -> LayoutState {
         let left = self.unfinished_layout(measure);
         let first = &self.placement().measures[&left.unwrap_or(measure)];

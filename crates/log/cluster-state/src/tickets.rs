@@ -1,7 +1,7 @@
 //! Making late requests harmless.
 //!
 //! A request may lie in a paused gateway's socket for any time, and nobody's clock can be trusted to say how long. So a client
-//! shows a *ticket*: the value that a counter of the ledger had at some time before the request was sent. Whatever would
+//! shows a *ticket*: the value that a counter of the cluster state had at some time before the request was sent. Whatever would
 //! make a late request harmful raises the counter, and voids the tickets from before:
 //!
 //! | event | void for | or else |

@@ -171,7 +171,7 @@ impl Trail {
         (trail, start)
     }
 
-    /// The trail of [`Track::relaid`](crate::track::Track::relaid).
+    /// The trail of [`LayoutState::relaid`](crate::layout_state::LayoutState::relaid).
     pub fn relaid(&self, left: Option<(LayoutId, &Self)>, stable: Option<Batch>) -> Self {
         let (start, mut after) = (left.map_or(self.start, |(_, left)| left.start), self.start);
         let plain = |batch| Kind::Closed(Job { batch, checkpoint: None });
@@ -243,7 +243,7 @@ impl Trail {
         LogIndex(start)
     }
 
-    /// The first marks after an entry, in a ledger that has applied the log through `applied`.
+    /// The first marks after an entry, in a cluster state that has applied the log through `applied`.
     pub fn stretch(&self, LogIndex(after): LogIndex, applied: u64, skips: &Skips) -> Result<Stretch, FeedError> {
         if after < self.start {
             return Err(FeedError::Cut);

@@ -1,7 +1,7 @@
 //! Raising the cluster's format, and leaving that of release 0.1.0.
 //!
 //! Every start applies the log's tail again, and its requests must get the verdicts that their clients were told. So an entry is
-//! applied by the rules of the format that the ledger has at that point: a changed rule must ask for [`Ledger::format`].
+//! applied by the rules of the format that the cluster state has at that point: a changed rule must ask for [`ClusterState::format`].
 
 use roundhouse_model::{FormatVersion, LayoutId};
 use roundhouse_protocol::Conversion;

@@ -1,7 +1,7 @@
 //! A replicated state machine that is safe against old, empty and damaged disks.
 //!
 //! openraft orders the commands. This crate adds what it leaves to its user: files with checksums, a network on the
-//! [`Host`](roundhouse_host::Host), a bound on memory, and above all the [`rule`] by which a starting node regains its
+//! [`Host`](roundhouse_environment::Host), a bound on memory, and above all the [`rule`] by which a starting node regains its
 //! say. A command that was answered is never lost, provided that only a minority loses its disks between two moments at
 //! which the leader sees no voter [lagging](Status::lagging). The same code runs on real and on simulated machines.
 //!

@@ -162,7 +162,7 @@ async fn withdraw(log_node: &LogNode, NodeEntry { id, address, .. }: NodeEntry) 
     }
 }
 
-/// Whether the board lists `id` as a log node, as it does from before that has a vote.
+/// Whether the placement lists `id` as a log node, as it does from before that has a vote.
 fn holds_log(cluster_state: &ClusterState, id: NodeId) -> bool {
     cluster_state.placement().nodes.iter().any(|node| node.id == id && node.roles.log)
 }
@@ -223,7 +223,7 @@ async fn replace(log_node: &LogNode, old: NodeId, new: NodeEntry) -> Changed<Pro
         return Ok(Err(AdminError::Taken(new_id)));
     }
     let holder = vote_holder(log_node, old, new_id)?;
-    // The board also lists a node whose own joining was given up, and that never voted.
+    // The placement also lists a node whose own joining was given up, and that never voted.
     if !log_node.log.voters().map_err(not_served)?.iter().any(|&voter| voter == holder || voter == new_id) {
         return Ok(Err(AdminError::NotLogNode(old)));
     }
@@ -289,7 +289,7 @@ async fn redo_replacements(log_node: Arc<LogNode>) {
             let log_nodes = || cluster_state.placement().nodes.iter().filter(|node| node.roles.log).map(|node| node.id);
             let old = log_nodes().find(|&node| cluster.node(node).is_some_and(|node| node.left))?;
             let voters = log_node.status.borrow().voters.clone();
-            // If the old node no longer votes, any voter will do as the new one, but one that the board lacks comes first.
+            // If the old node no longer votes, any voter will do as the new one, but one that the placement lacks comes first.
             // So it will if the log ends in the middle of the change, where the old and the new all vote.
             let contacts = log_node.plan.log_contacts();
             let is_halfway = contacts.iter().all(|it| voters.contains(it));
@@ -344,7 +344,7 @@ async fn redo_additions(log_node: Arc<LogNode>) {
     let plan = &log_node.plan;
     let settled = plan.cluster().present().filter(|it| plan.roles(it.id).log && it.pending.is_none() && !it.unstarted);
     let settled = Vec::from_iter(settled.filter_map(|node| plan.entry(node.id)));
-    // With any other log node on the board, a replacement comes first, or this node's configuration is out of date.
+    // With any other log node on the placement, a replacement comes first, or this node's configuration is out of date.
     let is_due = |cluster_state: &ClusterState, node: NodeId| {
         let log_nodes =
             Vec::from_iter(cluster_state.placement().nodes.iter().filter(|it| it.roles.log).map(|it| it.id));

@@ -1,4 +1,4 @@
-//! Has the workers measure the checkpoints that a forced recovery has adopted, so that the ledger can find them room.
+//! Has the workers measure the checkpoints that a forced recovery has adopted, so that the cluster state can find them room.
 
 use std::cmp::Reverse;
 use std::sync::Arc;

@@ -39,7 +39,7 @@ impl Bundler {
         Self(queue)
     }
 
-    /// Commits `request`, which the ledger judges once more when it applies the entry.
+    /// Commits `request`, which the cluster state judges once more when it applies the entry.
     pub async fn save(&self, request: Request) -> Saved {
         let (reply, saved) = oneshot::channel();
         self.0.send(Queued { request, reply }).map_err(|_| NotServed::Unsure)?;

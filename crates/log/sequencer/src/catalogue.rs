@@ -106,7 +106,7 @@ async fn try_create(
 }
 
 /// Tells the gateways and a graph's `workers` of it. The first updates may follow at once, and the next heartbeats would fetch the
-/// board up to 0.7 s later.
+/// placement up to 0.7 s later.
 pub(crate) fn announce(log_node: &LogNode, mut workers: Vec<NodeId>) {
     let placement = log_node.read(|cluster_state| {
         workers.extend(gateways(cluster_state));
@@ -139,7 +139,7 @@ fn gateways(cluster_state: &ClusterState) -> impl Iterator<Item = NodeId> {
     cluster_state.placement().nodes.iter().filter(|node| node.roles.gateway).map(|node| node.id)
 }
 
-/// Tells the relays of an idle graph that it has an update. Their next heartbeats would fetch the board up to 0.7 s later.
+/// Tells the relays of an idle graph that it has an update. Their next heartbeats would fetch the placement up to 0.7 s later.
 async fn wake_relays(log_node: Arc<LogNode>) {
     let (mut news, mut known) = (log_node.news(), log_node.read(|cluster_state| cluster_state.placement().clone()));
     loop {
@@ -170,6 +170,6 @@ async fn watch(log_node: Arc<LogNode>, call: Watch) -> FromLeader<Watched> {
     let deadline = Instant::now() + Duration::from_millis(call.wait_ms.into()).min(WATCH_WAIT_MAX);
     log_node.lead_until(deadline, |cluster_state, _| cluster_state.has_news(&call)).await?;
     log_node.vouch().await?;
-    // Not a plain read: a node whose disk has just failed steps down, and its ledger goes back to the cut.
+    // Not a plain read: a node whose disk has just failed steps down, and its cluster state goes back to the cut.
     log_node.lead(|cluster_state, _| cluster_state.news(&call))
 }

@@ -114,7 +114,7 @@ fn has_live_cells(log_node: &LogNode, measure: LayoutId) -> bool {
         == Ok(true)
 }
 
-/// Relays keep back the end of a manual batch until a weighing, and what is not counted is charged at its worst.
+/// Relays keep back the end of a manual batch until a usage probe, and what is not counted is charged at its worst.
 async fn hand_out_open_batch(log_node: &LogNode, measure: LayoutId) -> FromLeader<bool> {
     let remedies = log_node.lead(|cluster_state, _| cluster_state.remedies(Obstacle::Reservations))?;
     if let Some(weigh) = remedies.into_iter().find(|it| matches!(*it, Command::Weigh(id) if id == measure)) {

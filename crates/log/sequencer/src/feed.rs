@@ -43,7 +43,7 @@ struct Feeder {
     cores: usize,
 }
 
-/// What goes with the updates and the jobs of a stretch. It is read from the same ledger, which may go back after a disk error.
+/// What goes with the updates and the jobs of a stretch. It is read from the same cluster state, which may go back after a disk error.
 struct Terms {
     fences: Fences,
     placement: Arc<Placement>,
@@ -81,7 +81,7 @@ impl Feeder {
         let (began, mut news) = (Instant::now(), self.log_node.news());
         loop {
             let Status { is_recovered, is_stale, is_caught_up, .. } = *self.log_node.status.borrow();
-            // Otherwise this node's ledger may be of a history that was given up, or of another cluster.
+            // Otherwise this node's cluster state may be of a history that was given up, or of another cluster.
             let (stretch, terms) = self.log_node.read(|cluster_state| {
                 match (is_recovered || is_stale) && self.log_node.is_current(cluster_state) {
                     true => Ok((

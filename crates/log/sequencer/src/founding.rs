@@ -44,7 +44,7 @@ pub(crate) struct Inquiry {
     obstacle: Option<String>,
 }
 
-/// Has this node, whatever its roles, note that it serves in `generation` once it has a board, and say so when asked.
+/// Has this node, whatever its roles, note that it serves in `generation` once it has a placement, and say so when asked.
 pub fn serve_as_witness(host: &Host, generation: u16, mut placement: watch::Receiver<Option<Arc<Placement>>>) {
     let (asked, host) = (host.clone(), host.clone());
     host.serve(move |_, AskWitness| {
@@ -87,7 +87,7 @@ pub(crate) fn listed_witnesses(plan: &Plan) -> Vec<NodeId> {
     witnesses(plan.cluster().present().map(|node| (node.id, plan.roles(node.id).log)))
 }
 
-/// Tells the witnesses how far the log has come, while this node leads. The board has those that have joined since it started.
+/// Tells the witnesses how far the log has come, while this node leads. The placement has those that have joined since it started.
 pub(crate) async fn tell_witnesses(log_node: Arc<LogNode>) {
     let (mut news, mut told) = (log_node.news(), None);
     loop {

@@ -238,7 +238,7 @@ async fn plan_to_fit(log_node: &LogNode, nodes: &[NodeEntry]) -> FromLeader<Resu
     Ok(aside(log_node, move |survey| survey.moves_to_fit(&resized, &options)).await?.ok_or(Hindrance::TooLarge))
 }
 
-/// Plans by a copy of the ledger, as placing the cells of a thousand nodes takes longer than a leader may be silent.
+/// Plans by a copy of the cluster state, as placing the cells of a thousand nodes takes longer than a leader may be silent.
 async fn aside<T: Send + 'static>(
     log_node: &LogNode,
     plan: impl FnOnce(&Survey) -> T + Send + 'static,
@@ -268,7 +268,7 @@ async fn begin(log_node: &LogNode, migration_plan: MigrationPlan) -> FromLeader<
     Ok(has_begun)
 }
 
-/// Sends every node the board. Results wait for the workers to act on it, and a heartbeat would fetch it up to 0.7 s later.
+/// Sends every node the placement. Results wait for the workers to act on it, and a heartbeat would fetch it up to 0.7 s later.
 pub(crate) fn tell_all(log_node: &LogNode) {
     let placement = log_node.read(|cluster_state| cluster_state.placement().clone());
     log_node.host.tell(placement.nodes.iter().map(|node| node.id), &PlacementNews::Whole(placement.clone()));

@@ -1,4 +1,4 @@
-//! The leader's loops: one closes batches, and one looks after checkpoints and placement from the nodes' pulses.
+//! The leader's loops: one closes batches, and one looks after checkpoints and placement from the nodes' heartbeats.
 //!
 //! Every log node runs them. They do nothing while it does not lead.
 
@@ -111,7 +111,7 @@ async fn do_chores(log_node: Arc<LogNode>) {
             let placement = cluster_state.placement();
             if cluster_state.is_founded() && (placement.members_version, is_recovered) != learned {
                 learned = (placement.members_version, is_recovered);
-                // The file's addresses may have been edited. And until it has recovered, its ledger may be another cluster's.
+                // The file's addresses may have been edited. And until it has recovered, its cluster state may be another cluster's.
                 let nodes = placement.nodes.iter().filter(|node| log_node.plan.entry(node.id).is_none());
                 nodes.for_each(|node| log_node.host.net().learn(node.id, &node.address));
             }
@@ -162,7 +162,7 @@ async fn carry_out(log_node: &LogNode, command: Command) -> bool {
     if changes_migration {
         growth::tell_all(log_node);
     } else if !starters.is_empty() {
-        // Results may be waiting for these nodes, and their next pulses would fetch the board up to 0.7 s later.
+        // Results may be waiting for these nodes, and their next heartbeats would fetch the placement up to 0.7 s later.
         let news = log_node.read(|cluster_state| {
             PlacementNews::of(cluster_state.placement(), cluster_state.placement().members_version)
         });

@@ -1,6 +1,6 @@
-//! A log node: the ledger on the replicated log, the services that other nodes call, and the leader's loops.
+//! A log node: the cluster state on the replicated log, the services that other nodes call, and the leader's loops.
 //!
-//! The decisions are the ledger's. This crate only brings it the calls, the pulses and the time, and proposes what it
+//! The decisions are the cluster state's. This crate only brings it the calls, the heartbeats and the time, and proposes what it
 //! decides. Any log node feeds relays; all else is served by the leader.
 //!
 //! ```no_run

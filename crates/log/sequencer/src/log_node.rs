@@ -21,7 +21,7 @@ use crate::closes::Order;
 use crate::founding::Inquiry;
 use crate::growth::Growth;
 
-/// The most that the ledger's clock moves between two looks at it, which the leader's loop takes ten times a second.
+/// The most that the cluster state's clock moves between two looks at it, which the leader's loop takes ten times a second.
 ///
 /// A leader that was paused, or whose clock jumped, must not expire results or take every node for silent.
 const CLOCK_STEP_MAX: Duration = Duration::from_millis(400);
@@ -32,7 +32,7 @@ const RARE_CALLS_MAX: usize = 64;
 /// The most that a call's future may take, since there may be so many. A rare path that needs more is boxed.
 const TASK_BYTES_MAX: usize = 4 << 10;
 
-/// The ledger, as the log wants it.
+/// The cluster state, as the log wants it.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Replicated(pub ClusterState);
 
@@ -71,7 +71,7 @@ pub(crate) struct LogNode {
     pub kinds: Kinds,
     pub log: Log<Replicated>,
     pub status: watch::Receiver<Status>,
-    /// The latest obstacle that a request has met, and that the ledger has [remedies](Ledger::remedies) for.
+    /// The latest obstacle that a request has met, and that the cluster state has [remedies](ClusterState::remedies) for.
     pub unmet: watch::Sender<Option<Obstacle>>,
     /// Wakes the loop that closes batches, once [`Tenure::asked_batch`] is set.
     pub close_asked: Notify,
@@ -86,10 +86,10 @@ pub(crate) struct LogNode {
     started_at: Instant,
 }
 
-/// What the leader of one term knows beside the ledger.
+/// What the leader of one term knows beside the cluster state.
 pub(crate) struct Tenure {
     term: u64,
-    /// The ledger's clock. It goes on from the last leader's last entry, so it loses time and never gains any.
+    /// The cluster state's clock. It goes on from the last leader's last entry, so it loses time and never gains any.
     clock: Duration,
     began_ms: u64,
     looked_at: Instant,
@@ -162,7 +162,7 @@ impl LogNode {
         }
     }
 
-    /// Looks at this node's ledger, which holds only what was committed and may be stale.
+    /// Looks at this node's cluster state, which holds only what was committed and may be stale.
     pub fn read<T>(&self, look: impl FnOnce(&ClusterState) -> T) -> T {
         self.log.read(|state| look(&state.0))
     }
@@ -220,7 +220,7 @@ impl LogNode {
         })
     }
 
-    /// Whether `ledger` has reached this node's generation. Until then its newest batches have numbers that may have
+    /// Whether `cluster_state` has reached this node's generation. Until then its newest batches have numbers that may have
     /// been used before.
     pub fn has_begun(&self, cluster_state: &ClusterState) -> bool {
         cluster_state.is_founded() && cluster_state.recovery_number() >= self.plan.cluster().generation.number
@@ -237,12 +237,12 @@ impl LogNode {
         self.log.propose(Entry { stamp, command }).await.map_err(not_served)
     }
 
-    /// Returns once the ledger holds everything that was committed before the call.
+    /// Returns once the cluster state holds everything that was committed before the call.
     pub async fn confirm(&self) -> FromLeader<()> {
         self.log.confirm().await.map_err(|_| self.unproved())
     }
 
-    /// Returns once the ledger holds all that any leader has shown after a call of this, before this call.
+    /// Returns once the cluster state holds all that any leader has shown after a call of this, before this call.
     pub async fn vouch(&self) -> FromLeader<()> {
         self.log.vouch().await.map_err(|_| self.unproved())
     }
@@ -317,7 +317,7 @@ impl LogNode {
     }
 }
 
-/// Tells when the ledger or the log's status has changed.
+/// Tells when the cluster state or the log's status has changed.
 pub(crate) struct News {
     applied: watch::Receiver<u64>,
     status: watch::Receiver<Status>,

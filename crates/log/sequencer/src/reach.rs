@@ -51,9 +51,9 @@ pub(crate) async fn give_way_when_cut_off(log_node: Arc<LogNode>) {
     }
 }
 
-/// Sends the board to the silent members, a few at a time, once the log has nodes that it was not founded with.
+/// Sends the placement to the silent members, a few at a time, once the log has nodes that it was not founded with.
 ///
-/// A node hears of new log nodes by the board, and gets the board from their leader. One that was paused or cut off while
+/// A node hears of new log nodes by the placement, and gets the placement from their leader. One that was paused or cut off while
 /// they joined could otherwise never find it.
 pub(crate) async fn call_the_silent(log_node: Arc<LogNode>) {
     let founders = log_node.plan.log_nodes();

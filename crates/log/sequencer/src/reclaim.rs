@@ -1,4 +1,4 @@
-//! Gets room back for a request that a manual batch keeps waiting: commits the ledger's remedies, and collects weights.
+//! Gets room back for a request that a manual batch keeps waiting: commits the cluster state's remedies, and collects weights.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -40,7 +40,7 @@ async fn commit_remedies(log_node: Arc<LogNode>) {
     }
 }
 
-/// Sees each weighing through while this node leads, whichever leader began it.
+/// Sees each usage probe through while this node leads, whichever leader began it.
 async fn finish_usage_probes(log_node: Arc<LogNode>) {
     let (mut news, mut attempts, mut attempted) = (log_node.news(), FuturesUnordered::new(), BTreeSet::new());
     loop {
@@ -62,7 +62,7 @@ async fn finish_usage_probes(log_node: Arc<LogNode>) {
     }
 }
 
-/// Tries once to finish the weighing that the entry `at` asked for.
+/// Tries once to finish the usage probe that the entry `at` asked for.
 async fn weigh(log_node: &LogNode, id: LayoutId, at: LogIndex, part: LayoutPlacement) {
     let ask =
         |(cell, nodes)| first_answer(log_node, nodes, Weigh { measure: id, cell: CellId(cell), at }, CALL_TIMEOUT);

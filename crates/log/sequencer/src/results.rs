@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use crate::growth;
 use crate::log_node::{LogNode, ask_again};
 
-/// How long a report waits for the one before it, or for its twin's to commit.
+/// How long a report waits for the one before it, or for its peer replica's to commit.
 const REPORT_WAIT: Duration = Duration::from_millis(500);
 const NEWEST_WAIT_MAX: Duration = Duration::from_secs(30);
 
@@ -25,7 +25,7 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
     log_node.serve(ask_again, move |call| newest(server.clone(), call));
 }
 
-/// A lock for each measure that is being reported on, so that the reports of twins make one entry.
+/// A lock for each measure that is being reported on, so that the reports of replicas make one entry.
 #[derive(Default)]
 struct Turns(parking_lot::Mutex<BTreeMap<LayoutId, Arc<Mutex<()>>>>);
 
@@ -86,7 +86,7 @@ async fn newest(log_node: Arc<LogNode>, Newest { measure, after, wait_ms }: Newe
         })
         .await?;
     log_node.vouch().await?;
-    // Not a plain read: a node whose disk has just failed steps down, and its ledger goes back to the cut.
+    // Not a plain read: a node whose disk has just failed steps down, and its cluster state goes back to the cut.
     log_node.lead(|cluster_state, _| {
         (cluster_state.has(measure) && !cluster_state.is_dropped(measure))
             .then(|| cluster_state.publishing(measure, after))

@@ -28,7 +28,7 @@ async fn checkpoint_positions(
     log_node: Arc<LogNode>,
     CheckpointPositions(measure, batch): CheckpointPositions,
 ) -> Option<Provenance> {
-    // Until it has recovered, this node's ledger may be of a history that was given up, or of another cluster.
+    // Until it has recovered, this node's cluster state may be of a history that was given up, or of another cluster.
     let is_recovered = log_node.status.borrow().is_recovered;
     log_node.read(|cluster_state| {
         cluster_state

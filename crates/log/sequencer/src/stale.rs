@@ -1,4 +1,4 @@
-//! Giving out the board and the results while there is no leader. They are committed, and so true, but may be old.
+//! Giving out the placement and the results while there is no leader. They are committed, and so true, but may be old.
 
 use std::future::ready;
 use std::sync::Arc;
@@ -27,7 +27,7 @@ fn placement(log_node: &LogNode, known_version: u64) -> StaleAnswer {
     found.filter(|it| it.placement.version > known_version).map_or(StaleAnswer::Nothing, StaleAnswer::Found)
 }
 
-/// Looks at the ledger, if no leader is in touch, and it is surely of this cluster's history and generation.
+/// Looks at the cluster state, if no leader is in touch, and it is surely of this cluster's history and generation.
 fn read<T>(log_node: &LogNode, look: impl FnOnce(&ClusterState) -> T) -> Option<T> {
     let Status { is_recovered, is_stale, is_caught_up, .. } = *log_node.status.borrow();
     let is_due = (is_recovered || is_stale) && !is_caught_up;

@@ -44,7 +44,7 @@ pub(crate) async fn lend_votes(log_node: Arc<LogNode>, patience: Duration) {
     }
 }
 
-/// The log nodes of the board, if this node leads, the log has its full size, and no operator is replacing one of them.
+/// The log nodes of the placement, if this node leads, the log has its full size, and no operator is replacing one of them.
 fn configured_voters(log_node: &LogNode) -> Option<Vec<NodeId>> {
     let full_count = log_node.plan.log_nodes().len().max(REPLICAS);
     let (listed, is_grown) = log_node
@@ -108,7 +108,7 @@ async fn hand_over(log_node: &LogNode, old: NodeId, new: NodeId) {
     }
 }
 
-/// Whether `standby` has memory set aside for the log. The ledger may have its budget from before it was a standby.
+/// Whether `standby` has memory set aside for the log. The cluster state may have its budget from before it was a standby.
 async fn reserve_memory(log_node: &LogNode, standby: NodeId) -> bool {
     let resized = log_node.read(|cluster_state| {
         let entry = cluster_state.placement().nodes.iter().find(|node| node.id == standby)?;

@@ -126,7 +126,7 @@ async fn answer_without_the_log(log_node: &LogNode, request: &Request) -> Saved 
     })
 }
 
-/// The ledger's verdict. If the request wants room that can be got back, this also sets about that.
+/// The cluster state's verdict. If the request wants room that can be got back, this also sets about that.
 fn judge(log_node: &LogNode, cluster_state: &ClusterState, tenure: &mut Tenure, request: &Request) -> Verdict {
     let verdict = match cluster_state.judge(request, tenure.now_ms()) {
         // Claims are few, and a truck is waiting for each.

@@ -42,7 +42,7 @@ impl Betweenness {
         Self { layout: Layout { room: self.layout.room.on_own_nodes(), ..self.layout }, ..self }
     }
 
-    /// The same measure for cells on nodes that have only `room_bytes` for all measures. Work that is optional leaves
+    /// The same measure for cells on nodes that have only `quota_bytes` for all measures. Work that is optional leaves
     /// `others_bytes` of that alone.
     pub fn on_shared_nodes(self, quota_bytes: u64, others_bytes: u64) -> Self {
         Self {

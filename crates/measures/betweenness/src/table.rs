@@ -72,7 +72,7 @@ impl<T: Keyed> Table<T> {
         self.len
     }
 
-    /// The most that it takes. It is worked out from lengths alone, so that a reloaded cell decides as its twin does.
+    /// The most that it takes. It is worked out from lengths alone, so that a reloaded cell decides as its peer replica does.
     pub fn bytes(&self) -> usize {
         let blocks = self.shelves.len().min(self.len) + self.len / (BLOCK_RECORDS_MAX / 4);
         grown_bytes::<T>(self.len)

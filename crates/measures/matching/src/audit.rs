@@ -14,7 +14,7 @@
 //! # Why every job ends
 //!
 //! With no gain the bound is at most twice the weight, and the job is over. Otherwise the weight must rise. An edge gains only
-//! if it reaches a solver together with both pairs that it replaces, and three caps lie on that way: the sample's, the relay's
+//! if it reaches a solver together with both pairs that it replaces, and three caps lie on that way: the sample's, the collector's
 //! and the solver's. Each cuts by its own rule, so between them they might break every such triple, pass after pass.
 //!
 //! So after a pass that has changed nothing, the next audit invites a single edge in the whole grid ([`Audits`]). Then all that is

@@ -62,12 +62,12 @@ pub struct Quotas {
     pub quotes: usize,
     pub invitations: usize,
     pub sample_bytes: usize,
-    /// What all relays together may fill of one solver.
+    /// What all collectors together may fill of one solver.
     pub solver_bytes: usize,
 }
 
 impl Budget {
-    /// The working memory is at most a sixth of the `room_bytes` that a cell may take.
+    /// The working memory is at most a sixth of the `quota_bytes` that a cell may take.
     pub fn new(setup: Setup, quota_bytes: u64, is_weighted: bool) -> Self {
         let line_len = setup.grid.rows.max(setup.grid.columns);
         // Every quota must have room for an item or two, beside the tallies of all peers.
@@ -155,7 +155,7 @@ impl Budget {
     /// | step | inbox | scratch and outbox |
     /// |---|---|---|
     /// | announce | news or joins of two lines | the same again, with the homes' answers |
-    /// | relay | the sample; joins that are vouched for | a sorted copy; what the solvers can take; quotes |
+    /// | collector | the sample; joins that are vouched for | a sorted copy; what the solvers can take; quotes |
     /// | solve | its share; quotes | the problem, and then its news; prices |
     pub fn quotas(&self, working_bytes: u64, claims: u64) -> Quotas {
         let bytes =

@@ -2,8 +2,8 @@
 //!
 //! A claim reaches every cell of its edge's row and column, so each line has its claims in the order of the log.
 //!
-//! 1. The edge's cell refuses those that are bound to fail. It sends the others to the relay, with their places in that order.
-//! 2. The relay sees all claims on a load, and lets only the first pass.
+//! 1. The edge's cell refuses those that are bound to fail. It sends the others to the collector, with their places in that order.
+//! 2. The collector sees all claims on a load, and lets only the first pass.
 //! 3. The first solver sees all that remain on a carrier, and grants as many as there is room for. It is also sent the pairs
 //!    that may have to give way, so it ends those in the same announcement.
 //!
@@ -108,13 +108,13 @@ impl Claims {
     /// The claims on this cell's edges that may be granted.
     pub fn viable<W: Weight, M: Method>(&self, store: &Store<W, M>) -> Vec<Claim> {
         let mut viable = collect(|| self.own.iter().filter_map(|&claim| check(store, claim).ok()));
-        // The relay would refuse all but a load's first. Without them, there are no more claims under way than edges.
+        // The collector would refuse all but a load's first. Without them, there are no more claims under way than edges.
         viable.sort_unstable_by_key(|claim| (claim.pair.left, claim.ranks[0]));
         viable.dedup_by_key(|claim| claim.pair.left);
         viable
     }
 
-    /// Sends the relay the claims that may be granted, and the pairs of their loads and of the ordinary `carriers`.
+    /// Sends the collector the claims that may be granted, and the pairs of their loads and of the ordinary `carriers`.
     pub fn send<W: Weight>(
         &self,
         store: &Store<W>,
@@ -208,7 +208,7 @@ fn check<W: Weight, M: Method>(store: &Store<W, M>, mut claim: Claim) -> Result<
     }
 }
 
-/// The relay's part: returns the first claim on each load, in order of loads, and refuses the others.
+/// The collector's part: returns the first claim on each load, in order of loads, and refuses the others.
 pub fn first_of_each_load(layout: &Layout, inbox: &Inbox, outbox: &mut Outbox) -> Vec<Claim> {
     let mut claims = collect(|| inbox.read(Side::Left, CLAIMS));
     claims.sort_unstable_by_key(|claim| (claim.pair.left, claim.ranks[0]));

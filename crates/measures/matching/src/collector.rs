@@ -1,7 +1,7 @@
 //! Sends each load of a row, with its edges, to one solver.
 //!
 //! Solvers work at once and never talk, so no two may be able to use the same thing. A carrier's spare places belong to the
-//! solver of its group. A load belongs to the solver that its relay chooses, and its pair takes its place at the carrier along.
+//! solver of its group. A load belongs to the solver that its collector chooses, and its pair takes its place at the carrier along.
 //!
 //! The papers part both sides at random, which keeps one edge in k for k solvers, and so suits only dense graphs. Here a
 //! load goes where its best edges lead, so none loses its only edge.
@@ -21,7 +21,7 @@ pub struct Collector {
     /// The row of the first solver. The others follow it.
     pub first_row: Position,
     pub rows: usize,
-    /// How much of each solver's memory this relay may fill.
+    /// How much of each solver's memory this collector may fill.
     pub solver_bytes: usize,
     /// Turns the order of loads, so that those who are cut off differ from pass to pass.
     pub luck: u64,

@@ -221,7 +221,7 @@ pub fn fits_one_solver<W: Weight>(state: &State<W>, inserted: u64) -> bool {
     let (budget, cells) = (state.measure.budget, state.store.layout.grid.cell_count() as u64);
     let edges_max = state.carried.items + inserted * cells;
     let solver_bytes = budget.quotas(budget.working_bytes(edges_max, 0), 0).solver_bytes;
-    // That is with three edges to a load. If there are fewer, the relays leave loads out, and another pass follows.
+    // That is with three edges to a load. If there are fewer, the collectors leave loads out, and another pass follows.
     let fitting_edges = (solver_bytes / (EDGE_BYTES + LOAD_BYTES / 3)) as u64;
     edges_max <= fitting_edges.min(WHOLE_EDGES_MAX.max(4 * inserted * cells))
 }

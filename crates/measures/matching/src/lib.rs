@@ -33,7 +33,7 @@
 //! 2. **A certificate.** From the prices the cells keep a feasible solution of the dual problem (`store::duals`), whose value
 //!    bounds every matching. A free vertex with a high price is a share of the gap between the weight and that bound.
 //! 3. **A sample.** Those vertices invite their tightest neighbours, and these their partners (`search`). The best few edges
-//!    of all of them are sampled (`sample`), and gathered at solvers that have no vertex in common (`partition`, `relay`).
+//!    of all of them are sampled (`sample`), and gathered at solvers that have no vertex in common (`partition`, `collector`).
 //! 4. **Solvers.** Each finds the best matching of its share by min-cost flow (`solver`, `flow`). That compresses rounds: what
 //!    an auction would do in dozens of exchanges takes none. It also prefers tight edges, so a load with few options displaces
 //!    one with many, which the next job places. A path that is too long for any sample is thus walked in pieces.
@@ -43,7 +43,7 @@
 //! | exchange | the pairs | what rides along |
 //! |---|---|---|
 //! | 1 | those that updates broke, to their rows and columns (`news`) | new copies to homes; quotes for carriers; roots |
-//! | 2 | the sample, along the rows to relays | claims; carriers' prices; invitations |
+//! | 2 | the sample, along the rows to collectors | claims; carriers' prices; invitations |
 //! | 3 | the same, along one column to solvers | claims; quotes for loads; invitations |
 //! | 4 | the solvers' changes, across to their vertices' lines | loads' prices; invitations |
 //! | 5 | the same, along those lines | invitations |

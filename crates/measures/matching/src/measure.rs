@@ -52,7 +52,7 @@ impl Matching {
         Self { method, ..self }
     }
 
-    /// The same with the working memory of a cell that may take only `room_bytes`, which leaves more for edges.
+    /// The same with the working memory of a cell that may take only `quota_bytes`, which leaves more for edges.
     #[must_use]
     pub fn working_within(self, quota_bytes: u64) -> Self {
         Self { quota_bytes, budget: Budget::new(self.setup, quota_bytes, self.is_weighted), ..self }

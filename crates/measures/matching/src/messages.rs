@@ -34,7 +34,7 @@ pub const NEIGHBOURS: Topic<Invitation> = Topic::new(9);
 /// To a line: it has come over a pair.
 pub const PARTNERS: Topic<Invitation> = Topic::new(10);
 
-/// The sample, to a relay and on to the solvers.
+/// The sample, to a collector and on to the solvers.
 pub const fn edges<W>() -> Topic<Edge<W>> {
     Topic::new(11)
 }
@@ -42,11 +42,11 @@ pub const fn edges<W>() -> Topic<Edge<W>> {
 pub const fn contested<W>() -> Topic<Edge<W>> {
     Topic::new(12)
 }
-/// From the home to the relay: a load that a cell was unsure of is free.
+/// From the home to the collector: a load that a cell was unsure of is free.
 pub const FREE_LOADS: Topic<u64> = Topic::new(13);
-/// From the home to the relay and on: a carrier that a cell was unsure of has room.
+/// From the home to the collector and on: a carrier that a cell was unsure of has room.
 pub const OPEN_CARRIERS: Topic<OpenCarrier> = Topic::new(14);
-/// Claims that may be granted, to the relay and on.
+/// Claims that may be granted, to the collector and on.
 pub const CLAIMS: Topic<Claim> = Topic::new(15);
 /// To the load's home.
 pub const REFUSALS: Topic<Refusal> = Topic::new(16);

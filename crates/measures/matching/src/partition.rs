@@ -1,7 +1,7 @@
 //! Which solver a vertex belongs to in one pass.
 //!
-//! The cells of one column are the pass's relays, one for each row, and then its solvers. A carrier's solver follows from its
-//! group. A load's is chosen by its relay. Few solvers are used if there is little to do, since each cut between them loses paths.
+//! The cells of one column are the pass's collectors, one for each row, and then its solvers. A carrier's solver follows from its
+//! group. A load's is chosen by its collector. Few solvers are used if there is little to do, since each cut between them loses paths.
 //!
 //! When far more vertices are free than one column can take, half of them, by their groups, go to a second column.
 //! In a grid of one row, so do half of the carriers of an audit with more gains than that, each with its bidders and its pairs.

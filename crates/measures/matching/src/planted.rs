@@ -15,7 +15,7 @@ pub enum Bug {
     ClaimLostOnReplay,
     /// A cap drops all that an audit invites, unless that is a single edge.
     WideAuditsCut,
-    /// The cells of one column send their whole samples to the first relay, so two solvers can both give a load a pair.
+    /// The cells of one column send their whole samples to the first collector, so two solvers can both give a load a pair.
     LoadAtTwoSolvers,
     /// Both columns of solvers take a carrier's spare places for their own.
     PlacesAtTwoSolvers,

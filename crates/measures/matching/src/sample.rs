@@ -35,13 +35,13 @@ const RANKS: u16 = 1024;
 pub struct Sampler {
     pub gauge: Gauge,
     pub partition: Partition,
-    /// How many edges the cell may send to each relay.
+    /// How many edges the cell may send to each collector.
     pub most: usize,
     /// Whether the whole graph fits one solver, and so is sent.
     pub is_whole: bool,
 }
 
-/// The edges that a cell has chosen for each of its row's two relays.
+/// The edges that a cell has chosen for each of its row's two collectors.
 struct Samples {
     partition: Partition,
     lists: [Shortlist<u64>; 2],
@@ -52,8 +52,8 @@ impl Samples {
         Self { partition: sampler.partition, lists: [(); 2].map(|()| Shortlist::new(sampler.most)) }
     }
 
-    /// The load alone decides the relay, whatever the edge was chosen for. All cells of a row agree about a load, but not
-    /// about what is worth sending. If two relays got a load's edges, two solvers could each give it a pair.
+    /// The load alone decides the collector, whatever the edge was chosen for. All cells of a row agree about a load, but not
+    /// about what is worth sending. If two collectors got a load's edges, two solvers could each give it a pair.
     #[inline]
     fn offer<W: Weight>(&mut self, store: &Store<W>, packed: u64) {
         let half = self.partition.half_of_edge(store, unpack(packed));
@@ -64,7 +64,7 @@ impl Samples {
 }
 
 impl Sampler {
-    /// Sends the sample to the relay. The carriers in `claimed` may have to give up so many pairs to claims.
+    /// Sends the sample to the collector. The carriers in `claimed` may have to give up so many pairs to claims.
     ///
     /// Returns whether it may have left edges out of a graph that is to be solved whole.
     pub fn send<W: Weight>(
@@ -159,7 +159,7 @@ impl Sampler {
         kept.drain().for_each(|packed| samples.offer(store, packed));
     }
 
-    /// Returns how many edges it has sent to each relay.
+    /// Returns how many edges it has sent to each collector.
     fn post<W: Weight>(&self, store: &Store<W>, samples: Samples, outbox: &mut Outbox) -> [usize; 2] {
         let samples = samples.lists.map(Shortlist::into_sorted);
         for (sample, collector) in samples.iter().zip(self.partition.columns) {
@@ -278,7 +278,7 @@ impl Sampler {
         }
     }
 
-    /// Tells the relay which of the vertices that have `joined` at this home have room.
+    /// Tells the collector which of the vertices that have `joined` at this home have room.
     ///
     /// Their new copies have sent edges without knowing. Waiting for the answers would cost every job an exchange.
     pub fn vouch<W: Weight>(&self, store: &Store<W>, side: Side, joined: &[(Position, Slot)], outbox: &mut Outbox) {

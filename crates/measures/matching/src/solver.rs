@@ -102,7 +102,7 @@ impl Aim {
     }
 }
 
-/// Solves what the relays have sent, by the first of `aims` that gains weight, and sends the changes towards their lines.
+/// Solves what the collectors have sent, by the first of `aims` that gains weight, and sends the changes towards their lines.
 pub fn solve<W: Weight>(
     layout: &Layout,
     aims: &[Aim],

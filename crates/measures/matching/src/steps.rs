@@ -177,7 +177,7 @@ impl<W: Weight> Turn<'_, W> {
         let (State { store, claims, carried, .. }, outbox) = (&mut *self.state, &mut self.outbox);
         let is_first = self.at.round == Round(1);
         let claimed = claims.regroup(store);
-        // If any cell is behind, no relay will use the sample.
+        // If any cell is behind, no collector will use the sample.
         if !is_first || row.backlog + row.unready + column.backlog + column.unready == 0 {
             self.progress.is_partial = sampler.send(store, claimed.iter().copied(), outbox);
             claims.send(store, &claimed, &sampler, outbox);

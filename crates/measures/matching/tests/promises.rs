@@ -67,7 +67,7 @@ fn p4_and_p9_hold_with_weights_capacities_and_claims() {
     any_updates(true, true);
 }
 
-/// The hub's column finds so much of the graph new that it samples all of it. The others, and the row, use two relays.
+/// The hub's column finds so much of the graph new that it samples all of it. The others, and the row, use two collectors.
 #[test]
 fn p4_holds_when_one_column_samples_whole_and_the_others_split() {
     let mut grid = Checked::new(setup(1, (1, 3), 34 << 20));

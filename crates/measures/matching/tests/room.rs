@@ -48,7 +48,7 @@ pub struct Weighed {
     cells: Vec<(Option<Box<dyn Cell>>, Account)>,
     batch: Batch,
     pub outcome: Outcome,
-    /// What a weighing found just before the last job.
+    /// What a usage probe found just before the last job.
     weighed_bytes: u64,
 }
 

@@ -1,4 +1,4 @@
-//! Gathers pulses for the leader. Every node is ready to, and one that is sent none does nothing.
+//! Gathers heartbeats for the leader. Every node is ready to, and one that is sent none does nothing.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,26 +17,26 @@ use crate::clerk::Clerk;
 use crate::{PlacementSender, RESTING_PAUSE};
 
 const FORWARD_PAUSE: Duration = Duration::from_millis(100);
-/// With this many calls to the leader under way, pulses wait for one to end.
+/// With this many calls to the leader under way, heartbeats wait for one to end.
 const FORWARDS_MAX: usize = 3;
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(1);
-/// A deputy whose leader takes longer to answer does not rest, as slow pulses would leave too little time for their way.
+/// An aggregator whose leader takes longer to answer does not rest, as slow heartbeats would leave too little time for their way.
 const PROMPT_ANSWER_MAX: Duration = Duration::from_millis(200);
-/// At rest a squad's pulses all come within about this time, and go on in one call.
+/// At rest a heartbeat group's heartbeats all come within about this time, and go on in one call.
 const BURST: Duration = Duration::from_millis(40);
 
-/// Hands a deputy one pulse.
+/// Hands an aggregator one heartbeat.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Gather {
     pub(crate) dated: DatedHeartbeat,
     pub(crate) placement_version: u64,
-    /// Whether the answer may be held back until the next pulse is due, if the cluster is still at rest.
+    /// Whether the answer may be held back until the next heartbeat is due, if the cluster is still at rest.
     pub(crate) may_wait: bool,
 }
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Gathered {
-    /// What the caller's board lacks of the deputy's, if anything.
+    /// What the caller's placement lacks of the aggregator's, if anything.
     pub(crate) news: Option<PlacementNews>,
     /// The last beacon that it has seen.
     pub(crate) beacon: Option<Beacon>,
@@ -154,7 +154,7 @@ impl Aggregator {
         }
     }
 
-    /// Does not wait for one answer before the next call. On a slow network that would age every pulse and beacon.
+    /// Does not wait for one answer before the next call. On a slow network that would age every heartbeat and beacon.
     async fn forward(self: Arc<Self>) {
         let mut calls = JoinSet::new();
         loop {
@@ -187,11 +187,11 @@ impl Aggregator {
         }
     }
 
-    /// Sends the pulses again only if the leader could not read them, and not for long: an old pulse would pass for a
+    /// Sends the heartbeats again only if the leader could not read them, and not for long: an old heartbeat would pass for a
     /// sign of life.
     async fn deliver(&self, heartbeats: BTreeMap<NodeId, DatedHeartbeat>) -> FromLeader<Bulletin> {
         let deadline = Instant::now() + FORWARD_TIMEOUT;
-        // Until there is a leader, every call is sent again and again. All nodes' pulses in full would swamp the candidate.
+        // Until there is a leader, every call is sent again and again. All nodes' heartbeats in full would swamp the candidate.
         if self.contact() == Contact::Lost && self.clerk.lock().would_say_all(heartbeats.len()) {
             let (empty, _) = self.clerk.lock().word(BTreeMap::new(), u64::MAX);
             self.log.ask_once(&empty, FORWARD_TIMEOUT).await?;

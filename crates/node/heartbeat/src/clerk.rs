@@ -1,4 +1,4 @@
-//! Words a deputy's calls, so that they do not grow with its squad. No I/O, and no clock.
+//! Words an aggregator's calls, so that they do not grow with its heartbeat group. No I/O, and no clock.
 //!
 //! A call builds on the newest one that the leader is known to have understood, and names it. So a call or an answer
 //! that is lost, repeated or overtaken misleads nobody: a leader either has that very roster, or says that it has not.
@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use roundhouse_model::NodeId;
 use roundhouse_protocol::{DatedHeartbeat, Heartbeats, Roster};
 
-/// This many pulses of each call are sent in full, by turns, as only those bring vitals.
+/// This many heartbeats of each call are sent in full, by turns, as only those bring vitals.
 const TURNS_PER_CALL: usize = 2;
 
 pub(crate) struct Clerk {
@@ -17,7 +17,7 @@ pub(crate) struct Clerk {
     incarnation: u64,
     call_count: u64,
     base: Option<Draft>,
-    /// The last call that had each node's pulse in full.
+    /// The last call that had each node's heartbeat in full.
     last_turns: BTreeMap<NodeId, u64>,
 }
 
@@ -32,7 +32,7 @@ impl Clerk {
         Self { own, incarnation, call_count: 0, base: None, last_turns: BTreeMap::new() }
     }
 
-    /// The call that brings `pulses`, and what to [`settle`](Self::settle) when it is answered.
+    /// The call that brings `heartbeats`, and what to [`settle`](Self::settle) when it is answered.
     pub(crate) fn word(
         &mut self,
         mut heartbeats: BTreeMap<NodeId, DatedHeartbeat>,
@@ -60,7 +60,7 @@ impl Clerk {
         (call, draft)
     }
 
-    /// Whether a call with `pulse_count` pulses would be longer than usual, for want of a base.
+    /// Whether a call with `heartbeat_count` heartbeats would be longer than usual, for want of a base.
     pub(crate) fn would_say_all(&self, heartbeat_count: usize) -> bool {
         self.base.is_none() && heartbeat_count > TURNS_PER_CALL
     }
@@ -87,7 +87,7 @@ mod tests {
 
     use super::*;
 
-    /// A pulse that `dice` decides. Each field takes few values, so it is often as before or as another node's.
+    /// A heartbeat that `dice` decides. Each field takes few values, so it is often as before or as another node's.
     fn heartbeat(node: NodeId, dice: u64) -> DatedHeartbeat {
         let roll = |which: u64, sides: u64| mix(dice ^ mix(which)) % sides;
         let holdings = |which| {

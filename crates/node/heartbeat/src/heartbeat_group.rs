@@ -1,4 +1,4 @@
-//! Whom a node sends its pulse to. No I/O, and no clock of its own.
+//! Whom a node sends its heartbeat to. No I/O, and no clock of its own.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -11,16 +11,16 @@ use tokio::time::Instant;
 const DIRECT_MAX: usize = 12;
 pub(crate) const AGGREGATOR_COUNT: usize = 2;
 const SHUN: Duration = Duration::from_secs(3);
-/// The most deputies that are passed over for being out of touch with the leader. While there is no leader they all
+/// The most aggregators that are passed over for being out of touch with the leader. While there is no leader they all
 /// are, and every node would end up calling the log itself, just when that is trying to hold an election.
 const DOUBTED_MAX: usize = AGGREGATOR_COUNT;
 
 pub(crate) struct HeartbeatGroup {
     own: NodeId,
-    /// The members of this node's squad that come before it.
+    /// The members of this node's heartbeat group that come before it.
     seniors: Vec<NodeId>,
     shunned_until: BTreeMap<NodeId, Instant>,
-    /// The deputies whose last answer was that the cluster is at rest.
+    /// The aggregators whose last answer was that the cluster is at rest.
     resting: BTreeSet<NodeId>,
 }
 
@@ -34,9 +34,9 @@ impl HeartbeatGroup {
 
     /// Takes the cluster's members, in order, with their zones.
     ///
-    /// A squad is every kth member, because neighbours often share a machine. Later members are senior, because the
+    /// A heartbeat group is every kth member, because neighbours often share a machine. Later members are senior, because the
     /// first are the log's nodes and the gateways, which have enough to do.
-    /// Within a squad the zones take turns, or a member could have to try a whole zone of dead deputies one by one.
+    /// Within a heartbeat group the zones take turns, or a member could have to try a whole zone of dead aggregators one by one.
     pub(crate) fn set_members(&mut self, mut members: Vec<(NodeId, Option<&str>)>) {
         members.reverse();
         let place = members.iter().position(|&(node, _)| node == self.own).filter(|_| members.len() > DIRECT_MAX);
@@ -60,20 +60,20 @@ impl HeartbeatGroup {
         self.resting.contains(&aggregator)
     }
 
-    /// Notes whether `deputy` has said that the cluster is at rest, and returns whether all the deputies now have.
+    /// Notes whether `aggregator` has said that the cluster is at rest, and returns whether all the aggregators now have.
     pub(crate) fn note_rest(&mut self, aggregator: NodeId, is_at_rest: bool, now: Instant) -> bool {
         let _was_news = if is_at_rest { self.resting.insert(aggregator) } else { self.resting.remove(&aggregator) };
         self.aggregators(now).len() == self.resting.len()
     }
 
-    /// Passes over a deputy that answers and cannot reach the leader, unless that seems to be the leader's fault.
+    /// Passes over an aggregator that answers and cannot reach the leader, unless that seems to be the leader's fault.
     pub(crate) fn doubt(&mut self, aggregator: NodeId, now: Instant) {
         if self.shunned_until.len() < DOUBTED_MAX {
             self.shun(aggregator, now);
         }
     }
 
-    /// Passes over a deputy for a while. They come back at different times, or two dead ones would do so together.
+    /// Passes over an aggregator for a while. They come back at different times, or two dead ones would do so together.
     pub(crate) fn shun(&mut self, aggregator: NodeId, now: Instant) {
         let latest =
             self.shunned_until.values().copied().max().filter(|_| !self.shunned_until.contains_key(&aggregator));

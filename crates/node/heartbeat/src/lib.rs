@@ -1,16 +1,16 @@
-//! Carries every node's heartbeat up to the log's leader, and the board down, without the leader talking to them all.
+//! Carries every node's heartbeat up to the log's leader, and the placement down, without the leader talking to them all.
 //!
-//! Nodes form about √N squads. Each node sends its pulse to two deputies in its squad, who pass on what they have
-//! gathered. With two, a deputy's failure does not make its whole squad look dead. Nobody is appointed: a node takes
-//! the first two of its squad that answer and can reach the leader, and is its own deputy if it comes first.
+//! Nodes form about √N heartbeat groups. Each node sends its heartbeat to two aggregators in its heartbeat group, who pass on what they have
+//! gathered. With two, an aggregator's failure does not make its whole heartbeat group look dead. Nobody is appointed: a node takes
+//! the first two of its heartbeat group that answer and can reach the leader, and is its own aggregator if it comes first.
 //!
-//! A deputy abridges the pulses by what the leader knows already, so the leader's bytes follow its calls, not the nodes.
+//! An aggregator abridges the heartbeats by what the leader knows already, so the leader's bytes follow its calls, not the nodes.
 //!
-//! A reading of the leader's clock comes down the same way. Each pulse quotes the last one, which proves its age.
+//! A reading of the leader's clock comes down the same way. Each heartbeat quotes the last one, which proves its age.
 //!
-//! While the leader says that the cluster is at rest, a deputy holds its answers back, and gives them all at once with
-//! a new reading. A node answers each with its next pulse. So it wakes once for a pulse and not three times, and as that
-//! pulse quotes a reading that is moments old, a third as many prove as much.
+//! While the leader says that the cluster is at rest, an aggregator holds its answers back, and gives them all at once with
+//! a new reading. A node answers each with its next heartbeat. So it wakes once for a heartbeat and not three times, and as that
+//! heartbeat quotes a reading that is moments old, a third as many prove as much.
 //!
 //! ```
 //! use std::sync::mpsc::channel;
@@ -55,7 +55,7 @@ use tokio::sync::watch;
 const HEARTBEAT_PAUSE: Duration = Duration::from_millis(Heartbeat::PAUSE_MS);
 const RESTING_PAUSE: Duration = Duration::from_millis(Heartbeat::RESTING_PAUSE_MS);
 
-/// The newest board that a node has heard of, if any.
+/// The newest placement that a node has heard of, if any.
 pub type PlacementSender = watch::Sender<Option<Arc<Placement>>>;
 
 /// What a node's heartbeat is made from.
@@ -64,13 +64,13 @@ pub struct Parts {
     pub host: Host,
     /// The way to the log, whose members are kept up to date.
     pub log: LogClient,
-    /// The members to assume until there is a board.
+    /// The members to assume until there is a placement.
     pub founders: Vec<NodeId>,
-    /// Where it puts each new board.
+    /// Where it puts each new placement.
     pub placement: PlacementSender,
     /// Where it says whether the cluster is at rest: no job is under way, and every cell has finished the last.
     pub is_at_rest: watch::Sender<bool>,
-    /// Gives a worker's pulse, or `None` on a node that is no worker.
+    /// Gives a worker's heartbeat, or `None` on a node that is no worker.
     pub heartbeat: Box<dyn Fn() -> Option<Heartbeat> + Send + Sync>,
 }
 

@@ -1,4 +1,4 @@
-//! Sends this node's own pulse to its deputies, and takes in their answers.
+//! Sends this node's own heartbeat to its aggregators, and takes in their answers.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,7 +19,7 @@ const GATHER_TIMEOUT: Duration = Duration::from_millis(600);
 pub(crate) struct Member {
     host: Host,
     log: LogClient,
-    /// This node as a deputy, which is where it keeps the newest board and beacon.
+    /// This node as an aggregator, which is where it keeps the newest placement and beacon.
     own: Arc<Aggregator>,
     heartbeat_group: Mutex<HeartbeatGroup>,
     is_at_rest: watch::Sender<bool>,
@@ -49,7 +49,7 @@ impl Member {
         }
     }
 
-    /// Pulses to whichever deputy has this `place`. All places count from one `start`, so that they share their wake-ups.
+    /// Heartbeats to whichever aggregator has this `place`. All places count from one `start`, so that they share their wake-ups.
     async fn keep_heartbeating(self: Arc<Self>, place: usize, start: Instant) {
         let mut ticks = interval_at(start, HEARTBEAT_PAUSE);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
@@ -65,7 +65,7 @@ impl Member {
                 Some(aggregator) if self.heartbeat_group.lock().is_resting(aggregator) => {
                     self.clone().beat(aggregator, true).await
                 }
-                // On a slow network, waiting for the answer would age the next pulse.
+                // On a slow network, waiting for the answer would age the next heartbeat.
                 Some(aggregator) => drop(tokio::spawn(self.clone().beat(aggregator, false))),
                 None => {}
             }

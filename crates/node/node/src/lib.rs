@@ -56,7 +56,7 @@ pub struct Started {
     pub routes: Option<Router>,
     /// Whether the cluster has had nothing to do for a while.
     pub is_at_rest: watch::Receiver<bool>,
-    /// The newest board that it has heard of.
+    /// The newest placement that it has heard of.
     pub placement: watch::Receiver<Option<Arc<Placement>>>,
     /// How far it has been told that the log has come, if it is a witness.
     pub sighting: watch::Receiver<Option<Sighting>>,

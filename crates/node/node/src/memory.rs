@@ -12,7 +12,7 @@ const ASK_PAUSE: Duration = Duration::from_secs(1);
 
 type Placements = watch::Receiver<Option<Arc<Placement>>>;
 
-/// Has the log take note of the memory in `own`, and passes `boards` on from the first that counts on no more than that.
+/// Has the log take note of the memory in `own`, and passes `placements` on from the first that counts on no more than that.
 ///
 /// Until then the node must run no cell, as the log may have given its cells more than it now has.
 pub(crate) fn agree(log: LogClient, own: NodeEntry, mut placements: Placements) -> Placements {

@@ -1,4 +1,4 @@
-//! Getting a board without a leader, so that cells load and stale reads work while the log waits for a member.
+//! Getting a placement without a leader, so that cells load and stale reads work while the log waits for a member.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use tokio::time::sleep;
 const ASK_PAUSE: Duration = Duration::from_secs(2);
 const ASK_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Asks the log's nodes for what they have, until a leader has sent a board or is about to.
+/// Asks the log's nodes for what they have, until a leader has sent a placement or is about to.
 pub(crate) async fn fetch(
     host: Host,
     log: LogClient,

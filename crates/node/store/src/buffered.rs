@@ -1,6 +1,6 @@
 //! A scratch file that is appended to in large pieces, and whose end is read from memory meanwhile.
 //!
-//! A round's letters are a few kilobytes, and a file system charges more for a write than for that many bytes.
+//! A round's messages are a few kilobytes, and a file system charges more for a write than for that many bytes.
 
 use std::io;
 use std::sync::Arc;

@@ -23,7 +23,7 @@ pub(crate) const SUFFIX: &str = ".checkpoint";
 const BUFFER_BYTES: usize = 96 << 10;
 pub(crate) const CHECKSUM_BYTES: u64 = 4;
 const FOOTER_BYTES: u64 = 16;
-/// No more is read, so that a damaged length cannot take a node past its cap. The ledger holds about a quarter of this, and up
+/// No more is read, so that a damaged length cannot take a node past its cap. The cluster state holds about a quarter of this, and up
 /// to twice that after a forced recovery.
 const PROVENANCE_BYTES_MAX: u32 = 2 << 20;
 
@@ -138,7 +138,7 @@ pub fn read(
     })
 }
 
-/// The cell alone, unless it would not fit in `room_bytes`. A saved cell is an image of its memory, and about as large.
+/// The cell alone, unless it would not fit in `quota_bytes`. A saved cell is an image of its memory, and about as large.
 pub fn read_cell(
     file: &Arc<dyn File>,
     which: Holding,

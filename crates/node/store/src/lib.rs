@@ -1,6 +1,6 @@
 //! What a worker keeps on disk for each cell that it runs.
 //!
-//! - The [`Outbox`] has the letters that the cell sent since the stable checkpoint, so that a peer can replay alone.
+//! - The [`Outbox`] has the messages that the cell sent since the stable checkpoint, so that a peer can replay alone.
 //! - The [`History`] has the cell's view at every readable batch.
 //! - The [`UndoLog`] has what the cell's latest jobs did to its edges.
 //! - The [`DiskScratch`] has the working data of a job that does not fit in memory.

@@ -1,4 +1,4 @@
-//! The letters that a cell or a relay has sent, kept so that any of them can be asked for again.
+//! The messages that a cell or a relay has sent, kept so that any of them can be asked for again.
 //!
 //! Each stamp is one record: the length and checksum of its head, the head, and the bodies. What several bodies begin
 //! with, such as a broadcast to a row, is stored once. There is a file for each stretch between checkpoints, which is
@@ -25,7 +25,7 @@ const HEAD_BYTES_MAX: u32 = 64 << 10;
 /// Bodies are compared, and share their beginnings, in pieces of this size.
 const PIECE_BYTES: usize = 64;
 
-/// One sender's letters. It has one writer, and serves readers meanwhile.
+/// One sender's messages. It has one writer, and serves readers meanwhile.
 pub struct Outbox {
     disk: Arc<dyn Disk>,
     index: Mutex<Index>,
@@ -74,7 +74,7 @@ impl Outbox {
         Self { disk, index: Mutex::default() }
     }
 
-    /// Keeps one body for each receiver, and returns them as letters. After an error the outbox must be dropped.
+    /// Keeps one body for each receiver, and returns them as messages. After an error the outbox must be dropped.
     pub fn append(&self, stamp: Stamp, bodies: Vec<Bytes>) -> io::Result<Vec<Message>> {
         let (head, parts) = lay_out(stamp, &bodies);
         let head_bytes = postcard::to_stdvec(&head).expect("a head is plain data");
@@ -107,7 +107,7 @@ impl Outbox {
         self.index.lock().is_sealed = true;
     }
 
-    /// The stamp of the last letters sent.
+    /// The stamp of the last messages sent.
     pub fn newest(&self) -> Option<Stamp> {
         self.index.lock().newest
     }
@@ -117,7 +117,7 @@ impl Outbox {
         self.index.lock().needless_count(stable) > 0
     }
 
-    /// Drops the letters of the jobs through `stable`, which nobody will replay.
+    /// Drops the messages of the jobs through `stable`, which nobody will replay.
     pub fn trim(&self, stable: Batch) {
         let mut index = self.index.lock();
         let needless = index.needless_count(stable);
@@ -127,7 +127,7 @@ impl Outbox {
         drop(dropped);
     }
 
-    /// The letters to the `receiver`th receiver from `start` on: at least one if there is one, and then what fits.
+    /// The messages to the `receiver`th receiver from `start` on: at least one if there is one, and then what fits.
     pub fn read(&self, receiver: usize, start: Stamp, bytes_max: usize) -> io::Result<Resent> {
         let (newest, stretches) = self.index.lock().stretches_from(start);
         let mut messages = Vec::new();
@@ -271,7 +271,7 @@ mod tests {
         fn a_damaged_record_is_an_error_and_never_another_message(place: prop::sample::Index, flip in 1..=255_u8) {
             let disk = SimDisk::new(0).mount();
             let outbox = Outbox::new(disk.clone());
-            // Every stored byte is part of the second letter.
+            // Every stored byte is part of the second message.
             outbox.append(STAMP, vec![body(1, PIECE_BYTES, b""), body(1, PIECE_BYTES, b"a letter")]).unwrap();
             prop_assert_eq!(outbox.read(1, STAMP, usize::MAX).unwrap().messages.len(), 1);
             {

@@ -66,7 +66,7 @@ impl Drop for AbandonOnDrop {
 }
 
 enum Stepped {
-    /// A letter for each peer, and what the cell says to itself.
+    /// A message for each peer, and what the cell says to itself.
     Sent(Vec<Message>, Bytes),
     Done(Outcome),
 }
@@ -286,7 +286,7 @@ impl RunningCell<'_> {
         }
     }
 
-    /// Posts `letters`, and returns what all peers have sent at `stamp`, with the cell's `own` message in its place.
+    /// Posts `messages`, and returns what all peers have sent at `stamp`, with the cell's `own` message in its place.
     pub(crate) async fn exchange(&mut self, stamp: Stamp, messages: Vec<Message>, own: Bytes) -> Vec<Bytes> {
         self.poster.post(messages);
         let peers = &self.handle.receivers;

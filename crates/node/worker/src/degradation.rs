@@ -1,4 +1,4 @@
-//! What a worker knows to be wrong with itself. Its pulse says so, and the leader gives its work to others.
+//! What a worker knows to be wrong with itself. Its heartbeat says so, and the leader gives its work to others.
 
 use std::io;
 use std::pin::pin;
@@ -13,7 +13,7 @@ use tokio::sync::Notify;
 use tokio::task::JoinError;
 use tokio::time::{Instant, sleep, timeout};
 
-/// How long the pulse warns of a disk after its last error.
+/// How long the heartbeat warns of a disk after its last error.
 const DISK_DOUBT: Duration = Duration::from_secs(3);
 /// A sync that takes this long has hung. The log allows its own as much.
 const HANG_SECONDS: u32 = 15;
@@ -38,7 +38,7 @@ impl Degradation {
         *self.disk_failed_at.lock() = Some(Instant::now());
     }
 
-    /// Does `work`, which waits for the device. If it hangs, this node is ailing until it returns, even if the caller has
+    /// Does `work`, which waits for the device. If it hangs, this node is degraded until it returns, even if the caller has
     /// given up: it would otherwise keep its share of the checkpoints, and none would ever be stable.
     pub(crate) async fn sync<T: Send + 'static>(&self, host: &Host, work: impl FnOnce() -> T + Send + 'static) -> T {
         let (host, failed_at, has_begun) =
@@ -78,7 +78,7 @@ impl Degradation {
 
     /// Checks after each doubt that the log's leader is within reach.
     ///
-    /// A pulse goes by way of a deputy, so a node that is cut off from the log looks alive, while it can neither relay
+    /// A heartbeat goes by way of an aggregator, so a node that is cut off from the log looks alive, while it can neither relay
     /// nor report. The check goes on when its work has been moved, or the work would be moved back.
     pub(crate) async fn watch_log(&self, log: &LogClient) {
         loop {

@@ -1,6 +1,6 @@
 //! Calling a worker by way of a third node, when the link to it is cut.
 //!
-//! Two nodes may both reach the leader and not each other. Neither then looks lost, and without twins every cell would
+//! Two nodes may both reach the leader and not each other. Neither then looks lost, and without replicas every cell would
 //! wait for them. The leader could not even tell which to replace, so they go round the gap themselves.
 
 use std::collections::BTreeMap;

@@ -1,13 +1,13 @@
-//! The round runtime: runs the copies of cells and relays that the board gives this node. It knows no measure.
+//! The round runtime: runs the copies of cells and relays that the placement gives this node. It knows no measure.
 //!
 //! A relay follows the log and sends each cell of its diagonal pages of updates. A cell applies a job's pages, steps
-//! through its rounds, and goes on to the next job. Every letter is posted once, unconfirmed, and kept in the sender's
+//! through its rounds, and goes on to the next job. Every message is posted once, unconfirmed, and kept in the sender's
 //! outbox. A receiver takes the first copy to arrive, and asks again for one that does not.
 //!
 //! That is also all there is to recovery. A new copy loads the stable checkpoint and runs the same loop. It finds its
-//! letters missing and asks for them, and so replays alone, faster than they were first sent. If a sender was lost too,
-//! it is replaying too, and makes its letters again. A copy that wakes late can only send what was sent before, because
-//! a letter's bytes follow from its name. So copies need no leases and no agreement.
+//! messages missing and asks for them, and so replays alone, faster than they were first sent. If a sender was lost too,
+//! it is replaying too, and makes its messages again. A copy that wakes late can only send what was sent before, because
+//! a message's bytes follow from its name. So copies need no leases and no agreement.
 //!
 //! ```
 //! use std::time::Duration;
@@ -65,7 +65,7 @@ pub struct Parts {
     pub host: Host,
     /// The way to the log.
     pub log: LogClient,
-    /// The newest board that this node has heard of, if any.
+    /// The newest placement that this node has heard of, if any.
     pub placement: watch::Receiver<Option<Arc<Placement>>>,
     /// Whether the leader has lately said that no job is under way, and that every cell has finished the last.
     pub is_at_rest: watch::Receiver<bool>,
@@ -73,7 +73,7 @@ pub struct Parts {
     pub kinds: Kinds,
     /// How long every message between workers is held, to stand in for a slow network.
     pub round_delay: Duration,
-    /// What letters that come early may take, beyond what they may on any node.
+    /// What messages that come early may take, beyond what they may on any node.
     pub messaging_bytes: usize,
 }
 
@@ -82,7 +82,7 @@ pub struct Parts {
 pub struct Worker(Arc<Shared>);
 
 impl Worker {
-    /// Starts a worker. It runs nothing until it has a board.
+    /// Starts a worker. It runs nothing until it has a placement.
     pub fn start(parts: Parts) -> Self {
         let shared = Arc::new(Shared::new(parts));
         serve::register(&shared);
@@ -105,7 +105,7 @@ impl Worker {
         Self(shared)
     }
 
-    /// Says that the next board comes from no leader.
+    /// Says that the next placement comes from no leader.
     pub fn note_stale(&self, stale: &StalePlacement) {
         self.0.stale_placement_version.store(stale.placement.version, Ordering::Relaxed);
         self.0.published_before_start.lock().clone_from(&stale.published);
@@ -116,7 +116,7 @@ impl Worker {
         self.0.heartbeat()
     }
 
-    /// Returns once it has had a board, and its cells have replayed all that is published.
+    /// Returns once it has had a placement, and its cells have replayed all that is published.
     pub async fn catch_up(self) {
         readiness::catch_up(&self.0).await;
     }

@@ -35,7 +35,7 @@ const REFUSED_DOUBLINGS_MAX: u32 = 10;
 
 type TakePart = fn(&ExportPart, &mut State) -> io::Result<()>;
 
-/// Returns once the board says that the job of `batch` was the last of `measure`.
+/// Returns once the placement says that the job of `batch` was the last of `measure`.
 pub(crate) async fn ordered(shared: &Shared, measure: LayoutId, batch: Batch) -> Migration {
     let mut placements = shared.placement.clone();
     loop {
@@ -50,7 +50,7 @@ pub(crate) async fn ordered(shared: &Shared, measure: LayoutId, batch: Batch) ->
     }
 }
 
-/// Returns once the export of the old layout `from` is to be saved, which may be decided in the middle of a handover.
+/// Returns once the export of the old layout `from` is to be saved, which may be decided in the middle of a migration.
 async fn until_saved(shared: &Shared, from: LayoutId) -> Migration {
     let saved = |placement: &Option<Arc<Placement>>| {
         placement.as_ref()?.migration_from(from).filter(|it| it.saved_as.is_some())
@@ -110,7 +110,7 @@ impl RunningCell<'_> {
         };
         tokio::select! {
             biased;
-            // The export then has another name, and this node may miss the board that holds its new cells back.
+            // The export then has another name, and this node may miss the placement that holds its new cells back.
             _ = until_saved(self.shared, migration.from), if migration.saved_as.is_none() => {
                 self.handle.ask_for_restart("its graph now moves by way of the disks");
             }
@@ -160,7 +160,7 @@ impl RunningCell<'_> {
 
 /// One part, from the holder whose turn it is or else from the next. `turns` has one for each old cell.
 async fn fetch(shared: &Arc<Shared>, call: FetchExport, turns: &[AtomicUsize]) -> ExportPart {
-    // The old cell's runners have it until they are stopped, and then its keepers do.
+    // The old cell's replica nodes have it until they are stopped, and then its checkpoint replicas do.
     let holders = |part: &LayoutPlacement| {
         let cell = call.export.cell.index();
         part.replica_nodes.get(cell).unwrap_or(&part.checkpoint_replicas[cell]).clone()

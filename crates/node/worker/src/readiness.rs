@@ -1,7 +1,7 @@
 //! When a worker that has just started has caught up.
 //!
 //! A rolling restart stops the next node as soon as this one is ready. If its cells had only been loaded by then, their
-//! replays would need letters that the next node takes with it, and results would wait for both replays.
+//! replays would need messages that the next node takes with it, and results would wait for both replays.
 
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use crate::shared::Shared;
 const LAG_MAX: Duration = Duration::from_secs(1);
 const LOOK_PAUSE: Duration = Duration::from_millis(20);
 
-/// Returns once the node has had a board, and all the cells that it runs have replayed what is published.
+/// Returns once the node has had a placement, and all the cells that it runs have replayed what is published.
 pub(crate) async fn catch_up(shared: &Shared) {
     shared.until_acted_on(1).await;
     loop {

@@ -1,4 +1,4 @@
-//! What a worker answers: letters, requests for letters, weights and checkpoints, and reads.
+//! What a worker answers: messages, requests for messages, weights and checkpoints, and reads.
 
 use std::io;
 use std::sync::Arc;
@@ -26,7 +26,7 @@ const READ_WAIT: Duration = Duration::from_millis(500);
 const READS_WAITING_MAX: usize = 1024;
 /// The same for reads of edges, which all wait for a turn.
 const EDGE_READS_WAITING_MAX: usize = 256;
-/// At the cap, a request for letters or for a piece gets nothing, and is made again.
+/// At the cap, a request for messages or for a piece gets nothing, and is made again.
 const BULK_WAITING_MAX: usize = 256;
 const RESENT_BYTES_MAX: u32 = 1 << 20;
 
@@ -87,7 +87,7 @@ impl Server {
     async fn resend(self: Arc<Self>, asker: NodeId, Resend { route, start, bytes_max, offset }: Resend) -> Resent {
         let Some(handle) = self.shared.handle(route.measure, route.from) else { return Resent::default() };
         let Ok(receiver) = handle.receivers.binary_search(&route.to) else { return Resent::default() };
-        // Before the outbox is read, so that each letter is either in the answer or posted.
+        // Before the outbox is read, so that each message is either in the answer or posted.
         handle.subscribe(route.to, asker, start);
         let newest = handle.outbox.newest();
         if newest < Some(start) {

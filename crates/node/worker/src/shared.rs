@@ -40,9 +40,9 @@ pub(crate) struct Shared {
     /// The cells that were stopped to make room for their graph's next layout. Their views are read until that has its own.
     pub(crate) retired: Mutex<BTreeMap<(LayoutId, Sender), Arc<CopyHandle>>>,
     pub(crate) left_pins: LeftPins<Results>,
-    /// The board that the supervisor last acted on.
+    /// The placement that the supervisor last acted on.
     pub(crate) placement_version: AtomicU64,
-    /// The last board that came from no leader, and the results that came with it.
+    /// The last placement that came from no leader, and the results that came with it.
     pub(crate) stale_placement_version: AtomicU64,
     pub(crate) published_before_start: Mutex<BTreeMap<LayoutId, Batch>>,
     /// Tells the supervisor that a copy must start afresh.
@@ -92,12 +92,12 @@ impl Shared {
         self.handle(measure, Sender::Cell(cell))
     }
 
-    /// Looks at one measure's part of the board. If its graph has been dropped, whoever asks is about to be stopped.
+    /// Looks at one measure's part of the placement. If its graph has been dropped, whoever asks is about to be stopped.
     pub(crate) fn with_placement<T: Default>(&self, measure: LayoutId, look: impl FnOnce(&LayoutPlacement) -> T) -> T {
         self.with_whole_placement(|placement| placement.measures.get(&measure).map(look).unwrap_or_default())
     }
 
-    /// Looks at the board. Nothing that calls this runs before there is one.
+    /// Looks at the placement. Nothing that calls this runs before there is one.
     pub(crate) fn with_whole_placement<T>(&self, look: impl FnOnce(&Placement) -> T) -> T {
         look(self.placement.borrow().as_ref().expect("work starts from a board"))
     }
@@ -107,7 +107,7 @@ impl Shared {
         let _or_shutting_down = self.is_at_rest.clone().wait_for(|is_at_rest| !is_at_rest).await.is_err();
     }
 
-    /// Returns once it `is` so that the board calls `measure` idle after the job `batch`.
+    /// Returns once it `is` so that the placement calls `measure` idle after the job `batch`.
     pub(crate) async fn until_idle(&self, measure: LayoutId, batch: Batch, is: bool) {
         let idle_after = |placement: &Option<Arc<Placement>>| placement.as_ref()?.measures.get(&measure)?.idle_after;
         if self.placement.clone().wait_for(|placement| (idle_after(placement) == Some(batch)) == is).await.is_err() {
@@ -116,7 +116,7 @@ impl Shared {
         }
     }
 
-    /// Returns once this node runs nothing that the board of `version` has taken from it.
+    /// Returns once this node runs nothing that the placement of `version` has taken from it.
     pub(crate) async fn until_acted_on(&self, version: u64) {
         while self.placement_version.load(Ordering::Relaxed) < version {
             sleep(FENCE_PAUSE).await;

@@ -1,6 +1,6 @@
 //! Measures the share of the time in which this node wants to run and cannot: a CPU quota, a noisy neighbour, swapping.
 //!
-//! Cells go in lockstep, so without a twin a slow one is never behind: all the others wait for it. Nor do long steps prove
+//! Cells go in lockstep, so without a peer replica a slow one is never behind: all the others wait for it. Nor do long steps prove
 //! anything, as a cell with a hub has more to do and would be as slow anywhere. So the node counts the time in which
 //! it is in an urgent step or its timers are late, and takes off the CPU time that it has had.
 
@@ -57,7 +57,7 @@ impl StarvationMeter {
             for pause in pauses.by_ref().take_while(|_| began.elapsed() < WINDOW) {
                 let asleep = Instant::now();
                 sleep(pause).await;
-                // A node that dozes between letters lets its timers be late on purpose.
+                // A node that dozes between messages lets its timers be late on purpose.
                 if asleep.elapsed() > pause + HUSH_MAX * 5 / 4 || self.step_count.load(Ordering::Relaxed) > 0 {
                     wanted += asleep.elapsed();
                 }

@@ -1,4 +1,4 @@
-//! Starts and stops copies until this node runs what the board says.
+//! Starts and stops copies until this node runs what the placement says.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -94,7 +94,7 @@ async fn reconcile(shared: &Arc<Shared>, placement: &Placement, running: &mut BT
     shared.placement_version.store(placement.version, Ordering::Relaxed);
 }
 
-/// Why a copy cannot go on, if it cannot. `part` is its graph's part of the board, unless the copy is no longer to run here.
+/// Why a copy cannot go on, if it cannot. `part` is its graph's part of the placement, unless the copy is no longer to run here.
 fn reason_to_stop(handle: &CopyHandle, part: Option<&LayoutPlacement>) -> Option<&'static str> {
     match part {
         None => Some("this node is no longer to run it"),
@@ -102,13 +102,13 @@ fn reason_to_stop(handle: &CopyHandle, part: Option<&LayoutPlacement>) -> Option
         Some(part) if part.graph != handle.graph && !part.graph.is_dropped() => {
             Some("its graph's entry in the catalogue has changed")
         }
-        // The letters before the stable checkpoint are being dropped, so a copy that has not reached it never would.
+        // The messages before the stable checkpoint are being dropped, so a copy that has not reached it never would.
         Some(part) if handle.reached() < part.stable.batch => Some("it is behind the stable checkpoint"),
         Some(_) => handle.restart_reason(),
     }
 }
 
-/// The copies that `node` should run, each with its graph's part of the board.
+/// The copies that `node` should run, each with its graph's part of the placement.
 fn assigned(placement: &Placement, node: NodeId) -> BTreeMap<(LayoutId, Sender), &LayoutPlacement> {
     let mut wanted = BTreeMap::new();
     let is_held_back =

@@ -1,6 +1,6 @@
 //! Simulated machines: many nodes in one thread, with a network, disks and a clock that a seed decides.
 //!
-//! A node is handed a [`Host`](roundhouse_host::Host) like a real one's, and runs in a small tokio runtime of its own
+//! A node is handed a [`Host`](roundhouse_environment::Host) like a real one's, and runs in a small tokio runtime of its own
 //! whose clock is paused. The [`World`] steps those runtimes in turn and carries frames between the steps. Crashing a
 //! node is dropping its runtime, and pausing it is leaving it out of the turn, so neither needs the node's consent.
 //!

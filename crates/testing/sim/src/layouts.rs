@@ -8,7 +8,7 @@ use roundhouse_plan::MATCHING;
 use roundhouse_protocol::{GraphEntry, Migration, Placement};
 use tokio::sync::watch;
 
-/// All that any node's board has shown.
+/// All that any node's placement has shown.
 #[derive(Default)]
 pub struct Layouts {
     placements: BTreeMap<NodeId, watch::Receiver<Option<Arc<Placement>>>>,
@@ -19,12 +19,12 @@ pub struct Layouts {
 }
 
 impl Layouts {
-    /// Follows the board of a node that has just started.
+    /// Follows the placement of a node that has just started.
     pub(crate) fn follow(&mut self, node: NodeId, placement: watch::Receiver<Option<Arc<Placement>>>) {
         self.placements.insert(node, placement);
     }
 
-    /// Takes note of the nodes' boards.
+    /// Takes note of the nodes' placements.
     pub(crate) fn poll(&mut self) {
         let mut placements =
             Vec::from_iter(self.placements.values().filter_map(|placement| placement.borrow().clone()));
@@ -36,7 +36,7 @@ impl Layouts {
         }
     }
 
-    /// The newest board that any node has.
+    /// The newest placement that any node has.
     pub fn placement(&self) -> Option<Arc<Placement>> {
         self.placements
             .values()

@@ -199,7 +199,7 @@ fn a_drop_gives_its_room_back_while_a_node_is_down() {
 fn a_node_that_has_missed_a_drop_applies_no_update_that_was_given_the_room() {
     let cluster = Cluster { matching_grid: Some(Grid::new(1, 1)), ..Cluster::of_size(4) };
     let (mut sim, deaf) = (start(cluster.clone()), NodeId(3));
-    // It has a cell of each graph, and reaches the log, but sends no heartbeat and hears of no other board.
+    // It has a cell of each graph, and reaches the log, but sends no heartbeat and hears of no other placement.
     let mut placement = sim.machines.plan.first_placement(2);
     let compat = placement.measures.get_mut(&MATCHING).unwrap();
     (compat.replica_nodes, compat.relays) = (vec![vec![deaf]], vec![vec![deaf]]);

@@ -1,4 +1,4 @@
-//! Stories that need a cluster large enough to have deputies. Each ends with a check of every promise.
+//! Stories that need a cluster large enough to have aggregators. Each ends with a check of every promise.
 
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ fn write(sim: &mut Simulation, load: u64) {
     sim.summary_through(receipt.batch);
 }
 
-/// A pulse must reach the leader within 1.8 s of the beacon that it quotes, and that is four trips.
+/// A heartbeat must reach the leader within 1.8 s of the beacon that it quotes, and that is four trips.
 #[test]
 fn a_cluster_stays_healthy_when_its_workers_are_150_ms_away() {
     let mut sim = Simulation::start(&Cluster::of_size(64), 1);

@@ -47,7 +47,7 @@ fn it_takes_edges_that_need_no_room_while_each_node_in_turn_loses_power() {
         for request in 0..90 {
             let write = if is_routes { sim.draft_routes(lone_edges(0, 1000)) } else { sim.draft(lone_edges(0, 2000)) };
             if request % 10 == 9 {
-                // It may have begun a weighing.
+                // It may have begun a usage probe.
                 sim.ask_all_at_once(NodeId(0), &[write]);
                 sim.run_for(Duration::from_millis(u64::from(request) / 3));
                 sim.machines.world.cut_power(NodeId(request / 10 % node_count));

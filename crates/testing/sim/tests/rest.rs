@@ -9,7 +9,7 @@ use roundhouse_sim::{Answer, Ask, Simulation};
 const SECOND: Duration = Duration::from_secs(1);
 const GATEWAY: NodeId = NodeId(1);
 
-/// A cluster that has had a job and has since come to rest, and a worker of it that is neither a relay nor a deputy.
+/// A cluster that has had a job and has since come to rest, and a worker of it that is neither a relay nor an aggregator.
 fn resting(seed: u64) -> (Simulation, NodeId) {
     let mut sim = Simulation::start(&Cluster::of_size(36), seed);
     sim.await_health();

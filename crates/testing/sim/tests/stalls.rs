@@ -14,7 +14,7 @@ use crate::cases::side_by_side;
 
 const SECOND: Duration = Duration::from_secs(1);
 
-/// A healthy cluster whose cells would have twenty jobs to replay, with more letters than one request fetches.
+/// A healthy cluster whose cells would have twenty jobs to replay, with more messages than one request fetches.
 fn start(node_count: u32, twins: bool) -> Simulation {
     let mut sim = Simulation::start(&Cluster { twins: Some(twins), ..Cluster::of_size(node_count) }, 1);
     sim.await_health();

@@ -112,7 +112,7 @@ fn a_worker_is_killed_or_paused_in_every_batch() {
     }
 }
 
-/// With twins, three nodes have one cell. It must fetch its pages faster than new ones are written.
+/// With replicas, three nodes have one cell. It must fetch its pages faster than new ones are written.
 #[test]
 fn a_lone_cell_catches_up_under_a_steady_load_on_a_slow_network() {
     let mut sim = start(Cluster { round_delay_ms: 150, twins: Some(true), ..Cluster::of_size(3) });
@@ -136,7 +136,7 @@ fn a_lone_cell_catches_up_under_a_steady_load_on_a_slow_network() {
     sim.finish().unwrap();
 }
 
-/// Both twins are then far behind a checkpoint that no one has. They once kept each other from ever making it.
+/// Both replicas are then far behind a checkpoint that no one has. They once kept each other from ever making it.
 #[test]
 fn all_power_goes_just_before_a_checkpoint_is_written() {
     for slowness_ms in [3, 6, 12, 24] {
@@ -204,7 +204,7 @@ fn the_minority_refuses_writes_and_serves_stale_results_under_their_true_labels(
     sim.finish().unwrap();
 }
 
-/// It has not seen the producer's last two requests, so by its own ledger the repeat skips ahead.
+/// It has not seen the producer's last two requests, so by its own cluster state the repeat skips ahead.
 #[test]
 fn a_leader_that_was_deposed_in_its_sleep_does_not_refuse_a_repeat() {
     let mut sim = start(Cluster::of_size(3));

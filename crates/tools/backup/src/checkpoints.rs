@@ -29,7 +29,7 @@ const LEASE_PAUSE: Duration = Duration::from_secs(2);
 pub(crate) type Copied = (Holding, Arc<dyn File>);
 
 impl Source {
-    /// Has a batch closed at which the `chosen` graphs make checkpoints. Returns that batch, the board as it will be once
+    /// Has a batch closed at which the `chosen` graphs make checkpoints. Returns that batch, the placement as it will be once
     /// those are stable, and the graphs that this is still to come for. One that could not begin a checkpoint needs its log.
     pub(crate) async fn order_checkpoints(
         &self,
@@ -66,7 +66,7 @@ impl Source {
         timeout(self.patience, waiting).await.with_context(|| format!("batch {batch} has got no checkpoint in time"))?
     }
 
-    /// Does `work` while the stable checkpoints of the `chosen` graphs stay on their keepers.
+    /// Does `work` while the stable checkpoints of the `chosen` graphs stay on their checkpoint replicas.
     pub(crate) async fn leasing<T>(&self, chosen: &[Chosen<'_>], work: impl Future<Output = T>) -> T {
         let saved = || chosen.iter().filter(|(_, part)| part.has_checkpoint());
         let checkpoint_replicas =

@@ -260,7 +260,7 @@ impl Source {
         Ok(try_join_all(each).await?.iter().flatten().any(|state| state.unpublished_updates > 0))
     }
 
-    /// Fails once the graphs are not those of `board`. Starting again at once finds a named batch still within reach.
+    /// Fails once the graphs are not those of `placement`. Starting again at once finds a named batch still within reach.
     async fn look_for_new_graphs(&self, placement: &Placement) -> Result<()> {
         loop {
             sleep(ATTEMPT_PAUSE).await;

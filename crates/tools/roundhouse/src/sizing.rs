@@ -123,7 +123,7 @@ impl Sizing {
         Ok(Some(best))
     }
 
-    /// Founds a ledger whose `compat` is the graph, and asks that.
+    /// Founds a cluster state whose `compat` is the graph, and asks that.
     fn fit(&self, nodes: u32, memory_bytes: u64) -> Result<Fit> {
         let (replicas, is_compat_weighted, rate) = (self.replicas, self.weighted, self.rate.unwrap_or(0) as f64);
         let cluster = Cluster { memory_bytes, replicas, is_compat_weighted, ..Cluster::of_size(nodes) };

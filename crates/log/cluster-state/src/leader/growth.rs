@@ -1,12 +1,12 @@
 //! Choosing another layout for a graph.
 //!
 //! A graph's *capacity* on a grid is the number of cells times the memory that the tightest of them could have, given
-//! what the other graphs claim. A graph moves to the grid of most capacity that it fits, if it has a reason to move and
+//! what the other graphs reservation. A graph moves to the grid of most capacity that it fits, if it has a reason to move and
 //! gains enough by it. One graph moves at a time, those aside that have halted, and none while nodes are coming and going.
 //!
 //! A graph whose jobs take long is [split](splits) among its workers' cores, although that gains it no capacity.
 //!
-//! While [room is kept spare](crate::spare), a cell without a twin can have only what another node could take over. So a graph
+//! While [room is kept spare](crate::spare), a cell without a peer replica can have only what another node could take over. So a graph
 //! that has a cell on every worker may have more capacity on a smaller grid.
 //!
 //! Whether it fits a layout is for [its cells to say](super::prospects).
@@ -91,7 +91,7 @@ impl Reason {
         !matches!(self, Self::Large | Self::MakesWayFor(..))
     }
 
-    /// The claims by which the new cells are placed. A graph that they make way for claims what it is to gain.
+    /// The reservations by which the new cells are placed. A graph that they make way for reservations what it is to gain.
     fn reservations(self, cluster_state: &ClusterState) -> Reservations {
         match self {
             Self::MakesWayFor(full, bytes) => cluster_state.reservations().with(full, bytes),
@@ -188,7 +188,7 @@ impl<'a> Layouts<'a> {
         others.filter_map(|id| self.subject(id)).flat_map(|graph| self.worthwhile(&graph, reason)).collect()
     }
 
-    /// What the tightest cell of `id` could have among `members`, beside the others' `claims`.
+    /// What the tightest cell of `id` could have among `members`, beside the others' `reservations`.
     fn tightest_bytes(&self, id: LayoutId, reservations: &Reservations, members: &BTreeMap<NodeId, Member>) -> u64 {
         let shares = members.values().filter_map(|member| {
             let count = member.tenants(Task::Run).filter(|assignment| assignment.measure == id).count();
@@ -445,7 +445,7 @@ impl Survey<'_> {
     }
 
     /// The moves after which the graphs fit the `resized` nodes, if there are any. `options` has a list for each graph,
-    /// of its [`Layouts::prospects_to_fit`] that it fits. They are tried out on a copy of the ledger.
+    /// of its [`Layouts::prospects_to_fit`] that it fits. They are tried out on a copy of the cluster state.
     ///
     /// Graphs keep their grids if that is enough. If not they get fewer cells, as each cell has working memory of its own.
     pub fn moves_to_fit(&self, resized: &[Resized], options: &[Vec<Candidate>]) -> Option<Vec<MigrationPlan>> {

@@ -139,7 +139,7 @@ impl Survey<'_> {
         })
     }
 
-    /// A lost twin is given a successor at once if there is room, so one that is missing needs an operator.
+    /// A lost peer replica is given a successor at once if there is room, so one that is missing needs an operator.
     fn lost_replicas(&self) -> Option<String> {
         let is_short = |&assignment: &Assignment| {
             let left =
@@ -189,7 +189,7 @@ impl Survey<'_> {
         live.filter_map(|&node| Some((node, self.roll.heard(node)?.heartbeat.vitals))).collect()
     }
 
-    /// Whether the nodes cannot have said yet that they do `duty`. Until its first checkpoint, the log has all of a graph.
+    /// Whether the nodes cannot have said yet that they do `assignment`. Until its first checkpoint, the log has all of a graph.
     fn is_new(&self, assignment: Assignment) -> bool {
         self.cluster_state
             .layout_state(assignment.measure)
@@ -220,7 +220,7 @@ impl Survey<'_> {
 
     fn shortfall(&self, assignment: Assignment) -> Option<String> {
         let (doing, missing) = self.muster(assignment);
-        // A twin holds no saved data, so one that is lost for good, with no room to rebuild it, is no lasting problem.
+        // A peer replica holds no saved data, so one that is lost for good, with no room to rebuild it, is no lasting problem.
         let expected = self.holders_where(assignment, |node| self.is_trusted(node, assignment.task)).len();
         let is_done = match assignment.task {
             Task::Keep => self.is_enough(&doing),

@@ -1,7 +1,7 @@
-//! What the leader decides from the ledger, the time and the nodes' pulses. None of it is replicated.
+//! What the leader decides from the cluster state, the time and the nodes' heartbeats. None of it is replicated.
 //!
 //! The [`Roll`] remembers what each node last said, and who has been behind for long. A [`Survey`] lays that beside
-//! the ledger at one moment. From it follow the cluster's health, the checkpoints that are stable, and the moves of work
+//! the cluster state at one moment. From it follow the cluster's health, the checkpoints that are stable, and the moves of work
 //! between nodes. Apart from those, [`Pace`] says when a batch closes, and [`Waiters`] which refused request goes first.
 //! [`Waits`] knows how long updates have waited for their results.
 

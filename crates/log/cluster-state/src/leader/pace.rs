@@ -46,7 +46,7 @@ const CHECKPOINT_WAIT_MS_MAX: u64 = 15_000;
 /// A measure counts as busy for this long after a close.
 const BUSY_FOR_MS: u64 = 3_000;
 
-/// What the pace depends on beside the ledger.
+/// What the pace depends on beside the cluster state.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Pace<'a> {
     /// Whether an insert is waiting for room that only checkpoints can free.
@@ -68,9 +68,9 @@ pub struct Pace<'a> {
 pub enum Turn {
     /// Close it now.
     Close(Closing),
-    /// Ask again at this time, or when the ledger changes.
+    /// Ask again at this time, or when the cluster state changes.
     WaitUntil(u64),
-    /// Ask again when the ledger changes.
+    /// Ask again when the cluster state changes.
     Rest,
 }
 
@@ -148,13 +148,13 @@ impl Pace<'_> {
         self.pause_ms.unwrap_or(0).clamp(least_ms, CLOSE_PAUSE_MS_MAX).max(sharing_ms)
     }
 
-    /// From when another job would find the cells of the urgent `track` free by the time it reached them.
+    /// From when another job would find the cells of the urgent `layout_state` free by the time it reached them.
     fn free_ms(self, layout_state: &LayoutState, pause_ms: u64) -> u64 {
         let slack_ms = if self.wants_slack { 2 * layout_state.typical(|timing| timing.busy_ms) } else { 0 };
         free_ms(layout_state, self.own_pause_ms(layout_state, pause_ms).max(slack_ms.min(SLACK_PAUSE_MS_MAX)))
     }
 
-    /// The least time between two jobs of `track`, if that of any graph is `pause_ms`.
+    /// The least time between two jobs of `layout_state`, if that of any graph is `pause_ms`.
     fn own_pause_ms(self, layout_state: &LayoutState, pause_ms: u64) -> u64 {
         let earned_ms = (PAUSE_PER_JOB * layout_state.typical(|timing| timing.busy_ms)).min(CLOSE_PAUSE_MS);
         if self.pause_ms.is_some() { pause_ms } else { pause_ms.max(earned_ms) }
@@ -270,7 +270,7 @@ fn paid_ms(cluster_state: &ClusterState) -> Option<u64> {
     Some(last_ms + job_count * READABLE_MS / (count_max - 2 * cluster_state.graphs().count()) as u64)
 }
 
-/// From when another job would find the cells of `track` free by the time it reached them.
+/// From when another job would find the cells of `layout_state` free by the time it reached them.
 fn free_ms(layout_state: &LayoutState, pause_ms: u64) -> u64 {
     let paced_ms = layout_state.closed_ms.map_or(0, |closed_ms| closed_ms + pause_ms);
     match (layout_state.in_flight.front(), layout_state.in_flight.len()) {
@@ -285,7 +285,7 @@ fn free_ms(layout_state: &LayoutState, pause_ms: u64) -> u64 {
     }
 }
 
-/// Until when the next job of `track` waits for the checkpoint of the last one.
+/// Until when the next job of `layout_state` waits for the checkpoint of the last one.
 ///
 /// A job gets no checkpoint while another is pending. Were long jobs run back to back, only every second one would have
 /// one, and a cell that is lost would have to do two again. Nodes that fail faster than that would hold up every round.

@@ -1,7 +1,7 @@
 //! Moving work between nodes.
 //!
-//! Every change is two steps: a copy is *added* where a duty is short of copies or badly placed, and the worst copy is
-//! *dropped* once the others are doing the duty in full. Silence alone never removes anything. So a wrong guess about a
+//! Every change is two steps: a copy is *added* where an assignment is short of copies or badly placed, and the worst copy is
+//! *dropped* once the others are doing the assignment in full. Silence alone never removes anything. So a wrong guess about a
 //! slow node costs a needless copy for a while, and never the last copy of anything.
 //!
 //! A copy is moved only to a place of strictly better [`Rank`], so a cluster at rest stops moving.
@@ -27,17 +27,17 @@ const SHIFT_TRIES_MAX: usize = 16;
 /// Work is moved for the sake of balance only to a node that has been up for this long.
 const STEADY_MS: u64 = 3_000;
 
-/// How bad a place for a duty is, counting the duty itself.
+/// How bad a place for an assignment is, counting the assignment itself.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Rank {
     /// Another copy is in the same zone.
     shares_zone: bool,
     /// Another copy is on the same machine.
     shares_machine: bool,
-    /// Duties of this task and measure. A measure's cells are all of one size, so two on a node halve its capacity.
+    /// Assignments of this task and measure. A measure's cells are all of one size, so two on a node halve its capacity.
     siblings: usize,
-    /// For a cell: it is in another's first place. Without this pull back to the first board, the only free node can be
-    /// left on the same machine as the twins of a crowded node's cells, and then no single move helps.
+    /// For a cell: it is in another's first place. Without this pull back to the first placement, the only free node can be
+    /// left on the same machine as the replicas of a crowded node's cells, and then no single move helps.
     squats: bool,
     /// For a cell: the cells of all measures.
     cells: usize,
@@ -51,11 +51,11 @@ const BEST_RANK: Rank =
 /// Why a copy is added.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Need {
-    /// Work has stopped, or has yet to begin. Any room will do, even on a node that is benched.
+    /// Work has stopped, or has yet to begin. Any room will do, even on a node that is quarantined.
     Rescue,
     /// A checkpoint is short of copies, an operator wants a node back, or a job never gets to its end. Any room will do.
     Pressing,
-    /// A twin is lost. Its successor must leave a quarter of the room for inserts, or it would fill the cluster.
+    /// A peer replica is lost. Its successor must leave a quarter of the room for inserts, or it would fill the cluster.
     PeerReplica,
     /// A layout is new, and this copy may be on a node that is down: three nodes have no other for a third checkpoint.
     Reserve,
@@ -90,7 +90,7 @@ impl Survey<'_> {
         Planner::new(self).plan(orphans, |planner, assignment| planner.add_copy(assignment, Need::Rescue))
     }
 
-    /// The entry that restarts a handover's stopped work, if that has room only once the two layouts take turns.
+    /// The entry that restarts a migration's stopped work, if that has room only once the two layouts take turns.
     ///
     /// The old cells go when the new ones have a checkpoint, and those cannot make one while any of them has no node.
     pub(super) fn rescue_by_way_of_disks(&self) -> Option<Command> {
@@ -187,7 +187,7 @@ impl Survey<'_> {
             || !nodes.any(|node| self.is_at_hand(node))
     }
 
-    /// Where the work of the next measure should go, if `members` have room for it by `claims`.
+    /// Where the work of the next measure should go, if `members` have room for it by `reservations`.
     ///
     /// With a `placing`, only its nodes will do, unless they are down.
     pub(super) fn place_among(
@@ -270,7 +270,7 @@ impl Survey<'_> {
         urgent.all(|assignment| !self.dependable(assignment).is_empty() || is_stuck(assignment))
     }
 
-    /// Whether a short pause in `duty` delays results. A measure that skips batches has the time to start again.
+    /// Whether a short pause in `assignment` delays results. A measure that skips batches has the time to start again.
     fn is_urgent(&self, assignment: Assignment) -> bool {
         let layout_state = self.cluster_state.layout_state(assignment.measure);
         assignment.task != Task::Keep
@@ -279,7 +279,7 @@ impl Survey<'_> {
             && self.cluster_state.is_graph(assignment.measure)
     }
 
-    /// Whether results will wait for `duty` once the nodes that are stopping have gone.
+    /// Whether results will wait for `assignment` once the nodes that are stopping have gone.
     fn needs_successor(&self, assignment: Assignment) -> bool {
         let holders = self.cluster_state.placement_state.holders(assignment);
         holders.iter().any(|&node| self.roll.is_stopping(node))
@@ -287,7 +287,7 @@ impl Survey<'_> {
             && self.is_urgent(assignment)
     }
 
-    /// The holders of `duty` on whose strength another may be dropped.
+    /// The holders of `assignment` on whose strength another may be dropped.
     fn dependable(&self, assignment: Assignment) -> Vec<NodeId> {
         self.holders_where(assignment, |node| {
             let is_doing = self.is_doing(node, assignment) || self.has_come_as_far_as_any(node, assignment);
@@ -295,7 +295,7 @@ impl Survey<'_> {
         })
     }
 
-    /// Whether `duty` belongs to a graph that has halted, while some node is being drained.
+    /// Whether `assignment` belongs to a graph that has halted, while some node is being drained.
     pub(super) fn is_halted_beside_a_drain(&self, assignment: Assignment) -> bool {
         let cluster_state = self.cluster_state;
         let newest = cluster_state
@@ -306,7 +306,7 @@ impl Survey<'_> {
             && cluster_state.placement_state.members.values().any(|member| member.is_draining)
     }
 
-    /// Whether such a `duty` is on a node that is being drained, or has a spare copy in room that the drain may need.
+    /// Whether such an `assignment` is on a node that is being drained, or has a spare copy in room that the drain may need.
     /// That would stay for ever, as neither copy catches up.
     fn holds_up_a_drain(&self, assignment: Assignment) -> bool {
         let (placement_state, copies) =
@@ -318,7 +318,7 @@ impl Survey<'_> {
 
     /// Whether `node` has all that a drained copy of a cell has, in a graph whose cells may never catch up.
     ///
-    /// Nothing can be lost by that: a copy is made again from the checkpoints and the log, which have keepers of their own.
+    /// Nothing can be lost by that: a copy is made again from the checkpoints and the log, which have checkpoint replicas of their own.
     fn has_come_as_far_as_any(&self, node: NodeId, assignment: Assignment) -> bool {
         let is_ahead =
             |&other: &NodeId| self.is_live(other) && self.reached(other, assignment) > self.reached(node, assignment);
@@ -367,7 +367,7 @@ impl<'a> Planner<'a> {
         self.moves
     }
 
-    /// Clears a node of spare copies if that makes room for the stopped `duty`, and keeps this plan out of that room.
+    /// Clears a node of spare copies if that makes room for the stopped `assignment`, and keeps this plan out of that room.
     ///
     /// A spare copy is there to take over from another. It could hold the room for ever, as its replay needs the stopped one.
     /// So may the other's, and thus one of the two goes even if neither has caught up.
@@ -387,7 +387,7 @@ impl<'a> Planner<'a> {
         true
     }
 
-    /// Gives cells that are in the way of the stopped `duty` a copy elsewhere, which makes them spare.
+    /// Gives cells that are in the way of the stopped `assignment` a copy elsewhere, which makes them spare.
     ///
     /// The free room may lie in pieces that are too small for it, and large enough for other graphs' cells.
     fn shift_for(&mut self, assignment: Assignment) {
@@ -417,7 +417,7 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// The nodes that could take up `duty` now, if they had the room.
+    /// The nodes that could take up `assignment` now, if they had the room.
     fn hosts_for(&self, assignment: Assignment) -> impl Iterator<Item = (NodeId, &Member)> {
         let members = self.members.iter().map(|(&node, member)| (node, member));
         members.filter(move |(node, member)| self.survey.is_at_hand(*node) && !member.assignments.contains(&assignment))
@@ -431,7 +431,7 @@ impl<'a> Planner<'a> {
         held.task != Task::Keep && others.len() >= survey.cluster_state.layout_state(held.measure).policy.copies
     }
 
-    /// Whether `member` will have room for `duty` once it has let go of `leaving`, and of what was taken from it before.
+    /// Whether `member` will have room for `assignment` once it has let go of `leaving`, and of what was taken from it before.
     fn has_room_without(&self, member: &Member, leaving: &[Assignment], assignment: Assignment) -> bool {
         let mut cleared = member.clone();
         cleared.assignments.retain(|held| !leaving.contains(held));
@@ -487,7 +487,7 @@ impl<'a> Planner<'a> {
             .filter(|&node| self.rank(node, assignment, &others) < rank && !self.is_tighter(node, holder, assignment))
     }
 
-    /// Whether `node` has less memory than `holder`, and would leave the cell of `duty` less room to grow.
+    /// Whether `node` has less memory than `holder`, and would leave the cell of `assignment` less room to grow.
     fn is_tighter(&self, node: NodeId, holder: NodeId, assignment: Assignment) -> bool {
         let memory_bytes = |node| self.survey.cluster_state.placement_state.entry(node).map(|entry| entry.memory_bytes);
         let free_bytes = |node| {
@@ -513,7 +513,7 @@ impl<'a> Planner<'a> {
 
     fn tend_checkpoint_replicas(&mut self, assignment: Assignment) {
         let survey = self.survey;
-        // A runner that this plan adds is a keeper already, and the board does not show it yet.
+        // A replica node that this plan adds is a checkpoint replica already, and the placement does not show it yet.
         if self.moves.iter().any(|step| matches!(step, Move::Give(_, given) if given.with(Task::Keep) == assignment)) {
             return;
         }

@@ -1,4 +1,4 @@
-//! The latest pulse of each member. It is not replicated: a new leader starts with an empty one.
+//! The latest heartbeat of each member. It is not replicated: a new leader starts with an empty one.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -12,20 +12,20 @@ use crate::ClusterState;
 
 /// A node that has not been heard for this long is not counted on. Health must tell of a fault within two seconds.
 const SILENT_MS: u64 = 1_200;
-/// A pulse proves nothing once the beacon that it quotes is this old. It allows for the beacon's way down as well.
+/// A heartbeat proves nothing once the beacon that it quotes is this old. It allows for the beacon's way down as well.
 const PROOF_AGE_MS_MAX: u64 = 1_800;
-/// A node is ailing once it has said so for this long. One that was cut off from all the others, or had no leader to
+/// A node is degraded once it has said so for this long. One that was cut off from all the others, or had no leader to
 /// reach, needs a moment to find that this is over.
 const DEGRADED_AFTER_MS: u64 = 2_000;
-/// It is also ailing once its pulses have quoted one beacon for this long: it is heard, and hears nothing.
+/// It is also degraded once its heartbeats have quoted one beacon for this long: it is heard, and hears nothing.
 const DEAF_AFTER_MS: u64 = 5_000;
-/// A silence between two pulses adds no more than this to those times.
+/// A silence between two heartbeats adds no more than this to those times.
 const UNWELL_STEP_MS_MAX: u64 = 500;
 /// No follower campaigns until its leader has been silent for this long.
 const ELECTION_MS_MIN: u64 = 550;
-/// The cluster is at rest once no job, no board and no pulse has brought anything new for this long.
+/// The cluster is at rest once no job, no placement and no heartbeat has brought anything new for this long.
 const REST_AFTER_MS: u64 = 5_000;
-/// A smaller cluster never rests. It has little to save, and may have no twins to cover for a failure that is seen late.
+/// A smaller cluster never rests. It has little to save, and may have no replicas to cover for a failure that is seen late.
 const RESTING_MEMBERS_MIN: usize = 16;
 /// A node counts as stopping for this long after it last said so. By then it is silent.
 const STOPPING_MS: u64 = 1_000;
@@ -61,7 +61,7 @@ pub(super) struct Heard {
     leave_ms: u64,
     /// A time before it was made, if it quotes this leader.
     made_after_ms: Option<u64>,
-    /// For how long it has been heard with one of the signs of ailing.
+    /// For how long it has been heard with one of the signs of degraded.
     unwell_ms: u64,
     /// Since when it has neither restarted nor been silent.
     pub steady_since_ms: u64,
@@ -70,7 +70,7 @@ pub(super) struct Heard {
 }
 
 impl Heard {
-    /// A pulse that comes at `now_ms`, and follows `last` in the same life of its node.
+    /// A heartbeat that comes at `now_ms`, and follows `last` in the same life of its node.
     fn new(heartbeat: Heartbeat, made_after_ms: Option<u64>, last: Option<&Heard>, now_ms: u64) -> Self {
         let mut heard = Self {
             heartbeat,
@@ -88,7 +88,7 @@ impl Heard {
         if heard.heartbeat.is_degraded || made_after_ms == last.made_after_ms {
             heard.unwell_ms = last.unwell_ms + (now_ms - last.at_ms).min(UNWELL_STEP_MS_MAX);
         }
-        // An abridged pulse has the vitals that its deputy last sent, and counts must not seem to go back.
+        // An abridged heartbeat has the vitals that its aggregator last sent, and counts must not seem to go back.
         if last.heartbeat.vitals.messages > heard.heartbeat.vitals.messages {
             heard.heartbeat.vitals = last.heartbeat.vitals;
         }
@@ -149,13 +149,13 @@ impl Roll {
 
     /// Notes that the clock has come to `now_ms` with `missed_ms` left out, as it does after a pause.
     ///
-    /// That keeps the nodes from being taken for silent. It must not make their last pulses pass for new.
+    /// That keeps the nodes from being taken for silent. It must not make their last heartbeats pass for new.
     pub fn note_gap(&mut self, now_ms: u64, missed_ms: u64) {
         self.gaps.retain(|&(at_ms, _)| now_ms < at_ms + PROOF_AGE_MS_MAX);
         self.gaps.push_back((now_ms, missed_ms));
     }
 
-    /// Whether a pulse was surely made lately, and did not merely arrive lately.
+    /// Whether a heartbeat was surely made lately, and did not merely arrive lately.
     pub(super) fn is_recent(&self, heard: &Heard, now_ms: u64) -> bool {
         heard.made_after_ms.is_some_and(|after_ms| {
             let missed_ms: u64 = self.gaps.iter().filter(|&&(at_ms, _)| at_ms > after_ms).map(|&(_, ms)| ms).sum();
@@ -163,12 +163,12 @@ impl Roll {
         })
     }
 
-    /// What a pulse must quote to prove that it was made after `now_ms`.
+    /// What a heartbeat must quote to prove that it was made after `now_ms`.
     pub fn beacon(&self, now_ms: u64) -> Beacon {
         Beacon { term: self.term, at_ms: now_ms }
     }
 
-    /// Notes the pulses of a deputy's call, and answers it.
+    /// Notes the heartbeats of an aggregator's call, and answers it.
     pub fn hear_heartbeat_group(&mut self, cluster_state: &ClusterState, call: Heartbeats, now_ms: u64) -> Bulletin {
         let news = PlacementNews::of(cluster_state.placement(), call.placement_version);
         if news.is_some()
@@ -194,7 +194,7 @@ impl Roll {
         cluster_state.placement_state.members.len() >= RESTING_MEMBERS_MIN && now_ms >= self.stirred_ms + REST_AFTER_MS
     }
 
-    /// Notes a pulse, if it is a member's and has not been overtaken by a later one.
+    /// Notes a heartbeat, if it is a member's and has not been overtaken by a later one.
     pub fn hear(
         &mut self,
         cluster_state: &ClusterState,

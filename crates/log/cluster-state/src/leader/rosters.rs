@@ -1,16 +1,16 @@
-//! What each deputy has told the leader lately, which it needs to read the deputy's next calls.
+//! What each aggregator has told the leader lately, which it needs to read the aggregator's next calls.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use roundhouse_model::NodeId;
 use roundhouse_protocol::{DatedHeartbeat, Heartbeats, Roster};
 
-/// The rosters kept for one deputy: twice the calls that it has under way. One that names an older must say it all again.
+/// The rosters kept for one aggregator: twice the calls that it has under way. One that names an older must say it all again.
 const ROSTERS_MAX: usize = 6;
-/// The rosters of a node that has not called for this long are dropped. It is probably a deputy no more.
+/// The rosters of a node that has not called for this long are dropped. It is probably an aggregator no more.
 const KEPT_MS: u64 = 2_000;
 
-/// The rosters of the last calls of each deputy.
+/// The rosters of the last calls of each aggregator.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Rosters(BTreeMap<NodeId, Calls>);
 
@@ -22,7 +22,7 @@ struct Calls {
 }
 
 impl Rosters {
-    /// All the pulses of `call`, or `None` if its base is not known.
+    /// All the heartbeats of `call`, or `None` if its base is not known.
     pub fn read(&mut self, call: &Heartbeats, now_ms: u64) -> Option<Vec<DatedHeartbeat>> {
         self.0.retain(|_, calls| now_ms < calls.last_at_ms + KEPT_MS);
         let calls = self.0.entry(call.aggregator).or_default();

@@ -1,11 +1,11 @@
 //! Nodes that are alive and do not catch up: first they are helped, and then they are replaced.
 //!
 //! A replay gains only by the time that the others spend idle, and busy cells are given their next batch at once. So
-//! batches are spaced out for a copy that stays behind. If it gains nothing even then, its node is *benched*: for a
+//! batches are spaced out for a copy that stays behind. If it gains nothing even then, its node is *quarantined*: for a
 //! while it counts as lost, and its work is moved like a lost node's. Whether it has recovered shows only when it is
-//! tried again, so each time that it fails it is benched for longer.
+//! tried again, so each time that it fails it is quarantined for longer.
 //!
-//! A slow cell without a twin is never behind, as its peers wait for it. Its node is benched if it says that its machine
+//! A slow cell without a peer replica is never behind, as its peers wait for it. Its node is quarantined if it says that its machine
 //! starves it, while most of its peers' nodes say that theirs do not.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,31 +24,31 @@ const HELPED_MS: Range<u64> = 20_000..140_000;
 const LOADING_MS: u64 = 10_000;
 /// A copy must gain something within this many times the longest that a job may take.
 const PATIENCE_JOBS: u64 = 3;
-/// The time that a keeper has to fetch and sync one checkpoint.
+/// The time that a checkpoint replica has to fetch and sync one checkpoint.
 const CHECKPOINT_REPLICA_PATIENCE_MS: u64 = 30_000;
 /// A node is no straggler once it has kept up for this long. A slow one seems to for a moment after each checkpoint.
 const FORGIVEN_MS: u64 = 10_000;
-/// A starved node is benched once it has held results up for this much longer than it has not. One pause does not last so long.
+/// A starved node is quarantined once it has held results up for this much longer than it has not. One pause does not last so long.
 const STARVED_MS_MAX: u64 = 4_000;
 /// One review counts for no more than this.
 const REVIEW_MS_MAX: u64 = 1_000;
 /// Jobs that are faster than this are not worth a move.
 const SLOW_JOB_MS: u64 = 250;
-/// How long a node is benched the first time, the second, and from then on.
+/// How long a node is quarantined the first time, the second, and from then on.
 const QUARANTINED_MS: [u64; 3] = [60_000, 240_000, 960_000];
 
-/// A live node that is behind in a duty, although another shows that it can be done.
+/// A live node that is behind in an assignment, although another shows that it can be done.
 pub(super) struct Lag {
     node: NodeId,
     assignment: Assignment,
-    /// Grows if it gains: minus the batches that a copy is behind, or the batch of the checkpoint that a keeper lacks.
+    /// Grows if it gains: minus the batches that a copy is behind, or the batch of the checkpoint that a checkpoint replica lacks.
     standing: i128,
     patience_ms: u64,
-    /// Whether it would gain by a slower pace, and its cell is short of a twin until it has.
+    /// Whether it would gain by a slower pace, and its cell is short of a peer replica until it has.
     wants_slack: bool,
 }
 
-/// Who is behind, and who is benched. It is not replicated, so a new leader gives everyone a new chance.
+/// Who is behind, and who is quarantined. It is not replicated, so a new leader gives everyone a new chance.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Stragglers {
     spells: BTreeMap<(NodeId, Assignment), Spell>,
@@ -59,7 +59,7 @@ pub(super) struct Stragglers {
     wants_slack: bool,
 }
 
-/// A time of being behind in one duty.
+/// A time of being behind in one assignment.
 #[derive(Clone, Debug)]
 struct Spell {
     since_ms: u64,
@@ -79,7 +79,7 @@ struct Quarantine {
 }
 
 impl Stragglers {
-    /// Notes that exactly `lags` are behind at `now_ms`, and benches those that have gained nothing.
+    /// Notes that exactly `lags` are behind at `now_ms`, and quarantines those that have gained nothing.
     pub fn review(&mut self, lags: &[Lag], member_count: usize, now_ms: u64) {
         self.spells.retain(|_, spell| now_ms < spell.seen_ms + FORGIVEN_MS);
         self.wants_slack = false;
@@ -95,7 +95,7 @@ impl Stragglers {
         }
     }
 
-    /// Notes that exactly the `starved` nodes hold results up at `now_ms`, and benches those that have for long.
+    /// Notes that exactly the `starved` nodes hold results up at `now_ms`, and quarantines those that have for long.
     pub fn review_starved(&mut self, starved: &BTreeSet<NodeId>, member_count: usize, now_ms: u64) {
         let passed_ms = now_ms.saturating_sub(std::mem::replace(&mut self.reviewed_ms, now_ms)).min(REVIEW_MS_MAX);
         self.starved_ms.retain(|node, ms| {
@@ -120,7 +120,7 @@ impl Stragglers {
         quarantine.count += 1;
     }
 
-    /// How many nodes are behind in `task`, or benched.
+    /// How many nodes are behind in `task`, or quarantined.
     fn suspect_count(&self, lags: &[Lag], task: Task, now_ms: u64) -> usize {
         let quarantined =
             self.quarantines.iter().filter(|(_, quarantine)| now_ms < quarantine.until_ms).map(|(&(node, _), _)| node);
@@ -134,7 +134,7 @@ impl Stragglers {
         self.quarantines.retain(|&(other, _), _| other != node);
     }
 
-    /// Whether `node` is to do no `task`. One that cannot run a cell does nothing, but a slow keeper may still run one.
+    /// Whether `node` is to do no `task`. One that cannot run a cell does nothing, but a slow checkpoint replica may still run one.
     pub fn is_quarantined(&self, node: NodeId, task: Task, now_ms: u64) -> bool {
         [Task::Run, task].iter().any(|&task| self.quarantines.get(&(node, task)).is_some_and(|it| now_ms < it.until_ms))
     }
@@ -267,7 +267,7 @@ mod tests {
 
     const CELL: Assignment = Assignment { measure: LayoutId(0), task: Task::Run, number: 0 };
 
-    /// The seconds at which node 0 of sixteen is benched, and those with slack, if `nodes` have this `standing`.
+    /// The seconds at which node 0 of sixteen is quarantined, and those with slack, if `nodes` have this `standing`.
     fn follow(nodes: Range<u32>, standing: impl Fn(u64) -> i128) -> (Vec<u64>, Vec<u64>) {
         let (mut stragglers, mut quarantined, mut slack) = (Stragglers::default(), Vec::new(), Vec::new());
         for (second, now_ms) in (0..2_000).map(|second| (second, second * 1_000)) {

@@ -1,4 +1,4 @@
-//! The ledger and the pulses side by side: which nodes are really doing what the board says.
+//! The cluster state and the heartbeats side by side: which nodes are really doing what the placement says.
 
 use roundhouse_model::{Batch, CellId, FormatVersion, LayoutId, NodeId};
 use roundhouse_protocol::{CellFailure, Holding};
@@ -8,22 +8,22 @@ use super::roll::Heard;
 use super::spread::Spread;
 use crate::{Assignment, ClusterState, Command, Limits, Task};
 
-/// A copy has caught up if it has finished what was published this long before its pulse arrived, and all that was
+/// A copy has caught up if it has finished what was published this long before its heartbeat arrived, and all that was
 /// published before its node came back.
 const LAG_MS_MAX: u64 = 1_500;
 /// The same while another copy is about to stop, as results will then wait for all that this one lacks.
 const TAKEOVER_LAG_MS_MAX: u64 = 300;
-/// A keeper that has been silent for this long is replaced. It holds up checkpoints, and is cheap to replace.
+/// A checkpoint replica that has been silent for this long is replaced. It holds up checkpoints, and is cheap to replace.
 const CHECKPOINT_REPLICA_PATIENCE_MS: u64 = 5_000;
-/// The same for a copy whose twin carries on. It is dear to replace, and its node is probably restarting.
+/// The same for a copy whose peer replica carries on. It is dear to replace, and its node is probably restarting.
 const PEER_REPLICA_PATIENCE_MS: u64 = 15_000;
 /// The same for the only copy of something that a job is waiting for.
 const WAITING_PATIENCE_MS: u64 = 700;
 /// The same when only readers can be waiting.
 const IDLE_PATIENCE_MS: u64 = 2_000;
-/// Added to those, as pulses take longer and come less evenly in a large cluster.
+/// Added to those, as heartbeats take longer and come less evenly in a large cluster.
 const JITTER_MS_PER_MEMBER: u64 = 2;
-/// Added to each of those while many nodes are silent or ailing: they are starting, or the trouble is on the leader's side.
+/// Added to each of those while many nodes are silent or degraded: they are starting, or the trouble is on the leader's side.
 const UPHEAVAL_PATIENCE_MS: u64 = 15_000;
 /// Stopped work waits no more than this for each member on that account. A small cluster has started by then, and needless
 /// stand-ins are too few there to do harm.
@@ -38,7 +38,7 @@ pub struct Survey<'a> {
     pub(super) cluster_state: &'a ClusterState,
     pub(super) roll: &'a Roll,
     pub(super) now_ms: u64,
-    /// How much longer than usual silence or ailing is put up with.
+    /// How much longer than usual silence or degraded is put up with.
     slack_ms: u64,
     /// The same for work that a job is waiting for, and that no node is doing.
     rescue_slack_ms: u64,
@@ -123,7 +123,7 @@ impl<'a> Survey<'a> {
         })
     }
 
-    /// Whether no node has a sound file of some cell of the checkpoint that `measure` has adopted, unless the ledger knows already.
+    /// Whether no node has a sound file of some cell of the checkpoint that `measure` has adopted, unless the cluster state knows already.
     fn cannot_load(&self, measure: LayoutId) -> bool {
         let (layout_state, part) =
             (self.cluster_state.layout_state(measure), &self.cluster_state.placement().measures[&measure]);
@@ -149,7 +149,7 @@ impl<'a> Survey<'a> {
             && cells.any(|(cell, nodes)| nodes.iter().any(is_waiting) && is_missing(cell))
     }
 
-    /// A measure that waits for a cell which all its live nodes have given up, or has no checkpoint or no room, unless the ledger knows already.
+    /// A measure that waits for a cell which all its live nodes have given up, or has no checkpoint or no room, unless the cluster state knows already.
     fn newly_halted(&self) -> Option<LayoutId> {
         let cluster_state = self.cluster_state;
         let halted = |&CellFailure { measure, cell, .. }: &CellFailure| {
@@ -180,7 +180,7 @@ impl<'a> Survey<'a> {
 
     /// The pending checkpoint of `measure`, if it is published and every cell of it has been synced often enough.
     ///
-    /// A keeper counts even if it has fallen silent since it said so, which is no worse than its doing so a moment
+    /// A checkpoint replica counts even if it has fallen silent since it said so, which is no worse than its doing so a moment
     /// later. Otherwise one failure after another could keep a large cluster from ever having a stable checkpoint.
     fn whole_checkpoint(&self, measure: LayoutId) -> Option<Batch> {
         let batch = self.cluster_state.reported_checkpoint(measure)?;
@@ -205,7 +205,7 @@ impl<'a> Survey<'a> {
         Spread::of(&self.cluster_state.placement_state, confirmed).covers(self.least)
     }
 
-    /// Whether `node` is alive, and its last pulse was surely made lately.
+    /// Whether `node` is alive, and its last heartbeat was surely made lately.
     fn is_fresh(&self, node: NodeId) -> bool {
         self.roll.heard(node).is_some_and(|heard| heard.is_live(self.now_ms) && self.roll.is_recent(heard, self.now_ms))
     }
@@ -218,17 +218,17 @@ impl<'a> Survey<'a> {
         self.roll.heard(node).is_some() && self.roll.silence_ms(node, self.now_ms) < silence_ms
     }
 
-    /// Whether `node` is a worker that is meant to stay, and is not known to be ailing.
+    /// Whether `node` is a worker that is meant to stay, and is not known to be degraded.
     fn is_fit(&self, node: NodeId) -> bool {
         self.cluster_state.placement_state.is_worker(node) && !self.is_degraded(node)
     }
 
-    /// A stranger's work is not moved, as each move makes a later board, and it would soon pass for a member.
+    /// A stranger's work is not moved, as each move makes a later placement, and it would soon pass for a member.
     fn is_degraded(&self, node: NodeId) -> bool {
         self.roll.heard(node).is_some_and(|heard| heard.is_degraded(self.slack_ms)) && !self.is_stranger(node)
     }
 
-    /// Boards come only from the log, so a node that has a later one than the leader's had it from another log.
+    /// Placements come only from the log, so a node that has a later one than the leader's had it from another log.
     pub(super) fn is_stranger(&self, node: NodeId) -> bool {
         self.roll
             .heard(node)
@@ -256,19 +256,19 @@ impl<'a> Survey<'a> {
         self.is_fit(node) && !self.is_quarantined(node, task) && self.roll.silence_ms(node, self.now_ms) < patience_ms
     }
 
-    /// Whether it is no use waiting for `node` to act on the board.
+    /// Whether it is no use waiting for `node` to act on the placement.
     pub(super) fn is_out_of_touch(&self, node: NodeId) -> bool {
         self.is_degraded(node)
             || self.roll.silence_ms(node, self.now_ms) >= CHECKPOINT_REPLICA_PATIENCE_MS + self.slack_ms
     }
 
-    /// Whether `node` has restarted twice within the running job of a cell that has no twin.
+    /// Whether `node` has restarted twice within the running job of a cell that has no peer replica.
     ///
     /// It may never be silent for long, and has every published batch. But each restart begins the job again.
     /// A job that has halted never ends, so a drain could not wait for that.
     pub(super) fn keeps_restarting(&self, node: NodeId, assignment: Assignment) -> bool {
         let earlier_ms = self.roll.heard(node).and_then(|heard| heard.restarted_ms[0]);
-        // A layout that is being placed has no track yet.
+        // A layout that is being placed has no layout state yet.
         let layout_state = self
             .cluster_state
             .layout_states
@@ -280,10 +280,10 @@ impl<'a> Survey<'a> {
             && !self.is_halted_beside_a_drain(assignment)
     }
 
-    /// Whether no node seems to be doing `duty` at all.
+    /// Whether no node seems to be doing `assignment` at all.
     pub(super) fn is_orphan(&self, assignment: Assignment) -> bool {
         let is_idle = self.cluster_state.layout_state(assignment.measure).in_flight.is_empty();
-        // That one pulse is late is common. That those of all replicas are is not, so they get no such allowance.
+        // That one heartbeat is late is common. That those of all replicas are is not, so they get no such allowance.
         let is_alone = self.cluster_state.placement_state.holders(assignment).len() == 1;
         let jitter_ms =
             if is_alone { JITTER_MS_PER_MEMBER * self.cluster_state.placement_state.members.len() as u64 } else { 0 };
@@ -295,7 +295,7 @@ impl<'a> Survey<'a> {
         self.cluster_state.placement_state.holders(assignment).iter().all(is_gone)
     }
 
-    /// Whether `node` is alive and doing `duty` in full: it has caught up, or it has the stable checkpoint.
+    /// Whether `node` is alive and doing `assignment` in full: it has caught up, or it has the stable checkpoint.
     pub(super) fn is_doing(&self, node: NodeId, assignment: Assignment) -> bool {
         let Some(heard) = self.current(node, assignment).filter(|_| self.is_fresh(node)) else { return false };
         let part = &self.cluster_state.placement().measures[&assignment.measure];
@@ -317,7 +317,7 @@ impl<'a> Survey<'a> {
         }
     }
 
-    /// The holders of `duty` that are doing it in full, and the others.
+    /// The holders of `assignment` that are doing it in full, and the others.
     pub(super) fn muster(&self, assignment: Assignment) -> (Vec<NodeId>, Vec<NodeId>) {
         self.cluster_state
             .placement_state
@@ -332,7 +332,7 @@ impl<'a> Survey<'a> {
         running.find(|&&cell| cell == holding(assignment, cell.batch)).map(|cell| cell.batch)
     }
 
-    /// Whether `node` last said that it has the checkpoint at `batch` of the cell of `duty`.
+    /// Whether `node` last said that it has the checkpoint at `batch` of the cell of `assignment`.
     pub(super) fn keeps(&self, node: NodeId, assignment: Assignment, batch: Batch) -> bool {
         self.current(node, assignment)
             .is_some_and(|heard| heard.heartbeat.keeping.contains(&holding(assignment, batch)))
@@ -351,7 +351,7 @@ impl<'a> Survey<'a> {
         Spread::of(&self.cluster_state.placement_state, nodes.iter().copied())
     }
 
-    /// The last pulse of `node`, if it knew of `duty` by then.
+    /// The last heartbeat of `node`, if it knew of `assignment` by then.
     fn current(&self, node: NodeId, assignment: Assignment) -> Option<&'a Heard> {
         let given_version = self.cluster_state.placement_state.members.get(&node)?.given_version(assignment);
         self.roll.heard(node).filter(|heard| heard.heartbeat.placement_version >= given_version)

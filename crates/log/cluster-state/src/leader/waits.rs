@@ -28,7 +28,7 @@ struct Sample {
 }
 
 impl Waits {
-    /// Notes that `ledger` is current at `own_ms` by this node's clock.
+    /// Notes that `cluster_state` is current at `own_ms` by this node's clock.
     pub fn sample(&mut self, cluster_state: &ClusterState, own_ms: u64) {
         if self.0.back().is_none_or(|last| last.own_ms + SAMPLE_PAUSE_MS <= own_ms) {
             self.0.drain(..self.0.len().saturating_sub(SAMPLES_MAX - 1));

@@ -56,7 +56,7 @@ fn a_new_layout_goes_to_its_own_graph_and_finds_nodes_although_its_own_have_left
     );
 }
 
-/// A ledger whose matching has a stable checkpoint.
+/// A cluster state whose matching has a stable checkpoint.
 pub fn checkpointed(manual_batches: bool) -> Bench {
     let mut bench = bench(2 * MIB, manual_batches);
     let batch = bench.run(false, [MIB, 0]);

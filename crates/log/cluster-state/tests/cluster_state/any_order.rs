@@ -1,4 +1,4 @@
-//! Every kind of entry, in any order, late and repeated. A panic in the ledger would come again at every start.
+//! Every kind of entry, in any order, late and repeated. A panic in the cluster state would come again at every start.
 
 use std::collections::BTreeMap;
 
@@ -176,7 +176,7 @@ impl Story {
         }
     }
 
-    /// The report that the cells of `measure` owe, if the ledger would take it now.
+    /// The report that the cells of `measure` owe, if the cluster state would take it now.
     fn next_report(&self, measure: LayoutId) -> Option<Finished> {
         let cluster_state = self.cluster_state();
         let mut after = cluster_state.placement().measures[&measure].stable.closed_at;

@@ -1,4 +1,4 @@
-//! A ledger with a clock and a log of its own.
+//! A cluster state with a clock and a log of its own.
 
 use roundhouse_cluster_state::{Answer, Closing, ClusterState, Command, Entry, Limits, Timestamp};
 use roundhouse_model::{Batch, CellId, LayoutId, Records};

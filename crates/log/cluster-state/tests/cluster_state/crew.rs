@@ -1,4 +1,4 @@
-//! Pretended workers, which do what the board says after a delay, under the real leader's decisions.
+//! Pretended workers, which do what the placement says after a delay, under the real leader's decisions.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -26,7 +26,7 @@ pub struct Crew {
     pub programs: BTreeMap<NodeId, FormatVersion>,
     /// When each node was told to run a cell (`true`) or to keep a checkpoint (`false`).
     begun_ms: BTreeMap<NodeId, BTreeMap<(bool, Holding), u64>>,
-    /// Every duty given or taken so far.
+    /// Every assignment given or taken so far.
     pub moves: Vec<Move>,
 }
 

@@ -12,7 +12,7 @@ use crate::bench::{Bench, delete, from, report};
 /// An entry, and a slot among its requests.
 type Place = (u64, usize);
 
-/// A ledger, and all that it was sent.
+/// A cluster state, and all that it was sent.
 struct Story {
     bench: Bench,
     /// The measures that each entry's requests name.

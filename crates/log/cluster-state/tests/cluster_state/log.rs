@@ -169,7 +169,7 @@ fn a_quiet_measure_does_not_pin_the_log() {
     assert_eq!(bench.cluster_state.stretch(MATCHING, LogIndex(0)), Err(FeedError::Cut));
 }
 
-/// Only living sources have a cap. So each graph could otherwise keep half a megabyte, in the ledger and in a recovery's inventory.
+/// Only living sources have a cap. So each graph could otherwise keep half a megabyte, in the cluster state and in a recovery's inventory.
 #[test]
 fn a_quiet_graph_does_not_keep_the_long_positions_of_deleted_sources() {
     for (position_bytes, kept_count) in [(4_096, 0), (8, 128)] {

@@ -1,4 +1,4 @@
-//! The ledger and its leader's decisions, on a fake clock and with pretended workers.
+//! The cluster state and its leader's decisions, on a fake clock and with pretended workers.
 
 mod adoption;
 mod any_order;

@@ -42,7 +42,7 @@ fn a_calm_cluster_never_moves_anything_even_when_its_leader_changes() {
 
 #[test]
 fn a_heartbeat_from_before_a_disk_was_lost_does_not_make_the_cluster_healthy() {
-    // The node is either still away, or back with nothing. Its old pulse quotes this leader or the one before.
+    // The node is either still away, or back with nothing. Its old heartbeat quotes this leader or the one before.
     for (is_back, has_new_leader) in [(false, false), (true, false), (false, true), (true, true)] {
         let mut crew = Crew::new(Cluster::of_size(3), MIB);
         let straggler = crew.heartbeat(NodeId(0));

@@ -131,7 +131,7 @@ fn a_cluster_that_closes_its_own_batches_needs_neither() {
     assert!(bench.cluster_state.remedies(Obstacle::Reservations).is_empty());
 }
 
-/// The checker's rule for 507, in any order of inserts, weighings and closes. A weighing errs by any margin, and a result by none.
+/// The checker's rule for 507, in any order of inserts, usage probes and closes. A usage probe errs by any margin, and a result by none.
 #[test]
 fn nothing_that_was_refused_as_full_is_taken_while_nothing_is_deleted() {
     for seed in 0..2_000 {

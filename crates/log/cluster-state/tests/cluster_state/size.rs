@@ -1,4 +1,4 @@
-//! The ledger stays small, whatever a manual batch is filled with.
+//! The cluster state stays small, whatever a manual batch is filled with.
 
 use std::sync::LazyLock;
 
@@ -133,7 +133,7 @@ fn a_cluster_state_at_every_cap_fits_the_logs_share() {
     assert!(*BYTES_WITHOUT_LEEWAY < CLUSTER_STATE_BYTES, "it takes more than the log's share");
 }
 
-/// Such a node of the usual size has no leeway, and gives the ledger's own share out as room. That leaves the log's 5 MiB.
+/// Such a node of the usual size has no leeway, and gives the cluster state's own share out as room. That leaves the log's 5 MiB.
 ///
 /// Expected to fail: see the README's known issues.
 #[test]

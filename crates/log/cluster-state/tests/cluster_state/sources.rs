@@ -253,7 +253,7 @@ fn but_one_that_was_acknowledged_is_however_late_that_was_ordered() {
     }
 }
 
-/// The leader closes a full batch as soon as a result makes room, so under overload it always finds the ledger like this.
+/// The leader closes a full batch as soon as a result makes room, so under overload it always finds the cluster state like this.
 ///
 /// Expected to fail: see the README's known issues.
 #[test]

@@ -146,7 +146,7 @@ fn and_to_one_that_was_created_in_its_place_however_far_the_logs_batches_have_ru
     }
 }
 
-/// The next leader works out the remaining entries from a ledger in which that number has been freed.
+/// The next leader works out the remaining entries from a cluster state in which that number has been freed.
 #[test]
 fn also_if_the_recovery_is_cut_off_after_its_first_entry() {
     let mut bench = checkpointed(false);

@@ -68,7 +68,7 @@ impl Openings {
     /// The room that the job is sure of until it has counted the vertices.
     ///
     /// That of the removed edges is not given back before the job ends. That of new vertices cannot be counted on, as a
-    /// weighing may have found that there are none.
+    /// usage probe may have found that there are none.
     pub fn granted(&self) -> Allowance {
         Allowance::new(self.room.bytes(self.with_added_edges()))
     }

@@ -33,7 +33,7 @@ pub struct Published {
 }
 
 pub struct Rig {
-    /// What a weighing found just before the last job.
+    /// What a usage probe found just before the last job.
     pub weighed_bytes: u64,
     measure: Arc<dyn Measure>,
     cells: Lockstep,

@@ -47,12 +47,12 @@ impl Cells {
         Self { host, placement, shunned_until: Mutex::default() }
     }
 
-    /// The newest board that this node has.
+    /// The newest placement that this node has.
     pub fn placement(&self) -> Option<Arc<Placement>> {
         self.placement.borrow().clone()
     }
 
-    /// Waits for a board of which `holds` is true.
+    /// Waits for a placement of which `holds` is true.
     pub async fn until(&self, holds: impl Fn(&Placement) -> bool) {
         let _or_stopping =
             self.placement.clone().wait_for(|placement| placement.as_deref().is_some_and(&holds)).await.is_ok();
@@ -97,7 +97,7 @@ impl Cells {
     /// The nodes that run a cell, best first. Gateways start at different copies, to share out the work.
     fn copies(&self, view: Holding) -> Vec<NodeId> {
         let placement = self.placement();
-        // A cell that was stopped to make room for the next layout has left its view with its runners, who are keepers too.
+        // A cell that was stopped to make room for the next layout has left its view with its replica nodes, who are checkpoint replicas too.
         let holders = |part: &LayoutPlacement| {
             part.replica_nodes.get(view.cell.index()).or(part.checkpoint_replicas.get(view.cell.index())).cloned()
         };

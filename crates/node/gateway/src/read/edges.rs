@@ -23,7 +23,7 @@ const SHORT_MAX: u16 = 128;
 const TURN_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a read waits for edges that are on their way to new cells, before it asks whether they are still expected.
 const IMPORT_WAIT: Duration = Duration::from_secs(30);
-/// A cell that is in a step answers after it, and then so would its twin.
+/// A cell that is in a step answers after it, and then so would its peer replica.
 const HEDGE_AFTER: Duration = Duration::from_millis(50);
 
 /// Which edges are wanted.

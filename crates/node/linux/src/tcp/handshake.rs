@@ -32,7 +32,7 @@ pub(super) type Writer = Box<dyn AsyncWrite + Send + Unpin>;
 #[derive(Serialize, Deserialize)]
 pub(super) struct Hello {
     pub(super) identity: Identity,
-    /// Where the sender listens, so that a node which has joined can be answered before the board lists it.
+    /// Where the sender listens, so that a node which has joined can be answered before the placement lists it.
     pub(super) address: String,
     /// The formats that its program can run a cluster in.
     formats: RangeInclusive<FormatVersion>,

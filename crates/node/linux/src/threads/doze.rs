@@ -1,6 +1,6 @@
 //! Lets an event loop sleep through frames that it has no use for yet.
 //!
-//! A cell has nothing to do until a round's last letter comes, and waking a thread for each costs more than reading
+//! A cell has nothing to do until a round's last message comes, and waking a thread for each costs more than reading
 //! it. So before the loop waits on all of its sockets, it waits on a second set, the *alarm*, in which the connections
 //! of hushed nodes do not count. Their frames gather in the kernel meanwhile, and one wake-up reads them all.
 //!

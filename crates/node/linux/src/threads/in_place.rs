@@ -1,7 +1,7 @@
 //! Does a cell's steps on the event loop's own thread, with an understudy to run the loop during a long one.
 //!
 //! Most steps take a fraction of a millisecond. Handing one to another thread and back costs two wake-ups, and moves
-//! its letters to another core's cache and back. But a few take seconds, nobody knows which beforehand, and the node
+//! its messages to another core's cache and back. But a few take seconds, nobody knows which beforehand, and the node
 //! must go on answering. So the thread leaves the loop, sets a timer, and does the step. If the timer goes off first,
 //! the understudy runs the loop until the thread is back.
 

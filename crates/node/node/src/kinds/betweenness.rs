@@ -59,7 +59,7 @@ impl Kind for BetweennessKind {
     }
 }
 
-/// What the optional work of betweenness leaves to the matching, of a shared node's `room_bytes`.
+/// What the optional work of betweenness leaves to the matching, of a shared node's `quota_bytes`.
 ///
 /// That is all of its working memory, which even a small graph takes, and half as much again for edges and reservations.
 /// On a small grid that would be few edges, so there it is more, up to half the room.

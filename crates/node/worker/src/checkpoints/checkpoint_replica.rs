@@ -1,4 +1,4 @@
-//! The loop that makes this node hold the checkpoints that the board asks of it, and no older ones.
+//! The loop that makes this node hold the checkpoints that the placement asks of it, and no older ones.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -15,7 +15,7 @@ use super::fetch::{fetch_pending, fetch_stable};
 use crate::handle::CopyHandle;
 use crate::shared::Shared;
 
-/// A node that holds all that it should looks again at the next board, or after this long, in case a file has gone bad.
+/// A node that holds all that it should looks again at the next placement, or after this long, in case a file has gone bad.
 const REST_PAUSE: Duration = Duration::from_secs(3);
 const FAR_BEHIND_BATCHES: u64 = 8;
 
@@ -43,7 +43,7 @@ pub(crate) async fn keep(shared: &Arc<Shared>) {
         }
         if wanted.iter().all(|&which| files.is_held(which)) {
             let _ = timeout(REST_PAUSE, placements.changed()).await;
-            // Either of those ends the cluster's rest: a file that is dropped shows in the pulse. A lease's end does not.
+            // Either of those ends the cluster's rest: a file that is dropped shows in the heartbeat. A lease's end does not.
             if leased.is_empty() {
                 shared.stirring().await;
             }
@@ -54,13 +54,13 @@ pub(crate) async fn keep(shared: &Arc<Shared>) {
 /// Notes on the disk the layouts that this node keeps, unless they are those `noted` already.
 ///
 /// A log that has lost a move knows nothing of the new layout, and the old one's checkpoints are gone. One that ends in a
-/// move or a drop which was never committed has forgotten the old one. Only the keepers of a layout's first cell note it: no
+/// move or a drop which was never committed has forgotten the old one. Only the checkpoint replicas of a layout's first cell note it: no
 /// checkpoint is whole without one of them.
 async fn note_layouts(shared: &Shared, placement: &Placement, noted: &mut Vec<LayoutId>) {
     let kept = placement.measures.iter().filter(|(_, part)| part.checkpoint_replicas[0].contains(&shared.host.id()));
     // A recovery must not revive a graph that has been dropped.
     let due = Vec::from_iter(kept.filter(|(_, part)| !part.graph.is_dropped()).map(|(&measure, _)| measure));
-    // A stale board may be older than the notes on the disk, which a forced recovery would then need.
+    // A stale placement may be older than the notes on the disk, which a forced recovery would then need.
     if due == *noted || placement.version == shared.stale_placement_version.load(Ordering::Relaxed) {
         return;
     }
@@ -87,14 +87,14 @@ async fn seek_pending(shared: &Arc<Shared>, which: Holding) {
 
 /// Whether a copy is left to make a checkpoint itself.
 ///
-/// One that is far behind its twin takes the twin's instead, and starts again from it once it is stable. On a busy
+/// One that is far behind its peer replica takes the peer replica's instead, and starts again from it once it is stable. On a busy
 /// cluster a replay gains on the others only slowly, and would hold up the checkpoint all that time.
 fn will_make(shared: &Shared, copy: &CopyHandle, which: Holding) -> bool {
     let has_peer_replica = shared.with_placement(which.measure, |placement| placement.copies(copy.sender).len() > 1);
     copy.reached() < which.batch && !(has_peer_replica && copy.reached().0 + FAR_BEHIND_BATCHES <= which.batch.0)
 }
 
-/// This is safe on any board, however old: stable only moves forward, and a dropped graph's number is never used again.
+/// This is safe on any placement, however old: stable only moves forward, and a dropped graph's number is never used again.
 fn is_needless(placement: &Placement, which: Holding) -> bool {
     // A forced recovery cannot go on from an export. So a layout that is being left keeps what it has until the move is over.
     if placement.migration_from(which.measure).is_some() {

@@ -34,7 +34,7 @@ pub(crate) async fn finish_in_turn(
     let turn = shared.host.id().0.wrapping_mul(0x9e37_79b9);
     sleep(Duration::from_millis((spread_ms * u64::from(turn)) >> u32::BITS)).await;
     let provenance = if known.is_some() { known } else { ask_for_positions(&shared, write_lock.which).await };
-    // As after a fault of the disk, the keeper fetches the file, or has a replay make it.
+    // As after a fault of the disk, the checkpoint replica fetches the file, or has a replay make it.
     let Some(provenance) = provenance else { return };
     match shared.host.blocking(move || draft.finish(&provenance)).await {
         Ok(file) => commit_gently(shared, write_lock, file).await,

@@ -40,7 +40,7 @@ type Fetched = (WriteLock, Arc<dyn File>);
 
 /// Fetches a stable checkpoint and syncs it at once, as a cell is waiting for it or it is short of copies.
 ///
-/// Its keepers may all have changed, so the leader is asked who else has it. Returns whether it is now on this disk, or
+/// Its checkpoint replicas may all have changed, so the leader is asked who else has it. Returns whether it is now on this disk, or
 /// on its way there.
 pub(super) async fn fetch_stable(shared: &Shared, which: Holding) -> bool {
     let checkpoint_replicas = checkpoint_replicas(shared, which);
@@ -58,7 +58,7 @@ pub(super) async fn fetch_stable(shared: &Shared, which: Holding) -> bool {
     shared.checkpoint_files.has(which)
 }
 
-/// Fetches a pending checkpoint, if it has been made. Every keeper waits for each new one, so none may ask the leader.
+/// Fetches a pending checkpoint, if it has been made. Every checkpoint replica waits for each new one, so none may ask the leader.
 ///
 /// Returns whether it is now on this disk, or on its way there.
 pub(super) async fn fetch_pending(shared: &Arc<Shared>, which: Holding) -> bool {
@@ -68,7 +68,7 @@ pub(super) async fn fetch_pending(shared: &Arc<Shared>, which: Holding) -> bool 
     shared.checkpoint_files.has(which)
 }
 
-/// The cell's runners are among them.
+/// The cell's replica nodes are among them.
 fn checkpoint_replicas(shared: &Shared, which: Holding) -> Vec<NodeId> {
     shared.with_placement(which.measure, |placement| placement.checkpoint_replicas[which.cell.index()].clone())
 }
@@ -86,8 +86,8 @@ async fn from_any(shared: &Shared, which: Holding, sources: &[NodeId]) -> Option
         let Some(first) = first else { continue };
         let is_large = first.file_bytes > Piece::BYTES_MAX;
         let _turn = if is_large { shared.fetch_turns.downloads.acquire().await.ok() } else { None };
-        // Only now. A claim held while a dead source times out would keep a replay that passes by from writing the file
-        // itself. If nobody else has it, that replay is then started again, and may meet the same claim each time.
+        // Only now. A write lock held while a dead source times out would keep a replay that passes by from writing the file
+        // itself. If nobody else has it, that replay is then started again, and may meet the same write lock each time.
         let write_lock = shared.checkpoint_files.write_lock(which)?;
         let downloaded = download(shared, &write_lock, source, first).await;
         let noted = downloaded.inspect_err(|error| shared.degradation.note_disk_error("copying a checkpoint", error));

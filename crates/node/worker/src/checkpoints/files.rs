@@ -21,7 +21,7 @@ const UNFINISHED_SUFFIX: &str = ".checkpoint.unfinished";
 pub(crate) struct CheckpointFiles {
     pub(crate) leases: Leases,
     disk: Arc<dyn Disk>,
-    /// Whose files count. It is known from the first board, and nothing is held before that.
+    /// Whose files count. It is known from the first placement, and nothing is held before that.
     history: OnceLock<u64>,
     entries: Mutex<BTreeMap<Holding, Entry>>,
     /// Files that are on the disk and do not count, as they have not been checked or have failed a check. That may have

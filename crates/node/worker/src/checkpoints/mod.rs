@@ -1,7 +1,7 @@
 //! The checkpoints on this node: making, fetching, checking and dropping them.
 //!
-//! A copy writes its own after the job that the log names ([`commit`]). The cell's other keepers [`fetch`] that, as the
-//! board tells them to ([`keeper`]). [`files`] knows which are synced, and the pulse tells the leader.
+//! A copy writes its own after the job that the log names ([`commit`]). The cell's other checkpoint replicas [`fetch`] that, as the
+//! placement tells them to ([`checkpoint_replica`]). [`files`] knows which are synced, and the heartbeat tells the leader.
 
 mod checkpoint_replica;
 mod commit;
@@ -32,7 +32,7 @@ const LOOK_PAUSE: Duration = Duration::from_secs(5);
 /// After this many, each is read back whole, so that rot is found while the other copies are sound.
 const LOOKS_PER_SCRUB: usize = 12;
 
-/// Tells a leader what is here. It asks after a forced recovery, before there is any board.
+/// Tells a leader what is here. It asks after a forced recovery, before there is any placement.
 ///
 /// Checking the files may take far longer than a call, so the first begins that, and the leader asks until it is done.
 pub(crate) fn serve_lists(host: &Host) {
@@ -61,7 +61,7 @@ fn find_damaged(host: &Host, history: u64) -> Arc<OnceLock<Vec<Holding>>> {
     found
 }
 
-/// Checks what an earlier life of this node left on the disk, once a board has said whose checkpoints count.
+/// Checks what an earlier life of this node left on the disk, once a placement has said whose checkpoints count.
 pub(crate) async fn find_existing(shared: &Shared) {
     let first_placement =
         shared.placement.clone().wait_for(Option::is_some).await.ok().and_then(|placement| placement.clone());
@@ -78,7 +78,7 @@ pub(crate) async fn find_existing(shared: &Shared) {
 /// Checks the files that do not count, and holds those that are sound.
 async fn prove(shared: &Shared) {
     for which in shared.checkpoint_files.unproved() {
-        // Claimed first, or the file could be discarded between its check and its being held.
+        // Locked first, or the file could be discarded between its check and its being held.
         let (Some(write_lock), checkpoint_files) =
             (shared.checkpoint_files.write_lock(which), shared.checkpoint_files.clone())
         else {

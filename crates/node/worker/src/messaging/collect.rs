@@ -1,7 +1,7 @@
-//! Waiting for a round's letters.
+//! Waiting for a round's messages.
 //!
-//! A round cannot end before any one of its missing letters has come. So a cell *awaits* one, and hushes the other
-//! senders. When it comes, about half of the rest have come too, and the cell awaits another. Of n letters, about
+//! A round cannot end before any one of its missing messages has come. So a cell *awaits* one, and hushes the other
+//! senders. When it comes, about half of the rest have come too, and the cell awaits another. Of n messages, about
 //! ln n wake the node, and the last is not opened any later.
 
 use std::sync::Arc;
@@ -26,10 +26,10 @@ use crate::shared::Shared;
 /// An answer is still taken this late, although another copy has long been asked.
 const RESEND_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// The letters that have reached one copy of a cell.
+/// The messages that have reached one copy of a cell.
 pub(crate) struct Inbox {
     mailbox: Mutex<Mailbox>,
-    /// The awaited letter has come, or another has turned out to be lost.
+    /// The awaited message has come, or another has turned out to be lost.
     news: Notify,
     round_trip: Mutex<RoundTrip>,
 }
@@ -43,7 +43,7 @@ impl Inbox {
         }
     }
 
-    /// Takes letters that may be opened at `ready_at`, and word of how far their sender has got.
+    /// Takes messages that may be opened at `ready_at`, and word of how far their sender has got.
     pub(crate) fn put(
         &self,
         from: Sender,
@@ -65,7 +65,7 @@ impl Inbox {
         self.mailbox.lock().heard(from)
     }
 
-    /// The stamp of the letters that the copy needs now.
+    /// The stamp of the messages that the copy needs now.
     pub(super) fn wanted(&self) -> Stamp {
         self.mailbox.lock().wanted()
     }
@@ -75,13 +75,13 @@ impl Inbox {
         self.mailbox.lock().far_ahead().any(|sender| sender == from)
     }
 
-    /// Whether the copy is waiting for a letter of `from`.
+    /// Whether the copy is waiting for a message of `from`.
     pub(super) fn is_missing(&self, from: Sender) -> bool {
         self.mailbox.lock().missing().any(|sender| sender == from)
     }
 }
 
-/// Takes one copy's letters out of its inbox.
+/// Takes one copy's messages out of its inbox.
 pub(crate) struct Collector<'a> {
     shared: &'a Arc<Shared>,
     handle: &'a Arc<CopyHandle>,
@@ -98,7 +98,7 @@ impl<'a> Collector<'a> {
         Self { shared, handle, cell, retransmit, prefetches, plane, hushed }
     }
 
-    /// The bodies of the letters that `senders` sent at `stamp`, however long that takes.
+    /// The bodies of the messages that `senders` sent at `stamp`, however long that takes.
     pub(crate) async fn receive(&mut self, stamp: Stamp, senders: &[Sender]) -> Vec<Bytes> {
         let inbox = &self.handle.inbox;
         inbox.mailbox.lock().want(stamp, senders);
@@ -111,7 +111,7 @@ impl<'a> Collector<'a> {
             }
             self.retransmit.cut_off = self.shared.cut_off(self.handle.measure, senders);
             let look_again_at = self.retransmit_missing();
-            // A page is a single letter, and an answer may come from any copy.
+            // A page is a single message, and an answer may come from any copy.
             let is_calm_round = matches!(stamp.stage, Stage::Round(_)) && !self.retransmit.has_asked();
             let awaited = inbox.mailbox.lock().awaited();
             self.hush(|sender| is_calm_round && Some(sender) != awaited);
@@ -133,12 +133,12 @@ impl<'a> Collector<'a> {
             self.hush(|_| false);
             sleep_until(ready_at).await;
         }
-        // No letter is of use during the step that follows.
+        // No message is of use during the step that follows.
         self.hush(|_| true);
         bodies
     }
 
-    /// Returns once the board has other copies for one of `senders`.
+    /// Returns once the placement has other copies for one of `senders`.
     async fn reassigned(&self, senders: &[Sender]) {
         let copies = || {
             let of_all = |placement: &LayoutPlacement| {
@@ -154,7 +154,7 @@ impl<'a> Collector<'a> {
         }
     }
 
-    /// Asks for the letters that are overdue. Returns when to look again.
+    /// Asks for the messages that are overdue. Returns when to look again.
     fn retransmit_missing(&mut self) -> Instant {
         let inbox = &self.handle.inbox;
         let delays = Delays { network: inbox.round_trip.lock().estimate(), held: self.shared.round_delay };

@@ -1,4 +1,4 @@
-//! The letters that a cell has not opened yet. No I/O, and no clock of its own.
+//! The messages that a cell has not opened yet. No I/O, and no clock of its own.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use bytes::Bytes;
 use roundhouse_protocol::{Message, Sender, Stamp};
 use tokio::time::Instant;
 
-/// The room for letters that are not wanted yet. At the cap the latest are dropped, to be asked for in their turn.
+/// The room for messages that are not wanted yet. At the cap the latest are dropped, to be asked for in their turn.
 ///
 /// The wanted ones do not count: they are the cell's inbox, which the log has reserved room for.
 pub(super) const EARLY_BYTES_MAX: usize = 3 << 19;
@@ -17,10 +17,10 @@ const NODE_EARLY_BYTES_MAX: usize = 2 * EARLY_BYTES_MAX;
 /// Each may keep this much whatever the others do, so that a small graph's rounds go on beside a large replay.
 const OWN_EARLY_BYTES: usize = 16 << 10;
 const OVERHEAD_BYTES: usize = 160;
-/// How many opened letters are remembered, to compare with a twin's copies that come later.
+/// How many opened messages are remembered, to compare with a peer replica's copies that come later.
 const OPENED_MAX: usize = 256;
 
-/// What the early letters of all of a node's cells take.
+/// What the early messages of all of a node's cells take.
 #[derive(Clone, Default)]
 pub(crate) struct EarlyBytes {
     taken: Arc<AtomicUsize>,
@@ -36,9 +36,9 @@ impl EarlyBytes {
 
 pub(super) struct Mailbox {
     wanted: Stamp,
-    /// Who the wanted letters are from. Empty once they are taken.
+    /// Who the wanted messages are from. Empty once they are taken.
     senders: Vec<Sender>,
-    /// Those of them whose letter is not here.
+    /// Those of them whose message is not here.
     missing: Vec<Sender>,
     is_taken: bool,
     messages: BTreeMap<(Stamp, Sender), Waiting>,
@@ -91,8 +91,8 @@ impl Mailbox {
 
     /// Notes that the copy of `from` that was asked has only come to `stamp`. One that was further on may be gone.
     ///
-    /// Otherwise each of its letters would count as lost, and be asked for, before it was made. If a twin is still
-    /// further on, its next letter says so.
+    /// Otherwise each of its messages would count as lost, and be asked for, before it was made. If a peer replica is still
+    /// further on, its next message says so.
     pub(super) fn fall_back(&mut self, from: Sender, stamp: Stamp) {
         self.heard.insert(from, stamp);
     }
@@ -101,7 +101,7 @@ impl Mailbox {
         self.heard.get(&from).copied()
     }
 
-    /// Keeps the first copy of a letter.
+    /// Keeps the first copy of a message.
     ///
     /// # Panics
     /// If two copies differ. A cell is then not deterministic, and going on could mix two computations.
@@ -133,7 +133,7 @@ impl Mailbox {
         }
     }
 
-    /// The room for its early letters, beside those of the node's other cells.
+    /// The room for its early messages, beside those of the node's other cells.
     pub(super) fn early_bytes_max(&self) -> usize {
         let others_bytes = self.node_early_bytes.taken.load(Relaxed) - self.early_bytes;
         (NODE_EARLY_BYTES_MAX + self.node_early_bytes.further)
@@ -146,17 +146,17 @@ impl Mailbox {
         self.node_early_bytes.taken.fetch_sub(bytes, Relaxed);
     }
 
-    /// The senders whose wanted letter is not here.
+    /// The senders whose wanted message is not here.
     pub(super) fn missing(&self) -> impl Iterator<Item = Sender> {
         self.missing.iter().copied()
     }
 
-    /// One of those. It changes only when its letter comes.
+    /// One of those. It changes only when its message comes.
     pub(super) fn awaited(&self) -> Option<Sender> {
         self.missing.last().copied()
     }
 
-    /// Whether the wanted letter of `from` has been sent, and yet is not here.
+    /// Whether the wanted message of `from` has been sent, and yet is not here.
     pub(super) fn has_lost(&self, from: Sender) -> bool {
         self.missing.contains(&from) && self.heard(from) >= Some(self.wanted)
     }

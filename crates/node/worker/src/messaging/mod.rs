@@ -1,4 +1,4 @@
-//! Posting letters, waiting for them, and asking again for those that do not come.
+//! Posting messages, waiting for them, and asking again for those that do not come.
 
 mod collect;
 mod mailbox;

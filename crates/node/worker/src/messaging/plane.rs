@@ -1,4 +1,4 @@
-//! The nodes that one copy exchanges letters with, worked out once for each board.
+//! The nodes that one copy exchanges messages with, worked out once for each placement.
 
 use roundhouse_model::{CellId, LayoutId, NodeId};
 use roundhouse_protocol::{Placement, Sender};
@@ -7,7 +7,7 @@ use super::post::GRACE;
 use crate::handle::CopyHandle;
 use crate::shared::Shared;
 
-/// The copies in the same place on the board as this one. On a calm day its letters stay among them.
+/// The copies in the same place on the placement as this one. On a calm day its messages stay among them.
 #[derive(Default)]
 pub(super) struct Plane {
     placement_version: u64,
@@ -17,7 +17,7 @@ pub(super) struct Plane {
     pub(super) is_paired: bool,
     /// One for each of the copy's receivers.
     pub(super) ways: Vec<Way>,
-    /// The nodes that send this one next to nothing but a round's letters, each with the cell that it runs.
+    /// The nodes that send this one next to nothing but a round's messages, each with the cell that it runs.
     pub(super) quiet: Vec<(NodeId, Sender)>,
 }
 
@@ -26,12 +26,12 @@ pub(super) struct Way {
     pub(super) to: CellId,
     /// Those that this copy always posts to.
     pub(super) partners: Vec<NodeId>,
-    /// Those that its twins post to.
+    /// Those that its replicas post to.
     pub(super) others: Vec<NodeId>,
 }
 
 impl Plane {
-    /// Follows the newest board.
+    /// Follows the newest placement.
     pub(super) fn refresh(&mut self, shared: &Shared, handle: &CopyHandle) {
         shared.with_whole_placement(|placement| {
             if placement.version != self.placement_version && placement.measures.contains_key(&handle.measure) {
@@ -43,7 +43,7 @@ impl Plane {
     fn new(placement: &Placement, shared: &Shared, handle: &CopyHandle) -> Self {
         let (here, part) = (shared.host.id(), &placement.measures[&handle.measure]);
         let copies = part.copies(handle.sender);
-        // On a slow network the word between twins, which is held like any message, would always come too late.
+        // On a slow network the word between replicas, which is held like any message, would always come too late.
         let place = copies.iter().position(|&node| node == here);
         let place = place.filter(|_| copies.len() > 1 && shared.round_delay < GRACE);
         let way = |&to: &CellId| match (part.copies(Sender::Cell(to)), place) {
@@ -71,7 +71,7 @@ fn is_only_worker(placement: &Placement, node: NodeId) -> bool {
 }
 
 /// Whether `node` runs no other cell of `measure` or of an earlier one. Only one cell can say when a node sleeps, and
-/// with two of one grid it could sleep through a letter without which the awaited one is never sent.
+/// with two of one grid it could sleep through a message without which the awaited one is never sent.
 fn is_first_cell(placement: &Placement, node: NodeId, measure: LayoutId) -> bool {
     let replica_nodes = placement.measures.range(..=measure).flat_map(|(_, part)| &part.replica_nodes);
     replica_nodes.filter(|replica_nodes| replica_nodes.contains(&node)).count() == 1

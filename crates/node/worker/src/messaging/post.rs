@@ -1,13 +1,13 @@
-//! Which copies of its receiver a letter is posted to.
+//! Which copies of its receiver a message is posted to.
 //!
-//! If both twins posted to both twins, a round would cost four times the messages of a cluster without them. So a copy
-//! posts to its *partner*, the receiver's copy in the same place on the board, and tells its twin that it has. Only when
-//! its twin has not said the same a moment later does it post to the other copies as well. A dead, paused or slow twin
+//! If both replicas posted to both replicas, a round would cost four times the messages of a cluster without them. So a copy
+//! posts to its *partner*, the receiver's copy in the same place on the placement, and tells its peer replica that it has. Only when
+//! its peer replica has not said the same a moment later does it post to the other copies as well. A dead, paused or slow peer replica
 //! thus costs its receivers that moment, once, and on a slow network, where messages are few, both always post to all.
 //! With three replicas it is the same: a copy stands in for both of the others if either is late.
 //!
 //! A replay posts nothing that its receivers are known to be long past. That knowledge is false once a receiver has
-//! restarted too, so a copy that asks for letters is posted the following ones in any case: see [`Subscribers`].
+//! restarted too, so a copy that asks for messages is posted the following ones in any case: see [`Subscribers`].
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -24,17 +24,17 @@ use super::plane::Plane;
 use crate::handle::CopyHandle;
 use crate::shared::Shared;
 
-/// How far a twin may lag before this copy stands in for it.
+/// How far a peer replica may lag before this copy stands in for it.
 pub(super) const GRACE: Duration = Duration::from_millis(25);
 
-/// What a copy knows of its twins.
+/// What a copy knows of its replicas.
 #[derive(Default)]
 pub(crate) struct PeerReplica {
     /// The last that each has posted.
     posted: watch::Sender<BTreeMap<NodeId, Stamp>>,
     /// Whether one missed its last moment. Then they are not waited for.
     is_late: AtomicBool,
-    /// The last word of whichever twin is ahead, for the other's to be checked against.
+    /// The last word of whichever peer replica is ahead, for the other's to be checked against.
     leading: Mutex<Option<Posted>>,
 }
 
@@ -49,7 +49,7 @@ impl PeerReplica {
     }
 
     /// # Panics
-    /// If the twins sent different letters. The cell is then not deterministic, and neither can be trusted.
+    /// If the replicas sent different messages. The cell is then not deterministic, and neither can be trusted.
     fn compare(&self, posted: Posted) {
         let mut leading = self.leading.lock();
         match *leading {
@@ -71,7 +71,7 @@ fn have_posted(posted: &BTreeMap<NodeId, Stamp>, twins: &[NodeId], stamp: Stamp)
     twins.iter().all(|peer_replica| posted.get(peer_replica) >= Some(&stamp))
 }
 
-/// The copies of its receivers that have asked a cell for letters, each with the stamps that are posted to it in any case.
+/// The copies of its receivers that have asked a cell for messages, each with the stamps that are posted to it in any case.
 ///
 /// Say A replays jobs 1 to 50, and has heard B at 50. Then B restarts. If A went on posting nothing, B would wait out
 /// its patience in every round, and 250 rounds would take 37 s on idle cores.
@@ -79,7 +79,7 @@ fn have_posted(posted: &BTreeMap<NodeId, Stamp>, twins: &[NodeId], stamp: Stamp)
 pub(crate) struct Subscribers(Mutex<BTreeMap<(CellId, NodeId), RangeInclusive<Stamp>>>);
 
 impl CopyHandle {
-    /// Notes that the copy of `to` on `node` wants the letters from `start` on.
+    /// Notes that the copy of `to` on `node` wants the messages from `start` on.
     ///
     /// That lasts until this copy has passed all that it has heard of so far. From there on it holds nothing back.
     pub(crate) fn subscribe(&self, to: CellId, node: NodeId, start: Stamp) {
@@ -91,7 +91,7 @@ impl CopyHandle {
     }
 }
 
-/// Posts the letters of one copy of a cell or a relay.
+/// Posts the messages of one copy of a cell or a relay.
 pub(crate) struct Poster<'a> {
     shared: &'a Arc<Shared>,
     handle: &'a Arc<CopyHandle>,
@@ -103,7 +103,7 @@ impl<'a> Poster<'a> {
         Self { shared, handle, plane: Plane::default() }
     }
 
-    /// Posts one stamp's letters, one for each of the copy's receivers.
+    /// Posts one stamp's messages, one for each of the copy's receivers.
     pub(crate) fn post(&mut self, messages: Vec<Message>) {
         let Self { shared, handle, plane } = self;
         let (measure, from, stamp) = (handle.measure, handle.sender, messages[0].stamp);

@@ -1,7 +1,7 @@
-//! Fetching a replay's letters ahead of need, when the network is slow.
+//! Fetching a replay's messages ahead of need, when the network is slow.
 //!
-//! The mailbox holds about one job's letters. A replay that asked for them as it went would pay a round trip or more for
-//! each job, and so hardly gain on the others. Instead each sender's letters are fetched without a pause into a *stock*
+//! The mailbox holds about one job's messages. A replay that asked for them as it went would pay a round trip or more for
+//! each job, and so hardly gain on the others. Instead each sender's messages are fetched without a pause into a *prefetch*
 //! on disk, and the replay's requests are answered from there.
 
 use std::collections::BTreeMap;
@@ -26,7 +26,7 @@ const FETCH_BYTES: usize = 3 << 20;
 const LONE_FETCH_BYTES: u32 = 128 << 10;
 const RETRY_PAUSE: Duration = Duration::from_millis(40);
 
-/// The stocks of one copy of a cell. Each lasts until the replay has caught up with its sender.
+/// The prefetches of one copy of a cell. Each lasts until the replay has caught up with its sender.
 #[derive(Default)]
 pub(super) struct Prefetches(BTreeMap<Sender, Prefetch>);
 
@@ -37,13 +37,13 @@ struct Prefetch {
 }
 
 impl Prefetches {
-    /// Answers `ask` from its sender's stock, at once or when the letters come. Says whether there is such a stock.
+    /// Answers `ask` from its sender's prefetch, at once or when the messages come. Says whether there is such a prefetch.
     pub(super) fn answer(&self, handle: &CopyHandle, ask: &Ask) -> bool {
         let prefetch = self.0.get(&ask.from).filter(|prefetch| !prefetch.filling.is_finished());
         prefetch.is_some_and(|prefetch| hand_over(&prefetch.messages, &handle.inbox, ask).is_ok())
     }
 
-    /// Begins a stock with the letters that `ask` is for, in place of any earlier one from that sender.
+    /// Begins a prefetch with the messages that `ask` is for, in place of any earlier one from that sender.
     pub(super) fn begin(&mut self, shared: &Arc<Shared>, handle: &Arc<CopyHandle>, to: CellId, ask: Ask) {
         let (shared, handle, messages) =
             (shared.clone(), handle.clone(), Arc::new(Outbox::new(shared.host.disk().clone())));
@@ -71,7 +71,7 @@ impl Prefetches {
         self.0.insert(ask.from, Prefetch { messages, filling });
     }
 
-    /// Drops the stocks that are used up.
+    /// Drops the prefetches that are used up.
     pub(super) fn tidy(&mut self) {
         self.0.retain(|_, prefetch| !prefetch.filling.is_finished());
     }
@@ -83,16 +83,16 @@ impl Drop for Prefetch {
     }
 }
 
-/// Fetches letters into `stock` until the replay has used all of them, and is close behind their sender.
+/// Fetches messages into `prefetch` until the replay has used all of them, and is close behind their sender.
 ///
-/// `fetch` is told whether the last answer had to leave letters out.
+/// `fetch` is told whether the last answer had to leave messages out.
 async fn fill<F>(prefetch: &Outbox, inbox: &Inbox, ask: Ask, fetch: impl Fn(Ask, bool) -> F) -> io::Result<()>
 where
     F: Future<Output = Resent>,
 {
     let (mut next, mut is_behind) = (ask, false);
     loop {
-        // Posted letters may have taken the copy further meanwhile, and the sender may have dropped the older ones.
+        // Posted messages may have taken the copy further meanwhile, and the sender may have dropped the older ones.
         next.start = next.start.max(inbox.wanted());
         let resent = fetch(next, is_behind).await;
         let last = resent.messages.last().map(|message| message.stamp);
@@ -118,7 +118,7 @@ where
     }
 }
 
-/// Puts as many of the next letters in the mailbox as `ask` has room for.
+/// Puts as many of the next messages in the mailbox as `ask` has room for.
 fn hand_over(prefetch: &Outbox, inbox: &Inbox, ask: &Ask) -> io::Result<()> {
     let messages = prefetch.read(0, inbox.wanted(), ask.bytes_max as usize)?.messages;
     inbox.put(ask.from, None, messages, Instant::now());
@@ -133,7 +133,7 @@ mod tests {
     use super::super::mailbox::tests::{PEERS, stamp};
     use super::*;
 
-    /// The fetching began at job 1, posted letters have since taken the copy to job 5, and the sender has dropped the rest.
+    /// The fetching began at job 1, posted messages have since taken the copy to job 5, and the sender has dropped the rest.
     #[tokio::test(start_paused = true)]
     async fn a_replay_that_overtakes_its_own_fetching_gets_the_messages_that_it_wants_now() {
         let (prefetch, inbox) = (Outbox::new(SimDisk::new(0).mount()), Inbox::new(stamp(5), Default::default()));

@@ -1,4 +1,4 @@
-//! When to ask for a letter again, and whom. No I/O, and no clock of its own.
+//! When to ask for a message again, and whom. No I/O, and no clock of its own.
 //!
 //! Asking costs a message and can do no harm, so none of these times matter to an answer.
 
@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use super::mailbox::Mailbox;
 
-/// How long a letter may simply be late, while nothing shows that it was sent.
+/// How long a message may simply be late, while nothing shows that it was sent.
 const PATIENCE: Duration = Duration::from_millis(150);
 /// The same for a page, which is usually missing because no batch has closed.
 const PAGE_PATIENCE: Duration = Duration::from_millis(300);
@@ -22,7 +22,7 @@ const PAGE_RETRY_MAX: Duration = Duration::from_millis(1280);
 /// What comes on top of the times above.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Delays {
-    /// The network's round trip. A letter is on its way for half of that, and its sender may be as far behind.
+    /// The network's round trip. A message is on its way for half of that, and its sender may be as far behind.
     pub(super) network: Duration,
     /// How long a request is held before it is sent.
     pub(super) held: Duration,
@@ -68,7 +68,7 @@ impl Retransmit {
     pub(super) fn plan(&mut self, mailbox: &Mailbox, now: Instant, delays: Delays) -> (Vec<Ask>, Instant) {
         let mut due: Vec<Sender> =
             mailbox.missing().filter(|&from| self.due_at(mailbox, from, delays) <= now).collect();
-        // In a replay, stock up from every sender at once. Otherwise each would run dry, and cost a round trip, in turn.
+        // In a replay, prefetch up from every sender at once. Otherwise each would run dry, and cost a round trip, in turn.
         if !due.is_empty() && self.asked.is_empty() {
             due.extend(mailbox.far_ahead());
             due.sort();
@@ -89,7 +89,7 @@ impl Retransmit {
                 let pause = RETRY_FIRST * (1 << (count - 1).min(8));
                 at + delays.held + delays.network + pause.min(if is_idle { PAGE_RETRY_MAX } else { RETRY_MAX })
             }
-            // A new copy has heard nothing, and most likely has letters to catch up on.
+            // A new copy has heard nothing, and most likely has messages to catch up on.
             None if is_lost || mailbox.heard(from).is_none() || self.cut_off.contains(&from) => since,
             None => since + delays.network + if is_idle { PAGE_PATIENCE } else { PATIENCE },
         }

@@ -1,6 +1,6 @@
-//! How long it takes to ask for a letter and get an answer. No I/O, and no clock of its own.
+//! How long it takes to ask for a message and get an answer. No I/O, and no clock of its own.
 //!
-//! On a slow network a cell that did not know this would ask for nearly every letter, and ask again before the answer
+//! On a slow network a cell that did not know this would ask for nearly every message, and ask again before the answer
 //! could have come. Those very requests are what is timed here, so they soon stop.
 
 use std::collections::VecDeque;

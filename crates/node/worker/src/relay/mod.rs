@@ -1,6 +1,6 @@
 //! A relay follows the log for one diagonal of the grid, so that the log talks to √N relays and not to N cells.
 //!
-//! Its pages are letters like any other, so twins, replay and asking again all work for them as they do for rounds.
+//! Its pages are messages like any other, so replicas, replay and asking again all work for them as they do for rounds.
 
 mod follow;
 mod line;

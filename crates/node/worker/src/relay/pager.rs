@@ -1,6 +1,6 @@
 //! Cuts a diagonal's updates into pages for its cells. No I/O.
 //!
-//! A page ends at a count of bytes, at a weighing or at a job's end, and never where a reply from the log happened to
+//! A page ends at a count of bytes, at a usage probe or at a job's end, and never where a reply from the log happened to
 //! end, so every copy of a relay cuts the same pages.
 
 use bytes::Bytes;

@@ -1,4 +1,4 @@
-//! What is inside the measures' letters, checkpoints and summaries. The samples come from real jobs on a small grid.
+//! What is inside the measures' messages, checkpoints and summaries. The samples come from real jobs on a small grid.
 
 use std::sync::Arc;
 
@@ -18,7 +18,7 @@ use super::disk::{contents, file_with};
 use super::{choose, chosen};
 use crate::Target;
 
-/// The cell whose letters and checkpoints are damaged.
+/// The cell whose messages and checkpoints are damaged.
 const VICTIM: CellId = CellId(0);
 
 /// One job, as the victim saw it.
@@ -60,7 +60,7 @@ impl Job {
         measure.load_cell(VICTIM, &mut &self.before[..]).expect("a cell loads what it saved")
     }
 
-    /// Replays the job up to `round`, and has `letter` arrive then in place of the one from `sender`.
+    /// Replays the job up to `round`, and has `message` arrive then in place of the one from `sender`.
     fn replay(&self, measure: &dyn Measure, round: usize, sender: usize, message: &[u8]) -> Option<()> {
         let (at, mut inbox) = self.inboxes.get(round)?.clone();
         *inbox.get_mut(sender)? = Bytes::copy_from_slice(message);
@@ -73,9 +73,9 @@ impl Job {
     }
 }
 
-/// An input is a job, a round and a sender, a byte each, and then that letter.
+/// An input is a job, a round and a sender, a byte each, and then that message.
 ///
-/// A cell may stop at a letter that contradicts what it knows. Such a letter has passed two checksums and comes from a
+/// A cell may stop at a message that contradicts what it knows. Such a message has passed two checksums and comes from a
 /// node of this cluster, so it shows a bug, and going on could publish a wrong result.
 pub(super) fn messages(id: LayoutId) -> Target {
     let ((measure, jobs), mut samples) = (record(id), Vec::new());

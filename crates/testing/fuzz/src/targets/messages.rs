@@ -1,4 +1,4 @@
-//! What nodes say to each other, and what the log holds: calls, answers, pages of updates, entries and the ledger.
+//! What nodes say to each other, and what the log holds: calls, answers, pages of updates, entries and the cluster state.
 
 use fastrand::Rng;
 use roundhouse_cluster_state::{ClusterState, Entry};

@@ -1,12 +1,12 @@
-//! The ledger applies the entries of release 0.1.0 as that release did.
+//! The cluster state applies the entries of release 0.1.0 as that release did.
 //!
-//! `verdicts-0.1.0.zst` was recorded in `Ledger::apply`, while that release ran its own tests of the ledger. It has the 120 runs with
+//! `verdicts-0.1.0.zst` was recorded in `ClusterState::apply`, while that release ran its own tests of the cluster state. It has the 120 runs with
 //! the most kinds of refusal, and is never made again.
 
 use roundhouse_cluster_state::{Answer, ClusterState, Entry};
 use roundhouse_model::FormatVersion;
 
-/// The name of a test, a saved ledger, and its next entries, each with its index and its [`effects`].
+/// The name of a test, a saved cluster state, and its next entries, each with its index and its [`effects`].
 type Run<'a> = (&'a str, &'a [u8], Vec<(&'a [u8], Vec<u64>)>);
 
 /// What clients and cells can tell of an entry: each request's position or 0, the open batch, and each graph's jobs.

@@ -61,7 +61,7 @@ pub(crate) struct Nemesis {
     backups: BTreeMap<NodeId, DiskCopy>,
     /// No disk may be lost until a status that was asked for after this time says healthy.
     fragile_since: Option<Duration>,
-    /// How many handovers it has seen begin.
+    /// How many migrations it has seen begin.
     migration_count: usize,
     has_been_healthy: bool,
     /// Whether a cramped cluster has lost a worker, and not been healthy since.
@@ -132,7 +132,7 @@ impl Nemesis {
         }
     }
 
-    /// Plans a few faults for the first moments of each handover. No graph begins to move while a node is down, so chance
+    /// Plans a few faults for the first moments of each migration. No graph begins to move while a node is down, so chance
     /// alone would seldom strike one.
     fn aim_at_migrations(&mut self, sim: &Simulation) {
         let count = sim.machines.layouts.migrations.len();

@@ -1,6 +1,6 @@
 //! Turning what is left on the disks of a stopped cluster into a backup. Nothing is written to them, and no node runs.
 //!
-//! The logs are joined and replayed into a ledger. Each graph then gets [its best checkpoint](Remains::salvageable), and the log's
+//! The logs are joined and replayed into a cluster state. Each graph then gets [its best checkpoint](Remains::salvageable), and the log's
 //! requests after that if the log has them. The restore does the rest, under the rules for any client's writes.
 
 mod claims;
@@ -175,7 +175,7 @@ fn only_history(disks: &[StoppedDisk], logs: &[StoredLog]) -> Result<u64> {
     }
 }
 
-/// The ledger at the end of `log`, if that has a beginning.
+/// The cluster state at the end of `log`, if that has a beginning.
 fn replay(log: &JoinedLog) -> Result<Option<ClusterState>> {
     let mut cluster_state = log.first_state::<ClusterState>()?;
     for index in log.replayed() {

@@ -1,6 +1,6 @@
 //! Giving a graph several cells on each worker, so that it uses their cores, and taking that back when memory is short.
 //!
-//! Each cell more is another copy of some vertices, and more letters in every job. So a graph is split only once its jobs take
+//! Each cell more is another copy of some vertices, and more messages in every job. So a graph is split only once its jobs take
 //! long, and only while it has memory to spare. It goes to its last grid at once, as a move costs more the later it comes.
 
 use roundhouse_model::LayoutId;

@@ -24,7 +24,7 @@ enum Fault {
     Pause,
 }
 
-/// The checksums that were seen of one old cell's export, before a fault befell its runner and after.
+/// The checksums that were seen of one old cell's export, before a fault befell its replica node and after.
 #[derive(Debug, Default)]
 struct Seen {
     checksums: [BTreeSet<u32>; 2],
@@ -64,7 +64,7 @@ impl Story {
         self.publish();
     }
 
-    /// Sees the coming move through. The `fault` befalls the runner of one old cell a `delay` after it has exported.
+    /// Sees the coming move through. The `fault` befalls the replica node of one old cell a `delay` after it has exported.
     fn strike_an_exporter(&mut self, fault: Fault, delay: Duration) -> Seen {
         self.await_that("it moves", |story| story.migration().is_some());
         let migration = self.migration().unwrap();
