@@ -21,8 +21,8 @@
 //! let (_rests, is_at_rest) = tokio::sync::watch::channel(false);
 //! let worker = world.start(NodeId(1), |host| {
 //!     let log = LogClient::start(host.clone(), vec![NodeId(0)]);
-//!     let (kinds, round_delay, messaging_bytes) = Default::default();
-//!     Worker::start(Parts { host, log, placement, is_at_rest, kinds, round_delay, messaging_bytes })
+//!     let (kinds, round_delay, mail_bytes) = Default::default();
+//!     Worker::start(Parts { host, log, placement, is_at_rest, kinds, round_delay, mail_bytes })
 //! });
 //! world.run_for(Duration::from_secs(1));
 //! assert!(worker.heartbeat().running.is_empty(), "it runs nothing until it has a board");
@@ -74,7 +74,7 @@ pub struct Parts {
     /// How long every message between workers is held, to stand in for a slow network.
     pub round_delay: Duration,
     /// What messages that come early may take, beyond what they may on any node.
-    pub messaging_bytes: usize,
+    pub mail_bytes: usize,
 }
 
 /// A running worker.

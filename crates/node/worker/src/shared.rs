@@ -58,7 +58,7 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    pub(crate) fn new(Parts { host, log, placement, is_at_rest, kinds, round_delay, messaging_bytes }: Parts) -> Self {
+    pub(crate) fn new(Parts { host, log, placement, is_at_rest, kinds, round_delay, mail_bytes }: Parts) -> Self {
         Self {
             checkpoint_files: Arc::new(CheckpointFiles::new(host.disk().clone())),
             fetch_turns: FetchTurns::default(),
@@ -71,7 +71,7 @@ impl Shared {
             restart_wanted: Arc::default(),
             panicked: Mutex::default(),
             detours: Detours::default(),
-            early_bytes: EarlyBytes::with_further(messaging_bytes),
+            early_bytes: EarlyBytes::with_further(mail_bytes),
             large_fetch: Default::default(),
             degradation: Degradation::default(),
             starvation: StarvationMeter::default(),

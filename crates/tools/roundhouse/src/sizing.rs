@@ -131,10 +131,10 @@ impl Sizing {
         let [matching, routes] = plan.first_measures(&roundhouse_node::kinds(&cluster));
         let need = matching.typical_need(self.edges as u64, self.sides()).context("the matching has no estimate")?;
         let (reserved_bytes, logged_bytes) = self.costs_of_an_insert(&*matching);
-        let cell_bytes = need.claim_bytes((reserved_bytes * rate / 2.0 * RESERVED_S) as u64);
+        let cell_bytes = need.reservation_bytes((reserved_bytes * rate / 2.0 * RESERVED_S) as u64);
         let cluster_state = ClusterState::new(&plan, &[Outcome { cell_bytes, ..Outcome::default() }, routes.empty()]);
         let Policy { grid, copies, .. } = plan.policy(MATCHING);
-        let state_bytes = need.claim_bytes(0) * grid.cell_count() as u64;
+        let state_bytes = need.reservation_bytes(0) * grid.cell_count() as u64;
         Ok(Fit {
             nodes,
             node_memory_bytes: memory_bytes,

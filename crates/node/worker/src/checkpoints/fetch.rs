@@ -173,7 +173,7 @@ mod tests {
                 is_at_rest,
                 kinds,
                 round_delay: Duration::ZERO,
-                messaging_bytes: 0,
+                mail_bytes: 0,
             });
             shared.checkpoint_files.find_existing(1).unwrap();
             let which = |number| Holding { measure: LayoutId(number), cell: CellId(0), batch: Batch(1) };
