@@ -3,7 +3,7 @@
 //! Every start applies the log's tail again, and its requests must get the verdicts that their clients were told. So an entry is
 //! applied by the rules of the format that the cluster state has at that point: a changed rule must ask for [`ClusterState::format`].
 
-use roundhouse_model::{FormatVersion, LayoutId};
+use roundhouse_model::{Batch, FormatVersion, LayoutId};
 use roundhouse_protocol::Conversion;
 
 use crate::ClusterState;
@@ -13,6 +13,15 @@ impl ClusterState {
     /// The format that the cluster has reached.
     pub fn format(&self) -> FormatVersion {
         self.placement().format()
+    }
+
+    /// The last job of the graph under `measure` that release 0.1.0 has published, while that is known.
+    pub fn published_by_first_release(&self, measure: LayoutId) -> Option<Batch> {
+        let through = |layout| Some(self.placement().conversions.get(&layout)?.through);
+        match self.format() {
+            FormatVersion::FIRST => Some(self.newest(measure)),
+            _ => through(measure).max(through(self.oldest_layout(measure))),
+        }
     }
 
     /// Raises the format, from the open batch on.

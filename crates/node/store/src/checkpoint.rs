@@ -153,12 +153,22 @@ pub fn read_cell(
 }
 
 /// The bytes that [`Cell::save`] wrote into a sound checkpoint.
-pub struct SavedCell(Arc<dyn File>, Range<u64>);
+pub struct SavedCell(Arc<dyn File>, Range<u64>, FormatVersion);
 
 impl SavedCell {
     /// Checks that `file` is that checkpoint, and finds its cell.
     pub fn verified(file: &Arc<dyn File>, which: Holding) -> io::Result<Self> {
-        verified_parts(file, which).map(|(_, [cell, _])| Self(file.clone(), cell))
+        verified_parts(file, which).map(|(format, [cell, _])| Self(file.clone(), cell, format))
+    }
+
+    /// Whether release 0.1.0 wrote it. No measure can load such a cell, and `roundhouse-conversion` reads it instead.
+    pub fn is_of_first_release(&self) -> bool {
+        self.2 == FormatVersion::FIRST
+    }
+
+    /// About what it takes once it is loaded.
+    pub fn len_bytes(&self) -> u64 {
+        self.1.end - self.1.start
     }
 
     /// Reads it from its start.

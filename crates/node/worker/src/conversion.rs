@@ -11,7 +11,7 @@ use roundhouse_environment::File;
 use roundhouse_model::{Batch, Records, Round};
 use roundhouse_protocol::{Conversion, Holding, Job, Page, Sender, Stage, Stamp};
 use roundhouse_rounds::Kind;
-use roundhouse_store::checkpoint::SavedCell;
+use roundhouse_store::checkpoint::{self, SavedCell};
 use roundhouse_store::{Runs, export};
 
 use crate::cell::{RunningCell, State, stop_after_panic};
@@ -27,6 +27,10 @@ impl RunningCell<'_> {
     /// Brings an empty cell from the checkpoint `stable` to the end of the jobs that 0.1.0 has published.
     pub(crate) async fn convert(&mut self, stable: Batch, conversion: Conversion) -> io::Result<()> {
         let (shared, handle, began) = (self.shared, self.handle, tokio::time::Instant::now());
+        if self.load_if_converted(stable).await? {
+            handle.reach(stable);
+            return Ok(());
+        }
         let kind = shared.kinds.get(&handle.graph.definition.measure).expect("its measure has been built");
         let replay = Replay::new(shared.host.disk().clone(), kind.is_bipartite())?;
         self.compute(move |state| state.replay = Some(replay)).await;
@@ -48,6 +52,31 @@ impl RunningCell<'_> {
         tracing::info!(graph = handle.graph.name, cell = %self.id, took = ?began.elapsed(), "converted");
         handle.reach(job.batch);
         Ok(())
+    }
+
+    /// Loads the checkpoint `stable` if a later release wrote it, and says whether that is so.
+    ///
+    /// A forced recovery may go on from a copy of the log that was taken before the upgrade, and adopt such a checkpoint.
+    async fn load_if_converted(&self, stable: Batch) -> io::Result<bool> {
+        let (handle, disk) = (self.handle.clone(), self.shared.host.disk().clone());
+        if stable <= handle.graph.created || stable < handle.graph.since {
+            return Ok(false);
+        }
+        let which = Holding { measure: handle.measure, cell: self.id, batch: stable };
+        let file = checkpoints::obtain(self.shared, which).await;
+        let load = self.compute(move |state| {
+            if SavedCell::verified(&file, which)?.is_of_first_release() {
+                return Ok(false);
+            }
+            (state.cell, state.history) = checkpoint::read(&file, which, &*handle.definition, disk)?;
+            handle.results.send_replace(Some(state.history.results()));
+            Ok(true)
+        });
+        let loaded = load.await;
+        if loaded.is_err() {
+            checkpoints::recheck(self.shared, which).await;
+        }
+        loaded
     }
 
     /// Reads what the old cell began with: a checkpoint, an import, or nothing.

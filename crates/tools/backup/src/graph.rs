@@ -21,8 +21,6 @@ use crate::{Contents, sources};
 pub(crate) struct Makings<'a> {
     pub measure: &'a dyn Measure,
     pub is_weighted: bool,
-    /// Whether release 0.1.0 wrote the checkpoints.
-    pub is_unconverted: bool,
     pub is_undirected: bool,
     /// In the order of the cells, or none.
     pub checkpoints: Vec<Copied>,
@@ -63,19 +61,18 @@ impl Makings<'_> {
                 }
                 // A whole column hears of a capacity, and in some measures two cells hear of an edge.
                 let is_news = |update: &Update| !heard_lanes.contains(&self.measure.lane(update));
-                match self.checkpoints.get(cell.index()) {
-                    Some((which, file)) if self.is_unconverted => {
-                        let (saved, mut kept) = (SavedCell::verified(file, *which)?, RunsBuilder::new(&**disk)?);
+                if let Some((which, file)) = self.checkpoints.get(cell.index()) {
+                    let saved = SavedCell::verified(file, *which)?;
+                    if saved.is_of_first_release() {
+                        let mut kept = RunsBuilder::new(&**disk)?;
                         read_graph(&saved, self.is_weighted, &mut |it| kept.push(it))?;
                         for run in kept.finish()?.iter() {
                             parts.extend(run?.updates().filter(|it| net.spares(it) && is_news(it))).await?;
                         }
-                    }
-                    Some((which, file)) => {
+                    } else {
                         let (saved, _) = checkpoint::read(file, *which, self.measure, disk.clone())?;
                         parts.extend(saved.edges().filter(|update| net.spares(update))).await?;
                     }
-                    None => {}
                 }
                 parts.extend(net.inserts().chain(net.capacities()).filter(is_news)).await?;
                 heard_lanes.extend(self.measure.lanes_of(cell));

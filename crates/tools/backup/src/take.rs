@@ -116,18 +116,17 @@ impl Source {
         let draft = archive.begin(self.run).await?;
         let (mut graphs, gathered) = (Vec::new(), described.into_iter().zip(checkpoints).zip(updates));
         let storing = async {
-            for (&(id, LayoutPlacement { graph, .. }), ((described, checkpoints), updates)) in
+            for (&(_, LayoutPlacement { graph, .. }), ((described, checkpoints), updates)) in
                 chosen.iter().zip(gathered)
             {
                 let (measure, is_undirected) =
                     (&*self.measure(graph)?, !self.kind(graph)?.is_bipartite() && !graph.definition.is_directed);
-                let (is_weighted, is_unconverted) =
-                    (graph.definition.is_weighted, placement.due_conversion(id).is_some());
+                let is_weighted = graph.definition.is_weighted;
                 graphs.push(
                     self.store(
                         &draft,
                         described,
-                        Makings { measure, is_weighted, is_unconverted, is_undirected, checkpoints, updates },
+                        Makings { measure, is_weighted, is_undirected, checkpoints, updates },
                     )
                     .await?,
                 );

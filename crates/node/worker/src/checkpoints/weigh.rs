@@ -5,9 +5,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use roundhouse_conversion::read_cell;
 use roundhouse_environment::contain_panic;
 use roundhouse_protocol::{CheckpointWeight, Holding, WeighCheckpoint};
-use roundhouse_store::{checkpoint, inventory};
+use roundhouse_store::checkpoint::{self, SavedCell};
+use roundhouse_store::inventory;
 
 use crate::shared::Shared;
 
@@ -39,6 +41,18 @@ pub(crate) fn serve_weights(shared: &Arc<Shared>) {
 fn weigh(shared: &Shared, call: &WeighCheckpoint) -> io::Result<Bytes> {
     let measure = call.graph.measure(&shared.kinds).ok_or(io::ErrorKind::Unsupported)?;
     let file = shared.host.disk().open(&inventory::file_name(call.history, call.which))?;
-    let weigh = || Ok(checkpoint::read_cell(&file, call.which, &*measure, call.quota_bytes)?.weigh());
+    let weigh = || match SavedCell::verified(&file, call.which)? {
+        saved if saved.len_bytes() > call.quota_bytes => Err(io::ErrorKind::OutOfMemory.into()),
+        // Its conversion will be one job that imports it all.
+        saved if saved.is_of_first_release() => {
+            let mut cell = measure.new_cell(call.which.cell);
+            let mut import = |update| {
+                cell.apply(&[update]);
+                Ok(())
+            };
+            read_cell(&saved, call.graph.definition.is_weighted, &mut import).map(|()| cell.weigh())
+        }
+        _ => Ok(checkpoint::read_cell(&file, call.which, &*measure, call.quota_bytes)?.weigh()),
+    };
     contain_panic(weigh).map_err(io::Error::other)?
 }

@@ -1,47 +1,100 @@
 //! Finding out who holds which claim, where no cell is left to ask.
 //!
 //! The log says only what was asked for. But a claim's fate depends on nothing but its edge, the capacity and the other claims. So
-//! the measure's own cells judge them again, job by job, on a graph that has only the edges which some claim names.
+//! they are judged again, job by job, on a graph that has only the edges which some claim names. The conversion does that for the
+//! jobs that release 0.1.0 has published, and the measure's own cells for all later ones.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::sync::Arc;
 
 use anyhow::Result;
+use roundhouse_conversion::{Replay, read_cell};
+use roundhouse_environment::Disk;
 use roundhouse_model::{Batch, Op, Update};
 use roundhouse_rounds::{Lockstep, Measure};
-use roundhouse_store::checkpoint;
+use roundhouse_store::checkpoint::{self, SavedCell};
 
+use crate::checkpoints::Copied;
 use crate::graph::Makings;
 
-/// The claims that stand after all of `makings`. Each of `job_ends` is how many runs of updates there were at the end of a job.
-pub(super) fn replay(makings: &Makings, job_ends: &[usize], judge: Arc<dyn Measure>) -> Result<Vec<Update>> {
+/// The conversion makes more passes over its updates if they would take more than half of this.
+const CONVERSION_BYTES: u64 = 1 << 30;
+
+/// The claims that stand after all of `makings`.
+///
+/// Each end is how many runs of updates there were at the end of a job. The `old_ends` are those of the jobs of 0.1.0.
+pub(super) fn replay(
+    makings: &Makings,
+    (old_ends, new_ends): (&[usize], &[usize]),
+    judge: Arc<dyn Measure>,
+    scratch: &Arc<dyn Disk>,
+) -> Result<Vec<Update>> {
     let claimed_edge = |it: Update| matches!(it.op, Op::Claim | Op::ClaimedPair).then_some((it.src, it.dst));
     let (mut named, mut job) = (BTreeSet::new(), Vec::new());
     for records in makings.updates.iter() {
         named.extend(records?.updates().filter_map(claimed_edge));
     }
-    for (which, file) in &makings.checkpoints {
-        let cell = checkpoint::read_cell(file, *which, makings.measure, u64::MAX)?;
-        named.extend(cell.results().filter_map(claimed_edge));
-        job.extend(cell.edges().chain(cell.results()).filter(|update| matters(update, &named)));
+    for copied in &makings.checkpoints {
+        visit_cell(makings, copied, |update| named.extend(claimed_edge(update)))?;
+        visit_cell(makings, copied, |update| job.extend(matters(&update, &named).then_some(update)))?;
     }
     if named.is_empty() {
         return Ok(Vec::new());
     }
     let rights = BTreeSet::from_iter(named.iter().map(|&(_, right)| right));
-    let (mut cells, mut runs, mut run_count) = (Lockstep::new(judge), makings.updates.iter(), 0);
-    for (batch, &end) in (1..).map(Batch).zip(job_ends) {
-        for records in runs.by_ref().take(end - run_count) {
+    let (mut runs, mut run_count) = (makings.updates.iter(), 0);
+    let mut job_through = |end: usize, mut job: Vec<Update>| {
+        for records in runs.by_ref().take(end - std::mem::replace(&mut run_count, end)) {
             job.extend(records?.updates().filter(|update| matters(update, &named)));
         }
-        run_count = end;
         job.retain(|update| update.op != Op::Capacity || rights.contains(&update.src));
-        if !job.is_empty() {
-            cells.run(batch, &std::mem::take(&mut job));
+        io::Result::Ok(job)
+    };
+    if !old_ends.is_empty() {
+        job = convert(old_ends.iter().map(|&end| job_through(end, std::mem::take(&mut job))), scratch)?;
+    }
+    // The checkpoint, or what the old jobs have left, is a job of its own.
+    let (mut cells, first_end) = (Lockstep::new(judge), old_ends.last());
+    for (batch, &end) in (1..).map(Batch).zip(first_end.into_iter().chain(new_ends)) {
+        let updates = job_through(end, std::mem::take(&mut job))?;
+        if !updates.is_empty() {
+            cells.run(batch, &updates);
         }
     }
     let held = cells.contents().into_iter().filter(|update| update.op == Op::ClaimedPair);
     Ok(held.map(|pair| Update::claim(pair.src, pair.dst, pair.owner)).collect())
+}
+
+/// Visits the updates that would make a saved cell again.
+fn visit_cell(makings: &Makings, (which, file): &Copied, mut visit: impl FnMut(Update)) -> io::Result<()> {
+    let saved = SavedCell::verified(file, *which)?;
+    if saved.is_of_first_release() {
+        return read_cell(&saved, makings.is_weighted, &mut |update| {
+            visit(update);
+            Ok(())
+        });
+    }
+    let cell = checkpoint::read_cell(file, *which, makings.measure, u64::MAX)?;
+    cell.edges().chain(cell.results()).for_each(visit);
+    Ok(())
+}
+
+/// What some `jobs` of 0.1.0 have left, as if one cell had run them all.
+fn convert(jobs: impl Iterator<Item = io::Result<Vec<Update>>>, scratch: &Arc<dyn Disk>) -> io::Result<Vec<Update>> {
+    let mut replay = Replay::new(scratch.clone(), true)?;
+    for job in jobs {
+        job?.into_iter().try_for_each(|update| replay.push(update))?;
+        replay.end_job()?;
+    }
+    let (mut judge, mut inbox, mut left) = (replay.settle(CONVERSION_BYTES)?, Vec::new(), Vec::new());
+    while let Some(message) = judge.step(&inbox)? {
+        inbox = vec![message];
+    }
+    for run in judge.finish()?.iter() {
+        left.extend(run?.updates());
+    }
+    Ok(left)
 }
 
 fn matters(update: &Update, named: &BTreeSet<(u64, u64)>) -> bool {

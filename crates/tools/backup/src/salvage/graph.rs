@@ -54,11 +54,14 @@ impl Salvage {
             }
         }
         job_ends.push(updates.places.len());
+        let old_through = log.and_then(|(cluster_state, id)| cluster_state.published_by_first_release(id));
+        let mut old_job_count = 0;
         for (index, mark, layout) in
             log.into_iter().flat_map(|(cluster_state, id)| cluster_state.marks_after(id, base.batch))
         {
-            if let Mark::Closed(_) = mark {
+            if let Mark::Closed(job) = mark {
                 job_ends.push(updates.places.len());
+                old_job_count = if Some(job.batch) <= old_through { job_ends.len() } else { old_job_count };
             } else if let Mark::Saved { skipped } = mark
                 && let Some(Entry { command: Command::Save(requests), .. }) = self.log.command(index)?
             {
@@ -71,11 +74,9 @@ impl Salvage {
 
         let is_undirected = !kind.is_bipartite() && !base.graph.definition.is_directed;
         let is_weighted = base.graph.definition.is_weighted;
-        // The claims are read through the measure, so the edges are too.
-        let makings =
-            Makings { measure: &*measure, is_weighted, is_unconverted: false, is_undirected, checkpoints, updates };
+        let makings = Makings { measure: &*measure, is_weighted, is_undirected, checkpoints, updates };
         let claims = match kind.claims(&measure.empty().summary) {
-            Some(_) => claims::replay(&makings, &job_ends, last_measure)?,
+            Some(_) => claims::replay(&makings, job_ends.split_at(old_job_count), last_measure, scratch)?,
             None => Vec::new(),
         };
         let max_bytes = log.and_then(|(cluster_state, _)| cluster_state.graph_state(&base.graph.name)?.max_bytes);

@@ -389,6 +389,49 @@ fn contents(cluster: &Cluster, record: &Record) -> Vec<Value> {
     with_batches(cluster, || record.graphs.iter().map(describe).collect())
 }
 
+#[test]
+fn a_forced_recovery_adopts_released_checkpoints_that_are_ahead_of_the_log() {
+    let (mut cluster, record) = stopped_cluster("outdated");
+    cluster.up();
+    for (name, graph) in &record.graphs {
+        let get = |tail: &str| insist(|| cluster.gateway(0).get(&format!("/v1/graphs/{name}/{tail}")));
+        assert_eq!(get(&graph.measure).json()["graph_digest"], *graph.graph_digest, "{name}");
+        if graph.measure == "matching" {
+            let claim = |line: &str| serde_json::from_str::<Claim>(&format!("[{line}]")).unwrap();
+            assert_eq!(BTreeSet::from_iter(get("matching/claims").text().lines().map(claim)), graph.claims, "{name}");
+        }
+    }
+    cluster.await_health();
+}
+
+#[test]
+fn a_forced_recovery_from_a_released_log_adopts_checkpoints_from_after_the_upgrade() {
+    let (mut cluster, record) = stopped_cluster("single");
+    let folder = cluster.dir.path().join("node-0/files");
+    let files = |is_wanted: fn(&str) -> bool| {
+        let paths = folder.read_dir().unwrap().map(|it| it.unwrap().path());
+        Vec::from_iter(paths.filter(|path| is_wanted(path.file_name().unwrap().to_str().unwrap())))
+    };
+    let (logs, checkpoints) = (|| files(|it| it.starts_with("log-")), || files(|it| it.ends_with(".checkpoint")));
+    let (old_log, old_checkpoints) =
+        (Vec::from_iter(logs().into_iter().map(|path| (fs::read(&path).unwrap(), path))), checkpoints());
+    cluster.up();
+    eventually("new checkpoints", || {
+        for name in record.graphs.keys() {
+            insist(|| cluster.gateway(0).post(&format!("/v1/graphs/{name}/updates"), "text/csv", "delete,0,999"));
+        }
+        old_checkpoints.iter().all(|path| !path.exists()).then_some(())
+    });
+    let before = contents(&cluster, &record);
+    cluster.down();
+    logs().into_iter().for_each(|path| fs::remove_file(path).unwrap());
+    old_log.into_iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    assert!(roundhouse("force-recovery --accept-data-loss", cluster.dir.path()).status.success());
+    cluster.up();
+    assert_eq!(contents(&cluster, &record), before);
+    cluster.await_health();
+}
+
 fn is_salvaged_whole(story: &str) {
     let ((mut old, record), new) = (stopped_cluster(story), Cluster::new(1, ""));
     let place = new.dir.path().join("salvaged").display().to_string();
@@ -405,6 +448,11 @@ fn is_salvaged_whole(story: &str) {
 #[test]
 fn released_folders_with_an_open_manual_batch_are_salvaged_whole() {
     is_salvaged_whole("manual");
+}
+
+#[test]
+fn released_folders_with_grids_are_salvaged_whole() {
+    is_salvaged_whole("grid");
 }
 
 #[test]
