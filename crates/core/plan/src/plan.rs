@@ -236,6 +236,7 @@ impl Plan {
             working_quota_bytes,
             shared_quota_bytes,
             urgent_grid: self.policy(MATCHING).grid,
+            is_lean: false,
         }
     }
 

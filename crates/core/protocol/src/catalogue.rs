@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, Grid, LayoutId, NodeId};
+use roundhouse_model::{Batch, Grid, LayoutId, NodeId, Since};
 use roundhouse_rounds::{Definition, Kinds, Layout, Measure};
 use serde::{Deserialize, Serialize};
 
@@ -100,6 +100,9 @@ pub struct Placing {
     pub replica_nodes: Vec<Vec<NodeId>>,
     /// The nodes of each relay.
     pub relays: Vec<Vec<NodeId>>,
+    /// Whether its layout [was lean](Layout::is_lean).
+    #[serde(default, with = "Since::<15>")]
+    pub is_lean: bool,
 }
 
 impl Placing {
@@ -109,6 +112,7 @@ impl Placing {
         Self {
             grid: layout.setup.grid,
             working_quota_bytes: layout.working_quota_bytes,
+            is_lean: layout.is_lean,
             memory_bytes,
             replica_nodes,
             relays,

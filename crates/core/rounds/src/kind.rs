@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use roundhouse_model::Grid;
+use roundhouse_model::{Grid, Since};
 use serde::{Deserialize, Serialize};
 
 use crate::{Definition, Measure, Setup};
@@ -25,6 +25,11 @@ pub trait Kind: Send + Sync {
 
     /// Whether its graphs may be defined with this optional field, such as `directed`.
     fn takes(&self, _field: &str) -> bool {
+        false
+    }
+
+    /// Whether its cells need less memory for the same graph in a [lean](Layout::is_lean) layout.
+    fn has_lean_layouts(&self) -> bool {
         false
     }
 
@@ -71,12 +76,16 @@ pub struct Layout {
     pub shared_quota_bytes: Option<u64>,
     /// The grid of an urgent graph that spans the cluster. Optional work should leave room for a cell of that.
     pub urgent_grid: Grid,
+    /// Whether its cells keep only the working memory that they cannot do without. It is for a graph that would otherwise be full.
+    #[serde(with = "Since::<15>")]
+    pub is_lean: bool,
 }
 
 impl Layout {
     /// That of cells which have their nodes to themselves, as in a test.
     pub fn alone(setup: Setup) -> Self {
-        Self { setup, working_quota_bytes: setup.cell_bytes_max, shared_quota_bytes: None, urgent_grid: setup.grid }
+        let (working_quota_bytes, urgent_grid) = (setup.cell_bytes_max, setup.grid);
+        Self { setup, working_quota_bytes, shared_quota_bytes: None, urgent_grid, is_lean: false }
     }
 }
 

@@ -124,7 +124,7 @@ impl ClusterState {
         // A graph that was full when it spread has kept the working memory of a smaller grid.
         let least_bytes = placing.working_quota_bytes.max(plan.working_quota_bytes(Grid::new(1, 1)));
         (layout.setup.seed, layout.working_quota_bytes) = (self.seed(), layout.working_quota_bytes.min(least_bytes));
-        Some((layout, policy))
+        Some((Layout { is_lean: placing.is_lean, ..layout }, policy))
     }
 
     /// Creates a graph in the entry that has just been counted, if its placement still fits.

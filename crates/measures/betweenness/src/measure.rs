@@ -1,5 +1,6 @@
 //! Betweenness as a [`Measure`].
 
+use std::any::Any;
 use std::io::{self, Read};
 
 use bytes::Bytes;
@@ -35,6 +36,11 @@ impl Betweenness {
     /// The same measure on a graph whose edges go from `src` to `dst` only.
     pub fn directed(self) -> Self {
         Self { layout: Layout { ways: Ways::Directed, ..self.layout }, ..self }
+    }
+
+    /// The same measure with the least working memory. Jobs then use the disk sooner, and fewer graphs can be contracted.
+    pub fn lean(self) -> Self {
+        Self { layout: Layout { room: self.layout.room.lean(), ..self.layout }, ..self }
     }
 
     /// The same measure for cells that have their nodes to themselves, and so take their room sooner.
@@ -130,9 +136,10 @@ impl Measure for Betweenness {
     fn need_by_chance(&self, predecessor: &dyn Measure, need: Need, edges: u64) -> Option<Need> {
         let (old_cells, cells) = (predecessor.setup().grid.cell_count() as u64, self.layout.cells as u64);
         let mut shape = Shape::default().after(edges, cells);
-        // The old cells' need is at least their load, unless there was only one.
-        if old_cells > 1 {
-            shape.load_bytes_max = shape.load_bytes_max.min(need.cell_bytes * old_cells / cells);
+        // The old cells' need bounds their load, unless there was only one.
+        if let Some(old) = (predecessor as &dyn Any).downcast_ref::<Self>().filter(|_| old_cells > 1) {
+            let old_load_bytes = old.layout.room.load_bytes_within(need.cell_bytes);
+            shape.load_bytes_max = shape.load_bytes_max.min(old_load_bytes * old_cells / cells);
         }
         // Each edge and each vertex is hashed on its own, so this is eight standard deviations or more.
         shape.load_bytes_max += 8 * (shape.load_bytes_max * Shape::load_bytes(1, 0)).isqrt();

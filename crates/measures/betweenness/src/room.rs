@@ -12,6 +12,7 @@
 //!    | working memory | 53 | 20 |
 //!
 //!    A graph that is searched as it is has no regions, and uses all but the first line as a cache for its disk.
+//!    A *lean* cell gets [`LEAN_PERCENT`] of the sum.
 //! 2. What is *comfortable*: enough to keep all contractions in memory from job to job. It stops short of the node's
 //!    size, which leaves the rest for larger graphs.
 //!
@@ -35,6 +36,8 @@ const CHEAP_EDGES_MAX: u64 = EDGES_MAX / 2;
 /// What a cell needs for an edge and for a vertex.
 const NEEDED_EDGE_BYTES: u64 = 100;
 const NEEDED_VERTEX_BYTES: u64 = 54;
+/// What a lean cell gets of those. Counting the degrees of a whole load takes 66 bytes an edge, beside two narrow windows.
+const LEAN_PERCENT: u64 = 76;
 /// The most that a lone cell needs for an edge with its vertices, as it has no messages to hold.
 const LONE_CELL_EDGE_BYTES: u64 = 136;
 /// What is comfortable for an edge, over all cells. It is also what is needed if the edge has two vertices of its own.
@@ -107,6 +110,8 @@ pub(crate) struct Room {
     is_alone: bool,
     /// How much of it comfort leaves to the other measures.
     others_bytes: u64,
+    /// What it needs, in hundredths of its load.
+    load_percent: u64,
 }
 
 impl Room {
@@ -129,6 +134,7 @@ impl Room {
             node_bytes: setup.cell_bytes_max,
             is_alone: false,
             others_bytes: 0,
+            load_percent: 100,
         }
     }
 
@@ -138,6 +144,16 @@ impl Room {
 
     pub fn on_own_nodes(self) -> Self {
         Self { is_alone: true, ..self }
+    }
+
+    /// A lone cell has no working memory to give up.
+    pub fn lean(self) -> Self {
+        Self { load_percent: if self.cells > 1 { LEAN_PERCENT } else { 100 }, ..self }
+    }
+
+    /// The largest load of a cell that has `room_bytes`, and is not the only one.
+    pub fn load_bytes_within(&self, room_bytes: u64) -> u64 {
+        room_bytes * 100 / self.load_percent
     }
 
     /// How much more room every cell may need after `inserts`, apart from the ramp.
@@ -176,11 +192,12 @@ impl Room {
 
     /// The most that is needed for an edge, over all cells.
     fn needed_edge_bytes(&self) -> u64 {
-        if self.cells == 1 { LONE_CELL_EDGE_BYTES } else { EDGE_BYTES }
+        if self.cells == 1 { LONE_CELL_EDGE_BYTES } else { (EDGE_BYTES * self.load_percent).div_ceil(100) }
     }
 
     fn needed_bytes(&self, shape: Shape) -> u64 {
-        let load_bytes = shape.load_bytes_max.min(shape.edges * self.needed_edge_bytes());
+        let load_bytes = shape.load_bytes_max.saturating_mul(self.load_percent) / 100;
+        let load_bytes = load_bytes.min(shape.edges * self.needed_edge_bytes());
         let late_bytes = shape.edges.saturating_sub(CHEAP_EDGES_MAX) * self.late_edge_bytes / self.cells;
         self.empty_bytes + load_bytes.max(late_bytes)
     }
@@ -250,7 +267,9 @@ mod tests {
             let counts = || std::iter::successors(Some(0), |count| Some(count * 5 / 4 + 100)).take(50);
             let dense = |edges| Shape { edges, vertices: 0, load_bytes_max: Shape::load_bytes(edges, 0) / room.cells };
             let lone = |edges| Shape::default().after(edges, room.cells);
-            for (room, edges) in counts().flat_map(|edges| [(room, edges), (room.on_own_nodes(), edges)]) {
+            for (room, edges) in
+                counts().flat_map(|edges| [room, room.on_own_nodes(), room.lean()].map(|it| (it, edges)))
+            {
                 for (shape, inserts) in counts().flat_map(|inserts| [(dense(edges), inserts), (lone(edges), inserts)]) {
                     let (outcome, reserved) = (room.outcome(&Summary::default(), shape), room.growth_bytes(inserts));
                     let reservation_bytes = outcome.need().reservation_bytes(reserved);

@@ -12,7 +12,7 @@ use crate::support::{HASTY, Rig, complete, cramped, inserts, measure, side_by_si
 fn survive(routes: Vec<Route>) {
     let measures =
         [measure(1, 1, 1), cramped(1, 1, 1), cramped(1, 3, 1), cramped(4, 4, 1), measure(4, 4, 1).on_own_nodes()];
-    side_by_side(measures, |measure| {
+    side_by_side(measures.into_iter().chain([cramped(1, 2, 1).lean(), cramped(3, 3, 1).lean()]), |measure| {
         let (mut rig, mut network) = (Rig::new(measure.with_effort(HASTY)), Network::default());
         let mut traffic = Traffic::new(routes.clone(), 1);
         let mut run = |network: &mut Network, updates: Vec<Update>| {
@@ -68,7 +68,7 @@ fn ids_that_were_chosen_to_have_one_home() {
         let roads =
             routes::roads(60_000, 1).into_iter().map(|(a, b, weight)| (ids[a as usize], ids[b as usize], weight));
         side_by_side([lone, roads.collect()], |routes| {
-            for measure in [cramped(rows, columns, 1), measure(rows, columns, 1)] {
+            for measure in [cramped(rows, columns, 1), cramped(rows, columns, 1).lean(), measure(rows, columns, 1)] {
                 let mut rig = Rig::new(measure.with_effort(HASTY));
                 let updates = inserts(routes.clone());
                 for part in [0..2_000, 2_000..20_000, 20_000..60_000, 60_000..62_000] {
@@ -81,7 +81,7 @@ fn ids_that_were_chosen_to_have_one_home() {
 
 #[test]
 fn edges_that_were_chosen_to_have_one_store() {
-    side_by_side([cramped(4, 4, 1), measure(4, 4, 1)], |measure| {
+    side_by_side([cramped(4, 4, 1), cramped(4, 4, 1).lean(), measure(4, 4, 1)], |measure| {
         let all = (0..3_000).flat_map(|a| (3_000..3_700).map(move |b| Update::insert(a, b)));
         let chosen: Vec<Update> = all.filter(|update| measure.lane(update) == Lane(0)).collect();
         let mut rig = Rig::new(measure.with_effort(HASTY));

@@ -122,7 +122,14 @@ mod tests {
         };
         let node_in = |nodes: &[_]| {
             let (grid, replica_nodes) = (Grid::new(1, 1), vec![vec![NodeId(7)]]);
-            let placing = Placing { grid, working_quota_bytes: 1, memory_bytes: 1, replica_nodes, relays: Vec::new() };
+            let placing = Placing {
+                grid,
+                working_quota_bytes: 1,
+                memory_bytes: 1,
+                replica_nodes,
+                relays: Vec::new(),
+                is_lean: false,
+            };
             let layouts = Layouts { workers: workers(&[(3, "worker", 64), (7, "log", 64)]), placings: vec![placing] };
             layouts.among(workers(nodes)).map(|placings| placings[0].replica_nodes[0][0].0)
         };
@@ -142,7 +149,14 @@ mod tests {
         };
         let twins = |old, new| {
             let (grid, replica_nodes) = (Grid::new(1, 1), vec![vec![NodeId(0), NodeId(1)]]);
-            let placing = Placing { grid, working_quota_bytes: 1, memory_bytes: 1, replica_nodes, relays: Vec::new() };
+            let placing = Placing {
+                grid,
+                working_quota_bytes: 1,
+                memory_bytes: 1,
+                replica_nodes,
+                relays: Vec::new(),
+                is_lean: false,
+            };
             let placings = Layouts { workers: workers(old), placings: vec![placing] }.among(workers(new))?;
             Some([0, 1].map(|copy| placings[0].replica_nodes[0][copy].0))
         };

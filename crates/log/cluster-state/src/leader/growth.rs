@@ -1,13 +1,13 @@
 //! Choosing another layout for a graph.
 //!
 //! A graph's *capacity* on a grid is the number of cells times the memory that the tightest of them could have, given
-//! what the other graphs reservation. A graph moves to the grid of most capacity that it fits, if it has a reason to move and
+//! what the other graphs have reserved. A graph moves to the grid of most capacity that it fits, if it has a reason to move and
 //! gains enough by it. One graph moves at a time, those aside that have halted, and none while nodes are coming and going.
 //!
 //! A graph whose jobs take long is [split](splits) among its workers' cores, although that gains it no capacity.
 //!
 //! While [room is kept spare](crate::spare), a cell without a peer replica can have only what another node could take over. So a graph
-//! that has a cell on every worker may have more capacity on a smaller grid.
+//! that has a cell on every worker may have more capacity on a smaller grid. If it is full there too, it may become *lean*.
 //!
 //! Whether it fits a layout is for [its cells to say](super::prospects).
 
@@ -38,6 +38,8 @@ const PROSPECTS_MAX: usize = 6;
 /// Another hash for the same grid is worth a move if the fullest cell then needs at most this share of what it does.
 /// Only a restore asks for that, and it has no more than 3% to spare.
 const REHASHED_PERCENT_MAX: u64 = 99;
+/// A lean layout is worth a move if the fullest cell then needs at most this share of what it does.
+const LEAN_PERCENT_MAX: u64 = 90;
 /// Every worker must have been up for this long. Workers are added in groups, and each may change the best grid.
 const STEADY_MS: u64 = 1_500;
 /// A worker that has been silent for this long is no longer waited for.
@@ -91,7 +93,7 @@ impl Reason {
         !matches!(self, Self::Large | Self::MakesWayFor(..))
     }
 
-    /// The reservations by which the new cells are placed. A graph that they make way for reservations what it is to gain.
+    /// The reservations by which the new cells are placed. A graph that they make way for reserves what it is to gain.
     fn reservations(self, cluster_state: &ClusterState) -> Reservations {
         match self {
             Self::MakesWayFor(full, bytes) => cluster_state.reservations().with(full, bytes),
@@ -164,7 +166,20 @@ impl<'a> Layouts<'a> {
             true => Vec::from_iter(self.afresh(it.measure)),
             false => [self.making_way_for(it.measure), self.freeing_a_worker_for(it.measure)].concat(),
         });
-        due.flatten().chain(self.splits_and_merges(full)).chain(last_resorts).collect()
+        let lean = full.and_then(|id| self.lean(id));
+        due.flatten().chain(self.splits_and_merges(full)).chain(last_resorts).chain(lean).collect()
+    }
+
+    /// A full graph's own grid with less working memory. That wins back most of what spare room takes, and may cost time and accuracy.
+    fn lean(&self, id: LayoutId) -> Option<Prospect> {
+        let cluster_state = self.survey.cluster_state;
+        let graph =
+            (self.plan.cluster().keeps_spare_room() && cluster_state.is_graph(id)).then(|| self.subject(id))??;
+        let needs = &cluster_state.layout_state(id).needs;
+        let is_possible = graph.kind.has_lean_layouts() && !graph.layout.is_lean && !needs.is_short_of_promise();
+        let (layout, policy) = self.shape(&graph, graph.layout.setup.grid);
+        let shape = (Layout { is_lean: true, ..layout }, policy);
+        is_possible.then(|| self.prospect(&graph, Reason::Full, shape, needs.settled_bytes() / 100 * LEAN_PERCENT_MAX))
     }
 
     /// The smaller grids on which another graph would leave the tightest nodes of `full`, if that gives `full` more room.
@@ -344,8 +359,8 @@ impl<'a> Layouts<'a> {
                 (self.shape(graph, grid), allowance_bytes(&free_bytes, grid, policy.copies));
             // A graph that fills its nodes may not be able to afford the working memory of a larger grid as well.
             let frugal = Layout { working_quota_bytes: graph.layout.working_quota_bytes, ..layout };
-            let layouts =
-                [layout].into_iter().chain((frugal.working_quota_bytes < layout.working_quota_bytes).then_some(frugal));
+            let is_less = frugal.working_quota_bytes < layout.working_quota_bytes || frugal.is_lean;
+            let layouts = [Layout { is_lean: false, ..layout }].into_iter().chain(is_less.then_some(frugal));
             layouts.map(move |layout| self.prospect(graph, reason, (layout, policy), allowance_bytes))
         });
         prospects.take(PROSPECTS_MAX).collect()
@@ -385,7 +400,8 @@ impl<'a> Layouts<'a> {
     }
 
     fn shape(&self, graph: &Subject, grid: Grid) -> (Layout, Policy) {
-        self.rehashed(graph, self.plan.shape(graph.kind.is_urgent(), grid))
+        let (layout, policy) = self.plan.shape(graph.kind.is_urgent(), grid);
+        self.rehashed(graph, (Layout { is_lean: graph.layout.is_lean, ..layout }, policy))
     }
 
     /// A new layout is hashed afresh, so that no choice of ids made before it can fill one of its cells.

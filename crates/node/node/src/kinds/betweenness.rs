@@ -30,9 +30,14 @@ impl Kind for BetweennessKind {
         ["directed", "refresh_ms"].contains(&field)
     }
 
+    fn has_lean_layouts(&self) -> bool {
+        true
+    }
+
     fn build(&self, definition: &Definition, layout: &Layout) -> Arc<dyn Measure> {
         let betweenness = Betweenness::new(layout.setup).with_effort(self.0);
         let betweenness = if definition.is_directed { betweenness.directed() } else { betweenness };
+        let betweenness = if layout.is_lean { betweenness.lean() } else { betweenness };
         let matching = Matching::new(Setup { grid: layout.urgent_grid, ..layout.setup });
         Arc::new(match layout.shared_quota_bytes {
             Some(quota_bytes) => betweenness.on_shared_nodes(quota_bytes, kept_bytes(&matching, quota_bytes)),

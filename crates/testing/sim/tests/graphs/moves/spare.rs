@@ -107,3 +107,14 @@ fn a_restore_may_take_the_spare_room_and_is_warned_of() {
     (story.producer, story.seq) = (roundhouse_protocol::RESTORE_PREFIX, 1);
     assert!(story.fill_up() > sparing * 5 / 4 && story.is_warned());
 }
+
+#[test]
+fn betweenness_becomes_lean_when_it_is_full_and_gives_up_under_a_fifth_of_its_edges() {
+    let fill = |spare_room| {
+        let mut story = Story::new(&Cluster { spare_room, ..small(3) }, 1, "betweenness");
+        let count = story.fill_up();
+        (count, story.sim.machines.layouts.placement().unwrap().measures.values().any(|it| it.graph.layout.is_lean))
+    };
+    let ((sparing, is_lean), (all, is_lean_without)) = (fill(None), fill(Some(false)));
+    assert!(is_lean && !is_lean_without && sparing >= all * 4 / 5, "{sparing} of {all}");
+}
