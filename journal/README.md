@@ -231,6 +231,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [hubs-do-not-restore](bugs/hubs-do-not-restore.md) | A backup with large hubs did not restore into an equal cluster |
 | [last-attempt-hides-the-reason](bugs/last-attempt-hides-the-reason.md) | Python's `Unavailable` could name a timeout of milliseconds in place of an unknown issuer |
 | [interrupt-leaves-the-pool-locked](bugs/interrupt-leaves-the-pool-locked.md) | After a Ctrl-C at a rare moment, Python's `resume()` hangs. **Open** |
+| [dry-run-in-a-body](bugs/dry-run-in-a-body.md) | A write with `"dry_run": true` was applied |
 | [marks-that-only-later-rows-show](bugs/marks-that-only-later-rows-show.md) | Flags of deletes, headers of numbers and matrices were saved as edges |
 | [load-changes-updates](bugs/load-changes-updates.md) | `load` dropped the weights of lines of updates, and made claims of releases |
 | [load-swapped-columns](bugs/load-swapped-columns.md) | `load` saved carriers as loads from a file headed `right,left` |

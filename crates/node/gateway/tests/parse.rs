@@ -45,7 +45,7 @@ fn document(updates: &[Update], ids_are_strings: bool) -> serde_json::Value {
         }
         false => json!({"op": NAMES[update.op as usize], "src": id(update.src)}),
     };
-    json!({"note": [{}], "updates": updates.iter().map(entry).collect::<Vec<_>>()})
+    json!({"_note": [{}], "updates": updates.iter().map(entry).collect::<Vec<_>>()})
 }
 
 proptest! {
@@ -150,6 +150,12 @@ fn each_kind_of_bad_document_is_refused() {
 }
 
 #[test]
+fn a_field_that_json_does_not_know_is_refused_and_not_ignored() {
+    let body = r#"{"updates": [{"op": "delete", "src": 1, "dst": 2}], "dry_run": true}"#;
+    assert!(parse(Format::Json, Shape::Bipartite, body).unwrap_err().contains("unknown field `dry_run`"));
+}
+
+#[test]
 fn p7_a_long_string_costs_little_wherever_it_stands() {
     let long = format!("\"\\n{}\"", "\x7f".repeat(1_000_000));
     let entry = r#"{"op": "insert", "src": 1, "dst": 2}"#;
@@ -160,8 +166,8 @@ fn p7_a_long_string_costs_little_wherever_it_stands() {
         (r#"{"updates": [{LONG: 1}]}"#, false),
         (r#"{"updates": [{"op": LONG, "src": 1}]}"#, false),
         (r#"{"updates": [{"op": "delete_left", "src": LONG}]}"#, false),
-        (r#"{"updates": [ENTRY], "note": "\"", "more": [LONG]}"#, true),
-        (r#"{LONG: 1, "updates": [ENTRY]}"#, true),
+        (r#"{"updates": [ENTRY], "_note": "\"", "_more": [LONG]}"#, true),
+        (r#"{LONG: 1, "updates": [ENTRY]}"#, false),
     ] {
         let whole = shape.replace("ENTRY", entry).replace("LONG", &long);
         for (body, is_sound) in [(&whole[..], is_sound), (&whole[..900_000], false)] {

@@ -21,7 +21,7 @@ pub(super) fn parse(rules: Rules, body: &[u8], sink: impl FnMut(Update)) -> Resu
     })
 }
 
-/// The object that holds `updates`.
+/// The object that holds `updates`. Fields whose names start with `_` are the client's own.
 struct Document<'a, F>(&'a mut List<F>);
 
 impl<'de, F: FnMut(Update)> Visitor<'de> for Document<'_, F> {
@@ -34,8 +34,11 @@ impl<'de, F: FnMut(Update)> Visitor<'de> for Document<'_, F> {
     fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<(), A::Error> {
         let mut is_seen = false;
         while let Some(key) = map.next_key::<Cow<str>>()? {
-            if key != "updates" {
+            if key.starts_with('_') {
                 map.next_value::<IgnoredAny>()?;
+            } else if key != "updates" {
+                // If `"dry_run": true` were ignored, the request would really be applied.
+                return Err(A::Error::unknown_field(&key, &["updates"]));
             } else if std::mem::replace(&mut is_seen, true) {
                 return Err(A::Error::duplicate_field("updates"));
             } else {
