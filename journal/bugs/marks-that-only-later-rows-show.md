@@ -8,9 +8,11 @@ a first line `n m`, a 3 by 3 matrix, two capacities of one vertex, and the rows 
 **Fix.** Ignored columns are watched in every row, in Parquet too (`watch.rs`). A first line of numbers is compared with the rows after it (`first_line.rs`).
 Python looks at whole columns before it sends any row.
 
-**What stays.** `0,1` `1,2` `3,4` is the same text with a header or without. Refusing every first line `0,1` would refuse most generated edge lists,
-so it takes a second sign: no other id below 10, or no other vertex 0 and no weight below 20. Those limits are guesses, and were not measured on real files.
-A pipe gets no such check, since its first row must not wait for the next. Three weighted edges in a file or in lists are too common to refuse as a matrix.
+**The second fix.** At first `0,1` was refused only on a second sign, such as no other id below 10, to spare generated edge lists. That left wrong graphs,
+as `0,1` `1,2` `3,4` is the same text with a header or without. Now whatever has two readings is refused, with the option that settles it: `0,1` in files and pipes,
+a first row such as `TBD,TBD` or `A1,B2`, and three rows of three numbers. A column that may have weights after a `TBD` is searched before any row is saved.
+
+**What stays.** Counts that are wrong or come from a pipe, and a matrix of two or three columns with any other number of rows, have no sign that tells them from edges.
 
 **Cost.** A NumPy array of two or three weighted edges needs `src=` and `dst=`. Parquet's ignored columns of text are now read. The time was not measured.
 

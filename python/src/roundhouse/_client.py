@@ -34,6 +34,7 @@ from ._results import (
     Definition,
     EdgeBetweenness,
     Matching,
+    Objective,
     Pairs,
     Partner,
     Receipt,
@@ -144,6 +145,9 @@ class Client:
         *,
         weighted: bool | None = None,
         decimals: int | None = None,
+        objective: Objective | None = None,
+        unmatched_cost: float | None = None,
+        switch_cost: float | None = None,
         directed: bool | None = None,
         refresh_ms: int | None = None,
         max_bytes: int | None = None,
@@ -155,13 +159,18 @@ class Client:
             measure: `matching`, `betweenness`, or another that the cluster's program has.
             weighted: Whether a matching's edges have weights, whose total it then maximises.
             decimals: Gives it weights with fractions, which are rounded to this many places, from 0 to 6.
+            objective: With `min_cost`, each edge has a cost in place of a weight, and a matching minimises their total.
+            unmatched_cost: What a left vertex without a pair adds to that. By default so much that pairs come first.
+            switch_cost: The least gain for which a matching undoes an unclaimed pair.
             directed: For betweenness, whether an edge leads from `src` to `dst` only.
             refresh_ms: For betweenness, how long a result may be put off to save work, while no reader waits for it.
             max_bytes: The most memory that it may take on all nodes together. Inserts beyond that are refused.
         """
         weighted = True if weighted is None and decimals is not None else weighted
         asked = {"measure": measure, "weighted": weighted, "decimals": decimals, "max_bytes": max_bytes}
-        asked |= {"directed": directed, "refresh_ms": refresh_ms}
+        asked |= {"directed": directed, "refresh_ms": refresh_ms, "objective": objective}
+        costs = {"unmatched_cost": unmatched_cost, "switch_cost": switch_cost}
+        asked |= {name: str(cost) for name, cost in costs.items() if cost is not None}
         body = json.dumps({name: value for name, value in asked.items() if value is not None}, default=operator.index)
         return int(self._change_catalogue("PUT", graph, body.encode())["batch"])
 

@@ -24,6 +24,9 @@ class _Answer:
         return cls(**{each.name: answer[each.name] for each in fields(cls) if each.name in answer})
 
 
+Objective: TypeAlias = Literal["max_weight", "min_cost"]
+
+
 @dataclass(frozen=True)
 class Definition(_Answer):
     """What a graph is: its measure, such as `matching`, whether its edges have weights, and its quota."""
@@ -37,6 +40,12 @@ class Definition(_Answer):
     refresh_ms: int = 10_000
     """For betweenness: how long a result may be put off to save work."""
     max_bytes: int | None = None
+    objective: Objective = "max_weight"
+    """With `min_cost`, an edge's weight is its cost, wherever it is written or read."""
+    unmatched_cost: float | None = None
+    """With `min_cost`: what a left vertex without a pair costs."""
+    switch_cost: float | None = None
+    """For a matching: the least gain for which an unclaimed pair is worth undoing."""
 
 
 @dataclass(frozen=True, order=True)
@@ -63,6 +72,8 @@ class Matching(_Answer):
     graph_digest: str
     matching_digest: str
     rounds: int
+    cost: float | None = None
+    """The pairs' total, in a graph with costs. Each pair there weighs the `unmatched_cost` less its own."""
 
 
 @dataclass(frozen=True)
@@ -73,7 +84,7 @@ class Partner(_Answer):
     left: Vertex | None
     right: Vertex | None
     weight: float | None = None
-    """For a left vertex, the weight of its pair."""
+    """For a left vertex, the weight or the cost of its pair."""
     owner: int | None = None
     """For a left vertex, who has claimed its pair."""
     lefts: list[Vertex] = field(default_factory=list)

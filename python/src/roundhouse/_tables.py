@@ -77,6 +77,8 @@ class Rows:
     repeats: Repeats | None
     is_two_way: bool = False
     """Whether each row is two edges of a directed graph, as in an undirected graph of NetworkX."""
+    with_zeros: Rows | None = None
+    """The rows for a graph with costs, in which the zeros that a sparse array stores are edges too."""
 
 
 def read_edges(
@@ -97,6 +99,11 @@ def read_edges(
         pairs = [(one, other) for one, other, _ in given]
         ends = partial(_graph_ends, pairs, sides, network.is_directed(), repeats is not None or op != "insert", names)
         return Rows(op, ends, _weights(_attributes(given, weight), weight), repeats, not network.is_directed())
+    if hasattr(edges, "tocoo") and (matrix := edges.tocoo()).dtype != bool and not matrix.data.all():
+        nonzero = matrix.copy()
+        nonzero.eliminate_zeros()
+        with_zeros = read_edges(op, names, _columns_of_matrix(matrix.copy()), src, dst, weight, repeats)
+        return replace(read_edges(op, names, nonzero, src, dst, weight, repeats), with_zeros=with_zeros)
     columns = _columns(edges, ends=(src, dst))
     if (src is None) != (dst is None):
         raise ValueError("give both src and dst, or neither")
@@ -138,6 +145,8 @@ def read_mixed(updates: ArrowStream | pandas.DataFrame) -> Rows:
 
 def edge_updates(rows: Rows, definition: Callable[[], Definition]) -> pa.Table:
     """The updates that `rows` are for one graph. Its `definition` is asked for only if it matters."""
+    if rows.with_zeros and definition().objective == "min_cost":
+        rows = rows.with_zeros
     table = rows.table(definition)
     if (weights := rows.weights.for_graph(definition)) is not None:
         is_narrowed = rows.op is None and weights.type != pa.float64()
@@ -326,9 +335,10 @@ def _has_other_ops(columns: Mapping[str, Any], name: str, own: set[str]) -> bool
 
 def _ensure_no_matrix(edges: Any) -> None:
     """A matrix of weights that is two or three columns wide has the form of a list of edges."""
-    if _is_a(edges, "numpy", "ndarray") and edges.shape in ((2, 3), (3, 3)):
+    is_square = isinstance(edges, list) and len(edges) == 3 and all(type(it) is list and len(it) == 3 for it in edges)
+    if is_square or (_is_a(edges, "numpy", "ndarray") and edges.shape in ((2, 3), (3, 3))):
         raise ValueError(
-            f"an array of shape {edges.shape} may be a matrix. If its rows are edges, add src='src', dst='dst'. "
+            f"an array of shape {(len(edges), 3)} may be a matrix. If its rows are edges, add src='src', dst='dst'. "
             "Give a matrix of weights as scipy.sparse.coo_array(matrix), and an edge_index transposed"
         )
     if _is_a(edges, "pandas", "DataFrame") and [role_of(str(label)) for label in edges.columns] == ["other"] * 2:
@@ -382,7 +392,10 @@ def _columns(data: Any, ends: Sequence[str | None] = ()) -> dict[str, Any]:
         table = pa.table(data)
         return _by_name(zip(table.column_names, table.columns, strict=True))
     if hasattr(data, "tocoo"):
-        return _columns_of_matrix(data.tocoo(copy=True))
+        matrix = data.tocoo(copy=True)
+        matrix.sum_duplicates()
+        matrix.eliminate_zeros()
+        return _columns_of_matrix(matrix)
     if _is_a(data, "networkx.classes.reportviews", "OutEdgeView"):
         data = data(data=True)
     if isinstance(data, str | os.PathLike):
@@ -403,9 +416,8 @@ def _by_name(columns: Iterable[tuple[object, Any]]) -> dict[str, Any]:
 
 
 def _columns_of_matrix(matrix: Any) -> dict[str, Any]:
-    """A sparse array of SciPy's has an edge from row to column wherever it is not zero."""
+    """A sparse array of SciPy's has an edge from row to column wherever it stores a value."""
     matrix.sum_duplicates()
-    matrix.eliminate_zeros()
     return {"src": matrix.row, "dst": matrix.col} | ({} if matrix.dtype == bool else {"weight": matrix.data})
 
 

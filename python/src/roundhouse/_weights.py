@@ -38,18 +38,22 @@ class Weights:
                 raise ValueError("the graph has no weights, so its edges are (src, dst)")
             return None
         if not self.is_chosen:
-            usual = "gain" if definition().measure == "matching" else "length"
+            has_costs = definition().objective == "min_cost"
+            usual = "gain" if definition().measure == "matching" and not has_costs else "length"
             if len(self.names) > 1 or role_of(self.names[0]) not in ("weight", usual):
+                other_way = "" if has_costs else ", or weight=False to make every weight 1"
                 raise ValueError(
                     f"the graph has weights, which may be in {' or '.join(map(repr, self.names))}: name one 'weight', "
-                    "or give `insert` its name as weight=, or weight=False to make every weight 1"
+                    f"or give `insert` its name as weight={other_way}"
                 )
         if self.fractions is not None:
             if (decimals := definition().decimals) is None:
                 raise ValueError(f"{self.values}. For fractions, create the graph with decimals=")
             units = _in_smallest_units(self.fractions, decimals)
-            if (at := pc.index(pc.or_(pc.less(units, 1), pc.greater(units, 2**32 - 1)), True).as_py()) >= 0:
-                limits = f"from {1 / 10**decimals} to {(2**32 - 1) / 10**decimals}"
+            unmatched = definition().unmatched_cost
+            least, most = (1, 2**32 - 1) if unmatched is None else (0, round(unmatched * 10**decimals) - 1)
+            if (at := pc.index(pc.or_(pc.less(units, least), pc.greater(units, most)), True).as_py()) >= 0:
+                limits = f"from {least / 10**decimals} to {most / 10**decimals}"
                 raise ValueError(f"{self.names[0]!r} is {self.fractions[at]} at position {at}, and not {limits}")
             return self.fractions
         if isinstance(self.values, Exception):

@@ -37,11 +37,13 @@ pub struct Rules {
     pub shape: Shape,
     /// To how many places its weights are rounded. Without that, they must be whole.
     pub decimals: Option<u8>,
+    /// If its edges have costs: what a left vertex without a pair costs. An edge then weighs that less its own cost.
+    pub unmatched_cost: Option<u32>,
 }
 
 impl From<Shape> for Rules {
     fn from(shape: Shape) -> Self {
-        Self { shape, decimals: None }
+        Self { shape, decimals: None, unmatched_cost: None }
     }
 }
 
@@ -51,6 +53,13 @@ impl Rules {
 
     /// The [`Fields::weight`] of an update whose weight is `written` so. With two decimals, 9.5 is 950, and no weight is 100.
     pub fn weight(self, op: Op, written: Option<Decimal>) -> Result<Option<u64>, &'static str> {
+        if let Some(unmatched_cost) = self.unmatched_cost.filter(|_| op == Op::Insert) {
+            let cost = self.amount(written.ok_or("the cost is missing")?);
+            let weight = cost.and_then(|cost| unmatched_cost.checked_sub(cost)).filter(|&weight| weight > 0);
+            let fault =
+                "a cost is at least 0 and less than the graph's unmatched_cost, and whole unless it has decimals";
+            return Ok(Some(weight.ok_or(fault)?.into()));
+        }
         let Some(places) = self.decimals.filter(|_| op == Op::Insert) else {
             let fault = "a weight is a whole number from 1 to 4294967295, unless the graph is created with decimals";
             return written.map(|weight| weight.whole().ok_or(fault)).transpose();
@@ -60,6 +69,33 @@ impl Rules {
             Some(weight) if weight <= u32::MAX.into() => Ok(Some(weight)),
             _ => Err("a weight times 10 to the power of the graph's decimals is from 1 to 4294967295"),
         }
+    }
+
+    /// A number that is `written` so, in the graph's smallest unit, if it fits.
+    pub fn amount(self, written: Decimal) -> Option<u32> {
+        self.decimals.map_or(written.whole(), |places| written.scaled(places))?.try_into().ok()
+    }
+
+    /// Whether clients write weights just as they are stored.
+    #[inline]
+    pub fn is_plain(self) -> bool {
+        self.decimals.is_none() && self.unmatched_cost.is_none()
+    }
+
+    /// What clients write for an edge of this `weight`, in the smallest unit: its cost, if it has one. It is its own inverse.
+    #[inline]
+    pub fn written(self, weight: u32) -> u32 {
+        self.unmatched_cost.map_or(weight, |unmatched_cost| unmatched_cost.wrapping_sub(weight))
+    }
+
+    /// What so many `pairs` of this total `weight` cost, if edges have costs.
+    pub fn total_cost(self, pairs: u64, weight: u64) -> Option<u64> {
+        self.unmatched_cost.map(|unmatched_cost| pairs.wrapping_mul(unmatched_cost.into()).wrapping_sub(weight))
+    }
+
+    /// An amount in the smallest unit, with its point.
+    pub fn decimal(self, amount: impl Into<u64>) -> Decimal {
+        Decimal::of(amount.into(), self.decimals.unwrap_or(0))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use roundhouse_model::Rules;
+use roundhouse_model::{Decimal, Rules, Shape};
 use serde::{Deserialize, Serialize};
 
 const USUAL_REFRESH_MS: u64 = 10_000;
@@ -21,12 +21,57 @@ pub struct Definition {
     pub is_directed: bool,
     /// How long a result that is not urgent may be put off to save work.
     pub refresh_ms: u64,
+    /// If it minimises costs: that of a left vertex without a pair. Beyond the gateways, an edge weighs this less its cost.
+    pub unmatched_cost: Option<u32>,
+    /// The least gain for which an unclaimed pair is worth undoing, unless the measure chooses.
+    pub switch_cost: Option<u32>,
+}
+
+/// A definition's fields about costs, as a client has written them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Costs {
+    /// Whether the `objective` is `min_cost`, if there is one.
+    pub is_minimised: Option<bool>,
+    /// The `unmatched_cost`.
+    pub unmatched: Option<Decimal>,
+    /// The `switch_cost`.
+    pub switch: Option<Decimal>,
 }
 
 impl Definition {
     /// One with no further settings.
     pub fn new(measure: &str, is_weighted: bool) -> Self {
-        Self { measure: measure.into(), is_weighted, decimals: None, is_directed: false, refresh_ms: USUAL_REFRESH_MS }
+        Self {
+            measure: measure.into(),
+            is_weighted,
+            decimals: None,
+            is_directed: false,
+            refresh_ms: USUAL_REFRESH_MS,
+            unmatched_cost: None,
+            switch_cost: None,
+        }
+    }
+
+    /// How its updates are written, if its measure `is_bipartite` or not.
+    pub fn rules(&self, is_bipartite: bool) -> Rules {
+        let shape = Shape::of(is_bipartite, self.is_weighted, self.is_directed);
+        Rules { shape, decimals: self.decimals, unmatched_cost: self.unmatched_cost }
+    }
+
+    /// The same with `costs`, or what is wrong with those. It must have its decimals already.
+    pub(crate) fn with_costs(self, costs: Costs) -> Result<Self, String> {
+        let rules = self.rules(true);
+        let amount = |field: &str, written: Option<Decimal>, least: u32| {
+            let fault = || format!("{field} is from {} to {}", rules.decimal(least), rules.decimal(u32::MAX));
+            written.map(|it| rules.amount(it).filter(|&amount| amount >= least).ok_or_else(fault)).transpose()
+        };
+        let unmatched_cost = match (costs.is_minimised == Some(true), amount("unmatched_cost", costs.unmatched, 1)?) {
+            (true, _) if !self.is_weighted => return Err("a graph with costs is weighted".into()),
+            (true, given) => given.or(Some(u32::MAX)),
+            (false, Some(_)) => return Err(r#"unmatched_cost is for costs: add "objective": "min_cost""#.into()),
+            (false, None) => None,
+        };
+        Ok(Self { unmatched_cost, switch_cost: amount("switch_cost", costs.switch, 0)?, ..self })
     }
 
     /// The same with `decimals`, or what is wrong with that.
@@ -43,10 +88,13 @@ impl Definition {
 
 impl fmt::Display for Definition {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let amount = |units| self.rules(true).decimal(units);
         let fields = [
             Some(format!(r#""measure": "{}" and "weighted": {}"#, self.measure, self.is_weighted)),
             self.is_directed.then(|| r#""directed": true"#.into()),
             (self.refresh_ms != USUAL_REFRESH_MS).then(|| format!(r#""refresh_ms": {}"#, self.refresh_ms)),
+            self.unmatched_cost.map(|it| format!(r#""objective": "min_cost", "unmatched_cost": {}"#, amount(it))),
+            self.switch_cost.map(|it| format!(r#""switch_cost": {}"#, amount(it))),
             Some(self.decimals.map_or("without decimals".into(), |places| format!("and with {places} decimals"))),
         ];
         out.write_str(&Vec::from_iter(fields.into_iter().flatten()).join(", "))
@@ -73,13 +121,19 @@ enum Setting {
     Decimals(u8),
     Directed,
     RefreshMs(u64),
+    UnmatchedCost(u32),
+    SwitchCost(u32),
 }
 
 impl From<Definition> for StoredDefinition {
-    fn from(Definition { measure, is_weighted, decimals, is_directed, refresh_ms }: Definition) -> Self {
+    fn from(
+        Definition { measure, is_weighted, decimals, is_directed, refresh_ms, unmatched_cost, switch_cost }: Definition,
+    ) -> Self {
         let mut settings = Vec::from_iter(decimals.map(Setting::Decimals));
         settings.extend(is_directed.then_some(Setting::Directed));
         settings.extend((refresh_ms != USUAL_REFRESH_MS).then_some(Setting::RefreshMs(refresh_ms)));
+        settings.extend(unmatched_cost.map(Setting::UnmatchedCost));
+        settings.extend(switch_cost.map(Setting::SwitchCost));
         let choices = match is_weighted {
             _ if !settings.is_empty() => Choices::More { is_weighted, settings },
             false => Choices::Unweighted,
@@ -100,6 +154,8 @@ impl From<StoredDefinition> for Definition {
             Setting::Decimals(places) => Self { decimals: Some(places), ..definition },
             Setting::Directed => Self { is_directed: true, ..definition },
             Setting::RefreshMs(refresh_ms) => Self { refresh_ms, ..definition },
+            Setting::UnmatchedCost(cost) => Self { unmatched_cost: Some(cost), ..definition },
+            Setting::SwitchCost(cost) => Self { switch_cost: Some(cost), ..definition },
         })
     }
 }

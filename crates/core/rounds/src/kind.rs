@@ -5,7 +5,7 @@ use std::sync::Arc;
 use roundhouse_model::{Grid, Since};
 use serde::{Deserialize, Serialize};
 
-use crate::{Definition, Measure, Setup};
+use crate::{Costs, Definition, Measure, Setup};
 
 const REFRESH_MS_MAX: u64 = 60_000;
 
@@ -151,6 +151,14 @@ impl Kinds {
             }
             _ => Err(format!("refresh_ms is from 0 to {REFRESH_MS_MAX}")),
         }
+    }
+
+    /// `plain` with `costs`, or what is wrong with those.
+    pub fn with_costs(&self, plain: Definition, costs: Costs) -> Result<Definition, String> {
+        if costs != Costs::default() && !self.takes(&plain.measure, "objective") {
+            return Err(format!("objective, unmatched_cost and switch_cost do not apply to {}", plain.measure));
+        }
+        plain.with_costs(costs)
     }
 
     /// The measure of a graph, unless this program lacks its kind.

@@ -37,7 +37,7 @@ mod saved;
 mod scratch;
 mod view;
 
-pub use definition::Definition;
+pub use definition::{Costs, Definition};
 pub use edges::{EDGES_TABLE, EdgeChange, EdgeSource, INCOMING_TABLE, Neighbour, Side};
 pub use kind::{ClaimsTable, Figures, Kind, Kinds, Layout};
 pub use lockstep::{JobReport, Lockstep};

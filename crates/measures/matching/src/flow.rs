@@ -27,6 +27,11 @@ pub trait Edge: Copy {
     fn carrier(self) -> u32;
 
     fn value(self) -> i64;
+
+    /// Whether it gets the [`Problem::bonus`].
+    fn is_favoured(self) -> bool {
+        false
+    }
 }
 
 impl Edge for Offer {
@@ -45,6 +50,8 @@ pub struct Problem<E = Offer> {
     /// Where each load's offers begin, and then where the last one's end.
     pub starts: Vec<u32>,
     pub offers: Vec<E>,
+    /// What a favoured offer is worth beyond its value.
+    pub bonus: i64,
 }
 
 #[derive(Clone, Copy)]
@@ -83,6 +90,11 @@ struct Flow<'a, E> {
 }
 
 impl<E: Edge> Problem<E> {
+    #[inline]
+    fn value(&self, offer: E) -> i64 {
+        offer.value() + i64::from(offer.is_favoured()) * self.bonus
+    }
+
     pub fn offers_of(&self, load: u32) -> std::ops::Range<u32> {
         self.starts[load as usize]..self.starts[load as usize + 1]
     }
@@ -149,7 +161,7 @@ impl<E: Edge> Flow<'_, E> {
                 work += self.relax(
                     load,
                     distance,
-                    distance + self.problem.offers[offer as usize].value() - potential,
+                    distance + self.problem.value(self.problem.offers[offer as usize]) - potential,
                     &mut best,
                 );
                 load = next;
@@ -177,7 +189,7 @@ impl<E: Edge> Flow<'_, E> {
             let offer = self.problem.offers[at as usize];
             let carrier = &mut self.carriers[offer.carrier() as usize];
             // After a search that was cut short, a cost may be negative. Counting it as zero keeps paths free of cycles.
-            let through = (base - offer.value() + carrier.potential).max(distance);
+            let through = (base - self.problem.value(offer) + carrier.potential).max(distance);
             if through < best.0 && through < carrier.distance {
                 if carrier.distance == i64::MAX {
                     self.seen.push(offer.carrier());

@@ -36,6 +36,8 @@ pub struct Matching {
     quota_bytes: u64,
     is_weighted: bool,
     pub(crate) method: Method,
+    pub(crate) unmatched_cost: Option<u32>,
+    pub(crate) switch_cost: u32,
 }
 
 impl Matching {
@@ -43,7 +45,16 @@ impl Matching {
     pub fn new(setup: Setup) -> Self {
         let (layout, quota_bytes) = (Layout::new(setup.seed, setup.grid), setup.cell_bytes_max);
         let budget = Budget::new(setup, quota_bytes, false);
-        Self { setup, layout, budget, quota_bytes, is_weighted: false, method: Method::Sampled }
+        Self {
+            setup,
+            layout,
+            budget,
+            quota_bytes,
+            is_weighted: false,
+            method: Method::Sampled,
+            unmatched_cost: None,
+            switch_cost: 0,
+        }
     }
 
     /// The same by another method. Its cells cannot load this one's checkpoints, but can import what these export.
@@ -62,6 +73,15 @@ impl Matching {
     #[must_use]
     pub fn weighted(self, is_weighted: bool) -> Self {
         Self { is_weighted, budget: Budget::new(self.setup, self.quota_bytes, is_weighted), ..self }
+    }
+
+    /// The same with costs, which only the auction heeds.
+    ///
+    /// With an `unmatched_cost`, an edge weighs that less its cost, and digests have the cost. An unclaimed pair is undone only
+    /// for a gain of `switch_cost`, or to stay within 2+ε.
+    #[must_use]
+    pub fn with_costs(self, unmatched_cost: Option<u32>, switch_cost: u32) -> Self {
+        Self { unmatched_cost, switch_cost, ..self }
     }
 
     /// The most claims that the log may let into one job.

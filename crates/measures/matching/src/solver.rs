@@ -116,7 +116,7 @@ pub fn solve<W: Weight>(
     let (loads, is_paired) = (Vec::with_capacity(load_count), Vec::with_capacity(load_count));
     let mut share = Share { loads, is_paired, ..Share::default() };
     let mut problem =
-        Problem { starts: Vec::with_capacity(load_count + 1), offers: Vec::with_capacity(sample().count()) };
+        Problem { starts: Vec::with_capacity(load_count + 1), offers: Vec::with_capacity(sample().count()), bonus: 0 };
     let used_bytes = load_count * LOAD_BYTES + problem.offers.capacity() * EDGE_BYTES;
     let more_carriers = most_bytes.saturating_sub(used_bytes) / CARRIER_BYTES;
     sample().for_each(|edge| {

@@ -72,3 +72,52 @@ fn five_hundred_loads_that_each_fit_five_hundred_trucks_rest_at_the_least_distan
     grid.rest();
     assert_eq!(shortfall(&grid), (1.0, 0));
 }
+
+#[test]
+fn digests_have_the_costs_and_p4_overrides_any_switch_cost() {
+    side_by_side(0..18, |seed| {
+        let (shape, coin) = ([(1, 1), (1, 3), (3, 2)][seed as usize % 3], Coin::new(seed));
+        let setup = setup(seed, shape, [1, 600 << 10][seed as usize % 2]);
+        let mut grid = Checked::with_costs(setup, Some(u32::MAX), [1, 1 << 16, u32::MAX][seed as usize / 6]);
+        for batch in 0..20 {
+            grid.run(&grid.chaos(coin.with(batch), 300, 1500, seed % 4 > 1));
+        }
+        grid.rest();
+    });
+}
+
+#[test]
+fn a_pair_is_undone_for_a_gain_of_the_switch_cost_and_for_no_less() {
+    for (top, rival) in [1000, u32::MAX - 100].into_iter().flat_map(|top| [(top, (1, 2)), (top, (2, 1))]) {
+        let mut grid = Checked::with_costs(setup(1, (2, 2), 44 << 20), None, 100);
+        for (edge, gain, pair) in [((1, 1), 0, (1, 1)), (rival, 99, (1, 1)), (rival, 100, rival)] {
+            grid.run(&[Update::weighted(edge.0, edge.1, top + gain)]);
+            assert_eq!(grid.pairs, [pair].into(), "{top}, {gain}");
+            grid.rest();
+            assert_eq!(grid.pairs, [pair].into(), "{top}, {gain}");
+        }
+    }
+}
+
+#[test]
+fn every_result_of_a_small_city_gains_the_switch_cost_for_each_pair_that_it_undoes() {
+    side_by_side(["city", "city-short"], |family| {
+        let mut workload = Workload::named(family, 2000, 3).unwrap();
+        let (mut grid, mut total) = (Checked::with_costs(setup(5, (1, 3), 44 << 20), Some(u32::MAX), 20), 0);
+        for batch in 0..120 {
+            let updates = match batch {
+                0 => workload.load(usize::MAX),
+                _ if batch % 6 > 1 => Vec::new(),
+                _ => workload.stream(200),
+            };
+            let before = grid.pairs.clone();
+            grid.run_for(&mut workload, &updates);
+            let weight = |&(left, right): &(u64, u64)| grid.graph.weight(left, right).map(u64::from);
+            let undone = before.difference(&grid.pairs).filter_map(weight).count() as u64;
+            let kept = before.iter().filter_map(weight).sum::<u64>();
+            assert!(grid.summary.weight >= kept + 20 * undone, "{family}, batch {batch}");
+            total += undone;
+        }
+        assert!(total > 0);
+    });
+}

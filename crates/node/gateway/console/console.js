@@ -99,7 +99,7 @@ function markStale(status, errors) {
   }
 }
 
-function showFigures({ freshnessMs, rate, saved, error, batch, rounds, size, weight, claimed, upper_bound: bound, edges }) {
+function showFigures({ freshnessMs, rate, saved, error, batch, rounds, size, weight, cost, claimed, upper_bound: bound, edges }) {
   show("#freshness", Number.isFinite(freshnessMs) ? `${count(freshnessMs)} ms` : "unknown");
   $("#freshness").classList.toggle("late", !(freshnessMs <= DEADLINE_MS.matching));
   show("#rate", Number.isFinite(rate) ? count(rate) : "–", saved === undefined ? undefined : `${count(saved)} saved in all`);
@@ -110,7 +110,10 @@ function showFigures({ freshnessMs, rate, saved, error, batch, rounds, size, wei
     const quality = bound > 0
       ? `${Math.floor((1000 * weight) / bound) / 10}% of the proved bound, ${amount(bound)}`
       : edges === 0 ? "the graph has no edges yet" : "no pair is possible";
-    const notes = [weight !== size && `weight ${amount(weight)}`, quality];
+    // With costs, the bound is mostly about how many pairs there are, and says little of what they cost.
+    const notes = cost === undefined
+      ? [weight !== size && `weight ${amount(weight)}`, quality]
+      : [`cost ${amount(cost)}`, size > 0 && `${amount(Math.round((100 * cost) / size) / 100)} a pair`];
     show("#size", count(size), [...notes, claimed > 0 && `${count(claimed)} booked`].filter(Boolean).join(" · "));
   }
   chart("#freshness", (sample) => sample.freshnessMs, () => DEADLINE_MS.matching);

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use roundhouse_matching::Matching;
-use roundhouse_model::{LayoutId, NodeId, Rules, Shape};
+use roundhouse_model::{LayoutId, NodeId, Rules};
 use roundhouse_protocol::{GraphEntry, LogClient, LogIndex, Watch, WatchStale, Watched};
 use roundhouse_rounds::{Kind, Kinds, Measure};
 use tokio::time::{Instant, sleep};
@@ -46,6 +46,11 @@ pub(crate) struct Graph {
 }
 
 impl Graph {
+    /// How its updates and weights are written.
+    pub fn rules(&self) -> Rules {
+        self.entry.definition.rules(self.kind.is_bipartite())
+    }
+
     /// The layout that takes its updates.
     pub fn newest(&self) -> &Self {
         self.successor.get().map_or(self, |successor| successor.newest())
@@ -276,9 +281,7 @@ impl Graphs {
             None => (Arc::new(Results::new(self.confirmer.clone(), self.long_polls.clone())), Arc::default()),
         };
         let (kind, measure) = (self.kinds.get(&entry.definition.measure)?.clone(), entry.measure(&self.kinds)?);
-        let shape = Shape::of(kind.is_bipartite(), entry.definition.is_weighted, entry.definition.is_directed);
-        let packer =
-            Packer::new(Rules { shape, decimals: entry.definition.decimals }, id, &entry.name, measure.clone());
+        let packer = Packer::new(entry.definition.rules(kind.is_bipartite()), id, &entry.name, measure.clone());
         let pager = if kind.is_urgent() { &self.urgent_pager } else { &self.other_pager }.clone();
         let (successor, is_superseded) = Default::default();
         Some(Arc::new(Graph { id, entry, kind, measure, packer, results, followers, pager, successor, is_superseded }))

@@ -7,7 +7,9 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
+use roundhouse_client::Definition;
 use roundhouse_client::Graph;
+use roundhouse_model::{Rules, Shape};
 use roundhouse_workload::planted::{Planted, Totals};
 use roundhouse_workload::routes::Family;
 use serde::Serialize;
@@ -50,7 +52,8 @@ async fn load_part(args: &Args, (part, parts): (usize, usize)) -> Result<()> {
         "a part needs --cluster or --gateways"
     );
     let target = Target::find_or_start(&args.cluster, args.seed).await?;
-    let ((session, mut background), started) = (target.open(planted.is_weighted()).await?, Instant::now());
+    let ((session, mut background), started) =
+        (target.open(&Definition::matching(planted.is_weighted())).await?, Instant::now());
     let places = planted.place_count() * (part - 1) / parts..planted.place_count() * part / parts;
     background.during(session.load_planted(planted, places, args.producers)).await?;
     background.during(session.caught_up()).await?;
@@ -61,7 +64,7 @@ async fn load_part(args: &Args, (part, parts): (usize, usize)) -> Result<()> {
 
 async fn measure_routes_alone(args: &Args, shape: Family) -> Result<RoutesAlone> {
     let target = Target::find_or_start(&args.cluster, args.seed).await?;
-    let (session, mut background) = target.open(false).await?;
+    let (session, mut background) = target.open(&Definition::matching(false)).await?;
     remark!("loading the routes");
     let before_load = target.usage().await?;
     let routes = Routes::load(shape, args.routes.depots, args.seed, &session, &mut background).await?;
@@ -86,7 +89,9 @@ async fn measure_and_check(args: &Args) -> Result<Report> {
     if let Some(path) = &args.writes {
         let routes = routes_clients.as_ref().map(|clients| clients.record.lock());
         let routes = routes.as_ref().map_or(&[][..], |routes| &routes.sent);
-        writes::save(path, [(graph, &record.sent), (Graph::Routes, routes)]).context("saving the writes")?;
+        let rules = Rules { unmatched_cost: record.unmatched_cost, ..Shape::WeightedBipartite.into() };
+        writes::save(path, [(graph, rules, &record.sent), (Graph::Routes, Shape::Undirected.into(), routes)])
+            .context("saving the writes")?;
     }
     drop(target);
 
@@ -135,10 +140,10 @@ impl Source {
         Ok(Self::Markets(load, feeds))
     }
 
-    fn is_weighted(&self) -> bool {
+    fn definition(&self) -> Definition {
         match self {
-            Self::Markets(load, _) => load.is_weighted,
-            Self::Planted(planted) => planted.is_weighted(),
+            Self::Markets(load, _) => (*load.definition).clone(),
+            Self::Planted(planted) => Definition::matching(planted.is_weighted()),
         }
     }
 
@@ -176,7 +181,7 @@ struct Measured {
 }
 
 async fn measure(args: &Args, target: &Target, source: Source) -> Result<Measured> {
-    let (session, mut background) = target.open(source.is_weighted()).await?;
+    let (session, mut background) = target.open(&source.definition()).await?;
     let routes = match args.routes.routes {
         Some(shape) => {
             remark!("loading the routes");

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use indicatif::{HumanCount, ProgressBar};
+use roundhouse_client::Definition;
 use roundhouse_client::{Batch, ClusterFile};
 use roundhouse_workload::{Workload, routes};
 
@@ -63,7 +64,7 @@ async fn show(Args { nodes, edges, rate, depots, duration }: Args) -> Result<()>
     let cluster = Started::up(&[format!("--nodes={nodes}")], None, false).await?;
     let gateways = ClusterFile::read(cluster.dir())?.gateways().map(String::from).collect();
     let mut background = Background::default();
-    let session = Session::open(gateways, false, &mut background).await?;
+    let session = Session::open(gateways, &Definition::matching(false), &mut background).await?;
 
     say!("Loading a freight exchange with {} edges between loads and carriers.", HumanCount(edges as u64));
     let (load, workloads) = Load::generate(move || Ok(vec![Workload::dense(edges, SEED)])).await?;

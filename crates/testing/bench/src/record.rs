@@ -121,6 +121,8 @@ pub struct Failure {
 #[derive(Default)]
 pub struct Record {
     pub is_weighted: bool,
+    /// In a graph with costs, every update that is recorded weighs this less its cost.
+    pub unmatched_cost: Option<u32>,
     pub planted: Option<PlantedRun>,
     pub sent: Vec<Sent>,
     pub seen: Vec<Seen>,

@@ -5,6 +5,8 @@ use std::sync::Arc;
 use anyhow::Result;
 use roundhouse_client::ClusterFile;
 
+use roundhouse_client::Definition;
+
 use crate::drive::{Background, Pace, Session};
 use crate::local::{Processes, Started, Usage, inject_faults};
 use crate::report::Readings;
@@ -36,9 +38,9 @@ impl Target {
     }
 
     /// Opens a session, and starts watching the nodes.
-    pub async fn open(&self, is_weighted: bool) -> Result<(Session, Background)> {
+    pub async fn open(&self, definition: &Definition) -> Result<(Session, Background)> {
         let mut background = Background::default();
-        let session = Session::open(self.gateways.clone(), is_weighted, &mut background).await?;
+        let session = Session::open(self.gateways.clone(), definition, &mut background).await?;
         if let Some(processes) = &self.processes {
             background.spawn(processes.clone().watch());
         }

@@ -119,7 +119,7 @@ pub const FAMILIES: &[Family] = &[
     },
     Family {
         name: "city",
-        about: "Cars drive about, five to four loads, and an edge weighs a constant less the time to its pickup",
+        about: "Cars drive about, five to four loads, and the matching minimises the time to the pickups",
         make: |edges, seed| city(edges, 1.25, seed),
     },
     Family {
@@ -130,7 +130,10 @@ pub const FAMILIES: &[Family] = &[
 ];
 
 fn city(edges: usize, cars_per_load: f64, seed: u64) -> Workload {
-    Workload::new(City::new(edges, cars_per_load, seed), edges, seed).with_tariff(Tariff::Given).with_volatility(0.0)
+    Workload::new(City::new(edges, cars_per_load, seed), edges, seed)
+        .with_costs()
+        .with_tariff(Tariff::Given)
+        .with_volatility(0.0)
 }
 
 fn trap(edges_of: fn(usize, u64) -> Vec<Edge>, edges: usize, seed: u64) -> Workload {

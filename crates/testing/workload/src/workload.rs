@@ -49,6 +49,7 @@ pub struct Workload {
     edges: usize,
     seed: u64,
     storms: usize,
+    unmatched_cost: Option<u32>,
 }
 
 impl Workload {
@@ -85,12 +86,29 @@ impl Workload {
     }
 
     pub(crate) fn new(market: impl Market + 'static, edges: usize, seed: u64) -> Self {
-        Self { market: Box::new(market), hub: None, prices: Prices::new(edges, seed), edges, seed, storms: 0 }
+        Self {
+            market: Box::new(market),
+            hub: None,
+            prices: Prices::new(edges, seed),
+            edges,
+            seed,
+            storms: 0,
+            unmatched_cost: None,
+        }
     }
 
     /// Whether it needs a weighted graph. One that does not may still set capacities.
     pub fn is_weighted(&self) -> bool {
         self.prices.tariff != Tariff::None
+    }
+
+    /// If it is meant for a graph with costs: what each edge weighs together with its cost.
+    pub fn unmatched_cost(&self) -> Option<u32> {
+        self.unmatched_cost
+    }
+
+    pub(crate) fn with_costs(self) -> Self {
+        Self { unmatched_cost: Some(u32::MAX), ..self }
     }
 
     /// Adds the drifting prices of freight, and capacities that average 1, unless it has its own.

@@ -15,8 +15,9 @@ use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{Certificate, ClientOptions, ObjectStore, ObjectStoreExt, PutMode};
-use roundhouse_client::{Body, Definition, Graph};
+use roundhouse_client::{Body, Definition, Graph, Objective};
 use roundhouse_model::{Batch, Update};
+use roundhouse_model::{Rules, Shape};
 use roundhouse_protocol::GraphEntry;
 use serde::{Deserialize, Serialize};
 
@@ -84,16 +85,21 @@ pub struct Contents {
 }
 
 impl Contents {
-    pub(crate) fn decimals(&self) -> Option<u8> {
-        self.definition.as_ref()?.decimals
+    /// How its weights are written.
+    pub(crate) fn rules(&self) -> Rules {
+        self.definition.as_ref().map_or(Shape::WeightedBipartite.into(), Definition::rules)
     }
 
     /// Those of `graph`, before anything is known of its size.
     pub(crate) fn of(graph: &GraphEntry, max_bytes: Option<u64>) -> Result<Self> {
+        let amount = |units| graph.definition.rules(true).decimal(units);
         let definition = Definition {
             measure: graph.definition.measure.clone(),
             weighted: graph.definition.is_weighted,
             decimals: graph.definition.decimals,
+            objective: graph.definition.unmatched_cost.map_or(Objective::MaxWeight, |_| Objective::MinCost),
+            unmatched_cost: graph.definition.unmatched_cost.map(amount),
+            switch_cost: graph.definition.switch_cost.map(amount),
             directed: graph.definition.is_directed,
             refresh_ms: graph.definition.refresh_ms as u32,
             max_bytes,
@@ -331,14 +337,14 @@ impl Draft {
 pub(crate) struct Parts<'a> {
     draft: &'a Draft,
     series: Series,
-    decimals: Option<u8>,
+    rules: Rules,
     unwritten: Vec<Update>,
     count: u64,
 }
 
 impl<'a> Parts<'a> {
-    pub fn new(draft: &'a Draft, series: Series, decimals: Option<u8>) -> Self {
-        Self { draft, series, decimals, unwritten: Vec::new(), count: 0 }
+    pub fn new(draft: &'a Draft, series: Series, rules: Rules) -> Self {
+        Self { draft, series, rules, unwritten: Vec::new(), count: 0 }
     }
 
     pub async fn extend(&mut self, updates: impl Iterator<Item = Update>) -> Result<()> {
@@ -360,7 +366,7 @@ impl<'a> Parts<'a> {
     }
 
     async fn write(&mut self) -> Result<()> {
-        self.draft.write(self.series, self.count, Body::with_decimals(&self.unwritten, self.decimals).as_ref()).await?;
+        self.draft.write(self.series, self.count, Body::by_rules(&self.unwritten, self.rules).as_ref()).await?;
         self.unwritten.clear();
         self.count += 1;
         Ok(())

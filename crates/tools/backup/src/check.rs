@@ -24,7 +24,7 @@ pub(crate) async fn tally(archive: &Archive, contents: &Contents, is_undirected:
     let mut parts = stream::iter(0..contents.parts).map(|number| archive.part(graph, number)).buffered(PARTS_AHEAD);
     while let Some(part) = parts.try_next().await? {
         for line in str::from_utf8(part.as_ref())?.lines() {
-            let term = term(line, is_undirected, is_weighted, contents.decimals().unwrap_or(0))
+            let term = term(line, is_undirected, is_weighted, contents.rules().decimals.unwrap_or(0))
                 .with_context(|| format!("{graph} has the line {line}"))?;
             edges += u64::from(line.starts_with("insert"));
             digest = digest.wrapping_add(term);

@@ -37,10 +37,10 @@ impl Makings<'_> {
         positions: Positions,
         disk: &Arc<dyn Disk>,
     ) -> Result<()> {
-        let mut parts = Parts::new(draft, Series::Updates(contents.graph), contents.decimals());
+        let mut parts = Parts::new(draft, Series::Updates(contents.graph), contents.rules());
         self.write(&mut parts, disk).await?;
         (contents.parts, contents.claims) = (parts.finish().await?, claims.len() as u64);
-        let mut parts = Parts::new(draft, Series::Claims(contents.graph), None);
+        let mut parts = Parts::new(draft, Series::Claims(contents.graph), contents.rules());
         parts.extend(claims.into_iter()).await?;
         contents.claim_parts = parts.finish().await?;
         contents.sources = sources::store(draft, contents, positions).await?;

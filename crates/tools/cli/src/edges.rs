@@ -60,17 +60,23 @@ impl ShowEdges {
 }
 
 /// Lists the options of a vertex, which `is_left` or right.
-pub fn describe_options(out: &mut impl Write, explanation: &Explanation, is_left: bool) -> io::Result<()> {
+pub fn describe_options(
+    out: &mut impl Write,
+    explanation: &Explanation,
+    is_left: bool,
+    has_costs: bool,
+) -> io::Result<()> {
     let Explanation { known, degree, capacity, options, .. } = explanation;
     if !known {
         return writeln!(out, "It has no edges, so the graph does not know it.");
     }
     let capacity = capacity.filter(|&it| it != 1).map(|it| format!(" and a capacity of {it}")).unwrap_or_default();
-    writeln!(out, "It has {} edges{capacity}. The heaviest:\n", HumanCount(*degree))?;
+    let (best, noun) = if has_costs { ("cheapest", "cost") } else { ("heaviest", "weight") };
+    writeln!(out, "It has {} edges{capacity}. The {best}:\n", HumanCount(*degree))?;
     let (own_side, other_side) = if is_left { ("left", "right") } else { ("right", "left") };
     let other = |option: &Alternative| if is_left { option.right } else { option.left };
     let width = options.iter().map(|option| other(option).to_string().len()).fold(other_side.len(), usize::max);
-    writeln!(out, "  {other_side:>width$}      weight       price  held by")?;
+    writeln!(out, "  {other_side:>width$}  {noun:>10}       price  held by")?;
     for option in options {
         let holder = |&Holder { left, right, owner, .. }: &Holder| {
             let claim = owner.map(|owner| format!(" (claimed by {owner})")).unwrap_or_default();

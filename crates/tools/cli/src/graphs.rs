@@ -2,9 +2,9 @@
 
 use std::io::Write;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use roundhouse_client::{Definition, Graph, Listed};
+use roundhouse_client::{Decimal, Definition, Graph, Listed, Objective};
 
 use crate::connect::Connect;
 use crate::write_json;
@@ -27,14 +27,17 @@ impl ListGraphs {
         }
         let width = name_width(graphs.iter().map(|graph| graph.name.name()));
         writeln!(out, "{:width$}  measure       quota      weights", "graph")?;
-        for Listed { name, definition: Definition { measure, weighted, decimals, directed, max_bytes, .. } } in graphs {
+        for Listed { name, definition } in graphs {
+            let Definition { measure, weighted, decimals, directed, max_bytes, .. } = definition;
+            let costs = definition.unmatched_cost.map(|cost| format!("costs, unmatched {cost}"));
+            let switch = definition.switch_cost.map(|cost| format!(", switch cost {cost}")).unwrap_or_default();
             let quota = max_bytes.map_or("none".into(), |bytes| ByteSize(bytes).to_string());
             let note = if directed { ", directed" } else { "" };
             let places = decimals.map(|places| format!(", with {places} decimals")).unwrap_or_default();
             writeln!(
                 out,
-                "{name:width$}  {measure:12}  {quota:9}  {}{places}{note}",
-                if weighted { "yes" } else { "no" }
+                "{name:width$}  {measure:12}  {quota:9}  {}{places}{switch}{note}",
+                costs.as_deref().unwrap_or(if weighted { "yes" } else { "no" })
             )?;
         }
         Ok(())
@@ -90,6 +93,15 @@ impl CreateGraph {
 /// The further flags that define a graph.
 #[derive(Clone, Copy, clap::Args)]
 pub struct Settings {
+    /// What a new matching strives for: max_weight, or min_cost, with which an edge's weight is its cost. [default: max_weight]
+    #[arg(long, value_parser = objective)]
+    objective: Option<Objective>,
+    /// With min_cost, what a left vertex without a pair costs. Every edge costs less. [default: the most that fits]
+    #[arg(long, value_name = "COST", value_parser = amount, requires = "objective")]
+    unmatched_cost: Option<Decimal>,
+    /// The least gain for which a new matching undoes an unclaimed pair. [default: it follows how much weights differ]
+    #[arg(long, value_name = "GAIN", value_parser = amount)]
+    switch_cost: Option<Decimal>,
     /// In a new graph of betweenness, has an edge lead from src to dst only. A two-way street is then two edges.
     // Paths then obey one-way streets. It is off because an edge has no direction unless the user says so, and a job takes
     // twice as long. Turn it on if any edge is one-way, or differs by direction. See journal/betweenness-routes.md.
@@ -100,12 +112,27 @@ pub struct Settings {
     refresh_ms: Option<u32>,
 }
 
+fn objective(text: &str) -> Result<Objective> {
+    Ok(serde_json::from_value(text.replace('-', "_").into())?)
+}
+
+fn amount(text: &str) -> Result<Decimal> {
+    Decimal::parse(text.as_bytes()).context("it is a number such as 12.5, without a sign")
+}
+
 impl Settings {
     /// The definition that a user means. Only a matching may be without weights.
     pub fn define(self, measure: &str, weighted: bool, decimals: Option<u8>) -> Definition {
-        let usual = Definition::new(measure, weighted || decimals.is_some() || measure != "matching");
+        let objective = self.objective.unwrap_or_default();
+        let usual = Definition::new(
+            measure,
+            weighted || objective == Objective::MinCost || decimals.is_some() || measure != "matching",
+        );
         Definition {
             decimals,
+            objective,
+            unmatched_cost: self.unmatched_cost,
+            switch_cost: self.switch_cost,
             directed: self.directed,
             refresh_ms: self.refresh_ms.unwrap_or(usual.refresh_ms),
             ..usual

@@ -5,7 +5,8 @@ use std::io::{self, Write};
 use anyhow::Result;
 use indicatif::HumanCount;
 use roundhouse_client::{
-    At, Batch, Betweenness, Claim, EdgeScore, Explanation, Graph, Lookup, Matching, Pair, Rows, Score, VertexScore,
+    At, Batch, Betweenness, Claim, Client, EdgeScore, Explanation, Graph, Lookup, Matching, Objective, Pair, Rows,
+    Score, VertexScore,
 };
 use serde_json::json;
 
@@ -72,8 +73,12 @@ impl ShowMatching {
     pub async fn run(self, out: &mut impl Write) -> Result<()> {
         let (client, at) = (self.connect.client()?.on(self.graph), self.which.at());
         let lookup = match (self.left, self.right) {
-            (Some(left), _) if self.explain => return self.explain(out, client.explain_left(left, at).await?),
-            (_, Some(right)) if self.explain => return self.explain(out, client.explain_right(right, at).await?),
+            (Some(left), _) if self.explain => {
+                return self.explain(out, &client, client.explain_left(left, at).await?).await;
+            }
+            (_, Some(right)) if self.explain => {
+                return self.explain(out, &client, client.explain_right(right, at).await?).await;
+            }
             (Some(left), _) => client.left(left, at).await?,
             (_, Some(right)) => client.right(right, at).await?,
             _ if self.pairs => return self.list(out, client.pairs(at).await?).await,
@@ -87,7 +92,7 @@ impl ShowMatching {
             _ => return Ok(write_summary(out, &client.matching(at).await?, self.json)?),
         };
         if !self.json {
-            return Ok(describe_lookup(out, lookup)?);
+            return Ok(describe_lookup(out, lookup, self.has_costs(&client).await?)?);
         }
         // The API has other fields for each side, and has them even if they are empty.
         let Lookup { batch, left, right, weight, owner, lefts } = lookup;
@@ -98,12 +103,17 @@ impl ShowMatching {
         Ok(write_json(out, &answer)?)
     }
 
-    fn explain(&self, out: &mut impl Write, explanation: Explanation) -> Result<()> {
+    async fn has_costs(&self, client: &Client) -> Result<bool> {
+        Ok(client.definition(self.graph).await?.is_some_and(|it| it.objective == Objective::MinCost))
+    }
+
+    async fn explain(&self, out: &mut impl Write, client: &Client, explanation: Explanation) -> Result<()> {
         if self.json {
             return Ok(write_json(out, &explanation)?);
         }
-        describe_lookup(out, explanation.lookup.clone())?;
-        Ok(describe_options(out, &explanation, self.left.is_some())?)
+        let has_costs = self.has_costs(client).await?;
+        describe_lookup(out, explanation.lookup.clone(), has_costs)?;
+        Ok(describe_options(out, &explanation, self.left.is_some(), has_costs)?)
     }
 
     async fn list(&self, out: &mut impl Write, mut rows: Rows<Pair>) -> Result<()> {
@@ -143,16 +153,18 @@ pub fn write_summary(out: &mut impl Write, matching: &Matching, json: bool) -> i
         return write_json(out, matching);
     }
     let [size, edges] = [matching.size, matching.edges].map(HumanCount);
-    let [weight, bound] = [matching.weight, matching.upper_bound].map(|total| {
-        let text = total.to_string();
-        let (whole, fraction) = text.split_at(text.find('.').unwrap_or(text.len()));
-        whole.parse().map_or(text.clone(), |whole| format!("{}{fraction}", HumanCount(whole)))
-    });
+    let [weight, bound, cost] =
+        [matching.weight, matching.upper_bound, matching.cost.unwrap_or_default()].map(|total| {
+            let text = total.to_string();
+            let (whole, fraction) = text.split_at(text.find('.').unwrap_or(text.len()));
+            whole.parse().map_or(text.clone(), |whole| format!("{}{fraction}", HumanCount(whole)))
+        });
     let claimed =
         if matching.claimed > 0 { format!(", {} of them claimed,", HumanCount(matching.claimed)) } else { "".into() };
     write!(out, "Batch {}: {size} pairs{claimed} among {edges} edges. ", matching.batch)?;
     let rival = if matching.claimed > 0 { "matching that keeps the claims" } else { "matching" };
     match matching.weight == matching.size {
+        _ if matching.cost.is_some() => writeln!(out, "They cost {cost}."),
         true => writeln!(out, "No {rival} has more than {bound}."),
         false => writeln!(out, "They weigh {weight}, and no {rival} more than {bound}."),
     }
@@ -161,8 +173,10 @@ pub fn write_summary(out: &mut impl Write, matching: &Matching, json: bool) -> i
 fn describe_lookup(
     out: &mut impl Write,
     Lookup { batch, left, right, weight, owner, lefts }: Lookup,
+    has_costs: bool,
 ) -> io::Result<()> {
-    let weight = weight.filter(|&weight| weight != 1).map(|weight| format!(", at weight {weight}")).unwrap_or_default();
+    let noun = if has_costs { "cost" } else { "weight" };
+    let weight = weight.filter(|&it| has_costs || it != 1).map(|it| format!(", at {noun} {it}")).unwrap_or_default();
     let owner = owner.map(|owner| format!(" Owner {owner} has claimed the pair.")).unwrap_or_default();
     write!(out, "Batch {batch}: ")?;
     match (left, right) {

@@ -34,6 +34,9 @@ pub struct Matching {
     /// Their total weight, which is `size` in a graph without weights.
     #[serde(default)]
     pub weight: Decimal,
+    /// Their total cost, in a graph with costs. Each pair there weighs the `unmatched_cost` less its own.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cost: Option<Decimal>,
     /// How many of them are claimed.
     #[serde(default)]
     pub claimed: u64,

@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use reqwest::Method;
-use roundhouse_model::{Batch, Rules, Shape};
+use roundhouse_model::{Batch, Decimal, Rules, Shape};
 use serde::{Deserialize, Serialize};
 
 use crate::call::{Call, Repeat};
@@ -107,6 +107,23 @@ impl<'de> Deserialize<'de> for Graph {
     }
 }
 
+/// What a matching strives for.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Objective {
+    /// The greatest total weight, or the most pairs.
+    #[default]
+    MaxWeight,
+    /// The least total cost. An edge's `weight` is its cost, wherever it is written or read.
+    MinCost,
+}
+
+impl Objective {
+    fn is_usual(&self) -> bool {
+        *self == Self::MaxWeight
+    }
+}
+
 /// What a graph is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Definition {
@@ -117,6 +134,15 @@ pub struct Definition {
     /// To how many places weights are rounded, from 0 to 6. Without it, they must be whole.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub decimals: Option<u8>,
+    /// What a matching strives for.
+    #[serde(default, skip_serializing_if = "Objective::is_usual")]
+    pub objective: Objective,
+    /// With costs: that of a left vertex without a pair. Every edge costs less. By default, the most that fits.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unmatched_cost: Option<Decimal>,
+    /// For a matching: the least gain for which an unclaimed pair is worth undoing.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub switch_cost: Option<Decimal>,
     /// The most memory that its cells may take, over all their copies.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_bytes: Option<u64>,
@@ -143,6 +169,9 @@ impl Definition {
             measure: measure.into(),
             weighted,
             decimals: None,
+            objective: Objective::MaxWeight,
+            unmatched_cost: None,
+            switch_cost: None,
             directed: false,
             refresh_ms: usual_refresh_ms(),
             max_bytes: None,
@@ -159,6 +188,11 @@ impl Definition {
         Self::new("matching", weighted)
     }
 
+    /// A bipartite graph, whose matching has the most pairs at the least cost.
+    pub fn min_cost() -> Self {
+        Self { objective: Objective::MinCost, ..Self::matching(true) }
+    }
+
     /// An undirected graph with weights, and its betweenness.
     pub fn betweenness() -> Self {
         Self::new("betweenness", true)
@@ -166,7 +200,9 @@ impl Definition {
 
     /// The gateways' own rules for its updates.
     pub fn rules(&self) -> Rules {
-        Rules { shape: self.shape(), decimals: self.decimals }
+        let plain = Rules { decimals: self.decimals, ..self.shape().into() };
+        let unmatched_cost = self.unmatched_cost.and_then(|cost| plain.amount(cost)).unwrap_or(u32::MAX);
+        Rules { unmatched_cost: (self.objective == Objective::MinCost).then_some(unmatched_cost), ..plain }
     }
 
     /// Whether its measure is a matching.

@@ -6,13 +6,13 @@ use std::io::Write;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use roundhouse_model::{Batch, Update};
+use roundhouse_model::{Batch, Rules, Shape, Update};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use crate::call::{Call, Repeat};
 use crate::seen::Asked;
-use crate::{Client, Decimal, Error, Graph, Op, Receipt};
+use crate::{Client, Error, Graph, Op, Receipt};
 
 /// A cluster may forget a producer after an hour, and then refuses its next `seq`. So one that is idle for this long,
 /// and whose name does not matter, starts afresh.
@@ -46,10 +46,16 @@ impl Body {
 
     /// The same for weights that are in a graph's smallest unit: with two `decimals`, 950 is written as 9.50.
     pub fn with_decimals(updates: &[Update], decimals: Option<u8>) -> Self {
+        Self::by_rules(updates, Rules { decimals, ..Shape::WeightedBipartite.into() })
+    }
+
+    /// The same for weights as a graph with these `rules` stores them, and as [`Rules::weight`] gives them.
+    pub fn by_rules(updates: &[Update], rules: Rules) -> Self {
         let (mut csv, mut digits) = (Vec::with_capacity(updates.len() * Self::LINE_BYTES_MAX), itoa::Buffer::new());
         for update in updates {
             csv.extend_from_slice(update.op.name().as_bytes());
-            let weight = decimals.filter(|_| update.op == Op::Insert).map(|places| Decimal::of(update.weight, places));
+            let weight =
+                (!rules.is_plain() && update.op == Op::Insert).then(|| rules.decimal(rules.written(update.weight)));
             for field in update.fields().take(if weight.is_some() { 2 } else { 3 }) {
                 csv.push(b',');
                 csv.extend_from_slice(digits.format(field).as_bytes());
@@ -169,11 +175,13 @@ impl Producer {
         self.next_seq
     }
 
-    /// Saves up to [`Body::UPDATES_MAX`] updates as one atomic request.
+    /// Saves up to [`Body::UPDATES_MAX`] updates as one atomic request. In a graph with costs, an insert's `weight` is its cost.
     ///
     /// After [`Error::Unavailable`], or if the future is dropped, do not send them again: [`Self::settle`] them.
     pub async fn send(&mut self, graph: Graph, updates: &[Update]) -> Result<Receipt, Error> {
-        self.send_body(graph, Body::new(updates)).await
+        // A cost of 1 must be written out, and only a graph with a name of its own is likely to have costs.
+        let decimals = matches!(graph, Graph::Named(_)).then_some(0);
+        self.send_body(graph, Body::with_decimals(updates, decimals)).await
     }
 
     /// As [`Self::send`], for updates that are written out already.

@@ -1,7 +1,7 @@
 //! What a connector must know of a graph, and how a record's fields make an update of it.
 
 use anyhow::{Context, Result};
-use roundhouse_client::{At, Client, Definition, Op, Update, whole_number};
+use roundhouse_client::{At, Client, Definition, Objective, Op, Update, whole_number};
 use roundhouse_model::{Decimal, Fields};
 
 /// How much of a bad field an error shows.
@@ -27,6 +27,10 @@ impl Graph {
 
     pub fn is_weighted(&self) -> bool {
         self.definition.weighted
+    }
+
+    pub fn has_costs(&self) -> bool {
+        self.definition.objective == Objective::MinCost
     }
 
     /// Whether it has edges, or saved updates that no result shows yet.

@@ -29,6 +29,9 @@ struct Flags {
     /// Run the auction, whose jobs take two exchanges, in place of the sampled jobs of five.
     #[arg(long)]
     auction: bool,
+    /// The least gain for which the auction undoes a pair.
+    #[arg(long, default_value_t = 0)]
+    switch_cost: u32,
     /// Rows by columns.
     #[arg(long, default_value = "7x7")]
     grid: String,
@@ -264,7 +267,9 @@ fn main() -> Result<()> {
     let setup = Setup { seed: flags.seed, grid, cell_bytes_max: flags.cell_mib << 20, epsilon_thousandths: 100 };
     let workload = graphs::workload(&flags.graph, flags.edges, flags.seed)?;
     let method = if flags.auction { Method::Auction } else { Method::Sampled };
-    let grid = TimedGrid::new(Matching::new(setup).weighted(workload.is_weighted()).by(method));
+    let grid = TimedGrid::new(
+        Matching::new(setup).weighted(workload.is_weighted()).by(method).with_costs(None, flags.switch_cost),
+    );
     let (graph, pairs) = (Graph::new(workload.is_weighted()), Pairs::default());
     let mut study = Study { flags, workload, grid, graph, pairs, rows: Vec::new(), unfinished: false };
 

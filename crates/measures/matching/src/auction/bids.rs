@@ -138,7 +138,7 @@ impl<W: Weight> Market<W> {
             }
             Reason::Moving if self.has_loose_place(load) || rules.mode != Mode::Open => return None,
             Reason::Moving => {
-                outside += self.margin(load);
+                outside += self.margin(load) + first.map_or(0, |&(.., link)| rules.toll(link.weight()));
                 first.filter(|&&(_, worth, _)| worth > outside)?;
             }
         }

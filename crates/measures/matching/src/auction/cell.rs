@@ -37,7 +37,8 @@ pub struct AuctionCell<W> {
 
 impl<W: Weight> AuctionCell<W> {
     pub fn new(measure: Matching, id: CellId) -> Self {
-        let (market, peers) = (Market::new(measure.layout, id), Peers::of(&measure.layout, id));
+        let (mut market, peers) = (Market::new(measure.layout, id), Peers::of(&measure.layout, id));
+        market.unmatched_cost = measure.unmatched_cost;
         let (agenda, claims, carried, applied) = Default::default();
         Self { state: State { measure, market, agenda, claims, carried, applied }, peers, job: None }
     }

@@ -159,7 +159,7 @@ impl<W: Weight> Market<W> {
                 _ if link.is_paired() || !load.is_tradable() => 0,
                 false => pays.max(1),
                 true if pays == 0 || rules.mode != Mode::Open => 0,
-                true => pays.saturating_sub(self.margin(slot)),
+                true => pays.saturating_sub(self.margin(slot) + rules.toll(weight)),
             };
             if pays > 0 {
                 keenest.offer(Reverse((

@@ -54,6 +54,7 @@ impl<W: Weight> Market<W> {
         let Some(&(_, own)) = offers.iter().find(|(_, offer)| offer.kind == OWN) else { return };
         let ((best, second), kept, step) = (best_two(offers), own.worth.get(), rules.step(own.weight.get()));
         let is_better = |&(_, offer): &(_, Offer<W>)| match offer.kind {
+            _ if offer.worth.get() <= kept + rules.toll(offer.weight.get()) => false,
             OPEN => offer.worth.get() > kept + step,
             // Any cycle of evictions that gains weight can begin with a load that moves to a heavier edge.
             _ => offer.weight.get() > own.weight.get() && offer.worth.get() > kept + EVICTING_MOVE_STEPS * step,
@@ -106,7 +107,10 @@ impl<W: Weight> Market<W> {
         quotas: &Quotas,
     ) {
         let rivals = offers.iter().map(|&(_, offer)| offer).filter(|offer| offer.kind == TAKEN);
-        let Some(rival) = rivals.max_by_key(|offer| offer.worth.get()) else { return };
+        // At a lower price a weaker load could take the carrier, and the switch cost would keep its partner from coming back.
+        let Some(rival) = rivals.max_by_key(|offer| offer.worth.get()).filter(|_| rules.switch_cost == 0) else {
+            return;
+        };
         let (record, pays) = (self.sides[Side::Right].record(carrier), rival.worth.get());
         if record.is(Flag::Fleet) {
             let price = pays.max(record.ask()).saturating_sub(rules.step(rival.weight.get()));

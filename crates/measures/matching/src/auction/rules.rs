@@ -28,6 +28,8 @@ pub struct Rules {
     pub haste: u32,
     /// The same, because many pairs are being undone.
     pub heat: u32,
+    /// The graph's, or zero in a job that is late, as the proof of 2+ε comes first.
+    pub switch_cost: u32,
     pub coin: Coin,
 }
 
@@ -37,12 +39,18 @@ impl Rules {
         self.scale.step(weight) << self.haste.max(self.heat)
     }
 
+    /// What it takes off an edge's worth to evict a load, or for a load to leave its pair.
+    #[inline]
+    pub fn toll(&self, weight: u32) -> u64 {
+        self.scale.toll(weight, self.switch_cost)
+    }
+
     /// What an edge would leave its load at this `price`, unless that is not worth a bid.
     ///
     /// A spare place is always worth a little, so that no load waits beside one.
     #[inline]
     pub fn worth(&self, weight: u32, price: u64, is_open: bool) -> Option<u64> {
-        let worth = self.scale.value(weight).saturating_sub(price);
+        let worth = self.scale.value(weight).saturating_sub(price + if is_open { 0 } else { self.toll(weight) });
         match self.mode {
             _ if is_open => Some(worth.max(1)),
             #[cfg(feature = "planted-bugs")]

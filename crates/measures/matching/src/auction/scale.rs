@@ -78,6 +78,17 @@ impl Scale {
         }
     }
 
+    /// What an edge of `weight` must be worth beyond its rivals, for a pair to be undone at this `switch_cost`.
+    #[inline]
+    pub fn toll(self, weight: u32, switch_cost: u32) -> u64 {
+        match switch_cost {
+            0 => 0,
+            // A gain of just the switch cost is enough.
+            _ if self.floor == 0 => u64::from(switch_cost) * UNIT - UNIT / 2,
+            _ => (self.value(weight) - self.value(weight.saturating_sub(switch_cost))).saturating_sub(UNIT / 2),
+        }
+    }
+
     /// A `price` of this scale in a `new` one. It keeps its distance from zero, or from the greatest value if that is nearer.
     pub fn convert(self, price: u64, new: Self) -> u64 {
         let [old_top, new_top] = [self, new].map(|scale| scale.value(self.top.max(new.top)));

@@ -123,6 +123,7 @@ impl Progress {
             scale: state.market.method.scale,
             haste: self.job.haste,
             heat: if self.job.mode == Mode::Ascending { 0 } else { state.carried.heat.doublings() },
+            switch_cost: if self.job.haste == 0 { state.measure.switch_cost } else { 0 },
             coin,
         }
     }
@@ -192,8 +193,14 @@ impl<W: Weight> Turn<'_, W> {
                 let is_good = |it: &Solution| {
                     it.weight >= totals.sums.pairs.weight || totals.counts.excess > 0 || verdicts.has_grants()
                 };
-                if let Some(solution) =
-                    Solution::of::<W>(totals.items(), self.quotas.working_bytes, verdicts, &self.inbox).filter(is_good)
+                if let Some(solution) = Solution::of::<W>(
+                    totals.items(),
+                    self.quotas.working_bytes,
+                    measure.switch_cost,
+                    verdicts,
+                    &self.inbox,
+                )
+                .filter(is_good)
                 {
                     *agenda = Agenda::default();
                     market.adopt(&solution);

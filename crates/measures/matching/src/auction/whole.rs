@@ -17,7 +17,7 @@ use crate::word::{Word, packed};
 /// The states of an edge.
 const PUBLISHED: u8 = 1;
 const CLAIMED: u8 = 2;
-/// A published pair wins ties. It has one part more, where a unit of weight has so many.
+/// A unit of weight has so many parts. A published pair has one more, which wins ties, or else one less than the switch cost.
 const PARTS: i64 = 1 << 20;
 /// What a load and a carrier take while the graph is solved.
 const VERTEX_BYTES: [usize; 2] = [44, 68];
@@ -37,7 +37,11 @@ impl flow::Edge for Offer {
     }
 
     fn value(self) -> i64 {
-        i64::from(self.weight) * PARTS + i64::from(self.state == PUBLISHED)
+        i64::from(self.weight) * PARTS
+    }
+
+    fn is_favoured(self) -> bool {
+        self.state == PUBLISHED
     }
 }
 
@@ -66,7 +70,13 @@ pub struct Solution {
 
 impl Solution {
     /// Solves the graph, unless some of its `items` have not come, or it has too many vertices for `working_bytes`.
-    pub fn of<W: Weight>(items: u64, working_bytes: usize, verdicts: &Verdicts, inbox: &Inbox) -> Option<Self> {
+    pub fn of<W: Weight>(
+        items: u64,
+        working_bytes: usize,
+        switch_cost: u32,
+        verdicts: &Verdicts,
+        inbox: &Inbox,
+    ) -> Option<Self> {
         let (edges, fleets) =
             (|| inbox.read(Side::Right, whole_edges::<W>()), || inbox.read(Side::Right, WHOLE_FLEETS));
         let edge_count = Some(edges().count()).filter(|count| (count + fleets().count()) as u64 == items)?;
@@ -95,7 +105,7 @@ impl Solution {
                 (rooms[carrier], weight) = (rooms[carrier].saturating_sub(1), weight + u64::from(edge.weight.get()));
             }
         }
-        let problem = Problem { starts, offers };
+        let problem = Problem { starts, offers, bonus: (i64::from(switch_cost) * PARTS - 1).max(1) };
         // Loads with pairs go first, and mostly keep them at once.
         let state = |load| problem.offers_of(load).map(|at| problem.offers[at as usize].state).max();
         let in_state = |wanted| (0..load_count as u32).filter(move |&load| state(load) == Some(wanted));
@@ -160,8 +170,9 @@ impl<W: Weight> Market<W> {
             if let [Some(load), Some(carrier)] = slots {
                 self.reserve([load, carrier]);
                 self.confirm([load, carrier], weight);
-                // A search that was cut short can leave a price that its pair would not pay.
-                if self.sides[Side::Right].record(carrier).ask() > scale.value(weight) {
+                // A search that was cut short can leave a price that its pair would not pay. And an eviction can be kept to
+                // the switch cost only by a price that is all that the pair would pay, which the load bids when it is called.
+                if problem.bonus > 1 || self.sides[Side::Right].record(carrier).ask() > scale.value(weight) {
                     self.sides[Side::Left].queues.wanted.set(load);
                 }
             }

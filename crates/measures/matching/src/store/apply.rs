@@ -76,16 +76,22 @@ impl<W: Weight, M: Method> Store<W, M> {
         }
         let slots = self.admit_both(ids, found);
         if let Some(link) = old {
-            self.sums.edges.note(link.weight(), edge_term::<W>(ids, link.weight()), false);
+            self.count_edge(ids, link.weight(), false);
             self.edit_links(slots, |link| link.weight = weight);
         } else {
             Side::BOTH
                 .into_iter()
                 .for_each(|side| self.sides[side].adjacency.add(slots[side], slots[side.other()], weight));
         }
-        self.sums.edges.note(weight.get(), edge_term::<W>(ids, weight.get()), true);
+        self.count_edge(ids, weight.get(), true);
         report(EdgeChange { src: ids[0], dst: ids[1], old: old.map_or(0, Link::weight), new: weight.get() });
         M::inserted(self, slots, found.map(|slot| slot.is_none()), old, weight.get());
+    }
+
+    #[inline]
+    fn count_edge(&mut self, ids: [u64; 2], weight: u32, is_present: bool) {
+        let written = self.unmatched_cost.map_or(weight, |unmatched_cost| unmatched_cost.wrapping_sub(weight));
+        self.sums.edges.note(weight, edge_term::<W>(ids, written), is_present);
     }
 
     #[inline]
@@ -122,7 +128,7 @@ impl<W: Weight, M: Method> Store<W, M> {
 
     #[inline]
     fn note_deleted(&mut self, slots: [Slot; 2], ids: [u64; 2], link: Link<W>, report: &mut impl FnMut(EdgeChange)) {
-        self.sums.edges.note(link.weight(), edge_term::<W>(ids, link.weight()), false);
+        self.count_edge(ids, link.weight(), false);
         report(EdgeChange { src: ids[0], dst: ids[1], old: link.weight(), new: 0 });
         if link.is_paired() {
             M::pair_deleted(self, slots, link.weight());

@@ -95,6 +95,8 @@ pub struct Store<W, M: Method = Sampled> {
     pub here: [Position; 2],
     pub sides: [Vertices<W, M>; 2],
     pub sums: Sums,
+    /// If edges weigh this less their costs. The digest then has the costs.
+    pub unmatched_cost: Option<u32>,
     pub method: M,
     pub mates: Paged<Mate>,
 }
@@ -107,6 +109,7 @@ impl<W: Weight, M: Method> Store<W, M> {
             here: layout.positions(cell),
             sides,
             sums: Sums::default(),
+            unmatched_cost: None,
             method: M::default(),
             mates: Paged::default(),
         }

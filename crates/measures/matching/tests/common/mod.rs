@@ -74,6 +74,14 @@ impl Checked {
         Self { grid, measure, pairs, claims, optimum, summary, graph, unfinished, mail, setup, is_weighted, batch }
     }
 
+    /// A new grid with costs, which only the auction heeds.
+    pub fn with_costs(setup: Setup, unmatched_cost: Option<u32>, switch_cost: u32) -> Self {
+        let plain = Self::with_weights(setup, true);
+        let measure = plain.measure.with_costs(unmatched_cost, switch_cost);
+        let graph = plain.graph.with_costs(unmatched_cost);
+        Self { grid: Lockstep::new(Arc::new(measure.clone())), measure, graph, ..plain }
+    }
+
     /// Runs one job, and checks all that is promised of its result.
     pub fn run(&mut self, updates: &[Update]) -> JobReport {
         self.batch = self.batch.next();

@@ -43,7 +43,7 @@ pub(super) struct VertexEdges {
     batch: u64,
     /// How many it has. An unknown vertex has none.
     degree: u64,
-    /// The heaviest first, and equal ones by the other end's ascending id.
+    /// The heaviest or the cheapest first, and equal ones by the other end's ascending id.
     edges: Vec<Edge>,
 }
 
@@ -54,7 +54,7 @@ pub(super) struct Edge {
     src: u64,
     /// Its other end.
     dst: u64,
-    /// 1 in a graph without weights.
+    /// Its cost in a graph with costs, and 1 in a graph without weights.
     weight: Weight,
 }
 
@@ -92,8 +92,8 @@ pub(super) async fn edges(
     }
     let found = gateway.edges.read(&graph, wanted, EdgesOf { side, vertex, limit, wants_terms: false }).await?;
     let edge = |&Neighbour { id, weight }: &Neighbour| match side {
-        Side::Left => Edge { src: vertex, dst: id, weight: Weight::of(&graph, weight) },
-        Side::Right => Edge { src: id, dst: vertex, weight: Weight::of(&graph, weight) },
+        Side::Left => Edge { src: vertex, dst: id, weight: Weight::of_edge(&graph, weight) },
+        Side::Right => Edge { src: id, dst: vertex, weight: Weight::of_edge(&graph, weight) },
     };
     let (batch, edges) = (found.result.batch, found.neighbours.iter().map(edge).collect());
     Ok(labelled(batch, Json(VertexEdges { batch: batch.0, degree: found.degree, edges })))

@@ -87,7 +87,7 @@ pub(super) async fn explained(
             Side::Left => (vertex, id, pairs_of_right(gateway, graph, batch, id).await?),
             Side::Right => (id, vertex, (Vec::from_iter(pair_of_left(gateway, graph, batch, id).await?), false)),
         };
-        let (weight, price) = (Weight::of(graph, weight), Weight::price(graph, price));
+        let (weight, price) = (Weight::of_edge(graph, weight), Weight::price(graph, price));
         Ok::<_, Error>(Alternative { left, right, weight, price, capacity, held_by, held_by_more })
     };
     let options = try_join_all(found.neighbours.iter().map(option)).await?;

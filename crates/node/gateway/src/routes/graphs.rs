@@ -12,13 +12,14 @@ use roundhouse_protocol::{
     CreateError, CreateGraph, DropAndKeep, DropError, DropGraph, GetGraph, GraphEntry, GraphState, Placing, Refusal,
     Ticket,
 };
-use roundhouse_rounds::Kinds;
+use roundhouse_rounds::{Costs, Kinds};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::Shared;
 use super::extract::{Meant, Params, Segment, Shown};
 use super::quota::checked;
+use super::weight::Weight;
 use crate::error::{Error, ErrorBody};
 use crate::graphs::Graphs;
 use crate::write::Number;
@@ -28,6 +29,14 @@ const DEFINITION_BYTES_MAX: usize = 4 << 10;
 /// Enough for the `placing` of the largest grid. There is memory for one such at a time.
 const LONG_DEFINITION_BYTES_MAX: usize = 32 << 10;
 pub(super) const LOG_TIMEOUT: Duration = Duration::from_secs(8);
+
+/// What a matching strives for.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum Objective {
+    MaxWeight,
+    MinCost,
+}
 
 /// What a graph is to be.
 #[derive(Deserialize, ToSchema)]
@@ -40,6 +49,12 @@ pub(super) struct Definition {
     /// To how many places weights are rounded, with halves to even. Without it, they must be whole.
     #[schema(maximum = 6)]
     decimals: Option<u8>,
+    /// For a matching. With `min_cost`, an edge's `weight` is its cost, and must be given.
+    objective: Option<Objective>,
+    /// With `min_cost`: what a left vertex without a pair costs. Every edge costs less. By default, the most that fits.
+    unmatched_cost: Option<Weight>,
+    /// For a matching: the least gain for which an unclaimed pair is worth undoing.
+    switch_cost: Option<Weight>,
     /// For betweenness: whether an edge leads from its `src` to its `dst` only.
     directed: Option<bool>,
     /// For betweenness: how long a result may be put off to save work, while no reader waits for it.
@@ -89,13 +104,26 @@ pub(super) async fn create_graph(
     let _turn = is_long.then(|| gateway.graphs.long_definition.try_acquire()).transpose().map_err(busy)?;
     let bytes_max = if is_long { LONG_DEFINITION_BYTES_MAX } else { DEFINITION_BYTES_MAX };
     let body = to_bytes(body, bytes_max).await.map_err(unread)?;
-    let Definition { measure, weighted, decimals, directed, refresh_ms, max_bytes, placing } =
-        serde_json::from_slice(&body).map_err(|error| Error::bad_request(format!("{example}: {error}")))?;
+    let Definition {
+        measure,
+        weighted,
+        decimals,
+        objective,
+        unmatched_cost,
+        switch_cost,
+        directed,
+        refresh_ms,
+        max_bytes,
+        placing,
+    } = serde_json::from_slice(&body).map_err(|error| Error::bad_request(format!("{example}: {error}")))?;
+    let [unmatched, switch] = [unmatched_cost, switch_cost].map(|cost| cost.map(|Weight(cost)| cost));
+    let costs = Costs { is_minimised: objective.map(|it| it == Objective::MinCost), unmatched, switch };
     let definition = gateway
         .graphs
         .kinds
-        .define(&measure, weighted)
+        .define(&measure, weighted.or(costs.is_minimised.filter(|&is_minimised| is_minimised)))
         .and_then(|it| it.with_decimals(decimals))
+        .and_then(|it| gateway.graphs.kinds.with_costs(it, costs))
         .and_then(|it| gateway.graphs.kinds.refine(it, directed, refresh_ms.map(|Number(ms)| ms)))
         .map_err(Error::bad_request)?;
     let max_bytes = max_bytes.map(|Number(bytes)| checked(bytes)).transpose()?;
@@ -223,6 +251,12 @@ pub(super) struct Described {
     #[serde(skip_serializing_if = "Option::is_none")]
     decimals: Option<u8>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    objective: Option<Objective>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    unmatched_cost: Option<Weight>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    switch_cost: Option<Weight>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     directed: Option<bool>,
     #[serde(skip_serializing_if = "Option::is_none")]
     refresh_ms: Option<u64>,
@@ -231,10 +265,14 @@ pub(super) struct Described {
 impl Described {
     pub fn new(definition: &roundhouse_rounds::Definition, kinds: &Kinds) -> Self {
         let takes = |field| kinds.takes(&definition.measure, field);
+        let amount = |units| Weight(definition.rules(true).decimal(units));
         Self {
             measure: definition.measure.clone(),
             weighted: definition.is_weighted,
             decimals: definition.decimals,
+            objective: definition.unmatched_cost.map(|_| Objective::MinCost),
+            unmatched_cost: definition.unmatched_cost.map(amount),
+            switch_cost: definition.switch_cost.map(amount),
             directed: takes("directed").then_some(definition.is_directed),
             refresh_ms: takes("refresh_ms").then_some(definition.refresh_ms),
         }

@@ -34,6 +34,9 @@ pub(super) struct MatchingSummary {
     size: u64,
     /// Their total weight, which is `size` in a graph without weights.
     weight: Weight,
+    /// Their total cost, in a graph with costs. Each pair there weighs the `unmatched_cost` less its own.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    cost: Option<Weight>,
     /// How many of them are claimed.
     claimed: u64,
     /// No matching of that graph that keeps the claimed pairs weighs more. It is proved, and at most (2+ε) × `weight`.
@@ -56,6 +59,7 @@ impl MatchingSummary {
             batch: result.batch.0,
             size,
             weight: Weight::of(graph, weight),
+            cost: graph.rules().total_cost(size, weight).map(|cost| Weight::of(graph, cost)),
             claimed,
             upper_bound: Weight::of(graph, upper_bound),
             edges,

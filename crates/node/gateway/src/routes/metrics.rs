@@ -141,6 +141,11 @@ impl Page {
         );
         let help = "No matching that keeps the claimed pairs weighs more than this";
         self.gauges("matching_upper_bound_weight", help, weights(|summary| summary.upper_bound));
+        let costs = summaries.iter().filter_map(|(graph, it)| {
+            let rules = graph.rules();
+            Some((label(&graph.entry.name), rules.decimal(rules.total_cost(it.size, it.weight)?).to_f64()))
+        });
+        self.gauges("matching_cost", "The pairs' total cost, in a graph with costs", costs);
         self.gauges("matching_edges", "The edges of the graph under the matching", each(|summary| summary.edges));
     }
 

@@ -37,7 +37,7 @@ pub(super) struct LeftVertex {
     left: u64,
     /// `null` if it is unmatched.
     right: Option<u64>,
-    /// The pair's weight; `null` if it is unmatched.
+    /// The pair's weight or cost; `null` if it is unmatched.
     weight: Option<Weight>,
     /// Who has claimed the pair; `null` if nobody has.
     owner: Option<u64>,
@@ -72,7 +72,7 @@ pub(super) async fn pair_in(
     let [pair, claim] =
         if has_pairs { first_entries(gateway, graph, batch, side, starts, patience).await? } else { [None; 2] };
     let ((right, weight), owner) = (pair.unzip(), claim.map(|(_, owner)| owner));
-    let weight = weight.map(|stored| Weight::of(graph, stored));
+    let weight = weight.map(|stored| Weight::of_edge(graph, stored as u32));
     Ok(labelled(batch, Json(LeftVertex { batch: batch.0, left: id, right, weight, owner })))
 }
 

@@ -28,7 +28,7 @@ fn parse_line(rules: Rules, line: &[u8]) -> Result<Update, Fault> {
         if matches!(rest, [] | [b',', ..]) { Ok(Some(number)) } else { Err(BAD_NUMBER) }
     };
     let (src, second) = (next_number()?.ok_or("src is missing")?, next_number()?);
-    if rules.decimals.is_some() && op == Op::Insert {
+    if !rules.is_plain() && op == Op::Insert {
         let written = rest.strip_prefix(b",").map(|text| written_weight(rules, text)).transpose()?;
         return rules.shape.update(op, src, second, rules.weight(op, written)?);
     }

@@ -7,16 +7,17 @@ use roundhouse_plan::Cluster;
 use roundhouse_rounds::{ClaimsTable, Definition, Figures, Kind, Layout, Measure};
 
 /// `{"measure": "matching"}`.
-pub struct MatchingKind(pub Method);
+pub struct MatchingKind {
+    usual: Method,
+    /// That of a graph with costs, which the sampled method's bonus for kept pairs would swamp.
+    auction: Method,
+}
 
 impl MatchingKind {
     /// With the method that `cluster` asks for.
     pub fn of(cluster: &Cluster) -> Self {
-        Self(match (cluster.auction, cluster.manual_batches) {
-            (false, _) => Method::Sampled,
-            (true, false) => Method::Auction,
-            (true, true) => Method::ManualAuction,
-        })
+        let auction = if cluster.manual_batches { Method::ManualAuction } else { Method::Auction };
+        Self { usual: if cluster.auction { auction } else { Method::Sampled }, auction }
     }
 }
 
@@ -37,10 +38,16 @@ impl Kind for MatchingKind {
         true
     }
 
+    fn takes(&self, field: &str) -> bool {
+        field == "objective"
+    }
+
     fn build(&self, definition: &Definition, layout: &Layout) -> Arc<dyn Measure> {
+        let has_costs = definition.unmatched_cost.or(definition.switch_cost).is_some();
         Arc::new(
             Matching::new(layout.setup)
-                .by(self.0)
+                .by(if has_costs { self.auction } else { self.usual })
+                .with_costs(definition.unmatched_cost, definition.switch_cost.unwrap_or(0))
                 .weighted(definition.is_weighted)
                 .working_within(layout.working_quota_bytes),
         )

@@ -14,6 +14,7 @@ use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use parking_lot::Mutex;
 use roundhouse_client::{At, Batch, Body, Client, Definition, Graph, Options};
+use roundhouse_model::Rules;
 use roundhouse_workload::Workload;
 use tokio::sync::{mpsc, watch};
 use tokio::task::{JoinSet, spawn_blocking};
@@ -31,10 +32,12 @@ const PATIENCE: Duration = Duration::from_secs(180);
 const REST: Duration = Duration::from_secs(3);
 
 const WEIGHTED_GRAPH: &str = "weighted";
+const GRAPH_WITH_COSTS: &str = "costs";
 
 /// What the clients of a run share.
 #[derive(Clone)]
 pub struct Session {
+    pub rules: Rules,
     pub gateways: Arc<[String]>,
     /// The graph of the matching.
     pub graph: Graph,
@@ -80,7 +83,7 @@ impl Background {
 /// A graph's first load, generated ahead so that only the cluster's work is timed.
 pub struct Load {
     requests: Vec<senders::Request>,
-    pub is_weighted: bool,
+    pub definition: Box<Definition>,
 }
 
 impl Load {
@@ -95,9 +98,12 @@ impl Load {
                 let parts = std::iter::repeat_with(|| workload.load(Body::UPDATES_MAX * 15 / 16));
                 requests.extend(parts.take_while(|part| !part.is_empty()).flat_map(|part| senders::split(&part)));
             }
-            let is_weighted = workloads.iter().any(Workload::is_weighted);
+            let definition = match workloads.iter().find_map(Workload::unmatched_cost) {
+                Some(cost) => Definition { unmatched_cost: Some(u64::from(cost).into()), ..Definition::min_cost() },
+                None => Definition::matching(workloads.iter().any(Workload::is_weighted)),
+            };
             Ok((
-                Self { requests, is_weighted },
+                Self { requests, definition: definition.into() },
                 workloads.into_iter().map(|workload| Box::new(workload) as _).collect(),
             ))
         })
@@ -108,20 +114,24 @@ impl Load {
 impl Session {
     /// Starts watching the results of a cluster's matching: that of `compat`, or of a weighted graph that is
     /// created if it is not there.
-    pub async fn open(gateways: Vec<String>, is_weighted: bool, background: &mut Background) -> Result<Self> {
-        let graph = if is_weighted { WEIGHTED_GRAPH.parse()? } else { Graph::Compat };
+    pub async fn open(gateways: Vec<String>, definition: &Definition, background: &mut Background) -> Result<Self> {
+        let (is_weighted, rules) = (definition.weighted, definition.rules());
+        let name = if rules.unmatched_cost.is_some() { GRAPH_WITH_COSTS } else { WEIGHTED_GRAPH };
+        let graph = if is_weighted { name.parse()? } else { Graph::Compat };
         let client = Client::new(&gateways)?.on(graph);
         if is_weighted {
-            client
-                .create_graph(graph, &Definition::matching(true))
-                .await
-                .context("creating a weighted graph failed")?;
+            client.create_graph(graph, definition).await.context("creating a weighted graph failed")?;
         }
         let first = Seen { matching: client.matching(At::Latest).await?, at: Instant::now() };
         let (publish, newest) = watch::channel(first);
-        let record = Arc::new(Mutex::new(Record { is_weighted, seen: vec![first], ..Record::default() }));
+        let record = Arc::new(Mutex::new(Record {
+            is_weighted,
+            unmatched_cost: rules.unmatched_cost,
+            seen: vec![first],
+            ..Record::default()
+        }));
         background.spawn(results::watch(client, record.clone(), publish));
-        Ok(Self { gateways: gateways.into(), graph, record, newest })
+        Ok(Self { gateways: gateways.into(), graph, rules, record, newest })
     }
 
     /// A client of the matching, with connections of its own.

@@ -79,7 +79,10 @@ async fn send(
             }
         }
         saved.subscribe().wait_for(|saved| saved.through >= after).await?;
-        let receipt = producer.send(session.graph, &updates).await.context("a write failed")?;
+        let receipt = producer
+            .send_body(session.graph, Body::by_rules(&updates, session.rules))
+            .await
+            .context("a write failed")?;
         saved.send_modify(|saved| saved.add(number));
         progress.inc(updates.len() as u64);
         let (updates, abridged) = abridged.map_or((updates, None), |(kept, abridged)| (kept, Some(abridged)));

@@ -67,6 +67,32 @@ pub struct Quality {
     pub bound_tightness: f64,
     /// What heaviest-first greedy gets, over `maximum`. A plain graph has none.
     pub greedy: Option<f64>,
+    /// In a graph with costs: this result's figures, and greedy's.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    costs: Option<[Shortfall; 2]>,
+}
+
+/// A matching of a graph with costs against the best one.
+#[derive(Serialize)]
+struct Shortfall {
+    /// The mean cost of a pair, over the best's.
+    mean_cost: f64,
+    fewer_pairs: u64,
+}
+
+impl Shortfall {
+    /// All pairs together cost less than one load without a pair, so a weight tells both their number and their cost.
+    fn of(weight: u64, maximum: u64, unmatched_cost: u64) -> Self {
+        let size = |weight: u64| weight.div_ceil(unmatched_cost);
+        let mean = |weight| ratio(size(weight) * unmatched_cost - weight, size(weight));
+        Self { mean_cost: mean(weight) / mean(maximum), fewer_pairs: size(maximum) - size(weight) }
+    }
+}
+
+impl Display for Shortfall {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        write!(f, "{:.4} of the best's, with {} fewer pairs", self.mean_cost, self.fewer_pairs)
+    }
 }
 
 impl Quality {
@@ -76,13 +102,22 @@ impl Quality {
         let (weight, maximum) = (weight(result), verified.maxima[sample].1);
         let (quality, bound_tightness) = (ratio(weight, maximum), ratio(whole(result.upper_bound), maximum));
         let greedy = verified.greedy[sample].map(|greedy| ratio(greedy, maximum));
-        Self { batch, size: result.size, weight, maximum, quality, bound_tightness, greedy }
+        let costs = (record.unmatched_cost.zip(verified.greedy[sample]))
+            .map(|(unmatched, greedy)| [weight, greedy].map(|it| Shortfall::of(it, maximum, unmatched.into())));
+        Self { batch, size: result.size, weight, maximum, quality, bound_tightness, greedy, costs }
     }
 }
 
 impl Display for Quality {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
         let Self { batch, quality, bound_tightness, .. } = self;
+        if let Some([own, greedy]) = &self.costs {
+            return write!(
+                f,
+                "batch {batch}: {} pairs at a mean cost of {own}; greedy {greedy}",
+                HumanCount(self.size)
+            );
+        }
         let (weight, maximum) = (HumanCount(self.weight), HumanCount(self.maximum));
         let unit = if self.weight == self.size { "pairs" } else { "in weight" };
         write!(f, "batch {batch}: {weight} of {maximum} {unit}, {quality:.4}; upper_bound {bound_tightness:.3}")?;

@@ -236,6 +236,7 @@ mod tests {
                 batch,
                 size: 1,
                 weight: 1.into(),
+                cost: None,
                 claimed: 0,
                 upper_bound: 1.into(),
                 edges: 1,

@@ -26,8 +26,8 @@ fn rank((left, right, weight): WeightedEdge) -> impl Ord {
 }
 
 impl Tally {
-    pub fn of(read: &EdgeRead, graph: &Graph) -> Self {
-        let listed: FxHashSet<WeightedEdge> = listed(read).collect();
+    pub fn of(read: &EdgeRead, graph: &Graph, unmatched_cost: Option<u32>) -> Self {
+        let listed: FxHashSet<WeightedEdge> = listed(read, unmatched_cost).collect();
         let (last, mut tally) = (listed.iter().copied().map(rank).max(), Self::default());
         let mut count = |edge: WeightedEdge| {
             tally.degree += 1;
@@ -46,8 +46,12 @@ impl Tally {
     }
 }
 
-fn listed(read: &EdgeRead) -> impl Iterator<Item = WeightedEdge> {
-    read.answer.edges.iter().map(|edge| (edge.src, edge.dst, crate::record::whole(edge.weight).try_into().unwrap_or(0)))
+fn listed(read: &EdgeRead, unmatched_cost: Option<u32>) -> impl Iterator<Item = WeightedEdge> {
+    let weight = move |written| unmatched_cost.map_or(written, |it| it.wrapping_sub(written));
+    read.answer
+        .edges
+        .iter()
+        .map(move |edge| (edge.src, edge.dst, crate::record::whole(edge.weight).try_into().map_or(0, weight)))
 }
 
 /// Returns how many reads could be checked: those of a batch that was seen, and of a vertex whose edges are all known.
@@ -67,7 +71,7 @@ pub fn check_edge_reads(record: &Record, shares: &[Share]) -> Result<usize> {
         let is_right = answer.edges.len() == EdgeRead::LIMIT.min(degree as usize)
             && tallies().map(|tally| tally.listed).sum::<usize>() == answer.edges.len()
             && tallies().all(|tally| tally.passed_over == 0)
-            && listed(read).map(rank).is_sorted();
+            && listed(read, record.unmatched_cost).map(rank).is_sorted();
         ensure!(is_right, "at batch {batch}, the heaviest edges of {vertex:?} are not {:?}", answer.edges);
         checked += 1;
     }

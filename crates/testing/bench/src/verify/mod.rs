@@ -161,6 +161,9 @@ fn check_bound(result: &Matching, epsilon: f64) -> Result<()> {
 
 fn check_weight(record: &Record, batch: Batch, sum: u64) -> Result<()> {
     let weight = weight(record.result(batch).expect("only results that were seen are fetched"));
+    let &Matching { size, cost, .. } = record.result(batch).expect("as above");
+    let expected = record.unmatched_cost.map(|unmatched| size * u64::from(unmatched) - sum);
+    ensure!(cost.map(whole) == expected, "batch {batch} claims the cost {cost:?}, but its pairs cost {expected:?}");
     ensure!(weight == sum, "batch {batch} claims the weight {weight}, but its pairs weigh {sum}");
     Ok(())
 }

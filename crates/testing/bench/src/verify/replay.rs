@@ -49,7 +49,8 @@ struct Replay {
 /// Replays the share that `is_own` picks, by the first id of an update. `requests` are in the order of their receipts.
 pub fn replay(record: &Record, requests: &[&Sent], samples: &[Batch], is_own: impl Fn(u64) -> bool) -> Share {
     let (mut requests, mut steps) = (requests.iter().peekable(), record.steps.iter().peekable());
-    let mut replay = Replay { graph: Graph::new(record.is_weighted), ..Replay::default() };
+    let mut replay =
+        Replay { graph: Graph::new(record.is_weighted).with_costs(record.unmatched_cost), ..Replay::default() };
     replay.graph.extend(record.followed_inserts());
     replay.share.tallies = vec![Tally::default(); record.edge_reads.len()];
     let mut reads = FxHashMap::<Batch, Vec<usize>>::default();
@@ -62,7 +63,7 @@ pub fn replay(record: &Record, requests: &[&Sent], samples: &[Batch], is_own: im
         let Replay { graph, share, .. } = &mut replay;
         share.totals.push((graph.edge_count() as u64, graph.digest()));
         for index in reads.remove(&batch).unwrap_or_default() {
-            share.tallies[index] = Tally::of(&record.edge_reads[index], graph);
+            share.tallies[index] = Tally::of(&record.edge_reads[index], graph, record.unmatched_cost);
         }
         if samples.contains(&batch) {
             let (edges, capacities) = (graph.weighted_edges().collect(), graph.capacities().collect());

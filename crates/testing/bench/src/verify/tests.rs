@@ -18,6 +18,7 @@ fn seen(batch: u64, edges: &[Pair], pairs: &[Pair]) -> Seen {
     let (graph_digest, matching_digest) = (digest(edges.iter().copied()), digest(pairs.iter().copied()));
     let (edges, size) = (edges.len() as u64, pairs.len() as u64);
     let matching = Matching {
+        cost: None,
         batch: Batch(batch),
         size,
         weight: size.into(),

@@ -11,6 +11,7 @@ use crate::{Edge, WeightedEdge};
 #[derive(Clone, Debug, Default)]
 pub struct Graph {
     is_weighted: bool,
+    unmatched_cost: Option<u32>,
     by_left: BTreeMap<Edge, u32>,
     /// The same edges, as (right, left).
     by_right: BTreeSet<Edge>,
@@ -23,6 +24,12 @@ impl Graph {
     /// An empty graph, with weights or without.
     pub fn new(is_weighted: bool) -> Self {
         Self { is_weighted, ..Self::default() }
+    }
+
+    /// The same if each edge weighs an `unmatched_cost` less its own. Its digest then has the costs.
+    #[must_use]
+    pub fn with_costs(self, unmatched_cost: Option<u32>) -> Self {
+        Self { unmatched_cost, ..self }
     }
 
     /// Applies one update. Claims and releases change nothing here.
@@ -54,7 +61,7 @@ impl Graph {
     }
 
     fn term(&self, left: u64, right: u64, weight: u32) -> u64 {
-        edge_digest((left, right), self.is_weighted.then_some(weight))
+        edge_digest((left, right), self.is_weighted.then_some(self.unmatched_cost.map_or(weight, |it| it - weight)))
     }
 
     fn insert(&mut self, left: u64, right: u64, weight: u32) {

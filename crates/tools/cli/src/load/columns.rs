@@ -5,7 +5,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use roundhouse_client::{Definition, Op};
-use roundhouse_model::Shape;
+use roundhouse_model::{Rules, Shape};
 
 use super::input::{Heading, Table};
 use super::layout::Layout;
@@ -28,7 +28,7 @@ pub struct Choice {
     /// The column of owners, in a file whose rows are claims. `matching --claims` then says which were granted.
     #[arg(long, value_name = "COLUMN", requires = "dst", conflicts_with_all = ["op", "weight", "delete"])]
     owner: Option<String>,
-    /// The column of weights. [default: one named weight, or the only other numbers if their name is like price or minutes]
+    /// The column of weights or costs. [default: one named weight, or the only other numbers if their name is like price or minutes]
     #[arg(long, value_name = "COLUMN")]
     weight: Option<String>,
     /// The column that says insert, delete, delete_left and so on. [default: one named op, operation or action]
@@ -65,6 +65,7 @@ impl Choice {
         let mut layout = Layout {
             shape: definition.rules().shape,
             decimals: definition.decimals,
+            unmatched_cost: definition.rules().unmatched_cost,
             mark: Default::default(),
             usual_op: if self.delete { Op::Delete } else { Op::Insert },
             src: src?.unwrap_or_default(),
@@ -103,7 +104,12 @@ impl Choice {
             (layout.capacity, layout.owner) = (spare.named(Role::Capacity)?, spare.named(Role::Owner)?);
         }
         if layout.weight.is_none() && !self.delete {
-            layout.weight = spare.weight(layout.shape)?;
+            layout.weight = spare.weight(layout.rules())?;
+            ensure!(
+                layout.weight.is_some() || layout.unmatched_cost.is_none() || layout.op.is_some(),
+                "the graph has costs, so choose their column with --weight: {}",
+                offer(heading)
+            );
         }
         if !self.delete {
             let lacks_weights = layout.weight.is_none() && layout.shape != Shape::Bipartite;
@@ -117,6 +123,10 @@ impl Choice {
     fn guess_ends(&self, layout: &mut Layout, spare: &mut Spare) -> Result<()> {
         use Role::{Capacity, Dst, Gain, Length, Other, Src, Weight};
         let heading = spare.table.heading();
+        ensure!(
+            !spare.table.may_be_matrix(),
+            "it may be a matrix. If its rows are edges, add --header false. Write a matrix as one row for each edge, or in Matrix Market's coordinate form"
+        );
         let is_plain = layout.op.is_none() && layout.weight.is_none() && !self.delete;
         // Every line may end in a delimiter.
         let mut columns = &spare.columns[..];
@@ -238,15 +248,15 @@ impl<'a> Spare<'a> {
     }
 
     /// Takes the column of weights. If one were passed over, every weight would be 1.
-    fn weight(&mut self, shape: Shape) -> Result<Option<usize>> {
+    fn weight(&mut self, rules: Rules) -> Result<Option<usize>> {
         let heading = self.table.heading();
-        let usual = match shape {
+        let usual = match rules.shape {
             _ if matches!(heading, Heading::Updates) => {
                 return Ok(self.columns.iter().map(|it| it.0).find(|&at| at == 3));
             }
             Shape::Bipartite => return Ok(None),
-            Shape::WeightedBipartite => Role::Gain,
-            Shape::Undirected | Shape::Directed => Role::Length,
+            Shape::WeightedBipartite if rules.unmatched_cost.is_none() => Role::Gain,
+            _ => Role::Length,
         };
         if let weight @ Some(_) = self.named(Role::Weight)? {
             return Ok(weight);
@@ -262,6 +272,7 @@ impl<'a> Spare<'a> {
         match Vec::from_iter(self.columns.iter().copied().filter(may_be_weight))[..] {
             [] => Ok(None),
             [(column, role)] if role == usual || self.is_padding(column) => Ok(Some(column)),
+            _ if rules.unmatched_cost.is_some() => Ok(None),
             ref found => bail!(
                 "the graph has weights, which may be in {}: choose with --weight, or make every weight 1 with --ignore {}",
                 Vec::from_iter(found.iter().map(|&(column, _)| heading.name(column))).join(" or "),

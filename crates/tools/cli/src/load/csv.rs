@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 
+use super::first_line;
 use super::formats::{Format, Opening};
 use super::input::{Field, Heading, Table};
 use super::layout::Layout;
@@ -56,6 +57,7 @@ pub struct CsvTable {
     /// The outcome of reading the first row, which is done early so that it can be sampled.
     first: Option<Result<bool>>,
     trusts_quotes: bool,
+    may_be_matrix: bool,
     has_short_rows: bool,
     chosen: Vec<usize>,
     /// The columns that have a number in every row.
@@ -69,7 +71,12 @@ impl CsvTable {
             Some(opening) => (opening.heading(), Delimiter::Spaces),
             None => preamble::read(&mut lines, dialect)?,
         };
+        let may_be_matrix = opening.is_none()
+            && matches!(heading, Heading::Bare(_))
+            && preamble::may_look_ahead(&lines, dialect)
+            && first_line::may_be_matrix(&mut lines, delimiter);
         let mut table = Self {
+            may_be_matrix,
             lines,
             line: Vec::new(),
             opening,
@@ -152,6 +159,10 @@ impl Table for CsvTable {
 
     fn sample(&self, column: usize) -> Option<String> {
         Some(String::from_utf8_lossy(self.row.get(column).unwrap_or_default()).into()).filter(|_| self.row_count > 0)
+    }
+
+    fn may_be_matrix(&self) -> bool {
+        self.may_be_matrix
     }
 
     fn select(&mut self, layout: &Layout) -> Result<()> {

@@ -1,52 +1,70 @@
-//! A first line of numbers that is no edge: the labels that pandas gives to columns, or the counts of vertices and edges.
-//!
-//! Either could be an edge, so only the rows after it can tell.
+//! First lines that have two readings: the labels that pandas gives to columns, the counts of vertices and edges, a row
+//! without numbers, and a small matrix.
+
+use std::ops::Range;
 
 use anyhow::{Result, ensure};
 
 use super::lines::Lines;
+use super::names::{Role, is_placeholder};
 use super::preamble::is_no_row;
 use super::record::Delimiter;
 
-/// How many lines are compared with what may be labels.
+/// How many lines are searched for the next few rows.
 const SAMPLE_LINES: usize = 1_000;
 /// How many lines are held in memory to see if the first one counts them.
 const COUNTED_LINES_MAX: usize = 1_000_000;
 
-/// Fails if the rows after the next line, which has `fields`, suggest that it is not one of them.
-pub fn ensure_edge(lines: &mut Lines, fields: &[String], delimiter: Delimiter) -> Result<()> {
-    let number = lines.number + 1;
+/// Fails if `fields`, those of the line `number`, may be the labels of columns as well as an edge. Later rows cannot tell.
+pub fn ensure_no_labels(number: usize, fields: &[String]) -> Result<()> {
+    let labels = &fields[usize::from(fields[0].is_empty())..];
     ensure!(
-        !are_labels(lines, fields, delimiter),
+        labels.len() < 2 || labels.iter().zip(0..).any(|(label, at)| *label != at.to_string()),
         "line {number} looks like the numbers that pandas gives to columns without names. \
          If it is, add --header true --src 0 --dst 1. If it is an edge, add --header false"
-    );
-    ensure!(
-        !are_counts(lines, fields, delimiter),
-        "line {number} looks like the counts of vertices and edges. \
-         If it is, add --header true. If it is an edge, add --header false"
     );
     Ok(())
 }
 
-/// A graph with the edge 0,1 has other small ids, and one with the weight 2 other small weights.
-fn are_labels(lines: &mut Lines, fields: &[String], delimiter: Delimiter) -> bool {
-    let has_index = fields[0].is_empty();
-    let labels = &fields[usize::from(has_index)..];
-    if labels.len() < 2 || labels.iter().zip(0..).any(|(label, at)| *label != at.to_string()) {
-        return false;
-    }
-    let rows = Vec::from_iter(later_rows(lines, delimiter, SAMPLE_LINES));
-    let ids_are_from = |least: f64| rows.iter().all(|row| row.iter().take(2).all(|&id| id >= least));
-    let are_heavy = rows.iter().all(|row| row.get(2).is_some_and(|&weight| weight >= 20.));
-    has_index || rows.len() > 1 && (ids_are_from(10.) || ids_are_from(1.) && are_heavy)
+/// Fails if the rows after the next line, which has `fields`, suggest that it counts them.
+pub fn ensure_no_counts(lines: &mut Lines, fields: &[String], delimiter: Delimiter) -> Result<()> {
+    ensure!(
+        !are_counts(lines, fields, delimiter),
+        "line {} looks like the counts of vertices and edges. \
+         If it is, add --header true. If it is an edge, add --header false",
+        lines.number + 1
+    );
+    Ok(())
+}
+
+/// Fails if `fields`, which are no numbers, may be a row all the same, as `TBD,TBD` and `A1,B2` are. `V1,V2` is a header.
+pub fn ensure_names(number: usize, fields: &[String]) -> Result<()> {
+    let names = || fields.iter().map(String::as_str).filter(|field| !field.is_empty());
+    let stems = || names().map(|name| name.trim_end_matches(|c: char| c.is_ascii_digit()));
+    let are_ids = names().zip(stems()).all(|(name, stem)| name.len() > stem.len() && Role::of(stem) == Role::Other)
+        && names().zip(stems()).any(|(name, stem)| Some(stem) != stems().next() || name.len() > stem.len() + 1);
+    let has_role = names().any(|name| !matches!(Role::of(name), Role::Other | Role::Index));
+    ensure!(
+        has_role || !(are_ids || names().any(|name| is_placeholder(name.as_bytes()))),
+        "line {number} has no numbers, but looks like a row and not like the names of columns. \
+         If it is the header, add --header true. If it is a row, add --header false"
+    );
+    Ok(())
+}
+
+/// Whether the rows that are left are three of three numbers, or begin with only zeros and ones.
+pub fn may_be_matrix(lines: &mut Lines, delimiter: Delimiter) -> bool {
+    let rows = Vec::from_iter(rows_in(lines, delimiter, 0..SAMPLE_LINES));
+    let values = || rows.iter().flatten();
+    let is_square = rows.len() == 3 && rows.iter().all(|row| row.len() == 3) && !values().any(|value| value.is_nan());
+    is_square || rows.len() > 1 && values().all(|&value| value == 0. || value == 1.)
 }
 
 /// Whether the line is `n m`, and either m rows with ids up to n follow it, or rows with a third field.
 pub fn are_counts(lines: &mut Lines, fields: &[String], delimiter: Delimiter) -> bool {
-    let (Delimiter::Spaces, [vertices, edges]) = (delimiter, fields) else { return false };
+    let [vertices, edges] = fields else { return false };
     let (Ok(vertices), Ok(edges)) = (vertices.parse::<u32>(), edges.parse::<usize>()) else { return false };
-    if later_rows(lines, delimiter, SAMPLE_LINES).take(2).filter(|row| row.len() == 3).count() == 2 {
+    if rows_in(lines, delimiter, 1..SAMPLE_LINES).take(2).filter(|row| row.len() == 3).count() == 2 {
         return true;
     }
     let mut count = 0;
@@ -54,16 +72,17 @@ pub fn are_counts(lines: &mut Lines, fields: &[String], delimiter: Delimiter) ->
         count += 1;
         count <= edges && row.iter().take(2).all(|&id| id <= vertices.into())
     };
-    (2..COUNTED_LINES_MAX).contains(&edges)
-        && later_rows(lines, delimiter, COUNTED_LINES_MAX).all(fits)
-        && count == edges
+    edges >= 2
+        && rows_in(lines, delimiter, 1..COUNTED_LINES_MAX).all(fits)
+        && (count == edges || lines.look_ahead(COUNTED_LINES_MAX).is_some())
 }
 
-/// The rows in so many lines after the next, with NaN for what is no number.
-fn later_rows(lines: &mut Lines, delimiter: Delimiter, count: usize) -> impl Iterator<Item = Vec<f64>> {
-    let rows = (1..=count).map_while(|at| lines.look_ahead(at)).filter(|line| !is_no_row(line.as_bytes()));
+/// The rows in these lines, of which the next is 0, with NaN for what is no number.
+fn rows_in(lines: &mut Lines, delimiter: Delimiter, range: Range<usize>) -> impl Iterator<Item = Vec<f64>> {
+    let rows = range.map_while(|at| lines.look_ahead(at)).filter(|line| !is_no_row(line.as_bytes()));
     rows.map(move |line| {
         let fields = line.split(char::from(delimiter.byte())).filter(|field| !field.is_empty());
-        fields.map(|field| field.trim().parse().unwrap_or(f64::NAN)).collect()
+        // A fourth field is enough to show that there are over three.
+        fields.take(4).map(|field| field.trim().parse().unwrap_or(f64::NAN)).collect()
     })
 }

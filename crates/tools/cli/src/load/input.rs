@@ -27,6 +27,10 @@ pub trait Table {
     fn heading(&self) -> &Heading;
     /// The first row's value as text, unless there is no row, or the column has neither text nor numbers.
     fn sample(&self, column: usize) -> Option<String>;
+    /// Whether it has the form of a dense matrix, as well as that of a list of edges.
+    fn may_be_matrix(&self) -> bool {
+        false
+    }
     /// Says which columns will be asked for. It is called once, before the first row.
     fn select(&mut self, layout: &Layout) -> Result<()>;
     /// Moves to the next row, if there is one.

@@ -13,6 +13,7 @@ use super::watch::Watched;
 pub struct Layout {
     pub shape: Shape,
     pub decimals: Option<u8>,
+    pub unmatched_cost: Option<u32>,
     pub mark: DecimalMark,
     /// What a row does if there is no column to say so.
     pub usual_op: Op,
@@ -26,6 +27,10 @@ pub struct Layout {
 }
 
 impl Layout {
+    pub fn rules(&self) -> Rules {
+        Rules { shape: self.shape, decimals: self.decimals, unmatched_cost: self.unmatched_cost }
+    }
+
     pub fn columns(&self) -> impl Iterator<Item = usize> {
         [self.op, Some(self.src), self.dst, self.weight, self.capacity, self.owner].into_iter().flatten()
     }
@@ -34,6 +39,7 @@ impl Layout {
     pub fn describe(&self, heading: &Heading, graph: Graph) -> String {
         let (kind, [src, dst]) = match self.shape {
             Shape::Bipartite => ("a matching without weights", ["left", "right"]),
+            _ if self.unmatched_cost.is_some() => ("a matching with costs", ["left", "right"]),
             Shape::WeightedBipartite => ("a matching with weights", ["left", "right"]),
             Shape::Undirected => ("an undirected graph with weights", ["one end", "the other"]),
             Shape::Directed => ("a directed graph with weights", ["the start", "the end"]),
@@ -47,7 +53,7 @@ impl Layout {
             (self.op, "the op"),
             (Some(self.src), src),
             (self.dst, dst),
-            (self.weight, "the weight"),
+            (self.weight, if self.unmatched_cost.is_some() { "the cost" } else { "the weight" }),
             (self.capacity, "the capacity"),
             (self.owner, "the owner"),
         ];
@@ -104,7 +110,7 @@ impl Layout {
             self.mark.check(written)?;
         }
         let weight = match op {
-            Op::Insert => weight(Rules { shape: self.shape, decimals: self.decimals }, written, has_decimal_point)?,
+            Op::Insert => weight(self.rules(), written, has_decimal_point)?,
             _ => number("weight", self.weight)?,
         };
         if op == Op::Insert && written.is_none() && self.weight.is_some() && self.shape != Shape::Bipartite {

@@ -88,7 +88,7 @@ impl Load {
         let outcome = async {
             let definition = sender.stop.unless(prepare(&client, &self.source)).await??;
             sender
-                .send_all(self.source.start(definition.clone(), progress.clone()), definition.decimals)
+                .send_all(self.source.start(definition.clone(), progress.clone()), definition.rules())
                 .await
                 .map(|()| definition)
         };

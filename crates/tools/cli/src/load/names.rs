@@ -7,6 +7,9 @@ use roundhouse_model::op_named;
 /// Words that add nothing to a name: `FromNodeId` is `from`.
 const FILLERS: &[&str] = &["id", "node", "vertex", "stop", "station", "location", "edge"];
 
+/// The rest of a longer name says nothing more, and its words could take many times its size.
+const NAME_BYTES_MAX: usize = 1024;
+
 /// What a column's name says that it holds.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Role {
@@ -30,7 +33,7 @@ pub enum Role {
 
 impl Role {
     pub fn of(name: &str) -> Self {
-        let name = name.to_snake_case();
+        let name = name[..name.floor_char_boundary(NAME_BYTES_MAX)].to_snake_case();
         let words = Vec::from_iter(name.split_terminator('_').filter(|word| !FILLERS.contains(word)));
         match words[..] {
             ["src" | "source" | "from" | "left" | "origin" | "load" | "pu"] => Self::Src,
@@ -80,6 +83,11 @@ pub fn is_among(text: &[u8], words: &[&str]) -> bool {
 
 pub fn is_missing(text: &[u8]) -> bool {
     is_among(text, &["", "-", "na", "n/a", "#n/a", "nan", "null", "none", "\\n"])
+}
+
+/// Whether `text` stands for a value that is not known.
+pub fn is_placeholder(text: &[u8]) -> bool {
+    is_missing(text) || is_among(text, &["tbd", "tba", "tbc", "?", "??", "???", "unknown", "pending", "missing"])
 }
 
 /// Whether a column that has `sample` may hold numbers: it has a digit and is no date, or it stands for a missing value.

@@ -93,7 +93,9 @@ pub fn weight(rules: Rules, field: Option<Field>, has_decimal_point: bool) -> Re
             Err(error) if decimal(field).is_some_and(|number| number.places_needed() > 0) => {
                 bail!("{error}. For fractions, create the graph with --decimals")
             }
-            number => number.map(Some),
+            number => rules
+                .weight(Op::Insert, Some(number?.into()))
+                .map_err(|fault| anyhow!("weight is {field}, and {fault}")),
         };
     }
     let advice = || format!("weight is {field}: write it like 1234.5, with no unit, sign or mark between thousands");

@@ -50,9 +50,15 @@ pub fn read(lines: &mut Lines, dialect: &Dialect) -> Result<(Heading, Delimiter)
     let delimiter = dialect.delimiter_of(&line);
     let fields = delimiter.split(&line);
     ensure!(!fields.is_empty(), "line {}: a quote is not closed within the file's first row", lines.number + 1);
-    // A pipe's first row must not wait for later ones.
-    if dialect.header.is_none() && !lines.may_be_cut && !dialect.no_final_newline {
-        first_line::ensure_edge(lines, &fields, delimiter)?;
+    // pandas writes no comments.
+    if dialect.header.is_none() && comment.is_empty() {
+        first_line::ensure_no_labels(lines.number + 1, &fields)?;
+    }
+    if dialect.header.is_none() && is_header(&fields) {
+        first_line::ensure_names(lines.number + 1, &fields)?;
+    }
+    if may_look_ahead(lines, dialect) {
+        first_line::ensure_no_counts(lines, &fields, delimiter)?;
     }
     if dialect.header == Some(true) && first_line::are_counts(lines, &fields, delimiter) {
         lines.skip(1)?;
@@ -71,6 +77,11 @@ pub fn read(lines: &mut Lines, dialect: &Dialect) -> Result<(Heading, Delimiter)
         names.map_or(Heading::Bare(fields.len()), Heading::Names)
     };
     Ok((heading, delimiter))
+}
+
+/// Whether later rows may be asked what the first one is. A pipe's first row must not wait for them.
+pub fn may_look_ahead(lines: &Lines, dialect: &Dialect) -> bool {
+    dialect.header.is_none() && !lines.may_be_cut && !dialect.no_final_newline
 }
 
 fn is_empty_cells(line: &str) -> bool {

@@ -7,6 +7,7 @@ use std::collections::hash_map::Entry;
 
 use anyhow::{Context, Result, bail, ensure};
 use roundhouse_client::{Op, Update};
+use roundhouse_model::{Rules, Shape};
 use rustc_hash::FxHashMap;
 
 /// Which of an edge's weights counts.
@@ -22,20 +23,21 @@ pub enum Rule {
 /// The weight that each edge has so far.
 pub struct Repeats {
     rule: Option<Rule>,
-    is_undirected: bool,
+    rules: Rules,
     /// Ends as bytes need no padding, so that an entry takes 20 bytes and not 24.
     weights: FxHashMap<[[u8; 8]; 2], u32>,
 }
 
 impl Repeats {
-    pub fn new(rule: Option<Rule>, is_undirected: bool) -> Self {
-        Self { rule, is_undirected, weights: FxHashMap::default() }
+    pub fn new(rule: Option<Rule>, rules: Rules) -> Self {
+        Self { rule, rules, weights: FxHashMap::default() }
     }
 
     /// Gives `insert` the weight that its edge has after it. So rows are sent as they come, and a second load changes nothing.
     pub fn settle(&mut self, insert: &mut Update) -> Result<()> {
-        let Update { src, dst, weight: new, .. } = *insert;
-        let ends = if self.is_undirected { [src.min(dst), src.max(dst)] } else { [src, dst] };
+        let (Update { src, dst, .. }, is_capacity) = (*insert, insert.op == Op::Capacity);
+        let rules = Rules { unmatched_cost: self.rules.unmatched_cost.filter(|_| !is_capacity), ..self.rules };
+        let (new, ends) = (rules.written(insert.weight), <[u64; 2]>::from(rules.shape.ordered(src, dst)));
         let weight = match self.weights.entry(ends.map(u64::to_le_bytes)) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(place) => {
@@ -43,7 +45,6 @@ impl Repeats {
                 return Ok(());
             }
         };
-        let is_capacity = insert.op == Op::Capacity;
         let old = *weight;
         *weight = match self.rule {
             Some(Rule::Min) => old.min(new),
@@ -57,13 +58,18 @@ impl Repeats {
             None if old != new => bail!(
                 "the edge {src},{dst} has the weight {new} here, and {old} in an earlier row{}. \
                  Say which counts with --repeats min, max, sum, first or last",
-                if self.is_undirected { " (the graph is not directed, so both directions are one edge)" } else { "" }
+                if rules.shape == Shape::Undirected {
+                    " (the graph is not directed, so both directions are one edge)"
+                } else {
+                    ""
+                }
             ),
             Some(Rule::Last) | None => new,
         };
         let most = Update::CAPACITY_MAX;
         ensure!(!is_capacity || *weight <= most, "the vertex's capacities add up to over {most}");
-        insert.weight = *weight;
+        ensure!(rules.unmatched_cost.is_none_or(|it| *weight < it), "the edge's costs add up to the unmatched cost");
+        insert.weight = rules.written(*weight);
         Ok(())
     }
 }

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail};
 use indicatif::{HumanCount, ProgressBar};
 use roundhouse_client::{Body, Claim, Client, Error, Graph, Op, Producer, Receipt, Update};
+use roundhouse_model::{Rules, Shape};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::mpsc::Receiver;
 use tokio::time::timeout;
@@ -37,7 +38,7 @@ pub struct Sender {
     producer: Producer,
     graph: Graph,
     /// Those of the graph, in whose smallest unit the rows have their weights.
-    decimals: Option<u8>,
+    rules: Rules,
     progress: ProgressBar,
     started: Instant,
     pub stop: Stop,
@@ -53,12 +54,12 @@ impl Sender {
         // This may be the second run of a load that was killed with a request on its way.
         let producer = producer.taking_over();
         let stop = Stop([signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?]);
-        Ok(Self { producer, graph, decimals: None, progress, started: Instant::now(), stop, report })
+        Ok(Self { producer, graph, rules: Shape::Bipartite.into(), progress, started: Instant::now(), stop, report })
     }
 
     /// Sends every update up to the first error. A request takes whatever has been read, so a slow pipe is not held up.
-    pub async fn send_all(&mut self, mut rows: Receiver<Result<Row>>, decimals: Option<u8>) -> Result<()> {
-        self.decimals = decimals;
+    pub async fn send_all(&mut self, mut rows: Receiver<Result<Row>>, rules: Rules) -> Result<()> {
+        self.rules = rules;
         if let Some(doubt) = self.report.in_doubt.clone() {
             let mut request = Vec::new();
             while request.len() < doubt.rows {
@@ -86,7 +87,7 @@ impl Sender {
             return Ok(());
         }
         let (outcome, signalled) = {
-            let mut request = pin!(post(&mut self.producer, self.graph, &updates, self.decimals));
+            let mut request = pin!(post(&mut self.producer, self.graph, &updates, self.rules));
             match self.stop.unless(&mut request).await {
                 Ok(outcome) => (Some(outcome), Ok(())),
                 Err(signal) => (timeout(GRACE, request).await.ok(), Err(signal)),
@@ -117,14 +118,9 @@ impl Sender {
 }
 
 /// Sends one request. A file's rows are all claims, or none is.
-async fn post(
-    producer: &mut Producer,
-    graph: Graph,
-    updates: &[Update],
-    decimals: Option<u8>,
-) -> Result<Receipt, Error> {
+async fn post(producer: &mut Producer, graph: Graph, updates: &[Update], rules: Rules) -> Result<Receipt, Error> {
     if updates[0].op != Op::Claim {
-        return producer.send_body(graph, Body::with_decimals(updates, decimals)).await;
+        return producer.send_body(graph, Body::by_rules(updates, rules)).await;
     }
     let claims = updates.iter().map(|update| Claim { left: update.src, right: update.dst, owner: update.owner });
     producer.import_claims(graph, &Vec::from_iter(claims)).await

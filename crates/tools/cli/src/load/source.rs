@@ -9,7 +9,7 @@ use tokio::sync::mpsc;
 
 use super::columns::Choice;
 use super::csv::Dialect;
-use super::input::{self, Table};
+use super::input::{self, Heading, Table};
 use super::layout::Layout;
 use super::repeats::{Repeats, Rule};
 use super::watch::ensure_same_order;
@@ -90,7 +90,7 @@ impl Source {
 
     /// The decimals that a new graph needs for the file's weights. A pipe cannot be read twice, and gets none.
     pub fn decimals_needed(&self, definition: &Definition) -> Option<u8> {
-        if !definition.weighted || self.file.as_os_str() == "-" || !self.file.is_file() {
+        if !definition.weighted || !self.can_be_read_twice() {
             return None;
         }
         let mut table = input::open(&self.file, &self.dialect, &ProgressBar::hidden()).ok()?;
@@ -162,8 +162,31 @@ impl Source {
         }
         let layout = self.choice.layout(&*table, definition)?;
         table.select(&layout)?;
+        self.ensure_no_late_weights(&layout, table.heading())?;
         say(layout.describe(table.heading(), self.graph));
         self.read_rows(&mut *table, &layout, progress, take)
+    }
+
+    /// Fails if an ignored column has weights after some text such as `TBD`. The rows before those would be saved with 1.
+    fn ensure_no_late_weights(&self, layout: &Layout, heading: &Heading) -> Result<()> {
+        let watched = Vec::from_iter(layout.watched.iter().filter(|it| it.may_be_weights));
+        let Some(at) = watched.first().map(|it| it.column + 1) else { return Ok(()) };
+        ensure!(
+            self.can_be_read_twice(),
+            "{} may hold weights in later rows: add --weight {at}, or make every weight 1 with --ignore {at}",
+            heading.name(at - 1)
+        );
+        let mut table = input::open(&self.file, &self.dialect, &ProgressBar::hidden())?;
+        table.select(layout)?;
+        // Damage is left for the load itself to name.
+        while table.advance().unwrap_or(false) {
+            watched.iter().try_for_each(|column| column.check_weights(&*table))?;
+        }
+        Ok(())
+    }
+
+    fn can_be_read_twice(&self) -> bool {
+        self.file.as_os_str() != "-" && self.file.is_file()
     }
 
     fn read_rows(
@@ -223,7 +246,7 @@ impl Source {
             "its rows name their own ops and apply in order, so --repeats does not apply"
         );
         Ok(((is_table_of_weights || layout.usual_op == Op::Capacity) && self.repeats != Some(Rule::Last))
-            .then(|| Repeats::new(self.repeats, layout.is_undirected())))
+            .then(|| Repeats::new(self.repeats, layout.rules())))
     }
 }
 

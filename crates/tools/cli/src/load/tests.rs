@@ -79,7 +79,7 @@ fn capacities_claims_and_releases_come_from_lines_or_from_columns() {
 fn other_files_are_refused_before_any_row() {
     check(&[
         ("", ",a,b\n0,1,2\n", "! choose columns with --src and --dst: it has ``, `a`, `b`"),
-        ("", "0,1,2\n", "! choose columns with --src and --dst: it has no header, and the columns 1 to 3"),
+        ("", "5,1,2\n", "! choose columns with --src and --dst: it has no header, and the columns 1 to 3"),
         ("", ",load\n0,12\n", "! choose columns with --src and --dst: it has ``, `load`"),
         ("--src a --dst 3", "a,b\n1,2\n", "! there is no column `3`: it has `a`, `b`"),
         ("--delete", "insert,1,2\n", "! its rows name their own ops, so --delete does not apply"),
@@ -307,7 +307,8 @@ fn no_row_goes_missing_unnoticed() {
         ("", "note,src,dst\n\",1,40\n\",2,41\n", "! line 2: a quote is closed only in line 3"),
         ("", "a,b\nx,y\n1,2\n", "! line 2: src is `x`"),
         ("", "1 000;2 000\n3;4\n", "! line 1: src is `1 000`"),
-        ("", "#N/A,#N/A\n#12,40\n", "! line 2: src is `#12`"),
+        ("", "#N/A,#N/A\n#12,40\n", "! line 1 has no numbers"),
+        ("", "a,b\n#12,40\n", "! line 2: src is `#12`"),
         ("", "p edge 3 2\ne 1 2\n", "insert,1,2 ! it announces 2 rows, and has 1"),
         (
             "",
@@ -414,7 +415,7 @@ fn a_delete_that_is_a_flag_a_letter_or_a_sign_is_not_saved_as_an_insert() {
 #[test]
 fn weights_that_begin_with_text_are_not_passed_over() {
     let text = "src,dst,rate\n1,2,TBD\n1,3,900\n";
-    check_starts(&[(BIDS, text, "insert,1,2 ! line 3: `rate` seems to hold weights: add --weight 3")]);
+    check_starts(&[(BIDS, text, "! line 3: `rate` seems to hold weights: add --weight 3")]);
     check(&[
         (&format!("{BIDS} --weight 3 --skip-bad-rows"), text, "insert,1,3,900"),
         ("", text, "insert,1,2 insert,1,3"),
@@ -423,12 +424,18 @@ fn weights_that_begin_with_text_are_not_passed_over() {
 }
 
 #[test]
-fn a_first_line_of_labels_or_counts_is_told_from_an_edge_by_the_rows_after_it() {
+fn a_first_line_that_may_be_labels_or_counts_is_not_taken_for_an_edge() {
     let (labelled, counted, weighted) = ("0,1\n12,40\n13,41\n", "3 2\n0 1\n1 2\n", "3 2\n1 2 5\n2 3 6\n");
     check_starts(&[
         ("", labelled, "! line 1 looks like the numbers that pandas"),
         (BIDS, "0,1,2\n1,2,50\n3,4,60\n", "! line 1 looks like the numbers that pandas"),
         ("--src 2 --dst 3", ",0,1\n0,1,2\n", "! line 1 looks like the numbers that pandas"),
+        ("", "0,1\n1,2\n3,4\n", "! line 1 looks like the numbers that pandas"),
+        ("--no-final-newline", "0 1\n", "! line 1 looks like the numbers that pandas"),
+        (ROUTES, "0,1,2\n1,2,7\n2,3,30\n", "! line 1 looks like the numbers that pandas"),
+        (ROUTES, &counted.replace(' ', ","), "! line 1 looks like the counts"),
+        (ROUTES, &weighted.replace(' ', "\t"), "! line 1 looks like the counts"),
+        ("", &format!("9 5000000\n{}", "1 2\n".repeat(1_000_001)), "! line 1 looks like the counts"),
         (ROUTES, counted, "! line 1 looks like the counts"),
         (ROUTES, weighted, "! line 1 looks like the counts"),
     ]);
@@ -437,8 +444,7 @@ fn a_first_line_of_labels_or_counts_is_told_from_an_edge_by_the_rows_after_it() 
         ("--header false", labelled, "insert,0,1 insert,12,40 insert,13,41"),
         ("--header true", counted, "insert,0,1 insert,1,2"),
         ("--graph routes --header true", weighted, "insert,1,2,5 insert,2,3,6"),
-        ("", "0,1\n1,2\n3,4\n", "insert,0,1 insert,1,2 insert,3,4"),
-        (ROUTES, "0,1,2\n1,2,7\n2,3,30\n", "insert,0,1,2 insert,1,2,7 insert,2,3,30"),
+        ("", "# Nodes: 3\n0\t1\n1\t2\n", "insert,0,1 insert,1,2"),
         ("", "3 2\n0 1\n1 4\n", "insert,3,2 insert,0,1 insert,1,4"),
     ]);
 }
@@ -462,4 +468,43 @@ fn a_second_header_is_skipped_as_a_bad_row_only_if_its_order_is_the_same() {
 #[test]
 fn a_stray_quote_before_a_comma_hides_no_row() {
     check_starts(&[("", "note,src,dst\n\"a, b,1,2\nb\",3,4\n", "! line 2: a quote is closed only in line 3")]);
+}
+
+#[test]
+fn a_small_matrix_is_not_taken_for_a_list_of_edges() {
+    let square = "4,1,3\n2,7,5\n3,2,2\n";
+    check_starts(&[(BIDS, square, "! it may be a matrix"), ("", "1 0\n1 1\n0 1\n", "! it may be a matrix")]);
+    for flags in ["--header false", "--src 1 --dst 2 --weight 3"] {
+        check(&[(&format!("{BIDS} {flags}"), square, "insert,4,1,3 insert,2,7,5 insert,3,2,2")]);
+    }
+}
+
+#[test]
+fn a_first_row_without_numbers_is_not_taken_for_the_header() {
+    for row in ["TBD,TBD", "A1,B2", "L17,L23", "n/a,Acme"] {
+        check_starts(&[("", &format!("{row}\n1,2\n"), "! line 1 has no numbers")]);
+        check(&[("--header true", &format!("{row}\n1,2\n"), "insert,1,2")]);
+    }
+    for header in ["V1,V2", "node1,node2", "src,dst,unknown"] {
+        let row = if header.ends_with('2') { "1,2" } else { "1,2,x" };
+        check(&[("", &format!("{header}\n{row}\n"), "insert,1,2")]);
+    }
+}
+
+#[test]
+fn costs_are_read_as_written_and_stored_as_weights() {
+    let flags = "--graph g --create matching --objective min_cost --unmatched-cost 100";
+    check(&[
+        (flags, "load,carrier,minutes\n1,2,0\n1,3,30\n", "insert,1,2,100 insert,1,3,70"),
+        (flags, "1,2,0.5\n", "insert,1,2,9950"),
+        (&format!("{flags} --repeats min"), "1,2,30\n1,2,40\n", "insert,1,2,70 insert,1,2,70"),
+        (&format!("{flags} --repeats sum"), "1,2,30\n1,2,40\n", "insert,1,2,70 insert,1,2,30"),
+        (flags, "carrier,capacity\n40,3\n", "capacity,40,3"),
+    ]);
+    check_starts(&[
+        (flags, "1,2\n", "! the graph has costs, so choose their column"),
+        (flags, "src,dst,price\n1,2,3\n", "! the graph has costs, so choose their column"),
+        (flags, "insert,1,2\n", "! line 1: the cost is missing"),
+        (flags, "1,2,100\n", "! line 1: weight is `100`, and a cost is at least 0 and less than"),
+    ]);
 }

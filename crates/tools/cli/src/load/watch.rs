@@ -16,7 +16,7 @@ pub struct Watched {
     /// Whether its name says that it marks deleted rows.
     pub is_flag: bool,
     may_be_ops: bool,
-    may_be_weights: bool,
+    pub may_be_weights: bool,
     /// Whether all its values so far are those of a change feed: I, U and D, or Debezium's c, r, u and d.
     has_only_op_letters: bool,
     /// Whether it has had a `+`. A `-` alone stands for a missing value.
@@ -31,7 +31,7 @@ impl Watched {
         (may_be_ops || may_be_weights).then_some(watched)
     }
 
-    /// Fails if the current row has a delete or a weight in this column.
+    /// Fails if the current row has a delete in this column.
     pub fn check(&mut self, table: &dyn Table) -> Result<()> {
         let Some(field) = table.field(self.column) else { return Ok(()) };
         let at = self.column + 1;
@@ -41,11 +41,18 @@ impl Watched {
             let spell = if matches!(field, Field::Text([_])) { "write them as insert and delete and " } else { "" };
             bail!("{} seems to hold ops: {spell}add --op {at}, or --ignore {at}", name());
         }
-        if let (true, Field::Text(text)) = (self.may_be_weights, field) {
+        Ok(())
+    }
+
+    /// Fails if it has a weight there.
+    pub fn check_weights(&self, table: &dyn Table) -> Result<()> {
+        let at = self.column + 1;
+        if let Some(Field::Text(text)) = table.field(self.column) {
             ensure!(
                 !str::from_utf8(text).is_ok_and(|text| is_numeric(text) && may_be_number(text)),
-                "{} seems to hold weights: add --weight {at}, or make every weight 1 with --ignore {at}",
-                name()
+                "{}: {} seems to hold weights: add --weight {at}, or make every weight 1 with --ignore {at}",
+                table.place(),
+                table.heading().name(self.column)
             );
         }
         Ok(())

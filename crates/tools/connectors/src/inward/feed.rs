@@ -161,9 +161,8 @@ impl<P: Place> Feed<P> {
         }
         let is_news = !updates.is_empty() || position != self.position;
         let text = is_news.then(|| self.text(&position, None)).transpose()?;
-        let is_saved = self
-            .insist(text.as_deref(), Body::with_decimals(updates, self.graph.definition.decimals), patience)
-            .await?;
+        let is_saved =
+            self.insist(text.as_deref(), Body::by_rules(updates, self.graph.definition.rules()), patience).await?;
         if is_saved {
             self.position = position;
             self.context.metrics.updates.inc_by(updates.len() as u64);
