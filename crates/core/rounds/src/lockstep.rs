@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use roundhouse_model::{Batch, CellId, LaneSet, Round, Update};
 
-use crate::{Cell, Change, Key, Measure, Moment, Need, Outcome, Revision, Step, View, import_order};
+use crate::{Cell, Change, Key, Measure, Moment, Need, Outcome, Step, View, import_order};
 
 /// What one job came to, and what it cost.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -61,11 +61,6 @@ impl Lockstep {
             view: CheckedView::default(),
         };
         Self { seats: measure.setup().grid.cells().map(seat).collect(), measure }
-    }
-
-    /// Has the cells run their jobs as `revision` does.
-    pub fn use_revision(&mut self, revision: Revision) {
-        self.seats.iter_mut().for_each(|seat| seat.cell.use_revision(revision));
     }
 
     /// Applies the first `updates` of the coming job, and says what the cells need for all that they have of it.

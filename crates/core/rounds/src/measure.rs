@@ -8,7 +8,7 @@ use bytes::Bytes;
 use roundhouse_model::{Batch, CellId, Grid, Lane, Round, Update};
 use serde::{Deserialize, Serialize};
 
-use crate::{EdgeChange, EdgeSource, Key, Need, Neighbour, Ramp, Revision, Scratch, Side, View};
+use crate::{EdgeChange, EdgeSource, Key, Need, Neighbour, Ramp, Scratch, Side, View};
 
 /// All of the cluster's configuration that a measure's results may depend on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -142,9 +142,6 @@ pub trait Cell: Send {
 
     /// Gives it a disk for the working data of its coming job. A cell that is given none keeps all of that in memory.
     fn use_scratch(&mut self, _scratch: Arc<dyn Scratch>) {}
-
-    /// Says how the coming job is to be computed. Until then it is [`Revision::NEWEST`].
-    fn use_revision(&mut self, _revision: Revision) {}
 
     /// Does one round's work. `inbox` has a message from each of [`Measure::peers`], in that order; in round 0 it is
     /// empty, and all the job's updates have been applied.

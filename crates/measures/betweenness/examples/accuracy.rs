@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result};
 use clap::Parser;
 use roundhouse_betweenness::Effort;
-use roundhouse_rounds::{Measure, Revision};
+use roundhouse_rounds::Measure;
 use roundhouse_workload::reference::{Arcs, Network, recall};
 use roundhouse_workload::routes::{self, Route, Traffic};
 use rustix::time::{ClockId, clock_gettime};
@@ -41,9 +41,6 @@ struct Arguments {
     /// Search from sources even where pairs are cheap.
     #[arg(long, conflicts_with = "samples")]
     no_pairs: bool,
-    /// Compute as release 0.1.0 did.
-    #[arg(long)]
-    first_revision: bool,
     /// Make the graph directed, with so many percent of its edges one way. It takes `exact` or a file as --truth.
     #[arg(long)]
     one_way: Option<u64>,
@@ -209,8 +206,7 @@ fn main() -> Result<()> {
         if let Some(samples) = arguments.make_truth {
             measure = measure.on_shared_nodes(u64::MAX, 0).with_effort(Effort::of_samples(samples));
         }
-        let revision = if arguments.first_revision { Revision::First } else { Revision::NEWEST };
-        let (mut rig, traffic) = (Rig::new(measure).at_revision(revision), Traffic::new(routes.clone(), 1));
+        let (mut rig, traffic) = (Rig::new(measure), Traffic::new(routes.clone(), 1));
         let mut traffic = if arguments.graph.contains("tiered") { traffic.with_closing_hub(0) } else { traffic };
         let load = traffic.load(usize::MAX);
         let mut result =

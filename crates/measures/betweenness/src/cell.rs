@@ -7,7 +7,7 @@ use std::task::{Context, Poll, Waker};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use roundhouse_model::Update;
-use roundhouse_rounds::{Cell, Measure, MemoryScratch, Moment, Outcome, Revision, Scratch, Step, View};
+use roundhouse_rounds::{Cell, Measure, MemoryScratch, Moment, Outcome, Scratch, Step, View};
 
 use crate::job::{self, Ending};
 use crate::link::{Link, Mailbox, Rounds};
@@ -24,18 +24,11 @@ pub(crate) struct RoutesCell {
     running: Option<Job>,
     mailbox: Arc<Mutex<Mailbox>>,
     scratch: Arc<dyn Scratch>,
-    revision: Revision,
 }
 
 impl RoutesCell {
     pub fn new(share: Share) -> Self {
-        Self {
-            resting: Some(share),
-            running: None,
-            mailbox: Arc::default(),
-            scratch: Arc::new(MemoryScratch),
-            revision: Revision::NEWEST,
-        }
+        Self { resting: Some(share), running: None, mailbox: Arc::default(), scratch: Arc::new(MemoryScratch) }
     }
 }
 
@@ -64,16 +57,12 @@ impl Cell for RoutesCell {
         self.scratch = scratch;
     }
 
-    fn use_revision(&mut self, revision: Revision) {
-        self.revision = revision;
-    }
-
     fn step(&mut self, at: Moment, inbox: Vec<Bytes>, view: &mut dyn View) -> Step {
         if let Some(mut share) = self.resting.take() {
             let mut link = Link::new(share.layout.me, share.layout.cells, self.mailbox.clone());
-            let (scratch, revision) = (self.scratch.clone(), self.revision);
+            let scratch = self.scratch.clone();
             self.running = Some(Box::pin(async move {
-                let ending = job::run(&mut share, &mut link, scratch, at.batch, revision).await;
+                let ending = job::run(&mut share, &mut link, scratch, at.batch).await;
                 (share, ending)
             }));
         } else {
@@ -86,7 +75,7 @@ impl Cell for RoutesCell {
         // After a failure of the disk, or if the job was abandoned, the runtime drops the cell and this step.
         let Ok(ending) = ending else { return Step::Send(Vec::new()) };
         if let Some(scores) = ending.scores {
-            let published = scores.publish(&share.ranking, share.summary.has_details(), view);
+            let published = scores.publish(&share.ranking, view);
             let Ok(ranking) = published else { return Step::Send(Vec::new()) };
             share.ranking = ranking;
         }

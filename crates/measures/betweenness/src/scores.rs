@@ -37,19 +37,17 @@ pub(crate) struct Scores {
 
 impl Scores {
     /// Puts them in the place of the last job's, which had the ranking `old`. Returns the new ranking.
-    pub fn publish(self, old: &[Ranked], has_details: bool, view: &mut dyn View) -> Result<Vec<Ranked>> {
+    pub fn publish(self, old: &[Ranked], view: &mut dyn View) -> Result<Vec<Ranked>> {
         ranking::publish(old, &self.ranking, view);
-        if has_details {
-            [RankedEdge::TABLE, FEW_SCORES_TABLE, SPREAD_SCORES_TABLE].into_iter().for_each(|table| view.clear(table));
-            ranking::publish(&[], &self.edges, view);
-            let mut record = |table, Ranked { vertex, score }| {
-                let new = Some(ranking::rounded(score).to_bits());
-                view.record(Change { key: Key::first(table, vertex), old: None, new });
-            };
-            match self.spread {
-                Some(all) => all.into_records().try_for_each(|it| it.map(|it| record(SPREAD_SCORES_TABLE, it)))?,
-                None => self.ranking.iter().for_each(|&ranked| record(FEW_SCORES_TABLE, ranked)),
-            }
+        [RankedEdge::TABLE, FEW_SCORES_TABLE, SPREAD_SCORES_TABLE].into_iter().for_each(|table| view.clear(table));
+        ranking::publish(&[], &self.edges, view);
+        let mut record = |table, Ranked { vertex, score }| {
+            let new = Some(ranking::rounded(score).to_bits());
+            view.record(Change { key: Key::first(table, vertex), old: None, new });
+        };
+        match self.spread {
+            Some(all) => all.into_records().try_for_each(|it| it.map(|it| record(SPREAD_SCORES_TABLE, it)))?,
+            None => self.ranking.iter().for_each(|&ranked| record(FEW_SCORES_TABLE, ranked)),
         }
         Ok(self.ranking)
     }
@@ -58,7 +56,7 @@ impl Scores {
 /// The scores that one cell has found. No other cell has one of the same vertex or edge.
 pub(crate) struct Found {
     vertices: Best<Ranked>,
-    edges: Option<Best<RankedEdge>>,
+    edges: Best<RankedEdge>,
     /// Those of all its vertices, if they are to be spread.
     spread: Option<Sequence<Ranked>>,
 }
@@ -74,16 +72,15 @@ struct Sent {
 }
 
 impl Found {
-    /// The least that the details take.
+    /// The least that the ranking of edges and the spread scores take.
     pub fn details_bytes(graph: Shape) -> usize {
         Best::<RankedEdge>::bytes(graph.edges) + 2 * Spill::BYTES
     }
 
     /// For up to `own_count` of the vertices of `graph`.
-    pub fn new(graph: Shape, has_details: bool, own_count: usize, memory: &Memory) -> Result<Self> {
-        let spread = (has_details && are_spread(graph.vertices)).then(|| Sequence::new(own_count, memory, 50));
-        let edges = has_details.then(|| Best::new(graph.edges));
-        Ok(Self { vertices: Best::new(graph.vertices), edges, spread: spread.transpose()? })
+    pub fn new(graph: Shape, own_count: usize, memory: &Memory) -> Result<Self> {
+        let spread = are_spread(graph.vertices).then(|| Sequence::new(own_count, memory, 50));
+        Ok(Self { vertices: Best::new(graph.vertices), edges: Best::new(graph.edges), spread: spread.transpose()? })
     }
 
     pub fn note_vertex(&mut self, vertex: u64, score: f64) -> Result<()> {
@@ -92,7 +89,7 @@ impl Found {
     }
 
     pub fn note_edge(&mut self, ends: [u64; 2], score: f64) {
-        self.edges.iter_mut().for_each(|best| best.offer(RankedEdge { ends, score }));
+        self.edges.offer(RankedEdge { ends, score });
     }
 
     pub fn score_max(&self) -> f64 {
@@ -101,7 +98,7 @@ impl Found {
 
     /// If it has all there are.
     pub fn into_scores(self) -> Scores {
-        let edges = self.edges.map(Best::into_ranking).unwrap_or_default();
+        let edges = self.edges.into_ranking();
         Scores { ranking: self.vertices.into_ranking(), edges, spread: self.spread }
     }
 
@@ -140,11 +137,7 @@ impl Found {
         }
         Box::pin(async move {
             let (vertices, mut outcome) = (self.vertices.take_for_sending(link.me), Ok(()));
-            let Some(edges) = self.edges.as_mut().map(|best| best.take_for_sending(link.me)) else {
-                let records = std::iter::repeat(RANKING_CELL.index()).zip(vertices);
-                link.shuffle(records, |_, ranked| self.vertices.offer(ranked)).await;
-                return Ok(self.into_scores());
-            };
+            let edges = self.edges.take_for_sending(link.me);
             let strays = strays.map(|(home, ranked)| sent(home, SPREAD_SCORES_TABLE, ranked));
             let records = strays.chain(vertices.map(for_ranking)).chain(edges.map(for_ranking));
             link.shuffle(records, |_, Sent { ends, score, table }| match (table, &mut self.spread) {

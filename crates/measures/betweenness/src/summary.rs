@@ -25,9 +25,7 @@ pub struct Summary {
     /// How many edges contraction looked at for this result, over all cells.
     pub contraction_work: u64,
     /// See [`Summary::method`].
-    pub(crate) method: u16,
-    /// See [`Summary::has_details`].
-    pub(crate) has_details: u16,
+    pub(crate) method: u32,
     /// See [`Summary::is_rough`].
     pub(crate) is_rough: u32,
 }
@@ -63,11 +61,6 @@ impl Summary {
     /// How the scores were found.
     pub fn method(&self) -> Method {
         [Method::Exact, Method::Contraction, Method::Sources, Method::Pairs][self.method as usize % 4]
-    }
-
-    /// Whether the result has every vertex's score, and a ranking of edges. Those of the first revision do not.
-    pub fn has_details(&self) -> bool {
-        self.has_details != 0 || self.edges == 0
     }
 
     /// Whether `error_bound` is more than half of the best score, so that the ranking may say little.

@@ -2,7 +2,6 @@
 
 use roundhouse_betweenness::{Betweenness, Effort, Method, RANKS_MAX};
 use roundhouse_model::{Coin, Op, Update};
-use roundhouse_rounds::Revision;
 use roundhouse_workload::reference::{Arcs, Centrality, recall};
 use roundhouse_workload::routes::{self, Tiers};
 
@@ -133,20 +132,4 @@ fn a_large_graph_has_scores_beyond_its_ranking_and_loses_that_of_a_deleted_verte
         let summary = rig.run(&[Update::on_vertex(Op::DeleteVertex, top[0].vertex)]).summary;
         assert_eq!(rig.score(summary, top[0].vertex), 0.0);
     });
-}
-
-#[test]
-fn the_first_job_after_an_upgrade_adds_the_details_though_nothing_has_changed() {
-    for vertices in [500, 20_000] {
-        let mut rig = Rig::new(measure(1, 3, 1).with_effort(HASTY)).at_revision(Revision::First);
-        let old = rig.run(&inserts(routes::roads(vertices, 1)));
-        assert!(!old.summary.has_details() && old.top_edges.is_empty());
-        rig.reload();
-        let mut rig = rig.at_revision(Revision::NEWEST);
-        let new = rig.run(&[]);
-        assert!(
-            new.summary.has_details() && new.top_edges.len() > 400 && rig.score(new.summary, old.top[0].vertex) > 0.0
-        );
-        assert_eq!(rig.run(&[]).rounds, 2);
-    }
 }

@@ -3,7 +3,6 @@
 mod details;
 mod exact;
 mod failing_disk;
-mod first_revision;
 mod misses;
 mod mixtures;
 mod plain;

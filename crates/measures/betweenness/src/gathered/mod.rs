@@ -60,7 +60,6 @@ pub(crate) struct Gathering {
     /// The whole graph, and how many of its vertices this cell is the home of.
     graph: Shape,
     residents: usize,
-    has_details: bool,
     /// Where each cell's vertices and edges begin in the core, and at last its size.
     starts: Vec<Part>,
     /// The most that any cell takes to pass the flows down through its regions.
@@ -68,10 +67,10 @@ pub(crate) struct Gathering {
 }
 
 impl Gathering {
-    pub fn new(layout: Layout, censuses: &Censuses, has_details: bool) -> Self {
+    pub fn new(layout: Layout, censuses: &Censuses) -> Self {
         let (starts, expansion_bytes) = (censuses.starts(|cell| cell.core), censuses.max(|cell| cell.expansion_bytes));
         let residents = censuses.0[layout.me].stored.vertices as usize;
-        Self { layout, graph: censuses.shape(), residents, has_details, starts, expansion_bytes }
+        Self { layout, graph: censuses.shape(), residents, starts, expansion_bytes }
     }
 
     fn total(&self) -> Part {
@@ -101,14 +100,11 @@ impl Gathering {
         let arriving_bytes = vertices * (NUMBERING_BYTES + 4) + held_bytes(size_of::<Span>() + size_of::<Count>());
         let flows_bytes = vertices * size_of::<Flow>() + held_bytes(size_of::<Flow>());
         let core_bytes = allowance.inbox_beside(arriving_bytes, cells)?;
-        let details_bytes = if self.has_details { Found::details_bytes(self.graph) } else { 0 };
+        let details_bytes = Found::details_bytes(self.graph);
         let flows_bytes =
             allowance.window_beside((flows_bytes + sums_bytes).max(self.expansion_bytes + details_bytes))?;
         let scores_bytes = (flows_bytes - allowance.narrowest_window_bytes().min(flows_bytes)) / 2;
-        let best_bytes = match self.has_details {
-            true => allowance.window_beside(details_bytes + scores_bytes)?,
-            false => allowance.inbox_beside(0, cells)?,
-        };
+        let best_bytes = allowance.window_beside(details_bytes + scores_bytes)?;
         Some(Windows { cache_bytes, core_bytes, flows_bytes, best_bytes, scores_bytes })
     }
 
@@ -139,7 +135,7 @@ impl Gathering {
 
         let memory = Memory::new(scratch, windows.scores_bytes);
         let members = listed.iter().map(|vertex| vertex.mass as usize).sum();
-        let (mut found, mut outcome) = (Found::new(self.graph, self.has_details, members, &memory)?, Ok(()));
+        let (mut found, mut outcome) = (Found::new(self.graph, members, &memory)?, Ok(()));
         let (mut peaks, mut errors) = (Peaks::default(), Errors::default());
         let mut credit = |passed: Passed, flow: &Flow| {
             let score = flow.pairs / pair_count(self.graph.vertices);

@@ -30,7 +30,7 @@ impl Job<'_> {
         let (bytes_max, mut listed) = (self.allowance.less(share.vital_bytes()).free_bytes(), Vec::new());
         if let Some(regions) = &mut share.regions
             && regions.begin_job(&self.scratch).is_ok()
-            && let Some(contracted) = regions.contract(bytes_max, self.summary.has_details(), &*self.scratch)
+            && let Some(contracted) = regions.contract(bytes_max, &*self.scratch)
         {
             (own.work, listed) = contracted;
             own.is_contracted = 1;
@@ -50,7 +50,7 @@ impl Job<'_> {
     /// Searches the core, if all cells have contracted and it fits.
     async fn search_core(&mut self, censuses: &Censuses, listed: &[Listed]) -> Option<Result<Estimate>> {
         let (core, regions) = (censuses.core()?, self.share.regions.as_mut()?);
-        let gathering = Gathering::new(self.share.layout, censuses, self.summary.has_details());
+        let gathering = Gathering::new(self.share.layout, censuses);
         let windows = gathering.windows(left_of(self.allowance, censuses), regions.cut.spills == 1)?;
         self.summary.core_edges = core.edges;
         if regions.cut.spills == 0 {

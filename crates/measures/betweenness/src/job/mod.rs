@@ -15,7 +15,7 @@ mod small;
 use std::sync::Arc;
 
 use roundhouse_model::Batch;
-use roundhouse_rounds::{Revision, Scratch};
+use roundhouse_rounds::Scratch;
 
 use self::opening::{Opening, Openings};
 use crate::allowance::Allowance;
@@ -49,7 +49,6 @@ struct Job<'a> {
     link: &'a mut Link,
     scratch: Arc<dyn Scratch>,
     batch: u64,
-    revision: Revision,
     total: Tally,
     /// The room that the new graph is sure to have.
     allowance: Allowance,
@@ -58,40 +57,25 @@ struct Job<'a> {
 }
 
 /// Brings `share` up to date, but for its ranking.
-pub(crate) async fn run(
-    share: &mut Share,
-    link: &mut Link,
-    scratch: Arc<dyn Scratch>,
-    batch: Batch,
-    revision: Revision,
-) -> Result<Ending> {
-    let has_details = revision > Revision::First;
-    // The regions of the first revision cannot tell the flows on their edges.
-    let is_upgraded = has_details && !share.summary.has_details();
+pub(crate) async fn run(share: &mut Share, link: &mut Link, scratch: Arc<dyn Scratch>, batch: Batch) -> Result<Ending> {
     let opening = Opening::close(share);
-    share.regions.take_if(|_| is_upgraded);
     link.post(opening);
     let roads = small::exchange(share, link, opening.tally.edges).await;
     let openings = Openings::new(link.notices(), share);
     let total = openings.total;
-    if total.changed == 0 && !is_upgraded {
+    if total.changed == 0 {
         share.summary.contraction_work = 0;
         return Ok(Ending { scores: None, peak_bytes: openings.peak_bytes(share.shape) });
     }
     share.patience = share.patience.saturating_sub(total.changed);
-    let summary = Summary {
-        edges: total.edges,
-        graph_digest: total.digest,
-        has_details: has_details.into(),
-        ..Summary::default()
-    };
+    let summary = Summary { edges: total.edges, graph_digest: total.digest, ..Summary::default() };
     let allowance = openings.lasting();
-    let mut job = Job { share, link, scratch, batch: batch.0, revision, total, allowance, summary };
+    let mut job = Job { share, link, scratch, batch: batch.0, total, allowance, summary };
 
     let Estimate { scores, method, samples, error_bound, best_score, .. } = job.estimate(&openings, roads).await?;
     let confidence = if error_bound == 0.0 { 1.0 } else { CONFIDENCE };
     let (vertices, method, is_rough) =
-        (job.share.shape.vertices, method as u16, (error_bound > best_score / 2.0).into());
+        (job.share.shape.vertices, method as u32, (error_bound > best_score / 2.0).into());
     share.summary = Summary { vertices, samples, error_bound, confidence, method, is_rough, ..job.summary };
     Ok(Ending { scores: Some(scores), peak_bytes: openings.peak_bytes(share.shape) })
 }
@@ -126,8 +110,7 @@ impl Job<'_> {
         self.allowance = Allowance::new(self.share.layout.room.bytes(bare.shape()));
         if bare.vertices() > EXACT_VERTICES_MAX && self.share.patience == 0 && self.share.layout.effort.samples > 0 {
             let ample = self.share.layout.effort.pairs_max / PAIRS_MAX_PER_AMPLE;
-            if self.revision > Revision::First
-                && self.share.summary.method() == Method::Pairs
+            if self.share.summary.method() == Method::Pairs
                 && let Some(estimate) = self.search_as_it_is(&bare, ample).await?
             {
                 return Ok(estimate);
@@ -143,9 +126,9 @@ impl Job<'_> {
     /// As [`Plain::search`]. `bare` is what the cells have without regions.
     async fn search_as_it_is(&mut self, bare: &Censuses, pairs_min: u64) -> Result<Option<Estimate>> {
         let layout = self.share.layout;
-        let coin = layout.coin(Purpose::Source).with(if self.revision == Revision::First { self.batch } else { 0 });
+        let coin = layout.coin(Purpose::Source).with(0);
         let allowance = left_of(self.allowance, bare);
-        let plain = Plain::new(self.share, bare, self.total.lightest as u32, coin, self.revision);
+        let plain = Plain::new(self.share, bare, self.total.lightest as u32, coin);
         plain.search(self.link, allowance, self.scratch.clone(), pairs_min).await
     }
 }

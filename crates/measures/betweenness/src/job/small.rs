@@ -86,7 +86,7 @@ impl Job<'_> {
     fn search_exactly(&self, ids: Vec<u64>, roads: Vec<Road>, sources: [usize; 2]) -> Result<Exact> {
         let allowance = Allowance::new(self.share.layout.room.bytes(self.share.shape)).less(self.share.vital_bytes());
         let memory = Memory::new(self.scratch.clone(), allowance.free_bytes());
-        Exact::search(ids, roads, self.share.layout.ways, self.summary.has_details(), sources, &memory)
+        Exact::search(ids, roads, self.share.layout.ways, sources, &memory)
     }
 
     /// Brings the share up to date, given all `roads` of the graph. Returns their ends, in order and each once.

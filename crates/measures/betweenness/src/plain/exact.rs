@@ -28,7 +28,6 @@ impl Exact {
         ids: Vec<u64>,
         roads: Vec<Road>,
         ways: Ways,
-        ranks_edges: bool,
         [first, step]: [usize; 2],
         memory: &Memory,
     ) -> Result<Self> {
@@ -38,12 +37,12 @@ impl Exact {
         (EDGE..).zip(&roads).try_for_each(|(edge, road)| sorter.join({ road.ends }.map(number), road.weight, edge))?;
         let graph = Reduced::unchanged(sorter.into_lists(ids.len(), Access::Random, memory)?, memory)?;
         let mut search = Search::new(graph, memory)?;
-        let mut hop_sums = ranks_edges.then(|| HopSums::new(&search.graph, memory)).transpose()?;
+        let mut hop_sums = HopSums::new(&search.graph, memory)?;
         for source in (first..ids.len()).step_by(step) {
             search.run_with(source as u32, Way::Forward, Scaling::Even, &mut hop_sums)?;
         }
         let (mut graph, mut moments) = search.end();
-        let sum_count = ids.len() + if ranks_edges { roads.len() } else { 0 };
+        let sum_count = ids.len() + roads.len();
         if memory.part_bytes(100) < sum_count * size_of::<f64>() {
             graph.kept.refit(0)?;
         }
@@ -52,12 +51,10 @@ impl Exact {
         for (vertex, sum) in of_vertices.iter_mut().enumerate() {
             *sum = moments.get(vertex)?.mean(1.0);
         }
-        if let Some(hop_sums) = hop_sums {
-            hop_sums.drain(graph, |edge, sum| {
-                of_edges[(edge - EDGE) as usize] += sum;
-                Ok(())
-            })?;
-        }
+        hop_sums.drain(graph, |edge, sum| {
+            of_edges[(edge - EDGE) as usize] += sum;
+            Ok(())
+        })?;
         Ok(Self { ids, roads, sums })
     }
 

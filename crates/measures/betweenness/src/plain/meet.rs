@@ -203,13 +203,8 @@ impl Meeting {
         }
     }
 
-    /// After the sides have met, gives each vertex between the ends its share of the shortest paths, and if asked each edge.
-    pub fn credit(
-        &mut self,
-        graph: &mut Reduced,
-        ranks_edges: bool,
-        mut credit: impl FnMut(u32, f64) -> Result<()>,
-    ) -> Result<()> {
+    /// After the sides have met, gives each edge, and each vertex between the ends, its share of the shortest paths.
+    pub fn credit(&mut self, graph: &mut Reduced, mut credit: impl FnMut(u32, f64) -> Result<()>) -> Result<()> {
         let edges = self.path_edges(graph)?;
         let mut paths = vec![[Count::ZERO; 2]; self.labels.len()];
         (paths[0][0], paths[1][1]) = (Count::ONE, Count::ONE);
@@ -222,7 +217,7 @@ impl Meeting {
         for &(_, from, to, via) in edges.iter().filter(|edge| edge.3 > 0) {
             let share = (paths[from as usize][0] * paths[to as usize][1]).share_of(paths[1][0]);
             credit(via, share)?;
-            if ranks_edges && via < EDGE {
+            if via < EDGE {
                 for (way, end) in [(Way::Backward, from), (Way::Forward, to)] {
                     credit(graph.fringe_edge(via, way, self.labels[end as usize].vertex)?, share)?;
                 }

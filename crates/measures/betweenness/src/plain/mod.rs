@@ -22,7 +22,7 @@ mod sources;
 use std::sync::Arc;
 
 use roundhouse_model::Coin;
-use roundhouse_rounds::{Revision, Scratch};
+use roundhouse_rounds::Scratch;
 
 use self::edges::{EdgeShares, HopSums};
 pub(crate) use self::exact::Exact;
@@ -69,19 +69,14 @@ pub(crate) struct Plain<'a> {
     /// The least weight of any edge.
     lightest: u32,
     coin: Coin,
-    revision: Revision,
 }
 
 impl<'a> Plain<'a> {
-    pub fn new(share: &'a Share, censuses: &'a Censuses, lightest: u32, coin: Coin, revision: Revision) -> Self {
+    pub fn new(share: &'a Share, censuses: &'a Censuses, lightest: u32, coin: Coin) -> Self {
         let (layout, store) = (share.layout, &share.store);
         let (numbering, shape) = (Numbering::new(layout, &share.directory, censuses), censuses.shape());
         let (vertices, edges) = (shape.vertices as usize, shape.edges as usize);
-        Self { layout, store, censuses, numbering, vertices, edges, lightest, coin, revision }
-    }
-
-    fn has_details(&self) -> bool {
-        self.revision > Revision::First
+        Self { layout, store, censuses, numbering, vertices, edges, lightest, coin }
     }
 
     /// `allowance` is what is free on the fullest cell. It gives up unless it can afford `pairs_min` pairs.
@@ -109,10 +104,10 @@ impl<'a> Plain<'a> {
                 lineup = Some(Lineup::new(&mut graph, hash_of, &memory)?);
             }
         }
-        let shares = match pairs {
-            _ if pairs < pairs_min => return Ok(None),
-            0 => self.search_sources(link, graph, &memory).await?,
-            _ => self.search_pairs(graph, lineup, &memory)?,
+        let shares = match lineup {
+            Some(lineup) => self.search_pairs(graph, lineup, &memory)?,
+            None if pairs < pairs_min => return Ok(None),
+            None => self.search_sources(link, graph, &memory).await?,
         };
         moments::conclude(self, link, allowance, &memory, shares, numbers).await.map(Some)
     }
@@ -124,7 +119,7 @@ impl<'a> Plain<'a> {
         allowance: Allowance,
         memory: &Memory,
     ) -> Result<Option<Paged<u16>>> {
-        if self.revision == Revision::First || self.vertices as u64 <= EXACT_VERTICES_MAX {
+        if self.vertices as u64 <= EXACT_VERTICES_MAX {
             return Ok(None);
         }
         let (mut hashes, mut outcome) = (Paged::new(self.vertices, Access::Random, memory, 0)?, Ok(()));
@@ -155,9 +150,8 @@ impl<'a> Plain<'a> {
         link.set_window(window_bytes);
         let mut next_edges = self.numbering.first_edges().to_vec();
         link.broadcast(edges, |store, [a, b, weight]| {
-            let edge = if self.has_details() { next_edges[store] } else { 0 };
+            outcome = outcome.and_then(|()| sorter.join([a, b], weight, next_edges[store]));
             next_edges[store] += 1;
-            outcome = outcome.and_then(|()| sorter.join([a, b], weight, edge));
         })
         .await;
         drop((ends, ends_lease, window_lease));
@@ -190,10 +184,10 @@ impl<'a> Plain<'a> {
         graph.kept.refit(60)?;
         let (mut meeting, visits_max) =
             (Meeting::new(memory, self.lightest), TRIAL_PAIRS * source_visits / PAIRS_PER_SOURCE);
-        let (mut outgrown, outgrown_max) = (0, if self.revision == Revision::First { 0 } else { TRIAL_OUTGROWN_MAX });
+        let mut outgrown = 0;
         for at in 0..TRIAL_PAIRS {
             outgrown += u64::from(!meeting.run(graph, self.pair(cells, at))?);
-            if outgrown > outgrown_max || meeting.steps * VISITS_PER_STEP > visits_max {
+            if outgrown > TRIAL_OUTGROWN_MAX || meeting.steps * VISITS_PER_STEP > visits_max {
                 return Ok(0);
             }
         }
@@ -202,31 +196,26 @@ impl<'a> Plain<'a> {
     }
 
     /// Searches between this cell's pairs.
-    fn search_pairs(&self, mut graph: Reduced, mut lineup: Option<Lineup>, memory: &Memory) -> Result<Shares> {
+    fn search_pairs(&self, mut graph: Reduced, mut lineup: Lineup, memory: &Memory) -> Result<Shares> {
         let Layout { me, cells, effort, .. } = self.layout;
-        let mut edges = self.has_details().then(|| EdgeShares::new(memory)).transpose()?;
+        let mut edges = EdgeShares::new(memory)?;
         let mut meeting = Meeting::new(memory, self.lightest);
         graph.fringe.refit(0)?;
         graph.kept.refit(95)?;
         let mut moments = Paged::<Moments>::new(self.vertices, Access::Random, memory, 100)?;
-        let (mut count, mut left_out, count_max) = (0, 0, effort.pairs_max.div_ceil(cells as u64));
+        let (mut count, count_max) = (0, effort.pairs_max.div_ceil(cells as u64));
         let mut outgrown = Outgrown::new(count_max.max(TRIAL_PAIRS), memory)?;
         let spent = |meeting: &Meeting| meeting.steps * VISITS_PER_STEP + memory.transfers() * VISITS_PER_TRANSFER;
         let visits = effort.visits_on_pairs(self.whole(&graph), cells as u64);
         let spent_max = spent(&meeting) + visits;
         while count < TRIAL_PAIRS || (count < count_max && spent(&meeting) < spent_max) {
             memory.ensure_wanted()?;
-            let ends = match &mut lineup {
-                Some(lineup) => lineup.pair(self.coin, count * cells as u64 + me as u64)?,
-                None => self.pair(me, count),
-            };
+            let ends = lineup.pair(self.coin, count * cells as u64 + me as u64)?;
             if meeting.run(&mut graph, ends)? {
-                meeting.credit(&mut graph, edges.is_some(), |number, share| match (number, &mut edges) {
-                    (EDGE.., Some(edges)) => edges.push(number, share),
+                meeting.credit(&mut graph, |number, share| match number {
+                    EDGE.. => edges.push(number, share),
                     _ => moments.get_mut(number as usize).map(|moments| moments.note(share)),
                 })?;
-            } else if self.revision == Revision::First {
-                left_out += 1;
             } else {
                 outgrown.push(ends)?;
             }
@@ -235,10 +224,10 @@ impl<'a> Plain<'a> {
         drop(meeting);
         let finished_min = effort.sources_min.div_ceil(cells as u64).max(2);
         let budget = Budget { visits_max: visits * OUTGROWN_PERCENT / 100, finished_min };
-        let (moments, weight) = outgrown.finish(graph, moments, edges.as_mut(), budget, memory)?;
+        let (moments, weight) = outgrown.finish(graph, moments, &mut edges, budget, memory)?;
         // Where one pair stands for many, as many times more can hide. Summed over the cells, this has their mean weight.
         let unseen = (UNSEEN_SAMPLES * (weight - 1.0) / cells as f64).ceil() as u64;
-        Ok(Shares { moments, edges, drawn: Drawn::of_pairs(count, unseen + left_out), searches: 1 })
+        Ok(Shares { moments, edges, drawn: Drawn::of_pairs(count, unseen), searches: 1 })
     }
 
     /// Searches from this cell's sources.
@@ -253,7 +242,7 @@ impl<'a> Plain<'a> {
         let mut sources = evenly_spread(vertices, self.coin).enumerate().skip(me).step_by(cells);
         let (scaling, ways) =
             if is_exact { (Scaling::Even, Ways::Undirected) } else { (Scaling::Cubic, self.layout.ways) };
-        let mut hop_sums = self.has_details().then(|| HopSums::new(&search.graph, memory)).transpose()?;
+        let mut hop_sums = HopSums::new(&search.graph, memory)?;
         let mut run =
             |(_, source)| ways.each().try_for_each(|way: Way| search.run_with(source, way, scaling, &mut hop_sums));
         let (mut count, searches) = (vertices, ways.count() as u64);
@@ -268,7 +257,7 @@ impl<'a> Plain<'a> {
         }
         sources.take_while(|&(at, _)| at < count as usize).try_for_each(run)?;
         let ((graph, moments), own_count) = (search.end(), count.saturating_sub(me as u64).div_ceil(cells as u64));
-        let edges = hop_sums.map(|sums| sums.into_shares(graph, memory)).transpose()?;
+        let edges = hop_sums.into_shares(graph, memory)?;
         Ok(Shares { moments, edges, drawn: Drawn::of_sources(own_count), searches })
     }
 }

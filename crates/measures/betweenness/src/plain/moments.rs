@@ -12,7 +12,7 @@ use crate::Method;
 use crate::allowance::Allowance;
 use crate::estimate::{CONFIDENCE, Estimate, UNSEEN_SAMPLES};
 use crate::link::Link;
-use crate::paged::{Memory, Paged, Result, Sequence};
+use crate::paged::{Memory, Paged, Result};
 use crate::scores::Found;
 
 /// So many numbers in a row are sent before another home has its turn.
@@ -46,7 +46,7 @@ impl Moments {
 /// What one cell's samples gave the vertices and the edges.
 pub(super) struct Shares {
     pub moments: Paged<Moments>,
-    pub edges: Option<EdgeShares>,
+    pub edges: EdgeShares,
     pub drawn: Drawn,
     /// How many searches each sample had. Their variance is no less than that of their mean.
     pub searches: u64,
@@ -98,16 +98,14 @@ pub(super) async fn conclude(
     mut numbers: Option<Paged<u32>>,
 ) -> Result<Estimate> {
     moments.refit(25)?;
-    let (edges, has_details) = (edges.map(|edges| edges.add_up(memory)).transpose()?, plain.has_details());
+    let edges = edges.add_up(memory)?;
     let (own, first_edge) = (plain.numbering.of(link.me), plain.numbering.first_edges()[link.me]);
     let (mut sums, mut outcome) = (vec![Moments::default(); own.len()], Ok(()));
-    let mut edge_sums = vec![0.0; if has_details { plain.store.table().len() } else { 0 }];
-    let mut held_bytes =
+    let mut edge_sums = vec![0.0; plain.store.table().len()];
+    let vertices_bytes =
         allowance.free_bytes() * 3 / 8 + plain.censuses.max(|cell| cell.stored.vertices) * size_of::<Moments>();
-    if has_details {
-        held_bytes += allowance.free_bytes() / 10 + plain.censuses.max(|cell| cell.stored.edges) * size_of::<f64>();
-    }
-    link.set_window(allowance.window_beside_vital(held_bytes));
+    let edges_bytes = allowance.free_bytes() / 10 + plain.censuses.max(|cell| cell.stored.edges) * size_of::<f64>();
+    link.set_window(allowance.window_beside_vital(vertices_bytes + edges_bytes));
     link.post(drawn);
     // Neighbouring numbers have the same home, whose message would be full while all the others are empty.
     let stretches = evenly_spread(plain.vertices.div_ceil(STRETCH) as u64, plain.coin).map(|at| at as usize * STRETCH);
@@ -116,7 +114,7 @@ pub(super) async fn conclude(
         Ok(Credit { number, moments: *moments.get(at)? })
     });
     let of_edge = |EdgeShare { edge, share }| Credit { number: edge, moments: Moments { sum: share, squares: 0.0 } };
-    let of_edges = edges.into_iter().flat_map(Sequence::into_records).map(move |share| share.map(of_edge));
+    let of_edges = edges.into_records().map(move |share| share.map(of_edge));
     let credits = of_vertices.chain(of_edges).map_while(|credit| credit.map_err(|error| outcome = Err(error)).ok());
     let records = credits.filter(|it| it.moments.sum > 0.0).map(|it| (plain.numbering.home(it.number), it));
     link.shuffle(records, |_, Credit { number, moments }| match number {
@@ -129,8 +127,8 @@ pub(super) async fn conclude(
     let drawn = link.notices().into_iter().fold(Drawn::default(), Drawn::add);
     let (graph, samples) = (plain.censuses.shape(), drawn.sources + drawn.pairs);
     let _sums_and_messages = memory.lease(usize::MAX, 60);
-    let details_bytes = if has_details { Found::details_bytes(graph) + allowance.free_bytes() / 5 } else { 0 };
-    let (mut found, count) = (Found::new(graph, has_details, own.len(), memory)?, (samples * searches) as f64);
+    let details_bytes = Found::details_bytes(graph) + allowance.free_bytes() / 5;
+    let (mut found, count) = (Found::new(graph, own.len(), memory)?, (samples * searches) as f64);
     let (mut variance_max, mut variance_sum) = (0f64, 0.0);
     for (resident, moments) in plain.numbering.residents().zip(sums) {
         let score = moments.mean(count);

@@ -42,7 +42,7 @@ impl Outgrown {
         mut self,
         graph: Reduced,
         mut moments: Paged<Moments>,
-        mut edges: Option<&mut EdgeShares>,
+        edges: &mut EdgeShares,
         budget: Budget,
         memory: &Memory,
     ) -> Result<(Paged<Moments>, f64)> {
@@ -56,7 +56,6 @@ impl Outgrown {
             let [source, target] = *self.pairs.get(at)?;
             let scaling = Scaling::Only { target, weight };
             search.run(source, Way::Forward, scaling)?;
-            let Some(edges) = &mut edges else { return Ok(()) };
             search.credit_hops(source, Way::Forward, scaling, |graph, hop, share| match graph.via(hop)? {
                 edge @ EDGE.. => edges.push(edge, share),
                 _ => Ok(()),

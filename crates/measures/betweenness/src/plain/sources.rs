@@ -180,11 +180,10 @@ impl Search {
         Ok(())
     }
 
-    /// The same, and adds the edges' shares to `sums` if there are any.
-    pub fn run_with(&mut self, source: u32, way: Way, scaling: Scaling, sums: &mut Option<HopSums>) -> Result<()> {
+    /// The same, and adds the edges' shares to `sums`.
+    pub fn run_with(&mut self, source: u32, way: Way, scaling: Scaling, sums: &mut HopSums) -> Result<()> {
         self.run(source, way, scaling)?;
-        sums.iter_mut()
-            .try_for_each(|sums| self.credit_hops(source, way, scaling, |_, hop, share| sums.add(hop, share)))
+        self.credit_hops(source, way, scaling, |_, hop, share| sums.add(hop, share))
     }
 
     /// After a run with the same arguments, gives each edge its share, by one of its hops. A bypass gets one too, which is void.

@@ -66,20 +66,13 @@ impl Contraction {
     /// Eliminates what it can of the vertices that are free, within `bytes_max`. Also returns the work that it took.
     ///
     /// A region that is too large is left as it is, for no work.
-    pub fn new(
-        input: Vec<Shortcut>,
-        standing: impl Fn(u64) -> Standing,
-        ways: Ways,
-        feeds_inputs: bool,
-        bytes_max: usize,
-    ) -> (Self, u64) {
+    pub fn new(input: Vec<Shortcut>, standing: impl Fn(u64) -> Standing, ways: Ways, bytes_max: usize) -> (Self, u64) {
         let mut ids: Vec<u64> = input.iter().flat_map(|edge| edge.ends).collect();
         ids.sort_unstable();
         ids.dedup();
         ids.shrink_to_fit();
-        let fed_count = if feeds_inputs { input.len() } else { 0 };
         if Region::bytes(input.len(), ids.len()) > bytes_max {
-            return (Self::as_it_is(input, fed_count), 0);
+            return (Self::as_it_is(input), 0);
         }
 
         let mut region = Region::new(ids.len(), input.len(), ways);
@@ -94,13 +87,13 @@ impl Contraction {
             }
             _ => Feed { slot: UNUSED, share: 0.0 },
         };
-        contraction.feeds = input[..fed_count].iter().zip(&joined).map(feed).collect();
+        contraction.feeds = input.iter().zip(&joined).map(feed).collect();
         (contraction, region.work)
     }
 
-    /// One that eliminates nothing, and passes flow on to the first `fed_count` inputs.
-    fn as_it_is(input: Vec<Shortcut>, fed_count: usize) -> Self {
-        let feeds = (0..fed_count as u32).map(|slot| Feed { slot, share: 1.0 }).collect();
+    /// One that eliminates nothing, and passes flow on to its inputs.
+    fn as_it_is(input: Vec<Shortcut>) -> Self {
+        let feeds = (0..input.len() as u32).map(|slot| Feed { slot, share: 1.0 }).collect();
         Self { slot_count: input.len() as u32, output_count: input.len(), output: input, feeds, ..Self::default() }
     }
 

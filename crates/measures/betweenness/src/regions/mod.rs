@@ -22,7 +22,7 @@ pub(crate) use contraction::Shortcut;
 pub(crate) use tree::Passed;
 
 use self::eliminate::Standing;
-use self::tree::{Manner, Tree};
+use self::tree::Tree;
 use crate::flow::Flow;
 use crate::layout::{Layout, Purpose};
 use crate::order::Place;
@@ -192,12 +192,7 @@ impl Regions {
 
     /// Contracts what has changed, within `bytes_max` in all. Returns the work that it took, and the members that are
     /// left: first the samples, in the order of their strata.
-    pub fn contract(
-        &mut self,
-        bytes_max: usize,
-        feeds_edges: bool,
-        scratch: &dyn Scratch,
-    ) -> Option<(u64, Vec<Listed>)> {
+    pub fn contract(&mut self, bytes_max: usize, scratch: &dyn Scratch) -> Option<(u64, Vec<Listed>)> {
         if self.has_overflowed {
             return None;
         }
@@ -211,8 +206,7 @@ impl Regions {
         };
         let tables_bytes = members.bytes() + roads.bytes() + self.cut.strata as usize * size_of::<Listed>();
         let edges_of = |leaf| roads.shelf(leaf).map(edge);
-        let manner = Manner { ways: layout.ways, feeds_edges };
-        let work = tree.contract(edges_of, standing, manner, bytes_max.checked_sub(tables_bytes)?, scratch)?;
+        let work = tree.contract(edges_of, standing, layout.ways, bytes_max.checked_sub(tables_bytes)?, scratch)?;
 
         // The list may be copied as it grows.
         let listed_max = (bytes_max - tables_bytes - tree.bytes()) / (2 * size_of::<Listed>());
@@ -233,7 +227,7 @@ impl Regions {
         self.tree.output()
     }
 
-    /// Given the flows on [`Regions::core_edges`], credits each eliminated vertex that they reach once, and each edge that is fed.
+    /// Given the flows on [`Regions::core_edges`], credits each eliminated vertex that they reach once, and each edge.
     pub fn expand(&mut self, flows: &[Flow], credit: &mut impl FnMut(Passed, &Flow)) -> Result<()> {
         self.tree.expand(flows, |leaf| self.roads.shelf(leaf).map(|road| road.ends), credit)
     }

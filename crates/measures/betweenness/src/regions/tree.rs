@@ -23,14 +23,6 @@ pub(super) struct Tree {
     tapes: Option<Spill>,
 }
 
-/// How regions are contracted.
-#[derive(Clone, Copy)]
-pub(super) struct Manner {
-    pub ways: Ways,
-    /// Whether flows are to reach the graph's own edges.
-    pub feeds_edges: bool,
-}
-
 /// A vertex, or an edge by its ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Passed {
@@ -40,7 +32,7 @@ pub(crate) enum Passed {
 
 /// What is left for one contraction of a tree, and what it has taken.
 struct Progress<'a> {
-    manner: Manner,
+    ways: Ways,
     scratch: &'a dyn Scratch,
     free_bytes: usize,
     work: u64,
@@ -105,11 +97,11 @@ impl Tree {
         &mut self,
         edges_of: impl Fn(usize) -> I,
         standing: impl Fn(u64, u8) -> Standing,
-        manner: Manner,
+        ways: Ways,
         bytes_max: usize,
         scratch: &dyn Scratch,
     ) -> Option<u64> {
-        let mut progress = Progress { manner, scratch, free_bytes: bytes_max.checked_sub(self.bytes())?, work: 0 };
+        let mut progress = Progress { ways, scratch, free_bytes: bytes_max.checked_sub(self.bytes())?, work: 0 };
         self.update(self.levels.len() - 1, 0, &edges_of, &standing, &mut progress).map(|_| progress.work)
     }
 
@@ -146,19 +138,13 @@ impl Tree {
                 progress.free_bytes += size_of_val(&std::mem::take(output)[..]);
             }
         }
-        let Manner { ways, feeds_edges } = progress.manner;
-        let (mut contraction, work) = Contraction::new(
-            input,
-            |id| standing(id, level as u8),
-            ways,
-            level > 0 || feeds_edges,
-            progress.free_bytes,
-        );
+        let (mut contraction, work) =
+            Contraction::new(input, |id| standing(id, level as u8), progress.ways, progress.free_bytes);
         match &mut self.tapes {
             // If the disk fails, this step is thrown away whatever it returns.
             Some(tapes) => {
                 contraction.spill(tapes).ok()?;
-                let mut fed = (level == 0 && feeds_edges).then_some(index).into_iter().flat_map(edges_of);
+                let mut fed = (level == 0).then_some(index).into_iter().flat_map(edges_of);
                 fed.try_for_each(|edge| tapes.append(&[edge.ends]).map(drop)).ok()?;
             }
             // Spilling is better than leaving a region as it is.
@@ -172,7 +158,7 @@ impl Tree {
         Some(has_changed)
     }
 
-    /// Given the flows on [`Tree::output`], credits each eliminated vertex that they reach once, and each edge that is fed.
+    /// Given the flows on [`Tree::output`], credits each eliminated vertex that they reach once, and each edge.
     pub fn expand<I: Iterator<Item = [u64; 2]>>(
         &mut self,
         flows: &[Flow],
@@ -274,8 +260,7 @@ mod tests {
                 let is_free = !ENDS.contains(&id) && common_level(leaves[0], leaves[1]) <= level;
                 if is_free { Standing::Untried } else { Standing::Kept }
             };
-            let manner = Manner { ways: Ways::Undirected, feeds_edges: true };
-            tree.contract(edges_of, standing, manner, 1 << 20, &roundhouse_rounds::MemoryScratch).unwrap();
+            tree.contract(edges_of, standing, Ways::Undirected, 1 << 20, &roundhouse_rounds::MemoryScratch).unwrap();
             assert_eq!(tree.output().len(), 1);
 
             let mut shares = BTreeMap::new();

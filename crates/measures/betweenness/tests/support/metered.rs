@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use roundhouse_model::{CellId, Lane, Update};
 use roundhouse_rounds::{
-    Cell, Change, Key, Measure, Moment, Need, Outcome, Revision, Scratch, ScratchFailed, ScratchFile, Setup, Step, View,
+    Cell, Change, Key, Measure, Moment, Need, Outcome, Scratch, ScratchFailed, ScratchFile, Setup, Step, View,
 };
 
 const MESSAGE_BYTES_MAX: usize = 4 << 20;
@@ -109,10 +109,6 @@ impl Cell for MeteredCell {
 
     fn apply(&mut self, updates: &[Update]) {
         self.run("applying", |cell| cell.as_mut().unwrap().apply(updates));
-    }
-
-    fn use_revision(&mut self, revision: Revision) {
-        self.inner.as_mut().unwrap().use_revision(revision);
     }
 
     fn weigh(&self) -> Bytes {

@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering;
 
 use roundhouse_betweenness::{Betweenness, Effort, RANKING_TABLE, Rank, Ranked, RankedEdge, Summary, score_key};
 use roundhouse_model::{Batch, Coin, Grid, Update};
-use roundhouse_rounds::{Lockstep, Measure, Need, Ramp, Revision, Setup};
+use roundhouse_rounds::{Lockstep, Measure, Need, Ramp, Setup};
 use roundhouse_workload::reference::Network;
 use roundhouse_workload::routes::Route;
 
@@ -116,12 +116,6 @@ impl Rig {
             batch: Batch(0),
             weighed_bytes: 0,
         }
-    }
-
-    /// The same cells, which run their jobs as `revision` does.
-    pub fn at_revision(mut self, revision: Revision) -> Self {
-        self.cells.use_revision(revision);
-        self
     }
 
     /// Reserves room as the log does, and runs one job.

@@ -166,7 +166,7 @@ pub(super) async fn top_edges(
 ) -> Result<Response, Error> {
     let graph = sought.graph(wanted).await?;
     let ranks = how_many.checked()?;
-    let (result, summary) = choose_detailed(&graph, wanted).await?;
+    let (result, summary) = choose(&graph, wanted).await?;
     let answer = EdgeBetweenness { estimate: Estimate::of(&result, &summary), top: Vec::new() };
     with_ranking::<RankedEdge>(&graph, result.batch, answer, if summary.edges > 0 { ranks } else { 0 }).await
 }
@@ -184,7 +184,7 @@ pub(super) async fn vertex(
 ) -> Result<Response, Error> {
     let graph = sought.graph(wanted).await?;
     let vertex = id.parse().map_err(|_| Error::bad_request("an id is a whole number from 0 to 2^64 - 1"))?;
-    let (Published { batch, .. }, Summary { vertices, error_bound, .. }) = choose_detailed(&graph, wanted).await?;
+    let (Published { batch, .. }, Summary { vertices, error_bound, .. }) = choose(&graph, wanted).await?;
     let (layout, key, mut score) = (graph.readable(), score_key(vertices, vertex), 0.0);
     if vertices > 0 {
         let view = Holding { measure: layout.id, cell: layout.measure.home_of(key), batch };
@@ -199,17 +199,6 @@ async fn choose(graph: &Graph, wanted: Wanted) -> Result<(Published, Summary), E
     let result = graph.results.choose(wanted).await?;
     let summary = Summary::decode(&result.summary);
     Ok((result, summary.ok_or_else(|| Error::unavailable("this result is in an unknown format"))?))
-}
-
-/// The same for a result that has all scores. After an upgrade, a graph gets one with its next batch.
-async fn choose_detailed(graph: &Graph, wanted: Wanted) -> Result<(Published, Summary), Error> {
-    let (result, summary) = choose(graph, wanted).await?;
-    let why = || format!("batch {} is from before the upgrade, and has only its ranking of vertices", result.batch);
-    match wanted {
-        _ if summary.has_details() => Ok((result, summary)),
-        Wanted::Exactly(_) => Err(Error::gone(why())),
-        _ => Err(Error::unavailable(why())),
-    }
 }
 
 /// Sends `answer`, whose last field is an empty list, with the first `ranks` of one of the graph's rankings in that.

@@ -45,7 +45,7 @@ fn check(routes: &[routes::Route], ways: Ways) -> Result<()> {
     for ends in (0..VERTICES).flat_map(|first| (0..first).flat_map(move |second| [[first, second], [second, first]])) {
         outgrown.push(ends)?;
         assert!(meeting.run(&mut graph, ends)?);
-        meeting.credit(&mut graph, true, |passed, share| {
+        meeting.credit(&mut graph, |passed, share| {
             *from_both.entry(passed).or_insert(0.0) += share / PAIRS;
             Ok(())
         })?;
@@ -53,7 +53,7 @@ fn check(routes: &[routes::Route], ways: Ways) -> Result<()> {
     let (moments, mut edges) =
         (Paged::new(VERTICES as usize, Access::Random, &memory, 100)?, EdgeShares::new(&memory)?);
     let budget = Budget { visits_max: u64::MAX, finished_min: 2 };
-    let (mut moments, _) = outgrown.finish(graph, moments, Some(&mut edges), budget, &memory)?;
+    let (mut moments, _) = outgrown.finish(graph, moments, &mut edges, budget, &memory)?;
     for share in edges.add_up(&memory)?.into_records() {
         from_one.insert(share?.edge, share?.share / PAIRS);
     }
