@@ -43,7 +43,7 @@ pub struct Cluster {
     // closes a batch. Turn it on for tests, and for replaying a history. It is not for speed, and no such gain was measured.
     // See journal/open-batch.md.
     pub manual_batches: bool,
-    /// Whether matchings are kept by the auction. It is fixed when the cluster is founded.
+    /// Whether matchings are kept by the auction. It is fixed when the cluster is founded, or first started after release 0.1.0.
     // Its jobs take two exchanges and not five, and sparse graphs get far nearer their maximum. It is off because it undoes more
     // pairs, and is behind on some graphs with fleets. Turn it on for a new cluster on a slow network. See journal/auction.md.
     #[serde(skip_serializing_if = "std::ops::Not::not")]

@@ -48,8 +48,9 @@ impl Gateway {
     pub fn start(Parts { host, plan, log, placement, caught_up, kinds }: Parts) -> Self {
         let limits = Limits::of(&plan, host.id());
         let cells = Arc::new(Cells::new(host.clone(), placement));
-        let graphs = Graphs::follow(host.id(), log.clone(), kinds, &cells, limits);
         let status = ask_leader(&log, GetStatus);
+        let manual = plan.cluster().manual_batches.then(|| status.clone());
+        let graphs = Graphs::follow(host.id(), log.clone(), kinds, &cells, limits, manual);
         Self {
             log_obstacles: ask_for_obstacles(&host, &log),
             vitals: ask_leader(&log, GetVitals),

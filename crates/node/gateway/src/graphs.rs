@@ -19,7 +19,7 @@ use crate::Limits;
 use crate::error::Error;
 use crate::lender::Lender;
 use crate::places::Places;
-use crate::read::{Cells, Confirmer, Pager, Results};
+use crate::read::{Cells, Confirmer, ManualStatus, Pager, Results};
 use crate::routes::Followers;
 use crate::write::Packer;
 
@@ -94,6 +94,7 @@ pub(crate) struct Graphs {
     log: LogClient,
     confirmer: Arc<Confirmer>,
     long_polls: Places,
+    manual: ManualStatus,
     /// For the urgent measures and for the others, so that a lost cell of a slow one does not hold up a matching.
     urgent_pager: Arc<Pager>,
     other_pager: Arc<Pager>,
@@ -110,7 +111,14 @@ struct Heard {
 
 impl Graphs {
     /// Starts following the leader.
-    pub fn follow(gateway: NodeId, log: LogClient, kinds: Kinds, cells: &Arc<Cells>, limits: Limits) -> Arc<Self> {
+    pub fn follow(
+        gateway: NodeId,
+        log: LogClient,
+        kinds: Kinds,
+        cells: &Arc<Cells>,
+        limits: Limits,
+        manual: ManualStatus,
+    ) -> Arc<Self> {
         let graphs = Arc::new_cyclic(|graphs: &Weak<Self>| {
             let graphs = graphs.clone();
             let confirmer = Confirmer::start(move || {
@@ -125,6 +133,7 @@ impl Graphs {
                 log,
                 confirmer: Arc::new(confirmer),
                 long_polls: Places::new(limits.long_polls_max),
+                manual,
                 urgent_pager: Arc::new(Pager::new(cells.clone(), limits.fetching_bytes)),
                 // Only a matching has long streams.
                 other_pager: Arc::new(Pager::new(cells.clone(), limits.fetching_bytes / 4)),
@@ -278,7 +287,10 @@ impl Graphs {
         let (results, followers) = match known {
             Some(known) if known.entry == entry => return Some(known),
             Some(known) => (known.results.clone(), known.followers.clone()),
-            None => (Arc::new(Results::new(self.confirmer.clone(), self.long_polls.clone())), Arc::default()),
+            None => (
+                Arc::new(Results::new(self.confirmer.clone(), self.long_polls.clone(), self.manual.clone())),
+                Arc::default(),
+            ),
         };
         let (kind, measure) = (self.kinds.get(&entry.definition.measure)?.clone(), entry.measure(&self.kinds)?);
         let packer = Packer::new(entry.definition.rules(kind.is_bipartite()), id, &entry.name, measure.clone());

@@ -31,6 +31,9 @@ enum Command {
         /// How many clusters run at a time.
         #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u8).range(1..))]
         jobs: u8,
+        /// A later program. With it, the campaign has the story `upgrade` too.
+        #[arg(long)]
+        next_binary: Option<String>,
     },
     /// Loads and records a fresh cluster on other machines, with no faults of its own.
     Record(Remote),
@@ -70,7 +73,7 @@ impl Places {
 fn main() -> Result<ExitCode> {
     let passed = match Command::parse() {
         Command::Run { places, run } => places.check(&[run], 1)?,
-        Command::Campaign { places, seed, jobs } => places.check(&campaign(seed)?, jobs)?,
+        Command::Campaign { places, seed, jobs, next_binary } => places.check(&campaign(seed, next_binary)?, jobs)?,
         Command::Record(remote) => record_remote(&remote).map(|()| true)?,
         Command::Beside(beside) => record_beside(&beside).map(|()| true)?,
         Command::Judge { record, against } => {

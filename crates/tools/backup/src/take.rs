@@ -21,7 +21,7 @@ use roundhouse_protocol::{
     CloseForAll, GetGraph, GetPlacement, GetStatus, GraphEntry, HoldLog, LayoutPlacement, LogClient, MeasureStatus,
     Newest, Placement, Positions,
 };
-use roundhouse_rounds::{Figures, Kind, Kinds, Measure};
+use roundhouse_rounds::{ClaimsTable, Figures, Kind, Kinds, Measure};
 use roundhouse_store::Runs;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -43,6 +43,22 @@ const WAIT_MS: u32 = 1_000;
 pub(crate) type Chosen<'a> = (LayoutId, &'a LayoutPlacement);
 /// What the cluster says of a graph, its claims, and its sources.
 type Described = (Contents, Vec<Update>, Positions);
+
+/// What a backup needs of a result's summary.
+struct Headline {
+    batch: Batch,
+    edges: u64,
+    graph_digest: u64,
+    claims: Option<ClaimsTable>,
+}
+
+impl Headline {
+    fn of(kind: &dyn Kind, batch: Batch, summary: &[u8]) -> Result<Self> {
+        let Figures { edges, graph_digest, .. } =
+            kind.figures(summary).context("the cluster runs another version of Roundhouse")?;
+        Ok(Self { batch, edges, graph_digest, claims: kind.claims(summary) })
+    }
+}
 
 /// A running cluster, as one of its nodes would see it.
 pub struct Source {
@@ -218,7 +234,8 @@ impl Source {
         let is_settled = needs_close || named.is_some();
         let reaching = async {
             // Copying the log may take longer than a result stays readable.
-            let early = try_join_all(chosen.iter().filter(|_| is_settled).map(|&it| self.describe(it, wanted)));
+            let early =
+                try_join_all(chosen.iter().filter(|_| is_settled).map(|&it| self.describe(it, placement, wanted)));
             let ((batch, jobs), early) = tokio::select! {
                 followed = try_join(self.follow(&mut tails, wanted, named, is_settled), early) => followed?,
                 Err(error) = self.close_for_all_after(chosen, named.filter(|_| needs_close)) => return Err(error),
@@ -234,7 +251,7 @@ impl Source {
                 chosen.iter().zip(jobs).zip(early).zip(positions).map(async |(((&it, job), early), positions)| {
                     let (found, mut contents, claims) = match early.filter(|&(found, ..)| found == job) {
                         Some(early) => early,
-                        None => self.describe(it, job).await?,
+                        None => self.describe(it, placement, job).await?,
                     };
                     ensure!(found == job, Missed(format!("batch {job}, which is no longer readable")));
                     contents.lacks_sources = positions.is_none();
@@ -334,28 +351,58 @@ impl Source {
         Ok((batch, jobs))
     }
 
-    /// A graph's first readable result from `batch` on: its batch, what it says, and its claims.
-    async fn describe(&self, (measure, placement): Chosen<'_>, batch: Batch) -> Result<(Batch, Contents, Vec<Update>)> {
-        let graph = &placement.graph;
-        let call = Newest { measure, after: batch.0.checked_sub(1).map(Batch), wait_ms: WAIT_MS };
-        let result = loop {
-            if let Some(first) =
-                self.log.ask(&call, self.patience).await?.ok_or(Missed(graph.name.clone()))?.results.into_iter().next()
-            {
-                break first;
-            }
+    /// A graph's first result from `batch` on: its batch, what it says, and its claims.
+    async fn describe(
+        &self,
+        chosen: Chosen<'_>,
+        placement: &Placement,
+        batch: Batch,
+    ) -> Result<(Batch, Contents, Vec<Update>)> {
+        let graph = &chosen.1.graph;
+        let Headline { batch, edges, graph_digest, claims } = match self.unconverted_result(chosen, placement)? {
+            Some(last) if batch <= last.batch => last,
+            _ => self.readable_result(chosen, batch).await?,
         };
-        let figures = self.kind(graph)?.figures(&result.summary);
-        let Figures { edges, graph_digest, .. } = figures.context("the cluster runs another version of Roundhouse")?;
-        let claims = match self.kind(graph)?.claims(&result.summary) {
-            Some(table) => self.copy_claims((measure, placement), result.batch, table).await?,
+        let claims = match claims {
+            Some(table) => self.copy_claims(chosen, batch, table).await?,
             None => Vec::new(),
         };
         let state = self.log.ask(&GetGraph(graph.name.clone()), self.patience).await?;
         let max_bytes = state.ok_or(Missed(graph.name.clone()))?.max_bytes;
         let contents =
             Contents { edges, graph_digest: format!("{graph_digest:016x}"), ..Contents::of(graph, max_bytes)? };
-        Ok((result.batch, contents, claims))
+        Ok((batch, contents, claims))
+    }
+
+    async fn readable_result(
+        &self,
+        (measure, LayoutPlacement { graph, .. }): Chosen<'_>,
+        batch: Batch,
+    ) -> Result<Headline> {
+        let call = Newest { measure, after: batch.0.checked_sub(1).map(Batch), wait_ms: WAIT_MS };
+        loop {
+            let results = self.log.ask(&call, self.patience).await?.ok_or(Missed(graph.name.clone()))?.results;
+            if let Some(first) = results.first() {
+                return Headline::of(&**self.kind(graph)?, first.batch, &first.summary);
+            }
+        }
+    }
+
+    /// The result that the graph's cells begin with, if that may be one of release 0.1.0.
+    ///
+    /// Readers are not shown it, and an open manual batch puts off the next. But the converted cells have its claims.
+    fn unconverted_result(&self, (measure, part): Chosen<'_>, placement: &Placement) -> Result<Option<Headline>> {
+        let (graph, kind) = (&part.graph, &**self.kind(&part.graph)?);
+        let empty = Headline::of(kind, graph.created, &self.measure(graph)?.empty().summary)?;
+        let Some(conversion) = placement.due_conversion(measure) else { return Ok(Some(empty)) };
+        let old =
+            conversion.summary.as_ref().and_then(|summary| roundhouse_conversion::Contents::of(kind.name(), summary));
+        Ok(old.map(|old| Headline {
+            batch: conversion.through,
+            edges: old.edges,
+            graph_digest: old.digest,
+            claims: empty.claims.map(|table| ClaimsTable { count: old.claims, ..table }),
+        }))
     }
 }
 

@@ -31,9 +31,9 @@ impl Catalog {
         self.results.back()
     }
 
-    /// Whether an upgrade or a drop has withdrawn all results so far.
-    pub fn is_withdrawn(&self) -> bool {
-        self.results.is_empty() && self.oldest > Batch(0)
+    /// The first batch that can have a result, if an upgrade or a drop has withdrawn all so far.
+    pub fn withdrawn_before(&self) -> Option<Batch> {
+        (self.results.is_empty() && self.oldest > Batch(0)).then_some(self.oldest)
     }
 
     /// The readable results, from the newest back to `oldest`.

@@ -15,4 +15,4 @@ pub(crate) use confirm::Confirmer;
 pub(crate) use edges::{EdgeReader, EdgesOf};
 pub(crate) use pager::Pager;
 pub(crate) use pages::{Pages, Span};
-pub(crate) use results::{Results, Wanted};
+pub(crate) use results::{ManualStatus, Results, Wanted};

@@ -8,12 +8,13 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use roundhouse_model::Batch;
-use roundhouse_protocol::{Published, Publishing};
+use roundhouse_protocol::{Published, Publishing, Status};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::catalog::{Catalog, Standing};
 use super::confirm::{BRIEF_WAIT, Confirmer};
+use crate::coalesce::Coalesced;
 use crate::error::Error;
 use crate::places::Places;
 
@@ -35,6 +36,9 @@ impl Wanted {
     }
 }
 
+/// The way to the leader's status, if batches are manual.
+pub(crate) type ManualStatus = Option<Coalesced<Option<Arc<Status>>>>;
+
 /// One measure's results.
 pub(crate) struct Results {
     catalog: watch::Sender<Catalog>,
@@ -46,10 +50,11 @@ pub(crate) struct Results {
     awaited: Mutex<Option<(Batch, Instant)>>,
     confirmer: Arc<Confirmer>,
     long_polls: Places,
+    manual: ManualStatus,
 }
 
 impl Results {
-    pub fn new(confirmer: Arc<Confirmer>, long_polls: Places) -> Self {
+    pub fn new(confirmer: Arc<Confirmer>, long_polls: Places, manual: ManualStatus) -> Self {
         Self {
             catalog: watch::Sender::default(),
             ending: Mutex::default(),
@@ -57,6 +62,7 @@ impl Results {
             awaited: Mutex::default(),
             confirmer,
             long_polls,
+            manual,
         }
     }
 
@@ -126,10 +132,27 @@ impl Results {
 
     /// The result that answers a client who wants `wanted`.
     pub async fn choose(&self, wanted: Wanted) -> Result<Published, Error> {
+        match self.choose_for_waiter(wanted).await {
+            Err(_) if wanted == Wanted::Newest && self.needs_close().await => Err(Error::gone(
+                "the newest result is from before the upgrade, and no longer readable: close the open batch with POST /v1/batches",
+            )),
+            chosen => chosen,
+        }
+    }
+
+    /// Whether all results have been withdrawn, and no other will come until a client closes the open batch.
+    async fn needs_close(&self) -> bool {
+        let first = self.catalog.borrow().withdrawn_before();
+        let Some((first, status)) = first.zip(self.manual.as_ref()) else { return false };
+        status.ask().await.is_some_and(|status| status.open_batch <= first)
+    }
+
+    /// The same for a stream or a repeated claim. Their clients would take 410 for a last word, and must come back after that close.
+    pub async fn choose_for_waiter(&self, wanted: Wanted) -> Result<Published, Error> {
         let chosen = match wanted {
             Wanted::Newest => {
                 self.confirmer.confirm().await?;
-                let newest = self.at_hand().ok_or_else(|| match self.catalog.borrow().is_withdrawn() {
+                let newest = self.at_hand().ok_or_else(|| match self.catalog.borrow().withdrawn_before().is_some() {
                     true => Error::unavailable(
                         "no batch has been published since the upgrade, or since the graph was brought back",
                     ),

@@ -223,7 +223,7 @@ async fn outcome(
     let is_first_answer = judging.is_some();
     let result = match judging {
         Some(result) => result,
-        None => graph.results.choose(Wanted::Newest).await?,
+        None => graph.results.choose_for_waiter(Wanted::Newest).await?,
     };
     let Update { src: left, dst: right, owner, .. } = claim;
     let starts = [Key::first(Table::Claims as u8, left), Key { table: Table::Refusals as u8, id: left, second: right }];

@@ -87,7 +87,7 @@ pub(super) async fn subscribe(
     }
     let graph = sought.graph(wanted).await?;
     let wanted = from.map_or(wanted, |from| Wanted::Exactly(Batch(from)));
-    let result = graph.results.choose(wanted).await?;
+    let result = graph.results.choose_for_waiter(wanted).await?;
     // The client's number may be another graph's if this one is empty there: a new cluster counts from 0 until its restore
     // begins, and under manual batches a graph may be created at the last batch of an earlier one of its name.
     let may_be_another = figures(&result)?.edges == 0 && (graph.entry.id > 0 || result.batch > Batch(0));

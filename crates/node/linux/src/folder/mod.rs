@@ -85,10 +85,21 @@ fn private_folder() -> fs::DirBuilder {
 impl Folder {
     /// Opens and locks the folder at `root`, and makes whatever it lacks.
     pub fn open(root: &Path, identity: Identity) -> Result<Self, FolderError> {
+        Self::open_or_inherit(root, identity, identity)
+    }
+
+    /// The same, but it also takes the folder over if release 0.1.0 has left it as that of `former`.
+    pub fn open_or_inherit(root: &Path, identity: Identity, former: Identity) -> Result<Self, FolderError> {
         let root = std::path::absolute(root)?;
         fs::create_dir_all(&root)?;
         let lock = lock(&root, FlockOperation::NonBlockingLockExclusive)?;
-        take_ownership(&root.join("identity"), identity, FormatVersion::OLDEST)?;
+        let path = root.join("identity");
+        match read_identity(&path)? {
+            Some((FormatVersion::FIRST, found)) if found == former => {
+                write_identity(&path, identity, FormatVersion::OLDEST)?
+            }
+            _ => take_ownership(&path, identity, FormatVersion::OLDEST)?,
+        }
         let files = root.join("files");
         private_folder().recursive(true).create(&files)?;
         let janitor = Janitor::new(Share { node_count: 1 });
@@ -168,15 +179,17 @@ fn take_ownership(path: &Path, wanted: Identity, least: FormatVersion) -> Result
     match read_identity(path)? {
         Some((_, found)) if found != wanted => Err(FolderError::Foreign { found, wanted }),
         Some((format, _)) if format >= least => Ok(()),
-        _ => {
-            let draft = path.with_extension("new");
-            let mut file = fs::File::create(&draft)?;
-            file.write_all(identity_line(least, wanted).as_bytes())?;
-            file.sync_data()?;
-            fs::rename(draft, path)?;
-            Ok(fs::File::open(path.with_file_name("."))?.sync_all()?)
-        }
+        _ => Ok(write_identity(path, wanted, least)?),
     }
+}
+
+fn write_identity(path: &Path, identity: Identity, format: FormatVersion) -> io::Result<()> {
+    let draft = path.with_extension("new");
+    let mut file = fs::File::create(&draft)?;
+    file.write_all(identity_line(format, identity).as_bytes())?;
+    file.sync_data()?;
+    fs::rename(draft, path)?;
+    fs::File::open(path.with_file_name("."))?.sync_all()
 }
 
 /// Later formats must keep this line as it is, so that each program can say why it refuses another's folder.
@@ -301,6 +314,16 @@ mod tests {
         fs::write(&path, identity_line(FormatVersion::FIRST, OURS)).unwrap();
         Folder::open(root.path(), OURS).unwrap();
         assert_eq!(fs::read_to_string(path).unwrap(), identity_line(FormatVersion::OLDEST, OURS));
+    }
+
+    #[test]
+    fn only_a_folder_of_the_first_release_is_inherited() {
+        let (root, heir) = (tempfile::tempdir().unwrap(), Identity { cluster: 8, ..OURS });
+        fs::write(root.path().join("identity"), identity_line(FormatVersion::FIRST, OURS)).unwrap();
+        assert!(Folder::open_or_inherit(root.path(), heir, Identity { cluster: 9, ..OURS }).is_err());
+        Folder::open_or_inherit(root.path(), heir, OURS).unwrap();
+        assert!(Folder::open_or_inherit(root.path(), OURS, heir).is_err());
+        Folder::open(root.path(), heir).unwrap();
     }
 
     #[test]

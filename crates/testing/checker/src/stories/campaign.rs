@@ -7,7 +7,7 @@ use std::thread;
 use anyhow::Result;
 use parking_lot::Mutex;
 
-use super::{Report, Run};
+use super::{Report, Run, Story};
 
 /// Every story, on clusters of 1 to 36 nodes, with and without twins and a slow network. A run's seed comes from its
 /// place, so new ones go at the end. Runs of over 60 s are there so that batches expire and the log is cut.
@@ -122,17 +122,23 @@ const CAMPAIGN: &[&str] = &[
     "power-cuts --nodes 1 --seconds 40 --loads 90 -- --checkpoint-every 64KiB",
     "stalls --nodes 5 --seconds 150",
     "stalls --nodes 9 --seconds 180",
+    "upgrade --nodes 3 --loads 90",
+    "upgrade --nodes 9 --loads 600",
 ];
 
 /// The runs of the whole campaign. Each has its own seed, made from this one, and clients that subscribe and speak Arrow.
-pub fn campaign(seed: u64) -> Result<Vec<Run>> {
+///
+/// The upgrades need a `next_binary`, and are left out without one.
+pub fn campaign(seed: u64, next_binary: Option<String>) -> Result<Vec<Run>> {
     let seeded = |(arguments, place): (&&str, u64)| {
         let mut run = Run::from_arguments(arguments)?;
         run.load.seed = seed.wrapping_mul(100).wrapping_add(place);
         (run.load.followers, run.load.arrow) = (true, true);
+        run.next_binary = next_binary.clone().filter(|_| run.story == Story::Upgrade);
         Ok(run)
     };
     let mut runs = CAMPAIGN.iter().zip(0..).map(seeded).collect::<Result<Vec<_>>>()?;
+    runs.retain(|run| run.story != Story::Upgrade || run.next_binary.is_some());
     // A long run that started last would keep the campaign going by itself.
     runs.sort_by_key(|run| Reverse(run.load.seconds));
     Ok(runs)
@@ -161,11 +167,10 @@ mod tests {
     use clap::ValueEnum;
 
     use super::*;
-    use crate::stories::Story;
 
     #[test]
     fn it_tells_every_story_with_faults_and_each_run_prints_as_its_arguments() {
-        let runs = campaign(1).unwrap();
+        let runs = campaign(1, Some("next".into())).unwrap();
         let untold = Story::value_variants().iter().filter(|&&story| runs.iter().all(|run| run.story != story));
         assert_eq!(Vec::from_iter(untold), [&Story::Calm]);
         for run in runs {

@@ -135,7 +135,9 @@ impl Run {
         let http = if roles.gateway { Some(bind(&config.http_address()).await?) } else { None };
         let http = http.map(|http| HttpPort::new(http, &security, &plan, id)).transpose()?;
         let (identity, path) = (Identity { cluster: plan.fingerprint(), node: id }, data_dir(&self.dir, id));
-        let folder = insist(async || Folder::open(&path, identity), |error| matches!(error, FolderError::Locked)).await;
+        let open =
+            async || Folder::open_or_inherit(&path, identity, Identity { cluster: plan.first_fingerprint(), node: id });
+        let folder = insist(open, |error| matches!(error, FolderError::Locked)).await;
         let folder = folder.with_context(|| format!("cannot use {}", path.display()))?;
         let neighbours = plan.cluster().present().filter(|node| node.shares_computer_with(config));
         let folder = folder.shared_by(neighbours.count() as u32);

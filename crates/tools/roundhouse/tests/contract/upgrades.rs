@@ -73,15 +73,21 @@ fn unpack(story: &str, dir: &Path) -> Record {
     read_json(&dir.join("record.json"))
 }
 
-/// The cluster of `story`, stopped. It has the addresses of a new one, so that any number of copies can run at once.
+/// The cluster of `story`, stopped, and set to go on with the auction.
 fn stopped_cluster(story: &str) -> (Cluster, Record) {
+    stopped_cluster_with(story, json!({"auction": true}))
+}
+
+/// The same with other `settings`. It has the addresses of a new one, so that any number of copies can run at once.
+fn stopped_cluster_with(story: &str, mut settings: Value) -> (Cluster, Record) {
     let mut cluster = Cluster::new(1, "");
     cluster.down();
     cluster.flags.clear();
     let (dir, path) = (cluster.dir.path(), cluster.dir.path().join("config.json"));
     fs::remove_dir_all(dir.join("node-0")).unwrap();
     let _may_be_missing = fs::remove_file(dir.join("node-0.witnessed"));
-    let (new, record, old): (Value, _, Value) = (read_json(&path), unpack(story, dir), read_json(&path));
+    let (new, record, mut old): (Value, _, Value) = (read_json(&path), unpack(story, dir), read_json(&path));
+    old.as_object_mut().unwrap().append(settings.as_object_mut().unwrap());
     let subnet = |config: &Value| config["nodes"][0]["address"].as_str().unwrap().replace("1:7300", "");
     fs::write(path, old.to_string().replace(&subnet(&old), &subnet(&new))).unwrap();
     (cluster, record)
@@ -224,8 +230,12 @@ fn check_whole(mut cluster: Cluster, mut record: Record) {
 }
 
 fn opens_whole(story: &str) {
-    let (cluster, record) = stopped_cluster(story);
-    check_whole(cluster, record);
+    std::thread::scope(|scope| {
+        for auction in [false, true] {
+            let (cluster, record) = stopped_cluster_with(story, json!({"auction": auction}));
+            scope.spawn(|| check_whole(cluster, record));
+        }
+    });
 }
 
 #[test]
@@ -341,11 +351,15 @@ fn no_result_of_the_release_is_shown_again_and_its_checkpoints_stay_until_new_on
     for (name, Graph { measure, shown, .. }) in &record.graphs {
         let route = format!("/v1/graphs/{name}/{measure}");
         assert_eq!(insist(|| gateway.get(&format!("{route}?batch={}", shown["batch"]))).status, 410);
-        let newest = gateway.get(&route);
-        assert!(newest.body.contains("since the upgrade") || newest.label > shown["batch"].as_u64(), "{newest:?}");
+        let newest = insist(|| gateway.get(&route));
+        let is_gone = newest.status == 410 && newest.body.contains("close the open batch");
+        assert!(is_gone || newest.label > shown["batch"].as_u64(), "{newest:?}");
     }
+    assert_eq!(gateway.get("/v1/graphs/compat/matching").status, 410);
+    assert_eq!(gateway.get("/v1/graphs/compat/matching/subscribe").status, 503);
     assert!(checkpoints.iter().any(|path| path.exists()));
     gateway.close_batch();
+    assert_eq!(insist(|| gateway.get("/v1/graphs/compat/matching")).status, 200);
     eventually("the old checkpoints to go", || checkpoints.iter().all(|path| !path.exists()).then_some(()));
 }
 
@@ -430,6 +444,48 @@ fn a_forced_recovery_from_a_released_log_adopts_checkpoints_from_after_the_upgra
     cluster.up();
     assert_eq!(contents(&cluster, &record), before);
     cluster.await_health();
+}
+
+/// Backs the cluster of `story` up as soon as it has started, and restores that into a new one, which it returns too.
+fn restored_at_once(story: &str) -> (Cluster, Record, Cluster) {
+    let ((mut old, record), new) = (stopped_cluster(story), Cluster::new(1, ""));
+    old.up();
+    for (verb, cluster) in [("backup", &old), ("restore", &new)] {
+        let output = roundhouse(&format!("{verb} {}", new.dir.path().join("backup").display()), cluster.dir.path());
+        assert!(output.status.success(), "{output:?}");
+    }
+    (old, record, new)
+}
+
+#[test]
+fn released_folders_are_backed_up_while_they_are_converted() {
+    let (old, record, new) = restored_at_once("grid");
+    assert_eq!(contents(&new, &record), contents(&old, &record));
+}
+
+#[test]
+fn the_last_result_of_the_release_is_backed_up_while_a_manual_batch_is_open() {
+    let (old, record, new) = restored_at_once("manual");
+    assert_eq!(old.gateway(0).get("/v1/graphs/compat/matching").status, 410);
+    for (name, Graph { measure, shown, .. }) in &record.graphs {
+        let found = insist(|| new.gateway(0).get(&format!("/v1/graphs/{name}/{measure}"))).json();
+        ["edges", "graph_digest", "claimed"].iter().for_each(|field| assert_eq!(found[field], shown[field], "{name}"));
+    }
+}
+
+#[test]
+fn a_graph_that_is_dropped_before_it_is_converted_comes_back_whole() {
+    let (mut cluster, mut record) = stopped_cluster("manual");
+    cluster.up();
+    let run = |verb| {
+        for name in record.graphs.keys().filter(|name| *name != "empty") {
+            let output = roundhouse(&format!("{verb} {name}"), cluster.dir.path());
+            assert!(output.status.success(), "{output:?}");
+        }
+    };
+    run("drop");
+    run("undrop");
+    record.check(&cluster);
 }
 
 fn is_salvaged_whole(story: &str) {
