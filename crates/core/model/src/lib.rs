@@ -28,4 +28,4 @@ pub use hash::{Coin, mix};
 pub use ids::{Batch, CellId, LayoutId, NodeId, Round};
 pub use records::{Lane, LaneSet, Record, Records, RecordsBuilder};
 pub use shape::{Fields, Rules, Shape, op_named};
-pub use update::{Op, Update};
+pub use update::{Op, Term, Update};

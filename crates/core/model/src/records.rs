@@ -3,7 +3,7 @@
 //! The gateway tags an update once. After that the log and the relays pick out a cell's updates by tag alone, knowing
 //! nothing of measures. Filtering keeps the order, so a vertex's deletion is stored once however many cells need it.
 //!
-//! A record is its lane (2 bytes), its operation (1), `src` (8), and then `dst` (8), a weight (4) and an owner (8)
+//! A record is its lane (2 bytes), its operation (1, or 2 for a rare one), `src` (8), and then `dst` (8), a weight (4) and an owner (8)
 //! where it has them.
 //! Edges mostly come and go a vertex at a time, so an end that is the same as in the record before is left out.
 
@@ -23,12 +23,19 @@ const SAME_DST: u8 = 0x20;
 /// Set there when an owner other than 0 follows.
 const OWNED: u8 = 0x10;
 const OP_BITS: u8 = 0x0f;
-const RECORD_BYTES_MAX: usize = HEAD_BYTES + 8 + 8 + 4 + 8;
+/// These bits say that the next byte has the operation's code, as it is this or higher.
+const RARE_OP: u8 = OP_BITS;
+const RECORD_BYTES_MAX: usize = HEAD_BYTES + 1 + 8 + 8 + 4 + 8;
 const SIFTED_AT_ONCE: usize = 128;
 
 /// An audience of cells, numbered by the measure: one cell, say, or a whole row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Lane(pub u16);
+
+impl Lane {
+    /// The lane that every cell listens to. It has the batches' times.
+    pub const ALL_CELLS: Self = Self(u16::MAX);
+}
 
 /// The lanes that a cell or a relay listens to.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,7 +45,7 @@ impl LaneSet {
     /// Whether `lane` is in the set.
     #[inline]
     pub fn contains(&self, lane: Lane) -> bool {
-        (self.0.get(usize::from(lane.0 / 64)).unwrap_or(&0) >> (lane.0 % 64)) & 1 == 1
+        ((self.0.get(usize::from(lane.0 / 64)).unwrap_or(&0) >> (lane.0 % 64)) & 1 == 1) | (lane == Lane::ALL_CELLS)
     }
 }
 
@@ -76,8 +83,10 @@ impl Ends {
     /// Which fields it has cannot be predicted, so each is read whether it is there or not.
     #[inline]
     fn unpack(&mut self, bytes: &[u8; RECORD_BYTES_MAX]) -> Option<(Record, usize)> {
-        let (code, mut len) = (bytes[2], HEAD_BYTES);
-        let op = *Op::ALL.get(usize::from(code & OP_BITS))?;
+        let code = bytes[2];
+        let (op, mut len) =
+            if code & OP_BITS == RARE_OP { (bytes[3], HEAD_BYTES + 1) } else { (code & OP_BITS, HEAD_BYTES) };
+        let op = *Op::ALL.get(usize::from(op))?;
         for (end, is_there) in [(&mut self.src, code & SAME_SRC == 0), (&mut self.dst, code & SAME_DST == 0)] {
             *end = select_unpredictable(is_there, u64::from_le_bytes(*bytes[len..].first_chunk()?), *end);
             len += 8 * usize::from(is_there);
@@ -96,6 +105,9 @@ impl Ends {
     #[inline]
     fn pack(&mut self, Record { lane, update }: Record, bytes: &mut [u8; RECORD_BYTES_MAX]) -> usize {
         let (mut code, mut len) = (update.op as u8, HEAD_BYTES);
+        if code >= RARE_OP {
+            (bytes[len], code, len) = (code, RARE_OP, len + 1);
+        }
         let dst = if update.op.is_on_edge() { update.dst } else { self.dst };
         for (last, end, same) in [(&mut self.src, update.src, SAME_SRC), (&mut self.dst, dst, SAME_DST)] {
             bytes[len..len + 8].copy_from_slice(&end.to_le_bytes());

@@ -26,11 +26,67 @@ pub enum Op {
     Pair,
     /// The same for a pair that `owner` holds, whatever the capacity.
     ClaimedPair,
+    /// As [`Op::Claim`], but granted only if `owner` holds the pair already.
+    Renew,
+    /// Remove every edge of a left vertex that is not claimed.
+    ClearLeft,
+    /// The same for a right vertex.
+    ClearRight,
+    /// Say that a batch of the time `src` starts. Only the log makes these, and only for graphs that have deadlines.
+    Time,
+    /// Remove an edge, and ignore its inserts for a [`Term`].
+    Block,
+    /// Clear a left vertex after a [`Term`]. An edge that is claimed then goes when its claim ends.
+    ExpireLeft,
+    /// The same for a right vertex.
+    ExpireRight,
+    /// Remove every edge of a left vertex, and ignore its inserts for a [`Term`].
+    RetireLeft,
+    /// The same for a right vertex.
+    RetireRight,
+    /// End an edge's claim after a [`Term`], whoever holds it. Moves and backups keep a claim's deadline by this.
+    ExpireClaim,
+    /// Remove an edge, if it is claimed, when that claim ends. They keep what an expired vertex has left by this.
+    DeleteOnRelease,
+}
+
+/// How long an update holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Term {
+    /// For so many milliseconds from the time of its batch.
+    For(u32),
+    /// Until this batch time, in milliseconds since 1970.
+    Until(u64),
+}
+
+impl Term {
+    /// The longest duration: a week.
+    pub const MS_MAX: u32 = 604_800_000;
+    /// The latest deadline.
+    pub const UNTIL_MAX: u64 = (1 << 48) - 1;
+
+    /// When it runs out, if its batch has the time `now_ms`.
+    pub fn deadline_ms(self, now_ms: u64) -> u64 {
+        match self {
+            Self::For(ms) => now_ms.saturating_add(ms.into()),
+            Self::Until(at_ms) => at_ms,
+        }
+        .min(Self::UNTIL_MAX)
+    }
+}
+
+impl fmt::Display for Term {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::For(ms) => write!(f, "{ms}"),
+            Self::Until(at_ms) => write!(f, "@{at_ms}"),
+        }
+    }
 }
 
 impl Op {
     /// Every operation, in the order of their codes.
-    pub const ALL: [Op; 10] = [
+    pub const ALL: [Op; 21] = [
         Op::Insert,
         Op::Delete,
         Op::DeleteLeft,
@@ -41,12 +97,50 @@ impl Op {
         Op::Release,
         Op::Pair,
         Op::ClaimedPair,
+        Op::Renew,
+        Op::ClearLeft,
+        Op::ClearRight,
+        Op::Time,
+        Op::Block,
+        Op::ExpireLeft,
+        Op::ExpireRight,
+        Op::RetireLeft,
+        Op::RetireRight,
+        Op::ExpireClaim,
+        Op::DeleteOnRelease,
     ];
 
     /// Whether it names an edge, and so has a `dst`.
     #[inline]
     pub fn is_on_edge(self) -> bool {
-        !matches!(self, Op::DeleteLeft | Op::DeleteRight | Op::DeleteVertex | Op::Capacity)
+        !self.is_on_left() && !self.is_on_right() && !matches!(self, Op::DeleteVertex | Op::Time)
+    }
+
+    /// Whether it is on the left vertex `src`.
+    #[inline]
+    pub fn is_on_left(self) -> bool {
+        matches!(self, Op::DeleteLeft | Op::ClearLeft | Op::ExpireLeft | Op::RetireLeft)
+    }
+
+    /// Whether it is on the right vertex `src`.
+    #[inline]
+    pub fn is_on_right(self) -> bool {
+        matches!(self, Op::DeleteRight | Op::Capacity | Op::ClearRight | Op::ExpireRight | Op::RetireRight)
+    }
+
+    /// Whether it must have a [`Term`]. A claim may.
+    #[inline]
+    pub fn needs_term(self) -> bool {
+        matches!(
+            self,
+            Op::Block | Op::ExpireLeft | Op::ExpireRight | Op::RetireLeft | Op::RetireRight | Op::ExpireClaim
+        )
+    }
+
+    /// Whether it asks for a pair, and so is judged after the other updates of its batch.
+    #[inline]
+    pub fn is_claim(self) -> bool {
+        matches!(self, Op::Claim | Op::Renew)
     }
 
     /// What a request calls it.
@@ -62,6 +156,17 @@ impl Op {
             Op::Release => "release",
             Op::Pair => "pair",
             Op::ClaimedPair => "claimed_pair",
+            Op::Renew => "renew",
+            Op::ClearLeft => "clear_left",
+            Op::ClearRight => "clear_right",
+            Op::Time => "time",
+            Op::Block => "block",
+            Op::ExpireLeft => "expire_left",
+            Op::ExpireRight => "expire_right",
+            Op::RetireLeft => "retire_left",
+            Op::RetireRight => "retire_right",
+            Op::ExpireClaim => "expire_claim",
+            Op::DeleteOnRelease => "delete_on_release",
         }
     }
 }
@@ -75,9 +180,9 @@ pub struct Update {
     pub src: u64,
     /// The edge's second (right) end; 0 for an operation on a vertex.
     pub dst: u64,
-    /// An inserted edge's weight, or the capacity that is set; 1 otherwise.
+    /// An inserted edge's weight, the capacity that is set, or one more than a [`Term::For`]; 1 otherwise.
     pub weight: u32,
-    /// Whose claim it is; 0 if it is about no claim.
+    /// Whose claim it is, or a [`Term::Until`]; 0 otherwise.
     pub owner: u64,
 }
 
@@ -100,7 +205,7 @@ impl Update {
         Self { op: Op::Delete, ..Self::insert(src, dst) }
     }
 
-    /// One of the operations that remove every edge of `vertex`.
+    /// One of the operations on `vertex`.
     pub const fn on_vertex(op: Op, vertex: u64) -> Self {
         Self { op, ..Self::insert(vertex, 0) }
     }
@@ -130,13 +235,50 @@ impl Update {
         Self { op: Op::ClaimedPair, owner, ..Self::insert(left, right) }
     }
 
-    /// The numbers that follow the operation's name in its line of CSV.
+    /// Asks that `owner` go on holding a pair.
+    pub const fn renew(left: u64, right: u64, owner: u64) -> Self {
+        Self { op: Op::Renew, owner, ..Self::insert(left, right) }
+    }
+
+    /// One of the operations on an edge that need no other number.
+    pub const fn on_edge(op: Op, src: u64, dst: u64) -> Self {
+        Self { op, ..Self::insert(src, dst) }
+    }
+
+    /// Says that a batch of this time starts.
+    pub const fn time(time_ms: u64) -> Self {
+        Self::on_vertex(Op::Time, time_ms)
+    }
+
+    /// The same claim, or operation that [needs a term](Op::needs_term), for `ttl_ms` from the time of its batch.
+    #[must_use]
+    pub const fn lasting(self, ttl_ms: u32) -> Self {
+        Self { weight: ttl_ms.saturating_add(1), ..self }
+    }
+
+    /// The same operation that [needs a term](Op::needs_term), until a batch time. A claim has no room for one.
+    #[must_use]
+    pub const fn until(self, deadline_ms: u64) -> Self {
+        Self { weight: 1, owner: deadline_ms, ..self }
+    }
+
+    /// How long it holds, if it has an end.
+    #[inline]
+    pub fn term(&self) -> Option<Term> {
+        match self.weight {
+            _ if !self.op.needs_term() && !self.op.is_claim() => None,
+            ..=1 => self.op.needs_term().then_some(Term::Until(self.owner)),
+            more => Some(Term::For(more - 1)),
+        }
+    }
+
+    /// The numbers that follow the operation's name in its line of CSV. Its [`Update::term`] comes after them.
     #[inline]
     pub fn fields(&self) -> impl Iterator<Item = u64> + use<> {
         let last = match self.op {
             Op::Insert if self.weight != 1 => Some(self.weight.into()),
             Op::Capacity => Some(self.weight.into()),
-            Op::Claim | Op::Release | Op::ClaimedPair => Some(self.owner),
+            Op::Claim | Op::Renew | Op::Release | Op::ClaimedPair => Some(self.owner),
             _ => None,
         };
         [Some(self.src), self.op.is_on_edge().then_some(self.dst), last].into_iter().flatten()
@@ -146,6 +288,7 @@ impl Update {
 impl fmt::Display for Update {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(self.op.name())?;
-        self.fields().try_for_each(|field| write!(f, ",{field}"))
+        self.fields().try_for_each(|field| write!(f, ",{field}"))?;
+        self.term().map_or(Ok(()), |term| write!(f, ",{term}"))
     }
 }

@@ -126,11 +126,10 @@ impl Measure for Matching {
     fn lane(&self, update: &Update) -> Lane {
         match update.op {
             Op::Claim => self.cross_lane(self.layout.cell_of(update.src, update.dst)),
-            Op::Insert | Op::Delete | Op::Release | Op::Pair | Op::ClaimedPair => {
-                Lane(self.layout.cell_of(update.src, update.dst).0)
-            }
-            Op::DeleteLeft | Op::DeleteVertex => self.row_lane(self.home(Side::Left, update.src)),
-            Op::DeleteRight | Op::Capacity => self.column_lane(self.home(Side::Right, update.src)),
+            op if op.is_on_edge() => Lane(self.layout.cell_of(update.src, update.dst).0),
+            op if op.is_on_right() => self.column_lane(self.home(Side::Right, update.src)),
+            Op::Time => Lane::ALL_CELLS,
+            _ => self.row_lane(self.home(Side::Left, update.src)),
         }
     }
 

@@ -37,7 +37,7 @@ impl Net {
             Op::Capacity if update.weight > Update::CAPACITY_MAX => {}
             Op::Capacity => _ = self.capacities.insert(update.src, update.weight),
             // They change the matching, and not the graph.
-            Op::Claim | Op::Release | Op::Pair | Op::ClaimedPair => {}
+            _ => {}
         }
     }
 

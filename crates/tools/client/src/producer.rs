@@ -63,6 +63,9 @@ impl Body {
             if let Some(weight) = weight {
                 write!(csv, ",{weight}").expect("a vector takes all");
             }
+            if let Some(term) = update.term() {
+                write!(csv, ",{term}").expect("a vector takes all");
+            }
             csv.push(b'\n');
         }
         Self(csv.into())
