@@ -42,7 +42,7 @@ use roundhouse_model::{FormatVersion, NodeId};
 use tokio::sync::{oneshot, watch};
 
 pub use disk::{Disk, File, FileReader, FileWriter, is_damage};
-pub use net::{FRAME_BYTES_MAX, HUSH_MAX, Net};
+pub use net::{FRAME_BYTES_MAX, HUSH_MAX, Hushed, Net};
 pub use panics::{contain_panic, is_panic_contained};
 pub use rpc::{Call, NoAnswer, Notice};
 pub use version::Version;

@@ -11,6 +11,15 @@ pub const FRAME_BYTES_MAX: usize = 6 << 20;
 /// The longest that [`Net::hush`] holds anything up.
 pub const HUSH_MAX: Duration = Duration::from_millis(10);
 
+/// A node whose frames need not end a sleep.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Hushed {
+    /// The node.
+    pub node: NodeId,
+    /// Numbers a message that is awaited from it. Nodes that could each send the same message have the same number.
+    pub awaited: Option<u16>,
+}
+
 /// Carries frames between nodes. Those that arrive go to [`Host::deliver`](crate::Host::deliver).
 pub trait Net: Send + Sync {
     /// Queues `frame` for another node. It may be lost, late or out of order, but never altered.
@@ -22,8 +31,9 @@ pub trait Net: Send + Sync {
     /// The same, unless an address of `node` is known. The log has only the one that it joined with, which may be old.
     fn assume(&self, _node: NodeId, _address: &str) {}
 
-    /// Says that frames from `nodes`, and from no others now, are not worth waking up for. It is only a hint.
+    /// Says that frames from `nodes`, and from no others now, are not worth waking up for until all that is awaited has come.
+    /// It is only a hint.
     ///
     /// While any node is hushed, all but other nodes' frames and the ends of computations may be [`HUSH_MAX`] late.
-    fn hush(&self, _nodes: &[NodeId]) {}
+    fn hush(&self, _nodes: &[Hushed]) {}
 }

@@ -5,7 +5,7 @@ use std::sync::mpsc::{Receiver, channel};
 use std::thread;
 use std::time::Duration;
 
-use roundhouse_environment::Crew;
+use roundhouse_environment::{Crew, Hushed};
 use roundhouse_linux::{EventLoop, Folder, Identity, Port, start};
 use roundhouse_model::NodeId;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -32,7 +32,7 @@ fn a_step_is_done_in_place_and_the_node_goes_on_however_long_it_takes() {
         let (identity, root) = (Identity { cluster: 1, node: NodeId(0) }, tempfile::tempdir().unwrap());
         let (folder, port) = (Folder::open(root.path(), identity).unwrap(), Port::bind("127.0.0.1:0").await.unwrap());
         let host = start(identity, folder, port, 1 << 20, thrift);
-        host.net().hush(&[NodeId(1)]);
+        host.net().hush(&[Hushed { node: NodeId(1), awaited: None }]);
         assert_eq!(host.blocking_on(Crew::Step, || thread::current().id()).await, own_thread);
         for _ in 0..50 {
             // The first step ends only when a task has run, and a second step too.

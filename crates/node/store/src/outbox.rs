@@ -1,7 +1,7 @@
 //! The messages that a cell or a relay has sent, kept so that any of them can be asked for again.
 //!
 //! Each stamp is one record: the length and checksum of its head, the head, and the bodies. What several bodies begin
-//! with, such as a broadcast to a row, is stored once. There is a file for each stretch between checkpoints, which is
+//! or end with, such as a broadcast to a row, is stored once. There is a file for each stretch between checkpoints, which is
 //! dropped whole. The log bounds the total, by refusing writes when the stable checkpoint falls too far behind.
 
 use std::collections::VecDeque;
@@ -22,8 +22,10 @@ use crate::damaged;
 const RECORDS_PER_MARK: u64 = 32;
 const PREFIX_BYTES: u64 = 8;
 const HEAD_BYTES_MAX: u32 = 64 << 10;
-/// Bodies are compared, and share their beginnings, in pieces of this size.
+/// Bodies are compared, and share their beginnings or their ends, in pieces of this size.
 const PIECE_BYTES: usize = 64;
+/// A body that could share less than this part is stored whole, so that the next ones can share more with it.
+const SHARED_PART_MIN: u32 = 8;
 
 /// One sender's messages. It has one writer, and serves readers meanwhile.
 pub struct Outbox {
@@ -55,9 +57,8 @@ struct Head {
 /// Where one receiver's body lies among the record's bodies.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Slot {
-    /// Its beginning, if an earlier body begins so too.
-    shared: Span,
-    rest: Span,
+    /// Its beginning and its end. One of them may be part of an earlier body.
+    spans: [Span; 2],
     /// Of the whole body.
     checksum: u32,
 }
@@ -137,11 +138,11 @@ impl Outbox {
                 let (head, bodies_at) = read_head(&file, unread.start)?;
                 unread.start = bodies_at + u64::from(head.bodies_bytes);
                 let Some(slot) = head.slots.get(receiver).filter(|_| head.stamp >= start) else { continue };
-                total_bytes += (slot.shared.len + slot.rest.len) as usize + size_of::<Message>();
+                total_bytes += (slot.spans[0].len + slot.spans[1].len) as usize + size_of::<Message>();
                 if total_bytes > bytes_max && !messages.is_empty() {
                     return Ok(Resent::new(messages, newest));
                 }
-                let body = read_checked(&file, bodies_at, &[slot.shared, slot.rest], slot.checksum)?;
+                let body = read_checked(&file, bodies_at, &slot.spans, slot.checksum)?;
                 messages.push(Message { stamp: head.stamp, checksum: slot.checksum, body: body.into() });
             }
         }
@@ -185,29 +186,35 @@ impl Index {
 /// Gives each body a slot, and lists the bytes to store.
 fn lay_out(stamp: Stamp, bodies: &[Bytes]) -> (Head, Vec<&[u8]>) {
     let mut head = Head { stamp, bodies_bytes: 0, slots: Vec::with_capacity(bodies.len()) };
-    let mut parts = Vec::new();
+    let (mut parts, mut whole) = (Vec::with_capacity(bodies.len()), Vec::<(&[u8], u32)>::new());
     for body in bodies {
-        let earlier = bodies.iter().zip(&head.slots);
-        if let Some((_, &slot)) = earlier.clone().find(|(other, _)| std::ptr::eq(&other[..], &body[..])) {
+        let mut earlier = bodies.iter().zip(&head.slots);
+        if let Some((_, &slot)) = earlier.find(|(other, _)| std::ptr::eq(&other[..], &body[..])) {
             head.slots.push(slot);
             continue;
         }
-        let whole = earlier.filter(|(_, slot)| slot.shared.len == 0);
-        let mut beginnings = whole.map(|(other, slot)| Span { len: common_bytes(body, other), ..slot.rest });
-        let shared = beginnings.find(|span| span.len > 0).unwrap_or_default();
-        let part = &body[shared.len as usize..];
-        let rest = Span { offset: head.bodies_bytes, len: part.len() as u32 };
-        head.slots.push(Slot { shared, rest, checksum: crc32fast::hash(body) });
-        head.bodies_bytes += rest.len;
+        let shares = whole.iter().flat_map(|&(other, offset)| common_ends(body, other, offset));
+        let worthwhile = shares.filter(|(span, _)| span.len >= body.len() as u32 / SHARED_PART_MIN);
+        let (shared, is_end) = worthwhile.max_by_key(|(span, _)| span.len).unwrap_or_default();
+        let part = if is_end { &body[..body.len() - shared.len as usize] } else { &body[shared.len as usize..] };
+        let own = Span { offset: head.bodies_bytes, len: part.len() as u32 };
+        whole.extend((shared.len == 0).then_some((part, own.offset)));
+        let spans = if is_end { [own, shared] } else { [shared, own] };
+        head.slots.push(Slot { spans, checksum: crc32fast::hash(body) });
+        head.bodies_bytes += own.len;
         parts.push(part);
     }
     (head, parts)
 }
 
-/// How far two bodies begin alike, in whole pieces.
-fn common_bytes(one: &[u8], other: &[u8]) -> u32 {
-    let pieces = one.chunks_exact(PIECE_BYTES).zip(other.chunks_exact(PIECE_BYTES));
-    (pieces.take_while(|(one, other)| one == other).count() * PIECE_BYTES) as u32
+/// The parts of `stored`, which lies at `offset`, that `body` begins and ends with too. Each says whether it is the end.
+fn common_ends(body: &[u8], stored: &[u8], offset: u32) -> [(Span, bool); 2] {
+    fn common_bytes<'a>(pieces: impl Iterator<Item = (&'a [u8; PIECE_BYTES], &'a [u8; PIECE_BYTES])>) -> u32 {
+        (pieces.take_while(|(one, other)| one == other).count() * PIECE_BYTES) as u32
+    }
+    let beginning = common_bytes(body.as_chunks().0.iter().zip(stored.as_chunks().0));
+    let end = common_bytes(body.as_rchunks().1.iter().rev().zip(stored.as_rchunks().1.iter().rev()));
+    [(Span { offset, len: beginning }, false), (Span { offset: offset + stored.len() as u32 - end, len: end }, true)]
 }
 
 /// The head of the record at `offset`, and where its bodies start.
@@ -252,12 +259,20 @@ mod tests {
         assert_eq!(lay_out(STAMP, &bodies).0.bodies_bytes, 2 * 640 + 5);
     }
 
+    #[test]
+    fn so_are_broadcasts_that_follow_each_receivers_own_part_and_end_alike() {
+        let message = |line, own: &[u8]| Bytes::from([own, &[line; 640], &[0; PIECE_BYTES]].concat());
+        let bodies = [message(1, b"a"), message(2, b"bb"), message(2, b"c"), message(1, b"ddd"), message(2, b"")];
+        assert_eq!(lay_out(STAMP, &bodies).0.bodies_bytes, 2 * (640 + PIECE_BYTES as u32) + 7);
+    }
+
     proptest! {
         #[test]
         fn bodies_come_back_whatever_they_share(
             shapes in prop::collection::vec((0..2_u8, 0..300_usize, prop::collection::vec(0..2_u8, 0..100)), 1..9),
         ) {
             let mut bodies: Vec<_> = shapes.iter().map(|(line, bytes, own)| body(*line, *bytes, own)).collect();
+            bodies.extend(bodies.clone().iter().map(|body| Bytes::from_iter(body.iter().rev().copied())));
             bodies.extend_from_within(..);
             let outbox = Outbox::new(SimDisk::new(0).mount());
             let messages = outbox.append(STAMP, bodies.clone()).unwrap();

@@ -24,7 +24,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use roundhouse_environment::{FRAME_BYTES_MAX, Host, Net};
+use roundhouse_environment::{FRAME_BYTES_MAX, Host, Hushed, Net};
 use roundhouse_keys::NodeTls;
 use roundhouse_model::NodeId;
 use tokio::net::{TcpListener, TcpStream};
@@ -74,7 +74,7 @@ impl Net for Tcp {
         self.0.peers.lock().assume(node, address);
     }
 
-    fn hush(&self, nodes: &[NodeId]) {
+    fn hush(&self, nodes: &[Hushed]) {
         if let Some(doze) = &self.0.doze {
             doze.hush(nodes);
         }

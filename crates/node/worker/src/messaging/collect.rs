@@ -1,15 +1,16 @@
 //! Waiting for a round's messages.
 //!
-//! A round cannot end before any one of its missing messages has come. So a cell *awaits* one, and hushes the other
-//! senders. When it comes, about half of the rest have come too, and the cell awaits another. Of n messages, about
-//! ln n wake the node, and the last is not opened any later.
+//! A round cannot end before all of its missing messages have come. So a cell hushes their senders, and tells the network which
+//! messages it *awaits*. A node that runs little else then reads them all at once, and the last is not opened any later.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use roundhouse_model::{CellId, NodeId};
+use roundhouse_environment::Hushed;
+use roundhouse_model::CellId;
 use roundhouse_protocol::{LayoutPlacement, Message, Resend, Resent, Route, Sender, Stage, Stamp};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
@@ -29,8 +30,10 @@ const RESEND_TIMEOUT: Duration = Duration::from_secs(3);
 /// The messages that have reached one copy of a cell.
 pub(crate) struct Inbox {
     mailbox: Mutex<Mailbox>,
-    /// The awaited message has come, or another has turned out to be lost.
+    /// The last missing message has come, or one has turned out to be lost.
     news: Notify,
+    /// Whether the network awaits the missing messages. Then any of them is news, as it must not be awaited again.
+    is_hushing: AtomicBool,
     round_trip: Mutex<RoundTrip>,
 }
 
@@ -39,6 +42,7 @@ impl Inbox {
         Self {
             mailbox: Mutex::new(Mailbox::new(first, node_early_bytes)),
             news: Notify::new(),
+            is_hushing: AtomicBool::default(),
             round_trip: Mutex::default(),
         }
     }
@@ -52,10 +56,12 @@ impl Inbox {
         ready_at: Instant,
     ) {
         let mut mailbox = self.mailbox.lock();
-        let awaited = mailbox.awaited();
+        let missed_count = mailbox.missing().len();
         newest.inspect(|&stamp| mailbox.hear(from, stamp));
         messages.into_iter().for_each(|message| mailbox.put(from, message, ready_at));
-        if mailbox.awaited() != awaited || mailbox.has_lost(from) {
+        let missing_count = mailbox.missing().len();
+        let is_awaited = missing_count == 0 || self.is_hushing.load(Ordering::Relaxed);
+        if (missing_count < missed_count && is_awaited) || mailbox.has_lost(from) {
             self.news.notify_one();
         }
     }
@@ -89,7 +95,7 @@ pub(crate) struct Collector<'a> {
     retransmit: Retransmit,
     prefetches: Prefetches,
     plane: Plane,
-    hushed: Vec<NodeId>,
+    hushed: Vec<Hushed>,
 }
 
 impl<'a> Collector<'a> {
@@ -112,9 +118,7 @@ impl<'a> Collector<'a> {
             self.retransmit.cut_off = self.shared.cut_off(self.handle.measure, senders);
             let look_again_at = self.retransmit_missing();
             // A page is a single message, and an answer may come from any copy.
-            let is_calm_round = matches!(stamp.stage, Stage::Round(_)) && !self.retransmit.has_asked();
-            let awaited = inbox.mailbox.lock().awaited();
-            self.hush(|sender| is_calm_round && Some(sender) != awaited);
+            self.hush(matches!(stamp.stage, Stage::Round(_)) && !self.retransmit.has_asked());
             let overdue = async {
                 sleep_until(look_again_at).await;
                 if stamp.stage == Stage::Page(0) {
@@ -130,11 +134,11 @@ impl<'a> Collector<'a> {
             }
         };
         if let Some(ready_at) = ready_at.filter(|&at| at > Instant::now()) {
-            self.hush(|_| false);
+            self.hush(false);
             sleep_until(ready_at).await;
         }
         // No message is of use during the step that follows.
-        self.hush(|_| true);
+        self.hush(true);
         bodies
     }
 
@@ -172,20 +176,24 @@ impl<'a> Collector<'a> {
         next
     }
 
-    fn hush(&mut self, is_hushed: impl Fn(Sender) -> bool) {
-        let hushed = self.plane.quiet.iter().filter(|&&(_, sender)| is_hushed(sender));
-        let hushed = hushed.map(|&(node, _)| node);
-        if !hushed.clone().eq(self.hushed.iter().copied()) {
-            self.hushed.clear();
-            self.hushed.extend(hushed);
-            self.shared.host.net().hush(&self.hushed);
+    fn hush(&mut self, is_on: bool) {
+        let (inbox, quiet) = (&self.handle.inbox, if is_on { &self.plane.quiet[..] } else { &[] });
+        if quiet.is_empty() && self.hushed.is_empty() {
+            return;
         }
+        let mailbox = inbox.mailbox.lock();
+        let awaited = |sender| mailbox.missing().position(|it| it == sender).map(|place| place as u16);
+        self.hushed.clear();
+        self.hushed.extend(quiet.iter().map(|&(node, sender)| Hushed { node, awaited: awaited(sender) }));
+        drop(mailbox);
+        inbox.is_hushing.store(!quiet.is_empty(), Ordering::Relaxed);
+        self.shared.host.net().hush(&self.hushed);
     }
 }
 
 impl Drop for Collector<'_> {
     fn drop(&mut self) {
-        self.hush(|_| false);
+        self.hush(false);
     }
 }
 

@@ -147,13 +147,8 @@ impl Mailbox {
     }
 
     /// The senders whose wanted message is not here.
-    pub(super) fn missing(&self) -> impl Iterator<Item = Sender> {
+    pub(super) fn missing(&self) -> impl ExactSizeIterator<Item = Sender> {
         self.missing.iter().copied()
-    }
-
-    /// One of those. It changes only when its message comes.
-    pub(super) fn awaited(&self) -> Option<Sender> {
-        self.missing.last().copied()
     }
 
     /// Whether the wanted message of `from` has been sent, and yet is not here.
