@@ -8,7 +8,8 @@
 //! come by then. Both times are measured, so the one rule serves a fast network, a slow one and busy cells.
 //!
 //! Every job costs each cell a few rounds of messages, however small it is. So between short jobs the cells rest twice as long as
-//! they work. On idle cores that gives fifty results a second, and on busy ones it falls to ten by itself.
+//! they work. On idle cores that gives fifty results a second, and on busy ones it falls to ten by itself. That cost also grows with the
+//! cells, and idle cores do not show it, so a wide grid has no more than twenty.
 //!
 //! Where several graphs are urgent, a batch closes when the first of them is ready, and goes to all that are. The others
 //! skip it. So a large graph's long jobs hold up no small one, and a graph without updates has no jobs.
@@ -28,6 +29,8 @@ use crate::{Closing, ClusterState, DIAGONAL_UPDATES_MAX};
 /// The least time between two closes is this many times a job's, up to the second figure. Longer jobs follow each other at once.
 const PAUSE_PER_JOB: u64 = 3;
 const CLOSE_PAUSE_MS: u64 = 100;
+/// It is also a millisecond for each replica of a cell, up to this. That is about what a job's messages cost each, so they take one core.
+const WIDE_PAUSE_MS: u64 = 50;
 /// What it can be, also if an operator sets it. A minute's results must fit their cap, and a second leaves time for a fault.
 const CLOSE_PAUSE_MS_MIN: u64 = 20;
 const CLOSE_PAUSE_MS_MAX: u64 = 1_000;
@@ -157,7 +160,8 @@ impl Pace<'_> {
     /// The least time between two jobs of `layout_state`, if that of any graph is `pause_ms`.
     fn own_pause_ms(self, layout_state: &LayoutState, pause_ms: u64) -> u64 {
         let earned_ms = (PAUSE_PER_JOB * layout_state.typical(|timing| timing.busy_ms)).min(CLOSE_PAUSE_MS);
-        if self.pause_ms.is_some() { pause_ms } else { pause_ms.max(earned_ms) }
+        let replica_count = (layout_state.policy.grid.cell_count() * layout_state.policy.copies) as u64;
+        if self.pause_ms.is_some() { pause_ms } else { pause_ms.max(earned_ms).max(replica_count.min(WIDE_PAUSE_MS)) }
     }
 
     /// Whether a checkpoint is due only because the jobs of `measure` are so many. It would hold up results, and a replay of

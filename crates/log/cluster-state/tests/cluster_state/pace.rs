@@ -23,23 +23,28 @@ struct Cells {
     busy_ms: fn(usize, u64) -> u64,
     updates_per_request: u32,
     has_straggler: bool,
+    node_count: u32,
 }
 
-const FAST: Cells = Cells { travel_ms: [1, 0], busy_ms: |_, _| 4, updates_per_request: 1, has_straggler: false };
+const FAST: Cells =
+    Cells { travel_ms: [1, 0], busy_ms: |_, _| 4, updates_per_request: 1, has_straggler: false, node_count: 1 };
 const FAR: Cells = Cells { travel_ms: [225, 75], busy_ms: |_, _| 600, ..FAST };
 
 /// Writes to both graphs every 10 ms for 20 s, and runs for 60 s. Returns the matching's jobs, each with the times at
 /// which it was closed and published, and the batches of betweenness.
 fn run(cells: Cells, betweenness_ms: u64) -> (Vec<(u64, u64)>, Vec<Batch>) {
-    let mut bench = Bench::new(Cluster::of_size(1));
+    let mut bench = Bench::new(Cluster::of_size(cells.node_count));
     let (mut jobs, mut skipping, mut due) = (Vec::new(), Vec::new(), <[VecDeque<(u64, Finished)>; 2]>::default());
     let (mut free_ms, mut open_updates) = (0, 0);
     let pace = Pace { wants_slack: cells.has_straggler, ..Pace::default() };
     for now_ms in 0..60_000 {
         bench.now_ms = now_ms;
         if now_ms < 20_000 && now_ms % 10 == 0 {
-            bench.save(Request { diagonal_updates: vec![cells.updates_per_request], ..delete(MATCHING) }).unwrap();
-            bench.save(delete(BETWEENNESS)).unwrap();
+            for (measure, count) in [(MATCHING, cells.updates_per_request), (BETWEENNESS, 1)] {
+                let grid = bench.cluster_state.placement().measures[&measure].graph.layout.setup.grid;
+                let diagonal_updates = vec![count; grid.diagonal_count().into()];
+                bench.save(Request { diagonal_updates, ..delete(measure) }).unwrap();
+            }
             open_updates += u64::from(cells.updates_per_request);
         }
         for due in &mut due {
@@ -88,6 +93,14 @@ fn cells_rest_twice_as_long_as_they_work_but_have_ten_jobs_a_second() {
     let taking = |busy_ms| Cells { busy_ms, ..FAST };
     for (cells, pause_ms) in [(taking(|_, _| 15), 45), (taking(|_, _| 60), 100)] {
         assert!(run(cells, 10).0[..200].iter().zip((0..).step_by(pause_ms)).all(|(job, at_ms)| job.0 == at_ms));
+    }
+}
+
+#[test]
+fn a_wide_grid_has_fewer_jobs_however_fast_they_are() {
+    for (node_count, pause_ms) in [(12, 20), (35, 32), (128, 50)] {
+        let (jobs, _) = run(Cells { node_count, ..FAST }, 10);
+        assert!(jobs[..200].iter().zip((0..).step_by(pause_ms)).all(|(job, at_ms)| job.0 == at_ms), "{node_count}");
     }
 }
 

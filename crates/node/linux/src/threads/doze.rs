@@ -120,7 +120,8 @@ impl Doze {
             state.sockets.push(None);
             state.sockets.len() - 1
         });
-        state.sockets[place] = Some(Socket { node, handle, is_blocked: false, awaited: None, interest: EventFlags::empty() });
+        state.sockets[place] =
+            Some(Socket { node, handle, is_blocked: false, awaited: None, interest: EventFlags::empty() });
         state.is_stale = true;
         Watched { doze: self.clone(), place, is_blocked: false }
     }
