@@ -16,6 +16,7 @@ mod generation;
 mod grid;
 mod hash;
 mod ids;
+mod name;
 mod records;
 mod shape;
 mod update;
@@ -26,6 +27,10 @@ pub use generation::Generation;
 pub use grid::Grid;
 pub use hash::{Coin, mix};
 pub use ids::{Batch, CellId, LayoutId, NodeId, Round};
+pub use name::{
+    NAME_BYTES_MAX, NamePiece, NameReader, Naming, PLACING_BITS, Purpose, candidate_id, checked_name, fnv,
+    leading_csv_field, push_csv_field,
+};
 pub use records::{Lane, LaneSet, Record, Records, RecordsBuilder};
 pub use shape::{Fields, Rules, Shape, op_named};
 pub use update::{Op, Term, Update};

@@ -39,11 +39,13 @@ pub struct Rules {
     pub decimals: Option<u8>,
     /// If its edges have costs: what a left vertex without a pair costs. An edge then weighs that less its own cost.
     pub unmatched_cost: Option<u32>,
+    /// Whether its vertices are called by texts.
+    pub has_text_ids: bool,
 }
 
 impl From<Shape> for Rules {
     fn from(shape: Shape) -> Self {
-        Self { shape, decimals: None, unmatched_cost: None }
+        Self { shape, decimals: None, unmatched_cost: None, has_text_ids: false }
     }
 }
 
@@ -152,6 +154,7 @@ impl Shape {
         let has_sides = self.has_sides();
         match (op, dst) {
             (Op::Claim | Op::Pair | Op::ClaimedPair, _) => Err("a pair is claimed by the route matching/claims"),
+            (Op::Name, _) => Err("only the engine gives names"),
             (Op::DeleteVertex, _) if has_sides => Err("this graph takes delete_left and delete_right instead"),
             (Op::DeleteLeft | Op::DeleteRight, _) if !has_sides => Err("this graph takes delete_vertex instead"),
             (Op::Capacity | Op::Release, _) if !has_sides => Err("only a matching has capacities and claims"),

@@ -48,6 +48,8 @@ pub enum Op {
     ExpireClaim,
     /// Remove an edge, if it is claimed, when that claim ends. They keep what an expired vertex has left by this.
     DeleteOnRelease,
+    /// Part of a [`Naming`](crate::Naming). Only the engine makes these, in a graph with text ids.
+    Name,
 }
 
 /// How long an update holds.
@@ -86,7 +88,7 @@ impl fmt::Display for Term {
 
 impl Op {
     /// Every operation, in the order of their codes.
-    pub const ALL: [Op; 21] = [
+    pub const ALL: [Op; 22] = [
         Op::Insert,
         Op::Delete,
         Op::DeleteLeft,
@@ -108,6 +110,7 @@ impl Op {
         Op::RetireRight,
         Op::ExpireClaim,
         Op::DeleteOnRelease,
+        Op::Name,
     ];
 
     /// Whether it names an edge, and so has a `dst`.
@@ -167,6 +170,7 @@ impl Op {
             Op::RetireRight => "retire_right",
             Op::ExpireClaim => "expire_claim",
             Op::DeleteOnRelease => "delete_on_release",
+            Op::Name => "name",
         }
     }
 }
@@ -269,6 +273,15 @@ impl Update {
             _ if !self.op.needs_term() && !self.op.is_claim() => None,
             ..=1 => self.op.needs_term().then_some(Term::Until(self.owner)),
             more => Some(Term::For(more - 1)),
+        }
+    }
+
+    /// Whether the graph may have to remember one of its vertices from now on.
+    #[inline]
+    pub fn may_make_vertex(&self) -> bool {
+        match self.op {
+            Op::Capacity => self.weight != 1,
+            op => op == Op::Insert || (op.needs_term() && op != Op::ExpireClaim),
         }
     }
 

@@ -31,7 +31,7 @@ impl ReadEdges {
 pub struct CellEdges {
     /// How many there are.
     pub degree: u64,
-    /// The heaviest, in order.
+    /// The heaviest, in order. With text ids it may have more than were wanted, for the gateway to choose from by name.
     pub neighbours: Vec<Neighbour>,
     /// If they were asked for: those of each of the neighbours, and then those of the vertex itself.
     pub terms: Vec<Terms>,

@@ -43,6 +43,7 @@ mod heartbeat;
 mod leader;
 mod messages;
 mod migration;
+mod names;
 mod news;
 mod pieces;
 mod placement;
@@ -70,6 +71,7 @@ pub use heartbeat::{
 pub use leader::{Leadership, LogClient, Probe, WhoLeads};
 pub use messages::{Message, Page, Post, Posted, Resend, Resent, Route, Sender, Stage, Stamp};
 pub use migration::{CountFor, Migration};
+pub use names::{FindName, ReadNames};
 pub use news::{Amendment, PlacementNews};
 pub use pieces::{ExportPart, FetchExport, FetchPiece, HoldLog, Lease, PartStart, Piece, Recheck};
 pub use placement::{Checkpoint, Conversion, GetPlacement, Holding, LayoutPlacement, NodeEntry, Placement, Roles};

@@ -21,6 +21,8 @@ pub struct Definition {
     pub is_directed: bool,
     /// How long a result that is not urgent may be put off to save work.
     pub refresh_ms: u64,
+    /// Whether clients call its vertices by texts, and not by numbers.
+    pub has_text_ids: bool,
     /// If it minimises costs: that of a left vertex without a pair. Beyond the gateways, an edge weighs this less its cost.
     pub unmatched_cost: Option<u32>,
     /// The least gain for which an unclaimed pair is worth undoing, unless the measure chooses.
@@ -49,13 +51,14 @@ impl Definition {
             refresh_ms: USUAL_REFRESH_MS,
             unmatched_cost: None,
             switch_cost: None,
+            has_text_ids: false,
         }
     }
 
     /// How its updates are written, if its measure `is_bipartite` or not.
     pub fn rules(&self, is_bipartite: bool) -> Rules {
         let shape = Shape::of(is_bipartite, self.is_weighted, self.is_directed);
-        Rules { shape, decimals: self.decimals, unmatched_cost: self.unmatched_cost }
+        Rules { shape, decimals: self.decimals, unmatched_cost: self.unmatched_cost, has_text_ids: self.has_text_ids }
     }
 
     /// The same with `costs`, or what is wrong with those. It must have its decimals already.
@@ -91,6 +94,7 @@ impl fmt::Display for Definition {
         let amount = |units| self.rules(true).decimal(units);
         let fields = [
             Some(format!(r#""measure": "{}" and "weighted": {}"#, self.measure, self.is_weighted)),
+            self.has_text_ids.then(|| r#""ids": "text""#.into()),
             self.is_directed.then(|| r#""directed": true"#.into()),
             (self.refresh_ms != USUAL_REFRESH_MS).then(|| format!(r#""refresh_ms": {}"#, self.refresh_ms)),
             self.unmatched_cost.map(|it| format!(r#""objective": "min_cost", "unmatched_cost": {}"#, amount(it))),
@@ -123,17 +127,28 @@ enum Setting {
     RefreshMs(u64),
     UnmatchedCost(u32),
     SwitchCost(u32),
+    TextIds,
 }
 
 impl From<Definition> for StoredDefinition {
     fn from(
-        Definition { measure, is_weighted, decimals, is_directed, refresh_ms, unmatched_cost, switch_cost }: Definition,
+        Definition {
+            measure,
+            is_weighted,
+            decimals,
+            is_directed,
+            refresh_ms,
+            unmatched_cost,
+            switch_cost,
+            has_text_ids,
+        }: Definition,
     ) -> Self {
         let mut settings = Vec::from_iter(decimals.map(Setting::Decimals));
         settings.extend(is_directed.then_some(Setting::Directed));
         settings.extend((refresh_ms != USUAL_REFRESH_MS).then_some(Setting::RefreshMs(refresh_ms)));
         settings.extend(unmatched_cost.map(Setting::UnmatchedCost));
         settings.extend(switch_cost.map(Setting::SwitchCost));
+        settings.extend(has_text_ids.then_some(Setting::TextIds));
         let choices = match is_weighted {
             _ if !settings.is_empty() => Choices::More { is_weighted, settings },
             false => Choices::Unweighted,
@@ -152,6 +167,7 @@ impl From<StoredDefinition> for Definition {
         };
         settings.into_iter().fold(Self::new(&measure, is_weighted), |definition, setting| match setting {
             Setting::Decimals(places) => Self { decimals: Some(places), ..definition },
+            Setting::TextIds => Self { has_text_ids: true, ..definition },
             Setting::Directed => Self { is_directed: true, ..definition },
             Setting::RefreshMs(refresh_ms) => Self { refresh_ms, ..definition },
             Setting::UnmatchedCost(cost) => Self { unmatched_cost: Some(cost), ..definition },

@@ -161,6 +161,14 @@ impl Kinds {
         plain.with_costs(costs)
     }
 
+    /// `definition` with text ids if they are asked for, or what is wrong with that.
+    pub fn with_ids(&self, definition: Definition, has_text_ids: bool) -> Result<Definition, String> {
+        match has_text_ids && !self.takes(&definition.measure, "ids") {
+            true => Err(format!("text ids do not apply to {}", definition.measure)),
+            false => Ok(Definition { has_text_ids, ..definition }),
+        }
+    }
+
     /// The measure of a graph, unless this program lacks its kind.
     pub fn build(&self, definition: &Definition, layout: &Layout) -> Option<Arc<dyn Measure>> {
         Some(self.get(&definition.measure)?.build(definition, layout))

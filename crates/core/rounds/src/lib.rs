@@ -31,6 +31,7 @@ mod kind;
 mod lockstep;
 mod measure;
 mod migration_plan;
+mod named;
 mod need;
 mod saved;
 mod scratch;
@@ -42,6 +43,10 @@ pub use kind::{ClaimsTable, Figures, Kind, Kinds, Layout};
 pub use lockstep::{JobReport, Lockstep};
 pub use measure::{Cell, Measure, Moment, Outcome, Setup, Step};
 pub use migration_plan::{Forecast, charges, import_order};
+pub use named::{
+    LiveNames, NAME_TABLES, NameTables, Nameable, Named, Namer, ViewedNames, WeakNameTables, may_hide_a_change,
+    names_key,
+};
 pub use need::{Need, Ramp, Slope};
 pub use saved::{Format, Loader, Saver, ensure};
 pub use scratch::{MemoryScratch, Scratch, ScratchFailed, ScratchFile};

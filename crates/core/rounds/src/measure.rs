@@ -8,7 +8,7 @@ use bytes::Bytes;
 use roundhouse_model::{Batch, CellId, Grid, Lane, Round, Update};
 use serde::{Deserialize, Serialize};
 
-use crate::{EdgeChange, EdgeSource, Key, Need, Neighbour, Ramp, Scratch, Side, View};
+use crate::{EdgeChange, EdgeSource, Key, NameTables, Need, Neighbour, Ramp, Scratch, Side, View};
 
 /// All of the cluster's configuration that a measure's results may depend on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -122,6 +122,16 @@ pub trait Cell: Send {
     ///
     /// It may be called between any two other calls, also within a job, and must not allocate.
     fn neighbours(&self, _side: Side, _vertex: u64, _visit: &mut dyn FnMut(Neighbour)) {}
+
+    /// Whether it has an edge of the vertex, or anything else that its id must not be reused for, if it lists its neighbours.
+    fn has_vertex(&self, _side: Side, _vertex: u64) -> bool {
+        true
+    }
+
+    /// The names that it has, if its graph has text ids.
+    fn names(&self) -> Option<NameTables> {
+        None
+    }
 
     /// A vertex's price in units of weight, as this cell last knew it, if the measure has prices.
     fn price(&self, _side: Side, _vertex: u64) -> Option<f64> {

@@ -50,7 +50,9 @@ impl Cell for RoutesCell {
 
     fn forecast(&self, successor: &dyn Measure) -> Vec<u64> {
         let share = self.resting.as_ref().expect("a cell counts between jobs");
-        weight::forecast(share, &Betweenness::new(successor.setup()).layout)
+        let mut layout = Betweenness::new(successor.setup()).layout;
+        layout.placing_bits = share.layout.placing_bits;
+        weight::forecast(share, &layout)
     }
 
     fn use_scratch(&mut self, scratch: Arc<dyn Scratch>) {

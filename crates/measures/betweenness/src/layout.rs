@@ -34,6 +34,8 @@ pub(crate) struct Layout {
     pub effort: Effort,
     pub ways: Ways,
     pub coins: Coins,
+    /// The bits of its ends that decide where an edge is stored.
+    pub placing_bits: u64,
 }
 
 impl Layout {
@@ -47,6 +49,7 @@ impl Layout {
             effort: Effort::USUAL,
             ways: Ways::Undirected,
             coins: Coins { all: coin, home, shelf },
+            placing_bits: u64::MAX,
         }
     }
 
@@ -63,7 +66,7 @@ impl Layout {
     /// The cell that stores an edge. A hub's edges spread over all of them.
     #[inline]
     pub fn store_of(&self, a: u64, b: u64) -> usize {
-        self.home(self.edge_key(a, b))
+        self.home(self.edge_key(a & self.placing_bits, b & self.placing_bits))
     }
 
     /// One number for an edge, whichever end comes first. It is keyed, so nobody can make many edges share one.

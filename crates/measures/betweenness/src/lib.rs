@@ -60,6 +60,7 @@ mod job;
 mod layout;
 mod link;
 mod measure;
+mod named;
 mod order;
 mod paged;
 mod plain;

@@ -182,7 +182,7 @@ impl Store {
         self.table.retain(|edge| edge.weight > 0 || edge.was_present == 1);
         let tally = |edge: &Stored| Tally {
             edges: u64::from(edge.weight > 0),
-            digest: if edge.weight > 0 { digest_term(edge) } else { 0 },
+            digest: if edge.weight > 0 { digest_term([edge.a, edge.b], edge.weight) } else { 0 },
             added: u64::from(edge.degree_change() > 0),
             removed: u64::from(edge.degree_change() < 0),
             changed: u64::from(edge.changed),
@@ -214,6 +214,6 @@ impl Store {
 }
 
 /// What one edge adds to the contract's digest.
-fn digest_term(edge: &Stored) -> u64 {
-    mix(mix(mix(edge.a).wrapping_add(edge.b)).wrapping_add(u64::from(edge.weight)))
+pub(crate) fn digest_term([a, b]: [u64; 2], weight: u32) -> u64 {
+    mix(mix(mix(a).wrapping_add(b)).wrapping_add(u64::from(weight)))
 }

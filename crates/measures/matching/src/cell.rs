@@ -86,6 +86,10 @@ impl<W: Weight> Cell for MatchingCell<W> {
         self.state.store.neighbours(side.into(), vertex, visit);
     }
 
+    fn has_vertex(&self, side: roundhouse_rounds::Side, vertex: u64) -> bool {
+        self.state.store.has_vertex(side.into(), vertex)
+    }
+
     fn price(&self, side: roundhouse_rounds::Side, vertex: u64) -> Option<f64> {
         let vertices = &self.state.store.sides[Side::from(side)];
         let record = vertices.record(vertices.ids.find(vertex)?);

@@ -29,7 +29,8 @@ struct Share {
 
 /// One cell's part: a [`Share`] for each cell of `successor` and each side.
 pub fn count<W: Weight, M: Method>(store: &Store<W, M>, successor: Setup) -> Vec<u64> {
-    let layout = Layout::new(successor.seed, successor.grid);
+    let mut layout = Layout::new(successor.seed, successor.grid);
+    layout.placing_bits = store.layout.placing_bits;
     let mut shares = vec![[Share::default(); 2]; layout.grid.cell_count()];
     for side in Side::BOTH {
         let (near, far) = (&store.sides[side], &store.sides[side.other()]);

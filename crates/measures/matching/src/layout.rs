@@ -49,6 +49,12 @@ impl From<roundhouse_rounds::Side> for Side {
     }
 }
 
+impl From<Side> for roundhouse_rounds::Side {
+    fn from(side: Side) -> Self {
+        [Self::Left, Self::Right][side]
+    }
+}
+
 impl<T> Index<Side> for [T; 2] {
     type Output = T;
 
@@ -71,11 +77,13 @@ pub(crate) type Position = u8;
 pub(crate) struct Layout {
     pub grid: Grid,
     coins: [Coin; 2],
+    /// The bits of an id that decide its line.
+    pub placing_bits: u64,
 }
 
 impl Layout {
     pub fn new(seed: u64, grid: Grid) -> Self {
-        Self { grid, coins: Side::BOTH.map(|side| Coin::new(seed).with(side as u64)) }
+        Self { grid, coins: Side::BOTH.map(|side| Coin::new(seed).with(side as u64)), placing_bits: u64::MAX }
     }
 
     /// The coin that places one side's vertices. The layout reads the upper half of a toss.
@@ -91,7 +99,7 @@ impl Layout {
     /// Which line has the edges of `vertex`. That is also its position in every line of the other side.
     #[inline]
     pub fn line(&self, side: Side, vertex: u64) -> Position {
-        scale((self.coins[side].toss(vertex) >> 48) as u16, self.line_len(side.other()))
+        scale((self.coins[side].toss(vertex & self.placing_bits) >> 48) as u16, self.line_len(side.other()))
     }
 
     /// Where in its line the home of `vertex` is.

@@ -98,6 +98,7 @@ mod mail;
 mod measure;
 mod messages;
 mod money;
+mod named;
 mod news;
 mod pace;
 mod partition;

@@ -34,10 +34,12 @@ pub struct Matching {
     pub(crate) layout: Layout,
     pub(crate) budget: Budget,
     quota_bytes: u64,
-    is_weighted: bool,
+    pub(crate) is_weighted: bool,
     pub(crate) method: Method,
     pub(crate) unmatched_cost: Option<u32>,
     pub(crate) switch_cost: u32,
+    /// How many claims of the budget one real claim takes the room of.
+    pub(crate) claim_shares: u32,
 }
 
 impl Matching {
@@ -54,6 +56,7 @@ impl Matching {
             method: Method::Sampled,
             unmatched_cost: None,
             switch_cost: 0,
+            claim_shares: 1,
         }
     }
 
@@ -86,11 +89,12 @@ impl Matching {
 
     /// The most claims that the log may let into one job.
     pub fn claims_per_job_max(&self) -> u32 {
-        match self.method {
+        let count = match self.method {
             Method::Sampled => self.budget.claims_max as u32,
             // Every cell of a row may have to copy the evidence about all of them for each cell of its column.
             _ => (self.budget.claims_max * 3 / (u64::from(self.setup.grid.rows) + 2)) as u32,
-        }
+        };
+        count.div_ceil(self.claim_shares)
     }
 
     /// The cell whose view has the entries of `vertex`.

@@ -13,7 +13,7 @@ use roundhouse_protocol::{FromLeader, GetLogObstacle, GetStatus, GetVitals, LogC
 
 use crate::coalesce::Coalesced;
 use crate::graphs::Graphs;
-use crate::read::{Backlogs, Cells, EdgeReader};
+use crate::read::{Backlogs, Cells, EdgeReader, Names};
 use crate::routes::{Traffic, WaitingClaims};
 use crate::write::Writer;
 use crate::{Limits, Parts};
@@ -32,6 +32,7 @@ pub(crate) struct Gateway {
     pub graphs: Arc<Graphs>,
     pub cells: Arc<Cells>,
     pub edges: EdgeReader,
+    pub names: Arc<Names>,
     pub backlogs: Backlogs,
     pub writer: Writer,
     pub claims: WaitingClaims,
@@ -51,10 +52,12 @@ impl Gateway {
         let status = ask_leader(&log, GetStatus);
         let manual = plan.cluster().manual_batches.then(|| status.clone());
         let graphs = Graphs::follow(host.id(), log.clone(), kinds, &cells, limits, manual);
+        let names = Arc::new(Names::new(cells.clone(), limits.names_bytes));
         Self {
             log_obstacles: ask_for_obstacles(&host, &log),
             vitals: ask_leader(&log, GetVitals),
-            edges: EdgeReader::new(cells.clone(), status.clone(), limits.edges_bytes),
+            edges: EdgeReader::new(cells.clone(), names.clone(), status.clone(), limits.edges_bytes),
+            names,
             status,
             backlogs: Backlogs::new(host.disk().clone(), limits.backlog_bytes, limits.fetching_bytes),
             writer: Writer::new(host.clone(), log.clone(), graphs.clone(), limits.packing_bytes),

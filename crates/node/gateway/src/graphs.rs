@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use roundhouse_matching::Matching;
 use roundhouse_model::{LayoutId, NodeId, Rules};
 use roundhouse_protocol::{GraphEntry, LogClient, LogIndex, Watch, WatchStale, Watched};
-use roundhouse_rounds::{Kind, Kinds, Measure};
+use roundhouse_rounds::{Kind, Kinds, Measure, Named};
 use tokio::time::{Instant, sleep};
 
 use crate::Limits;
@@ -68,7 +68,11 @@ impl Graph {
 
     /// Its measure, or the answer to a client who asks it for what only a matching has.
     pub fn matching(&self) -> Result<&Matching, Error> {
-        (&*self.measure as &dyn Any).downcast_ref().ok_or_else(|| self.has_other_measure())
+        (Named::unwrapped(&*self.measure) as &dyn Any).downcast_ref().ok_or_else(|| self.has_other_measure())
+    }
+
+    pub fn has_text_ids(&self) -> bool {
+        self.entry.definition.has_text_ids
     }
 
     /// What is poor about the newest result that this gateway has heard of, if anything is.

@@ -26,6 +26,7 @@ mod error;
 mod gateway;
 mod graphs;
 mod guard;
+mod id;
 mod later;
 mod lender;
 mod limits;

@@ -52,6 +52,8 @@ pub struct Limits {
     pub fetching_bytes: usize,
     /// Edges that have been asked for (1 MiB). More reads of edges wait their turn, for a while.
     pub edges_bytes: usize,
+    /// Text ids that have been asked for, by streams and again by other answers (512 KiB). More wait their turn, for a while.
+    pub names_bytes: usize,
     /// Pages that wait in memory for their streams (256 KiB). The rest wait on disk, in up to three files a stream.
     pub backlog_bytes: usize,
     /// Connections with TLS (1,024 of 5 KiB, and 17 KiB more for as many as `downloads_max`), which have a second
@@ -120,6 +122,7 @@ impl Limits {
             packing_bytes: scaled(3 * MIB),
             fetching_bytes: scaled(5 * MIB / 4),
             edges_bytes: scaled(MIB),
+            names_bytes: scaled(MIB / 2),
             backlog_bytes: scaled(MIB / 4),
             tls_max: scaled(1_024),
         }

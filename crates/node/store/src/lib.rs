@@ -38,6 +38,7 @@ pub mod export;
 mod history;
 pub mod inventory;
 pub mod layouts;
+mod names;
 mod outbox;
 mod runs;
 mod scratch;

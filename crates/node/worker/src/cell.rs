@@ -13,7 +13,7 @@ use roundhouse_model::{Batch, CellId, FormatVersion, Round, Update};
 use roundhouse_protocol::{
     CheckpointOrder, Conversion, Finished, Holding, Job, Message, Page, Provenance, Sender, Stage, Stamp,
 };
-use roundhouse_rounds::{Cell, EdgeSource, Moment, Outcome, Step};
+use roundhouse_rounds::{Cell, EdgeSource, Moment, NameTables, Outcome, Step};
 use roundhouse_store::{DiskScratch, History, UndoLog, checkpoint, export, record_edge};
 use tokio::time::Instant;
 
@@ -87,6 +87,7 @@ pub(crate) async fn run(
     let mut state = load(shared, handle, Holding { measure: handle.measure, cell: id, batch: loaded }, lease).await?;
     let has_undo = handle.definition.edge_source() == Some(EdgeSource::Cell);
     state.undo = has_undo.then(|| UndoLog::new(shared.host.disk().clone(), first));
+    *handle.edges.names.lock() = state.cell.names().as_ref().map(NameTables::downgrade).unwrap_or_default();
     handle.results.send_replace(Some(state.history.results()));
     let format = shared
         .with_whole_placement(|placement| Some(placement.format_at(first)))

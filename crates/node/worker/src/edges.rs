@@ -4,29 +4,35 @@
 //! microseconds, except for a *hub*. So a node reads hubs one at a time, and rests in between for longer than it took.
 //! Readers of other vertices do not wait behind those, and readers of the same hub and batch share one answer.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Weak;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use roundhouse_environment::Host;
-use roundhouse_protocol::{CellEdges, ReadEdges, ReadError, Terms};
-use roundhouse_rounds::{EdgeChange, Neighbour, Side};
+use roundhouse_protocol::{CellEdges, Holding, ReadEdges, ReadError, Terms};
+use roundhouse_rounds::{EdgeChange, NameTables, Neighbour, Side, WeakNameTables};
 use roundhouse_store::{Found, Heaviest, Results};
 use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::cell::State;
+use crate::names::FirstByName;
 
 /// A vertex with more edges than this in one cell is a hub.
 const HUB_DEGREE: u32 = 8192;
 const HUBS_REMEMBERED: usize = 64;
 /// The rest after reading a hub. Listing an edge takes a few nanoseconds.
 const REST_PER_EDGE: Duration = Duration::from_nanos(30);
+/// Looking up its name takes so many times longer.
+const NAMING_COST: u32 = 8;
 /// By then the gateway has asked again.
 const TURN_TIMEOUT: Duration = Duration::from_millis(1400);
 /// A step that takes longer must not keep a thread waiting.
 const LOCK_TIMEOUT: Duration = Duration::from_millis(50);
+
+/// With text ids, a read is declined if more of the vertex's edges have changed since its batch.
+const CHANGED_MAX: usize = 1 << 15;
 
 /// Why a read ended without an answer.
 pub(crate) enum Failure {
@@ -39,6 +45,8 @@ pub(crate) enum Failure {
 pub(crate) struct EdgeReader {
     /// Set once it is loaded, if its edges are read from the cell itself.
     pub(crate) state: Mutex<Weak<Mutex<State>>>,
+    /// Likewise, if its graph has text ids.
+    pub(crate) names: Mutex<WeakNameTables>,
     /// The turn to read, and the latest vertices that turned out to be hubs.
     hubs: tokio::sync::Mutex<VecDeque<(Side, u64)>>,
 }
@@ -60,18 +68,22 @@ pub(crate) enum Source {
     View(Results, u8),
 }
 
+/// With text ids: the side that the far ends' names are of, and those names if the cell still runs.
+pub(crate) type FarNames = Option<(Side, Option<NameTables>)>;
+
 impl EdgeReader {
     pub(crate) async fn read(
         &self,
         host: &Host,
         hub_turn: &HubTurn,
         source: Source,
+        names: FarNames,
         call: ReadEdges,
     ) -> Result<CellEdges, Failure> {
         let (vertex, too_busy) = ((call.side, call.vertex), |_| Failure::Declined(ReadError::Unable));
         let pass = async |heaviest| {
-            let source = source.clone();
-            host.blocking(move || source.pass(call, heaviest)).await
+            let (source, names) = (source.clone(), names.clone());
+            host.blocking(move || source.pass(call, &names, heaviest)).await
         };
         let mut heaviest = Heaviest::new(call.limit.min(ReadEdges::LIMIT_MAX).into());
         let mut hubs = timeout(TURN_TIMEOUT, self.hubs.lock()).await.map_err(too_busy)?;
@@ -89,7 +101,7 @@ impl EdgeReader {
         drop(hubs);
 
         let mut last = timeout(TURN_TIMEOUT, hub_turn.0.lock()).await.map_err(too_busy)?;
-        if let Some(edges) = last.answer_to(call) {
+        if let Some(edges) = last.answer_to(call, names.is_some()) {
             return Ok(edges);
         }
         loop {
@@ -105,11 +117,12 @@ impl EdgeReader {
 }
 
 impl LastHub {
-    fn answer_to(&self, call: ReadEdges) -> Option<CellEdges> {
+    fn answer_to(&self, call: ReadEdges, has_names: bool) -> Option<CellEdges> {
         let (answered, CellEdges { degree, neighbours, terms }) = self.answer.as_ref()?;
-        // Terms go with the whole list.
-        let limit = if call.wants_terms { call.limit } else { call.limit.max(answered.limit) };
-        let neighbours = neighbours.iter().copied().take(call.limit.into());
+        // Terms go with the whole list, and one that was chosen by name is not in that order.
+        let is_whole = call.wants_terms || has_names;
+        let limit = if is_whole { call.limit } else { call.limit.max(answered.limit) };
+        let neighbours = neighbours.iter().copied().take(if is_whole { usize::MAX } else { call.limit.into() });
         (*answered == ReadEdges { limit, ..call }).then(|| CellEdges {
             degree: *degree,
             neighbours: neighbours.collect(),
@@ -120,7 +133,12 @@ impl LastHub {
 
 impl Source {
     /// The answer or the next pass, and how many edges of the vertex this one went through.
-    fn pass(&self, call: ReadEdges, mut heaviest: Heaviest) -> Result<(Result<CellEdges, Heaviest>, u32), Failure> {
+    fn pass(
+        &self,
+        call: ReadEdges,
+        names: &FarNames,
+        mut heaviest: Heaviest,
+    ) -> Result<(Result<CellEdges, Heaviest>, u32), Failure> {
         let (ReadEdges { view, side, vertex, .. }, mut edge_count) = (call, 0u32);
         let mut add = |edge| {
             edge_count = edge_count.saturating_add(1);
@@ -145,12 +163,65 @@ impl Source {
             }
         }
         let outcome = match heaviest.finish() {
-            Ok(Found { degree, neighbours }) => {
+            Ok(Found { degree, mut neighbours }) => {
+                if let Some((side, names)) = names.as_ref().filter(|_| degree > neighbours.len() as u64) {
+                    self.break_ties(call, *side, names.as_ref(), &mut neighbours)?;
+                    edge_count = edge_count.saturating_mul(NAMING_COST);
+                }
                 Ok(CellEdges { degree, terms: self.terms(call, &neighbours)?, neighbours })
             }
             Err(next) => Err(next),
         };
         Ok((outcome, edge_count))
+    }
+
+    /// Replaces the lightest of the `heaviest`, which were chosen among their equals by id, by those that come first by name.
+    fn break_ties(
+        &self,
+        ReadEdges { view: Holding { batch, .. }, side, vertex, .. }: ReadEdges,
+        far_side: Side,
+        names: Option<&NameTables>,
+        heaviest: &mut Vec<Neighbour>,
+    ) -> Result<(), Failure> {
+        let Some(&Neighbour { weight, .. }) = heaviest.last() else { return Ok(()) };
+        let count = heaviest.len() - heaviest.partition_point(|edge| edge.weight > weight);
+        let choose = |list: &mut dyn FnMut(&mut FirstByName) -> Result<(), Failure>| {
+            let names = names.map(NameTables::read);
+            let mut first = FirstByName::new(names.as_ref(), far_side, batch, weight, count);
+            list(&mut first)?;
+            first.finish()
+        };
+        let chosen = match self {
+            Self::View(results, table) => choose(&mut |first| {
+                results.neighbours(batch, *table, vertex, |it| first.offer(it)).map_err(Failure::Disk)
+            }),
+            Self::Cell(state) => with_state(state, |State { cell, undo, .. }| {
+                // For each edge that has changed since: its old weights less its new ones, plus its present one.
+                let mut changed = BTreeMap::<u64, u32>::new();
+                let note = |EdgeChange { src, dst, old, new }| {
+                    let (near, id) = if side == Side::Left { (src, dst) } else { (dst, src) };
+                    if near == vertex && changed.len() <= CHANGED_MAX {
+                        let sum = changed.entry(id).or_default();
+                        *sum = sum.wrapping_add(old).wrapping_sub(new);
+                    }
+                };
+                let since = undo.as_mut().and_then(|undo| undo.since(batch));
+                if !since.map_or(Ok(false), |it| it.read(note)).map_err(Failure::Disk)? || changed.len() > CHANGED_MAX {
+                    return Err(Failure::Declined(ReadError::Forgotten));
+                }
+                choose(&mut |first| {
+                    cell.neighbours(side, vertex, &mut |edge| match changed.get_mut(&edge.id) {
+                        Some(sum) => *sum = sum.wrapping_add(edge.weight),
+                        None => first.offer(edge),
+                    });
+                    changed.iter().for_each(|(&id, &weight)| first.offer(Neighbour { id, weight }));
+                    Ok(())
+                })
+            })?,
+        };
+        heaviest.truncate(heaviest.len() - count);
+        heaviest.extend(chosen?);
+        Ok(())
     }
 
     fn terms(&self, call: ReadEdges, neighbours: &[Neighbour]) -> Result<Vec<Terms>, Failure> {

@@ -38,6 +38,7 @@ mod edges;
 mod handle;
 mod messaging;
 mod migration;
+mod names;
 mod pins;
 mod readiness;
 mod relay;

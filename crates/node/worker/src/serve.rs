@@ -7,10 +7,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use roundhouse_model::{Batch, NodeId};
 use roundhouse_protocol::{
-    CellEdges, CountFor, ExportPart, FetchExport, FetchPiece, Holding, Lease, Lookup, Piece, Post, Posted, ReadEdges,
-    ReadError, Recheck, Resend, Resent, Scan, ScanPage, Sender, Weigh,
+    CellEdges, CountFor, ExportPart, FetchExport, FetchPiece, FindName, Holding, Lease, Lookup, Piece, Post, Posted,
+    ReadEdges, ReadError, ReadNames, Recheck, Resend, Resent, Scan, ScanPage, Sender, Weigh,
 };
-use roundhouse_rounds::{EdgeSource, Forecast};
+use roundhouse_rounds::{EdgeSource, Forecast, Named};
 use roundhouse_store::Results;
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
@@ -18,6 +18,7 @@ use tokio::time::Instant;
 use crate::checkpoints;
 use crate::edges::{Failure, HubTurn, Source};
 use crate::handle::CopyHandle;
+use crate::names::Names;
 use crate::shared::Shared;
 
 /// A batch is published when the first cell finishes it, so a read may find another cell a moment short of it.
@@ -63,6 +64,8 @@ pub(crate) fn register(shared: &Arc<Shared>) {
     shared.host.serve(with(&server, Server::lookup));
     shared.host.serve(with(&server, Server::scan));
     shared.host.serve(with(&server, Server::edges));
+    shared.host.serve(with(&server, Server::texts));
+    shared.host.serve(with(&server, Server::id));
 }
 
 /// Makes a handler of one of the server's methods.
@@ -204,10 +207,46 @@ impl Server {
             view if results.remembers(call.view.batch) => Source::View(results, view.table(call.side)),
             _ => return Err(ReadError::Forgotten),
         };
-        handle.edges.read(&self.shared.host, &self.hub_turn, source, call).await.map_err(|failure| match failure {
+        let names = Named::of(&*handle.definition);
+        let names = names.map(|named| (named.side(call.side.other()), handle.edges.names.lock().upgrade()));
+        let edges = handle.edges.read(&self.shared.host, &self.hub_turn, source, names, call).await;
+        edges.map_err(|failure| self.declined(&handle, failure))
+    }
+
+    async fn texts(self: Arc<Self>, call: ReadNames) -> Result<Vec<Option<Box<str>>>, ReadError> {
+        if call.ids.len() > ReadNames::IDS_MAX {
+            return Err(ReadError::Unable);
+        }
+        self.read_names(call.view, call.pins, |names| names.texts(call)).await
+    }
+
+    async fn id(self: Arc<Self>, call: FindName) -> Result<Option<u64>, ReadError> {
+        self.read_names(call.view, false, |names| names.id(call)).await
+    }
+
+    async fn read_names<T: Send + 'static>(
+        &self,
+        view: Holding,
+        pins: bool,
+        read: impl FnOnce(Names) -> Result<T, Failure> + Send + 'static,
+    ) -> Result<T, ReadError> {
+        let (handle, current) = self.reach(view).await?;
+        let _waiting = self.edge_reads_waiting.try_acquire().map_err(|_| ReadError::Unable)?;
+        let is_remembered = current.remembers(view.batch);
+        if pins && is_remembered {
+            handle.pins.lock().note(view.batch, &current, true, Instant::now());
+            crate::pins::expire_in_time(&handle.pins);
+        }
+        let view = if is_remembered { Some(current) } else { handle.pins.lock().renew(view.batch, Instant::now()) };
+        let names = Names { live: handle.edges.names.lock().upgrade(), view };
+        self.shared.host.blocking(|| read(names)).await.map_err(|failure| self.declined(&handle, failure))
+    }
+
+    fn declined(&self, handle: &CopyHandle, failure: Failure) -> ReadError {
+        match failure {
             Failure::Declined(error) => error,
-            Failure::Disk(error) => self.ask_for_restart(&handle, &error),
-        })
+            Failure::Disk(error) => self.ask_for_restart(handle, &error),
+        }
     }
 
     async fn bulk<T: Send + 'static>(&self, read: impl FnOnce() -> T + Send + 'static) -> Option<T> {

@@ -15,7 +15,7 @@ use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{Certificate, ClientOptions, ObjectStore, ObjectStoreExt, PutMode};
-use roundhouse_client::{Body, Definition, Graph, Objective};
+use roundhouse_client::{Body, Definition, Graph, Ids, Objective};
 use roundhouse_model::{Batch, Update};
 use roundhouse_model::{Rules, Shape};
 use roundhouse_protocol::GraphEntry;
@@ -100,6 +100,7 @@ impl Contents {
             objective: graph.definition.unmatched_cost.map_or(Objective::MaxWeight, |_| Objective::MinCost),
             unmatched_cost: graph.definition.unmatched_cost.map(amount),
             switch_cost: graph.definition.switch_cost.map(amount),
+            ids: if graph.definition.has_text_ids { Ids::Text } else { Ids::Number },
             directed: graph.definition.is_directed,
             refresh_ms: graph.definition.refresh_ms as u32,
             max_bytes,

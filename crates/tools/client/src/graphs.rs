@@ -143,6 +143,9 @@ pub struct Definition {
     /// For a matching: the least gain for which an unclaimed pair is worth undoing.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub switch_cost: Option<Decimal>,
+    /// What its vertices are called by.
+    #[serde(default, skip_serializing_if = "Ids::is_number")]
+    pub ids: Ids,
     /// The most memory that its cells may take, over all their copies.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_bytes: Option<u64>,
@@ -152,6 +155,24 @@ pub struct Definition {
     /// For betweenness: how long a result may be put off to save work, while no reader waits for it. At most 60,000.
     #[serde(default = "usual_refresh_ms", skip_serializing_if = "is_usual_refresh")]
     pub refresh_ms: u32,
+}
+
+/// What a graph's vertices are called by.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Ids {
+    /// Any `u64`.
+    #[default]
+    Number,
+    /// A string of 1 to 128 bytes, without control characters.
+    Text,
+}
+
+impl Ids {
+    /// Whether they are numbers.
+    pub fn is_number(&self) -> bool {
+        *self == Self::Number
+    }
 }
 
 fn usual_refresh_ms() -> u32 {
@@ -172,6 +193,7 @@ impl Definition {
             objective: Objective::MaxWeight,
             unmatched_cost: None,
             switch_cost: None,
+            ids: Ids::Number,
             directed: false,
             refresh_ms: usual_refresh_ms(),
             max_bytes: None,
@@ -200,7 +222,7 @@ impl Definition {
 
     /// The gateways' own rules for its updates.
     pub fn rules(&self) -> Rules {
-        let plain = Rules { decimals: self.decimals, ..self.shape().into() };
+        let plain = Rules { decimals: self.decimals, has_text_ids: self.ids == Ids::Text, ..self.shape().into() };
         let unmatched_cost = self.unmatched_cost.and_then(|cost| plain.amount(cost)).unwrap_or(u32::MAX);
         Rules { unmatched_cost: (self.objective == Objective::MinCost).then_some(unmatched_cost), ..plain }
     }

@@ -49,7 +49,7 @@ pub use dropped::DroppedGraph;
 pub use edges::{Alternative, Edge, Edges, Explanation, Holder, Vertex};
 pub use error::Error;
 pub use follow::{Follower, VertexNews};
-pub use graphs::{Definition, Graph, GraphState, Listed, Name, Objective};
+pub use graphs::{Definition, Graph, GraphState, Ids, Listed, Name, Objective};
 pub use numbers::{REAL_EXACT_BELOW, whole_number};
 pub use producer::{Body, Producer};
 pub use reads::At;

@@ -70,6 +70,10 @@ impl<W: Weight> Cell for AuctionCell<W> {
         self.state.market.neighbours(side.into(), vertex, visit);
     }
 
+    fn has_vertex(&self, side: roundhouse_rounds::Side, vertex: u64) -> bool {
+        self.state.market.has_vertex(side.into(), vertex)
+    }
+
     fn price(&self, side: roundhouse_rounds::Side, vertex: u64) -> Option<f64> {
         let vertices = &self.state.market.sides[Side::from(side)];
         let record = vertices.record(vertices.ids.find(vertex)?);

@@ -141,6 +141,14 @@ impl<W: Weight, M: Method> Store<W, M> {
         }
     }
 
+    /// Whether this cell has an edge of the vertex, or a capacity other than 1.
+    pub fn has_vertex(&self, side: Side, vertex: u64) -> bool {
+        let vertices = &self.sides[side];
+        let is_kept =
+            |slot| !vertices.adjacency.is_bare(slot) || (side == Side::Right && vertices.usage(slot).capacity != 1);
+        vertices.ids.find(vertex).is_some_and(is_kept)
+    }
+
     /// How many pairs a carrier may be in, if this cell has a record of it.
     pub fn capacity(&self, right: u64) -> Option<u32> {
         let carriers = &self.sides[Side::Right];

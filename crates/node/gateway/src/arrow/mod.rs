@@ -6,7 +6,7 @@
 mod pairs;
 mod updates;
 
-pub(crate) use pairs::{END_OF_STREAM, pairs_batch, pairs_schema};
+pub(crate) use pairs::{END_OF_STREAM, named_pairs_batch, pairs_batch, pairs_schema};
 pub(crate) use updates::parse;
 
 /// The media type of the stream format.

@@ -3,9 +3,11 @@
 use arrow_ipc::{Endianness, Field, Message, Precision, RecordBatch, Type, root_as_message_with_opts};
 use flatbuffers::VerifierOptions;
 use roundhouse_model::{Decimal, Fields, Op, Rules, Update, op_named};
+use roundhouse_rounds::Namer;
 
 use super::CONTINUATION;
-use crate::write::{BAD_NUMBER, BAD_WEIGHT, Fault, decimal, written_weight};
+use crate::id::NOT_TEXT;
+use crate::write::{BAD_NUMBER, BAD_WEIGHT, Fault, STAND_INS, decimal, written_weight};
 
 const NAMES: [&str; 6] = ["op", "src", "dst", "weight", "capacity", "owner"];
 const DAMAGED: Fault = "this is not a whole, sound Arrow IPC stream";
@@ -49,7 +51,12 @@ struct Column<'a> {
 /// In the order of [`NAMES`].
 type Columns<'a> = [Option<Column<'a>>; NAMES.len()];
 
-pub(crate) fn parse(rules: Rules, mut stream: &[u8], mut sink: impl FnMut(Update)) -> Result<(), String> {
+pub(crate) fn parse(
+    rules: Rules,
+    mut stream: &[u8],
+    mut namer: Option<Namer>,
+    mut sink: impl FnMut(Update),
+) -> Result<(), String> {
     // A sound row takes eight bytes at least. Columns that overlap must not make a small body into a large request.
     let sound_rows_max = stream.len() / 8;
     let schema = next_message(&mut stream)?.and_then(|(message, _)| message.header_as_schema());
@@ -64,7 +71,15 @@ pub(crate) fn parse(rules: Rules, mut stream: &[u8], mut sink: impl FnMut(Update
             if row_count > ROWS_MAX.min(sound_rows_max) {
                 return Err(format!("row {row_count}: a request has at most {ROWS_MAX} rows, of 8 bytes or more"));
             }
-            sink(update(rules, &columns, row).map_err(|fault| format!("row {row_count}: {fault}"))?);
+            let taken = match &mut namer {
+                Some(namer) => names(&columns, row).and_then(|[src, dst]| {
+                    let update =
+                        update(rules, &columns, row, [src.and(Some(STAND_INS[0])), dst.and(Some(STAND_INS[1]))])?;
+                    namer.push(update, [src, dst].map(Option::unwrap_or_default), &mut sink)
+                }),
+                None => numbers(&columns, row).and_then(|ends| update(rules, &columns, row, ends)).map(&mut sink),
+            };
+            taken.map_err(|fault| format!("row {row_count}: {fault}"))?;
         }
     }
     if stream.is_empty() { Ok(()) } else { Err(DAMAGED.into()) }
@@ -140,13 +155,29 @@ fn columns<'a>(fields: &[(usize, Kind)], batch: RecordBatch, body: &'a [u8]) -> 
     Ok(columns)
 }
 
-fn update(rules: Rules, columns: &Columns, row: usize) -> Result<Update, Fault> {
-    let [op, src, dst, weight, capacity, owner] = columns;
+/// A row's `src` and `dst`.
+fn numbers([_, src, dst, ..]: &Columns, row: usize) -> Result<[Option<u64>; 2], Fault> {
+    let number = |column: &Option<Column>| column.as_ref().map_or(Ok(None), |column| column.number(row));
+    Ok([number(src)?, number(dst)?])
+}
+
+/// The same in a graph with text ids.
+fn names<'a>([_, src, dst, ..]: &'a Columns, row: usize) -> Result<[Option<&'a [u8]>; 2], Fault> {
+    let name = |column: &'a Option<Column>| match column {
+        Some(column @ Column { kind: Kind::Text { .. } | Kind::TextView, .. }) => column.bytes(row),
+        Some(column) => column.bytes(row)?.map_or(Ok(None), |_| Err(NOT_TEXT)),
+        None => Ok(None),
+    };
+    Ok([name(src)?, name(dst)?])
+}
+
+fn update(rules: Rules, columns: &Columns, row: usize, [src, dst]: [Option<u64>; 2]) -> Result<Update, Fault> {
+    let [op, _, _, weight, capacity, owner] = columns;
     let op = op.as_ref().map_or(Ok(Op::Insert), |op| op_named(op.bytes(row)?.ok_or("op is missing")?))?;
     let number = |column: &Option<Column>| column.as_ref().map_or(Ok(None), |column| column.number(row));
     let weight = rules.weight(op, weight.as_ref().map_or(Ok(None), |column| column.weight(rules, row))?)?;
-    let fields = Fields { dst: number(dst)?, weight, capacity: number(capacity)?, owner: number(owner)? };
-    rules.shape.update_of(op, number(src)?.ok_or("src is missing")?, fields)
+    let fields = Fields { dst, weight, capacity: number(capacity)?, owner: number(owner)? };
+    rules.shape.update_of(op, src.ok_or("src is missing")?, fields)
 }
 
 impl Column<'_> {

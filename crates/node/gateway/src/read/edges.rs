@@ -1,5 +1,6 @@
 //! Gathers a vertex's heaviest edges from all the cells that may hold some, as of one batch.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,16 +11,18 @@ use roundhouse_rounds::{EdgeSource, Neighbour, Side};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout};
 
-use super::{Cells, Patience, Wanted};
+use super::{Cells, Holder, Names, Patience, Wanted};
 use crate::coalesce::Coalesced;
 use crate::error::Error;
 use crate::graphs::Graph;
+use crate::id::Id;
 
 /// A call, and each edge of its answer both on the wire and unpacked.
 const CALL_BYTES: usize = 2 << 10;
 const EDGE_BYTES: usize = 32;
 /// The longest list that counts as short.
 const SHORT_MAX: u16 = 128;
+const NAMED_AT_ONCE: usize = 2048;
 const TURN_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a read waits for edges that are on their way to new cells, before it asks whether they are still expected.
 const IMPORT_WAIT: Duration = Duration::from_secs(30);
@@ -28,9 +31,9 @@ const HEDGE_AFTER: Duration = Duration::from_millis(50);
 
 /// Which edges are wanted.
 #[derive(Clone, Copy)]
-pub(crate) struct EdgesOf {
+pub(crate) struct EdgesOf<'a> {
     pub side: Side,
-    pub vertex: u64,
+    pub vertex: &'a Id,
     pub limit: u16,
     pub wants_terms: bool,
 }
@@ -41,26 +44,52 @@ pub(crate) struct Edges<'a> {
     pub degree: u64,
     /// The heaviest, in order.
     pub neighbours: Vec<Neighbour>,
+    /// Their names, if the graph has text ids.
+    texts: Vec<Id>,
     /// If they were asked for: those of the best of the neighbours, and the vertex's own.
     pub terms: Vec<(u64, Terms)>,
     pub own_terms: Terms,
-    _memory: SemaphorePermit<'a>,
+    _memory: (SemaphorePermit<'a>, Option<SemaphorePermit<'a>>),
+}
+
+impl Edges<'_> {
+    /// The ids of the neighbours, in order. They can be taken once.
+    pub fn take_ids(&mut self) -> Vec<Id> {
+        match std::mem::take(&mut self.texts) {
+            texts if texts.is_empty() => self.neighbours.iter().map(|it| Id::Number(it.id)).collect(),
+            texts => texts,
+        }
+    }
+
+    /// Adds some that have `texts`, and keeps the first `limit`.
+    fn merge_by_name(&mut self, neighbours: &[Neighbour], texts: Vec<Id>, limit: usize) {
+        let own = std::mem::take(&mut self.neighbours).into_iter().zip(std::mem::take(&mut self.texts));
+        let mut all = Vec::from_iter(own.chain(neighbours.iter().copied().zip(texts)));
+        all.sort_by(|(a, one), (b, other)| (Reverse(a.weight), one).cmp(&(Reverse(b.weight), other)));
+        (self.neighbours, self.texts) = all.into_iter().take(limit).unzip();
+    }
 }
 
 /// The memory for edges that have been asked for. It is apart from the pages', so that a hub holds up no subscriber.
 pub(crate) struct EdgeReader {
     cells: Arc<Cells>,
+    names: Arc<Names>,
     status: Coalesced<Option<Arc<Status>>>,
     /// For short lists, and apart from that for long ones, so that those hold up nobody else.
     memory: [(Semaphore, usize); 2],
 }
 
 impl EdgeReader {
-    pub fn new(cells: Arc<Cells>, status: Coalesced<Option<Arc<Status>>>, memory_bytes: usize) -> Self {
-        Self { cells, status, memory: [memory_bytes / 2; 2].map(|bytes| (Semaphore::new(bytes), bytes)) }
+    pub fn new(
+        cells: Arc<Cells>,
+        names: Arc<Names>,
+        status: Coalesced<Option<Arc<Status>>>,
+        memory_bytes: usize,
+    ) -> Self {
+        Self { cells, names, status, memory: [memory_bytes / 2; 2].map(|bytes| (Semaphore::new(bytes), bytes)) }
     }
 
-    pub async fn read(&self, graph: &Graph, wanted: Wanted, of: EdgesOf) -> Result<Edges<'_>, Error> {
+    pub async fn read(&self, graph: &Graph, wanted: Wanted, of: EdgesOf<'_>) -> Result<Edges<'_>, Error> {
         if graph.measure.edge_source().is_none() {
             return Err(Error::not_found(format!("the measure {} does not show its edges", graph.kind.name())));
         }
@@ -109,7 +138,7 @@ impl EdgeReader {
     }
 
     /// Memory for the edges of a read, and how many of `cell_count` cells it can ask at once.
-    async fn reserve(&self, of: EdgesOf, cell_count: usize) -> Result<(SemaphorePermit<'_>, usize), Error> {
+    async fn reserve(&self, of: EdgesOf<'_>, cell_count: usize) -> Result<(SemaphorePermit<'_>, usize), Error> {
         let (memory, memory_bytes) = &self.memory[usize::from(of.limit > SHORT_MAX)];
         let merged_bytes = 2 * usize::from(of.limit) * size_of::<Neighbour>();
         let call_bytes = CALL_BYTES + usize::from(of.limit) * EDGE_BYTES * if of.wants_terms { 4 } else { 1 };
@@ -129,24 +158,37 @@ impl EdgeReader {
     }
 
     /// Asks all of the vertex's cells about the `chosen` result, or a newer one.
-    async fn gather(&self, graph: &Graph, chosen: &Published, of: EdgesOf) -> Result<Edges<'_>, Error> {
-        let (_memory, at_once) = self.reserve(of, cells_of(self.layout_of(graph), of).len()).await?;
+    async fn gather(&self, graph: &Graph, chosen: &Published, of: EdgesOf<'_>) -> Result<Edges<'_>, Error> {
+        // Any vertex has as many cells.
+        let (memory, at_once) = self.reserve(of, cells_of(self.layout_of(graph), of.side, 0).len()).await?;
+        let names_turn = match graph.has_text_ids() {
+            true => Some(self.names.turn(Holder::List, 2 * usize::from(of.limit)).await?),
+            false => None,
+        };
         let result = graph.results.at_hand().filter(|it| it.batch > chosen.batch).unwrap_or_else(|| chosen.clone());
         let (batch, EdgesOf { side, vertex, limit, wants_terms }) = (result.batch, of);
-        let graph = self.layout_of(graph);
+        let (neighbours, texts, terms, own_terms) = Default::default();
+        let mut edges = Edges { result, degree: 0, neighbours, texts, terms, own_terms, _memory: (memory, names_turn) };
+        let (names, graph) = (self.names.at(graph, batch, Patience::USUAL), self.layout_of(graph));
+        let Some(vertex) = names.number(side, vertex).await? else { return Ok(edges) };
         let ask = |cell| async move {
             let view = Holding { measure: graph.id, cell, batch };
             self.cells
                 .ask(view, None, &ReadEdges { view, side, vertex, limit, wants_terms }, HEDGE_AFTER, Patience::USUAL)
                 .await
         };
-        let mut answers = stream::iter(cells_of(graph, of)).map(ask).buffer_unordered(at_once);
-        let (neighbours, terms, own_terms) = Default::default();
-        let mut edges = Edges { result, degree: 0, neighbours, terms, own_terms, _memory };
+        let mut answers = stream::iter(cells_of(graph, side, vertex)).map(ask).buffer_unordered(at_once);
         while let Some((CellEdges { degree, neighbours, terms }, ..)) = answers.try_next().await? {
             edges.own_terms = terms.last().copied().filter(|_| degree > 0).unwrap_or(edges.own_terms);
             edges.degree += degree;
             edges.terms.extend(neighbours.iter().map(|neighbour| neighbour.id).zip(terms));
+            if graph.has_text_ids() {
+                for some in neighbours.chunks(NAMED_AT_ONCE) {
+                    let texts = names.ids(side.other(), &Vec::from_iter(some.iter().map(|it| it.id))).await?;
+                    edges.merge_by_name(some, texts, limit.into());
+                }
+                continue;
+            }
             edges.neighbours.reserve_exact(neighbours.len());
             edges.neighbours.extend(neighbours);
             edges.neighbours.sort_unstable();
@@ -163,7 +205,7 @@ fn emptying_move(layout: &Graph, placement: &Placement) -> Option<Migration> {
 }
 
 /// The cells that would hear of the vertex's deletion.
-fn cells_of(graph: &Graph, EdgesOf { side, vertex, .. }: EdgesOf) -> Vec<CellId> {
+fn cells_of(graph: &Graph, side: Side, vertex: u64) -> Vec<CellId> {
     let op = match side {
         _ if !graph.kind.is_bipartite() => Op::DeleteVertex,
         Side::Left => Op::DeleteLeft,

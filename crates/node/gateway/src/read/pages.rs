@@ -26,6 +26,7 @@ use crate::graphs::Graph;
 
 /// Pages are handed on once they add up to this. So a small answer is whole, or a plain error, and never cut off.
 const HANDFUL_BYTES: usize = 32 << 10;
+const NAMED_HANDFUL_BYTES: usize = 4 << 10;
 /// Many cells are asked for smaller pages, so that all can be asked at once. Below this, calls cost more than that gains.
 const PAGE_CHANGES_MIN: usize = 256;
 /// A longer backlog asks for no more, however small its pages are.
@@ -39,6 +40,8 @@ pub(crate) struct Span {
     pub table: u8,
     pub since: Batch,
     pub batch: Batch,
+    /// Whether its changes will get names, which make them far larger. They then come a few hundred at a time.
+    pub is_named: bool,
 }
 
 /// The pages of a [`Span`] that are still to come, in no particular order.
@@ -49,6 +52,7 @@ pub(crate) struct Pages {
 
 /// What passes from the fetcher to the stream.
 struct Flow {
+    handful_bytes: usize,
     backlog: Backlog,
     /// How the fetcher ended, once it has.
     end: Option<Result<(), Error>>,
@@ -69,7 +73,8 @@ type Unread = BTreeMap<CellId, Key>;
 impl Pages {
     /// Starts to fetch `span` from the cells of `graph`.
     pub fn start(graph: Arc<Graph>, shared: Backlogs, span: Span) -> Self {
-        let flow = watch::Sender::new(Flow { backlog: Backlog::new(shared), end: None });
+        let handful_bytes = if span.is_named { NAMED_HANDFUL_BYTES } else { HANDFUL_BYTES };
+        let flow = watch::Sender::new(Flow { handful_bytes, backlog: Backlog::new(shared), end: None });
         let mut fetcher = Fetcher { graph, span, formers: Vec::new(), flow: flow.clone() };
         let fetching = async move {
             let end = fetcher.run().await;
@@ -99,7 +104,7 @@ impl Drop for Pages {
 
 impl Flow {
     fn has_handful(&self) -> bool {
-        self.end.is_some() || !self.has_room(HANDFUL_BYTES)
+        self.end.is_some() || !self.has_room(self.handful_bytes)
     }
 
     fn has_room(&self, bytes_max: usize) -> bool {
@@ -109,7 +114,7 @@ impl Flow {
     fn take_handful(&mut self, sink: &mut impl FnMut(Change)) -> Result<bool, Error> {
         let has_ended = self.end.clone().transpose()?.is_some();
         let mut taken_bytes = 0;
-        while taken_bytes < HANDFUL_BYTES
+        while taken_bytes < self.handful_bytes
             && let Some(page) = self.backlog.pop().map_err(cannot_keep)?
         {
             taken_bytes += page.0.len();
@@ -142,8 +147,8 @@ impl Fetcher {
         let mut idle = VecDeque::from_iter(unread.keys().copied());
         let (pager, mut calls, mut servers) = (&*self.graph.pager, FuturesUnordered::new(), BTreeMap::new());
         let Span { since, batch, .. } = self.span;
-        let changes_max =
-            pager.changes_for_each(idle.len(), since).clamp(PAGE_CHANGES_MIN, ScanPage::CHANGES_MAX) as u16;
+        let changes_max = if self.span.is_named { PAGE_CHANGES_MIN } else { ScanPage::CHANGES_MAX };
+        let changes_max = pager.changes_for_each(idle.len(), since).clamp(PAGE_CHANGES_MIN, changes_max) as u16;
         // Replies come in bursts of all that was asked for, and the next calls must not wait for the client to take those.
         let ahead_bytes = pager.memory_bytes().max(HANDFUL_BYTES);
         while !unread.is_empty() && self.successor().is_none() {

@@ -11,15 +11,17 @@ use futures::{StreamExt, stream};
 use roundhouse_betweenness::{RANKING_CELL, RANKS_MAX, Rank, Ranked, RankedEdge, Summary, score_key};
 use roundhouse_model::Batch;
 use roundhouse_protocol::{Holding, Lookup, Published, Scan, ScanPage};
-use roundhouse_rounds::Key;
+use roundhouse_rounds::{Key, Side};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::extract::{GraphName, Params, ReadErrors, Segment, Sought, Which};
 use super::{Shared, hex, labelled};
+use crate::Gateway;
 use crate::error::Error;
 use crate::graphs::Graph;
-use crate::read::{Pager, Patience, Wanted};
+use crate::id::Id;
+use crate::read::{Holder, Pager, Patience, Wanted};
 
 const RANKS_USUAL: usize = 1_000;
 /// How an answer ends after its last vertex.
@@ -86,7 +88,7 @@ struct Betweenness {
 #[derive(Serialize, ToSchema)]
 struct Scored {
     /// Its id.
-    vertex: u64,
+    vertex: Id,
     /// The share of the shortest paths between two other vertices that pass through it, as a mean over all pairs.
     score: f64,
 }
@@ -104,9 +106,9 @@ struct EdgeBetweenness {
 #[derive(Serialize, ToSchema)]
 struct ScoredEdge {
     /// Where it starts, or in an undirected graph its lesser end.
-    src: u64,
+    src: Id,
     /// Its other end.
-    dst: u64,
+    dst: Id,
     /// The share of the shortest paths that use it, as a mean over all ordered pairs, those of its own ends included.
     score: f64,
 }
@@ -117,7 +119,7 @@ struct VertexScore {
     /// The result reflects exactly the graph through this batch.
     batch: u64,
     /// Its id.
-    vertex: u64,
+    vertex: Id,
     /// As in the ranking. It is 0 for an unknown vertex.
     score: f64,
     /// As in the ranking.
@@ -126,18 +128,19 @@ struct VertexScore {
 
 /// What a ranking lists.
 pub(super) trait Listed: Rank {
-    fn shown(self) -> impl Serialize;
+    /// With `ids` for its own. A vertex has only the first.
+    fn shown(self, ids: [Id; 2]) -> impl Serialize;
 }
 
 impl Listed for Ranked {
-    fn shown(self) -> impl Serialize {
-        Scored { vertex: self.vertex, score: self.score }
+    fn shown(self, [vertex, _]: [Id; 2]) -> impl Serialize {
+        Scored { vertex, score: self.score }
     }
 }
 
 impl Listed for RankedEdge {
-    fn shown(self) -> impl Serialize {
-        ScoredEdge { src: self.ends[0], dst: self.ends[1], score: self.score }
+    fn shown(self, [src, dst]: [Id; 2]) -> impl Serialize {
+        ScoredEdge { src, dst, score: self.score }
     }
 }
 
@@ -146,12 +149,17 @@ impl Listed for RankedEdge {
     get, path = "/v1/graphs/{graph}/betweenness", tag = "betweenness", operation_id = "betweenness",
     params(GraphName, HowMany, Which), responses((status = 200, description = "The result.", body = Betweenness), ReadErrors),
 )]
-pub(super) async fn top(sought: Sought, Params(how_many): Params<HowMany>, wanted: Wanted) -> Result<Response, Error> {
+pub(super) async fn top(
+    State(gateway): Shared,
+    sought: Sought,
+    Params(how_many): Params<HowMany>,
+    wanted: Wanted,
+) -> Result<Response, Error> {
     let graph = sought.graph(wanted).await?;
     let ranks = how_many.checked()?;
     let (result, summary) = choose(&graph, wanted).await?;
     let answer = Betweenness { estimate: Estimate::of(&result, &summary), top: Vec::new() };
-    with_ranking::<Ranked>(&graph, result.batch, answer, if summary.edges > 0 { ranks } else { 0 }).await
+    with_ranking::<Ranked>(&gateway, &graph, result.batch, answer, if summary.edges > 0 { ranks } else { 0 }).await
 }
 
 /// The most central edges.
@@ -160,6 +168,7 @@ pub(super) async fn top(sought: Sought, Params(how_many): Params<HowMany>, wante
     params(GraphName, HowMany, Which), responses((status = 200, description = "The result.", body = EdgeBetweenness), ReadErrors),
 )]
 pub(super) async fn top_edges(
+    State(gateway): Shared,
     sought: Sought,
     Params(how_many): Params<HowMany>,
     wanted: Wanted,
@@ -168,13 +177,13 @@ pub(super) async fn top_edges(
     let ranks = how_many.checked()?;
     let (result, summary) = choose(&graph, wanted).await?;
     let answer = EdgeBetweenness { estimate: Estimate::of(&result, &summary), top: Vec::new() };
-    with_ranking::<RankedEdge>(&graph, result.batch, answer, if summary.edges > 0 { ranks } else { 0 }).await
+    with_ranking::<RankedEdge>(&gateway, &graph, result.batch, answer, if summary.edges > 0 { ranks } else { 0 }).await
 }
 
 /// Any vertex's score.
 #[utoipa::path(
     get, path = "/v1/graphs/{graph}/betweenness/vertex/{id}", tag = "betweenness", operation_id = "vertex_betweenness",
-    params(GraphName, ("id" = u64, Path), Which), responses((status = 200, description = "Its score.", body = VertexScore), ReadErrors),
+    params(GraphName, ("id" = Id, Path), Which), responses((status = 200, description = "Its score.", body = VertexScore), ReadErrors),
 )]
 pub(super) async fn vertex(
     State(gateway): Shared,
@@ -183,10 +192,12 @@ pub(super) async fn vertex(
     wanted: Wanted,
 ) -> Result<Response, Error> {
     let graph = sought.graph(wanted).await?;
-    let vertex = id.parse().map_err(|_| Error::bad_request("an id is a whole number from 0 to 2^64 - 1"))?;
+    let vertex = Id::parse(&graph, &id)?;
     let (Published { batch, .. }, Summary { vertices, error_bound, .. }) = choose(&graph, wanted).await?;
-    let (layout, key, mut score) = (graph.readable(), score_key(vertices, vertex), 0.0);
-    if vertices > 0 {
+    let number = gateway.names.at(&graph, batch, Patience::USUAL).number(Side::Left, &vertex).await;
+    let (number, mut score) = (number.map_err(|error| graph.results.explain(batch, error))?, 0.0);
+    if let Some(number) = number.filter(|_| vertices > 0) {
+        let (layout, key) = (graph.readable(), score_key(vertices, number));
         let view = Holding { measure: layout.id, cell: layout.measure.home_of(key), batch };
         let pages = gateway.cells.look_up(&Lookup { view, starts: vec![key], entries_max: 1 }, Patience::USUAL).await;
         let pages = pages.map_err(|error| graph.results.explain(batch, error))?;
@@ -203,6 +214,7 @@ async fn choose(graph: &Graph, wanted: Wanted) -> Result<(Published, Summary), E
 
 /// Sends `answer`, whose last field is an empty list, with the first `ranks` of one of the graph's rankings in that.
 pub(super) async fn with_ranking<T: Listed>(
+    gateway: &Gateway,
     graph: &Graph,
     batch: Batch,
     answer: impl Serialize,
@@ -218,7 +230,11 @@ pub(super) async fn with_ranking<T: Listed>(
         changes_max: ScanPage::CHANGES_MAX as u16,
     });
     let ranking = Ranking { pager: graph.pager.clone(), scan, head, values: Vec::new(), listed: 0, ranks: Some(ranks) };
-    ranking.respond::<T>(batch).await.map_err(|error| graph.results.explain(batch, error))
+    let answer = match graph.has_text_ids() {
+        true => Box::pin(ranking.respond_by_name::<T>(gateway, graph, batch, ranks)).await,
+        false => ranking.respond::<T>(batch).await,
+    };
+    answer.map_err(|error| graph.results.explain(batch, error))
 }
 
 /// The vertices or edges of an answer that are still to come.
@@ -248,17 +264,63 @@ impl Ranking {
         Ok(labelled(label, ([(CONTENT_TYPE, "application/json")], body)))
     }
 
-    async fn next<T: Listed>(&mut self, patience: Patience) -> Result<Option<Vec<u8>>, Error> {
-        let Some(ranks) = self.ranks else { return Ok(None) };
+    /// The view has equal scores by number. So all that tie with the last are fetched, and the whole list is sorted.
+    async fn respond_by_name<T: Listed>(
+        mut self,
+        gateway: &Gateway,
+        graph: &Graph,
+        label: Batch,
+        ranks: usize,
+    ) -> Result<Response, Error> {
+        let _turn = gateway.names.turn(Holder::List, 2 * ranks + ScanPage::CHANGES_MAX / 2).await?;
+        let (names, mut best) = (gateway.names.at(graph, label, Patience::USUAL), Vec::<(T, [Id; 2])>::new());
+        while self.scan.is_some() {
+            self.fetch(Patience::USUAL).await?;
+            let mut page = Vec::from_iter(T::from_view(&self.values));
+            self.values.drain(..page.len() * T::ENTRIES);
+            let last = best.iter().map(|(ranked, _)| ranked).chain(&page).nth(ranks - 1).map(|it| it.parts().0);
+            let wanted_count = page.partition_point(|ranked| Some(ranked.parts().0) >= last);
+            self.scan.take_if(|_| wanted_count < page.len());
+            page.truncate(wanted_count);
+            let numbers = Vec::from_iter(page.iter().flat_map(|it| it.parts().1.into_iter().take(T::ENTRIES - 1)));
+            let mut ids = names.ids(Side::Left, &numbers).await?.into_iter();
+            for ranked in page {
+                let mut ends =
+                    [0, 1].map(|at| (at + 1 < T::ENTRIES).then(|| ids.next()).flatten().unwrap_or(Id::Number(0)));
+                if T::ENTRIES > 2 && !graph.entry.definition.is_directed {
+                    ends.sort_unstable();
+                }
+                best.push((ranked, ends));
+            }
+            best.sort_by(|(a, one), (b, other)| b.parts().0.total_cmp(&a.parts().0).then_with(|| one.cmp(other)));
+            best.truncate(ranks);
+        }
+        let mut text = self.head;
+        for (place, (ranked, ids)) in best.into_iter().enumerate() {
+            text.extend((place > 0).then_some(b','));
+            serde_json::to_writer(&mut text, &ranked.shown(ids)).expect("it is plain data");
+        }
+        text.extend(END);
+        Ok(labelled(label, ([(CONTENT_TYPE, "application/json")], text)))
+    }
+
+    async fn fetch(&mut self, patience: Patience) -> Result<(), Error> {
         if let Some(scan) = self.scan.take() {
             let page = self.pager.fetch(scan.clone(), patience).await?;
             self.values.extend(page.changes.iter().filter_map(|change| change.new));
             self.scan = page.next.map(|start| Scan { start, ..scan });
         }
+        Ok(())
+    }
+
+    async fn next<T: Listed>(&mut self, patience: Patience) -> Result<Option<Vec<u8>>, Error> {
+        let Some(ranks) = self.ranks else { return Ok(None) };
+        self.fetch(patience).await?;
         let mut text = std::mem::take(&mut self.head);
         for ranked in T::from_view(&self.values).take(ranks - self.listed) {
             text.extend((self.listed > 0).then_some(b','));
-            serde_json::to_writer(&mut text, &ranked.shown()).expect("it is plain data");
+            serde_json::to_writer(&mut text, &ranked.shown(ranked.parts().1.map(Id::Number)))
+                .expect("it is plain data");
             self.listed += 1;
         }
         self.values = self.values[self.values.len() / T::ENTRIES * T::ENTRIES..].to_vec();

@@ -12,10 +12,11 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
+use futures::future::try_join;
 use roundhouse_matching::{Side, Table};
-use roundhouse_model::{Batch, Update};
+use roundhouse_model::{Batch, Op, Update, leading_csv_field};
 use roundhouse_protocol::{Published, Request, Ticket};
-use roundhouse_rounds::Key;
+use roundhouse_rounds::{Key, Namer};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
@@ -28,9 +29,10 @@ use super::updates::{Declared, Receipt, Sender, explain};
 use super::{Shared, labelled};
 use crate::error::{Error, ErrorBody};
 use crate::graphs::Graph;
+use crate::id::{Id, WrittenId};
 use crate::later::{Later, MayAnswerLater};
 use crate::read::{Patience, Wanted};
-use crate::write::{Number, claim_lines, decimal};
+use crate::write::{Fault, Number, claim_lines, decimal};
 use crate::{Format, Gateway, Limits};
 
 /// The contract's time for an outcome.
@@ -38,7 +40,7 @@ const OUTCOME_TIMEOUT: Duration = Duration::from_secs(30);
 const RESERVATION_BYTES_MAX: usize = 4 << 10;
 /// The most claims in one request of [`import`], and the most that its body can then take.
 const IMPORTED_MAX: usize = 256;
-const IMPORT_BYTES_MAX: usize = IMPORTED_MAX * 64;
+const IMPORT_BYTES_MAX: usize = IMPORTED_MAX * 128;
 
 /// The memory for claims that are saved and not yet answered.
 pub(crate) struct WaitingClaims {
@@ -56,13 +58,15 @@ impl WaitingClaims {
 /// A pair, and who wants it.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-pub(super) struct Claim {
+pub(super) struct Claim<'a> {
     /// The left vertex, such as a load.
-    #[schema(value_type = u64)]
-    left: Number,
+    #[schema(value_type = Id)]
+    #[serde(borrow)]
+    left: WrittenId<'a>,
     /// The right vertex, such as a carrier.
-    #[schema(value_type = u64)]
-    right: Number,
+    #[schema(value_type = Id)]
+    #[serde(borrow)]
+    right: WrittenId<'a>,
     /// Any number that names the claimant.
     #[schema(value_type = u64)]
     owner: Number,
@@ -128,18 +132,21 @@ pub(super) async fn claim(
     let (sender, deadline) = (sender.checked()?, Instant::now() + OUTCOME_TIMEOUT);
     format.must_be(Format::Json, "application/json")?;
     let unread = |cause| Error::larger_than(RESERVATION_BYTES_MAX).or_unreadable(cause);
-    let claim = parse_claim(&to_bytes(body, RESERVATION_BYTES_MAX).await.map_err(unread)?)?;
-    let graph = match graph {
-        Ok(OfMeasure(graph)) => graph,
+    let body = to_bytes(body, RESERVATION_BYTES_MAX).await.map_err(unread)?;
+    let parse = |has_text_ids| parse_claim(&body, has_text_ids);
+    let (graph, (updates, ends)) = match parsed_for(&gateway, graph, &name, parse).await {
+        Ok(parsed) => parsed,
         Err(absence) => {
-            let receipt = recall(&gateway, &name, sender, &[claim], absence).await?;
+            let receipt = recall_either(&gateway, &name, sender, |it| Ok(parse(it)?.0), absence).await?;
             return Ok(respond(
                 receipt,
                 Outcome { batch: receipt.batch.0, granted: false, reason: Some(Reason::NotHeld) },
             ));
         }
     };
-    let receipt = save(&gateway, &graph, sender, ticket, &[claim]).await?;
+    drop(body);
+    let receipt = save(&gateway, &graph, sender, ticket, &updates).await?;
+    let claim = updates.into_iter().next_back().expect("the claim follows its names");
 
     let is_published = graph.results.at_hand().is_some_and(|newest| newest.batch >= receipt.batch);
     let crowded = |_| Error::unavailable("the claim is saved, but too many are waiting: repeat it to hear how it went");
@@ -150,7 +157,7 @@ pub(super) async fn claim(
             let judging = graph.results.first_from(receipt.batch).await;
             let _lookup = gateway.claims.lookups.acquire().await;
             // Boxed, so that it takes no memory while the claim waits.
-            Box::pin(outcome(&gateway, &graph, claim, judging)).await
+            Box::pin(outcome(&gateway, &graph, claim, &ends, judging)).await
         };
         let late = |_| Err(Error::unavailable("the claim is saved, and its outcome is not published yet: repeat it"));
         let outcome = timeout_at(deadline, outcome).await.unwrap_or_else(late);
@@ -171,13 +178,54 @@ fn respond(receipt: roundhouse_protocol::Receipt, outcome: Outcome) -> Response 
     labelled(Batch(outcome.batch), (place_in_log, Json(outcome)))
 }
 
-fn parse_claim(body: &[u8]) -> Result<Update, Error> {
+/// The graph, and what `parse` makes of a request for one with its kind of ids.
+async fn parsed_for<T>(
+    gateway: &Gateway,
+    graph: Result<OfMeasure, Error>,
+    name: &str,
+    parse: impl Fn(bool) -> Result<T, Error>,
+) -> Result<(Arc<Graph>, T), Error> {
+    let graph = match graph {
+        Ok(OfMeasure(graph)) => graph,
+        Err(absence) => return parse(false).or_else(|error| parse(true).or(Err(error))).and(Err(absence)),
+    };
+    match parse(graph.has_text_ids()) {
+        // This gateway may have missed that the name has passed to another graph.
+        Err(_) if parse(!graph.has_text_ids()).is_ok() => {
+            let graph = gateway.graphs.get_suiting(name, None, |_| false).await?;
+            parse(graph.has_text_ids()).map(|parsed| (graph, parsed))
+        }
+        parsed => Ok((graph, parsed?)),
+    }
+}
+
+/// The updates that make a claim, and its two ends.
+fn parse_claim(body: &[u8], has_text_ids: bool) -> Result<(Vec<Update>, [Id; 2]), Error> {
     // Serde would take a list of three numbers too.
     if !body.trim_ascii_start().starts_with(b"{") {
         return Err(Error::bad_request("a claim is an object with left, right and owner"));
     }
     let claim: Claim = serde_json::from_slice(body).map_err(|error| Error::bad_request(error.to_string()))?;
-    Ok(Update::claim(claim.left.0, claim.right.0, claim.owner.0))
+    let (ends, mut updates) = ([claim.left, claim.right], Vec::new());
+    let ids = push_claim(&mut updates, Update::claim(0, 0, claim.owner.0), &ends, has_text_ids);
+    Ok((updates, ids.map_err(Error::bad_request)?))
+}
+
+/// Adds `claim` with those `ends`, after their names if they are texts.
+fn push_claim(
+    updates: &mut Vec<Update>,
+    claim: Update,
+    ends: &[WrittenId; 2],
+    has_text_ids: bool,
+) -> Result<[Id; 2], Fault> {
+    if !has_text_ids {
+        let (src, dst) = (ends[0].number()?, ends[1].number()?);
+        updates.push(Update { src, dst, ..claim });
+        return Ok([src, dst].map(Id::Number));
+    }
+    let texts = [ends[0].text()?, ends[1].text()?];
+    Namer::new(true, 0).push(claim, texts, &mut |update| updates.push(update))?;
+    Ok(texts.map(|text| Id::Text(String::from_utf8_lossy(text).into())))
 }
 
 async fn save(
@@ -189,7 +237,7 @@ async fn save(
 ) -> Result<roundhouse_protocol::Receipt, Error> {
     let layout = graph.newest();
     let claims_per_job_max = layout.matching()?.claims_per_job_max();
-    if claims.len() > claims_per_job_max as usize {
+    if claims.iter().filter(|update| update.op != Op::Name).count() > claims_per_job_max as usize {
         let message = format!("this graph's cells have the memory to judge only {claims_per_job_max} claims at once");
         let refusal = Error::new(StatusCode::PAYLOAD_TOO_LARGE, "too_large", message);
         return recall(gateway, &graph.entry.name, sender, claims, refusal).await;
@@ -213,11 +261,30 @@ async fn recall(
     gateway.writer.recall(name, sender, claim_lines(claims).into()).await?.ok_or(refusal)
 }
 
+/// The same for a request that no present graph takes. It is not known which kind of ids the earlier one had.
+async fn recall_either(
+    gateway: &Gateway,
+    name: &str,
+    sender: Option<(String, u64)>,
+    parse: impl Fn(bool) -> Result<Vec<Update>, Error>,
+    refusal: Error,
+) -> Result<roundhouse_protocol::Receipt, Error> {
+    for has_text_ids in [false, true] {
+        let Ok(claims) = parse(has_text_ids) else { continue };
+        match recall(gateway, name, sender.clone(), &claims, refusal.clone()).await {
+            Err(error) if error.status().is_client_error() => {}
+            recalled => return recalled,
+        }
+    }
+    Err(refusal)
+}
+
 /// What the result that judged `claim` says of it, or else, if that has expired, what the newest says.
 async fn outcome(
     gateway: &Gateway,
     graph: &Graph,
     claim: Update,
+    [left, right]: &[Id; 2],
     judging: Option<Published>,
 ) -> Result<Outcome, Error> {
     let is_first_answer = judging.is_some();
@@ -225,7 +292,12 @@ async fn outcome(
         Some(result) => result,
         None => graph.results.choose_for_waiter(Wanted::Newest).await?,
     };
-    let Update { src: left, dst: right, owner, .. } = claim;
+    let (names, owner) = (gateway.names.at(graph, result.batch, Patience::LONG), claim.owner);
+    let (Some(left), Some(right)) = try_join(names.number(Side::Left, left), names.number(Side::Right, right)).await?
+    else {
+        let reason = Some(if is_first_answer { Reason::NoEdge } else { Reason::NotHeld });
+        return Ok(Outcome { batch: result.batch.0, granted: false, reason });
+    };
     let starts = [Key::first(Table::Claims as u8, left), Key { table: Table::Refusals as u8, id: left, second: right }];
     let [held, refusal] = first_entries(gateway, graph, result.batch, Side::Left, starts, Patience::LONG).await?;
     let reason = match (held, refusal) {
@@ -244,7 +316,7 @@ async fn outcome(
 /// Read the claims from the receipt's batch on, to see which were granted.
 #[utoipa::path(
     post, path = "/v1/graphs/{graph}/matching/claims/import", tag = "matching", params(GraphName, Sender),
-    request_body(description = "Up to 256 lines `left,right,owner`", content_type = "text/csv", content = String),
+    request_body(description = "Up to 256 lines `left,right,owner`, and 32 KiB", content_type = "text/csv", content = String),
     responses(
         (status = 200, description = "They are on the disks of a majority.", body = Receipt),
         (status = 400, description = "A line or a parameter is wrong. None is judged.", body = ErrorBody),
@@ -267,26 +339,40 @@ pub(super) async fn import(
     format.must_be(Format::Csv, "text/csv")?;
     let unread = |cause| Error::larger_than(IMPORT_BYTES_MAX).or_unreadable(cause);
     let body = to_bytes(body, IMPORT_BYTES_MAX).await.map_err(unread)?;
-    let claims = parse_lines(&body)?;
-    drop(body);
-    let receipt = match graph {
-        Ok(OfMeasure(graph)) => save(&gateway, &graph, sender, ticket, &claims).await?,
-        Err(absence) => recall(&gateway, &name, sender, &claims, absence).await?,
+    let parse = |has_text_ids| parse_lines(&body, has_text_ids);
+    let receipt = match parsed_for(&gateway, graph, &name, parse).await {
+        Ok((graph, claims)) => {
+            drop(body);
+            save(&gateway, &graph, sender, ticket, &claims).await?
+        }
+        Err(absence) => recall_either(&gateway, &name, sender, parse, absence).await?,
     };
     Ok(Json(receipt.into()))
 }
 
-fn parse_lines(body: &[u8]) -> Result<Vec<Update>, Error> {
+fn parse_lines(body: &[u8], has_text_ids: bool) -> Result<Vec<Update>, Error> {
+    fn field(line: &[u8]) -> Result<(WrittenId<'static>, &[u8]), Fault> {
+        let (text, rest) = leading_csv_field(line)?;
+        let text = String::from_utf8(text.into()).or(Err("it is not UTF-8"))?;
+        Ok((WrittenId::String(text.into()), rest.strip_prefix(b",").ok_or(NOT_A_CLAIM)?))
+    }
+    const NOT_A_CLAIM: Fault = "a claim is left,right,owner";
     let lines = body.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii_end).zip(1..);
-    let parse = |(line, number): (&[u8], usize)| {
-        let fields: Vec<_> = line.splitn(3, |&byte| byte == b',').map(decimal).collect();
-        match fields[..] {
-            [Some(left), Some(right), Some(owner)] => Ok(Update::claim(left, right, owner)),
-            _ => Err(Error::bad_request(format!("line {number}: a claim is three numbers, left,right,owner"))),
-        }
-    };
-    let claims = lines.filter(|(line, _)| !line.is_empty()).take(IMPORTED_MAX + 1).map(parse);
-    let claims = claims.collect::<Result<Vec<_>, _>>()?;
-    let is_allowed = (1..=IMPORTED_MAX).contains(&claims.len());
-    is_allowed.then_some(claims).ok_or_else(|| Error::bad_request(format!("a request has 1 to {IMPORTED_MAX} claims")))
+    let (lines, mut updates) = (lines.filter(|(line, _)| !line.is_empty()), Vec::new());
+    if !(1..=IMPORTED_MAX).contains(&lines.clone().count()) {
+        return Err(Error::bad_request(format!("a request has 1 to {IMPORTED_MAX} claims")));
+    }
+    for (line, number) in lines {
+        let pushed = field(line).and_then(|(left, rest)| {
+            let (right, owner) = field(rest)?;
+            push_claim(
+                &mut updates,
+                Update::claim(0, 0, decimal(owner).ok_or(NOT_A_CLAIM)?),
+                &[left, right],
+                has_text_ids,
+            )
+        });
+        pushed.map_err(|fault| Error::bad_request(format!("line {number}: {fault}")))?;
+    }
+    Ok(updates)
 }

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use roundhouse_matching::{Summary, Table, digest_term};
-use roundhouse_model::Batch;
+use roundhouse_model::{Batch, fnv};
 use roundhouse_protocol::Published;
 use roundhouse_rounds::{Change, Key};
 
 use super::matching::figures;
+use super::naming::{NamedRow, Naming};
 use crate::Gateway;
 use crate::error::Error;
 use crate::graphs::Graph;
@@ -34,10 +35,25 @@ impl Subject {
 }
 
 /// Which of the two results has a row.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Only {
     Older,
     Newer,
+}
+
+/// A pair or a claim that only one of two results has.
+#[derive(Clone, Copy)]
+pub(super) struct Row {
+    pub only: Only,
+    pub is_claim: bool,
+    pub fields: [u64; 3],
+}
+
+impl Row {
+    pub fn new(only: Only, fields: &[u64]) -> Self {
+        let owner = fields.get(2).copied();
+        Self { only, is_claim: owner.is_some(), fields: [fields[0], fields[1], owner.unwrap_or(0)] }
+    }
 }
 
 /// The differences that are still to come.
@@ -50,12 +66,14 @@ pub(super) struct Diff {
     /// What they must add to the [total](Subject::total). Checking it means that no fault of a cell's disk, and no bug,
     /// can end a wrong stream as if it were whole.
     total_owed: u64,
+    /// If the graph has text ids.
+    naming: Option<Box<Naming>>,
 }
 
 impl Diff {
     /// What leads from `older`, or from no rows at all, to `newer`.
     pub fn between(
-        gateway: &Gateway,
+        gateway: &Arc<Gateway>,
         graph: &Arc<Graph>,
         subject: Subject,
         older: Option<&Published>,
@@ -66,9 +84,11 @@ impl Diff {
         let since = older.map_or(Batch(0), |older| older.batch);
         let table = if subject == Subject::Pairs { Table::PairsByLeft } else { Table::Claims };
         let may_differ = subject == Subject::Pairs || before.claimed > 0 || after.claimed > 0;
-        let span = Span { table: table as u8, since: if may_differ { since } else { newer.batch }, batch: newer.batch };
+        let since = if may_differ { since } else { newer.batch };
+        let span = Span { table: table as u8, since, batch: newer.batch, is_named: graph.has_text_ids() };
+        let naming = span.is_named.then(|| Box::new(Naming::new(gateway, graph, subject, span)));
         let pages = Pages::start(graph.clone(), gateway.backlogs.clone(), span);
-        Ok(Self { subject, owner: None, pages, is_finished: false, total_owed })
+        Ok(Self { subject, owner: None, pages, is_finished: false, total_owed, naming })
     }
 
     /// Leaves out all claims but those of `owner`, if there is one.
@@ -84,7 +104,12 @@ impl Diff {
         self.is_finished
     }
 
-    /// Hands the next rows to `sink`. After an error they must not be sent.
+    /// Whether its rows are to be fetched by [`Diff::fetch_named`].
+    pub fn has_names(&self) -> bool {
+        self.naming.is_some()
+    }
+
+    /// Hands the next rows to `sink`. After an error they must not be sent. It cannot check a digest that goes by names.
     pub async fn fetch(&mut self, patience: Patience, mut sink: impl FnMut(Only, &[u64])) -> Result<(), Error> {
         let width = if self.subject == Subject::Pairs { 2 } else { 3 };
         let mut hand_out = |only, key: Key, value| {
@@ -107,6 +132,35 @@ impl Diff {
             }
         });
         self.is_finished = taken.await?;
+        if self.naming.is_some() && self.subject == Subject::Pairs { Ok(()) } else { self.check() }
+    }
+
+    /// What `write` makes of the next rows of a graph with text ids.
+    pub async fn fetch_named(
+        &mut self,
+        patience: Patience,
+        write: impl FnOnce(&[NamedRow]) -> Vec<u8>,
+    ) -> Result<Vec<u8>, Error> {
+        self.naming.as_mut().expect("it has names").prepare().await?;
+        let (mut rows, mut total_owed) = (Vec::new(), self.total_owed);
+        if !self.naming.as_ref().is_some_and(|naming| naming.is_revisiting()) {
+            self.fetch(patience, |only, fields| rows.push(Row::new(only, fields))).await?;
+        }
+        let naming = self.naming.as_mut().expect("it has names");
+        let add = |row: &NamedRow| {
+            let [left, right] = row.ends.each_ref().map(|id| fnv(id.text().as_bytes()));
+            total_owed =
+                [u64::wrapping_add, u64::wrapping_sub][row.only as usize](total_owed, digest_term(left, right));
+        };
+        let (text, is_finished) = naming.write(rows, self.is_finished, self.owner, patience, add, write).await?;
+        self.is_finished = is_finished;
+        if self.subject == Subject::Pairs {
+            self.total_owed = total_owed;
+        }
+        self.check().map(|()| text)
+    }
+
+    fn check(&self) -> Result<(), Error> {
         if self.is_finished && self.total_owed != 0 {
             tracing::error!("the cells' pairs do not add up to the published summary");
             return Err(Error::unavailable("the pairs within reach do not add up to the published summary"));
@@ -117,12 +171,19 @@ impl Diff {
     /// The next rows as lines, each after the first mark if it is the older result's, else the second.
     pub async fn fetch_lines(&mut self, patience: Patience, marks: [&str; 2]) -> Result<Vec<u8>, Error> {
         let mut text = Vec::new();
+        if self.has_names() {
+            let write = |rows: &[NamedRow]| {
+                rows.iter().for_each(|row| row.push_line(&mut text, marks));
+                text
+            };
+            return Box::pin(self.fetch_named(patience, write)).await;
+        }
         self.fetch(patience, |only, row| push_line(&mut text, marks[only as usize], row)).await.map(|()| text)
     }
 }
 
 /// Adds `row` to `text`, after `mark`.
-pub(super) fn push_line(text: &mut Vec<u8>, mark: &str, row: &[u64]) {
+fn push_line(text: &mut Vec<u8>, mark: &str, row: &[u64]) {
     text.extend_from_slice(mark.as_bytes());
     for (place, &number) in row.iter().enumerate() {
         text.extend_from_slice(itoa::Buffer::new().format(number).as_bytes());

@@ -13,6 +13,7 @@ use super::weight::Weight;
 use super::{Shared, labelled};
 use crate::error::Error;
 use crate::graphs::Graph;
+use crate::id::Id;
 use crate::read::{EdgesOf, Wanted};
 
 const USUAL_LIMIT: u16 = 100;
@@ -22,11 +23,11 @@ const USUAL_LIMIT: u16 = 100;
 #[into_params(parameter_in = Query)]
 pub(super) struct Whose {
     /// A left vertex of a bipartite graph.
-    left: Option<u64>,
+    left: Option<String>,
     /// A right vertex of a bipartite graph.
-    right: Option<u64>,
+    right: Option<String>,
     /// A vertex of a graph without sides.
-    vertex: Option<u64>,
+    vertex: Option<String>,
     /// In a directed graph, list the edges that reach `vertex`, and not those that leave it.
     #[serde(default)]
     #[param(required = false)]
@@ -38,22 +39,22 @@ pub(super) struct Whose {
 
 /// One vertex's edges.
 #[derive(Serialize, ToSchema)]
-pub(super) struct VertexEdges {
+pub(super) struct VertexEdges<'a> {
     /// They are exactly as of this batch.
     batch: u64,
     /// How many it has. An unknown vertex has none.
     degree: u64,
     /// The heaviest or the cheapest first, and equal ones by the other end's ascending id.
-    edges: Vec<Edge>,
+    edges: Vec<Edge<'a>>,
 }
 
 /// One edge.
 #[derive(Serialize, ToSchema)]
-pub(super) struct Edge {
+pub(super) struct Edge<'a> {
     /// Its left end, or where it starts, or in an undirected graph the vertex that was asked about.
-    src: u64,
+    src: &'a Id,
     /// Its other end.
-    dst: u64,
+    dst: &'a Id,
     /// Its cost in a graph with costs, and 1 in a graph without weights.
     weight: Weight,
 }
@@ -90,11 +91,13 @@ pub(super) async fn edges(
     if limit > ReadEdges::LIMIT_MAX {
         return Err(Error::bad_request(format!("limit is at most {}", ReadEdges::LIMIT_MAX)));
     }
-    let found = gateway.edges.read(&graph, wanted, EdgesOf { side, vertex, limit, wants_terms: false }).await?;
-    let edge = |&Neighbour { id, weight }: &Neighbour| match side {
+    let vertex = &Id::parse(&graph, &vertex)?;
+    let mut found = gateway.edges.read(&graph, wanted, EdgesOf { side, vertex, limit, wants_terms: false }).await?;
+    let ids = found.take_ids();
+    let edge = |(&Neighbour { weight, .. }, id)| match side {
         Side::Left => Edge { src: vertex, dst: id, weight: Weight::of_edge(&graph, weight) },
         Side::Right => Edge { src: id, dst: vertex, weight: Weight::of_edge(&graph, weight) },
     };
-    let (batch, edges) = (found.result.batch, found.neighbours.iter().map(edge).collect());
+    let (batch, edges) = (found.result.batch, found.neighbours.iter().zip(&ids).map(edge).collect());
     Ok(labelled(batch, Json(VertexEdges { batch: batch.0, degree: found.degree, edges })))
 }

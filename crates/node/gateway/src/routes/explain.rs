@@ -16,6 +16,7 @@ use super::weight::Weight;
 use crate::Gateway;
 use crate::error::Error;
 use crate::graphs::Graph;
+use crate::id::Id;
 use crate::read::{EdgesOf, Patience, Wanted};
 
 const OPTIONS_MAX: u16 = 8;
@@ -47,8 +48,8 @@ pub(super) struct Explanation {
 /// One edge of the vertex, and the state of its other end.
 #[derive(Serialize, ToSchema)]
 struct Alternative {
-    left: u64,
-    right: u64,
+    left: Id,
+    right: Id,
     weight: Weight,
     /// The other end's price: the matching's running estimate of what it is worth.
     price: Option<f64>,
@@ -63,8 +64,8 @@ struct Alternative {
 /// A pair of the matching.
 #[derive(Serialize, ToSchema)]
 struct Holder {
-    left: u64,
-    right: u64,
+    left: Id,
+    right: Id,
     claimed: bool,
     /// Who has claimed it.
     owner: Option<u64>,
@@ -74,32 +75,38 @@ struct Holder {
 pub(super) async fn explained(
     gateway: &Gateway,
     graph: &Graph,
-    (side, vertex): (Side, u64),
+    (side, vertex): (Side, &Id),
     wanted: Wanted,
 ) -> Result<Response, Error> {
-    let end = if side == Side::Left { roundhouse_rounds::Side::Left } else { roundhouse_rounds::Side::Right };
-    let of = EdgesOf { side: end, vertex, limit: OPTIONS_MAX, wants_terms: true };
-    let found = gateway.edges.read(graph, wanted, of).await?;
+    let of = EdgesOf { side: side.into(), vertex, limit: OPTIONS_MAX, wants_terms: true };
+    let mut found = gateway.edges.read(graph, wanted, of).await?;
+    let ids = found.take_ids();
     let (batch, terms) = (found.result.batch, &found.terms);
-    let option = |&Neighbour { id, weight }: &Neighbour| async move {
+    let option = |(&Neighbour { id, weight }, far): (&Neighbour, Id)| async move {
         let Terms { price, capacity } = terms.iter().find(|it| it.0 == id).map(|it| it.1).unwrap_or_default();
         let (left, right, (held_by, held_by_more)) = match side {
-            Side::Left => (vertex, id, pairs_of_right(gateway, graph, batch, id).await?),
-            Side::Right => (id, vertex, (Vec::from_iter(pair_of_left(gateway, graph, batch, id).await?), false)),
+            Side::Left => (vertex.clone(), far, pairs_of_right(gateway, graph, batch, id).await?),
+            Side::Right => {
+                (far, vertex.clone(), (Vec::from_iter(pair_of_left(gateway, graph, batch, id).await?), false))
+            }
         };
         let (weight, price) = (Weight::of_edge(graph, weight), Weight::price(graph, price));
         Ok::<_, Error>(Alternative { left, right, weight, price, capacity, held_by, held_by_more })
     };
-    let options = try_join_all(found.neighbours.iter().map(option)).await?;
+    let options = try_join_all(found.neighbours.iter().zip(ids).map(option)).await?;
     let (Terms { price, capacity }, degree) = (found.own_terms, found.degree);
     let explanation = Explanation { known: degree > 0, degree, price: Weight::price(graph, price), capacity, options };
-    Ok(with_fields(pair_in(gateway, graph, &found.result, (side, vertex), Patience::USUAL).await?, &explanation))
+    let result = found.result.clone();
+    drop(found);
+    Ok(with_fields(pair_in(gateway, graph, &result, (side, vertex), Patience::USUAL).await?, &explanation))
 }
 
 async fn pair_of_left(gateway: &Gateway, graph: &Graph, batch: Batch, left: u64) -> Result<Option<Holder>, Error> {
     let starts = [Table::PairsByLeft, Table::Claims].map(|table| Key::first(table as u8, left));
     let [pair, claim] = first_entries(gateway, graph, batch, Side::Left, starts, Patience::USUAL).await?;
-    Ok(pair.map(|(right, _)| Holder { left, right, claimed: claim.is_some(), owner: claim.map(|(_, owner)| owner) }))
+    let (Some((right, _)), names) = (pair, gateway.names.at(graph, batch, Patience::USUAL)) else { return Ok(None) };
+    let (left, right) = (names.id(Side::Left, left).await?, names.id(Side::Right, right).await?);
+    Ok(Some(Holder { left, right, claimed: claim.is_some(), owner: claim.map(|(_, owner)| owner) }))
 }
 
 /// Its first pairs, and whether it has more.

@@ -24,6 +24,8 @@ use crate::error::{Error, ErrorBody};
 use crate::graphs::Graphs;
 use crate::write::Number;
 
+/// Lets graphs have names for their vertices. It is off until backups keep those. See journal/text-ids.md.
+const TAKES_TEXT_IDS: bool = false;
 const NAME_BYTES_MAX: usize = 64;
 const DEFINITION_BYTES_MAX: usize = 4 << 10;
 /// Enough for the `placing` of the largest grid. There is memory for one such at a time.
@@ -55,6 +57,9 @@ pub(super) struct Definition {
     unmatched_cost: Option<Weight>,
     /// For a matching: the least gain for which an unclaimed pair is worth undoing.
     switch_cost: Option<Weight>,
+    /// Whether vertices are numbers, or strings of 1 to 128 bytes.
+    #[serde(default)]
+    ids: Ids,
     /// For betweenness: whether an edge leads from its `src` to its `dst` only.
     directed: Option<bool>,
     /// For betweenness: how long a result may be put off to save work, while no reader waits for it.
@@ -66,6 +71,15 @@ pub(super) struct Definition {
     /// For `roundhouse restore`: the grid, the nodes and the memory that the graph had in an equal cluster.
     #[schema(value_type = Option<Object>)]
     placing: Option<Placing>,
+}
+
+/// What a graph's vertices are called by.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub(super) enum Ids {
+    #[default]
+    Number,
+    Text,
 }
 
 /// The batch at which a graph was created, and was empty.
@@ -108,6 +122,7 @@ pub(super) async fn create_graph(
         measure,
         weighted,
         decimals,
+        ids,
         objective,
         unmatched_cost,
         switch_cost,
@@ -125,7 +140,11 @@ pub(super) async fn create_graph(
         .and_then(|it| it.with_decimals(decimals))
         .and_then(|it| gateway.graphs.kinds.with_costs(it, costs))
         .and_then(|it| gateway.graphs.kinds.refine(it, directed, refresh_ms.map(|Number(ms)| ms)))
+        .and_then(|it| gateway.graphs.kinds.with_ids(it, ids == Ids::Text))
         .map_err(Error::bad_request)?;
+    if definition.has_text_ids && !TAKES_TEXT_IDS {
+        return Err(Error::bad_request("this release has no text ids yet"));
+    }
     let max_bytes = max_bytes.map(|Number(bytes)| checked(bytes)).transpose()?;
     let shown = match ticket {
         Some(Ticket::Held(ticket)) => Some(ticket),
@@ -257,6 +276,8 @@ pub(super) struct Described {
     #[serde(skip_serializing_if = "Option::is_none")]
     switch_cost: Option<Weight>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    ids: Option<Ids>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     directed: Option<bool>,
     #[serde(skip_serializing_if = "Option::is_none")]
     refresh_ms: Option<u64>,
@@ -273,6 +294,7 @@ impl Described {
             objective: definition.unmatched_cost.map(|_| Objective::MinCost),
             unmatched_cost: definition.unmatched_cost.map(amount),
             switch_cost: definition.switch_cost.map(amount),
+            ids: definition.has_text_ids.then_some(Ids::Text),
             directed: takes("directed").then_some(definition.is_directed),
             refresh_ms: takes("refresh_ms").then_some(definition.refresh_ms),
         }

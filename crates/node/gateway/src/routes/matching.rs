@@ -19,8 +19,8 @@ use super::{Shared, hex, labelled};
 use crate::Gateway;
 use crate::error::Error;
 use crate::graphs::Graph;
+use crate::id::Id;
 use crate::read::{Patience, Wanted};
-use crate::write::decimal;
 
 /// How many older results a `min_batch` lookup tries when the newest is out of reach.
 const SECOND_CHOICES_MAX: usize = 3;
@@ -87,7 +87,7 @@ pub(super) async fn summary(sought: Sought, wanted: Wanted) -> Result<Response, 
 
 /// The mate of a left vertex, such as a load.
 #[utoipa::path(
-    get, path = "/v1/graphs/{graph}/matching/left/{id}", tag = "matching", params(GraphName, ("id" = u64, Path), Which, Explain),
+    get, path = "/v1/graphs/{graph}/matching/left/{id}", tag = "matching", params(GraphName, ("id" = Id, Path), Which, Explain),
     responses((status = 200, description = "The pair.", body = LeftVertex), ReadErrors),
 )]
 pub(super) async fn left(
@@ -103,7 +103,7 @@ pub(super) async fn left(
 
 /// The partners of a right vertex, such as a carrier.
 #[utoipa::path(
-    get, path = "/v1/graphs/{graph}/matching/right/{id}", tag = "matching", params(GraphName, ("id" = u64, Path), Which, Explain),
+    get, path = "/v1/graphs/{graph}/matching/right/{id}", tag = "matching", params(GraphName, ("id" = Id, Path), Which, Explain),
     responses((status = 200, description = "The pair.", body = RightVertex), ReadErrors),
 )]
 pub(super) async fn right(
@@ -125,7 +125,7 @@ async fn pair(
     explain: bool,
     wanted: Wanted,
 ) -> Result<Response, Error> {
-    let id = decimal(id.as_bytes()).ok_or_else(|| Error::bad_request("an id is a decimal number below 2^64"))?;
+    let id = &Id::parse(graph, id)?;
     let results = &graph.results;
     match wanted {
         _ if explain => explained(gateway, graph, (side, id), wanted).await,
@@ -150,7 +150,7 @@ async fn pair(
 }
 
 /// Asks the cell while the leader is asked: the result at hand nearly always turns out to be the newest.
-async fn newest_pair(gateway: &Gateway, graph: &Graph, side: Side, id: u64) -> Result<Response, Error> {
+async fn newest_pair(gateway: &Gateway, graph: &Graph, side: Side, id: &Id) -> Result<Response, Error> {
     let results = &graph.results;
     let ask = async |result| pair_in(gateway, graph, &result, (side, id), Patience::USUAL).await;
     let Some(guess) = results.at_hand() else { return ask(results.choose(Wanted::Newest).await?).await };

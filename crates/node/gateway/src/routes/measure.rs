@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use axum::Json;
+use axum::extract::State;
 use axum::response::Response;
 use roundhouse_betweenness::Ranked;
 use roundhouse_rounds::Figures;
@@ -11,7 +12,7 @@ use utoipa::ToSchema;
 
 use super::betweenness::{HowMany, with_ranking};
 use super::extract::{GraphName, Params, ReadErrors, Sought, Which};
-use super::{hex, labelled};
+use super::{Shared, hex, labelled};
 use crate::error::Error;
 use crate::read::Wanted;
 
@@ -41,6 +42,7 @@ struct Headline {
     responses((status = 200, description = "The result.", body = Headline), ReadErrors),
 )]
 pub(super) async fn result(
+    State(gateway): Shared,
     sought: Sought,
     Params(how_many): Params<HowMany>,
     wanted: Wanted,
@@ -58,7 +60,9 @@ pub(super) async fn result(
         top: graph.kind.ranks_vertices().then(Vec::new),
     };
     match answer.top {
-        Some(_) => with_ranking::<Ranked>(&graph, result.batch, answer, if edges > 0 { ranks } else { 0 }).await,
+        Some(_) => {
+            with_ranking::<Ranked>(&gateway, &graph, result.batch, answer, if edges > 0 { ranks } else { 0 }).await
+        }
         None => Ok(labelled(result.batch, Json(answer))),
     }
 }

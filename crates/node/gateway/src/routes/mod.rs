@@ -14,6 +14,7 @@ mod graphs;
 mod matching;
 mod measure;
 mod metrics;
+mod naming;
 mod nodes;
 mod operate;
 mod parameters;

@@ -13,6 +13,7 @@ use roundhouse_model::Batch;
 use roundhouse_protocol::{Holding, Lookup, Published, ScanPage};
 use roundhouse_rounds::Key;
 use serde::Serialize;
+use tokio::sync::SemaphorePermit;
 use utoipa::ToSchema;
 
 use super::labelled;
@@ -21,7 +22,8 @@ use super::weight::Weight;
 use crate::Gateway;
 use crate::error::Error;
 use crate::graphs::Graph;
-use crate::read::{Pager, Patience};
+use crate::id::Id;
+use crate::read::{Holder, Pager, Patience};
 
 /// The contract's most partners in an answer.
 const LEFTS_MAX: usize = 10_000;
@@ -34,9 +36,9 @@ pub(super) struct LeftVertex {
     /// The batch of the matching.
     batch: u64,
     /// The vertex that was asked about.
-    left: u64,
+    left: Id,
     /// `null` if it is unmatched.
-    right: Option<u64>,
+    right: Option<Id>,
     /// The pair's weight or cost; `null` if it is unmatched.
     weight: Option<Weight>,
     /// Who has claimed the pair; `null` if nobody has.
@@ -49,11 +51,11 @@ pub(super) struct RightVertex {
     /// The batch of the matching.
     batch: u64,
     /// The first of `lefts`; `null` if there is none.
-    left: Option<u64>,
+    left: Option<Id>,
     /// The vertex that was asked about.
-    right: u64,
+    right: Id,
     /// Its partners by ascending id, up to 10,000.
-    lefts: Vec<u64>,
+    lefts: Vec<Id>,
 }
 
 /// The answer about the vertex `id` in `result`.
@@ -61,19 +63,23 @@ pub(super) async fn pair_in(
     gateway: &Gateway,
     graph: &Graph,
     result: &Published,
-    (side, id): (Side, u64),
+    (side, id): (Side, &Id),
     patience: Patience,
 ) -> Result<Response, Error> {
     let (batch, has_pairs) = (result.batch, figures(result)?.size > 0);
+    let names = gateway.names.at(graph, batch, patience);
+    let number = if has_pairs { names.number(side, id).await? } else { None };
     if side == Side::Right {
-        return right_vertex(gateway, graph, batch, id, has_pairs, patience).await;
+        return right_vertex(gateway, graph, batch, (id.clone(), number), patience).await;
     }
-    let starts = [Table::PairsByLeft, Table::Claims].map(|table| Key::first(table as u8, id));
-    let [pair, claim] =
-        if has_pairs { first_entries(gateway, graph, batch, side, starts, patience).await? } else { [None; 2] };
+    let [pair, claim] = match number.map(|id| [Table::PairsByLeft, Table::Claims].map(|it| Key::first(it as u8, id))) {
+        Some(starts) => first_entries(gateway, graph, batch, side, starts, patience).await?,
+        None => [None; 2],
+    };
     let ((right, weight), owner) = (pair.unzip(), claim.map(|(_, owner)| owner));
+    let right = names.ids(Side::Right, right.as_slice()).await?.pop();
     let weight = weight.map(|stored| Weight::of_edge(graph, stored as u32));
-    Ok(labelled(batch, Json(LeftVertex { batch: batch.0, left: id, right, weight, owner })))
+    Ok(labelled(batch, Json(LeftVertex { batch: batch.0, left: id.clone(), right, weight, owner })))
 }
 
 /// For each of `starts`, which name one vertex, its first entry from there on as (second id, value).
@@ -105,24 +111,30 @@ pub(super) async fn first_entries<const N: usize>(
     }
 }
 
+/// `number` is that of the vertex, if it may have a pair.
 async fn right_vertex(
     gateway: &Gateway,
     graph: &Graph,
     batch: Batch,
-    right: u64,
-    has_pairs: bool,
+    (right, number): (Id, Option<u64>),
     patience: Patience,
 ) -> Result<Response, Error> {
     let layout = graph.readable();
-    let view = Holding { measure: layout.id, cell: layout.matching()?.home(Side::Right, right), batch };
-    let (mut lefts, mut next) = (Vec::new(), has_pairs.then_some(Key::first(Table::PairsByRight as u8, right)));
+    let view = Holding { measure: layout.id, cell: layout.matching()?.home(Side::Right, number.unwrap_or(0)), batch };
+    let (mut lefts, mut next) = (Vec::new(), number.map(|id| Key::first(Table::PairsByRight as u8, id)));
     while let Some(start) = next.filter(|_| lefts.is_empty()) {
         let lookup = Lookup { view, starts: vec![start], entries_max: FIRST_LEFTS_MAX };
         let page = gateway.cells.look_up(&lookup, patience).await?.remove(0);
         lefts.extend(page.changes.iter().map(|entry| entry.key.second));
         next = page.next;
     }
-    let answer = RightVertex { batch: batch.0, left: lefts.first().copied(), right, lefts };
+    let mut lefts = gateway.names.at(graph, batch, patience).ids(Side::Left, &lefts).await?;
+    let _turn = match next.take_if(|_| graph.has_text_ids()) {
+        Some(start) => Some(Box::pin(add_by_name(gateway, graph, view, start, &mut lefts)).await?),
+        None => None,
+    };
+    lefts.sort_unstable();
+    let answer = RightVertex { batch: batch.0, left: lefts.first().cloned(), right, lefts };
     let Some(start) = next else { return Ok(labelled(batch, Json(answer))) };
     let mut head = serde_json::to_vec(&answer).expect("it is plain data");
     head.truncate(head.len() - END.len());
@@ -133,6 +145,29 @@ async fn right_vertex(
     });
     let body = Body::from_stream(stream::iter([Ok(head)]).chain(rest));
     Ok(labelled(batch, ([(CONTENT_TYPE, "application/json")], body)))
+}
+
+/// Adds the partners from `start` on, and keeps the first by name. The view has them by number, so it must go through all.
+async fn add_by_name<'a>(
+    gateway: &'a Gateway,
+    graph: &Graph,
+    view: Holding,
+    start: Key,
+    lefts: &mut Vec<Id>,
+) -> Result<SemaphorePermit<'a>, Error> {
+    let (turn, mut next) = (gateway.names.turn(Holder::List, LEFTS_MAX).await?, Some(start));
+    while let Some(start) = next {
+        let lookup = Lookup { view, starts: vec![start], entries_max: ScanPage::CHANGES_MAX as u16 };
+        let page = graph.pager.look_up(&lookup, Patience::USUAL).await?.remove(0);
+        let numbers = Vec::from_iter(page.changes.iter().map(|entry| entry.key.second));
+        lefts.extend(gateway.names.at(graph, view.batch, Patience::USUAL).ids(Side::Left, &numbers).await?);
+        if lefts.len() > LEFTS_MAX {
+            lefts.select_nth_unstable(LEFTS_MAX);
+            lefts.truncate(LEFTS_MAX);
+        }
+        next = page.next;
+    }
+    Ok(turn)
 }
 
 /// What follows the last of a [`RightVertex`]'s `lefts`.

@@ -14,9 +14,11 @@ use utoipa::IntoParams;
 
 use super::diff::{Diff, Subject};
 use super::extract::{GraphName, Params, ReadErrors, Sought, Which};
+use super::naming::NamedRow;
 use super::{Shared, labelled};
 use crate::error::Error;
 use crate::graphs::Graph;
+use crate::id::Id;
 use crate::read::{Patience, Wanted};
 use crate::{Gateway, arrow};
 
@@ -87,7 +89,7 @@ pub(super) async fn claims(
 }
 
 async fn whole(
-    gateway: &Gateway,
+    gateway: &Arc<Gateway>,
     graph: &Arc<Graph>,
     subject: Subject,
     owner: Option<u64>,
@@ -150,7 +152,7 @@ pub(super) async fn claim_changes(
 }
 
 async fn since(
-    gateway: &Gateway,
+    gateway: &Arc<Gateway>,
     graph: &Arc<Graph>,
     subject: Subject,
     from: u64,
@@ -172,7 +174,7 @@ impl Style {
     async fn respond(self, label: Batch, mut diff: Diff) -> Result<Response, Error> {
         let (media_type, mut first) = match self {
             Self::Lines(_) => ("text/csv", Vec::new()),
-            Self::Arrow => (arrow::MEDIA_TYPE, arrow::pairs_schema()),
+            Self::Arrow => (arrow::MEDIA_TYPE, arrow::pairs_schema(diff.has_names())),
         };
         first.extend(self.fetch(&mut diff, Patience::USUAL).await?);
         let rest = stream::try_unfold(diff, move |mut diff| async move {
@@ -189,9 +191,15 @@ impl Style {
         if let Self::Lines(marks) = self {
             return diff.fetch_lines(patience, marks).await;
         }
-        let mut columns = (Vec::new(), Vec::new());
-        diff.fetch(patience, |_, pair| columns.extend([(pair[0], pair[1])])).await?;
-        let mut bytes = arrow::pairs_batch(&columns.0, &columns.1);
+        let mut bytes = if diff.has_names() {
+            let write =
+                |rows: &[NamedRow]| arrow::named_pairs_batch(rows.iter().map(|row| row.ends.each_ref().map(Id::text)));
+            Box::pin(diff.fetch_named(patience, write)).await?
+        } else {
+            let mut columns = (Vec::new(), Vec::new());
+            diff.fetch(patience, |_, pair| columns.extend([(pair[0], pair[1])])).await?;
+            arrow::pairs_batch(&columns.0, &columns.1)
+        };
         if diff.is_finished() {
             bytes.extend(arrow::END_OF_STREAM);
         }

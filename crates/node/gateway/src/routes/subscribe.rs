@@ -29,6 +29,7 @@ use super::{Shared, labelled};
 use crate::Gateway;
 use crate::error::{Error, ErrorBody};
 use crate::graphs::Graph;
+use crate::id::Id;
 use crate::later::OfOneVertex;
 use crate::read::{Patience, Results, Wanted};
 use crate::write::decimal;
@@ -54,9 +55,9 @@ pub(super) struct Resume {
 #[into_params(parameter_in = Query)]
 pub(super) struct Followed {
     /// Follow only this left vertex.
-    left: Option<u64>,
+    left: Option<String>,
     /// Follow only this right vertex.
-    right: Option<u64>,
+    right: Option<String>,
 }
 
 /// Follow the matching.
@@ -93,7 +94,8 @@ pub(super) async fn subscribe(
     let may_be_another = figures(&result)?.edges == 0 && (graph.entry.id > 0 || result.batch > Batch(0));
     let (label, step) = (result.batch, if from.is_some() && !may_be_another { Step::Conclude } else { Step::Snapshot });
     let head = [(CONTENT_TYPE, "text/event-stream"), (CACHE_CONTROL, "no-store")];
-    if let Some(vertex) = left.map(|id| (Side::Left, id)).or(right.map(|id| (Side::Right, id))) {
+    if let Some((side, id)) = left.map(|id| (Side::Left, id)).or(right.map(|id| (Side::Right, id))) {
+        let vertex = (side, Id::parse(&graph, &id)?);
         let events =
             Interest { gateway, graph, vertex, wants_claims: claims }.follow(label, matches!(step, Step::Snapshot));
         return Ok(labelled(label, (head, Extension(OfOneVertex), events)));

@@ -1,17 +1,52 @@
-//! Updates as lines of an op and up to three numbers. Empty lines are skipped.
+//! Updates as lines of an op and up to three fields. Empty lines are skipped.
 
-use roundhouse_model::{Op, Rules, Update, op_named};
+use std::borrow::Cow;
+
+use roundhouse_model::{Op, Rules, Update, leading_csv_field, op_named};
+use roundhouse_rounds::Namer;
 
 use super::parse::{BAD_NUMBER, Fault, leading_decimal, written_weight};
 
-pub(super) fn parse(rules: Rules, body: &[u8], mut sink: impl FnMut(Update)) -> Result<(), String> {
+pub(super) fn parse(
+    rules: Rules,
+    body: &[u8],
+    namer: Option<Namer>,
+    mut sink: impl FnMut(Update),
+) -> Result<(), String> {
+    let Some(mut namer) = namer else { return for_each_line(body, |line| parse_line(rules, line).map(&mut sink)) };
+    let mut numbered = Vec::new();
+    for_each_line(body, |line| {
+        let [src, dst] = take_names(line, &mut numbered)?;
+        namer.push(parse_line(rules, &numbered)?, [&src, &dst], &mut sink)
+    })
+}
+
+/// The names in `line`. It writes the same line to `numbered`, with stand-ins for those.
+#[inline]
+fn take_names<'a>(line: &'a [u8], numbered: &mut Vec<u8>) -> Result<[Cow<'a, [u8]>; 2], Fault> {
+    let (op, mut rest) = leading_csv_field(line)?;
+    let (count, mut names) = (1 + usize::from(op_named(&op)?.is_on_edge()), [Cow::default(), Cow::default()]);
+    numbered.clear();
+    numbered.extend_from_slice(&op);
+    for (name, stand_in) in names.iter_mut().zip([b",0", b",1"]).take(count) {
+        let Some(field) = rest.strip_prefix(b",") else { break };
+        (*name, rest) = leading_csv_field(field)?;
+        numbered.extend_from_slice(stand_in);
+    }
+    // Some programs quote every field.
+    numbered.extend(rest.iter().filter(|&&byte| byte != b'"'));
+    Ok(names)
+}
+
+#[inline]
+fn for_each_line(body: &[u8], mut take: impl FnMut(&[u8]) -> Result<(), Fault>) -> Result<(), String> {
     let mut start = 0;
     for (index, end) in memchr::memchr_iter(b'\n', body).chain([body.len()]).enumerate() {
         let line = &body[start..end];
         start = end + 1;
         let line = line.strip_suffix(b"\r").unwrap_or(line);
         if !line.is_empty() {
-            sink(parse_line(rules, line).map_err(|fault| format!("line {}: {fault}", index + 1))?);
+            take(line).map_err(|fault| format!("line {}: {fault}", index + 1))?;
         }
     }
     Ok(())

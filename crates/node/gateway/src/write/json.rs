@@ -4,14 +4,16 @@ use std::borrow::Cow;
 use std::fmt;
 
 use roundhouse_model::{Fields, Rules, Update, op_named};
+use roundhouse_rounds::Namer;
 use serde::de::{DeserializeSeed, Error, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
-use super::parse::{BAD_NUMBER, Fault, decimal, written_weight};
+use super::parse::{BAD_NUMBER, Fault, STAND_INS, decimal, written_weight};
+use crate::id::WrittenId;
 
-pub(super) fn parse(rules: Rules, body: &[u8], sink: impl FnMut(Update)) -> Result<(), String> {
-    let mut list = List { rules, sink, current: None };
+pub(super) fn parse(rules: Rules, body: &[u8], namer: Option<Namer>, sink: impl FnMut(Update)) -> Result<(), String> {
+    let mut list = List { rules, namer, sink, current: None };
     let body = super::json_bounds::shortened(body)?;
     let mut json = serde_json::Deserializer::from_slice(&body);
     json.deserialize_map(Document(&mut list)).and_then(|()| json.end()).map_err(|error| match list.current {
@@ -52,9 +54,22 @@ impl<'de, F: FnMut(Update)> Visitor<'de> for Document<'_, F> {
 /// The list of updates.
 struct List<F> {
     rules: Rules,
+    namer: Option<Namer>,
     sink: F,
     /// Which update is being read, from 1.
     current: Option<usize>,
+}
+
+impl<F: FnMut(Update)> List<F> {
+    fn take(&mut self, entry: &Entry) -> Result<(), Fault> {
+        let Entry { src, dst, .. } = entry;
+        let Some(namer) = &mut self.namer else {
+            let dst = dst.as_ref().map(WrittenId::number).transpose()?;
+            return entry.update(self.rules, src.number()?, dst).map(&mut self.sink);
+        };
+        let update = entry.update(self.rules, STAND_INS[0], dst.as_ref().map(|_| STAND_INS[1]))?;
+        namer.push(update, [src.text()?, dst.as_ref().map_or(Ok(&[][..]), WrittenId::text)?], &mut self.sink)
+    }
 }
 
 impl<'de, F: FnMut(Update)> DeserializeSeed<'de> for &mut List<F> {
@@ -76,7 +91,7 @@ impl<'de, F: FnMut(Update)> Visitor<'de> for &mut List<F> {
         for number in 1.. {
             self.current = Some(number);
             let Some(entry) = entries.next_element::<Entry>()? else { break };
-            (self.sink)(entry.update(self.rules).map_err(A::Error::custom)?);
+            self.take(&entry).map_err(A::Error::custom)?;
         }
         self.current = None;
         Ok(())
@@ -89,8 +104,10 @@ impl<'de, F: FnMut(Update)> Visitor<'de> for &mut List<F> {
 struct Entry<'a> {
     #[serde(borrow)]
     op: Cow<'a, str>,
-    src: Number,
-    dst: Option<Number>,
+    #[serde(borrow)]
+    src: WrittenId<'a>,
+    #[serde(borrow)]
+    dst: Option<WrittenId<'a>>,
     /// As it is written, since a double would have rounded it already.
     #[serde(borrow)]
     weight: Option<&'a RawValue>,
@@ -99,19 +116,20 @@ struct Entry<'a> {
 }
 
 impl Entry<'_> {
-    fn update(self, rules: Rules) -> Result<Update, Fault> {
+    fn update(&self, rules: Rules, src: u64, dst: Option<u64>) -> Result<Update, Fault> {
         let op = op_named(self.op.as_bytes())?;
         let written = self.weight.map(RawValue::get).map(|json| match json.starts_with('"') {
             true => written_weight(rules, serde_json::from_str::<String>(json).map_err(|_| BAD_NUMBER)?.as_bytes()),
             false => written_weight(rules, json.as_bytes()),
         });
         let weight = rules.weight(op, written.transpose()?)?;
-        let [dst, capacity, owner] = [self.dst, self.capacity, self.owner].map(|field| field.map(|it| it.0));
-        rules.shape.update_of(op, self.src.0, Fields { dst, weight, capacity, owner })
+        let [capacity, owner] = [self.capacity, self.owner].map(|field| field.map(|it| it.0));
+        rules.shape.update_of(op, src, Fields { dst, weight, capacity, owner })
     }
 }
 
 /// A number, or a string of digits for the sake of languages whose numbers stop at 2^53.
+#[derive(Clone, Copy)]
 pub(crate) struct Number(pub u64);
 
 impl<'de> Deserialize<'de> for Number {

@@ -6,13 +6,15 @@
 
 use std::borrow::Cow;
 
+use roundhouse_model::NAME_BYTES_MAX;
 use serde::de::IgnoredAny;
 
-/// Room for a 20-digit id with every digit escaped.
-const STRING_BYTES_MAX: usize = 256;
+/// Room for the longest text id with every byte escaped.
+const STRING_BYTES_MAX: usize = 2 + 6 * NAME_BYTES_MAX;
 /// serde keeps a byte for each level of a value that it skips.
 const DEPTH_MAX: usize = 128;
-const STAND_IN: &[u8] = br#""(a long string)""#;
+/// No id has a tab.
+const STAND_IN: &[u8] = br#""(a long string)\t""#;
 
 /// `json` with a stand-in for each long string. It is copied only if it has one.
 pub(super) fn shortened(json: &[u8]) -> Result<Cow<'_, [u8]>, String> {

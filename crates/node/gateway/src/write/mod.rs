@@ -24,7 +24,7 @@ use crate::lender::outdated;
 
 pub(crate) use json::Number;
 pub(crate) use pack::{Packer, claim_lines};
-pub(crate) use parse::{BAD_NUMBER, BAD_WEIGHT, Fault, decimal, written_weight};
+pub(crate) use parse::{BAD_NUMBER, BAD_WEIGHT, Fault, STAND_INS, decimal, written_weight};
 pub use parse::{Format, parse_updates};
 
 /// How long a request waits for memory before it is sent away.
@@ -73,9 +73,9 @@ impl Writer {
             return Err(Error::too_large());
         }
         let overhead_bytes = packer.overhead_bytes();
-        // The body, and records of up to twice its size. The server has all of the body, so this is never held
+        // The body, and its records. The server has all of the body, so this is never held
         // while a client dawdles.
-        let charge_bytes = (3 * body_bytes + overhead_bytes).min(self.memory_bytes);
+        let charge_bytes = (body_bytes + packer.packing_bytes(body_bytes) + overhead_bytes).min(self.memory_bytes);
         let Ok(Ok(mut memory)) = timeout(TURN_TIMEOUT, self.memory.acquire_many(charge_bytes as u32)).await else {
             let busy = "this gateway has too many requests in hand";
             // Only the log knows whether this repeats an applied request, and a repeat is never refused.

@@ -3,9 +3,9 @@
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use roundhouse_model::{CellId, LayoutId, Op, RecordsBuilder, Rules, Update};
+use roundhouse_model::{CellId, LayoutId, NameReader, Op, RecordsBuilder, Rules, Update};
 use roundhouse_protocol::{Producer, Request};
-use roundhouse_rounds::Measure;
+use roundhouse_rounds::{Measure, Namer};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use super::{Format, parse_updates};
@@ -14,6 +14,9 @@ use super::{Format, parse_updates};
 /// unpacked updates would be twice its size.
 const SLICE_UPDATES: usize = 4096;
 
+/// What 1 MiB of CSV can come to, with text ids of two or three bytes. Only Arrow can be denser.
+const RECORDS_BYTES_MAX: usize = 9 << 19;
+
 /// Tells a retry of `body` from any other request. It goes by the graph's name, which outlasts a drop.
 pub(super) fn fingerprint(name: &str, body: &[u8]) -> u128 {
     xxh3_128_with_seed(body, xxh3_64(name.as_bytes()))
@@ -21,7 +24,13 @@ pub(super) fn fingerprint(name: &str, body: &[u8]) -> u128 {
 
 /// What stands for a body of `claims` in a fingerprint. No write has such lines, so neither is taken for the other's repeat.
 pub(crate) fn claim_lines(claims: &[Update]) -> String {
-    claims.iter().map(|claim| format!("{claim}\n")).collect()
+    let mut names = NameReader::default();
+    let line = |update: &Update| match names.take(update) {
+        Some(naming) => format!("name,{}\n", String::from_utf8_lossy(naming.text)),
+        None if update.op == Op::Name => String::new(),
+        None => format!("{update}\n"),
+    };
+    claims.iter().map(line).collect()
 }
 
 /// Packs one graph's updates.
@@ -53,6 +62,11 @@ impl Packer {
         self.measure.setup().grid.cell_count() * size_of::<(CellId, u64)>()
     }
 
+    /// The most that packing a body takes beside that.
+    pub fn packing_bytes(&self, body_bytes: usize) -> usize {
+        if self.rules.has_text_ids { 4 * body_bytes + Namer::BYTES_MAX.min(body_bytes + 1024) } else { 2 * body_bytes }
+    }
+
     /// Tells a retry of `body` from any other request.
     pub fn fingerprint(&self, body: &[u8]) -> u128 {
         fingerprint(&self.name, body)
@@ -60,7 +74,9 @@ impl Packer {
 
     /// The request that `body` makes, or what is wrong with it.
     pub fn pack(&self, format: Format, body: &[u8]) -> Result<Request, String> {
-        self.pack_each(None, |sink| parse_updates(format, self.rules, body, sink))
+        let request = self.pack_each(None, |sink| parse_updates(format, self.rules, body, sink))?;
+        let too_many = "its rows have far more ids than its size allows for: send fewer at once";
+        if request.records.as_bytes().len() > RECORDS_BYTES_MAX { Err(too_many.into()) } else { Ok(request) }
     }
 
     /// The request that makes `claims`, of which a job takes `claims_per_job_max`.
@@ -98,9 +114,11 @@ impl Packer {
         let mut has_deletes = false;
         fill(&mut |update| {
             let lane = self.measure.lane(&update);
-            records.push(lane, update);
-            lane_updates[usize::from(lane.0)] += 1;
-            has_deletes |= update.op != Op::Insert;
+            if records.len_bytes() <= RECORDS_BYTES_MAX {
+                records.push(lane, update);
+            }
+            lane_updates[usize::from(lane.0)] += u32::from(update.op != Op::Name);
+            has_deletes |= !matches!(update.op, Op::Insert | Op::Name);
             slice.push(update);
             if slice.len() == SLICE_UPDATES {
                 self.measure.reserve(&slice, &mut cell_bytes);

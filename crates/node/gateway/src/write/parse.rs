@@ -1,6 +1,7 @@
 //! What makes an update valid, whatever it is written in.
 
 use roundhouse_model::{Decimal, Rules, Update};
+use roundhouse_rounds::Namer;
 
 use super::{csv, json};
 use crate::arrow;
@@ -26,6 +27,8 @@ impl Format {
 }
 
 /// Hands each update of `body` to `sink`, in order, and stops with a message that names the first bad line.
+///
+/// With text ids, the updates that name their ends are among them.
 pub fn parse_updates(
     format: Format,
     rules: impl Into<Rules>,
@@ -37,13 +40,17 @@ pub fn parse_updates(
         is_empty = false;
         sink(update);
     };
+    let namer = rules.has_text_ids.then(|| Namer::new(rules.shape.has_sides(), body.len()));
     match format {
-        Format::Csv => csv::parse(rules, body, sink)?,
-        Format::Json => json::parse(rules, body, sink)?,
-        Format::Arrow => arrow::parse(rules, body, sink)?,
+        Format::Csv => csv::parse(rules, body, namer, sink)?,
+        Format::Json => json::parse(rules, body, namer, sink)?,
+        Format::Arrow => arrow::parse(rules, body, namer, sink)?,
     }
     if is_empty { Err("the body has no updates".into()) } else { Ok(()) }
 }
+
+/// What stands for the ends of an update by name, until the [`Namer`] has given them their ids.
+pub(crate) const STAND_INS: [u64; 2] = [0, 1];
 
 /// What is wrong with one update.
 pub(crate) type Fault = &'static str;

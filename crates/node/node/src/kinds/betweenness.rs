@@ -27,7 +27,7 @@ impl Kind for BetweennessKind {
     }
 
     fn takes(&self, field: &str) -> bool {
-        ["directed", "refresh_ms"].contains(&field)
+        ["directed", "refresh_ms", "ids"].contains(&field)
     }
 
     fn has_lean_layouts(&self) -> bool {
@@ -35,14 +35,18 @@ impl Kind for BetweennessKind {
     }
 
     fn build(&self, definition: &Definition, layout: &Layout) -> Arc<dyn Measure> {
-        let betweenness = Betweenness::new(layout.setup).with_effort(self.0);
+        // Its optional work takes all the memory that it is told of, and names need some too.
+        let own = |bytes: u64| if definition.has_text_ids { bytes / 2 } else { bytes };
+        let betweenness = Betweenness::new(Setup { cell_bytes_max: own(layout.setup.cell_bytes_max), ..layout.setup })
+            .with_effort(self.0);
         let betweenness = if definition.is_directed { betweenness.directed() } else { betweenness };
         let betweenness = if layout.is_lean { betweenness.lean() } else { betweenness };
         let matching = Matching::new(Setup { grid: layout.urgent_grid, ..layout.setup });
-        Arc::new(match layout.shared_quota_bytes {
-            Some(quota_bytes) => betweenness.on_shared_nodes(quota_bytes, kept_bytes(&matching, quota_bytes)),
+        let betweenness = match layout.shared_quota_bytes {
+            Some(quota_bytes) => betweenness.on_shared_nodes(own(quota_bytes), own(kept_bytes(&matching, quota_bytes))),
             None => betweenness.on_own_nodes(),
-        })
+        };
+        if definition.has_text_ids { Arc::new(betweenness.named(layout.setup)) } else { Arc::new(betweenness) }
     }
 
     fn warning(&self, summary: &[u8]) -> Option<String> {

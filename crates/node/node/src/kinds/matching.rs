@@ -39,18 +39,17 @@ impl Kind for MatchingKind {
     }
 
     fn takes(&self, field: &str) -> bool {
-        field == "objective"
+        ["objective", "ids"].contains(&field)
     }
 
     fn build(&self, definition: &Definition, layout: &Layout) -> Arc<dyn Measure> {
         let has_costs = definition.unmatched_cost.or(definition.switch_cost).is_some();
-        Arc::new(
-            Matching::new(layout.setup)
-                .by(if has_costs { self.auction } else { self.usual })
-                .with_costs(definition.unmatched_cost, definition.switch_cost.unwrap_or(0))
-                .weighted(definition.is_weighted)
-                .working_within(layout.working_quota_bytes),
-        )
+        let matching = Matching::new(layout.setup)
+            .by(if has_costs { self.auction } else { self.usual })
+            .with_costs(definition.unmatched_cost, definition.switch_cost.unwrap_or(0))
+            .weighted(definition.is_weighted)
+            .working_within(layout.working_quota_bytes);
+        if definition.has_text_ids { Arc::new(matching.named()) } else { Arc::new(matching) }
     }
 
     fn figures(&self, summary: &[u8]) -> Option<Figures> {

@@ -48,7 +48,7 @@ fn messages_have_their_golden_numbers_and_schema() {
     calls![MayStop];
     calls![AskWitness, ListCheckpoints, Recheck, WhoLeads, Admin, Lookup, Scan, Resend, FetchPiece, FetchExport];
     calls![Forward<Resend>, Forward<FetchPiece>, Forward<FetchExport>, CreateGraph, DropGraph, GetGraph, Watch];
-    calls![ReadEdges, Probe, CountFor, GetPlacement, Lease, HoldLog];
+    calls![ReadEdges, ReadNames, FindName, Probe, CountFor, GetPlacement, Lease, HoldLog];
     calls![SkipPast, DropAndKeep, ListDropped, Undrop, Purge, SetQuota];
     calls![GetStalePlacement, WatchStale];
     calls![GetSource, ListSources, PositionsAt, CheckpointPositions, GetLogObstacle, WeighCheckpoint];

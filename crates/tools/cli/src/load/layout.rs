@@ -28,7 +28,7 @@ pub struct Layout {
 
 impl Layout {
     pub fn rules(&self) -> Rules {
-        Rules { shape: self.shape, decimals: self.decimals, unmatched_cost: self.unmatched_cost }
+        Rules { shape: self.shape, decimals: self.decimals, unmatched_cost: self.unmatched_cost, has_text_ids: false }
     }
 
     pub fn columns(&self) -> impl Iterator<Item = usize> {

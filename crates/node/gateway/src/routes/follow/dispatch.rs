@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use roundhouse_matching::Side;
-use roundhouse_model::Batch;
+use roundhouse_model::{Batch, PLACING_BITS};
 use roundhouse_protocol::Published;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
@@ -36,7 +36,8 @@ const REMINDER_GROUPS: u32 = 50;
 pub(super) enum Item {
     /// A change in the batch that the next [`Item::End`] names.
     Row(Row),
-    End(Batch),
+    /// The changes from the first batch to the second are complete.
+    End(Batch, Batch),
     /// The second batch has changed too much since the first to wait here. The follower fetches that for itself.
     Large(Batch, Batch),
     /// Nothing has changed for a while, through this batch.
@@ -260,7 +261,7 @@ impl Stepper {
                     entry.discard_step();
                     entry.tell(Item::Large(from, batch));
                 }
-                Some(batch) if entry.whole_count() < entry.inbox.len() => entry.tell(Item::End(batch)),
+                Some(batch) if entry.whole_count() < entry.inbox.len() => entry.tell(Item::End(from, batch)),
                 Some(_) => {}
             }
         });
@@ -278,7 +279,8 @@ impl Stepper {
 
     fn deliver(&self, row: Row) {
         let mut state = self.graph.followers.state.lock();
-        for vertex in [(Side::Left, row.fields[0]), (Side::Right, row.fields[1])] {
+        let bits = if self.graph.has_text_ids() { PLACING_BITS } else { u64::MAX };
+        for vertex in [(Side::Left, row.fields[0] & bits), (Side::Right, row.fields[1] & bits)] {
             for (_, entry) in state.entries.range_mut((vertex, 0)..=(vertex, u64::MAX)) {
                 match entry.stepping == Some(self.task) && (entry.wants_claims || !row.is_claim) {
                     true if entry.inbox.len() + 1 < INBOX_MAX => entry.inbox.push(Item::Row(row)),

@@ -22,28 +22,42 @@ const CLAIMS_PER_PAGE: u16 = 256;
 pub(super) struct Cursor {
     since: Option<Batch>,
     pub batch: Batch,
-    start: Key,
+    /// `None` until the vertex's number is known.
+    start: Option<Key>,
+    number: u64,
     /// Claims lie with their left vertices, so the changes of a right one's are sought in every cell of one layout.
     claims_in: Option<(LayoutId, CellId)>,
 }
 
 impl Cursor {
-    pub fn new(interest: &Interest, since: Option<Batch>, batch: Batch) -> Self {
-        let (side, id) = interest.vertex;
-        let table = if side == Side::Left { Table::PairsByLeft } else { Table::PairsByRight };
-        Self { since, batch, start: Key::first(table as u8, id), claims_in: None }
+    /// `since` is the result just before `batch`, so a name has not had two numbers in them.
+    pub fn new(since: Option<Batch>, batch: Batch) -> Self {
+        Self { since, batch, start: None, number: 0, claims_in: None }
+    }
+
+    pub fn batches(&self) -> [Batch; 2] {
+        [self.since.unwrap_or_default(), self.batch]
     }
 
     /// The next rows, and what is left after them.
     pub async fn fetch(self, interest: &Interest) -> Result<(Vec<Row>, Option<Self>), Error> {
-        match self.claims_in {
-            Some(place) => self.fetch_claims(interest, place).await,
-            None => self.fetch_pairs(interest).await,
+        let Interest { gateway, graph, vertex: (side, id), .. } = interest;
+        match (self.start, self.claims_in) {
+            (Some(start), Some(place)) => return self.fetch_claims(interest, start, place).await,
+            (Some(start), None) => return self.fetch_pairs(interest, start).await,
+            (None, _) => {}
         }
+        for batch in [self.batch].into_iter().chain(self.since) {
+            if let Some(number) = gateway.names.at(graph, batch, Patience::LONG).number(*side, id).await? {
+                let start = Key::first([Table::PairsByLeft, Table::PairsByRight][*side] as u8, number);
+                return Self { number, ..self }.fetch_pairs(interest, start).await;
+            }
+        }
+        Ok((Vec::new(), None))
     }
 
-    async fn fetch_pairs(self, interest: &Interest) -> Result<(Vec<Row>, Option<Self>), Error> {
-        let (Self { since, batch, start, .. }, (side, id)) = (self, interest.vertex);
+    async fn fetch_pairs(self, interest: &Interest, start: Key) -> Result<(Vec<Row>, Option<Self>), Error> {
+        let (Self { since, batch, number: id, .. }, side) = (self, interest.vertex.0);
         let (Interest { gateway, graph, wants_claims, .. }, summary) = (interest, figures(&interest.result(batch)?)?);
         let layout = graph.readable();
         let view = Holding { measure: layout.id, cell: layout.matching()?.home(side, id), batch };
@@ -70,31 +84,34 @@ impl Cursor {
                 rows.extend(claim.map(|(_, owner)| Row::new(Only::Newer, &[left, right, owner])));
             }
         }
-        let more_pairs = page.next.filter(|next| next.id == id).map(|start| Self { start, ..self });
+        let more_pairs = page.next.filter(|next| next.id == id).map(|start| Self { start: Some(start), ..self });
         let claims = (*wants_claims && since.is_some()).then(|| self.to_claims_in(layout.id, CellId(0)));
         Ok((rows, more_pairs.or(claims)))
     }
 
     fn to_claims_in(self, layout: LayoutId, cell: CellId) -> Self {
-        Self { start: Key::first(Table::Claims as u8, 0), claims_in: Some((layout, cell)), ..self }
+        Self { start: Some(Key::first(Table::Claims as u8, 0)), claims_in: Some((layout, cell)), ..self }
     }
 
     async fn fetch_claims(
         self,
-        Interest { graph, vertex: (side, id), .. }: &Interest,
+        Interest { graph, vertex: (side, _), .. }: &Interest,
+        start: Key,
         (measure, cell): (LayoutId, CellId),
     ) -> Result<(Vec<Row>, Option<Self>), Error> {
         let layout = Some(graph.readable()).filter(|layout| layout.id == measure);
         let layout = layout.ok_or_else(|| Error::unavailable("the graph has just moved: resume"))?;
         let (view, since) = (Holding { measure, cell, batch: self.batch }, self.since.unwrap_or_default());
-        let scan = Scan { view, since, start: self.start, changes_max: CLAIMS_PER_PAGE };
+        let scan = Scan { view, since, start, changes_max: CLAIMS_PER_PAGE };
         let (page, mut rows) = (graph.pager.fetch(scan, Patience::LONG).await?, Vec::new());
-        for Change { key, old, new } in page.changes.iter().filter(|it| [it.key.id, it.key.second][*side] == *id) {
+        for Change { key, old, new } in
+            page.changes.iter().filter(|it| [it.key.id, it.key.second][*side] == self.number)
+        {
             rows.extend(old.map(|owner| Row::new(Only::Older, &[key.id, key.second, owner])));
             rows.extend(new.map(|owner| Row::new(Only::Newer, &[key.id, key.second, owner])));
         }
         let next_cell = layout.measure.setup().grid.cells().nth(cell.index() + 1);
-        let rest = page.next.map(|start| Self { start, ..self });
+        let rest = page.next.map(|start| Self { start: Some(start), ..self });
         Ok((rows, rest.or(next_cell.map(|cell| self.to_claims_in(measure, cell)))))
     }
 }

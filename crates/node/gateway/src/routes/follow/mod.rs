@@ -12,42 +12,31 @@ use std::sync::Arc;
 use axum::body::Body;
 use futures::stream;
 use roundhouse_matching::Side;
-use roundhouse_model::Batch;
+use roundhouse_model::{Batch, PLACING_BITS, fnv};
 use roundhouse_protocol::Published;
 
 pub(crate) use self::dispatch::Followers;
 use self::dispatch::{Item, Membership};
 use self::fetch::Cursor;
-use super::diff::{Only, push_line};
+use super::diff::Row;
 use super::matching::MatchingSummary;
+use super::naming::NamedRow;
 use super::subscribe::{MARKS, NO_NEWS, event, too_slow};
 use crate::Gateway;
 use crate::error::{Error, ErrorBody};
 use crate::graphs::Graph;
+use crate::id::Id;
+use crate::read::Patience;
 
-pub(super) type Vertex = (Side, u64);
+/// Whose rows a follower is handed. A name's number may change, so it gets those of all that share its placing bits.
+type Vertex = (Side, u64);
 
 /// What a follower has asked for.
 pub(super) struct Interest {
     pub gateway: Arc<Gateway>,
     pub graph: Arc<Graph>,
-    pub vertex: Vertex,
+    pub vertex: (Side, Id),
     pub wants_claims: bool,
-}
-
-/// A pair or a claim that only one of two results has.
-#[derive(Clone, Copy)]
-struct Row {
-    only: Only,
-    is_claim: bool,
-    fields: [u64; 3],
-}
-
-impl Row {
-    fn new(only: Only, fields: &[u64]) -> Self {
-        let owner = fields.get(2).copied();
-        Self { only, is_claim: owner.is_some(), fields: [fields[0], fields[1], owner.unwrap_or(0)] }
-    }
 }
 
 struct Follower {
@@ -64,8 +53,12 @@ struct Follower {
 impl Interest {
     /// The events from `batch` on, beginning with a snapshot unless the client has that batch.
     pub fn follow(self, batch: Batch, owes_snapshot: bool) -> Body {
-        let membership = Membership::begin(&self.gateway, &self.graph, self.vertex, self.wants_claims, batch);
-        let items = if owes_snapshot { Vec::new() } else { vec![Item::End(batch)] };
+        let vertex = match &self.vertex {
+            (side, Id::Number(number)) => (*side, *number),
+            (side, Id::Text(text)) => (*side, fnv(text.as_bytes()) & PLACING_BITS),
+        };
+        let membership = Membership::begin(&self.gateway, &self.graph, vertex, self.wants_claims, batch);
+        let items = if owes_snapshot { Vec::new() } else { vec![Item::End(batch, batch)] };
         let follower = Follower { interest: self, membership, concluded: batch, owes_snapshot, cursor: None, items };
         Body::from_stream(stream::unfold(Some(Box::new(follower)), |follower| async move {
             let mut follower = follower?;
@@ -74,6 +67,22 @@ impl Interest {
                 Err(error) => (Ok(event("dropped", None, &ErrorBody { error })), None),
             })
         }))
+    }
+
+    /// The events for those of `rows` that are its vertex's. They lead from the first of `batches` to the second.
+    async fn events(&self, rows: &[Row], batches: [Batch; 2]) -> Result<Vec<u8>, Error> {
+        let mut rows = NamedRow::of_all(&self.gateway, &self.graph, rows, batches, (Patience::LONG, false)).await?;
+        rows.retain(|row| row.ends[self.vertex.0] == self.vertex.1);
+        let mut text = Vec::new();
+        for (is_claim, head) in [(false, "event: changes\n"), (true, "event: claims\n")] {
+            let mut alike = rows.iter().filter(|row| row.owner.is_some() == is_claim).peekable();
+            if alike.peek().is_some() {
+                text.extend_from_slice(head.as_bytes());
+                alike.for_each(|row| row.push_line(&mut text, MARKS));
+                text.push(b'\n');
+            }
+        }
+        Ok(text)
     }
 
     fn result(&self, batch: Batch) -> Result<Published, Error> {
@@ -85,7 +94,7 @@ impl Follower {
     /// The next text to send, which may be empty.
     async fn next(&mut self) -> Result<Vec<u8>, Error> {
         if std::mem::take(&mut self.owes_snapshot) {
-            self.cursor = Some(Box::new(Cursor::new(&self.interest, None, self.concluded)));
+            self.cursor = Some(Box::new(Cursor::new(None, self.concluded)));
             return Ok(event(
                 "snapshot",
                 None,
@@ -95,28 +104,35 @@ impl Follower {
         if let Some(cursor) = self.cursor.take() {
             let turn = Box::pin(self.interest.gateway.follower_turns.acquire()).await;
             let (rows, rest) = Box::pin(cursor.fetch(&self.interest)).await?;
+            let text = Box::pin(self.interest.events(&rows, cursor.batches())).await?;
             drop(turn);
             self.cursor = rest.map(Box::new);
-            return if rest.is_some() { Ok(events(&rows)) } else { self.conclude(&rows, cursor.batch) };
+            return if rest.is_some() { Ok(text) } else { self.conclude(text, cursor.batch) };
         }
         if self.items.is_empty() {
             self.items = self.membership.take().await;
             self.items.reverse();
         }
-        self.next_batch()
+        Box::pin(self.next_batch()).await
     }
 
-    fn next_batch(&mut self) -> Result<Vec<u8>, Error> {
+    async fn next_batch(&mut self) -> Result<Vec<u8>, Error> {
         let mut rows = Vec::new();
         let text = loop {
             match self.items.pop() {
                 Some(Item::Row(row)) => rows.push(row),
-                Some(Item::End(batch)) => break self.conclude(&rows, batch),
+                Some(Item::End(since, batch)) => {
+                    let Interest { gateway, graph, .. } = &self.interest;
+                    let turn = if graph.has_text_ids() { gateway.follower_turns.acquire().await.ok() } else { None };
+                    let text = self.interest.events(&rows, [since, batch]).await?;
+                    drop(turn);
+                    break self.conclude(text, batch);
+                }
                 // A client that came back with the batch of its last change might find that expired.
-                Some(Item::Quiet(batch)) if batch > self.concluded => break self.conclude(&[], batch),
+                Some(Item::Quiet(batch)) if batch > self.concluded => break self.conclude(Vec::new(), batch),
                 Some(Item::Quiet(_)) => break Ok(NO_NEWS.into()),
                 Some(Item::Large(since, batch)) => {
-                    self.cursor = Some(Box::new(Cursor::new(&self.interest, Some(since), batch)));
+                    self.cursor = Some(Box::new(Cursor::new(Some(since), batch)));
                     break Ok(Vec::new());
                 }
                 Some(Item::Lost) | None => break Err(too_slow(&self.interest.graph.results)),
@@ -126,24 +142,9 @@ impl Follower {
         text
     }
 
-    fn conclude(&mut self, rows: &[Row], batch: Batch) -> Result<Vec<u8>, Error> {
+    fn conclude(&mut self, events: Vec<u8>, batch: Batch) -> Result<Vec<u8>, Error> {
         self.concluded = batch;
         let summary = MatchingSummary::of(&self.interest.graph, &self.interest.result(batch)?)?;
-        Ok([events(rows), event("batch", Some(batch), &summary)].concat())
+        Ok([events, event("batch", Some(batch), &summary)].concat())
     }
-}
-
-fn events(rows: &[Row]) -> Vec<u8> {
-    let mut text = Vec::new();
-    for (is_claim, head) in [(false, "event: changes\n"), (true, "event: claims\n")] {
-        let mut alike = rows.iter().filter(|row| row.is_claim == is_claim).peekable();
-        if alike.peek().is_some() {
-            text.extend_from_slice(head.as_bytes());
-            alike.for_each(|row| {
-                push_line(&mut text, MARKS[row.only as usize], &row.fields[..2 + usize::from(is_claim)])
-            });
-            text.push(b'\n');
-        }
-    }
-    text
 }

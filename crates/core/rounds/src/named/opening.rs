@@ -1,0 +1,84 @@
+//! The exchange that begins each job, and the sweep that frees names.
+//!
+//! A cell's peers include one of every row and one of every column, so this one exchange tells all cells of all tables.
+//!
+//! The cells of a line go round their table together, a few shards in each job. Each sends the others a bit for every name
+//! there, which says whether it uses that vertex. Those that nobody uses are freed when the job ends.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::table::{SHARDS, Table};
+
+/// A job looks at so many names in any case while a round is owed: few if it has updates, and many if not.
+const BUSY_NAMES: u64 = 512;
+const QUIET_NAMES: u64 = 1 << 16;
+
+/// What a cell sends a peer.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Opening {
+    pub tables: [Figures; 2],
+    /// For each table that the two share: the bits of the shards that are being swept. Each shard's begin at a byte.
+    pub used: [Bytes; 2],
+    /// See [`HeldClaims::corrections`](super::claims::HeldClaims::corrections).
+    pub claims: Vec<[u64; 2]>,
+}
+
+/// What all cells of a line say alike of their table.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Figures {
+    pub bytes: u64,
+    pub has_aliases: bool,
+    /// Whether the job has updates that may leave some vertex unused, of this line or of another.
+    pub has_mentions: bool,
+    /// Whether a round was owed when the job began. If so, the next outcome may ask for less.
+    pub is_sweeping: bool,
+}
+
+/// How many names of one table have been given since the last job.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Heard {
+    /// For any purpose.
+    pub all: u64,
+    pub mentions: u64,
+    /// Those that were new.
+    pub admitted: u64,
+}
+
+/// How far the sweep of one table has come.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Sweep {
+    next: u8,
+    /// How many shards have not been swept since a vertex last may have gone.
+    owed: u16,
+    /// How many names it may look at.
+    credit: u64,
+}
+
+impl Sweep {
+    pub fn is_owed(&self) -> bool {
+        self.owed > 0
+    }
+
+    pub fn owe_a_round(&mut self) {
+        self.owed = SHARDS as u16;
+    }
+
+    /// The shards that this job sweeps. It goes twice as fast as names come, so under a third of them are unused.
+    pub fn next_shards(&mut self, table: &Table, heard: Heard) -> Vec<usize> {
+        let base = if heard.all > 0 { BUSY_NAMES } else { QUIET_NAMES };
+        self.credit += 2 * heard.admitted + heard.mentions + base * u64::from(self.is_owed());
+        let mut shards = Vec::new();
+        while let Some(credit) = self.credit.checked_sub(table.shards[usize::from(self.next)].count() as u64) {
+            shards.push(self.next.into());
+            (self.credit, self.next, self.owed) = (credit, self.next.wrapping_add(1), self.owed.saturating_sub(1));
+            if shards.len() == SHARDS {
+                self.credit = 0;
+                break;
+            }
+        }
+        shards
+    }
+}
+
+const _: () = assert!(SHARDS == 1 << u8::BITS);

@@ -1,0 +1,127 @@
+//! Between the ids that clients know and the numbers that cells use, as of one batch. Without text ids they are the same.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use roundhouse_model::{Batch, CellId, NAME_BYTES_MAX, fnv};
+use roundhouse_protocol::{FindName, Holding, ReadNames};
+use roundhouse_rounds::{Named, Side};
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::timeout;
+
+use super::{Cells, Patience};
+use crate::error::Error;
+use crate::graphs::Graph;
+use crate::id::Id;
+
+/// A name on the wire, unpacked, and in an answer.
+const NAME_BYTES: usize = 4 * NAME_BYTES_MAX;
+const CALLS_AT_ONCE: usize = 16;
+const HEDGE_AFTER: Duration = Duration::from_millis(25);
+const TURN_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// What so many names are held for that they need a turn.
+#[derive(Clone, Copy)]
+pub(crate) enum Holder {
+    /// A piece of a stream.
+    Stream,
+    /// An answer that must be sorted. A long one takes all of this memory and more, so those are made one at a time.
+    List,
+}
+
+/// The way to the names of all graphs.
+pub(crate) struct Names {
+    cells: Arc<Cells>,
+    memory: [Semaphore; 2],
+    memory_bytes: usize,
+}
+
+/// The names of one result.
+#[derive(Clone, Copy)]
+pub(crate) struct NamesAt<'a> {
+    cells: &'a Cells,
+    graph: &'a Graph,
+    batch: Batch,
+    patience: Patience,
+    pins: bool,
+}
+
+impl Names {
+    pub fn new(cells: Arc<Cells>, memory_bytes: usize) -> Self {
+        Self { cells, memory: [(); 2].map(|()| Semaphore::new(memory_bytes)), memory_bytes }
+    }
+
+    /// Waits until there is memory for `count` names.
+    pub async fn turn(&self, holder: Holder, count: usize) -> Result<SemaphorePermit<'_>, Error> {
+        let turn = self.memory[holder as usize].acquire_many((count * NAME_BYTES).min(self.memory_bytes) as u32);
+        let turn = timeout(TURN_TIMEOUT, turn).await.ok().and_then(Result::ok);
+        turn.ok_or_else(|| Error::unavailable("this gateway has too many names in hand"))
+    }
+
+    pub fn at<'a>(&'a self, graph: &'a Graph, batch: Batch, patience: Patience) -> NamesAt<'a> {
+        NamesAt { cells: &self.cells, graph, batch, patience, pins: false }
+    }
+}
+
+impl NamesAt<'_> {
+    /// The same for a stream that may outlast its batch, if it `pins`.
+    pub fn pinning(self, pins: bool) -> Self {
+        Self { pins, ..self }
+    }
+
+    /// The number of the vertex `id`, which is at that `end` of its edges. A text that is no vertex has none.
+    pub async fn number(self, end: impl Into<Side>, id: &Id) -> Result<Option<u64>, Error> {
+        let layout = self.graph.readable();
+        match (id, Named::of(&*layout.measure)) {
+            (Id::Number(number), _) => Ok(Some(*number)),
+            // The cells of a new graph may not run yet.
+            (Id::Text(text), Some(named)) if self.batch > layout.entry.created => {
+                let side = named.side(end.into());
+                let view =
+                    Holding { measure: layout.id, cell: named.home(side, fnv(text.as_bytes())), batch: self.batch };
+                let call = FindName { view, side, text: text.clone() };
+                Ok(Box::pin(self.cells.ask(view, None, &call, HEDGE_AFTER, self.patience)).await?.0)
+            }
+            (Id::Text(_), _) => Ok(None),
+        }
+    }
+
+    /// The id of a vertex of the result.
+    pub async fn id(self, end: impl Into<Side>, number: u64) -> Result<Id, Error> {
+        Ok(self.ids(end, &[number]).await?.remove(0))
+    }
+
+    /// Those of several, in their order.
+    pub async fn ids(self, end: impl Into<Side>, numbers: &[u64]) -> Result<Vec<Id>, Error> {
+        let layout = self.graph.readable();
+        match Named::of(&*layout.measure) {
+            None => Ok(numbers.iter().copied().map(Id::Number).collect()),
+            Some(named) => Box::pin(self.texts(layout, named, named.side(end.into()), numbers)).await,
+        }
+    }
+
+    async fn texts(self, layout: &Graph, named: &Named, side: Side, numbers: &[u64]) -> Result<Vec<Id>, Error> {
+        let mut by_home = BTreeMap::<CellId, Vec<usize>>::new();
+        (0..numbers.len()).for_each(|place| by_home.entry(named.home(side, numbers[place])).or_default().push(place));
+        let ask = |cell, places: Vec<usize>| async move {
+            let view = Holding { measure: layout.id, cell, batch: self.batch };
+            let call = ReadNames { view, side, ids: places.iter().map(|&at| numbers[at]).collect(), pins: self.pins };
+            self.cells.ask(view, None, &call, HEDGE_AFTER, self.patience).await.map(|(texts, ..)| (places, texts))
+        };
+        let mut calls = Vec::new();
+        for (cell, places) in by_home {
+            calls.extend(places.chunks(ReadNames::IDS_MAX).map(|places| (cell, places.to_vec())));
+        }
+        let mut answers = stream::iter(calls).map(|(cell, places)| ask(cell, places)).buffer_unordered(CALLS_AT_ONCE);
+        let mut ids = vec![None; numbers.len()];
+        while let Some((places, texts)) = answers.try_next().await? {
+            places.into_iter().zip(texts).for_each(|(place, text)| ids[place] = text.map(Id::Text));
+        }
+        ids.into_iter().collect::<Option<_>>().ok_or_else(|| {
+            tracing::error!(graph = layout.entry.name, batch = %self.batch, "a vertex of a result has no name");
+            Error::unavailable("a vertex of this result has no name within reach")
+        })
+    }
+}

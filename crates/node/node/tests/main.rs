@@ -1,0 +1,4 @@
+//! The tests of the measures as a node builds them, as one program.
+
+mod capacity;
+mod text_ids;

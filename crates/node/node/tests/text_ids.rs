@@ -1,0 +1,235 @@
+//! Graphs with text ids in lockstep, against a model that knows only texts. Half of the names collide in FNV-1a.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use roundhouse_betweenness::{Effort, RANKING_TABLE};
+use roundhouse_matching::{Method, Summary, Table};
+use roundhouse_model::{Batch, CellId, Coin, Grid, Op, Round, Update, fnv, mix};
+use roundhouse_node::{BetweennessKind, MatchingKind};
+use roundhouse_plan::Cluster;
+use roundhouse_rounds::{
+    Change, Definition, Forecast, Key, Kind, Layout, Lockstep, Measure, Moment, NAME_TABLES, Namer, Outcome, Setup,
+    Step, View, ViewedNames,
+};
+
+/// They have the same FNV-1a, also with any one ending.
+const TWINS: [&str; 2] = ["8yn0iYCKYHlIj4-BwPqk", "GReLUrM4wMqfg9yzV3KQ"];
+const GRIDS: [(u16, u16); 4] = [(1, 1), (2, 3), (3, 2), (1, 4)];
+
+/// An update and the names of its ends.
+type Line = (Update, String, String);
+type Pair = (String, String);
+
+fn name(number: u64) -> String {
+    match number % 4 {
+        twin @ (0 | 1) => format!("{}{}", TWINS[twin as usize], number / 4),
+        2 => number.to_string(),
+        _ => format!("{number:é>60}"),
+    }
+}
+
+fn measure(kind: &dyn Kind, (rows, columns): (u16, u16), seed: u64) -> Arc<dyn Measure> {
+    let setup = Setup { seed, grid: Grid::new(rows, columns), cell_bytes_max: 40 << 20, epsilon_thousandths: 100 };
+    kind.build(&Definition { has_text_ids: true, ..Definition::new(kind.name(), true) }, &Layout::alone(setup))
+}
+
+fn matching(method: Method) -> MatchingKind {
+    let (auction, manual_batches) = (method != Method::Sampled, method == Method::ManualAuction);
+    MatchingKind::of(&Cluster { auction, manual_batches, ..Cluster::of_size(3) })
+}
+
+fn request(has_sides: bool, lines: &[Line]) -> Vec<Update> {
+    let (mut namer, mut updates) = (Namer::new(has_sides, 100 * lines.len()), Vec::new());
+    for (update, src, dst) in lines {
+        namer.push(*update, [src.as_bytes(), dst.as_bytes()], &mut |update| updates.push(update)).unwrap();
+    }
+    updates
+}
+
+fn names(grid: &Lockstep, side: usize) -> BTreeMap<u64, String> {
+    let (table, mut viewed) = (NAME_TABLES[side], ViewedNames::default());
+    let whole = |(id, second, word)| {
+        viewed.take(Key { table, id, second }, word).map(|(id, text)| (id, String::from_utf8(text.into()).unwrap()))
+    };
+    grid.entries(table).filter_map(whole).collect()
+}
+
+fn term(src: u64, dst: u64) -> u64 {
+    mix(mix(src).wrapping_add(dst))
+}
+
+fn hash(name: &str) -> u64 {
+    fnv(name.as_bytes())
+}
+
+#[derive(Default)]
+struct Model {
+    edges: BTreeMap<Pair, u32>,
+    capacities: BTreeMap<String, u32>,
+}
+
+impl Model {
+    fn apply(&mut self, (update, src, dst): &Line) {
+        match update.op {
+            Op::Insert => drop(self.edges.insert((src.clone(), dst.clone()), update.weight)),
+            Op::Delete => drop(self.edges.remove(&(src.clone(), dst.clone()))),
+            Op::DeleteLeft => self.edges.retain(|(left, _), _| left != src),
+            Op::DeleteRight => self.edges.retain(|(_, right), _| right != src),
+            Op::DeleteVertex => self.edges.retain(|(one, other), _| one != src && other != src),
+            Op::Capacity => drop(self.capacities.insert(src.clone(), update.weight)),
+            _ => {}
+        }
+        self.capacities.retain(|_, capacity| *capacity != 1);
+    }
+
+    fn digest(&self, has_sides: bool) -> u64 {
+        let edges = self.edges.iter().map(|((src, dst), &weight)| {
+            let [a, b] = [hash(src), hash(dst)];
+            mix(if has_sides { term(a, b) } else { term(a.min(b), a.max(b)) }.wrapping_add(weight.into()))
+        });
+        let capacities = self.capacities.iter().map(|(right, &capacity)| term(!hash(right), capacity.into()));
+        edges.chain(capacities).fold(0, u64::wrapping_add)
+    }
+}
+
+/// Runs 150 batches of `ops` on few names, with cells that are reloaded and moved, and has `check` look at each result.
+fn churn(kind: &dyn Kind, ops: &[Op], mut check: impl FnMut(&Model, &[Line], &Lockstep, &Outcome)) {
+    let (has_sides, mut model) = (kind.is_bipartite(), Model::default());
+    let mut grid = Lockstep::new(measure(kind, GRIDS[0], 0));
+    for batch in 1..=150 {
+        let coin = Coin::new(batch);
+        let line = |number| {
+            let [op, src, dst, weight] = [0, 1, 2, 3].map(|what| coin.with(what).toss(number));
+            let (op, mut ends) = (ops[op as usize % ops.len()], [src, dst].map(|it| name(it % 14)));
+            let weight = if matches!(op, Op::Insert | Op::Capacity) { 1 + weight as u32 % 3 } else { 1 };
+            if !has_sides {
+                ends.sort();
+            }
+            let ([src, dst], owner) = (ends, if op == Op::Claim { 100 * batch + number } else { 0 });
+            (has_sides || src != dst).then(|| (Update { op, weight, owner, ..Update::insert(0, 0) }, src, dst))
+        };
+        let lines = Vec::from_iter((0..coin.below(0, 40)).filter_map(line));
+        lines.iter().for_each(|line| model.apply(line));
+        let updates = Vec::from_iter(lines.chunks(9).flat_map(|lines| request(has_sides, lines)));
+        let outcome = grid.run(Batch(batch), &updates).outcome;
+        let figures = kind.figures(&outcome.summary).unwrap();
+        assert_eq!((figures.edges, figures.graph_digest), (model.edges.len() as u64, model.digest(has_sides)));
+        check(&model, &lines, &grid, &outcome);
+        match batch % 10 {
+            0 => grid = grid.migration_plan(measure(kind, GRIDS[batch as usize / 10 % 4], batch), Batch(batch)),
+            3 => drop(grid.reload(CellId(0))),
+            _ => {}
+        }
+    }
+}
+
+#[test]
+fn a_matching_keeps_colliding_names_apart_in_its_pairs_claims_and_digests() {
+    let ops = [[Op::Insert; 6], [Op::Delete, Op::DeleteLeft, Op::DeleteRight, Op::Capacity, Op::Claim, Op::Claim]];
+    for method in [Method::Sampled, Method::Auction, Method::ManualAuction] {
+        let (mut asked, mut granted_count) = (BTreeMap::new(), 0);
+        churn(&matching(method), ops.as_flattened(), |model, lines, grid, outcome| {
+            let [lefts, rights] = [0, 1].map(|side| names(grid, side));
+            let named = |(left, right, value)| ((lefts[&left].clone(), rights[&right].clone()), value);
+            let [pairs, claims] =
+                [Table::PairsByLeft, Table::Claims].map(|it| BTreeMap::from_iter(grid.entries(it as u8).map(named)));
+            assert!(pairs.iter().all(|(pair, &weight)| u64::from(model.edges[pair]) == weight));
+            assert_eq!(BTreeSet::from_iter(pairs.keys().map(|pair| &pair.0)).len(), pairs.len());
+            let digest = pairs.keys().map(|(left, right)| term(hash(left), hash(right))).fold(0, u64::wrapping_add);
+            assert_eq!(Summary::decode(&outcome.summary).unwrap().matching_digest, digest);
+            asked.extend(lines.iter().map(|(update, left, right)| (update.owner, (left.clone(), right.clone()))));
+            assert!(claims.iter().all(|(pair, owner)| asked[owner] == *pair), "a claim has hit another vertex");
+            granted_count += lines.iter().filter(|line| claims.values().any(|&owner| owner == line.0.owner)).count();
+        });
+        assert!(granted_count > 10, "{method:?} granted {granted_count}");
+    }
+}
+
+#[test]
+fn betweenness_keeps_colliding_names_apart_also_at_the_two_ends_of_an_edge() {
+    let ops = [Op::Insert, Op::Insert, Op::Insert, Op::Delete, Op::Delete, Op::DeleteVertex];
+    churn(&BetweennessKind(Effort::USUAL), &ops, |model, _, grid, _| {
+        let (known, ends) = (names(grid, 0), model.edges.keys().flat_map(|(src, dst)| [src, dst]));
+        assert_eq!(BTreeSet::from_iter(known.values()), ends.collect());
+        assert!(grid.table(RANKING_TABLE).step_by(2).all(|(_, vertex)| known.contains_key(&vertex)));
+    });
+}
+
+#[test]
+fn a_claim_finds_a_vertex_that_comes_later_in_its_batch_and_not_the_one_that_it_collides_with() {
+    for (method, grid) in [(Method::Sampled, (2, 3)), (Method::Auction, (3, 2))] {
+        let mut grid = Lockstep::new(measure(&matching(method), grid, 1));
+        let line = |update, left: &str, right: &str| (update, left.into(), right.into());
+        let [claim, insert] = [Update::claim(0, 0, 7), Update::insert(0, 0)];
+        let lines = [line(claim, "a", TWINS[1]), line(insert, "a", TWINS[0]), line(insert, "a", TWINS[1])];
+        grid.run(Batch(1), &request(true, &lines));
+        let claimed = Vec::from_iter(grid.entries(Table::Claims as u8).map(|it| names(&grid, 1)[&it.1].clone()));
+        assert_eq!(claimed, [TWINS[1]]);
+    }
+}
+
+fn long_names(update: Update, numbers: impl Iterator<Item = u64>) -> Vec<Line> {
+    numbers.map(|number| (update, format!("{number:<128}"), format!("{number:>128}"))).collect()
+}
+
+#[test]
+fn names_give_their_memory_back_and_deleting_reserves_none() {
+    let kinds: [(&dyn Kind, Op); 2] =
+        [(&matching(Method::Auction), Op::DeleteLeft), (&BetweennessKind(Effort::USUAL), Op::DeleteVertex)];
+    for (kind, op) in kinds {
+        let (measure, has_sides) = (measure(kind, (2, 2), 1), kind.is_bipartite());
+        let (mut grid, mut batch) = (Lockstep::new(measure.clone()), Batch(0));
+        let mut settled_bytes = |mut updates: &[Update]| loop {
+            batch = batch.next();
+            let outcome = grid.run(batch, std::mem::take(&mut updates)).outcome;
+            if !outcome.unfinished {
+                break (outcome.cell_bytes, names(&grid, 0).len() + names(&grid, 1).len());
+            }
+        };
+        let (full_bytes, count) = settled_bytes(&request(has_sides, &long_names(Update::insert(0, 0), 0..20_000)));
+        let deletes = request(has_sides, &long_names(Update::on_vertex(op, 0), 0..20_000));
+        assert_eq!(roundhouse_rounds::charges(&*measure, deletes.iter().copied()), [0; 4]);
+        let (empty_bytes, left_count) = settled_bytes(&deletes);
+        assert_eq!((count, left_count), (40_000, 0));
+        assert!(full_bytes - empty_bytes > 20_000 * 128, "{full_bytes} and then {empty_bytes}");
+    }
+}
+
+struct NoView;
+
+impl View for NoView {
+    fn clear(&mut self, _: u8) {}
+
+    fn record(&mut self, _: Change) {}
+}
+
+#[test]
+fn a_cell_with_names_of_128_bytes_stays_within_what_was_reserved_and_what_was_forecast() {
+    let measure = measure(&matching(Method::Auction), (1, 1), 1);
+    let (mut cell, mut outcome) = (None, measure.empty());
+    let mut held_bytes = allocation_counter::measure(|| cell = Some(measure.new_cell(CellId(0)))).bytes_current;
+    let mut cell = cell.unwrap();
+    for batch in 1..=40 {
+        let mut lines = long_names(Update::insert(0, 0), 3000 * batch..3000 * (batch + 1));
+        lines.extend(long_names(Update::on_vertex(Op::DeleteLeft, 0), 1000 * batch..1000 * (batch + 1)));
+        let updates = request(true, &lines);
+        let reserved_bytes = roundhouse_rounds::charges(&*measure, updates.iter().copied())[0];
+        let quota_bytes = outcome.need().reservation_bytes(reserved_bytes);
+        let used = allocation_counter::measure(|| {
+            cell.apply(&updates);
+            let (mut at, mut inbox) = (Moment { batch: Batch(batch), round: Round(0) }, Vec::new());
+            outcome = loop {
+                match cell.step(at, inbox, &mut NoView) {
+                    Step::Send(messages) => (inbox, at.round) = (messages, at.round.next()),
+                    Step::Done(outcome) => break outcome,
+                }
+            };
+        });
+        let peak_bytes = held_bytes as u64 + used.bytes_max;
+        held_bytes += used.bytes_current;
+        assert!(peak_bytes.max(outcome.cell_bytes) <= quota_bytes && held_bytes as u64 <= outcome.cell_bytes);
+    }
+    let forecast_bytes = Forecast::of(&*cell, &*measure).need(&*measure).unwrap().reservation_bytes(0);
+    assert!((held_bytes as u64..2 * held_bytes as u64).contains(&forecast_bytes), "{held_bytes} of {forecast_bytes}");
+}
