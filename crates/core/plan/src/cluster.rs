@@ -67,10 +67,10 @@ pub struct Cluster {
     /// Whether inserts must leave room for the work of any one node. Unset, they must, unless batches are manual.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub spare_room: Option<bool>,
-    /// How long a log node may be dead before a standby in its zone takes its vote, until it returns. Unset, none ever does.
-    // With it the log survives a restart of a second log node, or of all nodes, while one is dead. It is off because the standby then
-    // holds the log although `cluster.json` does not give it that role, and because a standby worker has an eighth less room. Set it,
-    // to about 20,000, where no operator can replace a dead node soon. See journal/dead-log-node.md.
+    /// Whether a standby in its zone takes the vote of a dead log node, until that returns. Unset, one does.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub log_standbys: Option<bool>,
+    /// How long the log node must have been dead for that. Unset, it is 30 s, which is longer than a restart takes.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub log_standby_after_ms: Option<u64>,
     /// The slack in the matching's guarantee, in thousandths: 100 is ε = 0.1.
@@ -234,6 +234,7 @@ impl Default for Cluster {
             checkpoint_replicas: None,
             twins: None,
             spare_room: None,
+            log_standbys: None,
             log_standby_after_ms: None,
             epsilon_thousandths: 100,
             checkpoint_every_bytes: None,
@@ -261,6 +262,11 @@ impl Cluster {
     /// Whether inserts must leave room for the work of any one node. A manual batch is promised more than a small cluster could spare.
     pub fn keeps_spare_room(&self) -> bool {
         self.spare_room.unwrap_or(!self.manual_batches)
+    }
+
+    /// How long a log node may be dead before a standby takes its vote, if one ever does.
+    pub fn log_standby_patience_ms(&self) -> Option<u64> {
+        (self.log_standbys != Some(false)).then(|| self.log_standby_after_ms.unwrap_or(30_000))
     }
 
     /// A cluster of default settings, whose nodes are on the hosts `node0`, `node1` and so on.

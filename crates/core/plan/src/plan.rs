@@ -95,7 +95,7 @@ impl Plan {
 
     /// In each zone, the first node on a machine without the log. Nodes that are added later change no choice.
     fn choose_log_standbys(&self) -> Vec<NodeId> {
-        if self.cluster.log_standby_after_ms.is_none() {
+        if self.cluster.log_standby_patience_ms().is_none() {
             return Vec::new();
         }
         let log_machines = Vec::from_iter(self.founders.iter().filter(|it| it.roles.log).map(|it| &*it.machine));
@@ -169,18 +169,26 @@ impl Plan {
         self.replicas
     }
 
-    /// How a node of the configuration divides its memory.
+    /// How a node of the configuration divides its memory. A standby sizes its buffers as if it held the log.
     pub fn budget(&self, node: NodeId) -> Budget {
-        self.divide(node, self.cluster.memory_bytes_of(node), self.roles(node))
+        let roles = self.roles(node);
+        self.divide(
+            self.cluster.memory_bytes_of(node),
+            Roles { log: roles.log || self.log_standbys.contains(&node), ..roles },
+        )
     }
 
-    /// The same for any node.
+    /// The same for any node, by its roles alone. A standby's cells may have the log's share until it takes a vote.
     pub fn budget_for(&self, node: &NodeEntry) -> Budget {
-        self.divide(node.id, node.memory_bytes.max(MEMORY_BYTES_MIN), node.roles)
+        self.divide(node.memory_bytes.max(MEMORY_BYTES_MIN), node.roles)
     }
 
-    fn divide(&self, node: NodeId, memory_bytes: u64, mut roles: Roles) -> Budget {
-        roles.log |= self.log_standbys.contains(&node);
+    /// The same once it holds the log.
+    pub fn budget_with_log(&self, node: &NodeEntry) -> Budget {
+        self.divide(node.memory_bytes.max(MEMORY_BYTES_MIN), Roles { log: true, ..node.roles })
+    }
+
+    fn divide(&self, memory_bytes: u64, roles: Roles) -> Budget {
         Budget::new(memory_bytes, self.cluster.quota_bytes_max, roles, self.has_whole_replicas)
     }
 

@@ -121,3 +121,11 @@ fn hosts_have_zones_all_or_none() {
     assert_eq!(plan(r#"{"host": "a", "zone": "east"}, "b""#).unwrap_err(), PlanError::Zone(NodeId(1)));
     assert!(Cluster::from_json(r#"{"hosts": [{"host": "a", "zome": "east"}]}"#).is_err());
 }
+
+#[test]
+fn a_standby_takes_no_room_from_the_cells_until_it_holds_the_log() {
+    let plan = Plan::new(&Cluster::of_size(16)).unwrap();
+    let [standby, other] = [plan.log_standbys()[0], NodeId(15)].map(|node| plan.entry(node).unwrap());
+    assert_eq!(plan.budget_for(&standby), plan.budget_for(&other));
+    assert!(plan.budget_with_log(&standby).work_bytes < plan.budget_for(&other).work_bytes);
+}

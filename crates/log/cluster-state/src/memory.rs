@@ -17,6 +17,11 @@ impl ClusterState {
         self.placement().nodes.iter().map(|node| NodeEntry { roles: roles(node), ..node.clone() }).collect()
     }
 
+    /// Whether `node` keeps memory for the log.
+    pub fn has_room_for_log(&self, node: NodeId) -> bool {
+        self.placement_state.members.get(&node).is_some_and(|member| member.budget.log_bytes > 0)
+    }
+
     /// Whether the cells on each of `nodes` fit its new memory.
     pub fn can_resize(&self, nodes: &[Resized]) -> bool {
         self.fits(nodes.iter().map(|&(node, _, budget)| (node, budget)), &self.reservations())

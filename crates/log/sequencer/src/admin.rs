@@ -66,6 +66,7 @@ async fn status(log_node: Arc<LogNode>) -> FromLeader<Status> {
              missing node, or run `roundhouse replace` if it is gone for good"
         ),
     });
+    let lacks_of_room = Vec::from_iter(lagging.iter().filter_map(|&node| standby::lack_of_room(&log_node, node)));
     let lagging = lagging.iter().map(|node| format!("log node {node} is silent or catching up"));
     let log_problems = lagging.chain(log.disk_error.map(|error| format!("the disk of the log's leader: {error}")));
     let lent = standby::enlisted_standby(&log_node)
@@ -78,7 +79,7 @@ async fn status(log_node: Arc<LogNode>) -> FromLeader<Status> {
         let no_spare_room = cluster_state.spare_room_warning().filter(|_| log_node.plan.cluster().keeps_spare_room());
         Status {
             problems: tenure.contradiction.clone().into_iter().chain(log_problems).chain(survey.problems()).collect(),
-            warnings: survey.warnings(&log_node.kinds).into_iter().chain(no_spare_room).collect(),
+            warnings: survey.warnings(&log_node.kinds).into_iter().chain(no_spare_room).chain(lacks_of_room).collect(),
             leader: log_node.host.id(),
             open_batch: cluster_state.open_batch(),
             measures,

@@ -189,7 +189,12 @@ pub(crate) async fn resize(log_node: &LogNode, nodes: &[NodeEntry]) -> FromLeade
 }
 
 fn resized(log_node: &LogNode, nodes: &[NodeEntry]) -> Vec<Resized> {
-    nodes.iter().map(|node| (node.id, node.memory_bytes, log_node.plan.budget_for(node))).collect()
+    // A standby that has had a vote still has its copy of the log.
+    let budget = |node: &NodeEntry| match log_node.read(|cluster_state| cluster_state.has_room_for_log(node.id)) {
+        true => log_node.plan.budget_with_log(node),
+        false => log_node.plan.budget_for(node),
+    };
+    nodes.iter().map(|node| (node.id, node.memory_bytes, budget(node))).collect()
 }
 
 /// Makes the next of the moves after which the graphs fit the memory of `nodes`, or finds that there are none.
@@ -199,7 +204,8 @@ async fn fit(log_node: &LogNode, nodes: &[NodeEntry]) -> FromLeader<()> {
     };
     let (mut moves, mut is_refused) = Default::default();
     edit(&mut |resizing| (moves, is_refused) = (std::mem::take(&mut resizing.moves), resizing.is_refused))?;
-    if is_refused || log_node.lead(|cluster_state, _| cluster_state.can_resize(&resized(log_node, nodes)))? {
+    let resized = resized(log_node, nodes);
+    if is_refused || log_node.lead(|cluster_state, _| cluster_state.can_resize(&resized))? {
         return Ok(());
     }
     if moves.is_empty() {

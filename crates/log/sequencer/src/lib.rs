@@ -101,7 +101,7 @@ impl Sequencer {
         if !log_node.plan.cluster().generation.is_first() {
             tokio::spawn(adopted_room::measure_latecomers(log_node.clone()));
         }
-        if let Some(patience_ms) = log_node.plan.cluster().log_standby_after_ms {
+        if let Some(patience_ms) = log_node.plan.cluster().log_standby_patience_ms() {
             tokio::spawn(standby::lend_votes(log_node.clone(), Duration::from_millis(patience_ms)));
         }
         growth::start(&log_node);

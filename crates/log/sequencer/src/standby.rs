@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use roundhouse_cluster_state::{Answer, Command};
+use roundhouse_cluster_state::{Answer, Command, Resized};
 use roundhouse_model::NodeId;
 use roundhouse_plan::REPLICAS;
 use tokio::time::{Instant, sleep};
@@ -108,15 +108,24 @@ async fn hand_over(log_node: &LogNode, old: NodeId, new: NodeId) {
     }
 }
 
-/// Whether `standby` has memory set aside for the log. The cluster state may have its budget from before it was a standby.
+/// Takes the log's share of memory from the cells of `standby`, and says whether they could spare it.
 async fn reserve_memory(log_node: &LogNode, standby: NodeId) -> bool {
-    let resized = log_node.read(|cluster_state| {
+    let Some(resized) = with_room_for_log(log_node, standby) else { return false };
+    log_node.propose(Command::Resize(vec![resized])).await == Ok(Answer::Noted)
+}
+
+fn with_room_for_log(log_node: &LogNode, standby: NodeId) -> Option<Resized> {
+    log_node.read(|cluster_state| {
         let entry = cluster_state.placement().nodes.iter().find(|node| node.id == standby)?;
-        Some(vec![(standby, entry.memory_bytes, log_node.plan.budget_for(entry))])
-            .filter(|it| cluster_state.can_resize(it))
-    });
-    let Some(resized) = resized else { return false };
-    log_node.propose(Command::Resize(resized)).await == Ok(Answer::Noted)
+        Some((standby, entry.memory_bytes, log_node.plan.budget_with_log(entry)))
+            .filter(|&it| cluster_state.can_resize(&[it]))
+    })
+}
+
+/// What to tell an operator if the standby of a log node that is `silent` could not take its vote.
+pub(crate) fn lack_of_room(log_node: &LogNode, silent: NodeId) -> Option<String> {
+    let standby = standby_for(log_node, silent).filter(|&it| with_room_for_log(log_node, it).is_none())?;
+    Some(format!("node {standby} is too full to stand in for log node {silent}: add nodes or memory, or delete edges"))
 }
 
 /// The standby that has a vote, if any has.

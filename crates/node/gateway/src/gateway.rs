@@ -29,6 +29,7 @@ pub(crate) struct Gateway {
     pub log: LogClient,
     caught_up: Arc<dyn Fn() -> bool + Send + Sync>,
     was_caught_up: AtomicBool,
+    is_leaderless: Arc<AtomicBool>,
     pub graphs: Arc<Graphs>,
     pub cells: Arc<Cells>,
     pub edges: EdgeReader,
@@ -46,7 +47,7 @@ pub(crate) struct Gateway {
 }
 
 impl Gateway {
-    pub fn start(Parts { host, plan, log, placement, caught_up, kinds }: Parts) -> Self {
+    pub fn start(Parts { host, plan, log, placement, caught_up, is_leaderless, kinds }: Parts) -> Self {
         let limits = Limits::of(&plan, host.id());
         let cells = Arc::new(Cells::new(host.clone(), placement));
         let status = ask_leader(&log, GetStatus);
@@ -70,6 +71,7 @@ impl Gateway {
             log,
             caught_up,
             was_caught_up: AtomicBool::new(false),
+            is_leaderless,
             cells,
         }
     }
@@ -81,9 +83,10 @@ impl Gateway {
         has_caught_up
     }
 
-    /// Whether it has ever said so.
-    pub fn was_caught_up(&self) -> bool {
+    /// Whether it has ever said so, or knows all that it can while the log has no leader.
+    pub fn serves_stale_reads(&self) -> bool {
         self.was_caught_up.load(Ordering::Relaxed)
+            || (self.is_leaderless.load(Ordering::Relaxed) && self.graphs.is_known())
     }
 }
 

@@ -39,6 +39,7 @@ mod server;
 mod write;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use roundhouse_environment::Host;
 use roundhouse_plan::Plan;
@@ -65,6 +66,8 @@ pub struct Parts {
     pub placement: watch::Receiver<Option<Arc<Placement>>>,
     /// Whether the node's other parts have caught up since it started.
     pub caught_up: Arc<dyn Fn() -> bool + Send + Sync>,
+    /// Whether the node has its placement from a log that is waiting for a member, and has no leader.
+    pub is_leaderless: Arc<AtomicBool>,
     /// The kinds of measure that graphs can have.
     pub kinds: Kinds,
 }

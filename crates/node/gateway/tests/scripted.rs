@@ -153,6 +153,7 @@ impl Stage {
                 host,
                 placement: tokio::sync::watch::channel(Some(Arc::new(placement))).1,
                 caught_up: Arc::new(|| true),
+                is_leaderless: Arc::default(),
                 kinds: roundhouse_node::kinds(plan.cluster()),
                 plan,
             })

@@ -100,7 +100,7 @@ impl Node {
             })
         });
 
-        tokio::spawn(stale_placement::fetch(host.clone(), log.clone(), placement.clone(), worker.clone()));
+        let is_leaderless = stale_placement::start(host.clone(), log.clone(), placement.clone(), worker.clone());
 
         let mut founders: Vec<_> = cluster.nodes.iter().map(|node| node.id).collect();
         founders.sort();
@@ -133,7 +133,15 @@ impl Node {
                 && replay.as_ref().is_none_or(JoinHandle::is_finished)
                 && !is_stopping.load(Ordering::Relaxed)
         });
-        let gateway = roundhouse_gateway::Parts { host, plan, log, placement: placement.clone(), caught_up, kinds };
+        let gateway = roundhouse_gateway::Parts {
+            host,
+            plan,
+            log,
+            placement: placement.clone(),
+            caught_up,
+            is_leaderless,
+            kinds,
+        };
         Started {
             routes: roles.gateway.then(|| roundhouse_gateway::router(gateway)),
             is_at_rest,

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use axum::http::Method;
 use roundhouse_model::{NodeId, Update};
 use roundhouse_plan::Cluster;
 use roundhouse_sim::{Answer, Ask, Change, Content, Simulation, What, When};
@@ -23,6 +24,12 @@ fn start_all_but(sim: &mut Simulation, dead: NodeId) {
     sim.machines.nodes().into_iter().filter(|&node| node != dead).for_each(|node| sim.machines.start(node));
 }
 
+fn status_of(sim: &mut Simulation, node: NodeId, path: &str) -> u16 {
+    let mut call = sim.machines.send_plain(node, Method::GET, path, String::new()).unwrap();
+    sim.step();
+    call.poll().unwrap().flatten().unwrap().0
+}
+
 #[test]
 fn stale_reads_go_on_when_all_nodes_restart_and_a_log_node_stays_away() {
     for (size, batch_count) in [(4, 3), (9, 300), (16, 3)] {
@@ -38,6 +45,7 @@ fn stale_reads_go_on_when_all_nodes_restart_and_a_log_node_stays_away() {
             assert!(is_whole, "{size} nodes: {pairs:?}");
             let plain = sim.ask(gateway, Ask::Read(What::Summary, When::Newest));
             assert!(matches!(plain, Answer::Error(503, _)), "{plain:?}");
+            assert_eq!(["/readyz", "/healthz"].map(|path| status_of(&mut sim, gateway, path)), [200, 503]);
         }
         let Answer::Health(health) = sim.ask(NodeId(1), Ask::Status) else { panic!("there is no status") };
         assert!(!health.healthy && health.problems.concat().contains("without a leader or nodes [0]"), "{health:?}");
@@ -62,10 +70,6 @@ fn no_stale_read_comes_from_a_log_of_an_earlier_start_of_the_cluster() {
     sim.finish().unwrap();
 }
 
-fn with_standbys(size: u32) -> Cluster {
-    Cluster { log_standby_after_ms: Some(20_000), ..Cluster::of_size(size) }
-}
-
 fn problems(sim: &mut Simulation) -> String {
     let Answer::Health(health) = sim.ask(NodeId(1), Ask::Status) else { panic!("there is no status") };
     health.problems.concat()
@@ -87,7 +91,7 @@ fn with_a_lent_vote(cluster: &Cluster) -> (Simulation, NodeId) {
 
 #[test]
 fn with_a_standby_the_log_survives_a_second_restart_and_a_whole_one_while_a_log_node_is_dead() {
-    for cluster in [with_standbys(4), with_standbys(9).in_zones(3), with_standbys(16)] {
+    for cluster in [Cluster::of_size(4), Cluster::of_size(9).in_zones(3), Cluster::of_size(16)] {
         let (mut sim, _) = with_a_lent_vote(&cluster);
         sim.machines.world.kill(NodeId(1));
         sim.machines.start(NodeId(1));
@@ -102,7 +106,7 @@ fn with_a_standby_the_log_survives_a_second_restart_and_a_whole_one_while_a_log_
 #[test]
 fn a_log_node_that_returns_with_an_old_or_empty_disk_has_its_vote_back_once_the_cluster_is_healthy() {
     for is_emptied in [false, true] {
-        let (mut sim, standby) = with_a_lent_vote(&with_standbys(5));
+        let (mut sim, standby) = with_a_lent_vote(&Cluster::of_size(5));
         publish(&mut sim, 1);
         is_emptied.then(|| sim.machines.world.disk(DEAD).wipe());
         sim.machines.start(DEAD);
@@ -116,7 +120,7 @@ fn a_log_node_that_returns_with_an_old_or_empty_disk_has_its_vote_back_once_the_
 
 #[test]
 fn no_standby_of_another_zone_takes_the_vote_of_a_zone_that_is_down() {
-    let mut sim = Simulation::start(&with_standbys(9).in_zones(3), 1);
+    let mut sim = Simulation::start(&Cluster::of_size(9).in_zones(3), 1);
     sim.await_health();
     sim.machines.zone_of(DEAD).into_iter().for_each(|node| sim.machines.world.cut_power(node));
     sim.run_for(60 * SECOND);
@@ -126,7 +130,7 @@ fn no_standby_of_another_zone_takes_the_vote_of_a_zone_that_is_down() {
 
 #[test]
 fn an_operator_can_replace_a_log_node_whose_vote_a_standby_has() {
-    let (mut sim, _) = with_a_lent_vote(&with_standbys(5));
+    let (mut sim, _) = with_a_lent_vote(&Cluster::of_size(5));
     sim.make(Change::ReplaceLogNode(DEAD));
     sim.await_health();
     publish(&mut sim, 1);
@@ -135,7 +139,7 @@ fn an_operator_can_replace_a_log_node_whose_vote_a_standby_has() {
 
 #[test]
 fn a_forced_recovery_waits_for_a_standby_that_may_have_the_only_long_log() {
-    let (mut sim, standby) = with_a_lent_vote(&with_standbys(5));
+    let (mut sim, standby) = with_a_lent_vote(&Cluster::of_size(5));
     publish(&mut sim, 1);
     sim.run_for(SECOND);
     sim.machines.force_recovery(&[1, 2].map(NodeId));
@@ -151,7 +155,7 @@ fn a_forced_recovery_waits_for_a_standby_that_may_have_the_only_long_log() {
 
 #[test]
 fn a_replacement_can_be_repeated_while_a_standby_has_the_vote_of_the_new_node() {
-    let mut sim = Simulation::start(&with_standbys(5), 1);
+    let mut sim = Simulation::start(&Cluster::of_size(5), 1);
     sim.await_health();
     sim.begin(Change::ReplaceLogNode(DEAD));
     let call = sim.interrupt();
@@ -164,4 +168,27 @@ fn a_replacement_can_be_repeated_while_a_standby_has_the_vote_of_the_new_node() 
     sim.resume(call);
     sim.run_for(5 * SECOND);
     sim.finish().unwrap();
+}
+
+#[test]
+fn no_vote_is_lent_if_standbys_are_turned_off() {
+    let mut sim = Simulation::start(&Cluster { log_standbys: Some(false), ..Cluster::of_size(5) }, 1);
+    sim.await_health();
+    sim.machines.world.cut_power(DEAD);
+    sim.run_for(60 * SECOND);
+    let problems = problems(&mut sim);
+    assert!(problems.contains("log node 0 is silent") && !problems.contains("in place of"), "{problems}");
+}
+
+#[test]
+fn the_vote_goes_back_although_the_standby_has_died_with_it() {
+    let (mut sim, standby) = with_a_lent_vote(&Cluster::of_size(6));
+    sim.machines.destroy(standby);
+    publish(&mut sim, 1);
+    sim.machines.start(DEAD);
+    sim.run_for(20 * SECOND);
+    stop_all(&mut sim);
+    start_all_but(&mut sim, standby);
+    let batch = publish(&mut sim, 2);
+    assert_eq!(sim.summary_through(batch).edges, 3);
 }

@@ -34,7 +34,7 @@ pub(super) async fn healthz(State(gateway): Shared) -> Result<&'static str, Erro
     ),
 )]
 pub(super) async fn readyz(State(gateway): Shared) -> Result<&'static str, Error> {
-    if gateway.was_caught_up() { Ok("ok\n") } else { healthz(State(gateway)).await }
+    if gateway.serves_stale_reads() { Ok("ok\n") } else { healthz(State(gateway)).await }
 }
 
 /// How the cluster is doing. Only `version`, `format`, `healthy`, `problems` and `needs_operator` are known while the log's leader is out of reach.

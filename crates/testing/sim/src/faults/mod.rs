@@ -148,12 +148,13 @@ impl Nemesis {
     fn plan_fault(&mut self, sim: &Simulation, delay: Duration) {
         let leader = sim.clients.shared.health.as_ref().and_then(|(_, health)| health.leader);
         let (plan, mut nodes) = (&sim.machines.plan, sim.machines.nodes());
-        if !plan.log_standbys().is_empty() && self.rng.u8(..4) > 0 {
+        let aims_at_standbys = has_eager_standbys(plan);
+        if aims_at_standbys && self.rng.u8(..4) > 0 {
             nodes.retain(|&node| plan.roles(node).log || plan.log_standbys().contains(&node));
         }
         let node = leader.filter(|_| self.rng.u8(..3) == 0).unwrap_or_else(|| pick(&mut self.rng, &nodes));
         // A vote changes hands only in a fault that lasts a few seconds.
-        let lengths_ms_max = &LENGTHS_MS_MAX[if plan.log_standbys().is_empty() { 0 } else { 4 }..];
+        let lengths_ms_max = &LENGTHS_MS_MAX[if aims_at_standbys { 4 } else { 0 }..];
         let (begins_at, length_ms_max) = (sim.machines.world.now() + delay, pick(&mut self.rng, lengths_ms_max));
         let ends_at = begins_at + self.up_to_ms(length_ms_max);
         self.planned.extend(self.rng.choice(&self.mischief.faults).map(|&fault| Blow {
@@ -197,7 +198,7 @@ impl Nemesis {
         // The log cannot do without a node if another restarts, and the workers that are left must have room.
         // In a cramped cluster they have none, and the operator brings another.
         let may_lose_node = !roles.log
-            && !machines.plan.log_standbys().contains(&node)
+            && !(has_eager_standbys(&machines.plan) && machines.plan.log_standbys().contains(&node))
             && !self.mischief.has_operator
             && 4 * (nodes.len() - 1) >= 3 * machines.plan.cluster().nodes.len();
         nodes.contains(&node)
@@ -233,4 +234,9 @@ impl Nemesis {
     fn up_to_ms(&mut self, most_ms: u64) -> Duration {
         Duration::from_millis(self.rng.u64(..=most_ms))
     }
+}
+
+/// Whether standbys take votes sooner than by default, and so within the faults of a scenario.
+fn has_eager_standbys(plan: &roundhouse_plan::Plan) -> bool {
+    plan.cluster().log_standby_after_ms.is_some() && !plan.log_standbys().is_empty()
 }
