@@ -12,9 +12,10 @@
 //!    | working memory | 53 | 20 |
 //!
 //!    A graph that is searched as it is has no regions, and uses all but the first line as a cache for its disk.
-//!    A *lean* cell gets [`LEAN_PERCENT`] of the sum.
 //! 2. What is *comfortable*: enough to keep all contractions in memory from job to job. It stops short of the node's
 //!    size, which leaves the rest for larger graphs.
+//!
+//! A *lean* cell gets [`LEAN_PERCENT`] of what is needed, and its comfort stops as much sooner.
 //!
 //! Each stage of a job works out what it needs before it allocates, and goes to the disk or is given up if that is more
 //! than is free. The figures come from lengths, never from the allocator, so every replay decides alike.
@@ -179,7 +180,7 @@ impl Room {
     /// Where it ends.
     fn comfortable_bytes_max(&self) -> u64 {
         let left_bytes = SPARE_BYTES.min(self.node_bytes / 4).max(self.others_bytes);
-        self.node_bytes.saturating_sub(left_bytes).max(self.base_bytes)
+        (self.node_bytes.saturating_sub(left_bytes) * self.load_percent / 100).max(self.base_bytes)
     }
 
     /// The least that the room is when the graph has `edges`.
@@ -256,6 +257,14 @@ mod tests {
         let outcome =
             room.outcome(&Summary::default(), Shape { edges: 800_000, load_bytes_max: 8 << 20, ..Shape::default() });
         assert_eq!(outcome.cell_bytes + outcome.ramp.bytes_max, 33 << 20);
+    }
+
+    #[test]
+    fn a_lean_cell_takes_less_also_while_its_comfort_is_more_than_it_needs() {
+        let setup = Setup { seed: 1, grid: Grid::new(2, 4), cell_bytes_max: 47 << 20, epsilon_thousandths: 100 };
+        let (room, shape) = (Room::new(setup).on_shared_nodes(31 << 20, 12 << 20), Shape::default().after(680_000, 8));
+        assert!(room.needed_bytes(shape) < room.bytes(shape) as u64);
+        assert!(room.lean().bytes(shape) <= room.bytes(shape) / 5 * 4);
     }
 
     #[test]

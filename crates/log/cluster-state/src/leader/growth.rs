@@ -166,16 +166,29 @@ impl<'a> Layouts<'a> {
             true => Vec::from_iter(self.afresh(it.measure)),
             false => [self.making_way_for(it.measure), self.freeing_a_worker_for(it.measure)].concat(),
         });
-        let lean = full.and_then(|id| self.lean(id));
+        let lean = full.into_iter().flat_map(|id| self.leaner_for(id));
         due.flatten().chain(self.splits_and_merges(full)).chain(last_resorts).chain(lean).collect()
     }
 
-    /// A full graph's own grid with less working memory. That wins back most of what spare room takes, and may cost time and accuracy.
+    /// Lean layouts for `full`, and for the large graphs beside it if it is near the end of the spare room.
+    ///
+    /// They win back most of what that takes, and may cost time and accuracy.
+    fn leaner_for(&self, full: LayoutId) -> Vec<Prospect> {
+        let (cluster_state, reservations) = (self.survey.cluster_state, self.survey.cluster_state.reservations());
+        if !self.plan.cluster().keeps_spare_room() || !cluster_state.is_graph(full) {
+            return Vec::new();
+        }
+        let eighth_bytes = cluster_state.placement().measures[&full].graph.layout.setup.cell_bytes_max / 8;
+        let is_short = self.keeps_spare_room
+            && cluster_state
+                .takes_spare_room(&cluster_state.reservations().with(full, reservations.of(full) + eighth_bytes));
+        let others =
+            cluster_state.graphs().filter(|&id| is_short && id != full && reservations.of(id) > 2 * eighth_bytes);
+        [full].into_iter().chain(others).filter_map(|id| self.lean(id)).collect()
+    }
+
     fn lean(&self, id: LayoutId) -> Option<Prospect> {
-        let cluster_state = self.survey.cluster_state;
-        let graph =
-            (self.plan.cluster().keeps_spare_room() && cluster_state.is_graph(id)).then(|| self.subject(id))??;
-        let needs = &cluster_state.layout_state(id).needs;
+        let (graph, needs) = (self.subject(id)?, &self.survey.cluster_state.layout_state(id).needs);
         let is_possible = graph.kind.has_lean_layouts() && !graph.layout.is_lean && !needs.is_short_of_promise();
         let (layout, policy) = self.shape(&graph, graph.layout.setup.grid);
         let shape = (Layout { is_lean: true, ..layout }, policy);
