@@ -486,7 +486,19 @@ fn a_recovery_that_waits_for_checkpoint_replicas_goes_on_when_they_return_or_are
 /// They have the graph's only checkpoints, which can be adopted only before the generation begins.
 #[test]
 fn a_recovery_from_an_old_log_waits_for_the_workers_however_late_they_are() {
-    let (mut sim, [.., kept]) = start(Cluster { checkpoint_every_bytes: Some(200), ..Cluster::of_size(9) });
+    wait_for_late_workers(false, "waiting for checkpoints on nodes {3, 4, 5, 6, 7, 8}");
+}
+
+/// It may have a longer log, so the log cannot even begin without it.
+#[test]
+fn a_recovery_from_an_old_log_names_the_standby_first_among_late_workers() {
+    wait_for_late_workers(true, "cannot recover without a leader or nodes [3]");
+}
+
+fn wait_for_late_workers(has_standbys: bool, words: &str) {
+    let cluster =
+        Cluster { checkpoint_every_bytes: Some(200), log_standbys: Some(has_standbys), ..Cluster::of_size(9) };
+    let (mut sim, [.., kept]) = start(cluster);
     publish(&mut sim, edges(1000..1100));
     sim.run_for(Duration::from_secs(5));
     let old_log = log_of(&mut sim, kept);
@@ -501,7 +513,7 @@ fn a_recovery_from_an_old_log_waits_for_the_workers_however_late_they_are() {
     sim.machines.start_all();
     let newest = publish(&mut sim, edges(100..105));
     assert!(newest.edges > 200 && newest.edges % 50 == 15, "{newest:?}");
-    assert!(status.contains("waiting for checkpoints on nodes {3, 4, 5, 6, 7, 8}"), "{status}");
+    assert!(status.contains(words), "{status}");
     sim.await_health();
 }
 
