@@ -183,7 +183,10 @@ fn next_chore(
     let urgent = place(survey.rescues())
         .or_else(|| survey.chore(Limits::of(cluster)))
         .or_else(|| cluster_state.spare_room_change(cluster.keeps_spare_room()));
-    if urgent.is_some() || upkept_ms.abs_diff(now_ms) < UPKEEP_PAUSE_MS {
+    // A node that is told to stop may be killed soon. But a round takes longer the more members there are.
+    let hurried_ms = UPKEEP_PAUSE_MS.min(cluster_state.placement().nodes.len() as u64);
+    let pause_ms = if tenure.roll.has_stopping_node(now_ms) { hurried_ms } else { UPKEEP_PAUSE_MS };
+    if urgent.is_some() || upkept_ms.abs_diff(now_ms) < pause_ms {
         return urgent;
     }
     *upkept_ms = now_ms;

@@ -115,7 +115,7 @@ fn main() -> ExitCode {
         }
     }
     let threads = threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
-    let run = |seed| if stalls { run_with_gap_limit(seed) } else { scenario(seed).run() };
+    let run = |seed| if stalls { run_with_gap_limit(seed, auction) } else { scenario(seed).run() };
     let outcomes = sweep(seed..seed + count, threads, run);
 
     let reports: Vec<&Report> = outcomes.iter().flatten().collect();

@@ -241,6 +241,11 @@ impl Roll {
         self.stopping.insert(call.node, (call.incarnation, now_ms + STOPPING_MS));
     }
 
+    /// Whether some node is waiting to stop, until its work has moved.
+    pub fn has_stopping_node(&self, now_ms: u64) -> bool {
+        self.stopping.values().any(|&(_, until_ms)| now_ms < until_ms)
+    }
+
     /// Whether `node` has said so, and has not started again since.
     pub(super) fn is_stopping(&self, node: NodeId) -> bool {
         let is_current =
