@@ -70,7 +70,7 @@ pub struct Cluster {
     /// Whether a standby in its zone takes the vote of a dead log node, until that returns. Unset, one does.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub log_standbys: Option<bool>,
-    /// How long the log node must have been dead for that. Unset, it is 30 s, which is longer than a restart takes.
+    /// How long the log node must have been dead for that. Unset, it is 45 s, which is longer than a restart takes.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub log_standby_after_ms: Option<u64>,
     /// The slack in the matching's guarantee, in thousandths: 100 is ε = 0.1.
@@ -266,7 +266,7 @@ impl Cluster {
 
     /// How long a log node may be dead before a standby takes its vote, if one ever does.
     pub fn log_standby_patience_ms(&self) -> Option<u64> {
-        (self.log_standbys != Some(false)).then(|| self.log_standby_after_ms.unwrap_or(30_000))
+        (self.log_standbys != Some(false)).then(|| self.log_standby_after_ms.unwrap_or(45_000))
     }
 
     /// A cluster of default settings, whose nodes are on the hosts `node0`, `node1` and so on.

@@ -74,6 +74,8 @@ pub struct Scored {
 #[derive(Deserialize)]
 pub struct Status {
     pub healthy: bool,
+    #[serde(default)]
+    pub problems: Vec<String>,
 }
 
 #[derive(Deserialize)]
@@ -187,7 +189,7 @@ impl Exchange {
     /// Whether the status was asked for, and was `healthy`.
     pub(crate) fn says_healthy(&self) -> bool {
         let status = self.success().filter(|_| matches!(self.request, Request::Status)).map(Answer::json);
-        matches!(status, Some(Ok(Status { healthy: true })))
+        matches!(status, Some(Ok(Status { healthy: true, .. })))
     }
 }
 

@@ -75,13 +75,13 @@ fn problems(sim: &mut Simulation) -> String {
     health.problems.concat()
 }
 
-/// A cluster whose first log node has been dead for 40 s, and the standby in its zone, which has its vote.
+/// A cluster whose first log node has been dead for 55 s, and the standby in its zone, which has its vote.
 fn with_a_lent_vote(cluster: &Cluster) -> (Simulation, NodeId) {
     let mut sim = Simulation::start(cluster, 1);
     publish(&mut sim, 0);
     sim.await_health();
     sim.machines.world.cut_power(DEAD);
-    sim.run_for(40 * SECOND);
+    sim.run_for(55 * SECOND);
     let zone = |node| &cluster.node(node).unwrap().zone;
     let standby = *sim.machines.plan.log_standbys().iter().find(|&&node| zone(node) == zone(DEAD)).unwrap();
     let problems = problems(&mut sim);
@@ -162,7 +162,7 @@ fn a_replacement_can_be_repeated_while_a_standby_has_the_vote_of_the_new_node() 
     sim.resume(call.clone());
     sim.run_for(20 * SECOND);
     sim.machines.world.cut_power(NodeId(5));
-    sim.run_for(40 * SECOND);
+    sim.run_for(55 * SECOND);
     assert!(problems(&mut sim).contains("holds the log in place of"));
     // The operator panics at a refusal.
     sim.resume(call);

@@ -106,6 +106,8 @@ struct State<'a> {
     split: Option<[&'a [NodeId]; 2]>,
     /// Nodes whose every sync fails or hangs.
     unsynced: &'a [NodeId],
+    /// A log node, and the standby that has had its vote since the cluster was last healthy.
+    lent: Option<[NodeId; 2]>,
 }
 
 impl<'a> State<'a> {
@@ -120,6 +122,8 @@ impl<'a> State<'a> {
             Step::Damage(node, Damage::Wipe) => self.wiped.extend([node]),
             Step::Cut(one, other, Direction::Both | Direction::OneWay) => self.split = Some([one, other]),
             Step::Change(_) => *self = State::default(),
+            Step::AwaitStandby(dead, standby) => self.lent = Some([*dead, *standby]),
+            Step::AwaitHealthy => self.lent = None,
             Step::Heal => self.split = None,
             Step::FailSyncs(nodes) => self.unsynced = nodes,
             Step::HangSyncs(node) => self.unsynced = std::slice::from_ref(node),
@@ -132,7 +136,10 @@ impl<'a> State<'a> {
         // A node in neither group could relay between them.
         let groups = self.split.filter(|[one, other]| one.len() + other.len() == layout.nodes);
         let is_near = |peer: &NodeId| groups.is_none_or(|[one, _]| one.contains(peer) == one.contains(&node));
-        let within_reach = layout.log.iter().filter(|peer| is_near(peer) && !self.silent.contains(peer));
+        let is_within_reach = |peer: &NodeId| is_near(peer) && !self.silent.contains(peer);
+        let has_standby =
+            |peer: NodeId| self.lent.is_some_and(|[dead, standby]| dead == peer && is_within_reach(&standby));
+        let within_reach = layout.log.iter().filter(|peer| is_within_reach(peer) || has_standby(**peer));
         within_reach.count() <= layout.log.len() / 2
     }
 

@@ -23,6 +23,7 @@ pub use cluster::Cluster;
 pub use firewall::can_cut;
 pub use operator::backed_up;
 
+use crate::answers::Status;
 use crate::clients::{Session, Witness, ask_around, await_healthy, await_lone_update, await_progress};
 use crate::record::{Damage, Event, Fault, Goal, NodeId, Step};
 use firewall::Cut;
@@ -30,6 +31,9 @@ use tracer::Syncs;
 
 /// How long `healthy` may stay true once a node's data is removed from under it.
 const NOTICE: Duration = Duration::from_secs(60);
+
+/// How long a dead log node may go without a standby in its place.
+const REPLACEMENT: Duration = Duration::from_secs(60);
 
 /// Carries out steps and records them. A step that cannot be done, or a cluster that does not heal, ends the story.
 pub fn perform(steps: &[Step], cluster: &mut Cluster, session: &Session) -> Result<()> {
@@ -95,6 +99,7 @@ fn carry_out(steps: &[Step], cut: &mut Option<Cut>, cluster: &mut Cluster, sessi
             Step::LoneUpdate(graph, seed) => {
                 ensure!(await_lone_update(session, *graph, *seed), "a lone update was held up");
             }
+            Step::AwaitStandby(_, standby) => await_standby(*standby, session)?,
             Step::LimitGaps(_) => {}
             Step::AskAround => ask_around(session),
             Step::AwaitHealthy => heal(cluster, session, Witness::Every)?,
@@ -104,6 +109,16 @@ fn carry_out(steps: &[Step], cut: &mut Option<Cut>, cluster: &mut Cluster, sessi
         if matches!(step, Step::Change(_)) {
             session.note(&Event::Layout(cluster.layout()));
         }
+    }
+    Ok(())
+}
+
+fn await_standby(standby: NodeId, session: &Session) -> Result<()> {
+    let (began, words) = (Instant::now(), format!("node {standby} holds the log"));
+    let status = |gateway| session.status(&gateway)?.success()?.json::<Status>().ok();
+    while !session.gateways().into_iter().filter_map(status).any(|it| it.problems.concat().contains(&words)) {
+        ensure!(began.elapsed() < REPLACEMENT, "no standby has taken the dead log node's place");
+        thread::sleep(Duration::from_millis(500));
     }
     Ok(())
 }

@@ -81,6 +81,8 @@ pub enum Step {
     AwaitFirstHealthy,
     /// Waits until new writes are saved and published although a fault is still in force.
     AwaitProgress,
+    /// Waits until the status says that the second node holds the log in place of the first, which is due within a minute.
+    AwaitStandby(NodeId, NodeId),
     /// From now on, the matching has to show a new batch within every so many milliseconds, or need not.
     LimitGaps(Option<u64>),
     /// Sends one update, drawn from this seed, to a cluster without load, and waits until it is published.

@@ -120,6 +120,8 @@ const CAMPAIGN: &[&str] = &[
     "power-cuts --nodes 3 --seconds 80 --loads 600 -- --checkpoint-every 64KiB",
     "power-cuts --nodes 9 --seconds 70 --loads 3000 --spread-from 20000 -- --checkpoint-every 256KiB",
     "power-cuts --nodes 1 --seconds 40 --loads 90 -- --checkpoint-every 64KiB",
+    "dead-log-node --nodes 5 --seconds 150",
+    "dead-log-node --nodes 18 --loads 300 --seconds 150 -- --zones 3",
     "stalls --nodes 5 --seconds 150",
     "stalls --nodes 9 --seconds 180",
     "upgrade --nodes 3 --loads 90",

@@ -108,6 +108,8 @@ pub enum Story {
     PowerCuts,
     /// The syncs of one node, of most and of all fail for a while.
     FailedSyncs,
+    /// A log node stays dead until a standby has its vote. Then a second is away, and all nodes restart.
+    DeadLogNode,
     /// Planned stops, slow disks, a restart during a replay and a starved worker, with a limit on the gap between results.
     Stalls,
     /// One node after another changes to `--next-binary`, amid faults, with a limit on the gap between results.
@@ -169,6 +171,7 @@ impl Story {
             Story::PowerCuts => UnderLoad(disks::power_cuts),
             Story::FailedSyncs => UnderLoad(disks::failed_syncs),
             Story::Upgrade => UnderLoad(upgrade::upgrade),
+            Story::DeadLogNode => UnderLoad(faults::dead_log_node),
             Story::Stalls => UnderLoad(stalls::stalls),
             Story::TwoMoves => Alone(moves::two_moves),
             Story::HubsMeet => Alone(moves::hubs_meet),

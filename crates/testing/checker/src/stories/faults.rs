@@ -100,6 +100,40 @@ pub fn lost_for_good(stage: &mut Stage) -> Result<()> {
     stage.perform(&wipe)
 }
 
+/// A log node dies. Once a standby has its vote, another log node is away, and then all nodes restart.
+///
+/// That is done twice. The first victim returns with an empty disk, and the second with its old one.
+pub fn dead_log_node(stage: &mut Stage) -> Result<()> {
+    let (mut layout, gateways) = (stage.cluster.layout(), stage.cluster.gateways());
+    stage.rng.shuffle(&mut layout.log);
+    for (pair, is_wiped) in layout.log.windows(2).zip([true, false]) {
+        let (dead, second) = (pair[0], pair[1]);
+        let is_near = |node: &_| layout.zones.iter().all(|zone| zone.contains(node) == zone.contains(&dead));
+        let standby = (0..layout.nodes).find(|node| !layout.log.contains(node) && is_near(node));
+        let standby = standby.context("this story needs a node without the log in each zone")?;
+        let others = Vec::from_iter((0..layout.nodes).filter(|&node| node != dead));
+        stage.session.set_gateways(gateways.iter().filter(|gateway| gateway.node != dead).cloned().collect());
+        stage.perform(&[
+            Step::Sleep(3000),
+            Step::AwaitHealthy,
+            Step::Kill(vec![dead]),
+            Step::AwaitStandby(dead, standby),
+        ])?;
+        // The status names the standby from when it begins to catch up.
+        stage.perform(&[
+            Step::Sleep(3000),
+            Step::Kill(vec![second]),
+            Step::AwaitProgress,
+            Step::Start(vec![second]),
+        ])?;
+        stage.perform(&[Step::AwaitProgress, Step::Kill(others.clone()), Step::Start(others), Step::AwaitProgress])?;
+        stage.perform(is_wiped.then_some(Step::Damage(dead, Damage::Wipe)).as_slice())?;
+        stage.perform(&[Step::Start(vec![dead])])?;
+        stage.session.set_gateways(gateways.clone());
+    }
+    Ok(())
+}
+
 pub fn zones(stage: &mut Stage) -> Result<()> {
     let layout = stage.cluster.layout();
     ensure!(layout.zones.len() >= 3, "this story needs --zones 3 or more among the flags for up");

@@ -197,8 +197,9 @@ impl Nemesis {
         let may_lose_disk = self.fragile_since.is_none() && (nodes.len() > 1 || fault == Fault::SyncsFail);
         // The log cannot do without a node if another restarts, and the workers that are left must have room.
         // In a cramped cluster they have none, and the operator brings another.
-        let may_lose_node = !roles.log
-            && !(has_eager_standbys(&machines.plan) && machines.plan.log_standbys().contains(&node))
+        let may_vote =
+            roles.log || (has_eager_standbys(&machines.plan) && machines.plan.log_standbys().contains(&node));
+        let may_lose_node = !may_vote
             && !self.mischief.has_operator
             && 4 * (nodes.len() - 1) >= 3 * machines.plan.cluster().nodes.len();
         nodes.contains(&node)
