@@ -161,7 +161,7 @@ impl NameReader {
 /// Adds `name` to a line of CSV, in quotes if RFC 4180 asks for them.
 #[inline]
 pub fn push_csv_field(line: &mut Vec<u8>, name: &str) {
-    if name.bytes().any(|byte| byte == b',' || byte == b'"') {
+    if name.bytes().any(|byte| matches!(byte, b',' | b'"' | b'\r' | b'\n')) {
         line.extend([b"\"", name.replace('"', "\"\"").as_bytes(), b"\""].into_iter().flatten());
     } else {
         line.extend_from_slice(name.as_bytes());

@@ -131,8 +131,8 @@ impl Shape {
     }
 
     /// An edge's ends in the one order that stands for it.
-    pub fn ordered(self, src: u64, dst: u64) -> (u64, u64) {
-        if self == Self::Undirected { (src.min(dst), src.max(dst)) } else { (src, dst) }
+    pub fn ordered<I: Ord>(self, src: I, dst: I) -> (I, I) {
+        if self == Self::Undirected && dst < src { (dst, src) } else { (src, dst) }
     }
 
     /// The update whose line of CSV has these numbers, if this kind of graph takes it.

@@ -1,7 +1,8 @@
 // Reading from the gateway that served the page.
 
 const TIMEOUT_MS = 2500;
-const IDS = /"(?:left|lefts|right|vertex|owner)":(?:\d+|\[[\d,]*\])/g;
+/** A field with numbers for ids. Other strings match too, so that nothing is looked for inside a text id. */
+const IDS = /("(?:left|lefts|right|vertex|owner)":(?:\d+|\[[\d,]*\]))|"(?:[^"\\]|\\.)*"/g;
 
 /** A route's JSON, an error's too. */
 export const get = (path) => read(path, (text) => text, TIMEOUT_MS);
@@ -11,7 +12,7 @@ export const get = (path) => read(path, (text) => text, TIMEOUT_MS);
  * It is not for an answer that has the names of graphs as keys, since a graph may be called `owner`.
  */
 export const getWithIds = (path, timeoutMs = TIMEOUT_MS) =>
-  read(path, (text) => text.replace(IDS, (field) => field.replace(/\d+/g, '"$&"')), timeoutMs);
+  read(path, (text) => text.replace(IDS, (string, field) => field?.replace(/\d+/g, '"$&"') ?? string), timeoutMs);
 
 async function read(path, prepare, timeoutMs) {
   try {

@@ -25,13 +25,14 @@ export async function book(graph, left, right) {
 export async function release(graph, left, right, owner) {
   const pair = `load ${left} on carrier ${right}`;
   if (!confirm(`Release owner ${owner}'s claim of ${pair}?`)) return;
-  const read = (query) => getWithIds(`/v1/graphs/${graph}/matching/left/${left}${query}`, TIMEOUT_MS);
+  const read = (query) => getWithIds(`/v1/graphs/${graph}/matching/left/${encodeURIComponent(left)}${query}`, TIMEOUT_MS);
   const isHeld = (found) => found.right === right && found.owner === owner;
   say("Waiting…");
   const before = await read("");
   if (before.error) return say(`The release was not sent: ${before.error.message}.`);
   if (!isHeld(before)) return say(`Nothing was released: owner ${owner} no longer holds ${pair}.`);
-  const receipt = await post(`/v1/graphs/${graph}/updates`, "text/csv", `release,${left},${right},${owner}`);
+  const body = JSON.stringify({ updates: [{ op: "release", src: left, dst: right, owner }] });
+  const receipt = await post(`/v1/graphs/${graph}/updates`, "application/json", body);
   if (!receipt) return;
   const after = await read(`?min_batch=${receipt.batch}&wait_ms=30000`);
   if (after.error) return say(`The release is saved, but its outcome is unknown: ${after.error.message}.`);

@@ -23,7 +23,7 @@ const QUERY = new URLSearchParams(location.search);
 const SHOWN = { matching: QUERY.get("matching") ?? "compat", betweenness: QUERY.get("betweenness") ?? "routes" };
 const route = (measure) => `/v1/graphs/${encodeURIComponent(SHOWN[measure])}/${measure}`;
 const MATCHING = route("matching");
-const LOOK_UP = /^#(left|right)\/(\d+)$/;
+const LOOK_UP = /^#(left|right)\/([^/?]+)$/;
 
 const amount = (number) => number.toLocaleString("en", { maximumFractionDigits: 6 });
 const sum = (numbers) => numbers.reduce((total, more) => total + more, 0);
@@ -223,7 +223,8 @@ async function lookUp() {
 
 /** Leaves nothing of the last look-up. */
 function beginLookUp() {
-  [, form.side.value = "left", form.vertex.value = ""] = location.hash.match(LOOK_UP) ?? [];
+  const [, side = "left", vertex = ""] = location.hash.match(LOOK_UP) ?? [];
+  [form.side.value, form.vertex.value] = [side, new URLSearchParams(`id=${vertex.replace(/[+&]/g, encodeURIComponent)}`).get("id")];
   clearOptions();
   say("");
   setText($("#lookup output"), "");
@@ -252,7 +253,7 @@ async function poll() {
 const form = $("#lookup form");
 form.addEventListener("submit", (event) => {
   event.preventDefault();
-  history.replaceState(null, "", `#${form.side.value}/${form.vertex.value.trim()}`);
+  history.replaceState(null, "", `#${form.side.value}/${encodeURIComponent(form.vertex.value.trim())}`);
   beginLookUp();
 });
 $("#graphs input").addEventListener("input", filterGraphs);

@@ -15,6 +15,9 @@ const STRUCK_OUT_MS = 5000;
 /** A press this soon after the table has moved was aimed at something else. */
 const AIMING_MS = 1000;
 
+/** A text id may have commas, but no line break. */
+const keyOf = ({ left, right }) => `${left}\n${right}`;
+
 const table = $("#options");
 const body = table.tBodies[0];
 /** For each row, when its option was last listed. */
@@ -30,7 +33,7 @@ export function clearOptions() {
 
 /** Shows the options in `found`, the explanation of a left or a right vertex. */
 export function showOptions(graph, side, found) {
-  const options = new Map(optionsOf(side, found).map((option) => [`${option.left},${option.right}`, option]));
+  const options = new Map(optionsOf(side, found).map((option) => [keyOf(option), option]));
   const rows = () => [...body.rows];
   const isFree = (row) =>
     !options.has(row.dataset.key) && performance.now() - listedMs.get(row) > STRUCK_OUT_MS && !row.matches(":hover, :focus-within");
@@ -74,7 +77,7 @@ function showOption(row, graph, side, { left, right, weight, price, capacity, he
   texts.forEach((text, at) => setText(row.cells[2 + at], text));
 
   const owner = holders.find((pair) => pair.left === left && pair.right === right)?.owner ?? null;
-  const [action, old] = [`${left},${right},${owner}`, row.querySelector("button")];
+  const [action, old] = [`${keyOf({ left, right })}\n${owner}`, row.querySelector("button")];
   if (old?.value === action) return;
   old?.remove();
   const button = Object.assign(element("button", "", owner === null ? "Book" : "Release"), { value: action });

@@ -12,7 +12,7 @@ use crate::error::Error;
 use crate::graphs::Graph;
 use crate::write::{Fault, decimal};
 
-pub(crate) const NOT_TEXT: Fault = "the ids of this graph are strings";
+const NOT_TEXT: Fault = "the ids of this graph are strings";
 
 /// A number, or a string if the graph has text ids.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, ToSchema)]

@@ -21,4 +21,5 @@ mod scale;
 mod seeds;
 mod stalls;
 mod stories;
+mod text_ids;
 mod zones;

@@ -15,8 +15,8 @@ use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{Certificate, ClientOptions, ObjectStore, ObjectStoreExt, PutMode};
-use roundhouse_client::{Body, Definition, Graph, Ids, Objective};
-use roundhouse_model::{Batch, Update};
+use roundhouse_client::{Body, Definition, Graph, Ids, NamedUpdate, Objective};
+use roundhouse_model::Batch;
 use roundhouse_model::{Rules, Shape};
 use roundhouse_protocol::GraphEntry;
 use serde::{Deserialize, Serialize};
@@ -86,6 +86,10 @@ pub struct Contents {
 
 impl Contents {
     /// How its weights are written.
+    pub(crate) fn ids(&self) -> Ids {
+        self.definition.as_ref().map_or(Ids::Number, |definition| definition.ids)
+    }
+
     pub(crate) fn rules(&self) -> Rules {
         self.definition.as_ref().map_or(Shape::WeightedBipartite.into(), Definition::rules)
     }
@@ -339,20 +343,23 @@ pub(crate) struct Parts<'a> {
     draft: &'a Draft,
     series: Series,
     rules: Rules,
-    unwritten: Vec<Update>,
+    unwritten: Vec<NamedUpdate>,
+    /// Their sizes together.
+    size: usize,
     count: u64,
 }
 
 impl<'a> Parts<'a> {
     pub fn new(draft: &'a Draft, series: Series, rules: Rules) -> Self {
-        Self { draft, series, rules, unwritten: Vec::new(), count: 0 }
+        Self { draft, series, rules, unwritten: Vec::new(), size: 0, count: 0 }
     }
 
-    pub async fn extend(&mut self, updates: impl Iterator<Item = Update>) -> Result<()> {
+    pub async fn extend(&mut self, updates: impl Iterator<Item = NamedUpdate>) -> Result<()> {
         for update in updates {
-            if self.unwritten.len() == Body::UPDATES_MAX {
+            if self.size + update.size() > Body::UPDATES_MAX {
                 self.write().await?;
             }
+            self.size += update.size();
             self.unwritten.push(update);
         }
         Ok(())
@@ -367,9 +374,9 @@ impl<'a> Parts<'a> {
     }
 
     async fn write(&mut self) -> Result<()> {
-        self.draft.write(self.series, self.count, Body::by_rules(&self.unwritten, self.rules).as_ref()).await?;
+        self.draft.write(self.series, self.count, Body::named_by_rules(&self.unwritten, self.rules).as_ref()).await?;
         self.unwritten.clear();
-        self.count += 1;
+        (self.size, self.count) = (0, self.count + 1);
         Ok(())
     }
 }

@@ -2,7 +2,8 @@
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use roundhouse_model::{Decimal, mix};
+use roundhouse_client::{Id, Ids, VertexId};
+use roundhouse_model::{Decimal, leading_csv_field, mix};
 
 use crate::claims::Reclaim;
 use crate::{Archive, Contents};
@@ -21,10 +22,11 @@ pub(crate) async fn check(archive: &Archive, contents: &Contents, is_undirected:
 pub(crate) async fn tally(archive: &Archive, contents: &Contents, is_undirected: bool) -> Result<(u64, String)> {
     let is_weighted = contents.definition.as_ref().is_some_and(|definition| definition.weighted);
     let (graph, mut edges, mut digest) = (contents.graph, 0, 0u64);
+    let (places, ids) = (contents.rules().decimals.unwrap_or(0), contents.ids());
     let mut parts = stream::iter(0..contents.parts).map(|number| archive.part(graph, number)).buffered(PARTS_AHEAD);
     while let Some(part) = parts.try_next().await? {
         for line in str::from_utf8(part.as_ref())?.lines() {
-            let term = term(line, is_undirected, is_weighted, contents.rules().decimals.unwrap_or(0))
+            let term = term(line, is_undirected, is_weighted, places, ids)
                 .with_context(|| format!("{graph} has the line {line}"))?;
             edges += u64::from(line.starts_with("insert"));
             digest = digest.wrapping_add(term);
@@ -35,11 +37,14 @@ pub(crate) async fn tally(archive: &Archive, contents: &Contents, is_undirected:
 }
 
 /// What a line adds to the contract's `graph_digest`.
-fn term(line: &str, is_undirected: bool, is_weighted: bool, places: u8) -> Option<u64> {
-    let (op, numbers) = line.split_once(',')?;
-    let mut numbers = numbers.split(',');
-    let (one, other): (u64, u64) = (numbers.next()?.parse().ok()?, numbers.next()?.parse().ok()?);
-    let weight = Decimal::parse(numbers.next().unwrap_or("1").as_bytes())?.scaled(places)?;
+fn term(line: &str, is_undirected: bool, is_weighted: bool, places: u8, ids: Ids) -> Option<u64> {
+    let (op, fields) = line.split_once(',')?;
+    let (one, rest) = leading_csv_field(fields.as_bytes()).ok()?;
+    let (other, rest) = leading_csv_field(rest.strip_prefix(b",")?).ok()?;
+    let number = |field: &[u8], ids| Id::from_written(str::from_utf8(field).ok()?, ids).map(|id| id.digest_id());
+    let other_ids = if op == "capacity" { Ids::Number } else { ids };
+    let (one, other) = (number(&one, ids)?, number(&other, other_ids)?);
+    let weight = Decimal::parse(rest.strip_prefix(b",").unwrap_or(b"1"))?.scaled(places)?;
     let with = |first, second| mix(mix(first).wrapping_add(second));
     let edge = if is_undirected { with(one.min(other), one.max(other)) } else { with(one, other) };
     match op {

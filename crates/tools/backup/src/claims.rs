@@ -3,15 +3,15 @@
 //! The log says only what was asked for, and who got it depends on where batches ended. So a backup reads the claims from
 //! the result of its batch, and a restore makes them again once the edges are in place.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use roundhouse_client::{At, Claim, Client, Error, Graph, Producer, Row};
+use roundhouse_client::{At, Body, Claim, Client, Error, Graph, Id, Ids, NamedUpdate, Producer, Row};
 use roundhouse_model::{Batch, CellId, LayoutId, NodeId, Update};
-use roundhouse_protocol::{Holding, LayoutPlacement, Scan, ScanPage};
-use roundhouse_rounds::{ClaimsTable, Key};
+use roundhouse_protocol::{Holding, LayoutPlacement, ReadNames, Scan, ScanPage};
+use roundhouse_rounds::{ClaimsTable, Key, Named, Side};
 
 use crate::archive::{Archive, Series};
 use crate::{Contents, Missed, Source};
@@ -26,13 +26,43 @@ impl Source {
         (measure, placement): (LayoutId, &LayoutPlacement),
         batch: Batch,
         ClaimsTable { table, count }: ClaimsTable,
-    ) -> Result<Vec<Update>> {
+    ) -> Result<Vec<NamedUpdate>> {
         let cells = (0..).map(CellId).zip(&placement.replica_nodes).filter(|_| count > 0);
         let copies =
             cells.map(|(cell, replica_nodes)| self.claims_in(Holding { measure, cell, batch }, table, replica_nodes));
         let claims = stream::iter(copies).buffered(CELLS_AT_ONCE).try_concat().await?;
         ensure!(claims.len() as u64 == count, Missed(format!("all claims of {}", placement.graph.name)));
-        Ok(claims)
+        let definition = self.measure(&placement.graph)?;
+        let Some(named) = Named::of(&*definition) else { return Ok(claims.into_iter().map(Into::into).collect()) };
+        let mut by_home = BTreeMap::<_, BTreeSet<u64>>::new();
+        for (side, id) in claims.iter().flat_map(|claim| [(Side::Left, claim.src), (Side::Right, claim.dst)]) {
+            by_home.entry((named.home(side, id), side == Side::Right)).or_default().insert(id);
+        }
+        let mut texts = HashMap::new();
+        for ((cell, is_right), ids) in by_home {
+            let (view, side) = (Holding { measure, cell, batch }, if is_right { Side::Right } else { Side::Left });
+            for ids in Vec::from_iter(ids).chunks(ReadNames::IDS_MAX) {
+                let call = ReadNames { view, side, ids: ids.into(), pins: false };
+                let found = self.names_in(&call, &placement.replica_nodes[cell.index()]).await?;
+                texts.extend(ids.iter().map(|&id| (is_right, id)).zip(found));
+            }
+        }
+        Ok(claims
+            .into_iter()
+            .map(|it| NamedUpdate::new(it, &texts[&(false, it.src)], &texts[&(true, it.dst)]))
+            .collect())
+    }
+
+    async fn names_in(&self, call: &ReadNames, replica_nodes: &[NodeId]) -> Result<Vec<Box<str>>> {
+        for &node in replica_nodes {
+            if let Ok(Ok(texts)) = self.host.call(node, call, PAGE_TIMEOUT).await
+                && let Some(texts) =
+                    texts.into_iter().collect::<Option<Vec<_>>>().filter(|it| it.len() == call.ids.len())
+            {
+                return Ok(texts);
+            }
+        }
+        Err(Missed(format!("the names of cell {}", call.view.cell)).into())
     }
 
     async fn claims_in(&self, view: Holding, table: u8, replica_nodes: &[NodeId]) -> Result<Vec<Update>> {
@@ -55,31 +85,33 @@ impl Source {
 /// One graph's claims on their way back into a cluster.
 pub(crate) struct Reclaim {
     graph: Graph,
+    ids: Ids,
     /// In order.
-    claims: Vec<Claim>,
+    claims: Vec<Claim<Id>>,
     /// The capacity that each claimed right vertex is to end with.
-    capacities: HashMap<u64, u32>,
+    capacities: HashMap<Id, u32>,
 }
 
 impl Reclaim {
     pub async fn read(archive: &Archive, contents: &Contents) -> Result<Self> {
-        let (graph, mut claims) = (contents.graph, Vec::new());
+        let (graph, ids, mut claims) = (contents.graph, contents.ids(), Vec::<Claim<Id>>::new());
         for number in 0..contents.claim_parts {
             let part = archive.read(Series::Claims(graph), number).await?;
             for line in str::from_utf8(part.as_ref())?.lines() {
-                claims.push(line.strip_prefix("claim,").and_then(Claim::parse).context("a claim is damaged")?);
+                let claim = line.strip_prefix("claim,").and_then(|line| Claim::parse(line, ids));
+                claims.push(claim.context("a claim is damaged")?);
             }
         }
         ensure!(claims.len() as u64 == contents.claims, "the backup lacks some claims of {graph}");
         claims.sort_unstable();
-        Ok(Self { graph, capacities: claims.iter().map(|claim| (claim.right, 1)).collect(), claims })
+        Ok(Self { graph, ids, capacities: claims.iter().map(|claim| (claim.right.clone(), 1)).collect(), claims })
     }
 
     /// Notes the capacities among the lines of one of the graph's parts.
     pub fn note(&mut self, csv: &[u8]) {
         let lines = csv.split(|&byte| byte == b'\n').filter_map(|line| line.strip_prefix(b"capacity,"));
-        for (right, capacity) in lines.filter_map(|line| <(u64, u64)>::parse(str::from_utf8(line).ok()?)) {
-            self.capacities.entry(right).and_modify(|known| *known = capacity as u32);
+        for (right, capacity) in lines.filter_map(|line| <(Id, Id)>::parse(str::from_utf8(line).ok()?, self.ids)) {
+            self.capacities.entry(right).and_modify(|known| *known = capacity.to_string().parse().unwrap_or(*known));
         }
     }
 
@@ -89,24 +121,25 @@ impl Reclaim {
     /// A vertex keeps its claims when its capacity is lowered, and so may have more than it could be granted now. Its
     /// capacity is raised until they are.
     pub async fn run(self, client: &Client, producer: &mut Producer, closes_batches: bool) -> Result<At> {
-        let (graph, mut counts, mut at) = (self.graph, BTreeMap::<u64, u32>::new(), At::Latest);
-        self.claims.iter().for_each(|claim| *counts.entry(claim.right).or_default() += 1);
-        counts.retain(|right, count| *count > self.capacities[right]);
+        let (graph, mut counts, mut at) = (self.graph, BTreeMap::<&Id, u32>::new(), At::Latest);
+        self.claims.iter().for_each(|claim| *counts.entry(&claim.right).or_default() += 1);
+        counts.retain(|right, count| *count > self.capacities[*right]);
         let close = async || if closes_batches { client.close_batch().await.map(drop) } else { Ok(()) };
-        let set_capacities = async |producer: &mut Producer, capacity: &dyn Fn(u64) -> u32, mut at| {
-            let updates = Vec::from_iter(counts.keys().map(|&right| Update::capacity(right, capacity(right))));
+        let set_capacities = async |producer: &mut Producer, capacity: &dyn Fn(&Id) -> u32, mut at| {
+            let updates =
+                Vec::from_iter(counts.keys().map(|right| NamedUpdate::capacity(&right.to_string(), capacity(right))));
             for piece in updates.chunks(Claim::IMPORTED_MAX) {
-                at = At::showing(producer.send(graph, piece).await?);
+                at = At::showing(producer.send_body(graph, Body::named(piece)).await?);
                 close().await?;
             }
             anyhow::Ok(at)
         };
-        set_capacities(producer, &|right| counts[&right], at).await?;
+        set_capacities(producer, &|right| counts[right], at).await?;
         let (mut unsent, mut count_max) = (&self.claims[..], Claim::IMPORTED_MAX);
         while !unsent.is_empty() {
             let (piece, rest) = unsent.split_at(count_max.min(unsent.len()));
             match producer.import_claims(graph, piece).await {
-                // Cells with very little memory take fewer.
+                // Cells with very little memory take fewer, and long names take more of a request.
                 Err(Error::Refused { status: 413, .. }) if piece.len() > 1 => count_max = piece.len() / 2,
                 sent => (unsent, at) = (rest, At::showing(sent?)),
             }
@@ -114,9 +147,9 @@ impl Reclaim {
         }
         // Claims are judged after the other updates of their batch, so the capacities must wait for a later one.
         client.on(graph).matching(at).await?;
-        let at = set_capacities(producer, &|right| self.capacities[&right], at).await?;
+        let at = set_capacities(producer, &|right| self.capacities[right], at).await?;
 
-        let (_, mut found) = client.on(graph).all_claims(at).await?;
+        let (_, mut found) = client.with_ids::<Id>().on(graph).all_claims(at).await?;
         found.sort_unstable();
         ensure!(
             found == self.claims,

@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::Result;
+use roundhouse_client::NamedUpdate;
 use roundhouse_conversion::read_graph;
 use roundhouse_environment::Disk;
-use roundhouse_model::{LaneSet, Update};
+use roundhouse_model::{LaneSet, Op, Update};
 use roundhouse_protocol::Positions;
 use roundhouse_rounds::Measure;
 use roundhouse_store::checkpoint::{self, SavedCell};
@@ -14,6 +15,7 @@ use roundhouse_store::{Runs, RunsBuilder};
 
 use crate::archive::{Draft, Parts, Series};
 use crate::checkpoints::Copied;
+use crate::dictionary::Dictionary;
 use crate::net::Net;
 use crate::{Contents, sources};
 
@@ -33,7 +35,7 @@ impl Makings<'_> {
         self,
         draft: &Draft,
         contents: &mut Contents,
-        claims: Vec<Update>,
+        claims: Vec<NamedUpdate>,
         positions: Positions,
         disk: &Arc<dyn Disk>,
     ) -> Result<()> {
@@ -56,8 +58,11 @@ impl Makings<'_> {
             let updates = self.updates.only(&lanes, &**disk)?;
             for cell in grid.cells_on(diagonal) {
                 let (lanes, mut net) = (LaneSet::from_iter(self.measure.lanes_of(cell)), Net::new(self.is_undirected));
+                let mut names = Dictionary::of(self.measure);
                 for records in updates.iter() {
-                    records?.iter().filter(|it| lanes.contains(it.lane)).for_each(|it| net.apply(it.update));
+                    let records = records?;
+                    let own = records.iter().filter(|it| lanes.contains(it.lane));
+                    own.filter_map(|it| names.renumber(it.update)).for_each(|update| net.apply(update));
                 }
                 // A whole column hears of a capacity, and in some measures two cells hear of an edge.
                 let is_news = |update: &Update| !heard_lanes.contains(&self.measure.lane(update));
@@ -67,14 +72,19 @@ impl Makings<'_> {
                         let mut kept = RunsBuilder::new(&**disk)?;
                         read_graph(&saved, self.is_weighted, &mut |it| kept.push(it))?;
                         for run in kept.finish()?.iter() {
-                            parts.extend(run?.updates().filter(|it| net.spares(it) && is_news(it))).await?;
+                            parts
+                                .extend(run?.updates().filter(|it| net.spares(it) && is_news(it)).map(Into::into))
+                                .await?;
                         }
                     } else {
                         let (saved, _) = checkpoint::read(file, *which, self.measure, disk.clone())?;
-                        parts.extend(saved.edges().filter(|update| net.spares(update))).await?;
+                        names.turn_to(&*saved);
+                        let kept =
+                            |update| names.renumber(update).filter(|it| net.spares(it)).map(|it| names.named(it));
+                        parts.extend(saved.edges().filter(|update| update.op != Op::Name).filter_map(kept)).await?;
                     }
                 }
-                parts.extend(net.inserts().chain(net.capacities()).filter(is_news)).await?;
+                parts.extend(net.inserts().chain(net.capacities()).filter(is_news).map(|it| names.named(it))).await?;
                 heard_lanes.extend(self.measure.lanes_of(cell));
             }
         }

@@ -19,6 +19,7 @@ mod archive;
 mod check;
 mod checkpoints;
 mod claims;
+mod dictionary;
 mod graph;
 mod layouts;
 mod net;

@@ -14,9 +14,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
-use roundhouse_client::Graph;
+use roundhouse_client::{Graph, NamedUpdate};
 use roundhouse_environment::Host;
-use roundhouse_model::{Batch, LayoutId, Update};
+use roundhouse_model::{Batch, LayoutId};
 use roundhouse_protocol::{
     CloseForAll, GetGraph, GetPlacement, GetStatus, GraphEntry, HoldLog, LayoutPlacement, LogClient, MeasureStatus,
     Newest, Placement, Positions,
@@ -42,7 +42,7 @@ const WAIT_MS: u32 = 1_000;
 
 pub(crate) type Chosen<'a> = (LayoutId, &'a LayoutPlacement);
 /// What the cluster says of a graph, its claims, and its sources.
-type Described = (Contents, Vec<Update>, Positions);
+type Described = (Contents, Vec<NamedUpdate>, Positions);
 
 /// What a backup needs of a result's summary.
 struct Headline {
@@ -357,7 +357,7 @@ impl Source {
         chosen: Chosen<'_>,
         placement: &Placement,
         batch: Batch,
-    ) -> Result<(Batch, Contents, Vec<Update>)> {
+    ) -> Result<(Batch, Contents, Vec<NamedUpdate>)> {
         let graph = &chosen.1.graph;
         let Headline { batch, edges, graph_digest, claims } = match self.unconverted_result(chosen, placement)? {
             Some(last) if batch <= last.batch => last,

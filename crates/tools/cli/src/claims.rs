@@ -3,7 +3,7 @@
 use std::io::Write;
 
 use anyhow::{Context, Result, bail, ensure};
-use roundhouse_client::{At, Batch, Claim, ClaimOutcome, Client, Error, Graph, Lookup, Receipt};
+use roundhouse_client::{At, Batch, Body, Claim, ClaimOutcome, Client, Error, Graph, Id, Lookup, Receipt};
 
 use crate::connect::Connect;
 use crate::{doubt, write_json};
@@ -15,9 +15,9 @@ const SKIPPED_BATCHES_MAX: usize = 256;
 #[derive(clap::Args)]
 pub struct Booking {
     /// The left vertex, such as a load.
-    left: u64,
+    left: Id,
     /// The right vertex, such as a carrier.
-    right: u64,
+    right: Id,
     /// Any number that names the claimant.
     #[arg(long)]
     owner: u64,
@@ -55,7 +55,7 @@ impl MakeClaim {
             self.settle.map(|(name, seq, sent_at)| doubt::resume(&client, &name, seq, sent_at)).transpose()?;
         // A claim of a command that was killed must not land behind this one, nor behind a release.
         let mut producer = resumed.unwrap_or_else(|| client.producer()).taking_over();
-        let outcome = match producer.book(graph, Claim { left, right, owner }).await {
+        let outcome = match producer.book(graph, Claim { left: left.clone(), right: right.clone(), owner }).await {
             Err(error @ Error::Unavailable(_)) => {
                 let request = format!("{}:{}:{}", producer.name(), producer.next_seq(), doubt::sent_at(&producer));
                 bail!("the pair may be held. Before any release, run this again with --settle {request}: {error}")
@@ -83,11 +83,15 @@ impl Booking {
         let mut producer = client.producer().taking_over();
         // A killed command's claim may be saved in the release's own batch, and is then judged after it.
         let (receipt, shown) = loop {
-            let receipt = producer.send(graph, &[Claim { left, right, owner }.release()]).await?;
-            let shown = first_showing(&client.on(graph), left, receipt).await;
+            let release = Claim { left: left.clone(), right: right.clone(), owner }.named_release();
+            let receipt = producer.send_body(graph, Body::named(&[release])).await?;
+            let shown = first_showing(&client.with_ids().on(graph), &left, receipt).await;
             let (shown, is_first) =
                 shown.context("it is saved, but no result shows yet whether the claim has ended")?;
-            if (shown.right, shown.owner) != (Some(right), Some(owner)) {
+            // The command line has texts, of which a graph of numbers takes `040` for 40.
+            let is_it =
+                |id: &Id| *id == right || right.to_string().parse().is_ok_and(|number| *id == Id::Number(number));
+            if shown.owner != Some(owner) || !shown.right.as_ref().is_some_and(is_it) {
                 break (receipt, shown);
             }
             ensure!(is_first, "it is saved, but the pair is held, and it is too late to tell by which claim");
@@ -104,11 +108,11 @@ impl Booking {
 /// The partner of `left` in the first result that shows `receipt`. After that, an owner may have claimed it anew.
 ///
 /// If that result cannot be read, it is the newest's, and false.
-async fn first_showing(client: &Client, left: u64, receipt: Receipt) -> Result<(Lookup, bool), Error> {
-    let newest = client.left(left, At::showing(receipt)).await?;
+async fn first_showing(client: &Client<Id>, left: &Id, receipt: Receipt) -> Result<(Lookup<Id>, bool), Error> {
+    let newest = client.left(left.clone(), At::showing(receipt)).await?;
     let earlier = receipt.batch.0..newest.batch.0;
     for batch in earlier.clone().take(SKIPPED_BATCHES_MAX).filter(|_| newest.owner.is_some()) {
-        match client.left(left, At::Exactly(Batch(batch))).await {
+        match client.left(left.clone(), At::Exactly(Batch(batch))).await {
             Err(Error::Refused { status: 404, .. }) => {}
             Err(Error::Refused { status: 410, .. }) => return Ok((newest, false)),
             found => return Ok((found?, true)),

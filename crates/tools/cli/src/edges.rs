@@ -4,7 +4,7 @@ use std::io::{self, Write};
 
 use anyhow::Result;
 use indicatif::HumanCount;
-use roundhouse_client::{Alternative, At, Batch, Edge, Explanation, Graph, Holder, Vertex};
+use roundhouse_client::{Alternative, At, Batch, Edge, Explanation, Graph, Holder, Id, Vertex, VertexId};
 
 use crate::connect::Connect;
 use crate::write_json;
@@ -18,13 +18,13 @@ pub struct ShowEdges {
     graph: Option<Graph>,
     /// A left vertex of a matching's graph.
     #[arg(long, value_name = "ID", group = "whose")]
-    left: Option<u64>,
+    left: Option<Id>,
     /// A right vertex of a matching's graph.
     #[arg(long, value_name = "ID", group = "whose")]
-    right: Option<u64>,
+    right: Option<Id>,
     /// A vertex of a graph without sides.
     #[arg(long, value_name = "ID", group = "whose")]
-    vertex: Option<u64>,
+    vertex: Option<Id>,
     /// In a directed graph, lists the edges that reach the vertex, and not those that leave it.
     #[arg(long, conflicts_with_all = ["left", "right"])]
     incoming: bool,
@@ -47,7 +47,7 @@ impl ShowEdges {
         let vertex = vertex
             .or(self.vertex.map(if self.incoming { Vertex::Dst } else { Vertex::Src }))
             .expect("one of them is required");
-        let client = self.graph.into_iter().fold(self.connect.client()?, |client, graph| client.on(graph));
+        let client = self.graph.into_iter().fold(self.connect.client()?.with_ids(), |client, graph| client.on(graph));
         let found = client.edges(vertex, self.limit, self.min_batch.map(Batch).map_or(At::Latest, At::AtLeast)).await?;
         if self.json {
             return Ok(write_json(out, &found)?);
@@ -55,14 +55,17 @@ impl ShowEdges {
         let [listed, degree] = [found.edges.len() as u64, found.degree].map(HumanCount);
         remark!("Batch {}: {listed} of its {degree} edges.", found.batch);
         writeln!(out, "src,dst,weight")?;
-        Ok(found.edges.iter().try_for_each(|Edge { src, dst, weight }| writeln!(out, "{src},{dst},{weight}"))?)
+        Ok(found
+            .edges
+            .iter()
+            .try_for_each(|Edge { src, dst, weight }| writeln!(out, "{},{},{weight}", src.to_csv(), dst.to_csv()))?)
     }
 }
 
 /// Lists the options of a vertex, which `is_left` or right.
 pub fn describe_options(
     out: &mut impl Write,
-    explanation: &Explanation,
+    explanation: &Explanation<Id>,
     is_left: bool,
     has_costs: bool,
 ) -> io::Result<()> {
@@ -74,11 +77,11 @@ pub fn describe_options(
     let (best, noun) = if has_costs { ("cheapest", "cost") } else { ("heaviest", "weight") };
     writeln!(out, "It has {} edges{capacity}. The {best}:\n", HumanCount(*degree))?;
     let (own_side, other_side) = if is_left { ("left", "right") } else { ("right", "left") };
-    let other = |option: &Alternative| if is_left { option.right } else { option.left };
-    let width = options.iter().map(|option| other(option).to_string().len()).fold(other_side.len(), usize::max);
+    let other = |option: &Alternative<Id>| if is_left { &option.right } else { &option.left }.to_string();
+    let width = options.iter().map(|option| other(option).chars().count()).fold(other_side.len(), usize::max);
     writeln!(out, "  {other_side:>width$}  {noun:>10}       price  held by")?;
     for option in options {
-        let holder = |&Holder { left, right, owner, .. }: &Holder| {
+        let holder = |Holder { left, right, owner, .. }: &Holder<Id>| {
             let claim = owner.map(|owner| format!(" (claimed by {owner})")).unwrap_or_default();
             format!("{own_side} {}{claim}", if is_left { left } else { right })
         };
@@ -87,7 +90,7 @@ pub fn describe_options(
         notes.extend(option.held_by_more.then(|| "and more".into()));
         notes.extend(option.capacity.filter(|&it| it != 1).map(|it| format!("of a capacity of {it}")));
         let price = option.price.map_or("?".into(), |price| format!("{price:.2}"));
-        writeln!(out, "  {:width$}  {:10}  {price:>10}  {}", other(option), option.weight, notes.join(", "))?;
+        writeln!(out, "  {:>width$}  {:10}  {price:>10}  {}", other(option), option.weight, notes.join(", "))?;
     }
     Ok(())
 }

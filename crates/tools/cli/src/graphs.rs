@@ -4,7 +4,7 @@ use std::io::Write;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use roundhouse_client::{Decimal, Definition, Graph, Listed, Objective};
+use roundhouse_client::{Decimal, Definition, Graph, Ids, Listed, Objective};
 
 use crate::connect::Connect;
 use crate::write_json;
@@ -32,11 +32,12 @@ impl ListGraphs {
             let costs = definition.unmatched_cost.map(|cost| format!("costs, unmatched {cost}"));
             let switch = definition.switch_cost.map(|cost| format!(", switch cost {cost}")).unwrap_or_default();
             let quota = max_bytes.map_or("none".into(), |bytes| ByteSize(bytes).to_string());
+            let ids = if definition.ids == Ids::Text { ", text ids" } else { "" };
             let note = if directed { ", directed" } else { "" };
             let places = decimals.map(|places| format!(", with {places} decimals")).unwrap_or_default();
             writeln!(
                 out,
-                "{name:width$}  {measure:12}  {quota:9}  {}{places}{switch}{note}",
+                "{name:width$}  {measure:12}  {quota:9}  {}{places}{switch}{note}{ids}",
                 costs.as_deref().unwrap_or(if weighted { "yes" } else { "no" })
             )?;
         }
@@ -93,6 +94,9 @@ impl CreateGraph {
 /// The further flags that define a graph.
 #[derive(Clone, Copy, clap::Args)]
 pub struct Settings {
+    /// What a new graph's vertices are: number, or text of up to 128 bytes. [default: number, unless `load` finds other ids]
+    #[arg(long, value_parser = ids)]
+    pub ids: Option<Ids>,
     /// What a new matching strives for: max_weight, or min_cost, with which an edge's weight is its cost. [default: max_weight]
     #[arg(long, value_parser = objective)]
     objective: Option<Objective>,
@@ -116,6 +120,10 @@ fn objective(text: &str) -> Result<Objective> {
     Ok(serde_json::from_value(text.replace('-', "_").into())?)
 }
 
+fn ids(text: &str) -> Result<Ids> {
+    Ok(serde_json::from_value(text.into())?)
+}
+
 fn amount(text: &str) -> Result<Decimal> {
     Decimal::parse(text.as_bytes()).context("it is a number such as 12.5, without a sign")
 }
@@ -130,6 +138,7 @@ impl Settings {
         );
         Definition {
             decimals,
+            ids: self.ids.unwrap_or_default(),
             objective,
             unmatched_cost: self.unmatched_cost,
             switch_cost: self.switch_cost,

@@ -5,8 +5,8 @@ use std::io::{self, Write};
 use anyhow::Result;
 use indicatif::HumanCount;
 use roundhouse_client::{
-    At, Batch, Betweenness, Claim, Client, EdgeScore, Explanation, Graph, Lookup, Matching, Objective, Pair, Rows,
-    Score, VertexScore,
+    At, Batch, Betweenness, Claim, Client, EdgeScore, Explanation, Graph, Id, Lookup, Matching, Objective, Pair, Rows,
+    Score, VertexId, VertexScore,
 };
 use serde_json::json;
 
@@ -44,10 +44,10 @@ pub struct ShowMatching {
     graph: Graph,
     /// Prints the partner of this left vertex.
     #[arg(long, value_name = "ID", groups = ["part", "vertex"])]
-    left: Option<u64>,
+    left: Option<Id>,
     /// Prints the partners of this right vertex.
     #[arg(long, value_name = "ID", groups = ["part", "vertex"])]
-    right: Option<u64>,
+    right: Option<Id>,
     /// Adds that vertex's heaviest edges, and who holds their other ends.
     #[arg(long, requires = "vertex", conflicts_with = "batch")]
     explain: bool,
@@ -71,8 +71,8 @@ pub struct ShowMatching {
 
 impl ShowMatching {
     pub async fn run(self, out: &mut impl Write) -> Result<()> {
-        let (client, at) = (self.connect.client()?.on(self.graph), self.which.at());
-        let lookup = match (self.left, self.right) {
+        let (client, at) = (self.connect.client()?.with_ids::<Id>().on(self.graph), self.which.at());
+        let lookup = match (self.left.clone(), self.right.clone()) {
             (Some(left), _) if self.explain => {
                 return self.explain(out, &client, client.explain_left(left, at).await?).await;
             }
@@ -103,11 +103,11 @@ impl ShowMatching {
         Ok(write_json(out, &answer)?)
     }
 
-    async fn has_costs(&self, client: &Client) -> Result<bool> {
+    async fn has_costs(&self, client: &Client<Id>) -> Result<bool> {
         Ok(client.definition(self.graph).await?.is_some_and(|it| it.objective == Objective::MinCost))
     }
 
-    async fn explain(&self, out: &mut impl Write, client: &Client, explanation: Explanation) -> Result<()> {
+    async fn explain(&self, out: &mut impl Write, client: &Client<Id>, explanation: Explanation<Id>) -> Result<()> {
         if self.json {
             return Ok(write_json(out, &explanation)?);
         }
@@ -116,7 +116,7 @@ impl ShowMatching {
         Ok(describe_options(out, &explanation, self.left.is_some(), has_costs)?)
     }
 
-    async fn list(&self, out: &mut impl Write, mut rows: Rows<Pair>) -> Result<()> {
+    async fn list(&self, out: &mut impl Write, mut rows: Rows<Pair<Id>>) -> Result<()> {
         let batch = rows.batch();
         if !self.json {
             remark!("Batch {batch}:");
@@ -125,23 +125,27 @@ impl ShowMatching {
         while let Some(pairs) = rows.next().await? {
             for (left, right) in pairs {
                 if self.json {
-                    write_json(out, &Lookup { batch, left: Some(left), right: Some(right), ..Lookup::default() })?;
+                    write_json(out, &json!({ "batch": batch, "left": left, "right": right }))?;
                 } else {
-                    writeln!(out, "{left},{right}")?;
+                    writeln!(out, "{},{}", left.to_csv(), right.to_csv())?;
                 }
             }
         }
         Ok(())
     }
 
-    async fn list_claims(&self, out: &mut impl Write, mut rows: Rows<Claim>) -> Result<()> {
+    async fn list_claims(&self, out: &mut impl Write, mut rows: Rows<Claim<Id>>) -> Result<()> {
         if !self.json {
             remark!("Batch {}:", rows.batch());
             writeln!(out, "left,right,owner")?;
         }
         while let Some(claims) = rows.next().await? {
-            for claim @ Claim { left, right, owner } in claims {
-                if self.json { write_json(out, &claim) } else { writeln!(out, "{left},{right},{owner}") }?;
+            for claim @ Claim { left, right, owner } in &claims {
+                if self.json {
+                    write_json(out, claim)
+                } else {
+                    writeln!(out, "{},{},{owner}", left.to_csv(), right.to_csv())
+                }?;
             }
         }
         Ok(())
@@ -172,7 +176,7 @@ pub fn write_summary(out: &mut impl Write, matching: &Matching, json: bool) -> i
 
 fn describe_lookup(
     out: &mut impl Write,
-    Lookup { batch, left, right, weight, owner, lefts }: Lookup,
+    Lookup { batch, left, right, weight, owner, lefts }: Lookup<Id>,
     has_costs: bool,
 ) -> io::Result<()> {
     let noun = if has_costs { "cost" } else { "weight" };
@@ -184,12 +188,12 @@ fn describe_lookup(
             writeln!(
                 out,
                 "right {right} is matched with lefts {}.",
-                Vec::from_iter(lefts.iter().map(u64::to_string)).join(", ")
+                Vec::from_iter(lefts.iter().map(Id::to_string)).join(", ")
             )
         }
         (Some(left), Some(right)) => writeln!(out, "left {left} is matched with right {right}{weight}.{owner}"),
         (Some(left), None) => writeln!(out, "left {left} is unmatched."),
-        (None, right) => writeln!(out, "right {} is unmatched.", right.unwrap_or_default()),
+        (None, right) => writeln!(out, "right {} is unmatched.", right.map(|id| id.to_string()).unwrap_or_default()),
     }
 }
 
@@ -207,7 +211,7 @@ pub struct ShowTop {
     edges: bool,
     /// Prints this vertex's score, whatever its rank.
     #[arg(long, value_name = "ID", conflicts_with_all = ["k", "edges"])]
-    vertex: Option<u64>,
+    vertex: Option<Id>,
     #[command(flatten)]
     which: Which,
     /// Prints JSON.
@@ -219,23 +223,25 @@ pub struct ShowTop {
 
 impl ShowTop {
     pub async fn run(self, out: &mut impl Write) -> Result<()> {
-        let (client, at) = (self.connect.client()?.on(self.graph), self.which.at());
+        let (client, at) = (self.connect.client()?.with_ids::<Id>().on(self.graph), self.which.at());
         if let Some(vertex) = self.vertex {
-            let found @ VertexScore { batch, score, error_bound, .. } = client.score(vertex, at).await?;
+            let found = client.score(vertex, at).await?;
+            let VertexScore { batch, ref vertex, score, error_bound } = found;
             let within = if error_bound > 0.0 { format!(", give or take {error_bound:.6}") } else { String::new() };
             let words = format!("Batch {batch}: vertex {vertex} has a betweenness of {score:.6}{within}.");
             return Ok(if self.json { write_json(out, &found) } else { writeln!(out, "{words}") }?);
         }
         if self.edges {
             let result = client.edge_betweenness(self.k, at).await?;
-            let row = |edge: &EdgeScore| ([edge.src, edge.dst], edge.score);
+            let row = |edge: &EdgeScore<Id>| ([edge.src.clone(), edge.dst.clone()], edge.score);
             return Ok(if self.json {
                 write_json(out, &result)
             } else {
                 describe_top(out, &result, ["src", "dst"], row)
             }?);
         }
-        let (result, row) = (client.betweenness(self.k, at).await?, |each: &Score| ([each.vertex], each.score));
+        let (result, row) =
+            (client.betweenness(self.k, at).await?, |each: &Score<Id>| ([each.vertex.clone()], each.score));
         Ok(if self.json { write_json(out, &result) } else { describe_top(out, &result, ["vertex"], row) }?)
     }
 }
@@ -245,7 +251,7 @@ fn describe_top<T, const IDS: usize>(
     out: &mut impl Write,
     result: &Betweenness<T>,
     titles: [&str; IDS],
-    row: impl Fn(&T) -> ([u64; IDS], f64),
+    row: impl Fn(&T) -> ([Id; IDS], f64),
 ) -> io::Result<()> {
     let Betweenness { batch, vertices, edges, error_bound, confidence, top, .. } = result;
     write!(out, "Batch {batch}: {} vertices and {} edges. ", HumanCount(*vertices), HumanCount(*edges))?;
@@ -260,10 +266,10 @@ fn describe_top<T, const IDS: usize>(
             "Warning: this ranking is rough, as that is over half of the best score. `roundhouse status` says what would help."
         )?;
     }
-    let lengths = top.iter().flat_map(|each| row(each).0).map(|id| id.to_string().len());
+    let lengths = top.iter().flat_map(|each| row(each).0).map(|id| id.to_string().chars().count());
     let width = lengths.chain(titles.map(str::len)).max().unwrap_or(0);
     writeln!(out, "\n rank  {}  betweenness", titles.map(|title| format!("{title:>width$}")).join("  "))?;
     (1..).zip(top.iter().map(row)).try_for_each(|(rank, (ids, score))| {
-        writeln!(out, "{rank:5}  {}  {score:11.6}", ids.map(|id| format!("{id:width$}")).join("  "))
+        writeln!(out, "{rank:5}  {}  {score:11.6}", ids.map(|id| format!("{id:>width$}")).join("  "))
     })
 }

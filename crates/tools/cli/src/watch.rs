@@ -8,7 +8,9 @@ use std::io::Write;
 use std::time::Duration;
 
 use anyhow::Result;
-use roundhouse_client::{At, Batch, Change, Client, Error, Graph, Matching, Pair, Vertex, VertexNews, digest_after};
+use roundhouse_client::{
+    At, Batch, Change, Client, Error, Graph, Id, Matching, Pair, Vertex, VertexId, VertexNews, digest_after,
+};
 use serde::Serialize;
 
 use crate::connect::Connect;
@@ -29,10 +31,10 @@ pub struct Watch {
     changes: bool,
     /// Prints only the pairs of this left vertex, whenever they change.
     #[arg(long, value_name = "ID", conflicts_with_all = ["right", "every"])]
-    left: Option<u64>,
+    left: Option<Id>,
     /// The same for a right vertex.
     #[arg(long, value_name = "ID", conflicts_with = "every")]
-    right: Option<u64>,
+    right: Option<Id>,
     /// How often to look for a newer result.
     #[arg(long, default_value = "1s", value_parser = humantime::parse_duration)]
     every: Duration,
@@ -59,12 +61,12 @@ struct News {
 struct Difference {
     /// Whether it starts from no pairs, and not from the last result printed.
     snapshot: bool,
-    removed: Vec<Pair>,
-    added: Vec<Pair>,
+    removed: Vec<Pair<Id>>,
+    added: Vec<Pair<Id>>,
 }
 
 impl Difference {
-    fn of(snapshot: bool, changes: Vec<Change>) -> Self {
+    fn of(snapshot: bool, changes: Vec<Change<Pair<Id>>>) -> Self {
         let mut difference = Self { snapshot, ..Self::default() };
         for change in changes {
             match change {
@@ -78,8 +80,8 @@ impl Difference {
 
 impl Watch {
     pub async fn run(self, out: &mut impl Write) -> Result<()> {
-        let (client, mut shown, mut count) = (self.connect.client()?.on(self.graph), None, 0);
-        if let Some(vertex) = self.left.map(Vertex::Left).or(self.right.map(Vertex::Right)) {
+        let (client, mut shown, mut count) = (self.connect.client()?.with_ids().on(self.graph), None, 0);
+        if let Some(vertex) = self.left.clone().map(Vertex::Left).or(self.right.clone().map(Vertex::Right)) {
             return self.follow(&client, vertex, out).await;
         }
         while self.count != Some(count) {
@@ -101,7 +103,7 @@ impl Watch {
         Ok(())
     }
 
-    async fn follow(&self, client: &Client, vertex: Vertex, out: &mut impl Write) -> Result<()> {
+    async fn follow(&self, client: &Client<Id>, vertex: Vertex<Id>, out: &mut impl Write) -> Result<()> {
         let (mut follower, mut count) = (client.follow(vertex)?, 0);
         while self.count != Some(count) {
             match follower.next().await {
@@ -117,7 +119,7 @@ impl Watch {
         Ok(())
     }
 
-    async fn look(&self, client: &Client, shown: Option<Shown>) -> Result<Option<News>, Error> {
+    async fn look(&self, client: &Client<Id>, shown: Option<Shown>) -> Result<Option<News>, Error> {
         let summary = client.matching(At::Latest).await?;
         if Some((summary.batch, summary.matching_digest)) == shown {
             return Ok(None);
@@ -140,7 +142,9 @@ impl Watch {
                 writeln!(out, "  All its pairs:")?;
             }
             for (sign, pairs) in [('-', removed), ('+', added)] {
-                pairs.iter().try_for_each(|(left, right)| writeln!(out, "  {sign} {left},{right}"))?;
+                pairs
+                    .iter()
+                    .try_for_each(|(left, right)| writeln!(out, "  {sign} {},{}", left.to_csv(), right.to_csv()))?;
             }
         }
         out.flush()
@@ -150,10 +154,10 @@ impl Watch {
 /// What leads from the pairs that were `shown` to those of `to`: their changes, or else a snapshot.
 ///
 /// `None` if neither does, because the graph has just been replaced by another that has a batch of the same number.
-async fn difference(client: &Client, shown: Option<Shown>, to: &Matching) -> Result<Option<Difference>, Error> {
+async fn difference(client: &Client<Id>, shown: Option<Shown>, to: &Matching) -> Result<Option<Difference>, Error> {
     if let Some((from, digest)) = shown {
         match client.all_changes(from, At::Exactly(to.batch)).await {
-            Ok((_, changes)) if digest_after(digest, changes.iter().copied()) == to.matching_digest => {
+            Ok((_, changes)) if digest_after(digest, changes.iter().cloned()) == to.matching_digest => {
                 return Ok(Some(Difference::of(false, changes)));
             }
             Ok(_) | Err(Error::Refused { status: 404 | 410, .. }) => {}
@@ -161,6 +165,6 @@ async fn difference(client: &Client, shown: Option<Shown>, to: &Matching) -> Res
         }
     }
     let (_, added) = client.all_pairs(At::Exactly(to.batch)).await?;
-    let is_right = digest_after(0, added.iter().copied().map(Change::Added)) == to.matching_digest;
+    let is_right = digest_after(0, added.iter().cloned().map(Change::Added)) == to.matching_digest;
     Ok(is_right.then_some(Difference { snapshot: true, removed: Vec::new(), added }))
 }

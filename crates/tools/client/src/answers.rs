@@ -3,6 +3,8 @@
 use roundhouse_model::{Batch, Decimal, NodeId, mix};
 use serde::{Deserialize, Serialize};
 
+use crate::VertexId;
+
 /// Proof that a request is saved. Receipts sort in the order in which their requests apply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Receipt {
@@ -55,7 +57,7 @@ pub struct Matching {
 }
 
 /// A matched (left, right).
-pub type Pair = (u64, u64);
+pub type Pair<I = u64> = (I, I);
 
 /// One difference between two matchings, or between their claims.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -68,13 +70,13 @@ pub enum Change<T = Pair> {
 
 /// One vertex and its partners.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Lookup {
+pub struct Lookup<I = u64> {
     /// The batch that answered.
     pub batch: Batch,
     /// The left vertex; none if a right one was asked about and is unmatched.
-    pub left: Option<u64>,
+    pub left: Option<I>,
     /// The right vertex; none if a left one was asked about and is unmatched.
-    pub right: Option<u64>,
+    pub right: Option<I>,
     /// The pair's weight, if a left vertex was asked about and is matched.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub weight: Option<Decimal>,
@@ -82,8 +84,8 @@ pub struct Lookup {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub owner: Option<u64>,
     /// If a right vertex was asked about: its partners by ascending id, up to 10,000. `left` is the first.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub lefts: Vec<u64>,
+    #[serde(default = "Vec::new", skip_serializing_if = "Vec::is_empty")]
+    pub lefts: Vec<I>,
 }
 
 /// The most central vertices of a graph.
@@ -118,31 +120,31 @@ pub struct Betweenness<T = Score> {
 
 /// One vertex's betweenness.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Score {
+pub struct Score<I = u64> {
     /// Its id.
-    pub vertex: u64,
+    pub vertex: I,
     /// The share of shortest paths that pass through it.
     pub score: f64,
 }
 
 /// One edge's betweenness.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct EdgeScore {
+pub struct EdgeScore<I = u64> {
     /// Where it starts, or in an undirected graph its lesser end.
-    pub src: u64,
+    pub src: I,
     /// Its other end.
-    pub dst: u64,
+    pub dst: I,
     /// The share of shortest paths that use it.
     pub score: f64,
 }
 
 /// One vertex's betweenness at one batch.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct VertexScore {
+pub struct VertexScore<I = u64> {
     /// The last batch that it reflects.
     pub batch: Batch,
     /// Its id.
-    pub vertex: u64,
+    pub vertex: I,
     /// The share of shortest paths that pass through it. It is 0 for an unknown vertex.
     pub score: f64,
     /// How far from the truth that may be.
@@ -209,8 +211,8 @@ mod hex {
 
 /// The contract's digest of a matching, after `changes`. It shows whether they are changes of that matching, and not of another
 /// graph that has had the same name and batch.
-pub fn digest_after(digest: u64, changes: impl IntoIterator<Item = Change>) -> u64 {
-    let term = |(left, right): Pair| mix(mix(left).wrapping_add(right));
+pub fn digest_after<I: VertexId>(digest: u64, changes: impl IntoIterator<Item = Change<Pair<I>>>) -> u64 {
+    let term = |(left, right): Pair<I>| mix(mix(left.digest_id()).wrapping_add(right.digest_id()));
     changes.into_iter().fold(digest, |digest, change| match change {
         Change::Removed(pair) => digest.wrapping_sub(term(pair)),
         Change::Added(pair) => digest.wrapping_add(term(pair)),

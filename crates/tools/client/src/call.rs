@@ -21,7 +21,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout_at};
 
 use crate::error::with_causes;
-use crate::{Client, Error};
+use crate::{Client, Error, VertexId};
 
 /// To start one more, the oldest is dropped, and its outcome stays unknown.
 const ATTEMPTS_IN_FLIGHT_MAX: usize = 3;
@@ -170,7 +170,7 @@ struct Attempt<'a, T> {
     outcome: BoxFuture<'a, Result<T, Setback>>,
 }
 
-impl Client {
+impl<I: VertexId> Client<I> {
     pub(crate) async fn json<T: DeserializeOwned>(&self, call: Call) -> Result<T, Error> {
         let body = self.call(&call, Response::bytes).await?;
         serde_json::from_slice(&body).map_err(|error| Error::BadAnswer(error.to_string()))

@@ -5,18 +5,18 @@ use roundhouse_model::{Batch, Update};
 use serde::{Deserialize, Serialize};
 
 use crate::producer::Post;
-use crate::{Error, Graph, Pair, Producer, Receipt, Row};
+use crate::{Error, Graph, Ids, NamedUpdate, Pair, Producer, Receipt, Row, VertexId};
 
 /// How often [`Producer::book`] is judged at most. Each time, an earlier claim on the same vertex has had its turn.
 const BOOKING_ATTEMPTS_MAX: usize = 20;
 
 /// A pair, and who holds it or wants to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct Claim {
+pub struct Claim<I = u64> {
     /// The left vertex, such as a load.
-    pub left: u64,
+    pub left: I,
     /// The right vertex, such as a carrier.
-    pub right: u64,
+    pub right: I,
     /// Any number that names the claimant.
     pub owner: u64,
 }
@@ -34,11 +34,18 @@ impl Claim {
     }
 }
 
-impl Row for Claim {
-    fn parse(line: &str) -> Option<Self> {
-        let (left, rest) = line.split_once(',')?;
-        let (right, owner) = Pair::parse(rest)?;
-        Some(Self { left: left.parse().ok()?, right, owner })
+impl<I: VertexId> Claim<I> {
+    /// As [`Claim::release`], whatever its ids are.
+    pub fn named_release(&self) -> NamedUpdate {
+        NamedUpdate::new(Update::release(0, 0, self.owner), &self.left.to_string(), &self.right.to_string())
+    }
+}
+
+impl<I: VertexId> Row for Claim<I> {
+    fn parse(line: &str, ids: Ids) -> Option<Self> {
+        let (pair, owner) = line.rsplit_once(',')?;
+        let (left, right) = Pair::parse(pair, ids)?;
+        Some(Self { left, right, owner: owner.parse().ok()? })
     }
 }
 
@@ -76,7 +83,7 @@ impl Producer {
     ///
     /// After [`Error::Unavailable`], or if the future is dropped, the pair may be held. Make the same claim again to learn
     /// whether it is: that is a repeat, and is not judged twice.
-    pub async fn claim(&mut self, graph: Graph, claim: Claim) -> Result<ClaimOutcome, Error> {
+    pub async fn claim<I: VertexId>(&mut self, graph: Graph, claim: Claim<I>) -> Result<ClaimOutcome, Error> {
         let body = serde_json::to_vec(&claim).expect("a claim is plain data").into();
         let mut post = Post::new(graph, "matching/claims", body);
         post.is_slow = true;
@@ -87,9 +94,9 @@ impl Producer {
     }
 
     /// As [`Self::claim`], but it tries again for as long as the claim is only [contended](Reason::Contended).
-    pub async fn book(&mut self, graph: Graph, claim: Claim) -> Result<ClaimOutcome, Error> {
+    pub async fn book<I: VertexId>(&mut self, graph: Graph, claim: Claim<I>) -> Result<ClaimOutcome, Error> {
         for _ in 1..BOOKING_ATTEMPTS_MAX {
-            let outcome = self.claim(graph, claim).await?;
+            let outcome = self.claim(graph, claim.clone()).await?;
             if outcome.reason != Some(Reason::Contended) {
                 return Ok(outcome);
             }
@@ -97,9 +104,10 @@ impl Producer {
         self.claim(graph, claim).await
     }
 
-    /// Saves up to [`Claim::IMPORTED_MAX`] claims. The result that shows the receipt says which of them were granted.
-    pub async fn import_claims(&mut self, graph: Graph, claims: &[Claim]) -> Result<Receipt, Error> {
-        let lines = claims.iter().map(|Claim { left, right, owner }| format!("{left},{right},{owner}\n"));
+    /// Saves up to [`Claim::IMPORTED_MAX`] claims, in 32 KiB. The result that shows the receipt says which of them were granted.
+    pub async fn import_claims<I: VertexId>(&mut self, graph: Graph, claims: &[Claim<I>]) -> Result<Receipt, Error> {
+        let lines =
+            claims.iter().map(|Claim { left, right, owner }| format!("{},{},{owner}\n", left.to_csv(), right.to_csv()));
         self.begin(Post::new(graph, "matching/claims/import", Bytes::from(String::from_iter(lines)))).await
     }
 }

@@ -1,6 +1,7 @@
 //! The connection to a cluster, and its settings.
 
 use std::collections::BTreeMap;
+use std::marker::PhantomData;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
@@ -12,7 +13,7 @@ use serde::Deserialize;
 use crate::call::{Call, Repeat};
 use crate::rotation::Rotation;
 use crate::seen::Seen;
-use crate::{Access, Error, Graph, Member, Status};
+use crate::{Access, Error, Graph, Member, Status, VertexId};
 
 /// How long a client waits, and whom it asks.
 #[derive(Clone, Debug)]
@@ -44,12 +45,15 @@ impl Default for Options {
 }
 
 /// A handle on a cluster. Its clones share their connections, and what they have learned about the gateways.
+///
+/// It reads vertices as `I`: see [`Client::with_ids`].
 #[derive(Clone)]
-pub struct Client {
+pub struct Client<I = u64> {
     pub(crate) shared: Arc<Shared>,
     pub(crate) options: Options,
     /// The graph that it reads, if it has been told.
     pub(crate) graph: Option<Graph>,
+    ids: PhantomData<fn() -> I>,
 }
 
 pub(crate) struct Shared {
@@ -94,7 +98,20 @@ impl Client {
             ticket: 0.into(),
             seen: Default::default(),
         };
-        Ok(Self { shared: Arc::new(shared), options: Options::default(), graph: None })
+        Ok(Self { shared: Arc::new(shared), options: Options::default(), graph: None, ids: PhantomData })
+    }
+}
+
+impl<I: VertexId> Client<I> {
+    /// The same client, for which vertices are of another type: `String` for graphs with text ids, or [`Id`](crate::Id) for any.
+    pub fn with_ids<J: VertexId>(&self) -> Client<J> {
+        Client { shared: self.shared.clone(), options: self.options.clone(), graph: self.graph, ids: PhantomData }
+    }
+
+    /// The same client, whose reads are of `graph`. Without this, they are of `compat` or of `routes`.
+    #[must_use]
+    pub fn on(&self, graph: Graph) -> Self {
+        Self { graph: Some(graph), ..self.clone() }
     }
 
     /// The same client with other settings.

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::call::{Call, Repeat};
 use crate::graphs::unless_missing;
-use crate::{Client, Definition, Error, Graph};
+use crate::{Client, Definition, Error, Graph, VertexId};
 
 /// A graph that can be brought back.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,7 +24,7 @@ pub struct DroppedGraph {
     pub age_ms: u64,
 }
 
-impl Client {
+impl<I: VertexId> Client<I> {
     /// The dropped graphs that are kept, the last dropped first.
     pub async fn dropped_graphs(&self) -> Result<Vec<DroppedGraph>, Error> {
         #[derive(Deserialize)]

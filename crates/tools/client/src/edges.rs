@@ -3,51 +3,52 @@
 use roundhouse_model::Batch;
 use serde::{Deserialize, Serialize};
 
-use crate::{At, Client, Decimal, Error, Graph, Lookup};
+use crate::ids::encoded;
+use crate::{At, Client, Decimal, Error, Graph, Lookup, VertexId};
 
 /// A vertex of any graph.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Vertex {
+pub enum Vertex<I = u64> {
     /// On the left of a matching's graph, such as a load.
-    Left(u64),
+    Left(I),
     /// On its right, such as a carrier.
-    Right(u64),
+    Right(I),
     /// Of an undirected graph.
-    Undirected(u64),
+    Undirected(I),
     /// Of a directed graph, for the edges that leave it.
-    Src(u64),
+    Src(I),
     /// Of a directed graph, for the edges that reach it.
-    Dst(u64),
+    Dst(I),
 }
 
 /// One vertex's edges.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Edges {
+pub struct Edges<I = u64> {
     /// They are exactly as of this batch.
     pub batch: Batch,
     /// How many it has, listed or not.
     pub degree: u64,
     /// The heaviest first, and equal ones by the other end's ascending id.
-    pub edges: Vec<Edge>,
+    pub edges: Vec<Edge<I>>,
 }
 
 /// One edge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Edge {
+pub struct Edge<I = u64> {
     /// Its left end, or where it starts, or in an undirected graph the vertex that was asked about.
-    pub src: u64,
+    pub src: I,
     /// Its other end.
-    pub dst: u64,
+    pub dst: I,
     /// 1 in a graph without weights.
     pub weight: Decimal,
 }
 
 /// A vertex's partner, and what else it could have. Prices and capacities may be a little newer than the batch.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Explanation {
+pub struct Explanation<I = u64> {
     /// The vertex and its partner.
     #[serde(flatten)]
-    pub lookup: Lookup,
+    pub lookup: Lookup<I>,
     /// Whether it has any edge.
     pub known: bool,
     /// How many.
@@ -57,16 +58,16 @@ pub struct Explanation {
     /// How many pairs it may be in.
     pub capacity: Option<u32>,
     /// Its heaviest few edges.
-    pub options: Vec<Alternative>,
+    pub options: Vec<Alternative<I>>,
 }
 
 /// One edge of a vertex, and the state of its other end.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Alternative {
+pub struct Alternative<I = u64> {
     /// The edge's left end.
-    pub left: u64,
+    pub left: I,
     /// Its right end.
-    pub right: u64,
+    pub right: I,
     /// Its weight.
     pub weight: Decimal,
     /// The other end's price: the matching's running estimate of what it is worth.
@@ -74,43 +75,43 @@ pub struct Alternative {
     /// How many pairs the other end may be in.
     pub capacity: Option<u32>,
     /// The first few pairs that the other end is in.
-    pub held_by: Vec<Holder>,
+    pub held_by: Vec<Holder<I>>,
     /// Whether it is in more than those.
     pub held_by_more: bool,
 }
 
 /// A pair of the matching.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Holder {
+pub struct Holder<I = u64> {
     /// Its left end.
-    pub left: u64,
+    pub left: I,
     /// Its right end.
-    pub right: u64,
+    pub right: I,
     /// Whether it is claimed, and so gives way to no other.
     pub claimed: bool,
     /// By whom.
     pub owner: Option<u64>,
 }
 
-impl Client {
+impl<I: VertexId> Client<I> {
     /// Up to `limit` of a vertex's edges, which is at most 10,000.
-    pub async fn edges(&self, vertex: Vertex, limit: usize, at: At) -> Result<Edges, Error> {
+    pub async fn edges(&self, vertex: Vertex<I>, limit: usize, at: At) -> Result<Edges<I>, Error> {
         let (usual, name, id) = match vertex {
             Vertex::Left(id) => (Graph::Compat, "left", id),
             Vertex::Right(id) => (Graph::Compat, "right", id),
             Vertex::Undirected(id) | Vertex::Src(id) => (Graph::Routes, "vertex", id),
             Vertex::Dst(id) => (Graph::Routes, "incoming=true&vertex", id),
         };
-        self.read(usual, &format!("edges?{name}={id}&limit={limit}&"), at).await
+        self.read(usual, &format!("edges?{name}={}&limit={limit}&", encoded(&id)), at).await
     }
 
     /// As [`Self::left`], with the vertex's best edges and who holds their other ends.
-    pub async fn explain_left(&self, id: u64, at: At) -> Result<Explanation, Error> {
-        self.read(Graph::Compat, &format!("matching/left/{id}?explain=true&"), at).await
+    pub async fn explain_left(&self, id: I, at: At) -> Result<Explanation<I>, Error> {
+        self.read(Graph::Compat, &format!("matching/left/{}?explain=true&", encoded(&id)), at).await
     }
 
     /// The same for a right vertex.
-    pub async fn explain_right(&self, id: u64, at: At) -> Result<Explanation, Error> {
-        self.read(Graph::Compat, &format!("matching/right/{id}?explain=true&"), at).await
+    pub async fn explain_right(&self, id: I, at: At) -> Result<Explanation<I>, Error> {
+        self.read(Graph::Compat, &format!("matching/right/{}?explain=true&", encoded(&id)), at).await
     }
 }

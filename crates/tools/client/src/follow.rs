@@ -6,7 +6,8 @@ use std::time::Duration;
 use roundhouse_model::Batch;
 
 use crate::call::Call;
-use crate::{At, Change, Claim, Client, Error, Graph, Matching, Row, Rows, Vertex};
+use crate::ids::encoded;
+use crate::{At, Change, Claim, Client, Error, Graph, Ids, Matching, Pair, Row, Rows, Vertex, VertexId};
 
 /// A gateway says something at least every ten seconds.
 const SILENCE_MAX: Duration = Duration::from_secs(15);
@@ -14,56 +15,58 @@ const RESUME_PAUSE_MS_MAX: u64 = 200;
 
 /// What one batch has changed for a vertex. Removals come first.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct VertexNews {
+pub struct VertexNews<I = u64> {
     /// The whole matching's summary at that batch.
     pub summary: Matching,
     /// Whether the changes start from no pairs and no claims, and not from the news before.
     pub is_snapshot: bool,
     /// The changes of its pairs.
-    pub pairs: Vec<Change>,
+    pub pairs: Vec<Change<Pair<I>>>,
     /// The changes of its claims.
-    pub claims: Vec<Change<Claim>>,
+    pub claims: Vec<Change<Claim<I>>>,
 }
 
 /// A subscription to one vertex. It resumes on another gateway when one fails, and gets a new snapshot if it cannot.
-pub struct Follower {
-    client: Client,
+pub struct Follower<I = u64> {
+    client: Client<I>,
     route: String,
     last: Option<Batch>,
-    stream: Option<Stream>,
+    stream: Option<Stream<I>>,
 }
 
 struct Line(String);
 
 impl Row for Line {
-    fn parse(line: &str) -> Option<Self> {
+    fn parse(line: &str, _: Ids) -> Option<Self> {
         Some(Self(line.into()))
     }
 }
 
+type Changes<I> = (bool, Vec<Change<Pair<I>>>, Vec<Change<Claim<I>>>);
+
 /// One connection, and what it has sent since its last `batch` event.
-struct Stream {
+struct Stream<I> {
     rows: Rows<Line>,
     lines: VecDeque<Line>,
     event: String,
-    changes: (bool, Vec<Change>, Vec<Change<Claim>>),
+    changes: Changes<I>,
 }
 
-impl Client {
+impl<I: VertexId> Client<I> {
     /// Follows the pairs and the claims of a left or a right vertex.
-    pub fn follow(&self, vertex: Vertex) -> Result<Follower, Error> {
+    pub fn follow(&self, vertex: Vertex<I>) -> Result<Follower<I>, Error> {
         let route = match vertex {
-            Vertex::Left(id) => format!("matching/subscribe?claims=true&left={id}"),
-            Vertex::Right(id) => format!("matching/subscribe?claims=true&right={id}"),
+            Vertex::Left(id) => format!("matching/subscribe?claims=true&left={}", encoded(&id)),
+            Vertex::Right(id) => format!("matching/subscribe?claims=true&right={}", encoded(&id)),
             _ => return Err(Error::BadInput("only a matching's vertices can be followed".into())),
         };
         Ok(Follower { client: self.clone(), route, last: None, stream: None })
     }
 }
 
-impl Follower {
+impl<I: VertexId> Follower<I> {
     /// A snapshot at first, and then each batch that changes the vertex. Nothing is lost if the call is cancelled.
-    pub async fn next(&mut self) -> Result<VertexNews, Error> {
+    pub async fn next(&mut self) -> Result<VertexNews<I>, Error> {
         let graph = self.client.graph.unwrap_or(Graph::Compat);
         loop {
             let Some(stream) = &mut self.stream else {
@@ -91,7 +94,7 @@ impl Follower {
         }
     }
 
-    async fn open(&self, graph: Graph) -> Result<Stream, Error> {
+    async fn open(&self, graph: Graph) -> Result<Stream<I>, Error> {
         let asked = self.client.asked(graph, None, self.last.map_or(At::Latest, At::Exactly));
         let from = self.last.map(|batch| format!("&from={batch}")).unwrap_or_default();
         let call = Call::get(format!("/v1/graphs/{graph}/{}{from}", self.route));
@@ -101,8 +104,8 @@ impl Follower {
     }
 }
 
-impl Stream {
-    async fn next_batch(&mut self) -> Result<VertexNews, Error> {
+impl<I: VertexId> Stream<I> {
+    async fn next_batch(&mut self) -> Result<VertexNews<I>, Error> {
         loop {
             let Some(Line(line)) = self.lines.pop_front() else {
                 self.lines = self.rows.next().await?.ok_or_else(|| Error::CutOff("it has ended".into()))?.into();
@@ -112,8 +115,10 @@ impl Stream {
             match (line.split_once(": "), self.event.as_str()) {
                 (Some(("event", name)), _) => self.event = name.into(),
                 (Some(("data", _)), "snapshot") => self.changes.0 = true,
-                (Some(("data", row)), "changes") => self.changes.1.push(Row::parse(row).ok_or_else(bad)?),
-                (Some(("data", row)), "claims") => self.changes.2.push(Row::parse(row).ok_or_else(bad)?),
+                (Some(("data", row)), "changes") => {
+                    self.changes.1.push(Row::parse(row, self.rows.ids).ok_or_else(bad)?)
+                }
+                (Some(("data", row)), "claims") => self.changes.2.push(Row::parse(row, self.rows.ids).ok_or_else(bad)?),
                 (Some(("data", summary)), "batch") => {
                     let (is_snapshot, mut pairs, mut claims) = std::mem::take(&mut self.changes);
                     pairs.sort_unstable();

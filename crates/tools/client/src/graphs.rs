@@ -8,7 +8,7 @@ use roundhouse_model::{Batch, Decimal, Rules, Shape};
 use serde::{Deserialize, Serialize};
 
 use crate::call::{Call, Repeat};
-use crate::{Client, Error};
+use crate::{Client, Error, VertexId};
 
 const NAME_BYTES_MAX: usize = 64;
 
@@ -259,13 +259,7 @@ pub struct GraphState {
     pub sources: u32,
 }
 
-impl Client {
-    /// The same client, whose reads are of `graph`. Without this, they are of `compat` or of `routes`.
-    #[must_use]
-    pub fn on(&self, graph: Graph) -> Self {
-        Self { graph: Some(graph), ..self.clone() }
-    }
-
+impl<I: VertexId> Client<I> {
     /// All graphs, in order of name.
     pub async fn graphs(&self) -> Result<Vec<Listed>, Error> {
         #[derive(Deserialize)]

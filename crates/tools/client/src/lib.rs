@@ -2,7 +2,7 @@
 //! dead, paused or cut off.
 //!
 //! ```no_run
-//! use roundhouse_client::{At, Client, Definition, Graph, Update};
+//! use roundhouse_client::{At, Body, Client, Definition, Graph, Ids, NamedUpdate, Update};
 //!
 //! # async fn example() -> Result<(), roundhouse_client::Error> {
 //! let client = Client::new(["127.3.0.1:7400", "127.3.0.2:7400", "127.3.0.3:7400"])?;
@@ -14,6 +14,11 @@
 //! client.create_graph(berlin, &Definition::matching(true)).await?;
 //! let receipt = client.producer().send(berlin, &[Update::weighted(12, 40, 950)]).await?;
 //! assert_eq!(client.on(berlin).matching(At::showing(receipt)).await?.weight, 950);
+//!
+//! let (named, lanes) = (client.with_ids::<String>(), "lanes".parse()?);
+//! client.create_graph(lanes, &Definition { ids: Ids::Text, ..Definition::matching(false) }).await?;
+//! let receipt = client.producer().send_body(lanes, Body::named(&[NamedUpdate::insert("steel", "Acme")])).await?;
+//! assert_eq!(named.on(lanes).left("steel".into(), At::showing(receipt)).await?.right.unwrap(), "Acme");
 //! # Ok(())
 //! # }
 //! ```
@@ -29,6 +34,7 @@ mod edges;
 mod error;
 mod follow;
 mod graphs;
+mod ids;
 mod numbers;
 mod producer;
 mod reads;
@@ -50,6 +56,7 @@ pub use edges::{Alternative, Edge, Edges, Explanation, Holder, Vertex};
 pub use error::Error;
 pub use follow::{Follower, VertexNews};
 pub use graphs::{Definition, Graph, GraphState, Ids, Listed, Name, Objective};
+pub use ids::{Id, NamedUpdate, VertexId};
 pub use numbers::{REAL_EXACT_BELOW, whole_number};
 pub use producer::{Body, Producer};
 pub use reads::At;

@@ -6,13 +6,13 @@ use std::io::Write;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use roundhouse_model::{Batch, Rules, Shape, Update};
+use roundhouse_model::{Batch, Rules, Shape, Update, push_csv_field};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use crate::call::{Call, Repeat};
 use crate::seen::Asked;
-use crate::{Client, Error, Graph, Op, Receipt};
+use crate::{Client, Error, Graph, NamedUpdate, Op, Receipt, VertexId};
 
 /// A cluster may forget a producer after an hour, and then refuses its next `seq`. So one that is idle for this long,
 /// and whose name does not matter, starts afresh.
@@ -32,7 +32,7 @@ impl Body {
     /// This many updates always fit the 1 MiB that a request may have.
     pub const UPDATES_MAX: usize = (1 << 20) / Self::LINE_BYTES_MAX;
     /// A release with three numbers of 20 digits.
-    const LINE_BYTES_MAX: usize = 71;
+    pub(crate) const LINE_BYTES_MAX: usize = 71;
 
     /// Takes lines that are written out already, as [`Body::new`] writes them.
     pub fn of_csv(csv: Bytes) -> Self {
@@ -51,14 +51,32 @@ impl Body {
 
     /// The same for weights as a graph with these `rules` stores them, and as [`Rules::weight`] gives them.
     pub fn by_rules(updates: &[Update], rules: Rules) -> Self {
-        let (mut csv, mut digits) = (Vec::with_capacity(updates.len() * Self::LINE_BYTES_MAX), itoa::Buffer::new());
-        for update in updates {
+        Self::of_lines(updates.iter().map(|update| (update, None)), rules)
+    }
+
+    /// Writes updates whose [sizes](NamedUpdate::size) add up to at most [`Body::UPDATES_MAX`].
+    pub fn named(updates: &[NamedUpdate]) -> Self {
+        Self::named_by_rules(updates, Shape::WeightedBipartite.into())
+    }
+
+    /// The same as [`Body::by_rules`] does.
+    pub fn named_by_rules(updates: &[NamedUpdate], rules: Rules) -> Self {
+        Self::of_lines(updates.iter().map(|named| (&named.update, named.names())), rules)
+    }
+
+    fn of_lines<'a>(lines: impl ExactSizeIterator<Item = (&'a Update, Option<[&'a str; 2]>)>, rules: Rules) -> Self {
+        let (mut csv, mut digits) = (Vec::with_capacity(lines.len() * Self::LINE_BYTES_MAX), itoa::Buffer::new());
+        for (update, names) in lines {
             csv.extend_from_slice(update.op.name().as_bytes());
             let weight =
                 (!rules.is_plain() && update.op == Op::Insert).then(|| rules.decimal(rules.written(update.weight)));
+            let mut names = names.into_iter().flatten().take(1 + usize::from(update.op.is_on_edge()));
             for field in update.fields().take(if weight.is_some() { 2 } else { 3 }) {
                 csv.push(b',');
-                csv.extend_from_slice(digits.format(field).as_bytes());
+                match names.next() {
+                    Some(name) => push_csv_field(&mut csv, name),
+                    None => csv.extend_from_slice(digits.format(field).as_bytes()),
+                }
             }
             if let Some(weight) = weight {
                 write!(csv, ",{weight}").expect("a vector takes all");
@@ -112,13 +130,13 @@ pub struct Producer {
     taken_over: Option<BTreeSet<Graph>>,
 }
 
-impl Client {
+impl<I: VertexId> Client<I> {
     /// A new producer with a random name.
     pub fn producer(&self) -> Producer {
         // The standard hasher's keys come from the operating system, so two processes never pick the same name.
         let name = format!("rust-{:016x}", RandomState::new().hash_one(()));
         Producer {
-            client: self.clone(),
+            client: self.with_ids(),
             name,
             next_seq: 1,
             unsettled: None,
@@ -137,7 +155,7 @@ impl Client {
             )));
         }
         Ok(Producer {
-            client: self.clone(),
+            client: self.with_ids(),
             name: name.to_owned(),
             next_seq,
             unsettled: None,

@@ -7,10 +7,11 @@ use roundhouse_model::Batch;
 use serde::de::DeserializeOwned;
 
 use crate::call::Call;
+use crate::ids::encoded;
 use crate::seen::Asked;
 use crate::{
     Betweenness, Change, Claim, Client, EdgeScore, Error, Graph, Headline, Lookup, Matching, Pair, Receipt, Row, Rows,
-    VertexScore,
+    Score, VertexId, VertexScore,
 };
 
 /// How often a stream that is cut off is fetched from its start.
@@ -37,81 +38,81 @@ impl At {
     }
 }
 
-impl Client {
+impl<I: VertexId> Client<I> {
     /// The matching's summary.
     pub async fn matching(&self, at: At) -> Result<Matching, Error> {
         self.read(Graph::Compat, "matching?", at).await
     }
 
     /// The partner of a left vertex.
-    pub async fn left(&self, id: u64, at: At) -> Result<Lookup, Error> {
-        self.read(Graph::Compat, &format!("matching/left/{id}?"), at).await
+    pub async fn left(&self, id: I, at: At) -> Result<Lookup<I>, Error> {
+        self.read(Graph::Compat, &format!("matching/left/{}?", encoded(&id)), at).await
     }
 
     /// The partners of a right vertex.
-    pub async fn right(&self, id: u64, at: At) -> Result<Lookup, Error> {
-        self.read(Graph::Compat, &format!("matching/right/{id}?"), at).await
+    pub async fn right(&self, id: I, at: At) -> Result<Lookup<I>, Error> {
+        self.read(Graph::Compat, &format!("matching/right/{}?", encoded(&id)), at).await
     }
 
     /// The `k` most central vertices.
-    pub async fn betweenness(&self, k: usize, at: At) -> Result<Betweenness, Error> {
+    pub async fn betweenness(&self, k: usize, at: At) -> Result<Betweenness<Score<I>>, Error> {
         self.read(Graph::Routes, &format!("betweenness?k={k}&"), at).await
     }
 
     /// The `k` most central edges.
-    pub async fn edge_betweenness(&self, k: usize, at: At) -> Result<Betweenness<EdgeScore>, Error> {
+    pub async fn edge_betweenness(&self, k: usize, at: At) -> Result<Betweenness<EdgeScore<I>>, Error> {
         self.read(Graph::Routes, &format!("betweenness/edges?k={k}&"), at).await
     }
 
     /// Any vertex's betweenness.
-    pub async fn score(&self, vertex: u64, at: At) -> Result<VertexScore, Error> {
-        self.read(Graph::Routes, &format!("betweenness/vertex/{vertex}?"), at).await
+    pub async fn score(&self, vertex: I, at: At) -> Result<VertexScore<I>, Error> {
+        self.read(Graph::Routes, &format!("betweenness/vertex/{}?", encoded(&vertex)), at).await
     }
 
     /// The whole matching, as a stream.
-    pub async fn pairs(&self, at: At) -> Result<Rows<Pair>, Error> {
+    pub async fn pairs(&self, at: At) -> Result<Rows<Pair<I>>, Error> {
         self.rows("matching/pairs?", None, at).await
     }
 
     /// The net change since the published batch `from`, as a stream.
-    pub async fn changes(&self, from: Batch, at: At) -> Result<Rows<Change>, Error> {
+    pub async fn changes(&self, from: Batch, at: At) -> Result<Rows<Change<Pair<I>>>, Error> {
         self.rows("matching/changes?", Some(from), at).await
     }
 
     /// The whole matching in memory, and its batch. A stream that is cut off is fetched again.
-    pub async fn all_pairs(&self, at: At) -> Result<(Batch, Vec<Pair>), Error> {
+    pub async fn all_pairs(&self, at: At) -> Result<(Batch, Vec<Pair<I>>), Error> {
         whole(|| self.pairs(at)).await
     }
 
     /// As [`Self::all_pairs`], for changes. Removals come first, so they can be applied in order.
-    pub async fn all_changes(&self, from: Batch, at: At) -> Result<(Batch, Vec<Change>), Error> {
+    pub async fn all_changes(&self, from: Batch, at: At) -> Result<(Batch, Vec<Change<Pair<I>>>), Error> {
         let (batch, mut changes) = whole(|| self.changes(from, at)).await?;
         changes.sort_unstable_by_key(|change| matches!(change, Change::Added(_)));
         Ok((batch, changes))
     }
 
     /// All claims, as a stream.
-    pub async fn claims(&self, at: At) -> Result<Rows<Claim>, Error> {
+    pub async fn claims(&self, at: At) -> Result<Rows<Claim<I>>, Error> {
         self.rows("matching/claims?", None, at).await
     }
 
     /// The claims of one owner, as a stream.
-    pub async fn claims_of(&self, owner: u64, at: At) -> Result<Rows<Claim>, Error> {
+    pub async fn claims_of(&self, owner: u64, at: At) -> Result<Rows<Claim<I>>, Error> {
         self.rows(&format!("matching/claims?owner={owner}&"), None, at).await
     }
 
     /// As [`Self::all_pairs`], for the claims of one owner.
-    pub async fn all_claims_of(&self, owner: u64, at: At) -> Result<(Batch, Vec<Claim>), Error> {
+    pub async fn all_claims_of(&self, owner: u64, at: At) -> Result<(Batch, Vec<Claim<I>>), Error> {
         whole(|| self.claims_of(owner, at)).await
     }
 
     /// As [`Self::all_pairs`], for claims.
-    pub async fn all_claims(&self, at: At) -> Result<(Batch, Vec<Claim>), Error> {
+    pub async fn all_claims(&self, at: At) -> Result<(Batch, Vec<Claim<I>>), Error> {
         whole(|| self.claims(at)).await
     }
 
     /// The claims that have ended since the published batch `from`, and then those that have begun.
-    pub async fn all_claim_changes(&self, from: Batch, at: At) -> Result<(Batch, Vec<Change<Claim>>), Error> {
+    pub async fn all_claim_changes(&self, from: Batch, at: At) -> Result<(Batch, Vec<Change<Claim<I>>>), Error> {
         let (batch, mut changes) = whole(|| self.rows("matching/claims/changes?", Some(from), at)).await?;
         changes.sort_unstable();
         Ok((batch, changes))

@@ -3,32 +3,34 @@
 use std::marker::PhantomData;
 use std::time::Duration;
 
-use roundhouse_model::Batch;
+use roundhouse_model::{Batch, leading_csv_field};
 
 use crate::error::with_causes;
-use crate::{Change, Error, Pair};
+use crate::{Change, Error, Ids, Pair, VertexId};
 
 /// No line of the contract's is this long, so an unfinished one is not buffered beyond it.
 const LINE_BYTES_MAX: usize = 1024;
 
 /// What one line of a stream holds.
 pub trait Row: Sized {
-    /// Reads a line without its ending.
-    fn parse(line: &str) -> Option<Self>;
+    /// Reads a line, without its ending, of a graph with such `ids`.
+    fn parse(line: &str, ids: Ids) -> Option<Self>;
 }
 
-impl Row for Pair {
-    fn parse(line: &str) -> Option<Self> {
-        let (left, right) = line.split_once(',')?;
-        Some((left.parse().ok()?, right.parse().ok()?))
+impl<I: VertexId> Row for Pair<I> {
+    fn parse(line: &str, ids: Ids) -> Option<Self> {
+        let (left, rest) = leading_csv_field(line.as_bytes()).ok()?;
+        let (right, rest) = leading_csv_field(rest.strip_prefix(b",")?).ok()?;
+        let id = |field: &[u8]| I::from_written(str::from_utf8(field).ok()?, ids);
+        id(&left).zip(id(&right)).filter(|_| rest.is_empty())
     }
 }
 
 impl<T: Row> Row for Change<T> {
-    fn parse(line: &str) -> Option<Self> {
+    fn parse(line: &str, ids: Ids) -> Option<Self> {
         match line.split_at_checked(2)? {
-            ("+,", row) => T::parse(row).map(Self::Added),
-            ("-,", row) => T::parse(row).map(Self::Removed),
+            ("+,", row) => T::parse(row, ids).map(Self::Added),
+            ("-,", row) => T::parse(row, ids).map(Self::Removed),
             _ => None,
         }
     }
@@ -37,6 +39,7 @@ impl<T: Row> Row for Change<T> {
 /// A result that is being streamed. It is whole only once [`Rows::next`] has returned `None`.
 pub struct Rows<T> {
     batch: Batch,
+    pub(crate) ids: Ids,
     response: reqwest::Response,
     silence_max: Duration,
     unparsed: Vec<u8>,
@@ -45,7 +48,15 @@ pub struct Rows<T> {
 
 impl<T: Row> Rows<T> {
     pub(crate) fn new(batch: Batch, response: reqwest::Response, silence_max: Duration) -> Self {
-        Self { batch, response, silence_max, unparsed: Vec::new(), row: PhantomData }
+        let has_text_ids = response.headers().get("roundhouse-ids").is_some_and(|ids| ids == "text");
+        Self {
+            batch,
+            ids: if has_text_ids { Ids::Text } else { Ids::Number },
+            response,
+            silence_max,
+            unparsed: Vec::new(),
+            row: PhantomData,
+        }
     }
 
     /// The batch that the rows belong to.
@@ -70,7 +81,8 @@ impl<T: Row> Rows<T> {
         }
         let text =
             str::from_utf8(&self.unparsed[..whole_bytes]).map_err(|error| Error::BadAnswer(error.to_string()))?;
-        let parse = |line| T::parse(line).ok_or_else(|| Error::BadAnswer(format!("it has the line `{line}`")));
+        let parse =
+            |line| T::parse(line, self.ids).ok_or_else(|| Error::BadAnswer(format!("it has the line `{line}`")));
         let rows = text.lines().map(parse).collect::<Result<_, _>>()?;
         self.unparsed.drain(..whole_bytes);
         Ok(Some(rows))

@@ -3,7 +3,7 @@
 use serde::Deserialize;
 
 use crate::call::{Call, Repeat};
-use crate::{Body, Client, Error, Graph, Receipt};
+use crate::{Body, Client, Error, Graph, Receipt, VertexId};
 
 /// Where a source has got to.
 #[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
@@ -14,7 +14,7 @@ pub struct Source {
     pub position: String,
 }
 
-impl Client {
+impl<I: VertexId> Client<I> {
     /// Where the source `name` of a graph has got to, if there is one.
     pub async fn source(&self, graph: Graph, name: &str) -> Result<Option<Source>, Error> {
         match self.json(Call::get(format!("/v1/graphs/{}/sources/{}", graph.name(), escaped(name)))).await {

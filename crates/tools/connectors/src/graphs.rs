@@ -1,8 +1,8 @@
 //! What a connector must know of a graph, and how a record's fields make an update of it.
 
 use anyhow::{Context, Result};
-use roundhouse_client::{At, Client, Definition, Objective, Op, Update, whole_number};
-use roundhouse_model::{Decimal, Fields};
+use roundhouse_client::{At, Client, Definition, Ids, NamedUpdate, Objective, Op, Update, whole_number};
+use roundhouse_model::{Decimal, Fields, checked_name};
 
 /// How much of a bad field an error shows.
 const QUOTE_CHARS_MAX: usize = 40;
@@ -50,6 +50,27 @@ impl Graph {
         Ok(self.definition.rules().shape.update_of(op, src, fields)?)
     }
 
+    pub fn has_text_ids(&self) -> bool {
+        self.definition.ids == Ids::Text
+    }
+
+    /// The same for one whose ends are texts. Each comes after what its field is called.
+    pub fn named_update(
+        &self,
+        op: Op,
+        src: (&str, &[u8]),
+        dst: Option<(&str, &[u8])>,
+        fields: Fields,
+    ) -> Result<NamedUpdate, String> {
+        fn name<'a>((field, text): (&str, &'a [u8])) -> Result<&'a str, String> {
+            checked_name(text).map_err(|fault| format!("{field} is `{}`, and {fault}", quote(text).escape_debug()))
+        }
+        let (src, dst) = (name(src)?, dst.map(name).transpose()?);
+        // These numbers stand in for the names, and are equal if those are.
+        let update = self.update(op, 0, Fields { dst: dst.map(|dst| u64::from(dst != src)), ..fields })?;
+        Ok(NamedUpdate::new(update, src, dst.unwrap_or_default()))
+    }
+
     /// The [`Fields::weight`] of an insert whose field `name` has `text`.
     pub fn weight(&self, name: &str, text: Option<&[u8]>) -> Result<Option<u64>, String> {
         let rules = self.definition.rules();
@@ -65,10 +86,11 @@ impl Graph {
 /// The number in the field `name`.
 pub fn unsigned(name: &str, text: &[u8]) -> Result<u64, String> {
     let number = str::from_utf8(text).ok().and_then(|text| text.parse().ok());
-    number.ok_or_else(|| {
-        let quote: String = String::from_utf8_lossy(text).chars().take(QUOTE_CHARS_MAX).collect();
-        format!("{name} is `{quote}`, and not a whole number from 0 to {}", u64::MAX)
-    })
+    number.ok_or_else(|| format!("{name} is `{}`, and not a whole number from 0 to {}", quote(text), u64::MAX))
+}
+
+fn quote(text: &[u8]) -> String {
+    String::from_utf8_lossy(text).chars().take(QUOTE_CHARS_MAX).collect()
 }
 
 /// An id that may have been through a signed 64-bit column. A negative one stands for the id with the same bits.

@@ -1,12 +1,13 @@
 //! Updates as the columns `src`, and where needed `op` (else all are inserts), `dst`, `weight`, `capacity` and `owner`.
 
+use std::borrow::Cow;
+
 use arrow_ipc::{Endianness, Field, Message, Precision, RecordBatch, Type, root_as_message_with_opts};
 use flatbuffers::VerifierOptions;
 use roundhouse_model::{Decimal, Fields, Op, Rules, Update, op_named};
 use roundhouse_rounds::Namer;
 
 use super::CONTINUATION;
-use crate::id::NOT_TEXT;
 use crate::write::{BAD_NUMBER, BAD_WEIGHT, Fault, STAND_INS, decimal, written_weight};
 
 const NAMES: [&str; 6] = ["op", "src", "dst", "weight", "capacity", "owner"];
@@ -73,9 +74,13 @@ pub(crate) fn parse(
             }
             let taken = match &mut namer {
                 Some(namer) => names(&columns, row).and_then(|[src, dst]| {
-                    let update =
-                        update(rules, &columns, row, [src.and(Some(STAND_INS[0])), dst.and(Some(STAND_INS[1]))])?;
-                    namer.push(update, [src, dst].map(Option::unwrap_or_default), &mut sink)
+                    let update = update(
+                        rules,
+                        &columns,
+                        row,
+                        [src.as_ref().map(|_| STAND_INS[0]), dst.as_ref().map(|_| STAND_INS[1])],
+                    )?;
+                    namer.push(update, [&src.unwrap_or_default(), &dst.unwrap_or_default()], &mut sink)
                 }),
                 None => numbers(&columns, row).and_then(|ends| update(rules, &columns, row, ends)).map(&mut sink),
             };
@@ -161,11 +166,11 @@ fn numbers([_, src, dst, ..]: &Columns, row: usize) -> Result<[Option<u64>; 2], 
     Ok([number(src)?, number(dst)?])
 }
 
-/// The same in a graph with text ids.
-fn names<'a>([_, src, dst, ..]: &'a Columns, row: usize) -> Result<[Option<&'a [u8]>; 2], Fault> {
+/// The same in a graph with text ids. A table that was read from a file has numbers where all its names are digits.
+fn names<'a>([_, src, dst, ..]: &'a Columns, row: usize) -> Result<[Option<Cow<'a, [u8]>>; 2], Fault> {
     let name = |column: &'a Option<Column>| match column {
-        Some(column @ Column { kind: Kind::Text { .. } | Kind::TextView, .. }) => column.bytes(row),
-        Some(column) => column.bytes(row)?.map_or(Ok(None), |_| Err(NOT_TEXT)),
+        Some(column @ Column { kind: Kind::Text { .. } | Kind::TextView, .. }) => Ok(column.bytes(row)?.map(Cow::from)),
+        Some(column) => Ok(column.number(row)?.map(|number| number.to_string().into_bytes().into())),
         None => Ok(None),
     };
     Ok([name(src)?, name(dst)?])

@@ -39,6 +39,7 @@ pub(super) fn stamp(gateway: &Gateway, graph: &Graph, from: Option<u64>, respons
     let of = |batch: Option<u64>| fingerprint(gateway, graph, Batch(batch?));
     let headers = [
         ("roundhouse-history", gateway.cells.placement().map(|placement| hex(placement.history))),
+        ("roundhouse-ids", graph.has_text_ids().then(|| "text".into())),
         ("roundhouse-result", of(batch)),
         ("roundhouse-from-result", of(from)),
     ];

@@ -24,8 +24,6 @@ use crate::error::{Error, ErrorBody};
 use crate::graphs::Graphs;
 use crate::write::Number;
 
-/// Lets graphs have names for their vertices. It is off until backups keep those. See journal/text-ids.md.
-const TAKES_TEXT_IDS: bool = false;
 const NAME_BYTES_MAX: usize = 64;
 const DEFINITION_BYTES_MAX: usize = 4 << 10;
 /// Enough for the `placing` of the largest grid. There is memory for one such at a time.
@@ -142,9 +140,6 @@ pub(super) async fn create_graph(
         .and_then(|it| gateway.graphs.kinds.refine(it, directed, refresh_ms.map(|Number(ms)| ms)))
         .and_then(|it| gateway.graphs.kinds.with_ids(it, ids == Ids::Text))
         .map_err(Error::bad_request)?;
-    if definition.has_text_ids && !TAKES_TEXT_IDS {
-        return Err(Error::bad_request("this release has no text ids yet"));
-    }
     let max_bytes = max_bytes.map(|Number(bytes)| checked(bytes)).transpose()?;
     let shown = match ticket {
         Some(Ticket::Held(ticket)) => Some(ticket),

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use roundhouse_model::{Op, Rules, Update, leading_csv_field, op_named};
 use roundhouse_rounds::Namer;
 
-use super::parse::{BAD_NUMBER, Fault, leading_decimal, written_weight};
+use super::parse::{BAD_NUMBER, Fault, STAND_INS, leading_decimal, written_weight};
 
 pub(super) fn parse(
     rules: Rules,
@@ -28,10 +28,10 @@ fn take_names<'a>(line: &'a [u8], numbered: &mut Vec<u8>) -> Result<[Cow<'a, [u8
     let (count, mut names) = (1 + usize::from(op_named(&op)?.is_on_edge()), [Cow::default(), Cow::default()]);
     numbered.clear();
     numbered.extend_from_slice(&op);
-    for (name, stand_in) in names.iter_mut().zip([b",0", b",1"]).take(count) {
+    for (name, stand_in) in names.iter_mut().zip(STAND_INS).take(count) {
         let Some(field) = rest.strip_prefix(b",") else { break };
         (*name, rest) = leading_csv_field(field)?;
-        numbered.extend_from_slice(stand_in);
+        numbered.extend([b',', b'0' + stand_in as u8]);
     }
     // Some programs quote every field.
     numbered.extend(rest.iter().filter(|&&byte| byte != b'"'));

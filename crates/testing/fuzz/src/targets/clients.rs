@@ -1,8 +1,8 @@
 //! The bodies of requests, and what the Rust client makes of answers.
 
-use roundhouse_client::{Betweenness, Change, Lookup, Matching, Pair, Receipt, Row, Status};
+use roundhouse_client::{Betweenness, Change, Ids, Lookup, Matching, Pair, Receipt, Row, Status};
 use roundhouse_gateway::{Format, parse_updates};
-use roundhouse_model::Shape;
+use roundhouse_model::{Rules, Shape};
 use serde::de::DeserializeOwned;
 
 use crate::Target;
@@ -14,12 +14,15 @@ fn body_budget(body_bytes: u64) -> u64 {
 
 fn parses(formats: &[Format], body: &[u8]) -> bool {
     let ways = formats.iter().flat_map(|&format| [(format, Shape::WeightedBipartite), (format, Shape::Undirected)]);
-    ways.filter(|&(format, shape)| parse_updates(format, shape, body, drop).is_ok()).count() > 0
+    let ways = ways
+        .flat_map(|(format, shape)| [false, true].map(|has_text_ids| (format, Rules { has_text_ids, ..shape.into() })));
+    ways.filter(|&(format, rules)| parse_updates(format, rules, body, drop).is_ok()).count() > 0
 }
 
 pub(super) fn text_bodies() -> Target {
     let samples = [
         "insert,12,40\r\ndelete,18446744073709551615,3\ndelete_left,12\ndelete_right,40",
+        "insert,\"a, \"\"b\"\"\",Zürich,7\ndelete,a,b\n",
         "insert,3,9,4294967295\ndelete_vertex,3\n",
         r#"{"updates": [{"op": "insert", "src": 3, "dst": "9", "weight": 250}, {"op": "delete_vertex", "src": 3}]}"#,
     ];
@@ -46,6 +49,8 @@ pub(super) fn answers() -> Target {
     Target::new(samples, |answer| {
         let text = String::from_utf8_lossy(answer);
         let kinds = [is::<Receipt>, is::<Lookup>, is::<Status>, is::<Matching>, is::<Betweenness>];
-        kinds.map(|is| is(&text)).contains(&true) | Pair::parse(&text).is_some() | <Change>::parse(&text).is_some()
+        kinds.map(|is| is(&text)).contains(&true)
+            | <Pair>::parse(&text, Ids::Number).is_some()
+            | <Change<Pair<String>>>::parse(&text, Ids::Text).is_some()
     })
 }

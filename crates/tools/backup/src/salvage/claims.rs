@@ -9,6 +9,7 @@ use std::io;
 use std::sync::Arc;
 
 use anyhow::Result;
+use roundhouse_client::NamedUpdate;
 use roundhouse_conversion::{Replay, read_cell};
 use roundhouse_environment::Disk;
 use roundhouse_model::{Batch, Op, Update};
@@ -16,6 +17,7 @@ use roundhouse_rounds::{Lockstep, Measure};
 use roundhouse_store::checkpoint::{self, SavedCell};
 
 use crate::checkpoints::Copied;
+use crate::dictionary::Dictionary;
 use crate::graph::Makings;
 
 /// The conversion makes more passes over its updates if they would take more than half of this.
@@ -23,21 +25,21 @@ const CONVERSION_BYTES: u64 = 1 << 30;
 
 /// The claims that stand after all of `makings`.
 ///
-/// Each end is how many runs of updates there were at the end of a job. The `old_ends` are those of the jobs of 0.1.0.
+/// The `judge` is for a graph of numbers. Each end is how many runs of updates there were at the end of a job. The `old_ends` are those of the jobs of 0.1.0.
 pub(super) fn replay(
     makings: &Makings,
     (old_ends, new_ends): (&[usize], &[usize]),
     judge: Arc<dyn Measure>,
     scratch: &Arc<dyn Disk>,
-) -> Result<Vec<Update>> {
+) -> Result<Vec<NamedUpdate>> {
     let claimed_edge = |it: Update| matches!(it.op, Op::Claim | Op::ClaimedPair).then_some((it.src, it.dst));
-    let (mut named, mut job) = (BTreeSet::new(), Vec::new());
+    let (mut named, mut job, mut names) = (BTreeSet::new(), Vec::new(), Dictionary::of(makings.measure));
     for records in makings.updates.iter() {
-        named.extend(records?.updates().filter_map(claimed_edge));
+        named.extend(records?.updates().filter_map(|update| names.renumber(update)).filter_map(claimed_edge));
     }
     for copied in &makings.checkpoints {
-        visit_cell(makings, copied, |update| named.extend(claimed_edge(update)))?;
-        visit_cell(makings, copied, |update| job.extend(matters(&update, &named).then_some(update)))?;
+        visit_cell(makings, copied, &mut names, |update| named.extend(claimed_edge(update)))?;
+        visit_cell(makings, copied, &mut names, |update| job.extend(matters(&update, &named).then_some(update)))?;
     }
     if named.is_empty() {
         return Ok(Vec::new());
@@ -46,7 +48,9 @@ pub(super) fn replay(
     let (mut runs, mut run_count) = (makings.updates.iter(), 0);
     let mut job_through = |end: usize, mut job: Vec<Update>| {
         for records in runs.by_ref().take(end - std::mem::replace(&mut run_count, end)) {
-            job.extend(records?.updates().filter(|update| matters(update, &named)));
+            job.extend(
+                records?.updates().filter_map(|update| names.renumber(update)).filter(|update| matters(update, &named)),
+            );
         }
         job.retain(|update| update.op != Op::Capacity || rights.contains(&update.src));
         io::Result::Ok(job)
@@ -63,11 +67,16 @@ pub(super) fn replay(
         }
     }
     let held = cells.contents().into_iter().filter(|update| update.op == Op::ClaimedPair);
-    Ok(held.map(|pair| Update::claim(pair.src, pair.dst, pair.owner)).collect())
+    Ok(held.map(|pair| names.named(Update::claim(pair.src, pair.dst, pair.owner))).collect())
 }
 
 /// Visits the updates that would make a saved cell again.
-fn visit_cell(makings: &Makings, (which, file): &Copied, mut visit: impl FnMut(Update)) -> io::Result<()> {
+fn visit_cell(
+    makings: &Makings,
+    (which, file): &Copied,
+    names: &mut Dictionary,
+    mut visit: impl FnMut(Update),
+) -> io::Result<()> {
     let saved = SavedCell::verified(file, *which)?;
     if saved.is_of_first_release() {
         return read_cell(&saved, makings.is_weighted, &mut |update| {
@@ -76,7 +85,8 @@ fn visit_cell(makings: &Makings, (which, file): &Copied, mut visit: impl FnMut(U
         });
     }
     let cell = checkpoint::read_cell(file, *which, makings.measure, u64::MAX)?;
-    cell.edges().chain(cell.results()).for_each(visit);
+    names.turn_to(&*cell);
+    cell.edges().chain(cell.results()).filter_map(|update| names.renumber(update)).for_each(visit);
     Ok(())
 }
 

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use roundhouse_cluster_state::{Base, ClusterState, Command, Entry, Fit, Form, Mark, Salvageable};
 use roundhouse_environment::Disk;
-use roundhouse_model::{Batch, LayoutId, RecordsBuilder, Update};
+use roundhouse_model::{Batch, LayoutId, Op, RecordsBuilder, Update};
 use roundhouse_protocol::Holding;
-use roundhouse_rounds::{Figures, Kind, Kinds};
+use roundhouse_rounds::{Definition, Figures, Kind, Kinds};
 use roundhouse_store::Runs;
 use roundhouse_store::{export, inventory};
 
@@ -40,14 +40,20 @@ impl Salvage {
             records.finish()
         };
         let (mut checkpoints, mut updates, mut job_ends) = (Vec::new(), Runs::new(&**scratch)?, Vec::new());
+        let has_text_ids = base.graph.definition.has_text_ids;
         match base.form {
             Form::Empty => {}
             Form::Checkpoint => checkpoints = self.files(base, base.batch)?,
             Form::Export(batch) => {
-                for (which, file) in self.files(base, batch)? {
+                // A name may be in a later file than its edges, so all names are taken first.
+                let (files, passes) = (self.files(base, batch)?, &[true, false][usize::from(!has_text_ids)..]);
+                for (&wants_names, (which, file)) in passes.iter().flat_map(|pass| std::iter::repeat(pass).zip(&files))
+                {
                     for cell in last_measure.setup().grid.cells() {
-                        for records in export::records(&*file, which, cell)? {
-                            updates.push(&tagged(&mut records?.iter().flat_map(|it| it.updates())))?;
+                        for records in export::records(&**file, *which, cell)? {
+                            let is_wanted = |update: &Update| (update.op == Op::Name) == wants_names;
+                            updates
+                                .push(&tagged(&mut records?.iter().flat_map(|it| it.updates()).filter(is_wanted)))?;
                         }
                     }
                 }
@@ -76,7 +82,15 @@ impl Salvage {
         let is_weighted = base.graph.definition.is_weighted;
         let makings = Makings { measure: &*measure, is_weighted, is_undirected, checkpoints, updates };
         let claims = match kind.claims(&measure.empty().summary) {
-            Some(_) => claims::replay(&makings, job_ends.split_at(old_job_count), last_measure, scratch)?,
+            Some(_) => {
+                let by_number = Definition { has_text_ids: false, ..last_graph.definition.clone() };
+                claims::replay(
+                    &makings,
+                    job_ends.split_at(old_job_count),
+                    kind.build(&by_number, &last_graph.layout),
+                    scratch,
+                )?
+            }
             None => Vec::new(),
         };
         let max_bytes = log.and_then(|(cluster_state, _)| cluster_state.graph_state(&base.graph.name)?.max_bytes);

@@ -54,6 +54,11 @@ impl Choice {
         self.weight.is_some()
     }
 
+    /// Whether the user has called a column by its name, and so knows that the file has a header.
+    pub fn has_names(&self) -> bool {
+        self.src.as_ref().is_some_and(|column| column.parse::<usize>().is_err())
+    }
+
     pub fn layout(&self, table: &dyn Table, definition: &Definition) -> Result<Layout> {
         let (heading, mut spare) = (table.heading(), Spare::of(table));
         let mut chosen =
@@ -66,6 +71,7 @@ impl Choice {
             shape: definition.rules().shape,
             decimals: definition.decimals,
             unmatched_cost: definition.rules().unmatched_cost,
+            has_text_ids: definition.rules().has_text_ids,
             mark: Default::default(),
             usual_op: if self.delete { Op::Delete } else { Op::Insert },
             src: src?.unwrap_or_default(),
@@ -170,9 +176,9 @@ impl Choice {
             _ => match (spare.named(Src)?, spare.named(Dst)?) {
                 (Some(src), Some(dst)) => {
                     let are_sure = are_surely_ends([src, dst].map(|end| heading.name(end)), !layout.shape.has_sides());
-                    (are_sure || !spare.may_have_an_end()).then_some((src, dst))
+                    (are_sure || !spare.may_have_an_end(layout)).then_some((src, dst))
                 }
-                (None, Some(vertex)) if is_plain && !spare.may_have_an_end() => {
+                (None, Some(vertex)) if is_plain && !spare.may_have_an_end(layout) => {
                     (layout.src, layout.capacity) = (vertex, spare.named(Capacity)?);
                     None
                 }
@@ -209,10 +215,10 @@ impl<'a> Spare<'a> {
         !has_name && self.table.sample(column).is_none_or(|sample| sample.is_empty())
     }
 
-    /// Whether a column has numbers, and a name that says nothing of them.
-    fn may_have_an_end(&self) -> bool {
-        let has_numbers = |column| self.table.sample(column).is_some_and(|sample| may_be_number(&sample));
-        self.columns.iter().any(|&(column, role)| role == Role::Other && has_numbers(column))
+    /// Whether a column may have ids, and has a name that says nothing of them.
+    fn may_have_an_end(&self, layout: &Layout) -> bool {
+        let has_ids = |column| self.table.sample(column).is_some_and(|it| layout.has_text_ids || may_be_number(&it));
+        self.columns.iter().any(|&(column, role)| role == Role::Other && has_ids(column))
     }
 
     /// Takes the column whose name has this role. The API's own name goes first, so `src` wins over `source`.

@@ -7,6 +7,7 @@ use super::formats::{Format, Opening};
 use super::input::{Field, Heading, Table};
 use super::layout::Layout;
 use super::lines::{Lines, ROW_BYTES_MAX};
+use super::names::Role;
 use super::preamble::{self, is_no_row, is_numeric};
 use super::record::{Delimiter, Record};
 
@@ -59,6 +60,7 @@ pub struct CsvTable {
     trusts_quotes: bool,
     may_be_matrix: bool,
     has_short_rows: bool,
+    has_text_ids: bool,
     chosen: Vec<usize>,
     /// The columns that have a number in every row.
     ends: Vec<usize>,
@@ -87,6 +89,7 @@ impl CsvTable {
             first: None,
             trusts_quotes: dialect.quotes.is_some(),
             has_short_rows: false,
+            has_text_ids: false,
             chosen: Vec::new(),
             ends: Vec::new(),
         };
@@ -101,7 +104,7 @@ impl CsvTable {
             if let Some(opening) = &self.opening {
                 opening.format.rewrite(&mut self.line).with_context(|| self.place())?;
             }
-            if is_no_row(&self.line) && !self.is_row_with_a_note() {
+            if is_no_row(&self.line) && !self.is_row_with_a_note() && !self.is_row_of_names() {
                 continue;
             }
             while !self.row.push(&self.line) {
@@ -127,6 +130,12 @@ impl CsvTable {
             fields.len() == self.heading.width() && fields.iter().skip(1).filter(|field| is_numeric(field)).count() > 1
         };
         !self.line.is_empty() && self.row.delimiter != Delimiter::Spaces && !self.chosen.contains(&0) && has_numbers()
+    }
+
+    /// Whether a line that begins like a comment is a row whose first name does, as `#general,alice` is.
+    fn is_row_of_names(&self) -> bool {
+        let has_width = || self.row.delimiter.split(&String::from_utf8_lossy(&self.line)).len() == self.heading.width();
+        self.has_text_ids && matches!(self.line[..], [b'#' | b'%', next, ..] if !b" #%".contains(&next)) && has_width()
     }
 
     /// Fails if several of the row's lines look like rows. Two stray quotes make one field of all the rows between them.
@@ -165,6 +174,11 @@ impl Table for CsvTable {
         self.may_be_matrix
     }
 
+    fn may_lack_header(&self) -> bool {
+        let is_telling = |at| self.heading.role(at) != Role::Other || self.sample(at).is_some_and(|it| is_numeric(&it));
+        matches!(&self.heading, Heading::Names(names) if !(0..names.len()).any(is_telling))
+    }
+
     fn select(&mut self, layout: &Layout) -> Result<()> {
         let format = self.opening.as_ref().map(|opening| opening.format);
         ensure!(
@@ -172,6 +186,7 @@ impl Table for CsvTable {
             "a symmetric matrix lists only half of the edges of a matching or a directed graph: write it as a general one, or choose another --graph"
         );
         self.has_short_rows = layout.op.is_some();
+        self.has_text_ids = layout.has_text_ids;
         self.chosen = layout.columns().collect();
         self.ends = [layout.src].into_iter().chain(layout.dst.filter(|_| !self.has_short_rows)).collect();
         Ok(())

@@ -31,6 +31,10 @@ pub trait Table {
     fn may_be_matrix(&self) -> bool {
         false
     }
+    /// Whether its header would pass for a row of texts, since no name says what a column holds.
+    fn may_lack_header(&self) -> bool {
+        false
+    }
     /// Says which columns will be asked for. It is called once, before the first row.
     fn select(&mut self, layout: &Layout) -> Result<()>;
     /// Moves to the next row, if there is one.

@@ -1,9 +1,10 @@
 //! From a row to an update.
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use roundhouse_client::{Graph, Op, Update};
+use roundhouse_client::{Graph, NamedUpdate, Op, Update};
 use roundhouse_model::{Fields, Rules, Shape};
 
+use super::ids::{is_word, name};
 use super::input::{Field, Heading, Table};
 use super::names::op_spelt;
 use super::numbers::{DecimalMark, Padding, weight, whole};
@@ -14,6 +15,7 @@ pub struct Layout {
     pub shape: Shape,
     pub decimals: Option<u8>,
     pub unmatched_cost: Option<u32>,
+    pub has_text_ids: bool,
     pub mark: DecimalMark,
     /// What a row does if there is no column to say so.
     pub usual_op: Op,
@@ -28,7 +30,12 @@ pub struct Layout {
 
 impl Layout {
     pub fn rules(&self) -> Rules {
-        Rules { shape: self.shape, decimals: self.decimals, unmatched_cost: self.unmatched_cost, has_text_ids: false }
+        Rules {
+            shape: self.shape,
+            decimals: self.decimals,
+            unmatched_cost: self.unmatched_cost,
+            has_text_ids: self.has_text_ids,
+        }
     }
 
     pub fn columns(&self) -> impl Iterator<Item = usize> {
@@ -84,7 +91,7 @@ impl Layout {
         table: &dyn Table,
         has_decimal_point: bool,
         sides: &mut [Padding; 2],
-    ) -> Result<Option<Update>> {
+    ) -> Result<Option<NamedUpdate>> {
         table.check_width()?;
         let op = match self.op.map(|column| table.field(column).unwrap_or(Field::Missing)) {
             None => self.usual_op,
@@ -96,12 +103,27 @@ impl Layout {
             None | Some(Field::Missing) => Ok(None),
             Some(field) => whole(role, field, has_decimal_point).map(Some),
         };
-        let src = number("src", Some(self.src))?.context("src is missing")?;
-        let dst = number("dst", self.dst)?;
-        sides[usize::from(matches!(op, Op::Capacity | Op::DeleteRight))].check(field(Some(self.src)), src)?;
-        if let Some(dst) = dst.filter(|_| op != Op::Capacity) {
-            sides[usize::from(self.shape.has_sides())].check(field(self.dst), dst)?;
-        }
+        let mut names = None;
+        let (src, dst) = if self.has_text_ids {
+            let text = |role, column| name(role, field(column).unwrap_or(Field::Missing));
+            let dst = op.is_on_edge().then(|| text("dst", self.dst)).transpose()?;
+            let [src, dst] = names.insert([text("src", Some(self.src))?, dst.unwrap_or_default()]);
+            // These numbers stand in for the names, and are equal if those are.
+            (0, if op.is_on_edge() { Some(u64::from(src != dst)) } else { number("dst", self.dst)? })
+        } else {
+            let advice =
+                |error: anyhow::Error| match [Some(self.src), self.dst].into_iter().any(|it| is_word(field(it))) {
+                    true => anyhow!("{error}. For names, create the graph with --ids text"),
+                    false => error,
+                };
+            let src = number("src", Some(self.src)).map_err(advice)?.context("src is missing")?;
+            let dst = number("dst", self.dst).map_err(advice)?;
+            sides[usize::from(op.is_on_right())].check(field(Some(self.src)), src)?;
+            if let Some(dst) = dst.filter(|_| op.is_on_edge()) {
+                sides[usize::from(self.shape.has_sides())].check(field(self.dst), dst)?;
+            }
+            (src, dst)
+        };
         if !self.shape.has_sides() && dst == Some(src) && matches!(op, Op::Insert | Op::Delete) {
             return Ok(None);
         }
@@ -136,6 +158,7 @@ impl Layout {
             // Without a column of its own, such a number stands where it does in the API's lines.
             _ => self.shape.update(op, src, dst, weight),
         };
-        update.map(Some).map_err(|fault| anyhow!(fault))
+        let update = update.map_err(|fault| anyhow!(fault))?;
+        Ok(Some(names.map_or(update.into(), |[src, dst]| NamedUpdate::new(update, &src, &dst))))
     }
 }

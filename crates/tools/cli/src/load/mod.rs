@@ -8,6 +8,7 @@ mod csv;
 mod decimals;
 mod first_line;
 mod formats;
+mod ids;
 mod input;
 mod layout;
 mod lines;
@@ -26,7 +27,7 @@ use std::io::Write;
 
 use anyhow::{Context, Result};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
-use roundhouse_client::{At, Client, Decimal, Definition, Update};
+use roundhouse_client::{At, Client, Decimal, Definition, Ids, NamedUpdate};
 
 use self::report::{Doubt, Report};
 use self::send::Sender;
@@ -61,9 +62,9 @@ pub struct Load {
 
 impl Load {
     /// Hands the file's updates to `take`, up to the first bad row, and saves nothing.
-    pub fn read(&self, mut take: impl FnMut(Update)) -> Result<()> {
+    pub fn read(&self, mut take: impl FnMut(NamedUpdate)) -> Result<()> {
         self.source.read(&self.source.likely_definition()?, &ProgressBar::hidden(), drop, |row| {
-            row.update().into_iter().for_each(&mut take);
+            row.update().cloned().into_iter().for_each(&mut take);
             true
         })
     }
@@ -115,6 +116,12 @@ async fn prepare(client: &Client, source: &Source) -> Result<Definition> {
     if let Some(mut definition) = source.asked_definition() {
         let existing = client.definition(graph).await?;
         definition.max_bytes = existing.as_ref().and_then(|existing| existing.max_bytes);
+        if source.may_choose_ids() {
+            definition.ids = match &existing {
+                Some(existing) => existing.ids,
+                None => choose_ids(source.clone(), definition.clone()).await?,
+            };
+        }
         if definition.weighted && definition.decimals.is_none() {
             match existing {
                 Some(existing) => definition.decimals = existing.decimals,
@@ -128,6 +135,15 @@ async fn prepare(client: &Client, source: &Source) -> Result<Definition> {
 }
 
 /// Looks through the file, and says what it has found.
+async fn choose_ids(source: Source, definition: Definition) -> Result<Ids> {
+    let name = source.work_out(move |source| Ok(source.first_name(&definition))).await?;
+    name.iter().for_each(|name| {
+        remark!("The ids are not all plain numbers, as `{name}` shows, so the graph gets --ids text.")
+    });
+    Ok(if name.is_some() { Ids::Text } else { Ids::Number })
+}
+
+/// Likewise.
 async fn choose_decimals(source: Source, definition: Definition) -> Result<Option<u8>> {
     let Some(places) = source.work_out(move |source| Ok(source.decimals_needed(&definition))).await? else {
         return Ok(None);

@@ -6,7 +6,7 @@
 use std::collections::hash_map::Entry;
 
 use anyhow::{Context, Result, bail, ensure};
-use roundhouse_client::{Op, Update};
+use roundhouse_client::{NamedUpdate, Op, Update};
 use roundhouse_model::{Rules, Shape};
 use rustc_hash::FxHashMap;
 
@@ -26,16 +26,19 @@ pub struct Repeats {
     rules: Rules,
     /// Ends as bytes need no padding, so that an entry takes 20 bytes and not 24.
     weights: FxHashMap<[[u8; 8]; 2], u32>,
+    /// A number for each text id.
+    numbers: FxHashMap<Box<str>, u64>,
 }
 
 impl Repeats {
     pub fn new(rule: Option<Rule>, rules: Rules) -> Self {
-        Self { rule, rules, weights: FxHashMap::default() }
+        Self { rule, rules, weights: FxHashMap::default(), numbers: FxHashMap::default() }
     }
 
     /// Gives `insert` the weight that its edge has after it. So rows are sent as they come, and a second load changes nothing.
-    pub fn settle(&mut self, insert: &mut Update) -> Result<()> {
-        let (Update { src, dst, .. }, is_capacity) = (*insert, insert.op == Op::Capacity);
+    pub fn settle(&mut self, named: &mut NamedUpdate) -> Result<()> {
+        let (insert, is_capacity) = (named.update, named.update.op == Op::Capacity);
+        let [src, dst] = named.names().map_or([insert.src, insert.dst], |names| names.map(|name| self.number(name)));
         let rules = Rules { unmatched_cost: self.rules.unmatched_cost.filter(|_| !is_capacity), ..self.rules };
         let (new, ends) = (rules.written(insert.weight), <[u64; 2]>::from(rules.shape.ordered(src, dst)));
         let weight = match self.weights.entry(ends.map(u64::to_le_bytes)) {
@@ -45,7 +48,7 @@ impl Repeats {
                 return Ok(());
             }
         };
-        let old = *weight;
+        let (old, [src, dst]) = (*weight, named.ends());
         *weight = match self.rule {
             Some(Rule::Min) => old.min(new),
             Some(Rule::Max) => old.max(new),
@@ -69,7 +72,12 @@ impl Repeats {
         let most = Update::CAPACITY_MAX;
         ensure!(!is_capacity || *weight <= most, "the vertex's capacities add up to over {most}");
         ensure!(rules.unmatched_cost.is_none_or(|it| *weight < it), "the edge's costs add up to the unmatched cost");
-        insert.weight = rules.written(*weight);
+        named.update.weight = rules.written(*weight);
         Ok(())
+    }
+
+    fn number(&mut self, name: &str) -> u64 {
+        let next = self.numbers.len() as u64;
+        self.numbers.get(name).copied().unwrap_or_else(|| *self.numbers.entry(name.into()).or_insert(next))
     }
 }

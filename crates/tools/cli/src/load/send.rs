@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use indicatif::{HumanCount, ProgressBar};
-use roundhouse_client::{Body, Claim, Client, Error, Graph, Op, Producer, Receipt, Update};
+use roundhouse_client::{Body, Claim, Client, Error, Graph, NamedUpdate, Op, Producer, Receipt};
 use roundhouse_model::{Rules, Shape};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::mpsc::Receiver;
@@ -71,8 +71,16 @@ impl Sender {
         while self.stop.unless(rows.recv_many(&mut taken, Body::UPDATES_MAX)).await? > 0 {
             let mut request = Vec::with_capacity(taken.len());
             let reading = taken.drain(..).try_for_each(|row| row.map(|row| request.push(row)));
-            let has_claims = request.iter().find_map(Row::update).is_some_and(|update| update.op == Op::Claim);
-            for piece in request.chunks(if has_claims { Claim::IMPORTED_MAX } else { Body::UPDATES_MAX }) {
+            let has_claims = request.iter().find_map(Row::update).is_some_and(|it| it.update.op == Op::Claim);
+            let (mut rest, size_max) = (&request[..], if has_claims { Claim::IMPORTED_MAX } else { Body::UPDATES_MAX });
+            while !rest.is_empty() {
+                let mut size = 0;
+                let fitting = rest.iter().take_while(|row| {
+                    size += row.update().map_or(1, NamedUpdate::size);
+                    size <= size_max
+                });
+                let piece;
+                (piece, rest) = rest.split_at(fitting.count());
                 self.send(piece).await?;
             }
             reading?;
@@ -81,7 +89,7 @@ impl Sender {
     }
 
     async fn send(&mut self, rows: &[Row]) -> Result<()> {
-        let updates: Vec<Update> = rows.iter().filter_map(Row::update).collect();
+        let updates: Vec<NamedUpdate> = rows.iter().filter_map(Row::update).cloned().collect();
         if updates.is_empty() {
             self.report.count(rows);
             return Ok(());
@@ -118,10 +126,14 @@ impl Sender {
 }
 
 /// Sends one request. A file's rows are all claims, or none is.
-async fn post(producer: &mut Producer, graph: Graph, updates: &[Update], rules: Rules) -> Result<Receipt, Error> {
-    if updates[0].op != Op::Claim {
-        return producer.send_body(graph, Body::by_rules(updates, rules)).await;
+async fn post(producer: &mut Producer, graph: Graph, updates: &[NamedUpdate], rules: Rules) -> Result<Receipt, Error> {
+    if updates[0].update.op != Op::Claim {
+        return producer.send_body(graph, Body::named_by_rules(updates, rules)).await;
     }
-    let claims = updates.iter().map(|update| Claim { left: update.src, right: update.dst, owner: update.owner });
+    let claims = updates.iter().map(|it| (it.ends(), it.update.owner)).map(|([left, right], owner)| Claim {
+        left,
+        right,
+        owner,
+    });
     producer.import_claims(graph, &Vec::from_iter(claims)).await
 }

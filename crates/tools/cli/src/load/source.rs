@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::ProgressBar;
-use roundhouse_client::{Body, Definition, Graph, Op, Update};
+use roundhouse_client::{Body, Definition, Graph, Ids, NamedUpdate, Op};
 use tokio::sync::mpsc;
 
 use super::columns::Choice;
@@ -59,14 +59,14 @@ pub struct Source {
 /// What a row comes to. One that is left out keeps its place, as `--skip` and `--settle` count rows.
 #[derive(PartialEq)]
 pub enum Row {
-    Update(Update),
+    Update(NamedUpdate),
     Bad,
     SelfLoop,
 }
 
 impl Row {
-    pub fn update(&self) -> Option<Update> {
-        if let Self::Update(update) = *self { Some(update) } else { None }
+    pub fn update(&self) -> Option<&NamedUpdate> {
+        if let Self::Update(update) = self { Some(update) } else { None }
     }
 }
 
@@ -81,6 +81,7 @@ impl Source {
     /// What the graph is, as far as that can be told without a cluster.
     pub fn likely_definition(&self) -> Result<Definition> {
         let fitted = |asked: Definition| Definition {
+            ids: if self.may_choose_ids() && self.first_name(&asked).is_some() { Ids::Text } else { asked.ids },
             decimals: asked.decimals.or_else(|| self.decimals_needed(&asked)),
             ..asked
         };
@@ -90,13 +91,29 @@ impl Source {
 
     /// The decimals that a new graph needs for the file's weights. A pipe cannot be read twice, and gets none.
     pub fn decimals_needed(&self, definition: &Definition) -> Option<u8> {
-        if !definition.weighted || !self.can_be_read_twice() {
+        let (mut table, layout) = self.preview(definition).filter(|_| definition.weighted)?;
+        super::decimals::needed(&mut *table, layout.weight?, self.dialect.decimal_point)
+    }
+
+    pub fn may_choose_ids(&self) -> bool {
+        self.settings.ids.is_none()
+    }
+
+    /// An id in the file for which a new graph needs text ids.
+    pub fn first_name(&self, definition: &Definition) -> Option<String> {
+        let (mut table, layout) = self.preview(definition)?;
+        super::ids::first_name(&mut *table, &layout)
+    }
+
+    /// The file, for a look before it is loaded.
+    fn preview(&self, definition: &Definition) -> Option<(Box<dyn Table>, Layout)> {
+        if !self.can_be_read_twice() {
             return None;
         }
         let mut table = input::open(&self.file, &self.dialect, &ProgressBar::hidden()).ok()?;
         let layout = self.choice.layout(&*table, definition).ok()?;
         table.select(&layout).ok()?;
-        super::decimals::needed(&mut *table, layout.weight?, self.dialect.decimal_point)
+        Some((table, layout))
     }
 
     /// Reads the rows as they come.
@@ -161,6 +178,13 @@ impl Source {
             return Ok(());
         }
         let layout = self.choice.layout(&*table, definition)?;
+        ensure!(
+            !layout.has_text_ids
+                || self.dialect.header.is_some()
+                || !table.may_lack_header()
+                || self.choice.has_names(),
+            "its first line may be an edge as well as the names of its columns: add --header true or --header false"
+        );
         table.select(&layout)?;
         self.ensure_no_late_weights(&layout, table.heading())?;
         say(layout.describe(table.heading(), self.graph));

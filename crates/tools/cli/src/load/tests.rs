@@ -20,7 +20,7 @@ fn read(flags: &str, bytes: &[u8]) -> String {
     let words = ["load", file.path().to_str().unwrap()].into_iter().chain(flags.split_whitespace());
     let mut updates = Vec::new();
     let outcome = Flags::parse_from(words).load.read(|update| updates.push(update));
-    let lines = str::from_utf8(Body::new(&updates).as_ref()).unwrap().replace('\n', " ");
+    let lines = str::from_utf8(Body::named(&updates).as_ref()).unwrap().replace('\n', " ");
     (lines + &outcome.err().map(|error| format!("! {error:#}")).unwrap_or_default()).trim().into()
 }
 
@@ -507,4 +507,34 @@ fn costs_are_read_as_written_and_stored_as_weights() {
         (flags, "insert,1,2\n", "! line 1: the cost is missing"),
         (flags, "1,2,100\n", "! line 1: weight is `100`, and a cost is at least 0 and less than"),
     ]);
+}
+
+#[test]
+fn a_new_graph_gets_text_ids_if_the_file_has_names() {
+    const NEW: &str = "--graph g --create matching";
+    const ROUTES: &str = "--graph g --create betweenness";
+    check(&[
+        (
+            NEW,
+            "load,carrier\n1,2\nsteel,\"Acme, \"\"A\"\"\"\n#x,NA\n",
+            r#"insert,1,2 insert,steel,"Acme, ""A""" insert,#x,NA"#,
+        ),
+        (NEW, "load,carrier\n007,1\n7,1\n", "insert,007,1 insert,7,1"),
+        (NEW, "load,carrier\n007,1\n008,1\n", "insert,7,1 insert,8,1"),
+        (NEW, "truck,capacity\nAcme,3\n", "capacity,Acme,3"),
+        (NEW, "insert,a,b\ndelete_left,a\ncapacity,b,2\n", "insert,a,b delete_left,a capacity,b,2"),
+        (ROUTES, "JFK,LAX,330\nLAX,LAX,5\nLAX,JFK,330\n", "insert,JFK,LAX,330 insert,LAX,JFK,330"),
+        (&format!("{ROUTES} --repeats min"), "JFK,LAX,330\nLAX,JFK,350\n", "insert,JFK,LAX,330 insert,LAX,JFK,330"),
+        (&format!("{NEW} --ids text"), "load,carrier\n007,1\n", "insert,007,1"),
+        (&format!("{NEW} --header false"), "ann,bob\ncy,di\n", "insert,ann,bob insert,cy,di"),
+    ]);
+    for (flags, text, advice) in [
+        (NEW, "ann,bob\ncy,di\n", "add --header true or --header false"),
+        (NEW, "load,carrier\n1,2\nTBD,3\n", "not a whole number"),
+        ("", "load,carrier\nsteel,Acme\n", "create the graph with --ids text"),
+        (ROUTES, "JFK,LAX,330\nLAX,JFK,350\n", "the edge LAX,JFK has the weight 350"),
+    ] {
+        let outcome = read(flags, text.as_bytes());
+        assert!(outcome.contains(advice), "{outcome}");
+    }
 }

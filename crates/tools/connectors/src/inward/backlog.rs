@@ -11,7 +11,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::mem::take;
 
-use roundhouse_client::{Body, Op, Update};
+use roundhouse_client::{Body, Id, NamedUpdate, Op};
 use roundhouse_model::Shape;
 
 use super::Groups;
@@ -20,14 +20,16 @@ use super::Groups;
 const UPDATES_MAX: u32 = 2_000_000;
 
 /// For each delete, the number of its latest occurrence.
-type Deletes = HashMap<(Op, u64, u64), u32>;
+type Deletes = HashMap<Target, u32>;
+/// A delete: its op, and one end or both.
+type Target = (Op, Id, Option<Id>);
 
 /// An update, and its place among all that the backlog was given.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Waiting {
     number: u32,
     ends_group: bool,
-    update: Update,
+    update: NamedUpdate,
 }
 
 pub struct Backlog<P> {
@@ -60,9 +62,9 @@ impl<P: Clone> Backlog<P> {
     pub fn push(&mut self, groups: &Groups, position: P) {
         let mut waiting = Vec::with_capacity(groups.len());
         for group in groups.each() {
-            for (count, &update) in (1..).zip(group) {
-                self.count += 1;
-                waiting.push(Waiting { number: self.count, ends_group: count == group.len(), update });
+            for (count, update) in (1..).zip(group) {
+                self.count += update.size() as u32;
+                waiting.push(Waiting { number: self.count, ends_group: count == group.len(), update: update.clone() });
             }
         }
         match self.requests.back_mut() {
@@ -74,8 +76,8 @@ impl<P: Clone> Backlog<P> {
     /// Takes out the groups that may overtake, and returns their deletes as requests.
     ///
     /// They must be saved in this order, the newest first, since a group may be whole only thanks to a later one.
-    pub fn overtakers(&mut self) -> Vec<Vec<Update>> {
-        let (mut requests, mut found) = (take(&mut self.requests), Vec::<Vec<Update>>::new());
+    pub fn overtakers(&mut self) -> Vec<Vec<NamedUpdate>> {
+        let (mut requests, mut found) = (take(&mut self.requests), Vec::<Groups>::new());
         for (waiting, _) in requests.iter_mut().rev() {
             let mut staying = Vec::new();
             for group in waiting.split_inclusive(|each| each.ends_group).rev() {
@@ -83,41 +85,42 @@ impl<P: Clone> Backlog<P> {
                     staying.push(group);
                     continue;
                 };
-                let updates = group.iter().map(|each| each.update).filter(|update| update.op != Op::Insert);
+                let updates = group.iter().map(|each| &each.update).filter(|it| it.update.op != Op::Insert);
+                let size = NamedUpdate::size_of(updates.clone());
                 match found.last_mut() {
-                    Some(last) if last.len() + group.len() <= Body::UPDATES_MAX => last.extend(updates),
-                    _ => found.push(updates.collect()),
+                    Some(last) if last.size() + size <= Body::UPDATES_MAX => last.push(updates.cloned()),
+                    _ => found.push(Groups::of(updates.cloned())),
                 }
                 for (key, number) in deletes {
                     self.deletes.entry(key).and_modify(|latest| *latest = number.max(*latest)).or_insert(number);
                 }
             }
-            *waiting = staying.into_iter().rev().flatten().copied().collect();
+            *waiting = staying.into_iter().rev().flatten().cloned().collect();
         }
         self.requests = requests;
-        found
+        found.iter().map(|request| request.to_vec()).collect()
     }
 
     /// The deletes of `group`, if it has some, and nothing else of it would last.
     fn only_deletes(&self, group: &[Waiting]) -> Option<Deletes> {
         let mut own = Deletes::new();
-        for each @ &Waiting { number, update, .. } in group.iter().rev() {
-            let key = match update.op {
-                Op::Delete => self.edge(update),
-                Op::DeleteLeft | Op::DeleteRight | Op::DeleteVertex => (update.op, update.src, 0),
+        for each @ Waiting { number, update, .. } in group.iter().rev() {
+            let key = match (update.update.op, update.ends()) {
+                (Op::Delete, ends) => self.edge(ends),
+                (op @ (Op::DeleteLeft | Op::DeleteRight | Op::DeleteVertex), [vertex, _]) => (op, vertex, None),
                 _ if self.is_undone(each, &self.deletes) || self.is_undone(each, &own) => continue,
                 _ => return None,
             };
-            own.entry(key).or_insert(number);
+            own.entry(key).or_insert(*number);
         }
         Some(own).filter(|own| !own.is_empty())
     }
 
     /// What is left of the oldest request.
-    pub fn front(&self) -> Option<(Vec<Update>, P)> {
+    pub fn front(&self) -> Option<(Vec<NamedUpdate>, P)> {
         let (waiting, position) = self.requests.front()?;
         let left = waiting.iter().filter(|each| !self.is_undone(each, &self.deletes));
-        Some((left.map(|each| each.update).collect(), position.clone()))
+        Some((left.map(|each| each.update.clone()).collect(), position.clone()))
     }
 
     /// The position after all that it has been given.
@@ -133,16 +136,17 @@ impl<P: Clone> Backlog<P> {
     }
 
     /// Whether it is an insert that one of `deletes` comes after.
-    fn is_undone(&self, &Waiting { number, update, .. }: &Waiting, deletes: &Deletes) -> bool {
+    fn is_undone(&self, Waiting { number, update, .. }: &Waiting, deletes: &Deletes) -> bool {
         let [left, right] =
             if self.shape.has_sides() { [Op::DeleteLeft, Op::DeleteRight] } else { [Op::DeleteVertex; 2] };
-        let keys = [self.edge(update), (left, update.src, 0), (right, update.dst, 0)];
-        update.op == Op::Insert && keys.iter().any(|key| deletes.get(key).is_some_and(|&later| later > number))
+        let [src, dst] = update.ends();
+        let keys = [self.edge(update.ends()), (left, src, None), (right, dst, None)];
+        update.update.op == Op::Insert && keys.iter().any(|key| deletes.get(key).is_some_and(|later| later > number))
     }
 
-    fn edge(&self, Update { src, dst, .. }: Update) -> (Op, u64, u64) {
+    fn edge(&self, [src, dst]: [Id; 2]) -> Target {
         let (src, dst) = self.shape.ordered(src, dst);
-        (Op::Delete, src, dst)
+        (Op::Delete, src, Some(dst))
     }
 }
 
@@ -151,13 +155,14 @@ mod tests {
     use std::collections::BTreeMap;
 
     use proptest::prelude::*;
+    use roundhouse_client::Update;
 
     use super::*;
 
     type Edges = BTreeMap<(u64, u64), u32>;
 
-    fn apply(edges: &mut Edges, updates: &[Update], shape: Shape) {
-        for &Update { op, src, dst, weight, .. } in updates {
+    fn apply(edges: &mut Edges, updates: &[NamedUpdate], shape: Shape) {
+        for Update { op, src, dst, weight, .. } in updates.iter().map(|it| it.update) {
             let edge = if shape != Shape::Undirected { (src, dst) } else { (src.min(dst), src.max(dst)) };
             match op {
                 Op::Insert => drop(edges.insert(edge, weight)),
@@ -180,8 +185,8 @@ mod tests {
         ) {
             let [left, right] = if shape.has_sides() { [Op::DeleteLeft, Op::DeleteRight] } else { [Op::DeleteVertex; 2] };
             let ops = [Op::Insert, Op::Insert, Op::Insert, Op::Delete, left, right];
-            let update = |&(op, src, dst, weight): &(usize, _, _, _)| Update { op: ops[op], src, dst, weight, owner: 0 };
-            let requests: Vec<Vec<Update>> = steps.iter().map(|(each, _)| each.iter().map(update).collect()).collect();
+            let update = |&(op, src, dst, weight): &(usize, _, _, _)| Update { op: ops[op], src, dst, weight, owner: 0 }.into();
+            let requests: Vec<Vec<NamedUpdate>> = steps.iter().map(|(each, _)| each.iter().map(update).collect()).collect();
             let (mut wanted, mut found, mut backlog, mut saved) = (Edges::new(), Edges::new(), Backlog::new(shape), 0);
             apply(&mut wanted, &requests.concat(), shape);
             // The graphs that some of the groups so far lead to, each taken whole and in its order.
@@ -189,7 +194,7 @@ mod tests {
             for (index, &(_, has_room)) in steps.iter().enumerate() {
                 let mut groups = Groups::default();
                 for group in requests[index].chunks(group_len) {
-                    groups.push(group.iter().copied());
+                    groups.push(group.iter().cloned());
                     let mut with_it = wholes.clone();
                     with_it.iter_mut().for_each(|edges| apply(edges, group, shape));
                     wholes.extend(with_it);

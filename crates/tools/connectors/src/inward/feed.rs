@@ -7,7 +7,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result};
-use roundhouse_client::{Body, Error, Update};
+use roundhouse_client::{Body, Error, NamedUpdate};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -155,14 +155,15 @@ impl<P: Place> Feed<P> {
     }
 
     /// Saves one request and says so, unless the cluster is full for longer than `patience`.
-    async fn offer(&mut self, updates: &[Update], mut position: P, patience: Duration) -> Result<bool> {
+    async fn offer(&mut self, updates: &[NamedUpdate], mut position: P, patience: Duration) -> Result<bool> {
         if let Some(end) = &self.overtakers_end {
             position.note_overtakers(end);
         }
         let is_news = !updates.is_empty() || position != self.position;
         let text = is_news.then(|| self.text(&position, None)).transpose()?;
-        let is_saved =
-            self.insist(text.as_deref(), Body::by_rules(updates, self.graph.definition.rules()), patience).await?;
+        let is_saved = self
+            .insist(text.as_deref(), Body::named_by_rules(updates, self.graph.definition.rules()), patience)
+            .await?;
         if is_saved {
             self.position = position;
             self.context.metrics.updates.inc_by(updates.len() as u64);

@@ -6,7 +6,10 @@
 //!
 //! No edge is remembered. Each record only rules out some of the ways in which a key can be made of an edge.
 
-use roundhouse_client::{Op, Update};
+use std::borrow::Cow;
+use std::cmp::Reverse;
+
+use roundhouse_client::{Id, NamedUpdate, Op, Update, VertexId};
 use serde::{Deserialize, Serialize};
 
 use crate::graphs::Graph;
@@ -33,25 +36,49 @@ pub struct Key<'a> {
 }
 
 impl Key<'_> {
+    /// Its values, with the numbers of `update` in place of its names, where those stand as whole words.
+    fn by_number(&self, update: &NamedUpdate) -> Option<Cow<'_, str>> {
+        let (values, Some(names)) = (self.values.as_deref()?, update.names()) else {
+            return self.values.as_deref().map(Cow::from);
+        };
+        let mut names = [(names[0], update.update.src), (names[1], update.update.dst)];
+        names.sort_by_key(|(name, _)| Reverse(name.len()));
+        let (mut numbered, mut rest) = (String::new(), values);
+        while let Some(next) = rest.chars().next() {
+            let is_word =
+                |after: &&str| !numbered.ends_with(char::is_alphanumeric) && !after.starts_with(char::is_alphanumeric);
+            let mut names = names.iter().filter(|(name, _)| !name.is_empty());
+            let found = names.find_map(|(name, id)| Some((id.to_string(), rest.strip_prefix(name).filter(is_word)?)));
+            let (text, after) = found.unwrap_or((next.into(), &rest[next.len_utf8()..]));
+            (numbered, rest) = (numbered + &text, after);
+        }
+        Some(numbered.into())
+    }
+
     /// The numbers in it, apart from any in the graph's name.
-    fn numbers(&self, graph: &Graph) -> Option<Vec<u64>> {
-        let values = self.values.as_ref()?.replacen(graph.name(), " ", 1);
+    fn numbers(&self, graph: &Graph, update: &NamedUpdate) -> Option<Vec<u64>> {
+        let values = self.by_number(update)?.replacen(graph.name(), " ", 1);
         values.split(|c: char| !c.is_ascii_digit()).filter(|run| !run.is_empty()).map(|run| run.parse().ok()).collect()
     }
 
     /// A checksum of all but its numbers and the graph's name. It tells `insert:12:40` from `delete:12:40`.
-    fn frame(&self, graph: &Graph) -> u16 {
+    fn frame(&self, graph: &Graph, update: &NamedUpdate) -> u16 {
         let sum = |bytes: &[u8]| {
             let letters = bytes.iter().filter(|&&byte| !byte.is_ascii_digit() && byte != b'-');
             letters.fold(0u16, |sum, &byte| sum.wrapping_add(u16::from(byte).wrapping_pow(3)))
         };
-        let has_name = self.values.as_ref().is_some_and(|values| values.contains(graph.name()));
-        sum(self.bytes).wrapping_sub(if has_name { sum(graph.name().as_bytes()) } else { 0 })
+        let values = self.by_number(update).unwrap_or_default();
+        let has_name = values.contains(graph.name());
+        sum(if update.names().is_some() { values.as_bytes() } else { self.bytes }).wrapping_sub(if has_name {
+            sum(graph.name().as_bytes())
+        } else {
+            0
+        })
     }
 
     /// Whether it names all that `update` sets, so that a later record with this key makes that needless.
-    pub fn identifies(&self, graph: &Graph, update: &Update, is_one_of_many: bool) -> bool {
-        let Some(numbers) = self.numbers(graph) else { return false };
+    pub fn identifies(&self, graph: &Graph, named: &NamedUpdate, is_one_of_many: bool) -> bool {
+        let (Some(numbers), update) = (self.numbers(graph, named), named.update) else { return false };
         let has = |ids: &[u64]| numbers.windows(ids.len()).any(|numbers| spell(numbers, ids));
         let has_graph = !is_one_of_many || self.values.as_ref().is_some_and(|values| values.contains(graph.name()));
         has_graph
@@ -93,15 +120,16 @@ impl Keying {
     }
 
     /// What is known after one more update, unless it may be in another partition than one whose order with it matters.
-    pub fn after(self, key: Option<&Key>, graph: &Graph, update: &Update) -> Option<Self> {
-        let (numbers, frame) = (key.and_then(|key| key.numbers(graph)), key.map(|key| key.frame(graph)));
+    pub fn after(self, key: Option<&Key>, graph: &Graph, named: &NamedUpdate) -> Option<Self> {
+        let (numbers, frame) = (key.and_then(|key| key.numbers(graph, named)), key.map(|key| key.frame(graph, named)));
+        let update = named.update;
         // A capacity needs an order only with the other capacities of its vertex.
         if update.op == Op::Capacity && numbers.as_ref().is_some_and(|numbers| spell(numbers, &[update.src])) {
             return Some(self);
         }
         let is = |ids: &[u64]| self.1.or(frame) == frame && numbers.as_ref().is_some_and(|numbers| spell(numbers, ids));
-        let Update { src, dst, op, .. } = *update;
-        let (src, dst) = graph.definition.shape().ordered(src, dst);
+        let (Update { op, .. }, [src, dst]) = (update, named.ends());
+        let [src, dst] = <[Id; 2]>::from(graph.definition.shape().ordered(src, dst)).map(|id| id.digest_id());
         let is_on_edge = matches!(op, Op::Insert | Op::Delete | Op::Release);
         let fits = |scheme| match scheme {
             Scheme::Src => (is_on_edge || op == Op::DeleteLeft) && is(&[src]),

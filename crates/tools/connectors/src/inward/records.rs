@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use csv_core::ReadRecordResult;
-use roundhouse_client::{Body, Op, Update};
+use roundhouse_client::{Body, NamedUpdate, Op};
 use roundhouse_model::{Fields, op_named};
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -62,7 +62,7 @@ pub struct Mapping {
 }
 
 /// An update, and the index of its graph.
-pub type Routed = (usize, Update);
+pub type Routed = (usize, NamedUpdate);
 
 /// Why a record cannot be applied.
 #[derive(Debug, PartialEq)]
@@ -124,10 +124,10 @@ impl Decoder {
             (Format::Json, None) => self.json(key.unwrap_or_default(), Some(Op::Delete), updates)?,
             (Format::Csv, None) => self.csv(key.unwrap_or_default(), Some(Op::Delete), updates)?,
         }
-        match updates.len() {
+        match NamedUpdate::size_of(updates.iter().map(|(_, update)| update)) {
             0 if self.mapping.format != Format::Debezium => Err("it is empty".into()),
             0..=Body::UPDATES_MAX => Ok(()),
-            _ => Err(format!("it has over {} updates", Body::UPDATES_MAX).into()),
+            _ => Err(format!("it has over {} updates, or more text than a request takes", Body::UPDATES_MAX).into()),
         }
     }
 
@@ -179,7 +179,8 @@ impl Decoder {
         };
         // A serial id may equal an end by chance, but Debezium's key has the names of the table's columns.
         let is_of_edge = |name: &Name| [src, dst].into_iter().chain(graph_field).any(|field| *field == name.0);
-        let values = || fields.values().flat_map(|value| [value.get(), " "]).collect();
+        let value = |value: &&RawValue| String::from_utf8_lossy(&unescaped(unquoted(value.get()))).into_owned() + " ";
+        let values = || fields.values().map(value).collect();
         Key { bytes, values: (*format != Format::Debezium || fields.keys().all(is_of_edge)).then(values) }
     }
 
@@ -236,7 +237,7 @@ impl Decoder {
             Some(b"u") => match (self.old_row(key, &change), new()) {
                 (Ok(old), Ok(new)) => {
                     // An edge that stays is not deleted, as that ends a claim.
-                    let edge = |(graph, update): &Routed| (*graph, update.src, update.dst);
+                    let edge = |(graph, update): &Routed| (*graph, update.ends());
                     updates.extend((edge(&old) != edge(&new)).then_some(old).into_iter().chain([new]));
                 }
                 (Ok(good), Err(why)) | (Err(Flaw::Bad(why)), Ok(good)) => {
@@ -290,11 +291,9 @@ impl Decoder {
             None => chosen(&mapping.op, "op")?.map_or(Ok(Op::Insert), op_named)?,
         };
         let id = if mapping.signed_ids || mapping.format == Format::Debezium { signed_or_not } else { unsigned };
-        let src = id(&mapping.src, required(&mapping.src)?)?;
-        let mut fields = Fields::default();
-        if matches!(op, Op::Insert | Op::Delete | Op::Release) {
-            fields.dst = Some(id(&mapping.dst, required(&mapping.dst)?)?);
-        }
+        let id = |name: &str| if graph.has_text_ids() { required(name).map(|_| 0) } else { id(name, required(name)?) };
+        let src = id(&mapping.src)?;
+        let mut fields = Fields { dst: op.is_on_edge().then(|| id(&mapping.dst)).transpose()?, ..Fields::default() };
         // In a record with both ends, the right vertex is dst, and the op would hit another that has the left one's id.
         let has_capacity_apart = mapping.dst != "capacity" && field("capacity").is_some();
         let is_on_right = op == Op::DeleteRight || (op == Op::Capacity && has_capacity_apart);
@@ -319,8 +318,26 @@ impl Decoder {
             Op::Release => fields.owner = number("owner", "weight")?,
             _ => {}
         }
-        Ok((index, graph.update(op, src, fields)?))
+        if !graph.has_text_ids() {
+            return Ok((index, graph.update(op, src, fields)?.into()));
+        }
+        let name =
+            |name| required(name).map(|text| if mapping.format == Format::Csv { text.into() } else { unescaped(text) });
+        let (src, dst) = (name(&mapping.src)?, fields.dst.map(|_| name(&mapping.dst)).transpose()?);
+        let dst = dst.as_deref().map(|dst| (mapping.dst.as_str(), dst));
+        Ok((index, graph.named_update(op, (&mapping.src, &src), dst, fields)?))
     }
+}
+
+/// What is between the quotes of a JSON string. Any other value is as it is written.
+fn unquoted(value: &str) -> &[u8] {
+    value.strip_prefix('"').and_then(|rest| rest.strip_suffix('"')).unwrap_or(value).as_bytes()
+}
+
+/// What such text stands for. If that is no Unicode, it is empty.
+fn unescaped(text: &[u8]) -> Cow<'_, [u8]> {
+    let decoded = || serde_json::from_slice::<String>(&[b"\"", text, b"\""].concat()).unwrap_or_default();
+    if text.contains(&b'\\') { decoded().into_bytes().into() } else { text.into() }
 }
 
 fn text(bytes: &[u8]) -> Result<&str, &'static str> {
@@ -358,7 +375,7 @@ impl<'a> Object<'a> {
             || self.0.iter().find(|(name, _)| name.0.eq_ignore_ascii_case(path)).map(|(_, value)| value);
         match self.0.get(path).or_else(in_another_case).map(|value| value.get()) {
             Some("null") => None,
-            Some(value) => Some(value.trim_matches('"').as_bytes()),
+            Some(value) => Some(unquoted(value)),
             None => path.split_once('.').and_then(|(outer, inner)| self.object(outer)?.field(inner)),
         }
     }

@@ -119,7 +119,7 @@ impl Guard {
                 )
             };
             self.keying = keying;
-            let needs_order = updates.iter().any(|(_, update)| update.op == Op::Capacity || !keying.needs_no_order());
+            let needs_order = updates.iter().any(|(_, it)| it.update.op == Op::Capacity || !keying.needs_no_order());
             if record.key().is_some_and(|key| self.has_moved(key, partition as u8)) && needs_order {
                 return Ok(Some(format!(
                     "{topic} has {} in another partition too, so the order of its updates is unknown. Use a new topic, \

@@ -18,7 +18,7 @@ use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::message::{Header, Headers, OwnedHeaders};
 use rdkafka::producer::{BaseRecord, Producer as _, ThreadedProducer};
 use rdkafka::{Message, Offset};
-use roundhouse_client::{Batch, Betweenness, Change, Matching, Pair};
+use roundhouse_client::{Batch, Id, Matching};
 use serde::Deserialize;
 use serde_json::json;
 use tokio::task::spawn_blocking;
@@ -28,7 +28,7 @@ use super::brokers::{
 };
 use super::partitioner::partition_of;
 use crate::Context;
-use crate::outward::{ResultFlags, Sink};
+use crate::outward::{Betweenness, Change, Pair, ResultFlags, Sink};
 use crate::sessions::fatal;
 
 /// The first result may have millions of pairs. Brokers allow a transaction 15 minutes, unless they are told otherwise.
@@ -55,7 +55,7 @@ struct TopicSink {
     /// How many it had at its first result. A key that moved to a later one would have two histories, in no order.
     keyed_count: usize,
     /// The left vertices that some consumers have wrongly paired. The next result sets or withdraws each.
-    strays: Vec<u64>,
+    strays: Vec<Id>,
     has_written: bool,
     /// It asks about the topic, and has seen the first partition end here.
     consumer: Arc<Consumer>,
@@ -169,7 +169,7 @@ impl Sink for TopicSink {
         let (batch, summary) = (matching.batch, serde_json::to_string(matching)?);
         // An addition overwrites its left vertex's removal, which comes before it.
         let mut partners: HashMap<_, _> = take(&mut self.strays).into_iter().map(|left| (left, None)).collect();
-        for &change in changes {
+        for change in changes.iter().cloned() {
             match change {
                 Change::Removed((left, _)) => partners.insert(left, None),
                 Change::Added((left, right)) => partners.insert(left, Some(right)),
@@ -179,6 +179,8 @@ impl Sink for TopicSink {
             // Removals go first, so that no right vertex seems to be in too many pairs meanwhile.
             let (added, removed): (Vec<_>, Vec<_>) = partners.into_iter().partition(|(_, right)| right.is_some());
             for (left, right) in removed.into_iter().chain(added) {
+                // A key is JSON too, so that no text id is taken for the summary's.
+                let (left, right) = (json!(left), right.map(|right| json!(right)));
                 let value = right.map(|right| format!(r#"{{"batch":{batch},"left":{left},"right":{right}}}"#));
                 sink.send(batch, &left.to_string(), value.as_deref(), None)?;
             }
@@ -216,7 +218,7 @@ impl TopicSink {
             anyhow::Ok((self.latest(COMMITTED)?, all.join().expect("it does not panic")?))
         })?;
         self.keyed_count = keyed_count;
-        self.strays = committed.symmetric_difference(&all).map(|&(left, _)| left).collect();
+        self.strays = committed.symmetric_difference(&all).map(|(left, _)| left.clone()).collect();
         Ok(committed.into_iter().filter(|pair| all.contains(pair)).collect())
     }
 
@@ -251,7 +253,7 @@ impl TopicSink {
     fn latest(&self, isolation: (&str, &str)) -> Result<(HashSet<Pair>, usize)> {
         #[derive(Deserialize)]
         struct Value {
-            right: u64,
+            right: Id,
         }
         let (mut partners, mut keyed_count) = (HashMap::new(), self.keyed_count);
         self.brokers.read_to_end(isolation, vec![Offset::Beginning; self.partition_count], |record| {
@@ -260,7 +262,7 @@ impl TopicSink {
             if let Some(count) = header.and_then(|header| str::from_utf8(header.value?).ok()?.parse::<usize>().ok()) {
                 keyed_count = count.clamp(1, keyed_count);
             }
-            if let Some(left) = record.key().and_then(|key| str::from_utf8(key).ok()?.parse().ok()) {
+            if let Some(left) = record.key().and_then(|key| serde_json::from_slice::<Id>(key).ok()) {
                 match record.payload().map(serde_json::from_slice).transpose() {
                     Ok(Some(Value { right })) => partners.insert(left, right),
                     Ok(None) => partners.remove(&left),

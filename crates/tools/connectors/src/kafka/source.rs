@@ -16,7 +16,7 @@ use rdkafka::consumer::Consumer as _;
 use rdkafka::error::{KafkaError, RDKafkaErrorCode};
 use rdkafka::message::BorrowedMessage;
 use rdkafka::{Message, Offset};
-use roundhouse_client::Body;
+use roundhouse_client::{Body, NamedUpdate};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::sync::{mpsc, watch};
@@ -473,13 +473,14 @@ impl Reader {
         if follows_gap && record.payload().is_none() {
             routed.extend(self.decoder.compacted_delete(record.key()));
         }
-        if chunk.updates.iter().any(|updates| updates.len() + routed.len() > Body::UPDATES_MAX) {
+        let size = NamedUpdate::size_of(routed.iter().map(|(_, update)| update));
+        if chunk.updates.iter().any(|updates| updates.size() + size > Body::UPDATES_MAX) {
             self.send(chunk, chunks)?;
         }
         routed.retain(|&(graph, _)| offset >= saved[graph].offset(partition));
         routed.sort_by_key(|&(graph, _)| graph);
         for group in routed.chunk_by(|one, next| one.0 == next.0) {
-            chunk.updates[group[0].0].push(group.iter().map(|&(_, update)| update));
+            chunk.updates[group[0].0].push(group.iter().map(|(_, update)| update.clone()));
         }
         routed.clear();
         chunk.offsets[partition] = offset + 1;

@@ -8,12 +8,16 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use roundhouse_client::{At, Batch, Betweenness, Change, Definition, Error, Matching, Pair, digest_after};
+use roundhouse_client::{At, Batch, Client, Definition, Error, Id, Matching, Score, digest_after};
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
 use crate::Context;
 use crate::graphs::Graph;
 use crate::sessions::{Retries, fatal};
+
+pub type Pair = roundhouse_client::Pair<Id>;
+pub type Change = roundhouse_client::Change<Pair>;
+pub type Betweenness = roundhouse_client::Betweenness<Score<Id>>;
 
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 
@@ -58,7 +62,14 @@ impl ResultFlags {
         loop {
             let session = async {
                 let sink = if let Some(sink) = first.take() { sink } else { open(&graph).await? };
-                self.session(Follower { context, graph: &graph, sink, written: None }).await
+                self.session(Follower {
+                    context,
+                    client: context.client.with_ids(),
+                    graph: &graph,
+                    sink,
+                    written: None,
+                })
+                .await
             };
             retries.outlast(session.await).await?;
         }
@@ -93,6 +104,7 @@ impl ResultFlags {
 
 struct Follower<'a, S> {
     context: &'a Context,
+    client: Client<Id>,
     graph: &'a Graph,
     sink: S,
     /// The batch that this session wrote last, and the digest of its pairs or else of its graph.
@@ -101,7 +113,7 @@ struct Follower<'a, S> {
 
 impl<S: Sink> Follower<'_, S> {
     async fn write_matching(&mut self) -> Result<()> {
-        let newest = self.context.client.matching(At::Latest).await?;
+        let newest = self.client.matching(At::Latest).await?;
         if !self.is_news(newest.batch, newest.matching_digest) {
             return Ok(());
         }
@@ -117,9 +129,9 @@ impl<S: Sink> Follower<'_, S> {
     /// The cluster's list of the changes since the last write, if it still has one, and that leads to `matching`.
     async fn listed_changes(&self, matching: &Matching) -> Result<Option<Vec<Change>>> {
         let Some((from, digest)) = self.written.filter(|&(from, _)| from < matching.batch) else { return Ok(None) };
-        match self.context.client.all_changes(from, At::Exactly(matching.batch)).await {
+        match self.client.all_changes(from, At::Exactly(matching.batch)).await {
             Ok((_, changes)) => {
-                Ok((digest_after(digest, changes.iter().copied()) == matching.matching_digest).then_some(changes))
+                Ok((digest_after(digest, changes.iter().cloned()) == matching.matching_digest).then_some(changes))
             }
             Err(Error::Refused { status: 404 | 410, .. }) => Ok(None),
             Err(error) => Err(error.into()),
@@ -130,17 +142,17 @@ impl<S: Sink> Follower<'_, S> {
     async fn compare(&mut self) -> Result<(Matching, Vec<Change>)> {
         // This comes first, as it may take longer than a result stays readable.
         let held = self.sink.pairs().await?;
-        let matching = self.context.client.matching(At::Latest).await?;
-        let (_, pairs) = self.context.client.all_pairs(At::Exactly(matching.batch)).await?;
+        let matching = self.client.matching(At::Latest).await?;
+        let (_, pairs) = self.client.all_pairs(At::Exactly(matching.batch)).await?;
         let changes = difference(held, pairs);
         tracing::info!("the destination is {} changes away from batch {}", changes.len(), matching.batch);
         Ok((matching, changes))
     }
 
     async fn write_top(&mut self, count: usize) -> Result<()> {
-        let newest = self.context.client.betweenness(1, At::Latest).await?;
+        let newest = self.client.betweenness(1, At::Latest).await?;
         if self.is_news(newest.batch, newest.graph_digest) {
-            let top = self.context.client.betweenness(count, At::Exactly(newest.batch)).await?;
+            let top = self.client.betweenness(count, At::Exactly(newest.batch)).await?;
             self.sink.write_top(&top).await?;
             self.note(top.batch, top.graph_digest, top.top.len());
         }

@@ -17,6 +17,7 @@ use std::cmp::Ordering;
 use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result, ensure};
+use roundhouse_client::Id;
 use tokio::time::sleep;
 use tokio_postgres::Client;
 
@@ -93,8 +94,8 @@ impl Suspects {
     /// Compares the versions of the rows with those that were saved. It says whether too many are new to follow them up.
     async fn check_versions(&mut self, sql: &Client, table: &Table, position: &Position) -> Result<bool> {
         let History { written, newest_xid: Some(newest_xid), .. } = &position.history else { return Ok(false) };
-        let texts = |ids: [u64; 2]| [0, 1].map(|end| position.signs.write(end, ids[end]));
-        let written: HashMap<Ends, u32> = written.iter().map(|&(ids, xid)| (texts(ids), xid)).collect();
+        let texts = |ids: &[Id; 2]| [0, 1].map(|end| position.signs.write(end, &ids[end]));
+        let written: HashMap<Ends, u32> = written.iter().map(|(ids, xid)| (texts(ids), *xid)).collect();
         for (ends, xid) in look_up(sql, table, written.keys().cloned(), "t.xmin").await? {
             match xid.wrapping_sub(written[&ends]).cast_signed().cmp(&0) {
                 Ordering::Less => self.older.insert(ends),

@@ -9,7 +9,7 @@ use std::mem::take;
 use anyhow::Result;
 use pg_walstream::protocol::{ColumnInfo, LogicalReplicationMessage as Message, LogicalReplicationParser, TupleData};
 use pgwire_replication::{Lsn, ReplicationEvent};
-use roundhouse_client::{Body, Op, Update};
+use roundhouse_client::{Body, NamedUpdate, Op};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 use tokio_postgres::Client;
@@ -108,7 +108,9 @@ struct Transaction {
     change_count: u64,
     /// What it adds to [`Position::sum`].
     terms: u32,
-    updates: Vec<Update>,
+    updates: Vec<NamedUpdate>,
+    /// How many of a request's updates those count for.
+    size: usize,
 }
 
 /// The row that a change replaces or deletes.
@@ -197,7 +199,7 @@ impl<'a> Changes<'a> {
                 ensure_same_past(self.awaited.take().is_none_or(|awaited| awaited == commit))?;
                 self.pass_stamp(commit.lsn);
                 self.position.history.meet_transaction(xid, commit.lsn);
-                self.open = Some(Transaction { commit, xid, change_count: 0, terms: 0, updates: Vec::new() });
+                self.open = Some(Transaction { commit, xid, change_count: 0, terms: 0, updates: Vec::new(), size: 0 });
             }
             ReplicationEvent::Message { content, .. } => self.position.history.meet_mark(&content),
             ReplicationEvent::XLogData { data, .. } => {
@@ -206,7 +208,7 @@ impl<'a> Changes<'a> {
             }
             ReplicationEvent::Commit { end_lsn, .. } => {
                 if let Some(open) = self.open.take().filter(|open| open.change_count > 0) {
-                    if self.committed.len() + open.updates.len() > Body::UPDATES_MAX {
+                    if self.committed.size() + open.size > Body::UPDATES_MAX {
                         self.flush();
                     }
                     self.note_rows(&open.updates, open.xid);
@@ -223,7 +225,7 @@ impl<'a> Changes<'a> {
         Ok(())
     }
 
-    fn note_rows(&mut self, updates: &[Update], xid: u32) {
+    fn note_rows(&mut self, updates: &[NamedUpdate], xid: u32) {
         if self.table.has_weights() {
             self.position.history.note_rows(updates, xid);
         }
@@ -321,7 +323,7 @@ impl<'a> Changes<'a> {
     }
 
     /// The delete of an old row's edge, if it had one.
-    fn delete(&mut self, old: Old, place: impl Fn() -> String, rejects: &mut Rejects) -> Result<Option<Update>> {
+    fn delete(&mut self, old: Old, place: impl Fn() -> String, rejects: &mut Rejects) -> Result<Option<NamedUpdate>> {
         let (Old::Logged(tuple) | Old::SameKey(tuple)) = old;
         let (row, is_logged) = (row(&self.places, tuple), matches!(old, Old::Logged(_)));
         match self.table.update(Op::Delete, &row, &mut self.position.signs) {
@@ -386,14 +388,17 @@ impl<'a> Changes<'a> {
     }
 
     /// Adds one change's updates to the open transaction, and makes a request of that if it is full.
-    fn push(&mut self, delete: Option<Update>, insert: Option<Update>) {
+    fn push(&mut self, delete: Option<NamedUpdate>, insert: Option<NamedUpdate>) {
         // An edge that stays is not deleted on the way, since that would end its claim.
-        let stays = |delete: &Update| insert.is_some_and(|insert| (insert.src, insert.dst) == (delete.src, delete.dst));
+        let stays = |delete: &NamedUpdate| insert.as_ref().is_some_and(|insert| insert.ends() == delete.ends());
+        let delete = delete.filter(|delete| !stays(delete));
         let open = self.open.as_mut().expect("a change is in a transaction");
         let (commit, count, xid) = (open.commit, open.change_count, open.xid);
-        open.updates.extend(delete.filter(|delete| !stays(delete)).into_iter().chain(insert));
-        if open.updates.len() + 2 > Body::UPDATES_MAX {
+        open.size += NamedUpdate::size_of(delete.iter().chain(&insert));
+        open.updates.extend(delete.into_iter().chain(insert));
+        if open.size + 2 * self.table.size_max() > Body::UPDATES_MAX {
             let part = take(&mut open.updates);
+            open.size = 0;
             if self.has_committed() {
                 self.flush();
             }

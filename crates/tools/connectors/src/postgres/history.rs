@@ -13,7 +13,7 @@
 
 use anyhow::Result;
 use pgwire_replication::Lsn;
-use roundhouse_client::{Op, Update};
+use roundhouse_client::{Id, NamedUpdate, Op};
 use serde::{Deserialize, Serialize};
 
 use super::changes::START_AFRESH;
@@ -23,6 +23,8 @@ use crate::sessions::Lost;
 const MARKS_MAX: usize = 30;
 /// How many rows [`History::written`] has. One would do, if none were ever deleted.
 const WRITTEN_MAX: usize = 8;
+/// The same with text ids, which are longer.
+const NAMED_MAX: usize = 2;
 
 /// What a position remembers of the server's past.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,7 +38,7 @@ pub struct History {
     /// In a table with weights: the ends of the rows that were written last and not deleted since, each with its transaction.
     /// A server that has lost nothing but changes of weights has an older version of these.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub written: Vec<([u64; 2], u32)>,
+    pub written: Vec<([Id; 2], u32)>,
     /// Of all that have written such a row, the transaction that began last.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub newest_xid: Option<u32>,
@@ -91,14 +93,15 @@ impl History {
         self.ahead.take_if(|ahead| *ahead == commit);
     }
 
-    pub fn note_rows(&mut self, updates: &[Update], xid: u32) {
+    pub fn note_rows(&mut self, updates: &[NamedUpdate], xid: u32) {
         // Ids wrap around.
         let is_newer = |newest: &u32| newest.wrapping_sub(xid) < 1 << 30;
         self.newest_xid = self.newest_xid.filter(is_newer).or(Some(xid));
-        for &Update { op, src, dst, .. } in updates {
-            self.written.retain(|(ends, _)| *ends != [src, dst]);
-            self.written.extend((op == Op::Insert).then_some(([src, dst], xid)));
-            self.written.drain(..self.written.len().saturating_sub(WRITTEN_MAX));
+        for update in updates {
+            let (ends, count_max) = (update.ends(), if update.names().is_some() { NAMED_MAX } else { WRITTEN_MAX });
+            self.written.retain(|(known, _)| *known != ends);
+            self.written.extend((update.update.op == Op::Insert).then_some((ends, xid)));
+            self.written.drain(..self.written.len().saturating_sub(count_max));
         }
     }
 

@@ -8,20 +8,21 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use futures::TryStreamExt;
-use roundhouse_client::{Batch, Betweenness, Change, Matching, Pair};
+use roundhouse_client::{Batch, Id, Matching};
 use tokio::time::{Instant, sleep};
 use tokio_postgres::types::Type;
-use tokio_postgres::{Client, GenericClient, Transaction};
+use tokio_postgres::{Client, Column, GenericClient, Transaction};
 
 use super::server::ServerFlags;
 use super::table::TREE;
 use crate::Context;
 use crate::graphs::Graph;
-use crate::outward::{ResultFlags, Sink};
+use crate::outward::{Betweenness, Change, Pair, ResultFlags, Sink};
 
-const PAIRS: &str = "left_id bigint, right_id bigint NOT NULL, batch bigint NOT NULL, PRIMARY KEY (left_id)";
+/// `ID` stands for the type of the graph's ids.
+const PAIRS: &str = "left_id ID, right_id ID NOT NULL, batch bigint NOT NULL, PRIMARY KEY (left_id)";
 const TOP: &str =
-    "rank integer PRIMARY KEY, vertex bigint NOT NULL, score double precision NOT NULL, batch bigint NOT NULL";
+    "rank integer PRIMARY KEY, vertex ID NOT NULL, score double precision NOT NULL, batch bigint NOT NULL";
 const LABELS: &str =
     "table_name text PRIMARY KEY, graph text NOT NULL, batch bigint NOT NULL, written_at timestamptz NOT NULL";
 /// The files of the table `$1` and of its partitions, and whether one of those lacks a unique index on no columns but `$2`.
@@ -56,6 +57,8 @@ pub struct ToPostgres {
 struct TableSink {
     sql: Client,
     target: Target,
+    /// The type of its columns of ids.
+    id_type: &'static str,
 }
 
 struct Target {
@@ -84,6 +87,8 @@ impl ToPostgres {
             true => (PAIRS, "left_id, right_id", ["left_id", "right_id"]),
             false => (TOP, "vertex", ["rank", "vertex"]),
         };
+        let id_type = if graph.has_text_ids() { "text" } else { "bigint" };
+        let columns = &*columns.replace("ID", id_type);
 
         // Two connectors that created a table at once would fail each other.
         let creating = sql.transaction().await?;
@@ -97,7 +102,9 @@ impl ToPostgres {
         creating.commit().await?;
         let needs = || format!("{table} must have the columns ({columns})");
         let reading = sql.prepare(&format!("SELECT {ids}, batch FROM {table}")).await.with_context(needs)?;
-        ensure!(reading.columns().iter().all(|column| *column.type_() == Type::INT8), needs());
+        let is_text = |column: &Column| graph.has_text_ids() && column.name() != "batch";
+        let types = |column| if is_text(column) { &[Type::TEXT, Type::VARCHAR][..] } else { &[Type::INT8] };
+        ensure!(reading.columns().iter().all(|column| types(column).contains(column.type_())), needs());
         let rights = "SELECT bool_and(has_table_privilege(name, action)) FROM (VALUES ($1, 'SELECT'), ($1, 'INSERT'), \
             ($1, 'DELETE'), ('roundhouse_results', 'INSERT'), ('roundhouse_results', 'UPDATE')) AS needs (name, action)";
         let may_write: bool = sql.query_one(rights, &[&table]).await?.get(0);
@@ -111,7 +118,7 @@ impl ToPostgres {
         let graph = graph.name().into();
         let mut target = Target { table, key, graph, file: String::new(), row_count: None, count_due: Instant::now() };
         target.file = target.file(&sql).await?;
-        Ok(TableSink { sql, target })
+        Ok(TableSink { sql, target, id_type })
     }
 }
 
@@ -157,6 +164,11 @@ impl Target {
     }
 }
 
+/// An id as its column takes it. From 2⁶³ up, a number is the negative one with its bits.
+fn text(id: &Id) -> String {
+    if let Id::Number(number) = id { number.cast_signed().to_string() } else { id.to_string() }
+}
+
 impl Sink for TableSink {
     /// It asks again and again. A statement that waited for the lock would keep VACUUM from working in the whole database.
     async fn await_turn(&mut self) -> Result<()> {
@@ -182,15 +194,19 @@ impl Sink for TableSink {
 
     async fn pairs(&mut self) -> Result<HashSet<Pair>> {
         let rows = self.sql.query_raw(&format!("SELECT left_id, right_id FROM {}", self.target.table), [0; 0]).await?;
-        let pair =
-            async |row: tokio_postgres::Row| Ok((row.try_get::<_, i64>(0)? as u64, row.try_get::<_, i64>(1)? as u64));
+        let id = |row: &tokio_postgres::Row, at: usize| match *row.columns()[at].type_() {
+            Type::INT8 => row.try_get::<_, i64>(at).map(|id| Id::Number(id as u64)),
+            _ => row.try_get(at).map(Id::Text),
+        };
+        let pair = async |row: tokio_postgres::Row| Ok((id(&row, 0)?, id(&row, 1)?));
         let pairs: HashSet<Pair> = rows.and_then(pair).try_collect().await?;
         self.target.row_count = Some(pairs.len());
         Ok(pairs)
     }
 
     async fn write_changes(&mut self, matching: &Matching, changes: &[Change]) -> Result<()> {
-        let (table, rows) = (&self.target.table, "unnest($1::int8[], $2::int8[]) AS roundhouse_changes (l, r)");
+        let (table, id_type) = (&self.target.table, self.id_type);
+        let rows = format!("unnest($1::text[]::{id_type}[], $2::text[]::{id_type}[]) AS roundhouse_changes (l, r)");
         let delete = format!("DELETE FROM {table} USING {rows} WHERE left_id = l AND right_id = r");
         let insert =
             format!("INSERT INTO {table} (left_id, right_id, batch) SELECT l, r, {} FROM {rows}", matching.batch);
@@ -198,9 +214,10 @@ impl Sink for TableSink {
         let writing = self.sql.transaction().await?;
         for (statement, changes) in [(delete, removed), (insert, added)] {
             for chunk in changes.chunks(ROWS_MAX) {
-                let ids =
-                    |&(Change::Removed((left, right)) | Change::Added((left, right)))| (left as i64, right as i64);
-                let (lefts, rights): (Vec<i64>, Vec<i64>) = chunk.iter().map(ids).unzip();
+                let ids = |(Change::Removed((left, right)) | Change::Added((left, right))): &Change| {
+                    (text(left), text(right))
+                };
+                let (lefts, rights): (Vec<String>, Vec<String>) = chunk.iter().map(ids).unzip();
                 let count = writing.execute(&statement, &[&lefts, &rights]).await?;
                 ensure!(count == chunk.len() as u64, "somebody else has changed {table}");
             }
@@ -210,12 +227,12 @@ impl Sink for TableSink {
     }
 
     async fn write_top(&mut self, top: &Betweenness) -> Result<()> {
-        let (table, batch) = (&self.target.table, top.batch);
+        let (table, batch, id_type) = (&self.target.table, top.batch, self.id_type);
         let insert = format!(
             "INSERT INTO {table} (rank, vertex, score, batch) SELECT rank, vertex, score, {batch} \
-             FROM unnest($1::int8[], $2::float8[]) WITH ORDINALITY AS ranked (vertex, score, rank)"
+             FROM unnest($1::text[]::{id_type}[], $2::float8[]) WITH ORDINALITY AS ranked (vertex, score, rank)"
         );
-        let (vertices, scores): (Vec<i64>, Vec<f64>) = top.top.iter().map(|it| (it.vertex as i64, it.score)).unzip();
+        let (vertices, scores): (Vec<String>, Vec<f64>) = top.top.iter().map(|it| (text(&it.vertex), it.score)).unzip();
         let writing = self.sql.transaction().await?;
         writing.batch_execute(&format!("DELETE FROM {table}")).await?;
         writing.execute(&insert, &[&vertices, &scores]).await?;

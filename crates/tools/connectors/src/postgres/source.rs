@@ -328,29 +328,31 @@ impl Reader {
         }
         // The scan also sees commits that did not wait for the disk, and a crash would undo those without a trace in the WAL.
         position.history.expect_mark(leave_mark(control).await?);
-        let mut updates = Vec::new();
+        let mut updates = Groups::default();
         while let Some(found) = rows.try_next().await? {
             let texts: [Option<&str>; 3] =
                 std::array::from_fn(|index| (index < found.len()).then(|| found.get(index))?);
             let row: Row = texts.map(|text| text.map(str::as_bytes));
             match self.table.update(Op::Insert, &row, &mut position.signs) {
-                Ok(update) => updates.push(update),
+                Ok(update) => updates.push([update]),
                 Err(why) => {
                     let shown = self.table.describe(&row);
                     self.rejects.reject(&format!("the row {shown} of the snapshot"), &why, shown.clone())?;
                     // If only its weight is bad, an earlier copy may have had a good one.
-                    updates.extend(self.table.update(Op::Delete, &row, &mut position.signs.clone()));
+                    updates.push(self.table.update(Op::Delete, &row, &mut position.signs.clone()));
                 }
             }
-            if let (Body::UPDATES_MAX, [Some(src), Some(dst), _]) = (updates.len(), texts) {
+            if let (true, [Some(src), Some(dst), _]) =
+                (updates.size() + self.table.size_max() > Body::UPDATES_MAX, texts)
+            {
                 position.snapshot = Snapshot::After(Some([src.into(), dst.into()]));
                 self.rejects.sync()?;
-                requests.send((Groups::of(updates.drain(..)), position.clone())).await?;
+                requests.send((Groups::of(std::mem::take(&mut updates).iter().cloned()), position.clone())).await?;
             }
         }
         position.snapshot = Snapshot::Done;
         self.rejects.sync()?;
-        requests.send((Groups::of(updates), position.clone())).await?;
+        requests.send((Groups::of(updates.iter().cloned()), position.clone())).await?;
         tracing::info!("the snapshot of {} is read", self.table.name);
         Ok(true)
     }

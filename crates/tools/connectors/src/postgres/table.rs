@@ -1,7 +1,7 @@
 //! The table of edges, and what must be true of it before its changes say all that happens to its edges.
 
 use anyhow::{Context, Result, bail, ensure};
-use roundhouse_client::{Op, Update};
+use roundhouse_client::{Id, NamedUpdate, Op};
 use roundhouse_model::Fields;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
@@ -105,8 +105,11 @@ pub struct Signs([Option<bool>; 2]);
 
 impl Signs {
     /// An id as the column of that `end` has it.
-    pub fn write(self, end: usize, id: u64) -> String {
-        if self.0[end] == Some(true) { id.cast_signed().to_string() } else { id.to_string() }
+    pub fn write(self, end: usize, id: &Id) -> String {
+        match id {
+            Id::Number(number) if self.0[end] == Some(true) => number.cast_signed().to_string(),
+            id => id.to_string(),
+        }
     }
 }
 
@@ -164,6 +167,11 @@ impl TableFlags {
 impl Table {
     pub fn has_weights(&self) -> bool {
         self.columns.len() > 2
+    }
+
+    /// The most of a request's updates that one row counts for.
+    pub fn size_max(&self) -> usize {
+        if self.graph.has_text_ids() { NamedUpdate::SIZE_MAX } else { 1 }
     }
 
     /// The catalogue's numbers for its columns.
@@ -261,15 +269,23 @@ impl Table {
     }
 
     /// The insert or the delete of a row's edge.
-    pub fn update(&self, op: Op, row: &Row, signs: &mut Signs) -> Result<Update, String> {
+    pub fn update(&self, op: Op, row: &Row, signs: &mut Signs) -> Result<NamedUpdate, String> {
         let mut new_signs = *signs;
-        let (src, dst) = (self.id(row, 0, &mut new_signs)?, Some(self.id(row, 1, &mut new_signs)?));
+        let numbers = match self.graph.has_text_ids() {
+            true => None,
+            false => Some((self.id(row, 0, &mut new_signs)?, Some(self.id(row, 1, &mut new_signs)?))),
+        };
         let weight = match self.columns.get(2) {
             _ if op != Op::Insert => None,
             Some(column) => self.graph.weight(column, Some(self.text(row, 2)?))?,
             None => self.graph.weight("", None)?,
         };
-        let update = self.graph.update(op, src, Fields { dst, weight, ..Fields::default() })?;
+        let (fields, end) =
+            (Fields { weight, ..Fields::default() }, |at| self.text(row, at).map(|it| (&*self.columns[at], it)));
+        let update = match numbers {
+            Some((src, dst)) => self.graph.update(op, src, Fields { dst, ..fields })?.into(),
+            None => self.graph.named_update(op, end(0)?, Some(end(1)?), fields)?,
+        };
         if op == Op::Insert {
             *signs = new_signs;
         }
@@ -292,7 +308,7 @@ impl Table {
         let is_odd = matches!(text, [b'+', ..] | [b'0', _, ..] | [b'-', b'0', ..])
             || (id.cast_signed() < 0 && *signs.0[end].get_or_insert(is_negative) != is_negative);
         if is_odd {
-            let usual = signs.write(end, id);
+            let usual = signs.write(end, &Id::Number(id));
             return Err(format!("{column} is `{:.40}`, and must be written {usual}", String::from_utf8_lossy(text)));
         }
         Ok(id)

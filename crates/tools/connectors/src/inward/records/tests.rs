@@ -2,7 +2,7 @@
 
 use clap::Parser;
 use proptest::prelude::*;
-use roundhouse_client::Definition;
+use roundhouse_client::{Definition, Ids, Update};
 
 use super::*;
 
@@ -206,5 +206,44 @@ fn a_graph_with_decimals_gets_weights_in_its_smallest_unit() {
     let (mut decoder, mut updates) = (decoder(""), Vec::new());
     decoder.graphs[0].definition.decimals = Some(2);
     decoder.decode(None, Some(br#"{"src":1,"dst":2,"weight":9.505} {"src":1,"dst":3}"#), &mut updates).unwrap();
-    assert_eq!(updates, [(0, Update::weighted(1, 2, 950)), (0, Update::weighted(1, 3, 100))]);
+    assert_eq!(updates, [(0, Update::weighted(1, 2, 950).into()), (0, Update::weighted(1, 3, 100).into())]);
+}
+
+fn text_decoder(flags: &str) -> Decoder {
+    let mut decoder = decoder(flags);
+    decoder.graphs[0].definition.ids = Ids::Text;
+    decoder
+}
+
+#[test]
+fn text_ids_come_as_they_are_meant_in_each_format() {
+    for (flags, value, expected) in [
+        ("", r#"{"src": "Z\u00fcrich \"A\"", "dst": 40, "weight": 7}"#, Some(r#"insert,"Zürich ""A""",40,7"#)),
+        ("--format csv", "insert,\"a,b\",c\\d,7\ncapacity,c,3", Some("insert,\"a,b\",c\\d,7 capacity,c,3")),
+        ("--format debezium", DEBEZIUM, Some("delete,1,2 insert,1,3,9")),
+        ("", r#"{"src": "a\tb", "dst": "c"}"#, None),
+        ("", r#"{"src": "", "dst": "c"}"#, None),
+    ] {
+        let mut updates = Vec::new();
+        let outcome = text_decoder(flags).decode(None, Some(value.as_bytes()), &mut updates);
+        let lines = Vec::from_iter(updates.iter().map(|(_, update)| update.to_string())).join(" ");
+        assert_eq!(outcome.ok().map(|()| &*lines), expected);
+    }
+}
+
+#[test]
+fn keys_must_be_made_of_the_names_of_their_edges() {
+    let is_sound = |keys: [&str; 3]| {
+        let (mut decoder, mut updates) = (text_decoder("--format csv"), Vec::new());
+        let mut records = keys.iter().zip(["insert,load-1,Acme,5", "insert,load-12,Baltic 2,6", "delete,load-1,Acme"]);
+        let known = records.try_fold(Keying::default(), |known, (key, value)| {
+            decoder.decode(Some(key.as_bytes()), Some(value.as_bytes()), &mut updates).unwrap();
+            decoder.keying_after(known, Some(key.as_bytes()), &updates)
+        });
+        known.is_some()
+    };
+    assert!(is_sound(["load-1,Acme", "load-12,Baltic 2", "load-1,Acme"]));
+    assert!(is_sound([r#"{"src":"load-1"}"#, r#"{"src":"load-12"}"#, r#"{"src":"load-1"}"#]));
+    assert!(!is_sound(["offer-a", "offer-b", "offer-c"]));
+    assert!(!is_sound(["new:load-1,Acme", "new:load-12,Baltic 2", "gone:load-1,Acme"]));
 }

@@ -2,6 +2,8 @@
 
 use roundhouse_client::Definition;
 
+use roundhouse_client::Update;
+
 use super::*;
 use crate::Metrics;
 use crate::graphs::Graph;
@@ -86,7 +88,7 @@ fn first() -> Position {
 }
 
 fn updates(requests: &[Request]) -> Vec<Update> {
-    requests.iter().flat_map(|(updates, _)| updates.to_vec()).collect()
+    requests.iter().flat_map(|(updates, _)| updates.iter().map(|it| it.update)).collect()
 }
 
 #[test]

@@ -1,0 +1,58 @@
+//! Text ids in a file: reading them, and telling whether a new graph needs them.
+
+use anyhow::{Result, anyhow, bail};
+use roundhouse_model::checked_name;
+
+use super::input::{Field, Table};
+use super::layout::Layout;
+use super::names::is_placeholder;
+use super::numbers::{Padding, whole};
+use super::preamble::is_numeric;
+
+/// If this many rows have only numbers, the rest of the file is not read twice to look for a name.
+const ROWS_MAX: u64 = 100_000;
+
+/// The name in `field`, which an error calls `role`.
+pub fn name(role: &str, field: Field) -> Result<String> {
+    match field {
+        Field::Text(text) => Ok(checked_name(text).map_err(|fault| anyhow!("{role} is {field}, and {fault}"))?.into()),
+        Field::Integer(integer) => Ok(integer.to_string()),
+        Field::Missing => bail!("{role} is missing"),
+        Field::Real(_) | Field::Decimal(_) => Ok(whole(role, field, true)?.to_string()),
+    }
+}
+
+/// Whether `field` is more like a name than like a bad number.
+pub fn is_word(field: Option<Field>) -> bool {
+    matches!(field, Some(Field::Text(text)) if checked_name(text).is_ok_and(|it| !is_numeric(it)) && !is_placeholder(text))
+}
+
+/// One of the file's ids that a graph of numbers would not take, or would not keep apart from another.
+///
+/// What is only a bad number, such as `-1` or `TBD`, is left for the load itself to name. So is a header that is repeated.
+pub fn first_name(table: &mut dyn Table, layout: &Layout) -> Option<String> {
+    let (ends, mut sides) = ([Some(layout.src), layout.dst], <[Padding; 2]>::default());
+    for _ in 0..ROWS_MAX {
+        if !table.advance().ok()? {
+            break;
+        }
+        for (side, column) in ends.into_iter().enumerate().filter(|_| table.check_width().is_ok()) {
+            let Some((column, field @ Field::Text(bytes))) = column.and_then(|at| Some((at, table.field(at)?))) else {
+                continue;
+            };
+            let Ok(text) = checked_name(bytes) else { continue };
+            let is_name = match whole("src", field, true) {
+                Ok(id) => sides[side * usize::from(layout.shape.has_sides())].check(Some(field), id).is_err(),
+                Err(_) if bytes.iter().all(u8::is_ascii_digit) => true,
+                Err(_) => {
+                    let is_header = table.heading().name(column).eq_ignore_ascii_case(&format!("`{text}`"));
+                    is_word(Some(field)) && !is_header
+                }
+            };
+            if is_name {
+                return Some(text.into());
+            }
+        }
+    }
+    None
+}
