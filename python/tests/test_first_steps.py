@@ -15,7 +15,7 @@ import pytest
 from conftest import PATIENCE_S, PROGRAM, ROOT, Cluster, eventually, is_still
 
 import roundhouse
-from roundhouse import Client
+from roundhouse import Client, RoundhouseError
 
 
 def pids_in(folder: Path) -> list[int]:
@@ -76,7 +76,8 @@ def test_a_folder_of_the_callers_keeps_the_data(tmp_path: Path) -> None:
 
 def test_a_matching_comes_back_under_its_names(cluster: Cluster, client: Client) -> None:
     graph = nx.davis_southern_women_graph()
-    pairs = client.pairs(after=client.insert("compat", graph))
+    client.drop_graph("compat")
+    pairs = client.pairs(after=client.insert("compat", graph, create="matching"))
     assert len(pairs) >= 7 and nx.is_matching(graph, set(pairs))
     assert nx.utils.edges_equal(pairs.to_networkx().edges, pairs)
     assert set(pairs.to_pandas().itertuples(index=False)) == set(pairs.to_polars().rows()) == set(pairs)
@@ -89,25 +90,26 @@ def test_a_matching_comes_back_under_its_names(cluster: Cluster, client: Client)
     assert client.partner("right", event, after=client.delete_vertices("right", [event])).left is None
 
     stranger = cluster.client()
-    assert all(isinstance(left, int) for left, _ in stranger.pairs())
-    stranger.learn_names("compat", graph)
     assert nx.is_matching(graph, set(stranger.pairs()))
     assert stranger.matching(after=cluster.client().delete("compat", graph)).edges == 0
 
 
-def test_so_does_betweenness_whatever_the_names_are(client: Client) -> None:
-    graph = nx.path_graph(["Bremen", (0, 1), "12", 7, -1, 2.5])
-    result = client.betweenness(after=client.insert("routes", graph))
-    expected = {node: score * 4 / 6 for node, score in nx.betweenness_centrality(graph).items() if score}
+def test_so_does_betweenness(client: Client) -> None:
+    graph = nx.path_graph(["Bremen", "(0, 1)", "12", 7, -1, "2.5"])
+    client.drop_graph("routes")
+    result = client.betweenness(after=client.insert("routes", graph, create="betweenness"))
+    expected = {str(node): score * 4 / 6 for node, score in nx.betweenness_centrality(graph).items() if score}
     assert dict(result) == pytest.approx(expected)
     assert set(result.to_pandas()["vertex"]) == expected.keys()
-    assert {dst for _, dst, _ in client.edges("routes", (0, 1))} == {"Bremen", "12"}
+    assert {dst for _, dst, _ in client.edges("routes", "(0, 1)")} == {"Bremen", "12"}
     with pytest.raises(ValueError, match="same id"):
         client.insert("routes", nx.Graph([("3", 3)]))
 
 
-def test_a_vertex_that_is_neither_an_id_nor_a_known_name_is_named_in_the_error(client: Client) -> None:
-    with pytest.raises(ValueError, match="'abc' is no whole number"):
+def test_a_name_in_a_graph_of_numbers_is_refused_with_advice(client: Client) -> None:
+    with pytest.raises(ValueError, match=r"'abc' is none\. For names, create the graph with ids='text'"):
+        client.insert("compat", [("abc", 1)])
+    with pytest.raises(RoundhouseError, match="unless the graph has text ids"):
         client.partner("left", "abc")
 
 

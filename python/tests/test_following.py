@@ -10,7 +10,8 @@ from conftest import Start, eventually
 def test_a_follower_of_a_named_carrier_hears_only_of_its_own_loads_and_outlasts_each_gateway(start: Start) -> None:
     cluster = start(3)
     client = cluster.client()
-    client.learn_names("compat", ["sand", "salt", "ann", "bob"])
+    client.drop_graph("compat")
+    client.create_graph("compat", ids="text")
     client.matching(after=client.insert("compat", [("sand", "ann"), ("salt", "bob")]))
     news = client.subscribe(right="ann", claims=True)
     assert list(next(news).added) == [("sand", "ann")]

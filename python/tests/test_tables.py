@@ -100,10 +100,8 @@ def test_a_refusal_says_how_much_is_saved(cluster: Cluster, client: Client) -> N
 FRAME = pd.DataFrame({"src": [17, 18], "dst": [44, 40]})
 
 
-@pytest.mark.parametrize("knows_names", [False, True])
-def test_input_is_saved_exactly_or_not_at_all(cluster: Cluster, client: Client, knows_names: bool) -> None:
+def test_input_is_saved_exactly_or_not_at_all(cluster: Cluster, client: Client) -> None:
     client.create_graph("bids", weighted=True)
-    client.learn_names("bids", ["steel"] * knows_names)
     refused: dict[str, Any] = {
         "dicts for columns": FRAME.to_dict(),
         "sets for columns": {"src": {17, 18}, "dst": {44, 40}},
@@ -234,14 +232,15 @@ def test_capacities_in_the_other_order_are_refused(client: Client) -> None:
             client.set_capacities("compat", pd.DataFrame([(2, 40)], columns=names))
 
 
-def test_narrow_floats_are_refused_also_once_names_are_known(client: Client) -> None:
-    client.learn_names("compat", ["steel", ("grain", 2)])
+def test_narrow_floats_are_refused_also_as_text_ids(client: Client) -> None:
+    client.drop_graph("compat")
+    client.create_graph("compat", ids="text")
     rounded = pd.DataFrame({"src": [2**24 + 1], "dst": [2]}).astype("float32")
     for edges in (rounded, pa.table(rounded), {"src": pl.Series(rounded["src"]), "dst": [2]}):
         with pytest.raises(ValueError, match="too large to be exact"):
             client.insert("compat", edges)
-    mixed = pd.DataFrame({"src": ["steel", ("grain", 2), TOP], "dst": [1, 2, 3]})
-    assert set(client.pairs(after=client.insert("compat", mixed))) == {("steel", 1), (("grain", 2), 2), (TOP, 3)}
+    mixed = pd.DataFrame({"src": ["steel", "grain", TOP], "dst": [1, 2, 3]})
+    assert set(client.pairs(after=client.insert("compat", mixed))) == {("steel", "1"), ("grain", "2"), (str(TOP), "3")}
 
 
 def test_no_guess_makes_one_column_both_an_end_and_the_weight(client: Client) -> None:

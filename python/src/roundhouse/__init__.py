@@ -10,8 +10,8 @@ It numbers and repeats writes so that each is applied once, and moves on from a 
 from ._client import At, Client
 from ._edges import Explanation, Holder, Option, VertexEdges
 from ._errors import Forgotten, HistoryChanged, Refused, RoundhouseError, Unavailable, Unreachable
+from ._ids import Vertex
 from ._local import LocalClient, local
-from ._names import Vertex
 from ._results import (
     Betweenness,
     Changes,

@@ -5,15 +5,15 @@ from __future__ import annotations
 import json
 import operator
 import os
+import sys
 import time
 import warnings
-from collections import defaultdict
 from collections.abc import Generator, Iterable, Iterator, Mapping
 from contextlib import closing, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, Literal, Self, TypedDict, Unpack
-from urllib.parse import urlencode
+from urllib.parse import quote, urlencode
 
 import pyarrow as pa
 from urllib3 import BaseHTTPResponse
@@ -24,7 +24,7 @@ from ._errors import Refused, RoundhouseError
 from ._events import changes_of, claims_of, whole_batches
 from ._folders import gateways_in
 from ._gateways import ARROW, FIRST_TIMEOUT_S, Gateways, graph_path
-from ._names import Names, Vertex
+from ._ids import Ids, Vertex, id_type, text_of
 from ._producer import Claim, Producer
 from ._results import (
     Betweenness,
@@ -50,6 +50,7 @@ from ._tables import (
     Rows,
     capacity_updates,
     edge_updates,
+    fitting_definition,
     read_edges,
     read_mixed,
     release_update,
@@ -73,8 +74,6 @@ _CATALOGUE_TIMEOUT_S = 10.0
 """Longer than a gateway works on a change of the catalogue."""
 
 _RESUBSCRIBE_PAUSE_S = 0.1
-_SCORES = pa.schema({"vertex": pa.uint64(), "score": pa.float64()})
-_EDGE_SCORES = pa.schema({"src": pa.uint64(), "dst": pa.uint64(), "score": pa.float64()})
 
 
 class At(TypedDict, total=False):
@@ -116,7 +115,6 @@ class Client:
         self._gateways = Gateways(addresses, token, ca_file, patience_s)
         self._seen = Seen()
         self._producer = Producer(self._gateways, self._seen, producer, next_seq)
-        self._names: defaultdict[Graph, Names] = defaultdict(Names)
 
     @classmethod
     def from_dir(cls, folder: str | os.PathLike[str], **options: Any) -> Self:
@@ -145,6 +143,7 @@ class Client:
         *,
         weighted: bool | None = None,
         decimals: int | None = None,
+        ids: Ids | None = None,
         objective: Objective | None = None,
         unmatched_cost: float | None = None,
         switch_cost: float | None = None,
@@ -159,6 +158,7 @@ class Client:
             measure: `matching`, `betweenness`, or another that the cluster's program has.
             weighted: Whether a matching's edges have weights, whose total it then maximises.
             decimals: Gives it weights with fractions, which are rounded to this many places, from 0 to 6.
+            ids: With `text`, its vertices are strings of 1 to 128 bytes, and not numbers.
             objective: With `min_cost`, each edge has a cost in place of a weight, and a matching minimises their total.
             unmatched_cost: What a left vertex without a pair adds to that. By default so much that pairs come first.
             switch_cost: The least gain for which a matching undoes an unclaimed pair.
@@ -168,7 +168,7 @@ class Client:
         """
         weighted = True if weighted is None and decimals is not None else weighted
         asked = {"measure": measure, "weighted": weighted, "decimals": decimals, "max_bytes": max_bytes}
-        asked |= {"directed": directed, "refresh_ms": refresh_ms, "objective": objective}
+        asked |= {"directed": directed, "refresh_ms": refresh_ms, "objective": objective, "ids": ids}
         costs = {"unmatched_cost": unmatched_cost, "switch_cost": switch_cost}
         asked |= {name: str(cost) for name, cost in costs.items() if cost is not None}
         body = json.dumps({name: value for name, value in asked.items() if value is not None}, default=operator.index)
@@ -211,34 +211,36 @@ class Client:
         dst: str | None = None,
         weight: str | Literal[False] | None = None,
         repeats: Repeats | None = None,
+        create: str | None = None,
     ) -> Receipt:
         """Adds edges, or sets their weights, and returns once they are saved.
 
-        Up to 20,000 rows are one atomic request. More are sent in order, and the receipt is the last request's.
+        Up to 20,000 rows are one atomic request, or 3,400 of the longest text ids.
+        More are sent in order, and the receipt is the last request's.
 
         Args:
             graph: Which graph to change.
             edges: For a matching, a NetworkX graph's nodes have `bipartite` 0 (left) or 1 (right), or else its edges
-                point from left to right. Its nodes may have names, which this client then uses in place of ids.
+                point from left to right.
             src: The column of left vertices, or of a route's one end. By default `src`, or the first of just two.
             dst: The column of the other ends.
             weight: The column or edge attribute of the weights. By default `weight`, or the only other numbers if their
                 name is like `price` or `minutes`. With False, every weight is 1.
             repeats: Which weight counts if several rows have one edge. By default they must agree.
+            create: A measure, with which the graph is created if there is none of its name. It gets the ids, weights
+                and decimals that the edges need, and standard error is told which.
         """
-        return self._send_rows(graph, read_edges("insert", self._names[graph], edges, src, dst, weight, repeats))
+        rows = read_edges("insert", edges, src, dst, weight, repeats)
+        if create is not None and graph not in self.graphs():
+            chosen = fitting_definition(rows, create)
+            self.create_graph(graph, create, **chosen)
+            words = "".join(f", {name}={value!r}" for name, value in chosen.items())
+            print(f"Created the graph as by create_graph({graph!r}, {create!r}{words}).", file=sys.stderr)
+        return self._send_rows(graph, rows)
 
     def delete(self, graph: Graph, edges: Edges, *, src: str | None = None, dst: str | None = None) -> Receipt:
         """Removes edges, which are given as for `insert`."""
-        return self._send_rows(graph, read_edges("delete", self._names[graph], edges, src, dst))
-
-    def learn_names(self, graph: Graph, names: Iterable[Vertex]) -> None:
-        """Has this client take and give these names in place of their ids, as if it had inserted them itself.
-
-        The cluster keeps only a name's id, which is a hash of it and the same for every client.
-        """
-        for name in names:
-            self._names[graph].learn_undirected(name)
+        return self._send_rows(graph, read_edges("delete", edges, src, dst))
 
     def delete_vertices(
         self, kind: Literal["left", "right", "routes"], vertices: Iterable[Vertex], *, graph: Graph | None = None
@@ -251,7 +253,7 @@ class Client:
             raise ValueError(f'the kind is "left", "right" or "routes", not {kind!r}')
         usual, op = ("routes", "delete_vertex") if kind == "routes" else ("compat", f"delete_{kind}")
         graph = usual if graph is None else graph
-        return self._producer.send(graph, vertex_updates(op, self._names[graph], vertices))
+        return self._send_rows(graph, vertex_updates(op, vertices))
 
     def apply(self, graph: Graph, updates: ArrowStream | pandas.DataFrame) -> Receipt:
         """Saves a mix of updates: a table of `op`, `src` and, where needed, `dst`, `weight`, `capacity` and `owner`."""
@@ -262,7 +264,7 @@ class Client:
 
         A NetworkX graph gives those of its nodes that have the attribute `capacity`.
         """
-        return self._producer.send(graph, capacity_updates(self._names[graph], capacities))
+        return self._send_rows(graph, capacity_updates(capacities))
 
     def claim(self, left: Vertex, right: Vertex, owner: int, *, graph: Graph = "compat") -> ClaimOutcome:
         """Books an edge for `owner`, and returns once the outcome is published: `if client.claim(12, 40, 7): ...`.
@@ -350,10 +352,7 @@ class Client:
         """Whom one vertex is matched with."""
         if side not in ("left", "right"):
             raise ValueError(f'the side is "left" or "right", not {side!r}')
-        names = self._names[graph]
-        return names.restore(
-            Partner._of(json.loads(self._read(graph, f"matching/{side}/{names.id(side, vertex)}", at)[1]))
-        )
+        return Partner._of(json.loads(self._read(graph, f"matching/{side}/{_segment(vertex)}", at)[1]))
 
     def explain(
         self, side: Literal["left", "right"], vertex: Vertex, *, graph: Graph = "compat", **at: Unpack[At]
@@ -361,9 +360,8 @@ class Client:
         """As `partner`, with the vertex's best edges and who holds their other ends. It takes no `batch`."""
         if side not in ("left", "right"):
             raise ValueError(f'the side is "left" or "right", not {side!r}')
-        names = self._names[graph]
-        _, body = self._read(graph, f"matching/{side}/{names.id(side, vertex)}", at, {"explain": "true"})
-        return names.restore(Explanation._of(json.loads(body)))
+        _, body, _ = self._read(graph, f"matching/{side}/{_segment(vertex)}", at, {"explain": "true"})
+        return Explanation._of(json.loads(body))
 
     def edges(
         self,
@@ -384,43 +382,41 @@ class Client:
             raise ValueError(f'the kind is "left", "right" or "routes", not {kind!r}')
         usual, name = ("routes", "vertex") if kind == "routes" else ("compat", kind)
         graph = usual if graph is None else graph
-        names = self._names[graph]
-        query: dict[str, int | str] = {name: names.id("right" if kind == "right" else "left", vertex), "limit": limit}
+        query: dict[str, int | str] = {name: text_of(vertex), "limit": limit}
         if incoming:
             query["incoming"] = "true"
-        return names.restore(VertexEdges._of(json.loads(self._read(graph, "edges", at, query)[1])))
+        _, body, ids = self._read(graph, "edges", at, query)
+        return VertexEdges._of(json.loads(body) | {"id_type": ids})
 
     def pairs(self, *, graph: Graph = "compat", **at: Unpack[At]) -> Pairs:
         """The whole matching. A stream that is cut off is fetched again."""
-        batch, body = self._read(graph, "matching/pairs", at, accept=ARROW)
-        return self._names[graph].restore(Pairs(batch, pa.ipc.open_stream(body).read_all()))
+        batch, body, _ = self._read(graph, "matching/pairs", at, accept=ARROW)
+        return Pairs(batch, pa.ipc.open_stream(body).read_all())
 
     def changes(self, since: int, *, graph: Graph = "compat", **at: Unpack[At]) -> Changes:
         """The net change from the published batch `since`, which stays readable for a minute after a newer one."""
-        return self._names[graph].restore(changes_of(*self._read(graph, "matching/changes", at, {"from": since})))
+        return changes_of(*self._read(graph, "matching/changes", at, {"from": since}))
 
     def claims(self, *, owner: int | None = None, graph: Graph = "compat", **at: Unpack[At]) -> Claims:
         """All claims, or those of one `owner`. A program that starts again finds its own here."""
         query = {} if owner is None else {"owner": _owner(owner)}
-        return self._names[graph].restore(claims_of(*self._read(graph, "matching/claims", at, query)))
+        return claims_of(*self._read(graph, "matching/claims", at, query))
 
     def betweenness(self, k: int = 1000, *, graph: Graph = "routes", **at: Unpack[At]) -> Betweenness:
         """The `k` most central vertices, except for any with a score of zero. It warns if the result is `rough`."""
-        return self._names[graph].restore(Betweenness._of(self._ranking(graph, "betweenness", k, at, _SCORES)))
+        return Betweenness._of(self._ranking(graph, "betweenness", k, at, ["vertex"]))
 
     def edge_betweenness(self, k: int = 1000, *, graph: Graph = "routes", **at: Unpack[At]) -> EdgeBetweenness:
         """The same for edges. In an undirected graph, `src` is the end with the lesser id."""
-        answer = self._ranking(graph, "betweenness/edges", k, at, _EDGE_SCORES)
-        return self._names[graph].restore(EdgeBetweenness._of(answer))
+        return EdgeBetweenness._of(self._ranking(graph, "betweenness/edges", k, at, ["src", "dst"]))
 
     def score(self, vertex: Vertex, *, graph: Graph = "routes", **at: Unpack[At]) -> Score:
         """Any vertex's betweenness, whatever its rank."""
-        names = self._names[graph]
-        _, body = self._read(graph, f"betweenness/vertex/{names.id('left', vertex)}", at)
-        return names.restore(Score._of(json.loads(body)))
+        return Score._of(json.loads(self._read(graph, f"betweenness/vertex/{_segment(vertex)}", at)[1]))
 
-    def _ranking(self, graph: Graph, route: str, k: int, at: At, schema: pa.Schema) -> dict[str, Any]:
-        answer = json.loads(self._read(graph, route, at, {"k": k})[1])
+    def _ranking(self, graph: Graph, route: str, k: int, at: At, ends: list[str]) -> dict[str, Any]:
+        _, body, ids = self._read(graph, route, at, {"k": k})
+        answer, schema = json.loads(body), pa.schema(dict.fromkeys(ends, ids) | {"score": pa.float64()})
         if answer["rough"]:
             warnings.warn(
                 f"the betweenness of {graph} is rough: its error bound of {answer['error_bound']:.2g} is over half of "
@@ -446,9 +442,9 @@ class Client:
         With `claims`, it also says which claims have ended and begun. With `left` or `right`, it follows only that
         vertex, and leaves out the batches that do not change it.
         """
-        names, last_summary = self._names[graph], None
-        followed = {} if left is None else {"left": names.id("left", left)}
-        followed |= {} if right is None else {"right": names.id("right", right)}
+        last_summary = None
+        followed = {} if left is None else {"left": text_of(left)}
+        followed |= {} if right is None else {"right": text_of(right)}
         wanted = followed | ({"claims": "true"} if claims else {})
         while True:
             query = urlencode(({} if since is None else {"from": since}) | wanted)
@@ -467,13 +463,13 @@ class Client:
                 continue
             with closing(stream), suppress(HTTPError):
                 self._seen.check(graph, stream.headers, floor)
-                for changes, summary in whole_batches(stream):
+                for changes, summary in whole_batches(stream, id_type(stream.headers)):
                     self._seen.check_event(graph, summary, changes.is_snapshot and not changes.added.table.num_rows)
                     is_news = changes.batch != since or (changes.is_snapshot and summary != last_summary)
                     since, last_summary = changes.batch, summary
                     parts = changes.added, changes.removed, changes.claims_begun, changes.claims_ended
                     if is_news and (not followed or changes.is_snapshot or any(part.table.num_rows for part in parts)):
-                        yield self._names[graph].restore(changes)
+                        yield changes
             # Also after mere quiet, which may be that of a gateway that is cut off.
             self._gateways.move_on()
             time.sleep(_RESUBSCRIBE_PAUSE_S)
@@ -499,9 +495,10 @@ class Client:
             return False
 
         def look_up(at: At) -> tuple[int, bool]:
-            batch, body = self._read(claim.graph, f"matching/left/{claim.left}", at)
+            batch, body, _ = self._read(claim.graph, f"matching/left/{_segment(claim.left)}", at)
             shown = json.loads(body)
-            return batch, (shown["right"], shown["owner"]) == (claim.right, claim.owner)
+            right = int(claim.right) if isinstance(shown["right"], int) else claim.right
+            return batch, (shown["right"], shown["owner"]) == (right, claim.owner)
 
         newest, is_held = look_up({"after": release})
         # Only the first result that shows the release counts. After that, the owner may have claimed the pair anew.
@@ -538,7 +535,8 @@ class Client:
 
     def _read(
         self, graph: Graph, route: str, at: At, query: Mapping[str, int | str] | None = None, accept: str = "*/*"
-    ) -> tuple[int, bytes]:
+    ) -> tuple[int, bytes, pa.DataType]:
+        """The answer's batch, its body, and the type of its ids."""
         if len(at) > 1 or not at.keys() <= At.__annotations__.keys():
             raise TypeError(f"give at most one of after, min_batch and batch, not {list(at)}")
         if "after" in at and not isinstance(at["after"], Receipt):
@@ -556,10 +554,15 @@ class Client:
             lambda response: (response.headers, response.data),
             headers={"Accept": accept},
         )
-        return self._seen.check(graph, headers, floor, int(query["from"]) if "from" in query else None), body
+        batch = self._seen.check(graph, headers, floor, int(query["from"]) if "from" in query else None)
+        return batch, body, id_type(headers)
 
     def _claim(self, graph: Graph, left: Vertex, right: Vertex, owner: int) -> Claim:
-        return Claim(graph, self._names[graph].id("left", left), self._names[graph].id("right", right), _owner(owner))
+        return Claim(graph, text_of(left), text_of(right), _owner(owner))
+
+
+def _segment(vertex: Vertex) -> str:
+    return quote(text_of(vertex), safe="")
 
 
 def _owner(owner: int) -> int:

@@ -8,10 +8,8 @@ from typing import Any, Self
 
 import pyarrow as pa
 
-from ._names import Vertex
+from ._ids import Vertex
 from ._results import Partner, _Answer, _Tabular
-
-_EDGES = pa.schema({"src": pa.uint64(), "dst": pa.uint64(), "weight": pa.uint32()})
 
 
 @dataclass(frozen=True)
@@ -23,7 +21,8 @@ class VertexEdges(_Tabular):
     @classmethod
     def _of(cls, answer: Mapping[str, Any]) -> Self:
         has_decimals = any(isinstance(edge["weight"], float) for edge in answer["edges"])
-        schema = _EDGES.set(2, pa.field("weight", pa.float64())) if has_decimals else _EDGES
+        ids, weights = answer["id_type"], pa.float64() if has_decimals else pa.uint32()
+        schema = pa.schema({"src": ids, "dst": ids, "weight": weights})
         return super()._of({**answer, "table": pa.Table.from_pylist(answer["edges"], schema)})
 
     def __iter__(self) -> Iterator[tuple[Vertex, Vertex, float]]:

@@ -9,23 +9,29 @@ import pyarrow.csv
 
 from ._results import Changes, Claims, Pairs
 
-_PAIR, _CLAIM = ["left", "right"], ["left", "right", "owner"]
+_OWNER = {"owner": pa.uint64()}
 
 
-def changes_of(batch: int, lines: bytes, is_snapshot: bool = False, claim_lines: bytes = b"") -> Changes:
+def changes_of(
+    batch: int, lines: bytes, ids: pa.DataType, is_snapshot: bool = False, claim_lines: bytes = b""
+) -> Changes:
     """Reads lines of `-,left,right` and `+,left,right`, and those of claims, which end in their owners."""
-    removed, added = (Pairs(batch, table) for table in _by_sign(lines, _PAIR))
-    ended, begun = (Claims(batch, table) for table in _by_sign(claim_lines, _CLAIM))
+    removed, added = (Pairs(batch, table) for table in _by_sign(lines, _columns(ids)))
+    ended, begun = (Claims(batch, table) for table in _by_sign(claim_lines, _columns(ids) | _OWNER))
     return Changes(batch, is_snapshot, removed, added, ended, begun)
 
 
-def claims_of(batch: int, lines: bytes) -> Claims:
+def claims_of(batch: int, lines: bytes, ids: pa.DataType) -> Claims:
     """Reads lines of `left,right,owner`."""
-    return Claims(batch, _table(lines, dict.fromkeys(_CLAIM, pa.uint64())))
+    return Claims(batch, _table(lines, _columns(ids) | _OWNER))
 
 
-def _by_sign(lines: bytes, names: list[str]) -> list[pa.Table]:
-    table = _table(lines, {"sign": pa.string()} | dict.fromkeys(names, pa.uint64()))
+def _columns(ids: pa.DataType) -> dict[str, pa.DataType]:
+    return {"left": ids, "right": ids}
+
+
+def _by_sign(lines: bytes, columns: dict[str, pa.DataType]) -> list[pa.Table]:
+    table = _table(lines, {"sign": pa.string()} | columns)
     return [table.filter(pc.equal(table["sign"], sign)).drop_columns("sign") for sign in "-+"]
 
 
@@ -36,7 +42,7 @@ def _table(lines: bytes, columns: dict[str, pa.DataType]) -> pa.Table:
     return pa.csv.read_csv(pa.py_buffer(lines), names, convert_options=types)
 
 
-def whole_batches(stream: Iterable[bytes]) -> Iterator[tuple[Changes, bytes]]:
+def whole_batches(stream: Iterable[bytes], ids: pa.DataType) -> Iterator[tuple[Changes, bytes]]:
     """The batches of one subscription, with their summaries. It ends on a drop, or on hearing no news."""
     is_snapshot, lines, claim_lines = False, bytearray(), bytearray()
     event, data = b"", bytearray()
@@ -56,6 +62,7 @@ def whole_batches(stream: Iterable[bytes]) -> Iterator[tuple[Changes, bytes]]:
             elif event == b"claims":
                 claim_lines += data
             elif event == b"batch":
-                yield changes_of(json.loads(data)["batch"], bytes(lines), is_snapshot, bytes(claim_lines)), bytes(data)
+                batch = json.loads(data)["batch"]
+                yield changes_of(batch, bytes(lines), ids, is_snapshot, bytes(claim_lines)), bytes(data)
                 is_snapshot, lines, claim_lines = False, bytearray(), bytearray()
             event, data = b"", bytearray()

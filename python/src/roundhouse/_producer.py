@@ -11,6 +11,7 @@ from dataclasses import dataclass, replace
 from urllib.parse import quote
 
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from ._errors import Forgotten, HistoryChanged, Refused, RoundhouseError, Unavailable, Unreachable
 from ._gateways import ARROW, Gateways, graph_path
@@ -19,6 +20,9 @@ from ._seen import Seen
 
 REQUEST_ROWS_MAX = 20_000
 """With the longest op and every column, this many rows fit the 1 MiB that a request may have."""
+
+_ROW_BYTES = 52
+"""What such a row takes, if its ids are numbers."""
 
 _IDLE_MAX_S = 30 * 60
 """A cluster may forget a producer after an hour, and then refuses its next `seq`."""
@@ -33,8 +37,8 @@ class Claim:
     """A pair of one graph, and who wants it."""
 
     graph: str
-    left: int
-    right: int
+    left: str
+    right: str
     owner: int
 
 
@@ -57,6 +61,7 @@ class _Place:
     graph: str = ""
     # The bodies of the requests. As bytes, they share no memory with what the caller may refill.
     unsaved: tuple[bytes, ...] | None = None
+    request_rows: int = REQUEST_ROWS_MAX
     saved_rows: int = 0
     # What the call has left to do once `unsaved` is saved.
     then: Callable[[Receipt], Receipt] | None = None
@@ -68,6 +73,13 @@ class _Place:
 
 def _fresh() -> _Place:
     return _Place(f"python-{secrets.token_hex(8)}", 1, time.time())
+
+
+def _request_rows(updates: pa.Table) -> int:
+    """How many rows go into one request. Text ids are longer than numbers."""
+    texts = [updates[end] for end in ("src", "dst") if end in updates.column_names and updates[end].type == pa.string()]
+    more_bytes = sum(max((pc.max(pc.binary_length(column)).as_py() or 0) - 4, 0) for column in texts)
+    return max(REQUEST_ROWS_MAX * _ROW_BYTES // (_ROW_BYTES + more_bytes), 1)
 
 
 def _encoded(rows: pa.Table) -> bytes:
@@ -107,14 +119,17 @@ class Producer:
         If it is broken off, `resume` hands the receipt to `then`.
         """
         graph_path(graph)  # A bad name must not leave a write to be resumed.
-        bodies = tuple(_encoded(updates.slice(at, REQUEST_ROWS_MAX)) for at in range(0, len(updates), REQUEST_ROWS_MAX))
+        rows = _request_rows(updates)
+        bodies = tuple(_encoded(updates.slice(at, rows)) for at in range(0, len(updates), rows))
         with self.turn, self._alone():
             self._begin(graph)
             if not bodies:
                 return Receipt(0, 0)
             if takes_over:
                 self._gateways.take_over(graph)
-            self.place = replace(self.place, graph=graph, graph_id=graph_id, unsaved=bodies, saved_rows=0, then=then)
+            self.place = replace(
+                self.place, graph=graph, graph_id=graph_id, unsaved=bodies, request_rows=rows, saved_rows=0, then=then
+            )
             return self._finish(in_doubt=False)
 
     def claim(self, claim: Claim) -> ClaimOutcome:
@@ -271,7 +286,9 @@ class Producer:
                 error.add_note(f"The cluster has acknowledged the first {saved_rows} rows, and no others were sent.")
             elif isinstance(error, Forgotten):
                 self.place = replace(self.place, unsaved=None)
-                error.add_note(f"The first {saved_rows} rows are saved, and up to {REQUEST_ROWS_MAX} more may be.")
+                error.add_note(
+                    f"The first {saved_rows} rows are saved, and up to {self.place.request_rows} more may be."
+                )
             elif isinstance(error, Refused):
                 self.place = replace(self.place, unsaved=None)
                 error.add_note(f"The first {saved_rows} rows are saved, and no others. The message counts from there.")
@@ -297,7 +314,7 @@ class Producer:
             used_at=started_at,
             sent_at=time.time(),
             unsaved=place.unsaved[1:] or None,
-            saved_rows=place.saved_rows + REQUEST_ROWS_MAX,
+            saved_rows=place.saved_rows + place.request_rows,
         )
         try:
             self._seen.check_write(place.graph, receipt.batch, headers, self._floor)

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Any, Literal, Self, TypeAlias
 
 import pyarrow as pa
 
-from ._names import Vertex
+from ._ids import Ids, Vertex
 
 if TYPE_CHECKING:
     import networkx
@@ -46,6 +46,8 @@ class Definition(_Answer):
     """With `min_cost`: what a left vertex without a pair costs."""
     switch_cost: float | None = None
     """For a matching: the least gain for which an unclaimed pair is worth undoing."""
+    ids: Ids = "number"
+    """With `text`, its vertices are strings of 1 to 128 bytes."""
 
 
 @dataclass(frozen=True, order=True)
@@ -119,9 +121,6 @@ class Status:
 class _Tabular(_Answer):
     batch: int
     table: pa.Table
-    """Where vertices have names, their columns are text."""
-    _named: Mapping[str, list[Vertex]] = field(default_factory=dict, kw_only=True, repr=False, compare=False)
-    """Those columns as the names themselves, which need not be text."""
 
     def __len__(self) -> int:
         return len(self.table)
@@ -136,8 +135,7 @@ class _Tabular(_Answer):
     def to_pandas(self) -> pandas.DataFrame:
         """The rows as a pandas frame."""
         frame: pandas.DataFrame = self.table.to_pandas()
-        named = {name: column for name, column in self._named.items() if self.table[name].type == pa.string()}
-        return frame.assign(**named)
+        return frame
 
     def to_polars(self) -> polars.DataFrame:
         """The rows as a Polars frame."""
@@ -146,7 +144,7 @@ class _Tabular(_Answer):
         return polars.DataFrame(self.table)
 
     def _rows(self) -> Iterator[tuple[Any, ...]]:
-        return zip(*(self.table.to_pydict() | self._named).values(), strict=True)
+        return zip(*self.table.to_pydict().values(), strict=True)
 
 
 @dataclass(frozen=True)
@@ -159,12 +157,13 @@ class Pairs(_Tabular):
     def to_networkx(self) -> networkx.Graph[Any]:
         """A bipartite graph of the nodes `("left", id)` and `("right", id)`, since both sides may use an id.
 
-        Where vertices have names, and none is on both sides, the nodes are just those.
+        Where the ids are texts, and none is on both sides, the nodes are just those.
         """
         import networkx
 
         graph: networkx.Graph[Any] = networkx.Graph()
-        is_plain = bool(self._named) and set(self._named["left"]).isdisjoint(self._named["right"])
+        lefts, rights = self.table.to_pydict().values()
+        is_plain = self.table["left"].type == pa.string() and set(lefts).isdisjoint(rights)
         for pair in self:
             left, right = pair if is_plain else zip(("left", "right"), pair, strict=True)
             graph.add_node(left, bipartite=0)

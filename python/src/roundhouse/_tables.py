@@ -16,7 +16,7 @@ from typing import TYPE_CHECKING, Any, Literal, Protocol, TypeAlias, cast, get_a
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from ._names import Names, Side, Vertex
+from ._ids import Vertex, text_of
 from ._results import Definition
 from ._roles import DELETES, INSERTS, OP_LETTERS, OPS, SURE_ENDS, Role, role_of
 from ._weights import Repeats, Weights, one_weight_each
@@ -51,6 +51,7 @@ _NAMED_TWICE = object()
 """Stands for the columns that share a name, which matters only if that one is chosen."""
 
 _ENDS = {"src", "dst", "left", "right"}
+_OWN_NAMES = {"src": "src", "dst": "dst"}
 _NO_END = {"op", "weight", "capacity", "owner"}
 
 
@@ -83,7 +84,6 @@ class Rows:
 
 def read_edges(
     op: str,
-    names: Names,
     edges: Edges,
     src: str | None,
     dst: str | None,
@@ -97,13 +97,13 @@ def read_edges(
         network = cast("networkx.Graph[Any]", edges)
         given, sides = list(network.edges(data=True)), dict(network.nodes(data="bipartite"))
         pairs = [(one, other) for one, other, _ in given]
-        ends = partial(_graph_ends, pairs, sides, network.is_directed(), repeats is not None or op != "insert", names)
+        ends = partial(_graph_ends, pairs, sides, network.is_directed(), repeats is not None or op != "insert")
         return Rows(op, ends, _weights(_attributes(given, weight), weight), repeats, not network.is_directed())
     if hasattr(edges, "tocoo") and (matrix := edges.tocoo()).dtype != bool and not matrix.data.all():
         nonzero = matrix.copy()
         nonzero.eliminate_zeros()
-        with_zeros = read_edges(op, names, _columns_of_matrix(matrix.copy()), src, dst, weight, repeats)
-        return replace(read_edges(op, names, nonzero, src, dst, weight, repeats), with_zeros=with_zeros)
+        with_zeros = read_edges(op, _columns_of_matrix(matrix.copy()), src, dst, weight, repeats)
+        return replace(read_edges(op, nonzero, src, dst, weight, repeats), with_zeros=with_zeros)
     columns = _columns(edges, ends=(src, dst))
     if (src is None) != (dst is None):
         raise ValueError("give both src and dst, or neither")
@@ -121,12 +121,11 @@ def read_edges(
             )
         if op == "insert" and role_of(name) == "deleted" and _texts(_sequence(spare, name)) - _UNSET_FLAGS:
             raise ValueError(f"the column {name!r} marks rows as deleted: leave those out, or else that column")
-    ids = _without_names(columns, names, {src: "left", dst: "right"})
-    ids = {name: _column(ids, name) for name in (src, dst)}
-    table = pa.table({"src": _ids(ids, src), "dst": _ids(ids, dst)})
+    table = partial(
+        _for_ids, pa.table({"src": _ends(columns, src), "dst": _ends(columns, dst)}), {"src": src, "dst": dst}
+    )
     weights = _weights(columns if weight else spare, weight)
-    rows = Rows(op, lambda _: table, replace(weights, is_third_field=isinstance(columns, _Triples)), repeats)
-    return rows if _are_padded_alike(ids[src], ids[dst]) else replace(rows, table=partial(_for_two_sides, table))
+    return Rows(op, table, replace(weights, is_third_field=isinstance(columns, _Triples)), repeats)
 
 
 def read_mixed(updates: ArrowStream | pandas.DataFrame) -> Rows:
@@ -136,11 +135,12 @@ def read_mixed(updates: ArrowStream | pandas.DataFrame) -> Rows:
     taken: dict[str, Any] = {role: spare.pop(name) for role in roles if (name := _named(spare, role))}
     ops = pc.utf8_lower(_column(spare | taken, "op").cast(pa.string()))
     # The narrow types keep a request of the most rows within its size.
-    kinds = {"dst": pa.uint64(), "capacity": pa.uint32(), "owner": pa.uint64()}
+    kinds = {"capacity": pa.uint32(), "owner": pa.uint64()}
     ids = {name: _ids(taken, name, may_be_null=True).cast(kind) for name, kind in kinds.items() if name in taken}
-    table = pa.table({"op": _own(ops), "src": _ids(spare | taken, "src")} | ids)
+    ids |= {"dst": _ends(taken, "dst", may_be_null=True)} if "dst" in taken else {}
+    table = partial(_for_ids, pa.table({"op": _own(ops), "src": _ends(spare | taken, "src")} | ids), _OWN_NAMES)
     has_inserts, weight = pc.any(pc.equal(ops, "insert")).as_py(), _named(spare, "weight")
-    return Rows(None, lambda _: table, _weights(spare, weight or (None if has_inserts else False), True), "last")
+    return Rows(None, table, _weights(spare, weight or (None if has_inserts else False), True), "last")
 
 
 def edge_updates(rows: Rows, definition: Callable[[], Definition]) -> pa.Table:
@@ -169,23 +169,34 @@ def edge_updates(rows: Rows, definition: Callable[[], Definition]) -> pa.Table:
     return table if rows.op == "insert" else _with_op(rows.op, table)
 
 
-def vertex_updates(op: str, names: Names, vertices: Iterable[Vertex]) -> pa.Table:
+def fitting_definition(rows: Rows, measure: str) -> dict[str, Any]:
+    """What a new graph needs for `rows`, as the arguments of `create_graph`."""
+    weights = rows.weights
+    is_weighted = measure != "matching" or weights.is_chosen
+    is_weighted |= any(role_of(name) in ("weight", "gain") for name in weights.names)
+    table = rows.table(lambda: Definition(measure, is_weighted, ids="text"))
+    chosen: dict[str, Any] = {"ids": "text"} if table["src"].type == pa.string() else {}
+    chosen |= {"weighted": True} if is_weighted and measure == "matching" else {}
+    return chosen | ({"decimals": weights.decimals_needed()} if is_weighted and weights.fractions is not None else {})
+
+
+def vertex_updates(op: str, vertices: Iterable[Vertex]) -> Rows:
     """The same `op` for every vertex."""
     # A table would give the labels of its columns.
     if isinstance(vertices, str | bytes | bytearray) or _is_a(vertices, "pandas", "DataFrame"):
         raise TypeError("the vertices are a list of ids")
-    ids = names.ids("right" if op == "delete_right" else "left", vertices)
-    return _with_op(op, pa.table({"src": _ids({"vertices": ids}, "vertices")}))
+    table = _with_op(op, pa.table({"src": _ends({"vertices": list(vertices)}, "vertices")}))
+    return Rows(None, partial(_for_ids, table, {"src": "vertices"}), Weights(), None)
 
 
-def capacity_updates(names: Names, capacities: Capacities) -> pa.Table:
+def capacity_updates(capacities: Capacities) -> Rows:
     """The capacity of each right vertex."""
     if _is_a(capacities, "networkx", "Graph"):
         nodes = cast("networkx.Graph[Any]", capacities).nodes(data=True)
         chosen = {node: data for node, data in nodes if "capacity" in data}
         if any(data.get("bipartite") == 0 for data in chosen.values()):
             raise ValueError("only right vertices (bipartite=1) have a capacity")
-        capacities = {names.learn("right", _bare(node, "right")): data["capacity"] for node, data in chosen.items()}
+        capacities = {text: chosen[node]["capacity"] for node, text in _node_ids(chosen, "right").items()}
     if isinstance(capacities, Mapping) or _is_a(capacities, "pandas", "Series"):
         capacities = list(cast("Mapping[int, int]", capacities).items())
     columns = _columns(capacities)
@@ -197,21 +208,19 @@ def capacity_updates(names: Names, capacities: Capacities) -> pa.Table:
     is_misplaced |= role_of(capacity) in ("src", "dst")
     if is_misplaced and (vertex, capacity) != ("src", "dst"):
         raise ValueError(f"the columns {list(columns)} do not seem to be in the order (right vertex, capacity)")
-    columns = _without_names(columns, names, {vertex: "right"})
-    table = pa.table({"src": _ids(columns, vertex), "capacity": _ids(columns, capacity)})
+    table = pa.table({"src": _ends(columns, vertex), "capacity": _ids(columns, capacity)})
     spans = table.group_by("src", use_threads=False).aggregate([("capacity", "min"), ("capacity", "max")])
     for twice in spans.filter(pc.not_equal(spans["capacity_min"], spans["capacity_max"]))[:1].to_pylist():
         raise ValueError(
             f"the vertex {twice['src']} has the capacities {twice['capacity_min']} and {twice['capacity_max']}: "
             "give it one, as by a groupby, or by dict(rows) for the last"
         )
-    return _with_op("capacity", table)
+    return Rows(None, partial(_for_ids, _with_op("capacity", table), {"src": vertex}), Weights(), None)
 
 
-def release_update(left: int, right: int, owner: int) -> pa.Table:
+def release_update(left: str, right: str, owner: int) -> pa.Table:
     """The end of one claim."""
-    fields = {"src": left, "dst": right, "owner": owner}
-    return _with_op("release", pa.table({name: pa.array([value], pa.uint64()) for name, value in fields.items()}))
+    return _with_op("release", pa.table({"src": [left], "dst": [right], "owner": pa.array([owner], pa.uint64())}))
 
 
 def _named(names: Iterable[str], role: Role) -> str | None:
@@ -303,19 +312,6 @@ def _first(values: Any) -> Any:
     return first.as_py() if isinstance(first, pa.Scalar) else first
 
 
-def _without_names(columns: dict[str, Any], names: Names, sides: Mapping[str | None, Side]) -> dict[str, Any]:
-    """`columns`, with ids for the known names in those that have `sides`."""
-    for name in columns.keys() & sides.keys() if names else ():
-        values = _sequence(columns, name)
-        # Python's floats would no longer show how narrow the column was. One of mixed names has no type in Arrow.
-        if hasattr(values, "dtype") or hasattr(values, "to_pylist"):
-            with suppress(pa.ArrowException, TypeError):
-                _ensure_exact(_column(columns, name), name)
-        listed = values.to_pylist() if hasattr(values, "to_pylist") else values
-        columns = columns | {name: names.ids(sides[name], listed)}
-    return columns
-
-
 def _has_other_ops(columns: Mapping[str, Any], name: str, own: set[str]) -> bool:
     """A column that neither is named nor begins like one of ops may still have a delete further down."""
     values, first = columns[name], _first(columns[name])
@@ -351,21 +347,43 @@ def _ensure_no_matrix(edges: Any) -> None:
             )
 
 
-def _are_padded_alike(one: Any, other: Any) -> bool:
-    """Whether no two spellings in these columns of ids are one number, given that none within a column are."""
-    texts = [column.cast(pa.large_string()) for column in (one, other) if column.type in _TEXTS]
-    return len(texts) < 2 or _is_padded_alike(pa.chunked_array(map(_own, texts)))
-
-
 def _is_padded_alike(texts: Any) -> bool:
     lengths = pc.binary_length(texts)
     longest_padded = pc.max(lengths.filter(pc.starts_with(texts, "0"))).as_py()
     return not longest_padded or bool(longest_padded <= pc.min(lengths).as_py())
 
 
-def _for_two_sides(table: pa.Table, definition: Callable[[], Definition]) -> pa.Table:
-    """`table`, if its two columns hold different vertices anyway."""
-    if definition().measure != "matching":
+def _ends(columns: Mapping[str, Any], name: str, may_be_null: bool = False) -> Any:
+    """A copy of a column of vertices: as uint64 if that is how they are written, and else as text."""
+    given: Any = _sequence(columns, name)
+    given = given if hasattr(given, "__len__") else list(given)
+    try:
+        values = _column({name: given}, name)
+    except (pa.ArrowInvalid, pa.ArrowTypeError):
+        values = None
+    if values is None or isinstance(values.type, pa.BaseExtensionType) or pa.types.is_nested(values.type):
+        listed = list(given) if values is None else values.to_pylist()
+        values = pa.array([None if vertex is None else text_of(vertex) for vertex in listed], pa.string())
+    if values.type in _TEXTS:
+        values = _own(values.cast(pa.large_string()).cast(pa.string()))
+        if pc.all(pc.match_substring_regex(values, "^(0|[1-9][0-9]{0,18})$")).as_py() is False:
+            _ensure_present(values, name, may_be_null)
+            return values
+    return _ids({name: values}, name, may_be_null)
+
+
+def _for_ids(table: pa.Table, names: Mapping[str, str], definition: Callable[[], Definition]) -> pa.Table:
+    """`table`, with the ids that its graph has. The caller has called its ends by `names`."""
+    ends = [end for end in names if end in table.column_names]
+    texts = [table[end] for end in ends if table[end].type == pa.string()]
+    if not texts:
+        return table
+    has_text_ids = definition().ids == "text"
+    spellings = pa.chunked_array([_own(table[end].cast(pa.string())) for end in ends])
+    for end in ends:
+        column = table[end].cast(pa.string()) if has_text_ids else _ids({names[end]: table[end]}, names[end], True)
+        table = table.set_column(table.column_names.index(end), end, column)
+    if not has_text_ids and definition().measure != "matching" and not _is_padded_alike(spellings):
         raise ValueError("src and dst are not padded alike with leading zeros, and '007' and '7' are one number")
     return table
 
@@ -505,22 +523,26 @@ def _column(columns: Mapping[str, Any], name: str) -> Any:
 def _ids(columns: Mapping[str, Any], name: str, may_be_null: bool = False) -> Any:
     """A copy of a column as uint64, if that changes none of its values."""
     values = _column(columns, name)
-    if values.null_count and not may_be_null:
-        raise ValueError(f"{name!r} is missing at position {pc.index(pc.is_null(values), True).as_py()}")
+    _ensure_present(values, name, may_be_null)
     if pa.types.is_boolean(values.type) or pa.types.is_temporal(values.type):
         raise TypeError(f"{name!r} holds {values.type}, not whole numbers")
     _ensure_exact(values, name)
     try:
         if values.type in _TEXTS:
-            # Arrow would read "0x10" as 16, which is not the id that it has as a name.
+            # Arrow would read "0x10" as 16.
             values = values.cast(pa.large_string())
             if (at := pc.index(pc.ascii_is_decimal(values), False).as_py()) >= 0:
-                raise pa.ArrowInvalid(f"{values[at].as_py()!r} is none, nor a name that this client has been shown")
+                raise pa.ArrowInvalid(f"{values[at].as_py()!r} is none. For names, create the graph with ids='text'")
             if not _is_padded_alike(values):
                 raise ValueError(f"{name!r} is not padded alike with leading zeros, and '007' and '7' are one number")
         return _own(values.cast(pa.uint64()))
     except pa.ArrowException as error:
         raise ValueError(f"{name!r} must hold whole numbers from 0 to 2**64 - 1: {error}") from None
+
+
+def _ensure_present(values: Any, name: str, may_be_null: bool) -> None:
+    if values.null_count and not may_be_null:
+        raise ValueError(f"{name!r} is missing at position {pc.index(pc.is_null(values), True).as_py()}")
 
 
 def _own(values: Any) -> pa.Array:
@@ -540,12 +562,12 @@ def _graph_ends(
     sides: dict[Vertex, Any],
     is_directed: bool,
     may_lose_directions: bool,
-    names: Names,
     definition: Callable[[], Definition],
 ) -> pa.Table:
     """The ids of a NetworkX graph's edges. `sides` has each node's attribute `bipartite`."""
     if definition().measure == "matching":
-        edges = _bipartite_edges(pairs, sides, is_directed, names)
+        pairs = [_left_first(pair, sides, is_directed) for pair in pairs]
+        ids = [_node_ids({pair[at] for pair in pairs}, side) for at, side in enumerate(["left", "right"])]
     elif (
         is_directed
         and not (definition().directed or may_lose_directions)
@@ -553,32 +575,29 @@ def _graph_ends(
     ):
         raise ValueError("some edges go one way, and the graph is not directed: to take them both ways, give repeats=")
     else:
-        ids = {node: names.learn_undirected(node) for node in sides}
-        _ensure_distinct(ids)
-        edges = [(ids[one], ids[other]) for one, other in pairs]
-    return pa.table([pa.array([edge[at] for edge in edges], pa.uint64()) for at in (0, 1)], ["src", "dst"])
+        ids = [_node_ids(sides, None)] * 2
+    columns = {end: pa.array([ids[at][pair[at]] for pair in pairs], pa.string()) for at, end in enumerate(_OWN_NAMES)}
+    return _for_ids(pa.table({end: _ends(columns, end) for end in columns}), _OWN_NAMES, definition)
 
 
-def _bipartite_edges(
-    pairs: list[tuple[Vertex, Vertex]], sides: dict[Vertex, Any], is_directed: bool, names: Names
-) -> list[tuple[int, int]]:
-    edges, lefts, rights = [], {}, {}
-    for one, other in pairs:
-        ends = (sides[one], sides[other])
-        if ends not in ((0, 1), (1, 0)) and not (is_directed and ends == (None, None)):
-            raise ValueError(f"{one!r} and {other!r} need bipartite=0 (left) and 1 (right), or a directed graph")
-        left, right = (other, one) if ends == (1, 0) else (one, other)
-        lefts[left] = names.learn("left", _bare(left, "left"))
-        rights[right] = names.learn("right", _bare(right, "right"))
-        edges.append((lefts[left], rights[right]))
-    _ensure_distinct(lefts)
-    _ensure_distinct(rights)
-    return edges
+def _left_first(pair: tuple[Vertex, Vertex], sides: dict[Vertex, Any], is_directed: bool) -> tuple[Vertex, Vertex]:
+    one, other = pair
+    ends = (sides[one], sides[other])
+    if ends not in ((0, 1), (1, 0)) and not (is_directed and ends == (None, None)):
+        raise ValueError(f"{one!r} and {other!r} need bipartite=0 (left) and 1 (right), or a directed graph")
+    return (other, one) if ends == (1, 0) else pair
 
 
-def _ensure_distinct(ids: Mapping[Vertex, int]) -> None:
+def _node_ids(nodes: Iterable[Vertex], side: str | None) -> dict[Vertex, str]:
+    def node_id(node: Vertex) -> str:
+        # pandas makes floats of ids easily, and to NetworkX 17.0 and 17 are one node.
+        is_real = isinstance(node, numbers.Real) and not isinstance(node, numbers.Integral)
+        return text_of(_ids({"a node": pa.array([node])}, "a node")[0].as_py() if is_real else node)
+
+    ids = {node: node_id(_bare(node, side) if side else node) for node in nodes}
     if len(set(ids.values())) < len(ids):
         raise ValueError("two nodes would have the same id, as a number and its digits as text do")
+    return ids
 
 
 def _bare(node: Any, side: str) -> Any:

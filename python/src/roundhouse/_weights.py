@@ -1,5 +1,6 @@
 """Which of a table's columns holds its weights, and which of an edge's weights counts."""
 
+import itertools
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Literal, TypeAlias
@@ -27,6 +28,13 @@ class Weights:
     is_third_field: bool = False
     fractions: pa.Array | None = None
     """The values, if all that is wrong with them is that they are not whole."""
+
+    def decimals_needed(self) -> int:
+        """Enough for all `fractions` to be exact, as far as the largest allows. Halves may be followed by cents."""
+        largest = pc.max(self.fractions).as_py()
+        fitting = [places for places in range(2, 7) if largest * 10**places < 2**32] or [2]
+        is_exact = (pc.all(pc.equal(pc.round(self.fractions, places), self.fractions)).as_py() for places in fitting)
+        return next(itertools.compress(fitting, is_exact), fitting[max(len(fitting) - 2, 0)])
 
     def for_graph(self, definition: Callable[[], Definition]) -> pa.Array | None:
         """The weights to send. It raises where the alternative is to make them all 1 unasked."""

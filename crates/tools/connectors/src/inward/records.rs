@@ -267,7 +267,7 @@ impl Decoder {
             let is_blank = |value: &RawValue| matches!(value.get(), "null" | "0" | "0.0" | "\"0\"" | "\"\"" | "false");
             keyed.is_none() && before.0.iter().all(|(name, value)| key.0.contains_key(name) || is_blank(value))
         };
-        let old = delete(&before).or_else(|why| keyed.ok_or(why))?;
+        let old = delete(&before).or_else(|why| keyed.clone().ok_or(why))?;
         if key.is_some_and(is_filled_in) {
             return Err("its old row has only the key and zeros. The table needs REPLICA IDENTITY FULL".into());
         }
