@@ -100,7 +100,7 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 | [loading](loading.md) | loading files, and what it costs the nodes |
 | [reading-users-files](reading-users-files.md) | reading files and frames as people save them |
 | [outside-services](outside-services.md) | agreeing with Postgres, Kafka, S3 and Kubernetes |
-| [text-ids](text-ids.md) | decimals, and a design for vertices with names |
+| [text-ids](text-ids.md) | decimals, and vertices with names |
 | [kafka-keys](kafka-keys.md) | topics whose key is not the edge |
 | [connectors](connectors.md) | a position in our own log, a snapshot that survives a crash, and one static program |
 | [security](security.md) | keys and tokens within 64 MiB |

@@ -1,7 +1,6 @@
 # Text ids, and decimals
 
 Real loads have UUIDs, airports have codes, and prices have cents. Of 25 public data sets and reports that we tried, most did not load as they came.
-Decimals are built. Text ids are only designed: their figures below are arithmetic, and none is measured.
 
 ## Decimals
 
@@ -29,42 +28,34 @@ Records, stores, letters, views and exports all have ids of 64 bits. A vertex ha
 
 | option | for | against |
 |---|---|---|
-| A. A keyed hash of 64 bits as the id | almost nothing changes | Among 100 million names, two collide with a chance of 1 in 3,700. The contract rules it out |
-| B. Ids of 128 bits everywhere | no coordination, and no refusal | Every format and both measures change. A vertex's copy grows by a quarter and a record by up to 16 bytes, for numbers too, unless all that code is compiled twice. The texts still need a home |
-| C. A dictionary in the ledger | exact, with small ids | The ledger has 5 MiB on the smallest nodes, which is 100,000 UUIDs. Every update would cost the leader two lookups |
-| D. A dictionary in the cells, which gateways ask before they write | exact | A new name waits for a job before its edge can be logged, which doubles freshness. Writes stop when a cell does. A cached id may be freed meanwhile |
-| E. Texts as the keys in every cell | exact, and ordered | As B, and with up to 128 bytes for each copy |
-| F. As A, and the vertex's home cell compares the texts | exact, and the measures keep their ids | A collision is found after its write was acknowledged, so it needs a remedy and not a refusal |
-| G. A stage between the log and the cells gives out ids | exact, and the measures keep their ids | Every update crosses the network twice more, and every job has two more exchanges |
+| A keyed hash of 64 bits as the id | almost nothing changes | Among 100 million names, two collide with a chance of 1 in 3,700. The contract rules it out |
+| Ids of 128 bits everywhere | no coordination | Every format and both measures change, and graphs with numbers pay too. The texts still need a home |
+| A dictionary in the ledger | exact, with small ids | The ledger has 5 MiB on the smallest nodes, which is 100,000 UUIDs |
+| A dictionary in the cells, which gateways ask before they write | exact | A new name waits for a job before its edge can be logged, and writes stop when a cell does |
+| A stage between the log and the cells gives out ids | exact | Every update crosses the network twice more, and every job has two more exchanges |
+| A keyed id, and only the vertex's home compares texts | each text is kept once | A collision is found after its write was acknowledged, and needs a replay with an exception in the log. Digests need FNV-1a in every copy anyway |
+| Every cell that would hear of a vertex hears its text | exact, with no coordination, and the measures stay as they are | Chosen. A text is kept once in each cell of its row or column |
 
-## The choice: F
+## How it works
 
-1. **Ids.** The gateway's id for a text is SipHash of it, keyed by the graph's secret. Lanes and room are worked out from that as they are now.
-2. **Names in the log.** Before its updates, a request has one record for each distinct name that it uses, in the lane of that vertex's home.
-   It is charged to that cell with its length. Only the home keeps the text: 36 bytes and about 16 of overhead for a UUID, once and not in each copy.
-   Deletes and claims carry their names too, or they could hit the vertex that they collide with.
-3. **Digests.** FNV-1a does not follow from the keyed id. So the lane of a second, short record is the vertex's row or column, and each copy keeps those 8 bytes.
-   FNV-1a as the id would save them, but anyone can make its collisions.
-4. **A collision.** A home that is given another text for a live id fails its job, which is then not published. The leader logs an exception: this text has
-   that other id, in the same row and column, from that position on. The graph replays from its checkpoint, and relays rewrite the requests that have the name.
-   A gateway gives two colliding names of one request different ids by the same rule. It costs one replay, and the key keeps clients from causing it.
-   The simulation must run with a hash of 12 bits, or this path would never be tested.
-5. **Answers.** The home writes texts to its view, so that every readable batch has the names of its vertices. A lookup costs one more call, to the partner's home.
-   A stream of pairs asks each home once for a page's names. A cell cannot order edges by names that it lacks, so for equal weights at a `limit`, and for `lefts`,
-   the gateway pages through all that tie, and keeps the first by their texts.
-6. **Freeing.** A cell tells the home when its copy of a vertex goes, in a letter that it sends anyway. The text goes when no copy, capacity or duration is left.
-7. **Moves and backups.** Texts are exported by home. A backup has them in its CSV, so a restore may use another key.
+`crates/core/rounds/src/named/` wraps any measure's cell. A graph with numbers is not wrapped.
 
-A UUID line has 81 bytes where a numeric one has up to 49, and needs two hashes. Most of the cost is in the log. If every update had two names that
-its request has not used, a record would grow from 19 bytes to about 150. If a load's 50 edges share its name and no carrier repeats, it grows from 11 to about 80.
-So half the rate is in doubt wherever the log is the limit.
+- **In the log.** Before an update, the gateway puts records with the names that it uses, 19 bytes of text each, in the lane of the vertex's row or column.
+  A name that the request has just used is not repeated. Deletes and claims carry theirs too, or they could hit the vertex that they collide with.
+- **Ids.** The cells of a line hear the same names in the same order, so they give them the same ids without a message. A name's id is its FNV-1a, which makes the
+  measure's digests the contract's for free. A name whose FNV-1a is taken gets an alias with the same low 32 bits, and only those bits choose a cell.
+  While a graph has an alias, three more exchanges after each job correct the digests. With keyed ids every job would need them.
+- **Freeing.** Each job opens with one exchange, in which the cells of a line send a bit for each name of some shards. A name that none uses goes.
+  Those bits could ride on the measure's first messages, but claims must have their true ids before its first step.
+- **Answers.** A name's home also keeps it in its view, so older batches have their names. Gateways ask the homes a page at a time.
+  The cell that has a vertex's edges has all their names, so it breaks ties by text itself.
+- **A trap.** An id can pass to another name between two batches. Changes by id then hide changes by name, so the gateway looks such vertices up again.
+- **Another.** The JSON reader replaces an overlong string with a stand-in, which would have been a valid name. It now has a tab.
 
-## If that is too slow, or step 4 too intricate
+## What it costs
 
-Let the name's record be sent only with inserts, capacities and durations, and let the others carry 64 more bits of the keyed hash, which the contract allows.
-Beyond that, B needs no remedy for collisions. It becomes cheap once cells number their vertices by row and column, and keep ids only at home.
+FIGURES
 
-## Order of work
-
-The definition's setting and the parsers; names in records and in the home's store, with room; digests; lookups, then streams; freeing; the remedy; exports and backups;
-the clients. Python's hashed names go last, with a tested way to convert such a graph.
+- Room for names grows with the root of the number of cells. In a betweenness every cell has every name.
+- Anyone can make names that share their low 32 bits, and so fill one row. The cap holds, and such a graph is full early.
+- Vertices with equal scores are ordered by text among a ranking's first 10,000. Which of those that tie at its end are in it goes by id.

@@ -7,6 +7,6 @@
 **Fix.** A client that knows a name takes its text for the same vertex. If it already knows that text as a vertex of its own, the name raises.
 
 **Cost.** One more entry for each name. Giving both forms one hash would also have helped two processes that each know only one form. But saved graphs have
-the ids of both, and would have lost their vertices. So those two processes still disagree, until the cluster itself keeps names.
+the ids of both, and would have lost their vertices. So those two processes disagreed until the cluster itself kept names.
 
-**Test.** `test_the_text_that_is_given_back_for_a_name_is_the_same_vertex` in `python/tests/test_names.py`.
+**Test.** Hashed names are gone. `test_two_clients_cannot_book_one_uuid_twice` in `python/tests/test_text_ids.py` tests the text ids that replaced them.

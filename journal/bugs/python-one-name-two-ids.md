@@ -14,4 +14,4 @@ reads them.
 keep their ids, except for whole floats, booleans and digits with leading zeros. Those, sets, decimals, times with a zone and
 dataclasses that hold tuples may get new ids: load such a graph again.
 
-**Test.** `python/tests/test_names.py`.
+**Test.** Hashed names are gone. `test_two_clients_cannot_book_one_uuid_twice` in `python/tests/test_text_ids.py` tests the text ids that replaced them.

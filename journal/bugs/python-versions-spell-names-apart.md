@@ -12,4 +12,4 @@ same spelling in 3.11, 3.12 and 3.13.
 **Cost.** Such a name that was saved from Python 3.12 or later has another id from now on. Delete its edges with the old client, and insert them
 again. Ids from 3.11 stay.
 
-**Test.** `test_a_later_python_gives_the_same_ids` in `python/tests/test_names.py`.
+**Test.** Hashed names are gone. `test_two_clients_cannot_book_one_uuid_twice` in `python/tests/test_text_ids.py` tests the text ids that replaced them.

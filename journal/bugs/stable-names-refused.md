@@ -9,4 +9,4 @@ subclasses of dataclasses, and enumerations with lists as values. A tuple within
 
 **Cost.** A kind that equals a plainer one, as pandas's `Timedelta` does, has that one's id and no longer its own.
 
-**Test.** `test_equal_names_have_one_id` and `test_the_usual_names_keep_the_ids_that_backups_have` in `python/tests/test_names.py`.
+**Test.** Hashed names are gone. `test_two_clients_cannot_book_one_uuid_twice` in `python/tests/test_text_ids.py` tests the text ids that replaced them.

@@ -110,7 +110,8 @@ pub(crate) async fn call_plain(
     ticket: Option<String>,
     body: String,
 ) -> Reply {
-    let request = Request::builder().method(method).uri(url).header("content-type", "text/csv");
+    let kind = if body.starts_with('{') { "application/json" } else { "text/csv" };
+    let request = Request::builder().method(method).uri(url).header("content-type", kind);
     let request = ticket.into_iter().fold(request, |request, it| request.header(TICKET, it)).body(Body::from(body));
     let Ok(response) = routes.oneshot(request.expect("the request is well formed")).await;
     let (head, body) = response.into_parts();

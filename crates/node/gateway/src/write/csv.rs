@@ -7,6 +7,9 @@ use roundhouse_rounds::Namer;
 
 use super::parse::{BAD_NUMBER, Fault, STAND_INS, leading_decimal, written_weight};
 
+/// Well above any update's, with every byte of its names a quote. Such a line is copied.
+const NAMED_LINE_BYTES_MAX: usize = 1024;
+
 pub(super) fn parse(
     rules: Rules,
     body: &[u8],
@@ -24,6 +27,9 @@ pub(super) fn parse(
 /// The names in `line`. It writes the same line to `numbered`, with stand-ins for those.
 #[inline]
 fn take_names<'a>(line: &'a [u8], numbered: &mut Vec<u8>) -> Result<[Cow<'a, [u8]>; 2], Fault> {
+    if line.len() > NAMED_LINE_BYTES_MAX {
+        return Err("the line is too long, and an id has at most 128 bytes");
+    }
     let (op, mut rest) = leading_csv_field(line)?;
     let (count, mut names) = (1 + usize::from(op_named(&op)?.is_on_edge()), [Cow::default(), Cow::default()]);
     numbered.clear();
