@@ -54,8 +54,6 @@ Records, stores, letters, views and exports all have ids of 64 bits. A vertex ha
 
 ## What it costs
 
-FIGURES
-
 - Room for names grows with the root of the number of cells. In a betweenness every cell has every name.
 - Anyone can make names that share their low 32 bits, and so fill one row. The cap holds, and such a graph is full early.
 - Vertices with equal scores are ordered by text among a ranking's first 10,000. Which of those that tie at its end are in it goes by id.

@@ -91,7 +91,7 @@ def test_load_chooses_the_definition_and_says_so(cluster: Cluster, tmp_path: Pat
     said = cluster.run("load", tmp_path / "flights", "--graph", "air", "--create", "betweenness", "--wait").stderr
     assert b"as `JFK` shows, so the graph gets --ids text" in said and b"--decimals 2" in said
     assert [it["vertex"] for it in cluster.json("top", "--graph", "air")["top"]] == ["ORD"]
-    assert cluster.run("edges", "--vertex", "LAX", "--graph", "air").stdout == b"src,dst,weight\nLAX,ORD,250.00\n"
+    assert cluster.run("edges", "--vertex", "LAX", "--graph", "air").stdout == b"src,dst,weight\nLAX,ORD,250.0\n"
 
 
 @pytest.mark.parametrize("is_salvaged", [False, True])

@@ -562,7 +562,7 @@ class Client:
 
 
 def _segment(vertex: Vertex) -> str:
-    return quote(text_of(vertex), safe="")
+    return quote(text_of(vertex), safe="").replace(".", "%2E")  # Or `..` would be taken for a step up.
 
 
 def _owner(owner: int) -> int:

@@ -364,7 +364,7 @@ def _ends(columns: Mapping[str, Any], name: str, may_be_null: bool = False) -> A
     if values is None or isinstance(values.type, pa.BaseExtensionType) or pa.types.is_nested(values.type):
         listed = list(given) if values is None else values.to_pylist()
         values = pa.array([None if vertex is None else text_of(vertex) for vertex in listed], pa.string())
-    if values.type in _TEXTS:
+    if values.type in _TEXTS and not all(isinstance(vertex, int) for vertex in given):
         values = _own(values.cast(pa.large_string()).cast(pa.string()))
         if pc.all(pc.match_substring_regex(values, "^(0|[1-9][0-9]{0,18})$")).as_py() is False:
             _ensure_present(values, name, may_be_null)

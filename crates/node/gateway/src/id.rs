@@ -28,7 +28,9 @@ impl Id {
     pub fn parse(graph: &Graph, written: &str) -> Result<Self, Error> {
         match graph.has_text_ids() {
             true => checked_name(written.as_bytes()).map(|text| Self::Text(text.into())),
-            false => decimal(written.as_bytes()).map(Self::Number).ok_or("an id is a decimal number below 2^64, unless the graph has text ids"),
+            false => decimal(written.as_bytes())
+                .map(Self::Number)
+                .ok_or("an id is a decimal number below 2^64, unless the graph has text ids"),
         }
         .map_err(Error::bad_request)
     }

@@ -169,7 +169,9 @@ fn numbers([_, src, dst, ..]: &Columns, row: usize) -> Result<[Option<u64>; 2], 
 /// The same in a graph with text ids. A table that was read from a file has numbers where all its names are digits.
 fn names<'a>([_, src, dst, ..]: &'a Columns, row: usize) -> Result<[Option<Cow<'a, [u8]>>; 2], Fault> {
     let name = |column: &'a Option<Column>| match column {
-        Some(column @ Column { kind: Kind::Text { .. } | Kind::TextView, .. }) => column.bytes(row).map(|text| text.map(Cow::from)),
+        Some(column @ Column { kind: Kind::Text { .. } | Kind::TextView, .. }) => {
+            column.bytes(row).map(|text| text.map(Cow::from))
+        }
         Some(column) => Ok(column.number(row)?.map(|number| number.to_string().into_bytes().into())),
         None => Ok(None),
     };

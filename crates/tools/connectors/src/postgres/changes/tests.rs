@@ -108,7 +108,8 @@ fn only_a_transaction_that_fits_no_request_is_split() {
     for flush_every in [usize::MAX, 1] {
         let all = requests(&first(), flush_every);
         assert!(all.iter().all(|(updates, _)| updates.len() <= Body::UPDATES_MAX));
-        let holders = |lsn| all.iter().filter(|(updates, _)| updates.iter().any(|update| update.update.src == lsn)).count();
+        let holders =
+            |lsn| all.iter().filter(|(updates, _)| updates.iter().any(|update| update.update.src == lsn)).count();
         assert_eq!([100, 200, 300, 400, 500, 600].map(holders), [1, 1, 1, 3, 0, 1]);
     }
 }
