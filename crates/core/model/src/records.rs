@@ -133,6 +133,18 @@ impl Ends {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Records(Bytes);
 
+impl From<Bytes> for Records {
+    fn from(packed: Bytes) -> Self {
+        Self(packed)
+    }
+}
+
+impl From<Records> for Bytes {
+    fn from(records: Records) -> Self {
+        records.0
+    }
+}
+
 impl Records {
     /// The packed form.
     pub fn as_bytes(&self) -> &[u8] {

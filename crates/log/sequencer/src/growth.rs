@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roundhouse_cluster_state::leader::{Hindrance, Layouts, Prospect, Reason, Refused, Setbacks, Survey};
-use roundhouse_cluster_state::{Answer, ClusterState, Command, MigrationPlan, Resized};
+use roundhouse_cluster_state::{Answer, Closing, ClusterState, Command, MigrationPlan, Resized};
 use roundhouse_model::{LayoutId, mix};
 use roundhouse_protocol::{AdminError, FromLeader, NodeEntry, PlacementNews, Progress};
 use tokio::time::{Instant, timeout};
@@ -32,6 +32,17 @@ pub(crate) struct Growth {
     /// A graph whose updates get 429 just now, so that its cells catch up and can count them all.
     pub held: Option<LayoutId>,
     resizing: Option<Resizing>,
+    /// A graph that is being counted for a split.
+    splitting: Option<LayoutId>,
+}
+
+impl Growth {
+    /// Whether `closing` would only queue another job for cells that are about to be replaced by many more.
+    ///
+    /// The open batch goes to the new cells. But the old ones must first do every job that they were given, and export its edges.
+    pub fn puts_off(&self, cluster_state: &ClusterState, closing: &Closing) -> bool {
+        self.splitting.is_some_and(|id| closing.joining == [id] && cluster_state.flooded_graphs().any(|it| it == id))
+    }
 }
 
 /// A change of memory that needs graphs to move first.
@@ -49,10 +60,22 @@ pub(crate) fn start(log_node: &Arc<LogNode>) {
         loop {
             let _or_paused = timeout(LOOK_PAUSE, log_node.move_asked.notified()).await;
             let _or_next_time = look(&log_node).await;
-            let _or_deposed = log_node.lead(|_, tenure| tenure.growth.held = None);
+            let _or_deposed = log_node.lead(|_, tenure| (tenure.growth.held, tenure.growth.splitting) = (None, None));
             log_node.looked.send_replace(());
         }
     });
+}
+
+/// Looks at once if a graph is flooded and might be split, as every moment adds to what must then be moved.
+pub(crate) fn heed_floods(log_node: &LogNode) {
+    let split_count = log_node.plan.split_shape().map_or(0, |(_, policy)| policy.grid.cell_count());
+    let is_due = |cluster_state: &ClusterState| {
+        let cell_count = |id| cluster_state.placement().measures[&id].graph.layout.setup.grid.cell_count();
+        cluster_state.flooded_graphs().any(|id| cell_count(id) < split_count)
+    };
+    if log_node.read(is_due) {
+        log_node.move_asked.notify_one();
+    }
 }
 
 /// Whether a graph that has no room for an insert may be about to get more.
@@ -147,6 +170,8 @@ async fn try_each(log_node: &LogNode, prospects: impl Iterator<Item = Prospect>)
     let mut put_off = None;
     for prospect in prospects {
         let began = Instant::now();
+        log_node
+            .lead(|_, tenure| tenure.growth.splitting = (prospect.reason == Reason::Busy).then_some(prospect.from))?;
         // A graph does not settle for a lesser layout while a better one is in doubt.
         let counted = match put_off == Some(prospect.from) {
             true => Err(Hindrance::NotYet),

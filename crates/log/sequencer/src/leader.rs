@@ -81,10 +81,16 @@ async fn close_batches(log_node: Arc<LogNode>) {
             let is_asked = tenure.asked_batch == Some(cluster_state.open_batch());
             let turn = Pace { wants_room, has_held_writes, pause_ms, wants_slack, is_asked, roll: Some(&tenure.roll) }
                 .turn(cluster_state, now_ms);
-            (if let Turn::Close(closing) = turn { Turn::Close(heed_order(tenure, closing)) } else { turn }, now_ms)
+            let turn = match turn {
+                Turn::Close(closing) if tenure.growth.puts_off(cluster_state, &closing) => Turn::Rest,
+                Turn::Close(closing) => Turn::Close(heed_order(tenure, closing)),
+                turn => turn,
+            };
+            (turn, now_ms)
         });
         let pause = match turn {
             Ok((Turn::Close(closing), _)) => {
+                crate::growth::heed_floods(&log_node);
                 if !matches!(log_node.propose(Command::Close(closing)).await, Ok(Answer::Closed(Ok(_)))) {
                     sleep(LOOK_PAUSE).await;
                 }

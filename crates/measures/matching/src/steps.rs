@@ -229,11 +229,11 @@ impl<W: Weight> Turn<'_, W> {
             collector.pass_on::<W>(&firsts, !is_first || self.heard.grid.imported == 0, inbox, outbox);
         self.invite_partners();
         if is_first {
-            let store = &mut self.state.store;
+            let State { store, applied, .. } = &mut *self.state;
             // All copies agree now, and no answer is under way that names a slot.
             store.sides[Side::Right].dissolve_fleets();
             Side::BOTH.into_iter().for_each(|side| homes::forget_unused(store, side));
-            store.compact_if_sparse(store.sides[Side::Left].queues.changed.count() > 0);
+            store.compact_if_sparse(applied.inserted, store.sides[Side::Left].queues.changed.count() > 0);
         }
         self.quote(Side::Left);
     }

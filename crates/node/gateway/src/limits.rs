@@ -2,7 +2,7 @@
 
 use roundhouse_model::NodeId;
 use roundhouse_plan::Plan;
-use roundhouse_plan::budget::MIB;
+use roundhouse_plan::budget::{MIB, body_bytes};
 
 use crate::places::ANONYMOUS_SHARE;
 
@@ -67,6 +67,9 @@ impl Limits {
         let share_count = if plan.cluster().keys.is_some() { 2 } else { 1 };
         let budget = plan.budget(node);
         let mut limits = Self::within(budget.gateway_bytes / share_count);
+        let body_bytes = body_bytes(plan.cluster().memory_bytes_of(node)) as usize;
+        limits.spool_bytes += body_bytes / 2;
+        limits.packing_bytes += body_bytes / 2;
         // Followers have what is left of a large share. On a worker, they have the thirty-second of the room that only a restore
         // may fill.
         let spare_bytes = budget.gateway_bytes.saturating_sub(share_count * USEFUL_BYTES_MAX) + budget.work_bytes / 32;

@@ -42,6 +42,8 @@ const REHASHED_PERCENT_MAX: u64 = 99;
 const LEAN_PERCENT_MAX: u64 = 90;
 /// Every worker must have been up for this long. Workers are added in groups, and each may change the best grid.
 const STEADY_MS: u64 = 1_500;
+/// That does not go for those that have been up since the cluster was this young, as no further founders can come.
+const FOUNDING_MS: u64 = 1_000;
 /// A worker that has been silent for this long is no longer waited for.
 const ABSENT_MS: u64 = 60_000;
 
@@ -540,7 +542,7 @@ impl Survey<'_> {
     pub fn is_settled(&self) -> bool {
         let is_settled = |(&node, member): (&NodeId, &Member)| match self.roll.heard(node) {
             Some(heard) if self.is_live(node) => {
-                heard.steady_since_ms + STEADY_MS <= self.now_ms
+                (heard.steady_since_ms + STEADY_MS <= self.now_ms || heard.steady_since_ms < FOUNDING_MS)
                     && !self.cluster_state.once_wound_down(member).is_releasing_much()
             }
             _ => self.roll.silence_ms(node, self.now_ms) >= ABSENT_MS,

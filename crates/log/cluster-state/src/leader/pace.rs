@@ -307,6 +307,6 @@ fn checkpoint_awaited_ms(layout_state: &LayoutState, redone_ms: u64) -> u64 {
 ///
 /// Claims do not count. A job can judge only so many, and takes no less time for having fewer updates, so closing early would
 /// judge no more of them and make every update wait behind the queue.
-fn is_filling(layout_state: &LayoutState) -> bool {
+pub(super) fn is_filling(layout_state: &LayoutState) -> bool {
     layout_state.open_updates.iter().any(|&updates| updates >= DIAGONAL_UPDATES_MAX / 8 * 7)
 }

@@ -118,8 +118,8 @@ impl<W: Weight> Market<W> {
 
     /// Drops the records at this home that nobody needs, and closes the gaps. No join or change of a pair may be under way.
     ///
-    /// Unless it `is_thorough`, a few gaps are left for the next inserts.
-    pub fn tidy(&mut self, is_thorough: bool) {
+    /// Unless it `is_thorough`, gaps are left for as many inserts as the job has `inserted`.
+    pub fn tidy(&mut self, is_thorough: bool, inserted: u64) {
         for side in Side::BOTH {
             let mut lap = self.sides[side].queues.idle.lap();
             while let Some(slot) = self.sides[side].queues.idle.next(&mut lap) {
@@ -130,7 +130,7 @@ impl<W: Weight> Market<W> {
         }
         match is_thorough {
             true if self.sides.iter().any(|side| side.vacancies() > 0) => self.compact(false),
-            _ => self.compact_if_sparse(false),
+            _ => self.compact_if_sparse(inserted, false),
         }
     }
 

@@ -30,14 +30,8 @@ impl<W: Weight> Offer<W> {
 }
 
 impl<W: Weight> Market<W> {
-    /// Visits calls in order with their vertices' slots, and their edges at hand if it `needs_edges`, until `visit` says to stop.
-    fn visit_calls(
-        &mut self,
-        side: Side,
-        calls: &[Called],
-        needs_edges: bool,
-        mut visit: impl FnMut(&mut Self, Slot, u16) -> bool,
-    ) {
+    /// Visits calls in order with their vertices' slots, and their edges at hand, until `visit` says to stop.
+    fn visit_calls(&mut self, side: Side, calls: &[Called], mut visit: impl FnMut(&mut Self, Slot, u16) -> bool) {
         let (mut slots, mut numbers) = ([0; BUNCH], [0; BUNCH]);
         for bunch in calls.chunks(BUNCH) {
             let mut len = 0;
@@ -48,10 +42,7 @@ impl<W: Weight> Market<W> {
             };
             self.for_each(side, bunch.iter(), |call| call.id, note);
             for at in 0..len {
-                match needs_edges {
-                    true => self.prefetch_ahead(side, &slots[at..len]),
-                    false => slots[at..len].get(8).into_iter().for_each(|&slot| self.sides[side].prefetch(slot)),
-                }
+                self.prefetch_ahead(side, &slots[at..len]);
                 if !visit(self, slots[at], numbers[at]) {
                     return;
                 }
@@ -62,7 +53,7 @@ impl<W: Weight> Market<W> {
     /// Answers `calls`, as far as the allowance goes.
     pub fn offer(&mut self, side: Side, calls: &[Called], rules: &Rules, quotas: &Quotas, outbox: &mut Outbox) {
         let (mut left, mut made) = (quotas.rest(side, outbox) / Offer::<W>::BYTES, Vec::new());
-        self.visit_calls(side, calls, true, |market, slot, call| {
+        self.visit_calls(side, calls, |market, slot, call| {
             made.clear();
             let mut add = |worth: u64, lead, weight, kind| {
                 made.push(Offer {
@@ -186,7 +177,7 @@ impl<W: Weight> Market<W> {
         let positions = 0..self.layout.line_len(side) as Position;
         let mut senders = Vec::from_iter(positions.map(|at| (at, inbox.slice_from(side, at, offers::<W>()))));
         let mut made = Vec::new();
-        self.visit_calls(side, calls, false, |market, slot, call| {
+        self.visit_calls(side, calls, |market, slot, call| {
             made.clear();
             for (position, offers) in &mut senders {
                 while let [offer, ref rest @ ..] = **offers

@@ -199,7 +199,7 @@ impl<W: Weight> Turn<'_, W> {
         progress.peak_stored_bytes = progress.peak_stored_bytes.max(measure.budget.stored_bytes(market.contents()));
         let names_slots = self.joined.iter().any(|it| !it.is_empty()) || progress.joins.iter().any(|it| !it.is_empty());
         if !names_slots && !progress.may_dangle && progress.told.is_empty() {
-            market.tidy(measure.method == Method::ManualAuction || applied.updates == 0);
+            market.tidy(measure.method == Method::ManualAuction || applied.updates == 0, applied.inserted);
         }
     }
 

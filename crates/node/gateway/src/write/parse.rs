@@ -76,33 +76,42 @@ pub(crate) fn decimal(digits: &[u8]) -> Option<u64> {
 /// The number that `text` starts with, and what follows it.
 #[inline]
 pub(super) fn leading_decimal(text: &[u8]) -> Option<(u64, &[u8])> {
-    let (mut number, mut rest) = (0u64, text);
-    // Ids are often 20 digits long, and a digit at a time was half of a gateway's work.
-    while let Some((&eight, after)) = rest.split_first_chunk()
-        && let Some(value) = eight_digits(eight)
-    {
-        number = number.checked_mul(100_000_000)?.checked_add(value)?;
-        rest = after;
+    const POWERS: [u64; 9] = [1, 10, 100, 1_000, 10_000, 100_000, 1_000_000, 10_000_000, 100_000_000];
+    let (mut number, mut len) = (0u64, 0);
+    // Ids are often 20 digits long, and where one ends cannot be predicted. So even its last few digits are taken at once.
+    loop {
+        let (value, count) = leading_digits(word_at(text, len));
+        number = number.checked_mul(POWERS[count])?.checked_add(value)?;
+        len += count;
+        if count < 8 {
+            return (len > 0).then(|| (number, &text[len..]));
+        }
     }
-    while let [digit @ b'0'..=b'9', after @ ..] = rest {
-        number = number.checked_mul(10)?.checked_add(u64::from(digit - b'0'))?;
-        rest = after;
-    }
-    (rest.len() < text.len()).then_some((number, rest))
 }
 
-/// The number that `text` spells, if all of it is digits. Each step adds up neighbours, in lanes twice as wide.
+/// The eight bytes of `text` from `start` on, with zeros beyond its end.
 #[inline]
-fn eight_digits(text: [u8; 8]) -> Option<u64> {
-    const EACH_BYTE: u64 = u64::MAX / 0xff;
-    let digits = u64::from_le_bytes(text) ^ (EACH_BYTE * u64::from(b'0'));
-    // A byte is below 16 both before and after 6 is added only if it is below 10.
-    if (digits | digits.wrapping_add(EACH_BYTE * 6)) & (EACH_BYTE * 0xf0) != 0 {
-        return None;
+fn word_at(text: &[u8], start: usize) -> u64 {
+    let rest = &text[start..];
+    match (rest.first_chunk(), text.last_chunk()) {
+        (Some(&eight), _) => u64::from_le_bytes(eight),
+        (None, Some(&last)) => u64::from_le_bytes(last).unbounded_shr(8 * (8 - rest.len() as u32)),
+        (None, None) => rest.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte)),
     }
+}
+
+/// The number that the bytes of `word` start with, and how many of them it takes.
+#[inline]
+fn leading_digits(word: u64) -> (u64, usize) {
+    const EACH_BYTE: u64 = u64::MAX / 0xff;
+    let bytes = word ^ (EACH_BYTE * u64::from(b'0'));
+    // A byte is below 16 both before and after 6 is added only if it is below 10.
+    let count = ((bytes | bytes.wrapping_add(EACH_BYTE * 6)) & (EACH_BYTE * 0xf0)).trailing_zeros() / 8;
+    let digits = bytes.unbounded_shl(8 * (8 - count));
+    // Each step adds up neighbours, in lanes twice as wide.
     let twos = (digits * 10 + (digits >> 8)) & 0x00ff_00ff_00ff_00ff;
     let fours = (twos * 100 + (twos >> 16)) & 0x0000_ffff_0000_ffff;
-    Some((fours * 10_000 + (fours >> 32)) & 0xffff_ffff)
+    ((fours * 10_000 + (fours >> 32)) & 0xffff_ffff, count as usize)
 }
 
 #[cfg(test)]
@@ -111,9 +120,9 @@ mod tests {
 
     #[test]
     fn a_number_ends_at_any_other_byte_in_any_place() {
-        for digits in
-            ["18446744073709551615", "18446744073709551616", "99999999999999999999", "0000000000000000000000012"]
-        {
+        let longest =
+            ["18446744073709551615", "18446744073709551616", "99999999999999999999", "0000000000000000000000012"];
+        for digits in longest.into_iter().flat_map(|digits| (1..=digits.len()).map(|len| &digits[..len])) {
             for (place, byte) in (1..digits.len()).flat_map(|place| (0..=u8::MAX).map(move |byte| (place, byte))) {
                 let mut text = digits.as_bytes().to_vec();
                 text[place] = byte;

@@ -6,8 +6,9 @@
 use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use roundhouse_environment::Disk;
-use roundhouse_model::Batch;
+use roundhouse_model::{Batch, Lane, Op, Records, RecordsBuilder, Update};
 use roundhouse_protocol::Stamp;
 use roundhouse_rounds::EdgeChange;
 
@@ -17,10 +18,8 @@ use crate::Outbox;
 const JOBS_KEPT: u32 = 32;
 /// A file ends with the job that takes it past this many blocks, so that those of a busy time can go without the next.
 const BLOCKS_PER_FILE: u32 = 128;
-/// Two ids and two weights.
-const CHANGE_BYTES: usize = 24;
-/// How much is written, or read, at a time.
-const BLOCK_BYTES: usize = 2048 * CHANGE_BYTES;
+/// About how much is written, or read, at a time. It leaves room for a last change in a buffer of 32 KiB.
+const BLOCK_BYTES: usize = 31 << 10;
 
 /// The writing end.
 pub struct UndoLog {
@@ -31,7 +30,7 @@ pub struct UndoLog {
     /// How many blocks the newest file has.
     block_count: u32,
     next: Stamp,
-    unwritten: Vec<u8>,
+    unwritten: RecordsBuilder,
     /// A cell cannot be told of an error, so one waits here for the end of the piece.
     failure: Option<io::Error>,
 }
@@ -47,25 +46,25 @@ impl UndoLog {
     /// The log of a cell that has just finished the job of `batch`.
     pub fn new(disk: Arc<dyn Disk>, batch: Batch) -> Self {
         let (blocks, next) = (Arc::new(Outbox::new(disk)), Stamp::first_after(batch));
-        Self { blocks, horizons: [batch; 2], job_count: 0, block_count: 0, next, unwritten: Vec::new(), failure: None }
+        let unwritten = RecordsBuilder::default();
+        Self { blocks, horizons: [batch; 2], job_count: 0, block_count: 0, next, unwritten, failure: None }
     }
 
     /// Notes a change in the job that is under way.
     #[inline]
-    pub fn record(&mut self, EdgeChange { src, dst, old, new }: EdgeChange) {
-        let words = [src, dst, u64::from(old) << 32 | u64::from(new)];
-        self.unwritten.extend_from_slice(words.map(u64::to_le_bytes).as_flattened());
-        if self.unwritten.len() == BLOCK_BYTES {
+    pub fn record(&mut self, change: EdgeChange) {
+        self.unwritten.push(Lane(0), as_update(change));
+        if self.unwritten.len_bytes() >= BLOCK_BYTES {
             self.flush();
         }
     }
 
     /// Makes the changes so far readable.
     pub fn flush(&mut self) {
-        let block = std::mem::take(&mut self.unwritten);
+        let block = Bytes::from(std::mem::take(&mut self.unwritten).finish());
         // An outbox cannot be read from before its first stamp, so each job writes a block, even an empty one.
         if self.failure.is_none() && (!block.is_empty() || self.next == Stamp::first_after(self.next.after)) {
-            self.failure = self.blocks.append(self.next, vec![block.into()]).err();
+            self.failure = self.blocks.append(self.next, vec![block]).err();
             (self.next, self.block_count) = (self.next.next(), self.block_count + 1);
         }
     }
@@ -112,14 +111,25 @@ impl UndoStretch {
             let Some(newest) = blocks.last() else { return Ok(false) };
             self.start = newest.stamp.next();
             for block in blocks.iter().filter(|block| Some(block.stamp) <= self.last) {
-                for words in block.body.as_chunks::<8>().0.as_chunks::<3>().0 {
-                    let [src, dst, weights] = words.map(u64::from_le_bytes);
-                    visit(EdgeChange { src, dst, old: (weights >> 32) as u32, new: weights as u32 });
-                }
+                Records::from(block.body.clone()).updates().map(as_change).for_each(&mut visit);
             }
         }
         Ok(true)
     }
+}
+
+/// Changes are packed like updates, so most take 11 bytes. An insert has the old weight in place of an owner.
+#[inline]
+fn as_update(EdgeChange { src, dst, old, new }: EdgeChange) -> Update {
+    match new {
+        0 => Update { weight: old, ..Update::delete(src, dst) },
+        _ => Update { owner: old.into(), ..Update::weighted(src, dst, new) },
+    }
+}
+
+fn as_change(Update { op, src, dst, weight, owner, .. }: Update) -> EdgeChange {
+    let (old, new) = if op == Op::Delete { (weight, 0) } else { (owner as u32, weight) };
+    EdgeChange { src, dst, old, new }
 }
 
 #[cfg(test)]
@@ -129,7 +139,8 @@ mod tests {
     use super::*;
 
     fn change(job: u64, number: u64) -> EdgeChange {
-        EdgeChange { src: job, dst: number, old: 1, new: u32::MAX }
+        let (old, new) = [(1, u32::MAX), (0, 1), (1, 0), (u32::MAX, 0), (0, 7), (7, 1)][number as usize % 6];
+        EdgeChange { src: job, dst: number, old, new }
     }
 
     fn all(stretch: UndoStretch) -> Option<Vec<EdgeChange>> {

@@ -8,8 +8,10 @@ use roundhouse_plan::Policy;
 use roundhouse_rounds::Layout;
 
 use super::{Layouts, Prospect, Reason, Subject};
+use crate::ClusterState;
+use crate::leader::pace::is_filling;
 
-/// A graph is busy if its usual job takes this long, or if many updates wait for one that has taken ten times as long.
+/// A graph is busy if its usual job takes this long, or if many updates wait for one that has taken as long so far.
 const BUSY_JOB_MS: u64 = 25;
 /// It must also have taken as many updates as make a cell large, at this size. Slow jobs without those are a busy computer's.
 const UPDATE_BYTES: u64 = 16;
@@ -17,6 +19,13 @@ const UPDATE_BYTES: u64 = 16;
 const BUSY_PERCENT_MAX: u64 = 50;
 /// A move for the sake of room must leave a tenth of it free, or free a tenth. So no graph moves to and fro.
 const ROOMIER_PERCENT_MAX: u64 = 90;
+
+impl ClusterState {
+    /// The graphs that have a job under way, and enough updates in the open batch for another that is as large as jobs get.
+    pub fn flooded_graphs(&self) -> impl Iterator<Item = LayoutId> {
+        self.graphs().filter(|&id| !self.layout_state(id).in_flight.is_empty() && is_filling(self.layout_state(id)))
+    }
+}
 
 impl Layouts<'_> {
     /// The moves to and from split layouts that are worth trying, when an insert of `full` has been refused.
@@ -71,8 +80,8 @@ impl Layouts<'_> {
             (self.survey.cluster_state, self.survey.cluster_state.layout_state(graph.id));
         let running_ms =
             layout_state.running_since_ms().map_or(0, |since_ms| self.survey.now_ms.saturating_sub(since_ms));
-        let is_swamped = running_ms >= 10 * BUSY_JOB_MS
-            && layout_state.unpublished_updates() * UPDATE_BYTES >= self.large_bytes(graph);
+        let is_swamped =
+            running_ms >= BUSY_JOB_MS && layout_state.unpublished_updates() * UPDATE_BYTES >= self.large_bytes(graph);
         !cluster_state.is_manual
             && self.plan.cluster().round_delay_ms < BUSY_JOB_MS
             && layout_state.saved_updates * UPDATE_BYTES >= self.large_bytes(graph)
