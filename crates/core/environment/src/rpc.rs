@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use roundhouse_model::{FormatVersion, NodeId};
+use roundhouse_model::{FormatVersion, NodeId, payload};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
@@ -176,7 +176,7 @@ impl Host {
 
     fn send(&self, to: NodeId, kind: u8, frame: &Bytes) {
         if to == self.id() {
-            return self.deliver(to, frame);
+            return payload::sharing(frame, || self.deliver(to, frame));
         }
         self.0.meter.count_sent(to, kind, frame.len());
         self.net().send(to, frame);

@@ -17,6 +17,7 @@ mod grid;
 mod hash;
 mod ids;
 mod name;
+pub mod payload;
 mod records;
 mod shape;
 mod update;

@@ -131,7 +131,7 @@ impl Ends {
 
 /// A run of packed updates.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Records(Bytes);
+pub struct Records(#[serde(deserialize_with = "crate::payload::deserialize")] Bytes);
 
 impl From<Bytes> for Records {
     fn from(packed: Bytes) -> Self {

@@ -72,6 +72,7 @@ pub struct Message {
     /// The CRC-32 of the body. It guards the message on disk, and shows up replicas that disagree.
     pub checksum: u32,
     /// What it says.
+    #[serde(deserialize_with = "roundhouse_model::payload::deserialize")]
     pub body: Bytes,
 }
 

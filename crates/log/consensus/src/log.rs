@@ -187,7 +187,10 @@ impl<M: StateMachine> Log<M> {
             return Err(Unreadable::Cut);
         }
         match entry.ok_or(Unreadable::Unable)?.payload {
-            Payload::Normal(command) => FormatVersion::decode(&command.0).map(Some).map_err(|_| Unreadable::Unable),
+            Payload::Normal(command) => {
+                let decoded = roundhouse_model::payload::sharing_all(&command.0, || FormatVersion::decode(&command.0));
+                decoded.map(Some).map_err(|_| Unreadable::Unable)
+            }
             Payload::Blank | Payload::Membership(_) => Ok(None),
         }
     }

@@ -6,7 +6,7 @@ use bytes::{Buf, Bytes};
 use parking_lot::RwLock;
 use postcard::de_flavors;
 use postcard::ser_flavors::Flavor;
-use roundhouse_model::FormatVersion;
+use roundhouse_model::{FormatVersion, payload};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -58,7 +58,7 @@ pub trait StateMachine: Serialize + DeserializeOwned + Send + Sync + 'static {
 
 /// A [`StateMachine`] with its types hidden, so that the rest of this crate need not be generic.
 pub(crate) trait AnyStateMachine: Send + Sync {
-    fn apply(&self, index: u64, command: &[u8]) -> postcard::Result<Applied>;
+    fn apply(&self, index: u64, command: &Bytes) -> postcard::Result<Applied>;
     fn history(&self) -> Option<u64>;
     fn committed_before(&self, command: &[u8]) -> u64;
     fn format(&self) -> FormatVersion;
@@ -80,8 +80,8 @@ pub(crate) struct Applied {
 }
 
 impl<M: StateMachine> AnyStateMachine for RwLock<M> {
-    fn apply(&self, index: u64, command: &[u8]) -> postcard::Result<Applied> {
-        let command = FormatVersion::decode(command)?;
+    fn apply(&self, index: u64, command: &Bytes) -> postcard::Result<Applied> {
+        let command = payload::sharing_all(command, || FormatVersion::decode(command))?;
         let mut state = self.write();
         let answer = Answer { value: Some(Box::new(state.apply(index, &command))) };
         // This node has gone back to its old program just as the others went on.

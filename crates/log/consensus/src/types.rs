@@ -4,6 +4,7 @@ use std::any::Any;
 use std::fmt;
 
 use bytes::Bytes;
+use roundhouse_model::payload;
 use serde::{Deserialize, Serialize};
 
 openraft::declare_raft_types!(
@@ -28,7 +29,7 @@ pub const ORIGIN: EntryId = EntryId { leader_id: Term { term: 0, node_id: 0 }, i
 
 /// A state machine's command, encoded, and the [history](crate::StateMachine::history) that its proposer had.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Command(pub Bytes, pub Option<u64>);
+pub(crate) struct Command(#[serde(deserialize_with = "payload::deserialize")] pub Bytes, pub Option<u64>);
 
 impl fmt::Display for Command {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

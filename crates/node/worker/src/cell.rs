@@ -9,7 +9,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use roundhouse_conversion::Replay;
 use roundhouse_environment::{Crew, contain_panic};
-use roundhouse_model::{Batch, CellId, FormatVersion, Round, Update};
+use roundhouse_model::{Batch, CellId, FormatVersion, Round, Update, payload};
 use roundhouse_protocol::{
     CheckpointOrder, Conversion, Finished, Holding, Job, Message, Page, Provenance, Sender, Stage, Stamp,
 };
@@ -214,7 +214,7 @@ impl RunningCell<'_> {
         loop {
             let (stamp, began) = (Stamp { after, stage: Stage::Page(number) }, Instant::now());
             let body = self.collector.receive(stamp, &relay).await.remove(0);
-            let page: Page = postcard::from_bytes(&body).expect("a relay sends pages");
+            let page: Page = payload::sharing(&body, || postcard::from_bytes(&body)).expect("a relay sends pages");
             drop(body);
             self.shared.until_acted_on(page.fence).await;
             idle += began.elapsed();

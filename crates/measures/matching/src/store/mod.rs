@@ -250,8 +250,8 @@ impl<W: Weight, M: Method> Store<W, M> {
 
     /// Closes the gaps that vertices have left, unless they are few. Slots then change.
     ///
-    /// A job that has `inserted` edges leaves some, for the next job's inserts to fill. One that has not may be in a full
-    /// cluster, which takes none until the gaps' room is back.
+    /// A job that has `inserted` edges leaves some for the next job's to fill, which take less room than its inserts had
+    /// reserved. One that has not may be in a full cluster, which takes none until the gaps' room is back.
     ///
     /// The caller says whether a load `may_dangle`: have a mate that has no link back to it.
     pub fn compact_if_sparse(&mut self, inserted: u64, may_dangle: bool) {
@@ -260,7 +260,7 @@ impl<W: Weight, M: Method> Store<W, M> {
             return Side::BOTH.into_iter().for_each(|side| self.fill_gaps(side));
         }
         let slots: u64 = self.contents().records.iter().sum();
-        if self.sides.iter().map(Vertices::vacancies).sum::<u64>() > slots / 1024 + 32 + inserted.min(slots / 8) {
+        if self.sides.iter().map(Vertices::vacancies).sum::<u64>() > slots / 1024 + 32 + inserted.min(slots) / 8 {
             self.compact(may_dangle);
         }
     }

@@ -8,7 +8,8 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use bytes::BufMut;
+use bytes::{BufMut, Bytes};
+use roundhouse_model::payload;
 use tokio::io::{AsyncRead, AsyncReadExt, ReadBuf};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -39,7 +40,8 @@ impl Intake {
             if let Some((&head, begun)) = unfinished.split_first_chunk()
                 && Head(head).body_bytes()? > SMALL_BYTES_MAX
             {
-                deliver(&Box::pin(self.finish_large(&mut reader, Head(head), begun)).await?);
+                let body = Bytes::from(Box::pin(self.finish_large(&mut reader, Head(head), begun)).await?);
+                payload::sharing(&body, || deliver(&body));
                 unfinished = Vec::new();
             }
         }

@@ -24,7 +24,7 @@ const OPENED_MAX: usize = 256;
 #[derive(Clone, Default)]
 pub(crate) struct EarlyBytes {
     taken: Arc<AtomicUsize>,
-    /// What a large node adds to their room.
+    /// What a large node adds to their room. One cell may have a quarter of it, for the pages of the jobs that are queued.
     further: usize,
 }
 
@@ -138,7 +138,7 @@ impl Mailbox {
         let others_bytes = self.node_early_bytes.taken.load(Relaxed) - self.early_bytes;
         (NODE_EARLY_BYTES_MAX + self.node_early_bytes.further)
             .saturating_sub(others_bytes)
-            .clamp(OWN_EARLY_BYTES, EARLY_BYTES_MAX)
+            .clamp(OWN_EARLY_BYTES, EARLY_BYTES_MAX + self.node_early_bytes.further / 4)
     }
 
     fn release(&mut self, bytes: usize) {

@@ -27,7 +27,7 @@ pub(crate) async fn run(shared: &Arc<Shared>, handle: &Arc<CopyHandle>, from: Ch
     let lanes: Vec<_> = handle.receivers.iter().map(|&cell| measure.lanes_of(cell)).collect();
     let mut follower = Follower::new(shared, handle.measure, lanes.concat().into_iter().collect(), from.closed_at);
     let (mut pager, mut poster) =
-        (Pager::new(lanes, from.batch).for_grid_of(measure.setup().grid.cell_count()), Poster::new(shared, handle));
+        (Pager::new(lanes, from.batch).suited_to(measure.setup()), Poster::new(shared, handle));
     // Only a replaying cell wants older pages, and it asks. Posting them all would flood the others.
     let published = shared.published(handle.measure).await;
     loop {

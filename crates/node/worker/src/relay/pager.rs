@@ -6,11 +6,15 @@
 use bytes::Bytes;
 use roundhouse_model::{Batch, FormatVersion, Lane, LaneSet, RecordsBuilder};
 use roundhouse_protocol::{FeedItem, Job, LogIndex, Page, Stage, Stamp};
+use roundhouse_rounds::Setup;
 
 /// The pages of one stamp hold about this much together.
 const PAGES_BYTES: usize = 240 << 10;
 /// The same for a graph of one cell, of which a node may have a hundred, each with a page in its relay and one in its cell.
 const LONE_PAGE_BYTES: usize = 32 << 10;
+
+/// Cells that may take this much are on large nodes. Their pages are four times as large, as each costs two threads a wake-up.
+const LARGE_CELL_BYTES_MIN: u64 = 256 << 20;
 
 /// One page for each cell.
 #[derive(Debug, PartialEq, Eq)]
@@ -36,9 +40,14 @@ impl Pager {
         Self { cells, after, number: 0, fence: 0, pending_bytes: 0, pages_bytes: PAGES_BYTES }
     }
 
-    /// The same, with pages that suit a graph of `cell_count` cells in all.
-    pub(super) fn for_grid_of(self, cell_count: usize) -> Self {
-        Self { pages_bytes: if cell_count == 1 { LONE_PAGE_BYTES } else { PAGES_BYTES }, ..self }
+    /// The same, with pages that suit the graph's grid and its cells.
+    pub(super) fn suited_to(self, setup: Setup) -> Self {
+        let pages_bytes = match setup.grid.cell_count() {
+            1 => LONE_PAGE_BYTES,
+            _ if setup.cell_bytes_max >= LARGE_CELL_BYTES_MIN => 4 * PAGES_BYTES,
+            _ => PAGES_BYTES,
+        };
+        Self { pages_bytes, ..self }
     }
 
     /// The pages that `item` completes.

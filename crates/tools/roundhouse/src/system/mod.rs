@@ -67,11 +67,11 @@ pub fn tune_allocator() {
 
 /// Lets up to `count` threads allocate at once, each from a heap of its own. Call it before there is a second thread.
 ///
-/// Each may keep 2 MiB at its end. A request's body then fits a heap too, and is not mapped and unmapped each time.
+/// Each may keep 8 MiB at its end. Bodies and messages then fit a heap too, and are not mapped and unmapped each time.
 pub fn allow_heaps(count: u64) {
     #[cfg(target_env = "gnu")]
     for (setting, value) in
-        [(libc::M_ARENA_MAX, count as i32), (libc::M_MMAP_THRESHOLD, 2 << 20), (libc::M_TRIM_THRESHOLD, 2 << 20)]
+        [(libc::M_ARENA_MAX, count as i32), (libc::M_MMAP_THRESHOLD, 2 << 20), (libc::M_TRIM_THRESHOLD, 8 << 20)]
     {
         // SAFETY: it only sets a number, and no other thread is allocating.
         unsafe { libc::mallopt(setting, value) };

@@ -19,6 +19,8 @@ pub(super) const LIST_LEN_MAX: usize = ROOMS[ROOMS.len() - 1];
 const PAGE_WORDS_MAX: usize = 4096;
 /// The last page grows by about this much, and shrinks when twice as much is spare.
 const STEP_WORDS: usize = 128;
+/// In a large slab it grows by this part of the whole. Each step takes the lock of a heap that other cells may be using.
+const STEP_SHARE: usize = 256;
 
 /// The slab for lists of `len` links.
 #[inline]
@@ -152,6 +154,6 @@ impl<W: Weight> Slab<W> {
     }
 
     fn step_words(&self) -> usize {
-        STEP_WORDS.max(self.list_words)
+        STEP_WORDS.max(self.list_words).max(self.count as usize * self.list_words / STEP_SHARE)
     }
 }
