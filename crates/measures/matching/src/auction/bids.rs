@@ -89,6 +89,14 @@ impl<W: Weight> Market<W> {
                 && loads.len() < most
                 && let Some(load) = self.queue_of(reason).next(&mut lap)
             {
+                let queues = &self.sides[Side::Left].queues;
+                let queue = match reason {
+                    Reason::Awarded => Some(&queues.bidding),
+                    Reason::Vacated => Some(&queues.vacated),
+                    Reason::Moving => Some(&queues.moving),
+                    Reason::Waiting => None,
+                };
+                queue.inspect(|queue| self.prefetch_queued(Side::Left, queue, load));
                 let Some((best, outside)) = self.prepare_bid(load, reason, length, rules) else { continue };
                 best.edges.iter().for_each(|&(.., link)| outbox.broadcast(Side::Right, choices(), self.choice(link)));
                 let (choices, age) = (best.edges.len() as u8, self.sides[Side::Left].record(load).age());

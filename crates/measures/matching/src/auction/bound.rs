@@ -151,6 +151,7 @@ impl<W: Weight> Market<W> {
             while left > 0
                 && let Some(slot) = self.sides[side].queues.raised.next(&mut lap)
             {
+                self.prefetch_queued(side, &self.sides[side].queues.raised, slot);
                 left = left.saturating_sub(4 + self.sides[side].adjacency.degree(slot));
                 let neediest = self.cover_edges(side, slot);
                 self.attend_link(side, slot, neediest);

@@ -51,7 +51,8 @@ impl<W: Weight, M: Method> Store<W, M> {
     #[inline]
     fn apply_one(&mut self, update: &Update, guesses: [Option<Slot>; 2], report: &mut impl FnMut(EdgeChange)) {
         let ids = ends(update);
-        let found = Side::BOTH.map(|side| self.sides[side].ids.find_guessed(ids[side], guesses[side]));
+        let [loads, carriers] = &self.sides;
+        let found = [loads.ids.find_guessed(ids[0], guesses[0]), carriers.ids.find_guessed(ids[1], guesses[1])];
         match (update.op, found) {
             (Op::Insert, _) => self.insert(ids, found, W::new(update.weight), report),
             (Op::Delete, [Some(load), Some(carrier)]) => self.delete([load, carrier], ids, report),

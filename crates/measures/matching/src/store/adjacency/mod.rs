@@ -140,7 +140,7 @@ impl<W: Weight> Adjacency<W> {
     }
 
     /// The links of `slot`. Their order follows from the updates so far, and is the same in every copy of the cell.
-    #[inline]
+    #[inline(always)]
     pub fn links(&self, slot: Slot) -> Links<'_, W> {
         let head = &self.heads[slot];
         let run: &[Link<W>] = match Place::of(*head) {
@@ -177,11 +177,11 @@ impl<W: Weight> Adjacency<W> {
 
     #[inline]
     pub fn link(&self, slot: Slot, neighbour: Slot) -> Option<Link<W>> {
-        let links = self.links(slot).run.as_slice();
-        match self.place(slot) {
-            Place::Hub { at } => self.hubs.link(at, neighbour),
-            _ => position(links, neighbour).map(|at| links[at]),
-        }
+        let links = match self.place(slot) {
+            Place::Hub { at } => return self.hubs.link(at, neighbour),
+            _ => self.links(slot).run.as_slice(),
+        };
+        position(links, neighbour).map(|at| links[at])
     }
 
     pub fn link_mut(&mut self, slot: Slot, neighbour: Slot) -> Option<&mut Link<W>> {
