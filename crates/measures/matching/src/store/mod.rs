@@ -48,6 +48,8 @@ pub const SLOTS_MAX: Slot = (1 << 24) - 1;
 const BUNCH: usize = 32;
 /// About how many records or edges can be visited in order, in the time that it takes to move one.
 const VISITS_PER_MOVE: u64 = 16;
+/// A job with no more inserts than this in a cell may be one of the last that a nearly full cluster takes.
+const FEW_INSERTS: u64 = 1024;
 
 /// A number of edges, capacities or pairs, with their weight and their digest. All wrap, so it also holds a difference.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, bytemuck::Pod, bytemuck::Zeroable)]
@@ -275,7 +277,7 @@ impl<W: Weight, M: Method> Store<W, M> {
 
     /// Closes the gaps that vertices have left, unless they are few. Slots then change.
     ///
-    /// A job that has `inserted` edges leaves some for the next job's to fill, which take less room than its inserts had
+    /// A job that has `inserted` many edges leaves some for the next job's to fill, which take less room than its inserts had
     /// reserved. One that has not may be in a full cluster, which takes none until the gaps' room is back.
     ///
     /// The caller says whether a load `may_dangle`: have a mate that has no link back to it.
@@ -285,7 +287,7 @@ impl<W: Weight, M: Method> Store<W, M> {
             return Side::BOTH.into_iter().for_each(|side| self.fill_gaps(side));
         }
         let slots: u64 = self.contents().records.iter().sum();
-        if self.sides.iter().map(Vertices::vacancies).sum::<u64>() > slots / 1024 + 32 + inserted.min(slots) / 8 {
+        if self.sides.iter().map(Vertices::vacancies).sum::<u64>() > slots / 1024 + 32 + inserted.saturating_sub(FEW_INSERTS).min(slots) / 8 {
             self.compact(may_dangle);
         }
     }
