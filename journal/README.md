@@ -32,6 +32,7 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 |---|---|
 | [auction](auction.md) | a continuous auction in jobs of two exchanges, and what keeps it from being the default |
 | [auction-scale](auction-scale.md) | steps that follow how much weights differ, for costs |
+| [costs](costs.md) | minimising costs, solving on a selection of the edges, and the switch cost |
 | [auction-claims](auction-claims.md) | judging claims within those two exchanges |
 | [matching-priced](matching-priced.md) | one method for counts, weights and capacities, and how it came to beat the first |
 | [matching-exchanges](matching-exchanges.md) | five exchanges that all repair, and what storms cost |

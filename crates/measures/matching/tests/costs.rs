@@ -121,3 +121,46 @@ fn every_result_of_a_small_city_gains_the_switch_cost_for_each_pair_that_it_undo
         assert!(total > 0);
     });
 }
+
+/// A grid that has taken a city in twenty batches, during most of which cars were scarce, and has come to rest.
+fn filled_slowly(workload: &mut Workload, cell_bytes_max: u64) -> Checked {
+    let mut grid = Checked::with_costs(setup(5, (1, 2), cell_bytes_max), workload.unmatched_cost(), 0);
+    for part in workload.load(usize::MAX).chunks(1000) {
+        grid.run_for(workload, part);
+    }
+    grid.rest();
+    grid
+}
+
+#[test]
+fn a_city_that_is_twice_too_large_to_be_gathered_rests_at_the_least_cost_too() {
+    side_by_side(["city", "city-short"], |family| {
+        let grid = filled_slowly(&mut Workload::named(family, 20_000, 3).unwrap(), 4 << 20);
+        assert_eq!(shortfall(&grid), (1.0, 0), "{family}");
+    });
+}
+
+#[test]
+#[ignore = "it rests at 1.08 since a job shows its first wins; see journal/costs.md"]
+fn prices_come_down_when_cars_cease_to_be_scarce() {
+    let grid = filled_slowly(&mut Workload::named("city", 20_000, 3).unwrap(), 1 << 20);
+    assert!(shortfall(&grid).0 <= 1.04, "{:?}", shortfall(&grid));
+}
+
+#[test]
+fn p4_and_p9_hold_on_graphs_that_are_solved_on_a_selection_of_their_edges() {
+    side_by_side(0..6, |seed| {
+        let (shape, coin) = ([(1, 1), (1, 3), (3, 2)][seed as usize % 3], Coin::new(seed));
+        let mut grid = Checked::with_costs(setup(seed, shape, 600 << 10), Some(u32::MAX), 0);
+        for batch in 0..16 {
+            let coin = coin.with(batch);
+            let edge = |at: u64| Update::weighted(coin.below(3 * at, 150), coin.below(3 * at + 1, 150), u32::MAX - coin.below(3 * at + 2, 500) as u32);
+            let mut updates = grid.chaos(coin.with(0), 150, 200, true);
+            updates.extend((0..[1500, 20][batch as usize % 2]).map(edge));
+            grid.run(&updates);
+            if batch % 4 == 3 {
+                grid.rest();
+            }
+        }
+    });
+}

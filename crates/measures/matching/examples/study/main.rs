@@ -67,6 +67,9 @@ struct Flags {
     /// How many times the load is compared with the optimum.
     #[arg(long, default_value_t = 2)]
     load_checks: usize,
+    /// Begin the stream straight after the load.
+    #[arg(long)]
+    restless: bool,
     /// Print a line for every job.
     #[arg(long)]
     trace: bool,
@@ -275,14 +278,19 @@ fn main() -> Result<()> {
     let workload = graphs::workload(&flags.graph, flags.edges, flags.seed)?;
     let method = if flags.auction { Method::Auction } else { Method::Sampled };
     let grid = TimedGrid::new(
-        Matching::new(setup).weighted(workload.is_weighted()).by(method).with_costs(None, flags.switch_cost),
+        Matching::new(setup)
+            .weighted(workload.is_weighted())
+            .by(method)
+            .with_costs(workload.unmatched_cost(), flags.switch_cost),
     );
-    let (graph, pairs) = (Graph::new(workload.is_weighted()), Pairs::default());
+    let (graph, pairs) = (Graph::new(workload.is_weighted()).with_costs(workload.unmatched_cost()), Pairs::default());
     let mut study =
         Study { flags, workload, grid, graph, pairs, rows: Vec::new(), waits: Waits::default(), unfinished: false };
 
     study.load()?;
-    study.rest()?;
+    if !study.flags.restless {
+        study.rest()?;
+    }
     match study.flags.gauntlet {
         Some(updates_max) => study.gauntlet(updates_max),
         None => study.stream().and_then(|()| study.rest()),

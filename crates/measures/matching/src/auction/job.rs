@@ -10,7 +10,7 @@ use super::bound::Duals;
 use super::rules::Mode;
 use super::scale::{Heat, Scale};
 use super::totals::Totals;
-use super::whole;
+use super::whole::{self, Purpose, Selection};
 use crate::store::Sum;
 use crate::weight::Weight;
 use crate::{Matching, Method, Summary};
@@ -19,6 +19,10 @@ use crate::{Matching, Method, Summary};
 const SMALL_EDGES_MAX: u64 = 8192;
 /// Every cell solves a gathered graph, so on a larger grid only a small graph is worth that.
 const SOLVING_CELLS_MAX: usize = 16;
+/// How often a graph that does not change is solved on a selection of its edges, if each time gains weight.
+const PASSES_MAX: u32 = 12;
+/// So many jobs without an update are no mere gap in a stream.
+const REST_JOBS: u32 = 16;
 /// After so many jobs with no update and no progress, evictions stop so that the grid can rest.
 const IDLE_JOBS_MAX: u32 = 24;
 /// Up to so many more do not count, while prices have far to go.
@@ -43,6 +47,10 @@ pub struct Carried {
     bound: u64,
     /// Updates since the graph was last gathered whole.
     unsolved: u64,
+    /// How often it may still be solved on a selection of its edges.
+    passes_left: u32,
+    /// Whether the last solution was not the best of the whole graph, or may not have been on another grid, and a rest could better it.
+    is_rough: bool,
     /// Jobs since the last update.
     quiet_jobs: u32,
     /// Jobs since the last update, or the last progress.
@@ -61,9 +69,19 @@ impl Carried {
     /// Whether the graph should be solved whole before the grid rests.
     fn is_solve_due<W: Weight>(&self, measure: &Matching) -> bool {
         let (gap, weight) = (self.bound - self.pairs.weight, self.pairs.weight);
-        let has_changed = gap > 0 && self.unsolved > if gap > weight / 64 { 0 } else { self.items / 512 };
-        has_changed && fits::<W>(measure, self.items, measure.budget.working_bytes(self.items, 0))
+        let has_changed =
+            gap > 0 && (self.is_rough || self.unsolved > if gap > weight / 64 { 0 } else { self.items / 512 });
+        has_changed
+            && (self.passes_left > 0 || fits::<W>(measure, self.items, measure.budget.working_bytes(self.items, 0)))
     }
+}
+
+/// The edges to solve a graph on, if it has costs and does not fit whole. Other graphs gain too little for the pause.
+fn selection<W: Weight>(measure: &Matching, totals: &Totals, carried: &Carried, is_resting: bool) -> Option<Selection> {
+    let items_max = whole::edges_max::<W>(measure.budget.working_bytes(carried.items, 0), 0);
+    let is_for_it =
+        carried.passes_left > 0 && totals.items() > items_max && measure.setup.grid.cell_count() <= SOLVING_CELLS_MAX;
+    Selection::of(totals, items_max, is_resting).filter(|_| is_for_it)
 }
 
 /// Whether a graph of so many `items` can be solved whole.
@@ -123,6 +141,9 @@ pub struct Job {
     /// The most pairs that any cut has had, and the step that learnt of it.
     fullest: Option<(u64, u32)>,
     has_gathered: bool,
+    /// What is gathered, unless all is.
+    pub selection: Option<Selection>,
+    pub purpose: Purpose,
     /// Whether the last cut would have been published if its bound had been low enough.
     pub lacks_proof: bool,
 }
@@ -146,6 +167,8 @@ impl Job {
             nearest: (0, 0),
             fullest: None,
             has_gathered: false,
+            selection: None,
+            purpose: Purpose::Result,
             lacks_proof: false,
         }
     }
@@ -262,7 +285,7 @@ impl Job {
     }
 
     fn is_solved(&self, totals: &Totals, carried: &Carried) -> bool {
-        self.has_gathered || carried.unsolved + totals.counts.updates == 0
+        self.has_gathered || (carried.unsolved + totals.counts.updates == 0 && !carried.is_rough)
     }
 
     fn trade<W: Weight>(&mut self, step: u32, measure: &Matching, totals: &Totals, carried: &Carried) -> Option<Order> {
@@ -275,8 +298,10 @@ impl Job {
         if may_rescale
             && !self.has_rescaled
             && !self.has_gathered
-            && let Some(scale) =
-                totals.scale.successor(totals).or((cut == 0 && carried.heat.has_cooled()).then_some(totals.scale))
+            && let Some(scale) = totals
+                .scale
+                .successor(totals, measure.unmatched_cost.is_some())
+                .or((cut == 0 && (carried.heat.has_cooled() || carried.heat.has_glut())).then_some(totals.scale))
         {
             (self.has_rescaled, self.first_cut) = (true, step);
             return Some(Order::Rescale(scale));
@@ -286,6 +311,15 @@ impl Job {
             return Some(Order::None);
         }
         if self.phase == Phase::Trading && self.should_gather::<W>(measure, totals, carried) {
+            let is_resting = self.is_resting(totals, carried);
+            self.selection = selection::<W>(measure, totals, carried, is_resting);
+            let may_wait =
+                self.selection.is_some() || (measure.method == Method::Auction && totals.items() > SMALL_EDGES_MAX);
+            if is_resting && self.selection.is_some() {
+                (self.purpose, self.mode) = (Purpose::Pass, Mode::Closing);
+            } else if !is_resting && may_wait && totals.scale.is_shrunk() {
+                self.purpose = Purpose::Trading(totals.scale);
+            }
             return Some(self.enter(Phase::Gathering, step, Order::Gather));
         }
         let weight = self.shown.map_or(0, |shown| shown.weight).max(totals.sums.pairs.weight);
@@ -321,15 +355,31 @@ impl Job {
         (measure.method == Method::ManualAuction && self.is_forced && counts.idle > 0).then_some(Order::None)
     }
 
+    fn is_resting(&self, totals: &Totals, carried: &Carried) -> bool {
+        totals.counts.updates == 0 && (self.mode == Mode::Closing || carried.quiet_jobs >= REST_JOBS)
+    }
+
     /// Whether the graph fits one cell, and enough of it has changed to pay for solving it.
     fn should_gather<W: Weight>(&self, measure: &Matching, totals: &Totals, carried: &Carried) -> bool {
         let (items, updates) = (totals.items(), totals.counts.updates);
+        let is_resting = self.is_resting(totals, carried);
         let is_worth_it = match updates {
-            0 => carried.unsolved * 16 >= items || (self.mode == Mode::Closing && carried.is_solve_due::<W>(measure)),
-            _ => updates * 4 >= items || items <= SMALL_EDGES_MAX,
+            0 => {
+                carried.unsolved * 16 >= items
+                    || (is_resting
+                        && (self.mode == Mode::Closing || carried.is_rough)
+                        && carried.is_solve_due::<W>(measure))
+            }
+            // Hot prices have far to go, and a solution takes them there at once.
+            _ => {
+                updates * 4 >= items
+                    || items <= SMALL_EDGES_MAX
+                    || (carried.heat.doublings() > 0 && carried.unsolved * 4 >= items)
+            }
         };
+        let may_select = selection::<W>(measure, totals, carried, is_resting).is_some();
         is_worth_it
-            && fits::<W>(measure, items, measure.budget.working_bytes(carried.items, self.inserted))
+            && (may_select || fits::<W>(measure, items, measure.budget.working_bytes(carried.items, self.inserted)))
             && totals.counts.imported == 0
             && self.mode != Mode::Ascending
             && !self.is_solved(totals, carried)
@@ -370,7 +420,7 @@ impl Job {
         let is_busy = counts.work + counts.idle > 0 || pairs.digest != totals.sums.pairs.digest;
         let quiet_jobs = if counts.updates > 0 { 0 } else { carried.quiet_jobs.saturating_add(1) };
         let idle_jobs = match has_progress {
-            _ if gap == 0 && counts.updates == 0 => IDLE_JOBS_MAX,
+            _ if (gap == 0 && counts.updates == 0) || self.purpose == Purpose::Pass => IDLE_JOBS_MAX,
             true if self.mode != Mode::Closing => 0,
             _ if !carried.heat.is_over() && quiet_jobs < HOT_JOBS_MAX => carried.idle_jobs,
             // A wide gap may hide work that the review of raises has not come to yet.
@@ -380,7 +430,21 @@ impl Job {
         // Lists of work outlive the job, so the memory that they were sized for is kept until they are done.
         let items_max = carried.items + self.inserted * measure.setup.grid.cell_count() as u64;
         let items = totals.items().max(items_max.min(counts.work + counts.idle));
+        let has_costs = measure.unmatched_cost.is_some() || totals.scale != Scale::default();
+        let passes_left = match self.purpose {
+            _ if counts.updates > 0 => PASSES_MAX * u32::from(has_costs),
+            _ if self.is_resting(totals, carried) && selection::<W>(measure, totals, carried, true).is_none() => 0,
+            // The first pass may only show the true prices.
+            Purpose::Pass if pairs.weight > carried.pairs.weight || carried.passes_left == PASSES_MAX => {
+                carried.passes_left - 1
+            }
+            Purpose::Pass => 0,
+            _ => carried.passes_left,
+        };
+        let is_rough = (self.selection.is_some() && passes_left > 0) || matches!(self.purpose, Purpose::Trading(_));
         *carried = Carried {
+            is_rough: if self.has_gathered { is_rough } else { carried.is_rough || (counts.imported > 0 && has_costs) },
+            passes_left,
             items,
             pairs,
             graph_digest: totals.graph_digest(),

@@ -34,8 +34,8 @@ pub struct Scale {
 }
 
 impl Scale {
-    /// The scale for a graph that has these `totals`, unless this one will still do.
-    pub fn successor(self, totals: &Totals) -> Option<Self> {
+    /// The scale for a graph that has these `totals`, unless this one will still do. If it `has_costs`, its steps always follow them.
+    pub fn successor(self, totals: &Totals, has_costs: bool) -> Option<Self> {
         let (sums, top) = (totals.sums, totals.heaviest);
         let typical = if sums.pairs.count > 0 { sums.pairs } else { sums.edges };
         let cost = (top - typical.weight.checked_div(typical.count)?.min(top)).max(1);
@@ -51,9 +51,15 @@ impl Scale {
                 floor: floor as u32,
                 slope: ((2 * RANGE_COSTS * cost) << 32).div_ceil(floor) as u32,
             },
+            false if has_costs && !are_equal => Self { top: top as u32, cost: cost as u32, ..Self::default() },
             false => Self::default(),
         };
         (scale != self).then_some(scale)
+    }
+
+    /// Whether it makes the number of pairs count for less than it does.
+    pub fn is_shrunk(self) -> bool {
+        self.floor > 0
     }
 
     /// What an edge of `weight` is worth at a price of zero.
@@ -93,7 +99,7 @@ impl Scale {
     pub fn convert(self, price: u64, new: Self) -> u64 {
         let [old_top, new_top] = [self, new].map(|scale| scale.value(self.top.max(new.top)));
         // Far from both ends, a price says no more than which is nearer.
-        let distance = |from: u64| if from > new_top { 0 } else { from.min(new_top / 2) };
+        let distance = |from: u64| if from > 64 * new_top { 0 } else { from.min(new_top / 2) };
         match price <= old_top / 2 {
             _ if self == new => price,
             true => distance(price),
@@ -108,6 +114,8 @@ pub struct Heat {
     /// In quarters of a doubling, now and at the most since it was last zero.
     quarters: u32,
     peak: u32,
+    /// Whether carriers are scarce, and whether they were a job ago.
+    is_short: [bool; 2],
 }
 
 impl Heat {
@@ -120,11 +128,23 @@ impl Heat {
         self.quarters == 0 && self.peak >= 12
     }
 
+    /// Whether carriers have just ceased to be scarce. Their prices are then far too high, and would take hundreds of steps to fall.
+    pub fn has_glut(self) -> bool {
+        self.is_short == [false, true]
+    }
+
     /// It rises with each job that undoes a hundredth of the pairs, and falls with each other one.
     pub fn after(self, totals: &Totals) -> Self {
         let is_hot = totals.scale != Scale::default() && totals.counts.undone * 100 > totals.sums.pairs.count;
         let quarters = if is_hot { (self.quarters + 1).min(19) } else { self.quarters.saturating_sub(1) };
-        Self { quarters, peak: if self.quarters == 0 { quarters } else { self.peak.max(quarters) } }
+        let [loads, carriers] = totals.duals.map(|it| it.room);
+        let is_short =
+            totals.scale != Scale::default() && carriers < loads + if self.is_short[0] { loads / 32 } else { 0 };
+        Self {
+            quarters,
+            is_short: [is_short, self.is_short[0]],
+            peak: if self.quarters == 0 { quarters } else { self.peak.max(quarters) },
+        }
     }
 
     pub fn is_over(self) -> bool {
@@ -134,11 +154,14 @@ impl Heat {
 
 impl<W: Weight> Market<W> {
     /// Goes over to another scale, as every cell does in the same step, and has every vertex look round again.
-    pub fn rescale(&mut self, new: Scale, agenda: &mut Agenda<W>) {
+    ///
+    /// If the graph [`has_glut`](Heat::has_glut), all prices begin again from zero. The pairs stay.
+    pub fn rescale(&mut self, new: Scale, has_glut: bool, agenda: &mut Agenda<W>) {
         let old = std::mem::replace(&mut self.method.scale, new);
+        let convert = |price| if has_glut { 0 } else { old.convert(price, new) };
         for side in Side::BOTH {
             for notice in &mut agenda.notices[side] {
-                (notice.price, notice.margin) = (old.convert(notice.price.get(), new).into(), Money::ZERO);
+                (notice.price, notice.margin) = (convert(notice.price.get()).into(), Money::ZERO);
             }
             for slot in 0..self.sides[side].ids.slots() {
                 // A claimed load has its owner in these bytes.
@@ -146,7 +169,7 @@ impl<W: Weight> Market<W> {
                     continue;
                 }
                 self.sides[side].edit(slot, |record| {
-                    record.set_ask(old.convert(record.ask(), new));
+                    record.set_ask(convert(record.ask()));
                     record.local_dual = Money::ZERO;
                 });
                 if side == Side::Left && self.margin(slot) != BUSY {

@@ -210,19 +210,19 @@ impl<W: Weight> Turn<'_, W> {
             Order::Gather => {
                 let items_max = carried.items + applied.inserted * market.layout.grid.cell_count() as u64;
                 match self.at.round.0 > 0 || items_max <= small_edges_max::<W>(measure) {
-                    true => market.gather(&mut self.outbox),
+                    true => market.gather(self.progress.job.selection, &mut self.outbox),
                     false => self.counts.ungathered = 1,
                 }
             }
             Order::Solve => {
                 let verdicts = &self.progress.verdicts;
-                let is_good = |it: &Solution| {
-                    it.weight >= totals.sums.pairs.weight || totals.counts.excess > 0 || verdicts.has_grants()
-                };
+                let is_good =
+                    |it: &Solution| it.is_good(totals.sums) || totals.counts.excess > 0 || verdicts.has_grants();
                 if let Some(solution) = Solution::of::<W>(
-                    totals.items(),
+                    self.progress.job.selection.is_none().then(|| totals.items()),
                     self.quotas.working_bytes,
                     measure.switch_cost,
+                    self.progress.job.purpose,
                     verdicts,
                     &self.inbox,
                 )
@@ -232,7 +232,7 @@ impl<W: Weight> Turn<'_, W> {
                     market.adopt(&solution);
                 }
             }
-            Order::Rescale(scale) => market.rescale(scale, agenda),
+            Order::Rescale(scale) => market.rescale(scale, carried.heat.has_glut(), agenda),
             Order::DropUnpublished => market.drop_unpublished(),
             Order::RecallPublished => market.recall_published(),
             Order::Review => {

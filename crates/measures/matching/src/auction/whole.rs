@@ -1,16 +1,23 @@
 //! A graph that fits one cell's working memory is gathered in every cell, and solved exactly.
 //!
 //! Edges go along the rows, and then along the columns. Each cell then knows all pairs and prices, so nothing need be sent back.
+//!
+//! A larger graph with costs is solved on a *selection* of its edges, if a few of each load fit: the best at the present prices. The
+//! solution's own prices then make a better selection, and a few such passes end at the optimum of the whole.
+
+use std::cmp::Reverse;
 
 use super::market::Market;
 use super::messages::{WHOLE_FLEETS, WholeEdge, WholeFleet, whole_edges};
 use super::rules::UNIT;
 use super::scale::Scale;
+use super::totals::Totals;
 use super::verdicts::Verdicts;
 use crate::flow::{self, NONE, Problem};
+use crate::gauge::Shortlist;
 use crate::layout::Side;
 use crate::mail::{Inbox, Outbox};
-use crate::store::{Flag, Ids};
+use crate::store::{Flag, Ids, Link, Slot, Sums};
 use crate::weight::Weight;
 use crate::word::{Word, packed};
 
@@ -51,6 +58,37 @@ pub fn edges_max<W: Weight>(working_bytes: u64, copies: usize) -> u64 {
     working_bytes * 7 / ((27 + 8 * copies) * WholeEdge::<W>::BYTES) as u64
 }
 
+/// What a graph is solved for.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Purpose {
+    /// The best matching. The auction goes on from its prices, as far as its scale can hold them.
+    Result,
+    /// The best matching of a selection. The scale is given up, as the next selection needs the true prices.
+    Pass,
+    /// The best matching by the values of this shrunken scale. Only its prices are ones that the auction would leave alone.
+    Trading(Scale),
+}
+
+/// How many of a graph's edges are gathered, beside its pairs.
+#[derive(Clone, Copy)]
+pub struct Selection {
+    chosen: u64,
+    edges: u64,
+}
+
+impl Selection {
+    /// The fewest for each load: for one of several passes, and for prices that the auction is to go on from at once.
+    const EDGES_PER_LOAD_MIN: [u64; 2] = [4, 6];
+
+    /// That of a graph with these `totals`, if one is worth making within `items_max`.
+    pub fn of(totals: &Totals, items_max: u64, is_resting: bool) -> Option<Self> {
+        let loads = totals.duals[Side::Left].room as u64 + totals.sums.claims.count;
+        let chosen = items_max.checked_sub(loads + totals.sums.capacities.count)?;
+        (chosen >= Self::EDGES_PER_LOAD_MIN[usize::from(!is_resting)] * loads)
+            .then_some(Self { chosen, edges: totals.sums.edges.count.max(1) })
+    }
+}
+
 /// Sends the column what the row has gathered.
 pub fn pass_on<W: Weight>(inbox: &Inbox, outbox: &mut Outbox) {
     inbox.read(Side::Left, whole_edges::<W>()).for_each(|edge| outbox.broadcast(Side::Right, whole_edges(), edge));
@@ -65,21 +103,24 @@ pub struct Solution {
     /// The carriers' prices, in units of weight.
     prices: Vec<u32>,
     /// That of all pairs, the claimed ones too.
-    pub weight: u64,
+    weight: u64,
+    purpose: Purpose,
 }
 
 impl Solution {
-    /// Solves the graph, unless some of its `items` have not come, or it has too many vertices for `working_bytes`.
+    /// Solves the graph, unless some of the `items` of a whole one have not come, or it has too many vertices for `working_bytes`.
     pub fn of<W: Weight>(
-        items: u64,
+        items: Option<u64>,
         working_bytes: usize,
         switch_cost: u32,
+        purpose: Purpose,
         verdicts: &Verdicts,
         inbox: &Inbox,
     ) -> Option<Self> {
         let (edges, fleets) =
             (|| inbox.read(Side::Right, whole_edges::<W>()), || inbox.read(Side::Right, WHOLE_FLEETS));
-        let edge_count = Some(edges().count()).filter(|count| (count + fleets().count()) as u64 == items)?;
+        let edge_count = edges().count();
+        let items = Some((edge_count + fleets().count()) as u64).filter(|&count| items.is_none_or(|it| it == count))?;
         let mut bytes = (working_bytes * 7 / 8).checked_sub(items as usize * (WholeEdge::<W>::BYTES + Offer::BYTES))?;
         let mut ids: [Ids; 2] = Default::default();
         for (side, id) in edges().flat_map(|edge| Side::BOTH.into_iter().zip([edge.left, edge.right])) {
@@ -100,7 +141,11 @@ impl Solution {
             edge.state = if verdicts.carrier_of(edge.left) == Some(edge.right) { CLAIMED } else { edge.state };
             let (start, carrier) = (&mut starts[number(Side::Left, edge.left)], number(Side::Right, edge.right));
             *start -= 1;
-            offers[*start as usize] = Offer { carrier: carrier as u32, weight: edge.weight.get(), state: edge.state };
+            let value = match purpose {
+                Purpose::Trading(scale) => scale.value(edge.weight.get()).div_ceil(UNIT) as u32,
+                _ => edge.weight.get(),
+            };
+            offers[*start as usize] = Offer { carrier: carrier as u32, weight: value, state: edge.state };
             if edge.state == CLAIMED {
                 (rooms[carrier], weight) = (rooms[carrier].saturating_sub(1), weight + u64::from(edge.weight.get()));
             }
@@ -114,26 +159,64 @@ impl Solution {
         let prices = potentials.iter().map(|it| u32::try_from((it + PARTS / 2) / PARTS).unwrap_or(u32::MAX)).collect();
         weight +=
             taken.iter().filter_map(|&at| problem.offers.get(at as usize)).map(|it| u64::from(it.weight)).sum::<u64>();
-        Some(Self { ids, problem, taken, prices, weight })
+        Some(Self { ids, problem, taken, prices, weight, purpose })
+    }
+
+    /// Whether it should replace the auction's `pairs`. One whose searches were cut short may be worse.
+    pub fn is_good(&self, Sums { pairs, claims, .. }: Sums) -> bool {
+        let count = self.taken.iter().filter(|&&at| at != NONE).count() as u64 + claims.count;
+        match self.purpose {
+            Purpose::Trading(_) => count >= pairs.count - pairs.count / 100,
+            _ => self.weight >= pairs.weight,
+        }
     }
 }
 
 impl<W: Weight> Market<W> {
-    /// Sends the row this cell's share of the graph.
-    pub fn gather(&self, outbox: &mut Outbox) {
+    /// Visits the edges that this cell adds to a `selection`. Its loads get equal parts of its share.
+    fn select(&self, selection: Selection, mut visit: impl FnMut(Slot, Link<W>)) {
         let [loads, carriers] = &self.sides;
+        let share =
+            (u128::from(self.sums.edges.count) * u128::from(selection.chosen) / u128::from(selection.edges)) as usize;
+        let taken = |most: usize| loads.occupied().map(|it| loads.adjacency.degree(it).min(most)).sum::<usize>();
+        let bits = (0..usize::BITS - share.leading_zeros()).rev().map(|bit| 1 << bit);
+        let most = bits.fold(0, |most, bit| if taken(most + bit) <= share { most + bit } else { most });
+        let mut rest = share - taken(most);
         for load in loads.occupied() {
+            let extra = usize::from(rest > 0 && loads.adjacency.degree(load) > most);
+            rest -= extra;
+            let mut best = Shortlist::new((most + extra).min(loads.adjacency.degree(load)));
             for link in loads.adjacency.links(load) {
-                let [left, right] = self.ids([load, link.neighbour()]);
-                let is_published = self.mate(load) == Some(link.neighbour());
-                let state =
-                    if link.is_paired() && self.has_claim(load) { CLAIMED } else { PUBLISHED * u8::from(is_published) };
-                outbox.broadcast(
-                    Side::Left,
-                    whole_edges(),
-                    WholeEdge { left, right, weight: W::new(link.weight()), state },
-                );
+                let (carrier, value) = (link.neighbour(), self.method.scale.value(link.weight()));
+                let worth = value as i64 - carriers.record(carrier).ask() as i64;
+                match link.is_paired() {
+                    true => visit(load, link),
+                    false => best.offer(Reverse((self.mate(load) == Some(carrier), worth, carrier))),
+                }
             }
+            for Reverse((.., carrier)) in best.into_sorted() {
+                visit(load, loads.adjacency.link(load, carrier).expect("it was just seen"));
+            }
+        }
+    }
+
+    /// Sends the row this cell's share of the graph, or of a `selection`.
+    pub fn gather(&self, selection: Option<Selection>, outbox: &mut Outbox) {
+        let [loads, carriers] = &self.sides;
+        let mut send = |load, link: Link<W>| {
+            let [left, right] = self.ids([load, link.neighbour()]);
+            let is_published = self.mate(load) == Some(link.neighbour());
+            let state =
+                if link.is_paired() && self.has_claim(load) { CLAIMED } else { PUBLISHED * u8::from(is_published) };
+            outbox.broadcast(
+                Side::Left,
+                whole_edges(),
+                WholeEdge { left, right, weight: W::new(link.weight()), state },
+            );
+        };
+        match selection {
+            Some(selection) => self.select(selection, send),
+            None => loads.occupied().for_each(|load| loads.adjacency.links(load).for_each(|link| send(load, link))),
         }
         for (slot, usage) in
             carriers.fleets().iter().filter(|&(slot, it)| it.capacity != 1 && carriers.record(slot).is(Flag::Home))
@@ -147,9 +230,13 @@ impl<W: Weight> Market<W> {
     }
 
     /// Takes over the pairs and prices of a `solution`, as every cell does in the same step. All copies must be sure.
-    pub fn adopt(&mut self, Solution { ids, problem, taken, prices, .. }: &Solution) {
+    pub fn adopt(&mut self, Solution { ids, problem, taken, prices, purpose, .. }: &Solution) {
         self.clear();
-        let scale = self.method.scale;
+        if *purpose == Purpose::Pass {
+            self.method.scale = Scale::default();
+        }
+        // A solution for trading has values in place of weights already.
+        let scale = if matches!(purpose, Purpose::Trading(_)) { Scale::default() } else { self.method.scale };
         let scaled = |price: u32| Scale::default().convert(u64::from(price) * UNIT, scale);
         let slot = |market: &Self, side: Side, number| market.sides[side].ids.find(ids[side].id(number));
         for (number, &price) in (0..).zip(prices) {
@@ -169,7 +256,7 @@ impl<W: Weight> Market<W> {
             }
             if let [Some(load), Some(carrier)] = slots {
                 self.reserve([load, carrier]);
-                self.confirm([load, carrier], weight);
+                self.confirm([load, carrier], self.link([load, carrier]).expect("it was gathered").weight());
                 // A search that was cut short can leave a price that its pair would not pay. And an eviction can be kept to
                 // the switch cost only by a price that is all that the pair would pay, which the load bids when it is called.
                 if problem.bonus > 1 || self.sides[Side::Right].record(carrier).ask() > scale.value(weight) {
