@@ -3,7 +3,7 @@
 **The problem.** Every job drew new, independent pairs. So one changed route put 30 to 50 new names into the top 1,000, all by chance. And whenever a quarter of
 the edges had changed, a network of hubs was contracted and its core searched, only to be given up for its noise. That was half the work of a load.
 
-Figures are from `accuracy tiered --vertices 100000 --seeds 2 --updates 1`, with and without `--first-revision`, on three cells of a busy machine. Each job drew about 385,000 pairs.
+Figures are from `accuracy tiered --vertices 100000 --seeds 2 --updates 1`, with the method of 0.1.0 and with the new one, on three cells of a busy machine. Each job drew about 385,000 pairs.
 
 | the ends are | two seeds agree on, of the top 1,000 | their largest difference | new names after one change | a warm job, CPU-s |
 |---|--:|--:|--:|--:|

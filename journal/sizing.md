@@ -20,6 +20,10 @@ Only the last was built. Each row is one run on random edges, with the graph's `
 
 The last is 23% too high, which misses the target of a fifth. That graph grew from one cell, and the gap is about the working memory that the wider grid allows and a lone cell does not. That cause was not confirmed.
 
+Eight later runs were all within a fifth, and seven of them had the auction. The last row did not come back: the same graph took 366 MiB, and with the auction 365 and 373.
+The furthest off was the second row's, at 36 MiB. A graph that spreads while its load has much room reserved may keep a lone cell's working memory. That would make 5 to 6 MiB for each
+of the twelve cells above, which fits. It depends on timing, so the plan counts the larger amount, and errs on the safe side.
+
 For the [run at 2 billion edges](../BENCHMARKS.md#at-2-billion-edges) it gives 169 MiB a cell, if the graph has 40M vertices. The workers' resident memory peaked at 161 MiB at the median, and 170 at most.
 
 CPU is left out. Batches grow with the load, so [a million updates](../BENCHMARKS.md#the-matching-at-full-size) cost far less at a high rate, and no constant would hold.

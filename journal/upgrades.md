@@ -9,7 +9,7 @@ All three were wanted at once: an auction for the matching, another sample for b
 | option | why not, or why |
 |---|---|
 | Ship the old program, and have it finish its log | `cargo install` builds one program. Not built |
-| Keep the old algorithms, and have the log fix a *revision* for each job | Built first, for betweenness. It kept wrong code alive, and would have kept the whole old matching. It remains as the format of a job, where it has to last for only one release |
+| Keep the old algorithms, and have the log fix a *revision* for each job | Built first, for betweenness. It kept wrong code alive, and would have kept the whole old matching. That code is deleted. The idea remains as the format of a job, where it has to last for only one release |
 | Turn the folders into a backup offline, and restore that | No node has all cells, or knows alone which entries were committed. A restore is judged again, so a full cluster may not fit. And receipts would be lost. Not built |
 | Move each graph to a new layout, from frozen old cells | Moves go one at a time, need room, and may be under way already. Not built |
 | **Convert each cell in place** | Chosen |
@@ -36,7 +36,33 @@ Three nodes of 64 MiB were filled by 0.1.0 until 507, killed, and started from c
 
 Betweenness runs two whole jobs, of which the first is never shown. That happens once, so it was left.
 
-**The price.** Old results answer 410. If a manual batch is open with updates, there is no free number for a new result, and reads answer 503 until a client closes it.
+**Into the auction.** An import is plain updates, so the cells needed no change. Only the cluster's fingerprint stood in the way, as it names the method. The log's records now have the
+fingerprint of 0.1.0, and a folder of that release takes on the method that it is first started with. From then on it refuses the other.
+
+**The price.** Old results answer 410. If a manual batch is open with updates, there is no free number for a new result until a client closes it.
+
+| for plain reads meanwhile | |
+|---|---|
+| Publish the converted cells under the last old number | One batch would have two matchings |
+| Close the open batch | A client that had sent half of its batch would see that half published |
+| Show the old summary, and answer 410 for its pairs | It needs a frozen copy of every summary, for a result that cannot be read. Not built |
+| 503 | It was so at first. Clients retry until their patience ends, although waiting cannot help |
+| **410, with the advice to close the batch** | Chosen. Streams and repeated claims still get 503, as their clients must come back after the close |
+
+A backup waited for that result too. Now it takes the counts and the digest from the old summary, and the claims from the converted cells.
+
+## Trying to break it
+
+Clusters of the released program were killed or stopped, and then opened by a development build, mostly into the auction. Each run checked every graph's digest and count of updates, every claim,
+the last receipt of every producer, the sources' positions, the pairs and their bound, and the peak of memory. It then killed all nodes and checked again.
+
+| runs | what the folders had | highest peak |
+|--:|---|---|
+| 48 | 1 to 12 nodes under load, drawn at random: manual batches, 25 graphs, moves, a wiped or an old folder, and up to eight kills during the conversion | 42 of 64 MiB |
+| 18 | full until 507, on 1 to 16 nodes: of lone edges, claims, capacities, a hub, dense or weighted edges, or betweenness | 60 of 64 MiB, on nine nodes of lone edges, and 20 of 24 |
+| 6 | never written to, idle for over a minute, just grown by `add`, or one node of 1 GiB | |
+
+None lost or changed anything. The slowest took 21 s from `up` to the end of the check.
 
 ## The ledger's verdicts
 
@@ -55,3 +81,6 @@ for all. So each message names its format, and a node learns of a rise from the 
 
 The checker's story `upgrade` ran once on three nodes and once on nine, to the made-up release of `next_version.py`. It found no breach. The longest gaps between matchings while a node
 changed its program were 252 ms and 386 ms. Gaps are not limited during that story's chaos.
+
+With the auction it took 72 s on three nodes and 125 s on nine, and the longest gaps were 238 ms and 237 ms. CI has the first. A build of the next release from nothing took 1,430 s of CPU.
+With another version number it can share the tests' libraries, and takes 800 s. Both were measured on a machine with five times as much work as cores.

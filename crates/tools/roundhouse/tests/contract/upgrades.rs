@@ -279,6 +279,26 @@ fn released_folders_open_whole_in_a_move_by_way_of_the_disks() {
 }
 
 #[test]
+fn a_released_folder_that_is_full_opens_whole_within_its_cap_and_takes_claims_and_deletes() {
+    let (mut cluster, mut record) = stopped_cluster("full");
+    cluster.up();
+    record.check(&cluster);
+    let (gateway, compat) = (cluster.gateway(0), record.graphs.get_mut("compat").unwrap());
+    let &[left, right, _] = compat.edges.iter().find(|edge| edge[0] == 1 << 32).unwrap();
+    let claim = json!({"left": left, "right": right, "owner": 1}).to_string();
+    assert_eq!(
+        insist(|| gateway.post("/v1/graphs/compat/matching/claims", "application/json", &claim)).json()["granted"],
+        true
+    );
+    insist(|| gateway.post("/v1/graphs/compat/updates", "text/csv", "delete,0,999")).receipt();
+    compat.claims.insert([left, right, 1]);
+    compat.saved_updates += 2;
+    record.check(&cluster);
+    cluster.await_health();
+    assert!(cluster.check_memory() <= 24 << 10);
+}
+
+#[test]
 fn released_folders_open_whole_although_a_zone_has_lost_its_disks() {
     let (cluster, record) = stopped_cluster("grid");
     for node in [0, 3, 6] {
