@@ -7,7 +7,7 @@ as leader between appending a move, a creation or a close and committing it.
 only after its own last job. Or it gave the entry's number to another graph, which could not have it while it was taken. And a graph came back only if its checkpoint was
 after the log's open batch, and no graph of its name had a higher id.
 
-**Fix.** A ledger cannot always tell what was never committed, so it takes nothing back (`log/cluster-state/src/tail.rs`).
+**Fix.** A ledger cannot always tell what was never committed, so it takes nothing back (`log/cluster-state/src/recovery/tail.rs`).
 
 - A layout without a checkpoint gets a fresh number if the workers' notes give its own to another graph. So a graph whose creation was never answered stays.
 - A graph may adopt a checkpoint from before its last job, on any layout, and runs the later jobs there. That gives up a move, but no update. It is not done if one of those jobs

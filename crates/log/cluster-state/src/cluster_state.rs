@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, LayoutId, NodeId, Since};
+use roundhouse_model::{Batch, FormatVersion, LayoutId, NodeId, Since};
 use roundhouse_plan::Plan;
-use roundhouse_protocol::{AdminError, FeedError, Finished, LogIndex, MeasureStatus, Placement, Progress, Publishing};
+use roundhouse_protocol::{
+    AdminError, FeedError, Finished, GraphEntry, LogIndex, MeasureStatus, Placement, Progress, Publishing,
+};
 use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +17,6 @@ use crate::layout_state::LayoutState;
 use crate::placement_state::PlacementState;
 use crate::producers::Producers;
 use crate::quotas::Quotas;
-use crate::revival::Numbering;
 use crate::skips::Skips;
 use crate::tickets::Tickets;
 use crate::{Answer, Command, Entry, Fences, Limits, Membership, Precedence, Stretch, Timestamp};
@@ -39,8 +40,8 @@ pub struct ClusterState {
     pub(crate) is_job_owed: bool,
     /// The numbers that each forced recovery has given up.
     pub(crate) lost_batches: Vec<Range<Batch>>,
-    /// How the layouts were numbered before the first entry of a forced recovery, until its generation begins.
-    pub(crate) survived: Option<Numbering>,
+    /// Release 0.1.0 kept this between two entries of a forced recovery. Nothing reads it.
+    survived: Option<(LayoutId, BTreeMap<LayoutId, Arc<GraphEntry>>)>,
     /// The position of the last request that was applied.
     pub(crate) position: u64,
     pub(crate) producers: Producers,
@@ -178,6 +179,7 @@ impl ClusterState {
         if let Command::Save(requests) = &entry.command {
             answer = Answer::Saved(self.save(requests, index));
         }
+        let last_index = self.end.index;
         self.end = Point { index, bytes: self.end.bytes + entry.command.weight_bytes() };
         match &entry.command {
             command if command.measure().is_some_and(|measure| !self.has(measure)) => {}
@@ -219,14 +221,15 @@ impl ClusterState {
             Command::Place(moves) => moves.iter().for_each(|&step| self.make_move(step)),
             Command::KeepSpareRoom(is_kept) => self.keeps_spare_room = *is_kept,
             Command::Limit(limits) => self.limits = *limits,
-            Command::Adopt(measure, batch, provenance) => self.adopt(*measure, *batch, provenance.as_ref()),
-            Command::AdoptMoved(from, to, noted, batch, provenance) => {
-                self.adopt_moved(*from, *to, noted, *batch, provenance.as_ref())
+            Command::Recover(recovery) => {
+                answer = if self.recover(recovery, last_index) { Answer::Noted } else { Answer::Declined }
             }
-            Command::Revive(revival) => self.revive(revival),
-            Command::FitAdopted(generation, found) => self.fit_adopted(*generation, found),
-            Command::Vacate(measure, to) => self.vacate(*measure, *to),
-            Command::Strand(measure) => self.layout_state_mut(*measure).is_stranded = true,
+            step @ (Command::Strand(_) | Command::FitAdopted(..)) => self.take_step(step),
+            step @ (Command::Adopt(..) | Command::AdoptMoved(..) | Command::Revive(_) | Command::Vacate(..)) => {
+                if self.format() == FormatVersion::FIRST {
+                    self.take_step(step);
+                }
+            }
             Command::Upgrade(format) => self.upgrade(*format),
             Command::Begin(generation) => self.begin(*generation),
             Command::Precede(contender) if self.may_precede(*contender, self.now_ms) => {

@@ -9,8 +9,8 @@ use roundhouse_rounds::Need;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AdoptedNeed, ClusterState, FirstPlacement, Limits, Membership, MigrationPlan, Move, NewGraph, Precedence, Resized,
-    Revival,
+    AdoptedNeed, ClusterState, FirstPlacement, Limits, Membership, MigrationPlan, Move, NewGraph, Precedence, Recovery,
+    Resized, Revival,
 };
 
 /// One entry of the log.
@@ -50,11 +50,11 @@ pub enum Command {
     Limit(Limits),
     /// Only lets time pass.
     Tick,
-    /// Begins the generation of this number, after a forced recovery.
+    /// Begins the generation of this number, as [`Command::Recover`] does if it has no steps.
     Begin(u16),
-    /// Before that, has a graph go on from a checkpoint of the lost history, because its stable one is gone.
+    /// A step of a [`Draft`](crate::Draft): has a graph go on from a checkpoint of the lost history. Only 0.1.0 made it an entry.
     ///
-    /// With it comes what that checkpoint says of its requests. The leader commits no entry that lacks this.
+    /// With it comes what that checkpoint says of its requests. The leader takes no step that lacks this.
     Adopt(LayoutId, Batch, Option<Provenance>),
     /// The same for a checkpoint of the second layout, to which the lost history has moved the graph from the first.
     AdoptMoved(LayoutId, LayoutId, Box<LayoutPlacement>, Batch, Option<Provenance>),
@@ -86,9 +86,9 @@ pub enum Command {
     Reimport(LayoutId),
     /// Notes that an insert has been refused for want of room, so that every later leader warns of it too.
     NoteFull,
-    /// Before a generation begins, brings back a graph that the lost history has created.
+    /// A step like [`Command::Adopt`]: brings back a graph that the lost history has created.
     Revive(Box<Revival>),
-    /// Before that and the adoptions, gives a layout the second number, as the lost history has given its own to another graph.
+    /// A step before all others: gives a layout the second number, as the lost history has given its own to another graph.
     Vacate(LayoutId, LayoutId),
     /// Notes what adopted checkpoints need, as a leader in this generation has found, and takes them from nodes without the room.
     FitAdopted(u16, Vec<AdoptedNeed>),
@@ -110,6 +110,8 @@ pub enum Command {
     SetQuota(String, Option<u64>),
     /// Begins or ends keeping room spare for the work of any one node.
     KeepSpareRoom(bool),
+    /// Begins a generation with the outcome of a forced recovery. It is declined unless it directly follows its draft's last entry.
+    Recover(Box<Recovery>),
 }
 
 /// What goes with the end of a batch.

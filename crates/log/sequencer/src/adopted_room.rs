@@ -19,13 +19,14 @@ const BUSY_PAUSE: Duration = Duration::from_millis(20);
 const RETRY_PAUSE: Duration = Duration::from_secs(2);
 const CELLS_AT_ONCE: usize = 16;
 
-/// Measures each checkpoint that is due. `holders` names the nodes that have a file.
-pub(crate) async fn measure(log_node: &LogNode, holders: impl Fn(Holding) -> Vec<NodeId>) -> Vec<AdoptedNeed> {
-    let generation = log_node.plan.cluster().generation.number;
-    let (due, placement) = log_node
-        .read(|cluster_state| (cluster_state.unmeasured_adoptions(generation), cluster_state.placement().clone()));
-    let mut found = Vec::new();
-    for measure in due {
+/// Measures each checkpoint that is due in `cluster_state`. `holders` names the nodes that have a file.
+pub(crate) async fn measure(
+    log_node: &LogNode,
+    cluster_state: &ClusterState,
+    holders: impl Fn(Holding) -> Vec<NodeId>,
+) -> Vec<AdoptedNeed> {
+    let (placement, mut found) = (cluster_state.placement(), Vec::new());
+    for measure in cluster_state.unmeasured_adoptions(log_node.plan.cluster().generation.number) {
         let (graph, batch) = (&placement.measures[&measure].graph, placement.measures[&measure].stable.batch);
         let files = Vec::from_iter(graph.layout.setup.grid.cells().map(|cell| Holding { measure, cell, batch }));
         let weights = stream::iter(files).map(|which| weigh(log_node, graph, which, holders(which)));
@@ -65,10 +66,13 @@ pub(crate) async fn measure_latecomers(log_node: Arc<LogNode>) {
     loop {
         sleep(RETRY_PAUSE).await;
         let holders = |which| log_node.lead(|_, tenure| tenure.roll.holders(which)).unwrap_or_default();
-        let mut found = measure(&log_node, holders).await;
+        let generation = log_node.plan.cluster().generation.number;
+        let if_due =
+            |it: &ClusterState| (!it.unmeasured_adoptions(generation).is_empty()).then(|| it.without_producers());
+        let Some(cluster_state) = log_node.read(if_due) else { continue };
+        let mut found = measure(&log_node, &cluster_state, holders).await;
         found.retain(|(.., need)| need.is_some());
         if !found.is_empty() {
-            let generation = log_node.plan.cluster().generation.number;
             let _tried_again_anyway = log_node.propose(Command::FitAdopted(generation, found)).await;
         }
     }

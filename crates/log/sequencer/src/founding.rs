@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
-use roundhouse_cluster_state::{ClusterState, Command, Entry, Membership, Remains, Revival};
+use roundhouse_cluster_state::{ClusterState, Command, Draft, Entry, Membership, Remains, Revival};
 use roundhouse_environment::{Disk, Host};
 use roundhouse_model::{Batch, FormatVersion, Grid, NodeId};
 use roundhouse_plan::Plan;
@@ -109,7 +109,6 @@ impl LogNode {
         if !self.status.borrow().is_leading || self.read(|cluster_state| self.is_current(cluster_state)) {
             return;
         }
-        let mut holders = BTreeMap::new();
         let commands = match self.read(ClusterState::founding) {
             // The entry after the first is the first to be marked with its history.
             Some(founding) if self.may_found().await => vec![founding, Command::Tick],
@@ -118,21 +117,38 @@ impl LogNode {
             None if self.read(|cluster_state| self.has_begun(cluster_state)) => {
                 vec![Command::Upgrade(FormatVersion::OLDEST)]
             }
-            None => self.beginning(&mut holders).await,
+            None => self.beginning().await,
         };
         // If one fails they are all worked out again, by this leader or the next.
-        let commit = |command| self.log.propose(Entry { stamp: self.read(ClusterState::stamp), command });
         for command in commands {
-            if let Command::Begin(generation) = command {
-                let found = adopted_room::measure(self, |file| holders.get(&file).cloned().unwrap_or_default()).await;
-                if !found.is_empty() && commit(Command::FitAdopted(generation, found)).await.is_err() {
-                    return;
-                }
-            }
-            if commit(command).await.is_err() {
+            if !self.commit(command).await {
                 return;
             }
         }
+    }
+
+    /// Commits an entry although the cluster state is not current, and says whether it could.
+    async fn commit(&self, command: Command) -> bool {
+        self.log.propose(Entry { stamp: self.read(ClusterState::stamp), command }).await.is_ok()
+    }
+
+    /// The entry that begins the generation after `steps`, unless the log has changed since they were chosen at the entry `index`.
+    async fn recovery(
+        &self,
+        steps: &[Command],
+        index: u64,
+        holders: &BTreeMap<Holding, Vec<NodeId>>,
+    ) -> Option<Command> {
+        self.commit(Command::Tick).await.then_some(())?;
+        let mut draft = self.read(|it| (it.stamp().committed == index + 1).then(|| Draft::of(it)))?;
+        steps.iter().for_each(|step| draft.take(step));
+        let (number, holders) =
+            (self.plan.cluster().generation.number, |file| holders.get(&file).cloned().unwrap_or_default());
+        let found = adopted_room::measure(self, draft.cluster_state(), holders).await;
+        if !found.is_empty() {
+            draft.take(&Command::FitAdopted(number, found));
+        }
+        Some(draft.finish(number))
     }
 
     /// The status of a cluster that cannot be founded or cannot begin its generation, if this is one.
@@ -149,9 +165,8 @@ impl LogNode {
 
     /// The entries that begin the generation, or none yet. A graph can change its checkpoint only before that: once any
     /// cell has begun a job from the old one, that job's messages are fixed.
-    ///
-    /// It notes in `holders` which workers have each file.
-    async fn beginning(&self, holders: &mut BTreeMap<Holding, Vec<NodeId>>) -> Vec<Command> {
+    async fn beginning(&self) -> Vec<Command> {
+        let mut holders = BTreeMap::<Holding, Vec<NodeId>>::new();
         let (cluster, call) =
             (self.plan.cluster(), ListCheckpoints(self.read(|cluster_state| cluster_state.placement().history)));
         let workers =
@@ -183,7 +198,7 @@ impl LogNode {
             self.inquiry.lock().obstacle = Some(words);
             return Vec::new();
         }
-        let cut = self.log.cut_index();
+        let (cut, index) = (self.log.cut_index(), self.read(ClusterState::stamp).committed);
         let (mut adoptions, lost_graphs) = self.read(|cluster_state| {
             (cluster_state.adoptions_after_cut(&remains, cut), cluster_state.lost_graphs(&remains))
         });
@@ -210,7 +225,7 @@ impl LogNode {
         if !purges.is_empty() {
             return purges;
         }
-        adoptions.into_iter().chain([Command::Begin(cluster.generation.number)]).collect()
+        self.recovery(&adoptions, index, &holders).await.into_iter().collect()
     }
 
     /// Whether one of the `adoptions` must wait, as it is unknown which of its sources' records the graph would have.

@@ -47,7 +47,7 @@ fn a_new_layout_goes_to_its_own_graph_and_finds_nodes_although_its_own_have_left
     places.for_each(|nodes| *nodes = vec![NodeId(9)]);
     let commands = adoptions(&crew, NotedLayout { measure, part }, false);
     assert!(matches!(commands[..], [Command::Strand(BETWEENNESS), Command::AdoptMoved(MATCHING, ..)]));
-    commands.into_iter().chain([Command::Begin(1)]).for_each(|command| drop(crew.bench.commit(command)));
+    crew.bench.recover(&commands, 1);
     crew.run_ms(10_000);
     let part = &crew.bench.cluster_state.placement().measures[&measure];
     assert!(
@@ -87,7 +87,7 @@ fn remains_at(measure: LayoutId, part: LayoutPlacement, batch: Batch) -> Remains
 /// Recovers from the checkpoints of one layout, and returns the matching's number and stable batch after that.
 pub fn recover(bench: &mut Bench, measure: LayoutId, part: LayoutPlacement) -> (LayoutId, Batch) {
     let commands = bench.cluster_state.adoptions(&remains_of(measure, part));
-    commands.into_iter().chain([Command::Begin(1)]).for_each(|command| drop(bench.commit(command)));
+    bench.recover(&commands, 1);
     let measure = bench.cluster_state.find("compat").unwrap();
     (measure, bench.cluster_state.placement().measures[&measure].stable.batch)
 }
@@ -155,14 +155,14 @@ fn recover_twice(end: impl Fn(&mut Bench)) {
     end(&mut kept);
     let number = kept.cluster_state.find("other").unwrap();
     (NEW.0..number.0).for_each(|refused| drop(given_up.commit(Command::Reimport(LayoutId(refused)))));
-    given_up.commit(Command::Adopt(number, LOST_BATCH, None));
-    assert!(given_up.cluster_state.placement().measures[&number].has_checkpoint());
+    let given_up = given_up.draft(&[Command::Adopt(number, LOST_BATCH, None)]);
+    assert!(given_up.cluster_state().placement().measures[&number].has_checkpoint());
 
     kept.commit(Command::Begin(1));
     let other = kept.cluster_state.find("other").unwrap();
     let remains =
         remains_at(other, kept.cluster_state.placement().measures[&other].clone(), kept.cluster_state.open_batch());
-    assert_eq!(given_up.cluster_state.lost_graphs(&remains).len(), 1, "it does not come back");
+    assert_eq!(given_up.cluster_state().lost_graphs(&remains).len(), 1, "it does not come back");
 }
 
 #[test]
@@ -213,8 +213,7 @@ fn a_layout_keeps_a_number_that_the_result_of_another_graph_proves() {
 fn insert_after_an_adoption(measure: LayoutId) {
     for manual_batches in [false, true] {
         let mut bench = Bench::new(Cluster { manual_batches, quota_bytes_max: Some(4 * MIB), ..Cluster::of_size(1) });
-        bench.commit(Command::Adopt(MATCHING, LOST_BATCH, None));
-        bench.commit(Command::Begin(1));
+        bench.recover(&[Command::Adopt(MATCHING, LOST_BATCH, None)], 1);
         (!manual_batches).then(|| bench.try_close(false));
         bench.status(insert(measure, 3 * MIB));
         bench.commit(Command::Publish(report(MATCHING, bench.cluster_state.newest_job(MATCHING), 3 * MIB)));
@@ -236,8 +235,7 @@ fn nor_does_another() {
 fn in_an_open_manual_batch_the_cells_are_asked_what_it_has_taken() {
     let mut bench = Bench::new(Cluster { manual_batches: true, quota_bytes_max: Some(4 * MIB), ..Cluster::of_size(1) });
     bench.save(delete(BETWEENNESS)).unwrap();
-    bench.commit(Command::Adopt(MATCHING, LOST_BATCH, None));
-    bench.commit(Command::Begin(1));
+    bench.recover(&[Command::Adopt(MATCHING, LOST_BATCH, None)], 1);
     assert_eq!([MATCHING, BETWEENNESS].map(|measure| bench.status(insert(measure, 3 * MIB))), [429, 429]);
     bench.cluster_state.remedies(Obstacle::Unweighed).into_iter().for_each(|remedy| drop(bench.commit(remedy)));
     let need = Need { cell_bytes: 3 * MIB, ..Need::default() };
@@ -250,10 +248,10 @@ fn adopt_beside_a_large_graph(need_bytes: Option<u64>) -> Bench {
     let mut bench = Bench::new(Cluster { quota_bytes_max: Some(4 * MIB), ..Cluster::of_size(1) });
     bench.save(insert(BETWEENNESS, 3 * MIB)).unwrap();
     bench.run(false, [0, 3 * MIB]);
-    bench.commit(Command::Adopt(MATCHING, LOST_BATCH, None));
-    assert_eq!(bench.cluster_state.unmeasured_adoptions(1), [MATCHING]);
-    bench.commit(measured(need_bytes));
-    bench.commit(Command::Begin(1));
+    let mut draft = bench.draft(&[Command::Adopt(MATCHING, LOST_BATCH, None)]);
+    assert_eq!(draft.cluster_state().unmeasured_adoptions(1), [MATCHING]);
+    draft.take(&measured(need_bytes));
+    bench.commit(draft.finish(1));
     bench
 }
 
@@ -304,9 +302,9 @@ fn and_its_relays_are_fed_the_job_that_it_was_owed() {
     let mut bench = checkpointed(true);
     bench.try_close(false).unwrap();
     let adoption = Command::Adopt(MATCHING, LOST_BATCH.in_generation(1), None);
-    for command in [Command::Halt(MATCHING), Command::Begin(1), adoption, Command::Begin(2)] {
-        bench.commit(command);
-    }
+    bench.commit(Command::Halt(MATCHING));
+    bench.recover(&[], 1);
+    bench.recover(&[adoption], 2);
     let after = bench.cluster_state.placement().measures[&MATCHING].stable.closed_at;
     for (_, mark) in bench.cluster_state.stretch(MATCHING, after).unwrap().marks {
         let Mark::Closed(job) = mark else { continue };
@@ -369,8 +367,7 @@ fn a_repeat_is_applied_if_an_adopted_checkpoint_may_lack_the_request_and_only_th
     bench.run(false, [MIB, 0]);
     let [dropped, kept] =
         [request("dropped", MATCHING), request("kept", BETWEENNESS)].map(|it| bench.save(it).unwrap());
-    bench.commit(Command::Adopt(MATCHING, LOST_BATCH, None));
-    bench.commit(Command::Begin(1));
+    bench.recover(&[Command::Adopt(MATCHING, LOST_BATCH, None)], 1);
     assert_eq!(
         [request("proved", MATCHING), request("kept", BETWEENNESS)].map(|it| bench.save(it)),
         [Ok(proved), Ok(kept)]
@@ -386,10 +383,17 @@ fn one_of_a_later_generation_may_lack_even_a_request_that_was_published() {
     let request = || from("p", 1, 0, delete(MATCHING));
     let first = bench.save(request()).unwrap();
     bench.run(false, [MIB, 0]);
-    bench.commit(Command::Adopt(MATCHING, LOST_BATCH.in_generation(1), None));
-    bench.commit(Command::Begin(2));
+    bench.recover(&[Command::Adopt(MATCHING, LOST_BATCH.in_generation(1), None)], 2);
     // A further recovery does not end the doubt.
-    bench.commit(Command::Adopt(MATCHING, Batch(LOST_BATCH.0 + 9).in_generation(2), None));
-    bench.commit(Command::Begin(3));
+    bench.recover(&[Command::Adopt(MATCHING, Batch(LOST_BATCH.0 + 9).in_generation(2), None)], 3);
     assert_ne!(bench.save(request()).unwrap(), first, "it is acknowledged, and in no result");
+}
+
+#[test]
+fn a_recovery_is_declined_if_an_entry_has_come_since_its_draft_and_a_step_alone_does_nothing() {
+    let (mut bench, adoption) = (checkpointed(false), Command::Adopt(MATCHING, LOST_BATCH, None));
+    let recovery = bench.draft(std::slice::from_ref(&adoption)).finish(1);
+    let placement = bench.cluster_state.placement().clone();
+    assert_eq!([adoption, recovery].map(|it| bench.commit(it)), [Answer::Noted, Answer::Declined]);
+    assert_eq!((bench.cluster_state.placement(), bench.cluster_state.recovery_number()), (&placement, 0));
 }

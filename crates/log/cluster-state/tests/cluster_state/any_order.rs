@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use roundhouse_cluster_state::leader::{Pace, Survey, Turn, Waiters};
 use roundhouse_cluster_state::{
-    Answer, Closing, ClusterState, Command, Entry, Limits, Mark, Membership, MigrationPlan, NewGraph, Obstacle,
+    Answer, Closing, ClusterState, Command, Draft, Entry, Limits, Mark, Membership, MigrationPlan, NewGraph, Obstacle,
     Remains, Standing, Timestamp,
 };
 use roundhouse_model::{Batch, CellId, Coin, Grid, LayoutId, NodeId};
@@ -80,7 +80,7 @@ impl Story {
         let replicas_answer = self.reloaded.apply(stamp.committed + 1, &Entry { stamp, command: command.clone() });
         let answer = self.crew.bench.commit(command.clone());
         assert_eq!(answer, replicas_answer);
-        if matches!(command, Command::Begin(_)) {
+        if matches!(command, Command::Begin(_) | Command::Recover(_)) {
             self.renumber();
         }
         if let (Command::Save(requests), Answer::Saved(fates)) = (&command, &answer) {
@@ -89,7 +89,8 @@ impl Story {
         self.cluster_state().measures().for_each(|measure| self.check_fingerprint(measure));
         // These count something twice for a while that no node holds twice: its overheads, or the cells that import again.
         let counts_twice = matches!(command, Command::MigrationPlan(_) | Command::Reimport(_))
-            || (matches!(command, Command::Begin(_)) && !self.cluster_state().placement().migrations.is_empty());
+            || (matches!(command, Command::Begin(_) | Command::Recover(_))
+                && !self.cluster_state().placement().migrations.is_empty());
         assert!(
             counts_twice || self.has_adopted || self.cluster_state().fullness() <= fullness.max(1.0),
             "{command:?} gives out too much room"
@@ -334,12 +335,15 @@ impl Story {
             let layouts = Some(vec![NotedLayout { measure, part: part.clone() }]);
             remains.add(Inventory { checkpoints, layouts, ..Inventory::default() });
         }
-        let mut commands = self.cluster_state().adoptions(&remains);
+        let commands = self.cluster_state().adoptions(&remains);
         let adopted_count = commands.iter().filter(|it| !matches!(it, Command::Strand(_))).count();
         self.has_adopted |= adopted_count > 0;
-        commands.push(Command::Begin(self.cluster_state().generation() + 1));
-        self.past.extend(commands.clone());
-        commands.into_iter().for_each(|command| drop(self.commit(command)));
+        self.commit(Command::Tick);
+        let mut draft = Draft::of(self.cluster_state());
+        commands.iter().for_each(|step| draft.take(step));
+        let recovery = draft.finish(self.cluster_state().generation() + 1);
+        self.past.extend(commands.into_iter().chain([recovery.clone()]));
+        assert_eq!(self.commit(recovery), Answer::Noted);
         adopted_count
     }
 

@@ -1,6 +1,6 @@
 //! A cluster state with a clock and a log of its own.
 
-use roundhouse_cluster_state::{Answer, Closing, ClusterState, Command, Entry, Limits, Timestamp};
+use roundhouse_cluster_state::{Answer, Closing, ClusterState, Command, Draft, Entry, Limits, Timestamp};
 use roundhouse_model::{Batch, CellId, LayoutId, Records};
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING, Plan};
 use roundhouse_protocol::{Finished, Producer, Receipt, Refusal, Request};
@@ -23,6 +23,21 @@ impl Bench {
     pub fn commit(&mut self, command: Command) -> Answer {
         let stamp = Timestamp { at_ms: self.now_ms, ..self.cluster_state.stamp() };
         self.cluster_state.apply(stamp.committed + 1, &Entry { stamp, command })
+    }
+
+    /// The draft of a forced recovery, after `steps`.
+    pub fn draft(&mut self, steps: &[Command]) -> Draft {
+        self.commit(Command::Tick);
+        let mut draft = Draft::of(&self.cluster_state);
+        steps.iter().for_each(|step| draft.take(step));
+        draft
+    }
+
+    /// Commits the forced recovery `number`, and returns its entry.
+    pub fn recover(&mut self, steps: &[Command], number: u16) -> Command {
+        let recovery = self.draft(steps).finish(number);
+        assert_eq!(self.commit(recovery.clone()), Answer::Noted);
+        recovery
     }
 
     pub fn pass_ms(&mut self, ms: u64) {

@@ -147,8 +147,7 @@ fn a_position_that_was_never_committed_does_not_get_ahead_of_an_adopted_checkpoi
         // Only the receipt of a committed request lets its client send the next.
         (noted == "2").then(|| advance(&mut bench, "3"));
         let saved = lost_checkpoint(&["1", "2"][..noted.parse().unwrap()]);
-        bench.commit(Command::Adopt(MATCHING, batch, Some(saved)));
-        bench.commit(Command::Begin(1));
+        bench.recover(&[Command::Adopt(MATCHING, batch, Some(saved))], 1);
         assert_eq!(position(&bench, MATCHING), Some(expected));
     }
 }
@@ -159,8 +158,7 @@ fn nor_does_one_that_the_checkpoints_history_never_had() {
     let mut bench = bench(MIB, false);
     advance(&mut bench, "1");
     let batch = bench.run(false, [MIB, 0]);
-    bench.commit(Command::Adopt(MATCHING, batch.in_generation(1), None));
-    bench.commit(Command::Begin(2));
+    bench.recover(&[Command::Adopt(MATCHING, batch.in_generation(1), None)], 2);
     assert_eq!(position(&bench, MATCHING), None);
 }
 
@@ -199,8 +197,7 @@ fn adopt_before_a_request(is_ordered: bool, saved: &[&str]) -> Bench {
     advance(&mut bench, "2");
     let mut saved = lost_checkpoint(saved);
     saved.positions.insert("other".into(), "7".into());
-    bench.commit(Command::Adopt(MATCHING, batch, Some(saved)));
-    bench.commit(Command::Begin(1));
+    bench.recover(&[Command::Adopt(MATCHING, batch, Some(saved))], 1);
     bench
 }
 
@@ -244,10 +241,11 @@ fn but_one_that_was_acknowledged_is_however_late_that_was_ordered() {
         };
         let saved = lost.cluster_state.checkpoint_positions(layout, batch).unwrap();
         let part = Box::new(lost.cluster_state.placement().measures[&layout].clone());
-        kept.commit(match is_move {
+        let adoption = match is_move {
             true => Command::AdoptMoved(MATCHING, NEW, part, batch, Some(saved)),
             false => Command::Adopt(MATCHING, batch, Some(saved)),
-        });
+        };
+        kept.recover(&[adoption], 1);
         assert_eq!(kept.cluster_state.placement().measures[&layout].stable.batch, batch);
         assert_eq!((position(&kept, layout), unpublished(&kept)), (Some("2"), 1));
     }

@@ -110,7 +110,8 @@ fn a_graph_that_was_never_created_gives_way_to_one_that_has_moved_to_its_number(
     let (part, _) = (moved(&bench), bench.try_close(false));
     assert_eq!(create(&mut bench, "late"), NEW);
     let all = [MATCHING, NEW, MATCHING].map(|measure| save(&mut bench, measure));
-    let commands = bench.cluster_state.adoptions(&remains_of(NEW, part.clone()));
+    let mut commands = bench.cluster_state.adoptions(&remains_of(NEW, part.clone()));
+    commands.push(bench.draft(&commands).finish(1));
     assert_eq!(recover(&mut bench, NEW, part), (NEW, LOST_BATCH));
     let late = bench.cluster_state.find("late").unwrap();
     assert_eq!((feed(&bench, NEW, &all).0, feed(&bench, late, &all).0), (vec![all[0], all[2]], vec![all[1]]));
@@ -136,8 +137,8 @@ fn and_to_one_that_was_created_in_its_place_however_far_the_logs_batches_have_ru
             Command::Revive(Box::new(Revival { noted, batch, provenance: None, policy, empty: outcome(0) }))
         };
         let mut commands = bench.cluster_state.adoptions(&remains);
-        commands.extend(bench.cluster_state.lost_graphs(&remains).into_iter().map(revive).chain([Command::Begin(1)]));
-        commands.into_iter().for_each(|command| drop(bench.commit(command)));
+        commands.extend(bench.cluster_state.lost_graphs(&remains).into_iter().map(revive));
+        bench.recover(&commands, 1);
         assert_eq!(
             (bench.cluster_state.find("lost"), bench.cluster_state.placement().measures[&NEW].stable.batch),
             (Some(NEW), LOST_BATCH)
@@ -146,9 +147,8 @@ fn and_to_one_that_was_created_in_its_place_however_far_the_logs_batches_have_ru
     }
 }
 
-/// The next leader works out the remaining entries from a cluster state in which that number has been freed.
 #[test]
-fn also_if_the_recovery_is_cut_off_after_its_first_entry() {
+fn a_lost_graph_comes_back_although_a_leader_has_failed_halfway_through_its_draft() {
     let mut bench = checkpointed(false);
     assert_eq!(create(&mut bench, "late"), NEW);
     while bench.cluster_state.open_batch() <= LOST_BATCH {
@@ -158,6 +158,6 @@ fn also_if_the_recovery_is_cut_off_after_its_first_entry() {
     Arc::make_mut(&mut part.graph).name = "lost".into();
     let remains = remains_of(NEW, part);
     assert_eq!(bench.cluster_state.lost_graphs(&remains).len(), 1);
-    bench.commit(bench.cluster_state.adoptions(&remains).remove(0));
+    bench.draft(&bench.cluster_state.adoptions(&remains)[..1]);
     assert_eq!(bench.cluster_state.lost_graphs(&remains).len(), 1, "it does not come back");
 }

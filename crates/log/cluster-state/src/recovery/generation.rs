@@ -126,7 +126,6 @@ impl ClusterState {
                 self.vacate(measure, self.placement().next_measure);
             }
         }
-        self.survived = None;
         // All nodes have started anew and run no cell yet, so none has room to give back.
         self.placement_state.members.values_mut().for_each(|member| member.dropped.clear());
         // Plain reads wait for a result of this generation. The leader sees to that, unless batches are manual. Then only a

@@ -12,8 +12,8 @@ use roundhouse_model::{Batch, LayoutId, NodeId};
 use roundhouse_plan::Policy;
 use roundhouse_protocol::{Checkpoint, GraphEntry, LayoutPlacement, Positions, Provenance};
 
+use super::remains::Grade;
 use crate::needs::Depth;
-use crate::remains::Grade;
 use crate::{Assignment, Base, ClusterState, Command, Fit, Remains, Task};
 
 /// On how many nodes each cell of a layout ran. It may have been `noted` while a cell was waiting for room.
@@ -22,7 +22,7 @@ pub(crate) fn noted_copies(noted: &LayoutPlacement) -> usize {
 }
 
 impl ClusterState {
-    /// The entries that each graph needs whose stable checkpoint is not whole among the `remains`, or is damaged while another
+    /// The steps that each graph needs whose stable checkpoint is not whole among the `remains`, or is damaged while another
     /// is not, or which has a sound one there with more than this log has.
     ///
     /// Those come first that free the numbers which the lost history has given to other graphs.
@@ -134,7 +134,6 @@ impl ClusterState {
         if !self.may_adopt(measure, batch) {
             return;
         }
-        self.keep_numbering();
         if let Some(migration) = self.placement().migration_to(measure) {
             self.remove_layout_state(migration.from);
         }
@@ -178,7 +177,6 @@ impl ClusterState {
         if !is_after_all_jobs && !self.may_replay_on(from, to, noted, batch) {
             return;
         }
-        self.keep_numbering();
         let (index, now_ms, old) = (self.end.index, self.now_ms, self.placement().measures[&from].graph.clone());
         let layout_state = self.layout_state(from);
         let policy = Policy { grid: noted.graph.layout.setup.grid, copies: noted_copies(noted), ..layout_state.policy };

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use roundhouse_model::{Batch, LayoutId};
 use roundhouse_protocol::{GraphEntry, LayoutPlacement};
 
-use crate::remains::{Grade, is_same_graph};
+use super::remains::{Grade, is_same_graph};
 use crate::{ClusterState, Remains};
 
 /// How a checkpoint stands to the log, the worst first.

@@ -9,10 +9,10 @@ use roundhouse_protocol::{Checkpoint, GraphEntry, LayoutPlacement, LogIndex, Not
 use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
-use crate::adoption::noted_copies;
+use super::adoption::noted_copies;
+use super::remains::is_same_graph;
 use crate::layout_state::LayoutState;
 use crate::limits::GRAPHS_MAX;
-use crate::remains::is_same_graph;
 use crate::{ClusterState, Remains};
 
 /// All that the cluster state needs to bring back a graph that it has never heard of.
@@ -22,29 +22,12 @@ pub struct Revival {
     pub noted: NotedLayout,
     /// The batch of that.
     pub batch: Batch,
-    /// What it says of its requests. The leader commits no entry that lacks this.
+    /// What it says of its requests. The leader takes no step that lacks this.
     pub provenance: Option<Provenance>,
     /// How a graph of its kind is run, on any grid.
     pub policy: Policy,
     /// Its measure's outcome for the empty graph.
     pub empty: Outcome,
-}
-
-/// The numbers that a log has given to layouts.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Numbering {
-    next: LayoutId,
-    /// Those that have no checkpoint, and so may never have been committed.
-    unproved: BTreeMap<LayoutId, Arc<GraphEntry>>,
-}
-
-impl Numbering {
-    /// Whether the log has not given out the first number of `graph`, or has given it to another.
-    fn has_never_had(&self, graph: &GraphEntry) -> bool {
-        let first = LayoutId(graph.id as u32);
-        // All graphs that the cluster began with have the id 0.
-        graph.id != 0 && (first >= self.next || self.unproved.get(&first).is_some_and(|it| !is_same_graph(it, graph)))
-    }
 }
 
 impl ClusterState {
@@ -69,21 +52,15 @@ impl ClusterState {
         // A graph that has a checkpoint from after this log's end is none that the log has dropped. But closes that were
         // never committed may have run ahead of it.
         self.may_revive(graph, batch)
-            && (batch >= self.open_batch || (self.numbering().has_never_had(graph) && batch > self.last_proved()))
+            && (batch >= self.open_batch || (self.has_never_had(graph) && batch > self.last_proved()))
     }
 
-    /// That of the log which has survived.
-    fn numbering(&self) -> Numbering {
-        self.survived.clone().unwrap_or_else(|| {
-            let unproved = self.placement().measures.iter().filter(|(_, part)| !part.has_checkpoint());
-            let unproved = unproved.map(|(&id, part)| (id, part.graph.clone())).collect();
-            Numbering { next: self.placement().next_measure, unproved }
-        })
-    }
-
-    /// A recovery's entries use numbers up. A leader that takes over between two of them must still tell a new graph from a dropped one.
-    pub(crate) fn keep_numbering(&mut self) {
-        self.survived = Some(self.numbering());
+    /// Whether the log has not given out the first number of `graph`, or has given it to another that no checkpoint proves.
+    fn has_never_had(&self, graph: &GraphEntry) -> bool {
+        let (first, placement) = (LayoutId(graph.id as u32), self.placement());
+        let is_anothers = |part: &LayoutPlacement| !part.has_checkpoint() && !is_same_graph(&part.graph, graph);
+        // All graphs that the cluster began with have the id 0.
+        graph.id != 0 && (first >= placement.next_measure || placement.measures.get(&first).is_some_and(is_anothers))
     }
 
     fn is_free_for_name(&self, measure: LayoutId, graph: &GraphEntry) -> bool {
@@ -110,7 +87,6 @@ impl ClusterState {
         if !self.is_free_for_name(*measure, &part.graph) || !self.may_revive(&part.graph, *batch) {
             return;
         }
-        self.keep_numbering();
         if let Some(namesake) = self.find(&part.graph.name) {
             self.remove_graph(namesake);
         }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use roundhouse_model::{Batch, LayoutId};
 use roundhouse_protocol::{LogIndex, Positions};
 
-use crate::remains::Grade;
+use super::remains::Grade;
 use crate::{Base, ClusterState, Fit, Mark, Remains};
 
 /// What is left of one graph.

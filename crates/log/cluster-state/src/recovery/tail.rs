@@ -8,8 +8,8 @@ use roundhouse_model::{Batch, LayoutId};
 use roundhouse_plan::Policy;
 use roundhouse_protocol::LayoutPlacement;
 
+use super::remains::is_same_graph;
 use crate::layout_state::LayoutState;
-use crate::remains::is_same_graph;
 use crate::{ClusterState, Remains};
 
 impl ClusterState {
@@ -30,7 +30,6 @@ impl ClusterState {
     /// Gives a layout the number `to`, and has the graph forget the old one. An entry that comes late finds `to` used up.
     pub(crate) fn vacate(&mut self, measure: LayoutId, to: LayoutId) {
         if self.may_vacate(measure) && to >= self.placement().next_measure {
-            self.keep_numbering();
             self.renumber_layout(measure, to, self.placement().measures[&measure].graph.clone());
         }
     }
