@@ -287,7 +287,9 @@ impl<W: Weight, M: Method> Store<W, M> {
             return Side::BOTH.into_iter().for_each(|side| self.fill_gaps(side));
         }
         let slots: u64 = self.contents().records.iter().sum();
-        if self.sides.iter().map(Vertices::vacancies).sum::<u64>() > slots / 1024 + 32 + inserted.saturating_sub(FEW_INSERTS).min(slots) / 8 {
+        if self.sides.iter().map(Vertices::vacancies).sum::<u64>()
+            > slots / 1024 + 32 + inserted.saturating_sub(FEW_INSERTS).min(slots) / 8
+        {
             self.compact(may_dangle);
         }
     }
