@@ -285,10 +285,14 @@ impl Cluster {
         self.node(id).and_then(|node| node.memory_bytes).unwrap_or(self.memory_bytes)
     }
 
+    /// How many nodes run on the computer of `node`.
+    pub fn neighbour_count(&self, node: &NodeConfig) -> usize {
+        self.present().filter(|other| other.shares_computer_with(node)).count().max(1)
+    }
+
     /// How many cores `node` may use. Every computer is taken to have as many as this one.
     pub fn cores_of(&self, node: &NodeConfig) -> usize {
-        let sharer_count = || self.present().filter(|other| other.shares_computer_with(node)).count().max(1);
-        let share = || self.computer_cores.map_or(1, |cores| (cores.get() / sharer_count()).max(1));
+        let share = || self.computer_cores.map_or(1, |cores| (cores.get() / self.neighbour_count(node)).max(1));
         self.cores.map_or_else(share, NonZero::get)
     }
 

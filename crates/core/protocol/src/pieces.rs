@@ -3,18 +3,21 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use roundhouse_model::{Batch, CellId, LayoutId};
+use roundhouse_model::{Batch, CellId, LayoutId, Since};
 use serde::{Deserialize, Serialize};
 
 use crate::Holding;
 
 /// Asks a node for a piece of a checkpoint that it holds.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct FetchPiece {
     /// Which checkpoint.
     pub checkpoint: Holding,
     /// Where the piece starts.
     pub offset: u64,
+    /// An earlier checkpoint that the asker holds. What that makes needless is left out.
+    #[serde(with = "Since::<15>")]
+    pub known: Option<Batch>,
 }
 call!(44, FetchPiece => Option<Piece>);
 

@@ -27,6 +27,7 @@
 
 mod definition;
 mod edges;
+mod increments;
 mod kind;
 mod lockstep;
 mod measure;
@@ -39,6 +40,7 @@ mod view;
 
 pub use definition::{Costs, Definition};
 pub use edges::{EDGES_TABLE, EdgeChange, EdgeSource, INCOMING_TABLE, Neighbour, Side};
+pub use increments::{Coverage, Incremental, Stripes, Unsaved};
 pub use kind::{ClaimsTable, Figures, Kind, Kinds, Layout};
 pub use lockstep::{JobReport, Lockstep};
 pub use measure::{Cell, Measure, Moment, Outcome, Setup, Step};

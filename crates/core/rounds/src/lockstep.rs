@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use roundhouse_model::{Batch, CellId, LaneSet, Round, Update};
 
-use crate::{Cell, Change, Key, Measure, Moment, Need, Outcome, Step, View, import_order};
+use crate::{Cell, Change, Key, Measure, Moment, Need, Outcome, Step, Stripes, View, import_order};
 
 /// What one job came to, and what it cost.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -32,6 +32,8 @@ struct Seat {
     lanes: LaneSet,
     peers: Vec<CellId>,
     view: CheckedView,
+    /// What [`Lockstep::save_increment`] has written, oldest first.
+    increments: Vec<Vec<u8>>,
 }
 
 #[derive(Default)]
@@ -59,6 +61,7 @@ impl Lockstep {
             lanes: measure.lanes_of(id).into_iter().collect(),
             peers: measure.peers(id),
             view: CheckedView::default(),
+            increments: Vec::new(),
         };
         Self { seats: measure.setup().grid.cells().map(seat).collect(), measure }
     }
@@ -147,7 +150,27 @@ impl Lockstep {
         let mut saved = Vec::new();
         seat.cell.save(&mut saved).expect("writing to memory cannot fail");
         seat.cell = self.measure.load_cell(id, &mut saved.as_slice()).expect("a cell loads what it saved");
+        seat.increments.clear();
         saved
+    }
+
+    /// Has an [`Incremental`](crate::Incremental) cell save its changes, and each stripe once in `period`. Returns that increment.
+    pub fn save_increment(&mut self, id: CellId, period: u32) -> Vec<u8> {
+        let Seat { cell, increments, .. } = &mut self.seats[id.index()];
+        let (cell, mut saved) = (cell.incremental().expect("the cell saves increments"), Vec::new());
+        let stripes = Stripes::in_turn(increments.len() as u8, if increments.is_empty() { 1 } else { period });
+        cell.save_increment(stripes, &mut saved).expect("writing to memory cannot fail");
+        cell.forget_changes();
+        increments.push(saved.clone());
+        saved
+    }
+
+    /// Replaces a cell that has just saved an increment by what its increments load as.
+    pub fn reload_increments(&mut self, id: CellId) {
+        let (Seat { cell, increments, .. }, mut saved) = (&mut self.seats[id.index()], Vec::new());
+        cell.incremental().expect("the cell saves increments").save_head(&mut saved).expect("it is in memory");
+        saved.extend(increments.iter().rev().flatten());
+        *cell = self.measure.load_cell(id, &mut saved.as_slice()).expect("a cell loads what it saved");
     }
 
     fn apply(&mut self, updates: &[Update]) {

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use roundhouse_model::{Batch, CellId, Grid, Lane, Round, Update};
 use serde::{Deserialize, Serialize};
 
-use crate::{EdgeChange, EdgeSource, Key, NameTables, Need, Neighbour, Ramp, Scratch, Side, View};
+use crate::{EdgeChange, EdgeSource, Incremental, Key, NameTables, Need, Neighbour, Ramp, Scratch, Side, View};
 
 /// All of the cluster's configuration that a measure's results may depend on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -159,6 +159,11 @@ pub trait Cell: Send {
 
     /// Writes the cell out between two jobs, as a [`Saver`](crate::Saver)'s stream. Equal histories give equal bytes.
     fn save(&self, out: &mut dyn Write) -> io::Result<()>;
+
+    /// The cell, if it can save just its changes. Otherwise every checkpoint has all of it.
+    fn incremental(&mut self) -> Option<&mut dyn Incremental> {
+        None
+    }
 
     /// The inserts and capacities that would make its share of the graph again, outside a job. Backups are made of them.
     fn edges(&self) -> Box<dyn Iterator<Item = Update> + '_>;

@@ -69,9 +69,14 @@ impl<'a> Saver<'a> {
         self.list(&postcard::to_stdvec(value).map_err(io::Error::other)?)
     }
 
+    /// Lets the loader check what it has read so far, such as sizes that it must allocate for.
+    pub fn seal(&mut self) -> io::Result<()> {
+        self.record(self.checksum.clone().finalize())
+    }
+
     /// Ends the stream.
     pub fn finish(mut self) -> io::Result<()> {
-        self.record(self.checksum.clone().finalize())
+        self.seal()
     }
 }
 
@@ -120,12 +125,18 @@ impl<'a> Loader<'a> {
 
     /// Checks that nothing was damaged.
     pub fn finish(mut self) -> io::Result<()> {
+        self.check_seal()
+    }
+
+    /// The same for all up to a [`Saver::seal`].
+    pub fn check_seal(&mut self) -> io::Result<()> {
         let expected = self.checksum.clone().finalize();
         ensure(self.record::<u32>()? == expected, "its checksum is wrong")
     }
 }
 
 /// Refuses a saved cell for its `fault`, unless it `is_sound`.
+#[inline]
 pub fn ensure(is_sound: bool, fault: &str) -> io::Result<()> {
     let refusal = || io::Error::new(io::ErrorKind::InvalidData, format!("a cell cannot be loaded: {fault}"));
     is_sound.then_some(()).ok_or_else(refusal)

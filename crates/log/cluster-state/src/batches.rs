@@ -102,7 +102,9 @@ impl ClusterState {
             let checkpoint = if closing.saving.contains(&measure) {
                 closing.is_for_backup && self.pending(measure).is_none()
             } else {
-                self.is_checkpoint_due(measure, expected_ms) || (closing.frees_room && self.can_free_room(measure))
+                self.is_checkpoint_due(measure, expected_ms)
+                    || (closing.early.contains(&measure) && self.pending(measure).is_none())
+                    || (closing.frees_room && self.can_free_room(measure))
             };
             self.layout_state_mut(measure).close(batch, checkpoint, index, now_ms);
             if checkpoint {

@@ -127,6 +127,9 @@ pub struct Closing {
     /// unless one is pending. If not, none does although it is due, so that none is pending by then. The leader also puts
     /// off the checkpoints of frequent jobs in that way.
     pub saving: Vec<LayoutId>,
+    /// The measures whose jobs end in a checkpoint although none is due, as it is cheap. One that is pending goes first.
+    #[serde(with = "roundhouse_model::Since::<15>")]
+    pub early: Vec<LayoutId>,
 }
 
 /// What a command came to.

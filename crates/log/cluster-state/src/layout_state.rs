@@ -104,6 +104,9 @@ pub(crate) struct Wear {
     pub work_ms: u64,
     /// The end of the log before the first update.
     pub first_update: Option<Point>,
+    /// The newest job's [`Finished::checkpoint_period`].
+    #[serde(with = "roundhouse_model::Since::<15>")]
+    pub period: u32,
 }
 
 impl LayoutState {
@@ -296,6 +299,7 @@ impl LayoutState {
         self.timings.push_front(timing);
         if job.batch > self.wear.since {
             self.wear.work_ms += timing.ran_ms;
+            self.wear.period = report.checkpoint_period;
         }
         self.is_unfinished = report.outcome.unfinished;
         self.needs.settle(&report.outcome, job.checkpoint.is_some());

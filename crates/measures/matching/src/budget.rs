@@ -88,8 +88,8 @@ impl Budget {
 
     /// A load's record and a carrier's.
     ///
-    /// Both have an id (8), a record (9), a head (4), the index at its emptiest (6.1), twelve marks (1.5) and their pages.
-    /// Weights add to the record and the head, and a load has a mate (5).
+    /// Both have an id (8), a record (9), a head (4), the index at its emptiest (5.7), sixteen marks (2) and their pages.
+    /// Weights add to the record and the head, and a load has a mate (5) with a mark of its own.
     pub fn record_bytes(&self) -> [u64; 2] {
         [26, 21].map(|bytes| (bytes + 8 * self.link_words).max(self.record_bytes_min))
     }

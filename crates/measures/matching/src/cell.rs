@@ -4,7 +4,9 @@ use std::io::{self, Read, Write};
 
 use bytes::Bytes;
 use roundhouse_model::{CellId, Op, Update};
-use roundhouse_rounds::{Cell, EdgeChange, Format, Loader, Measure, Moment, Neighbour, Saver, Step, View};
+use roundhouse_rounds::{
+    Cell, EdgeChange, Format, Incremental, Loader, Measure, Moment, Neighbour, Saver, Step, Stripes, Unsaved, View,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::Matching;
@@ -19,7 +21,7 @@ use crate::steps::Progress;
 use crate::store::{Flag, Store};
 use crate::weight::Weight;
 
-const FORMAT: Format = *b"priced/2";
+const FORMAT: Format = *b"priced/3";
 
 /// What a cell has from one job to the next, beside its store.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -64,8 +66,9 @@ impl<W: Weight> MatchingCell<W> {
     pub fn load(measure: Matching, id: CellId, saved: &mut dyn Read) -> io::Result<Self> {
         let (mut cell, mut loader) = (Self::new(measure, id), Loader::new(saved, FORMAT)?);
         (cell.state.carried, cell.state.claims) = (loader.small()?, Claims::load(&mut loader)?);
-        cell.state.store.load(&mut loader)?;
+        cell.state.store.load_head(&mut loader)?;
         loader.finish()?;
+        cell.state.store.load_increments(saved)?;
         cell.state.applied = Applied::from(cell.state.store.contents());
         Ok(cell)
     }
@@ -115,11 +118,11 @@ impl<W: Weight> Cell for MatchingCell<W> {
     }
 
     fn save(&self, out: &mut dyn Write) -> io::Result<()> {
-        let mut saver = Saver::new(out, FORMAT)?;
-        saver.small(&self.state.carried)?;
-        self.state.claims.save(&mut saver)?;
-        self.state.store.save(&mut saver)?;
-        saver.finish()
+        self.save_head(out).and_then(|()| self.save_increment(Stripes::ALL, out))
+    }
+
+    fn incremental(&mut self) -> Option<&mut dyn Incremental> {
+        Some(self)
     }
 
     fn edges(&self) -> Box<dyn Iterator<Item = Update> + '_> {
@@ -132,5 +135,31 @@ impl<W: Weight> Cell for MatchingCell<W> {
 
     fn forecast(&self, successor: &dyn Measure) -> Vec<u64> {
         crate::forecast::count(&self.state.store, successor.setup())
+    }
+}
+
+impl<W: Weight> Incremental for MatchingCell<W> {
+    fn unsaved(&self) -> Unsaved {
+        self.state.store.unsaved()
+    }
+
+    fn loaded_bytes(&self) -> u64 {
+        self.state.stored_bytes()
+    }
+
+    fn save_head(&self, out: &mut dyn Write) -> io::Result<()> {
+        let mut saver = Saver::new(out, FORMAT)?;
+        saver.small(&self.state.carried)?;
+        self.state.claims.save(&mut saver)?;
+        self.state.store.save_head(&mut saver)?;
+        saver.finish()
+    }
+
+    fn save_increment(&self, stripes: Stripes, out: &mut dyn Write) -> io::Result<()> {
+        self.state.store.save_increment(stripes, out)
+    }
+
+    fn forget_changes(&mut self) {
+        self.state.store.forget_changes();
     }
 }

@@ -92,6 +92,26 @@ fn p6_a_reloaded_cell_behaves_as_the_saved_one_would() {
     });
 }
 
+/// Slots come and go, are moved into gaps and are renumbered, and hubs and fleets change, all between increments.
+#[test]
+fn p6_increments_load_as_the_whole_cell_does() {
+    side_by_side((0..12).zip(SHAPES.into_iter().cycle()), |(seed, shape)| {
+        let (setup, coin) = (setup(seed, shape, ROOMY), Coin::new(seed));
+        let [mut calm, mut crashing] = [setup; 2].map(|setup| Checked::with_weights(setup, seed >= 6));
+        for batch in 0..60 {
+            let mut updates = calm.chaos(coin.with(batch), 2000, if batch % 20 == 0 { 5000 } else { 60 }, true);
+            updates.extend(inserts((0..1500).flat_map(|i| [(i, 0), (1, i)]).filter(|_| batch % 30 == 2)));
+            assert_eq!(calm.run(&updates), crashing.run(&updates));
+            for cell in setup.grid.cells().filter(|_| batch % 3 != 0) {
+                let period = 4 << coin.below(batch, 5);
+                assert!(calm.grid.save_increment(cell, period) == crashing.grid.save_increment(cell, period));
+                crashing.grid.reload_increments(cell);
+            }
+        }
+        setup.grid.cells().for_each(|cell| assert!(calm.grid.reload(cell) == crashing.grid.reload(cell)));
+    });
+}
+
 #[test]
 fn another_grid_takes_over_every_pair_and_claim_in_any_order() {
     for (seed, shape) in (0..24).zip(SHAPES.into_iter().cycle()) {

@@ -1,6 +1,7 @@
-//! A cell and its history, between two jobs, in one file.
+//! A cell and its history, between two jobs.
 //!
-//! The file is a label, the tag of its format, the cell, the history, the [`Provenance`], a footer, and a CRC-32 of all that. It
+//! A file is one or more segments of a [chain](crate::chain). Each is a label, the tag of its format, the cell or an increment of
+//! it, the history or its changes, its link in the chain, the [`Provenance`], a footer, and a CRC-32 of all that. It
 //! has the history as well as the cell so that old results stay readable without keeping the log back to the oldest of them.
 //! Every copy of a cell writes the same bytes, so a checkpoint can be fetched from any node that has it.
 //!
@@ -13,9 +14,10 @@ use std::sync::Arc;
 use roundhouse_environment::{Disk, File, FileReader, FileWriter};
 use roundhouse_model::{Batch, CellId, FormatVersion, LayoutId};
 use roundhouse_protocol::{Holding, Provenance};
-use roundhouse_rounds::{Cell, Measure};
+use roundhouse_rounds::{Cell, Measure, Stripes};
 use serde::{Deserialize, Serialize};
 
+use crate::chain::{self, Chain, Joined, Link, Segment};
 use crate::{History, Results, damaged};
 
 const FORMAT: &str = "roundhouse checkpoint 4";
@@ -27,9 +29,12 @@ const FOOTER_BYTES: u64 = 16;
 /// to twice that after a forced recovery.
 const PROVENANCE_BYTES_MAX: u32 = 2 << 20;
 
-/// Where the parts of a file are. Its numbers are little-endian.
+/// Added to the provenance's length if a [`Link`] comes before it.
+const HAS_LINK: u32 = 1 << 31;
+
+/// Where the parts of a segment are. Its numbers are little-endian.
 #[derive(Serialize, Deserialize)]
-struct Footer {
+pub(crate) struct Footer {
     provenance_bytes: [u8; 4],
     /// Of the label and the provenance, so that it can be read without the rest.
     provenance_checksum: [u8; 4],
@@ -44,9 +49,27 @@ impl Footer {
         let end = file.len_bytes()?.checked_sub(FOOTER_BYTES + CHECKSUM_BYTES).ok_or_else(error)?;
         file.read_at(end, &mut bytes)?;
         let footer: Self = postcard::from_bytes(&bytes).map_err(|_| error())?;
-        let len_bytes = Some(u32::from_le_bytes(footer.provenance_bytes)).filter(|&it| it <= PROVENANCE_BYTES_MAX);
+        let len_bytes = u32::from_le_bytes(footer.provenance_bytes) & !HAS_LINK;
+        let len_bytes = Some(len_bytes).filter(|&it| it <= PROVENANCE_BYTES_MAX);
         let start = len_bytes.and_then(|len_bytes| end.checked_sub(len_bytes.into())).ok_or_else(error)?;
         Ok((footer, start..end))
+    }
+
+    fn has_link(&self) -> bool {
+        u32::from_le_bytes(self.provenance_bytes) & HAS_LINK != 0
+    }
+
+    /// The link of the segment that `file` ends in, if that has one.
+    pub(crate) fn read_link(file: &dyn File, which: Holding) -> io::Result<Option<Link>> {
+        if crate::export::is_export(file)? {
+            return Ok(None);
+        }
+        let ((footer, provenance), mut bytes) = (Self::read(file, which)?, [0; Link::BYTES as usize]);
+        if !footer.has_link() {
+            return Ok(None);
+        }
+        file.read_at(provenance.start.checked_sub(Link::BYTES).ok_or_else(|| damaged(&name(which)))?, &mut bytes)?;
+        postcard::from_bytes(&bytes).map(Some).map_err(|_| damaged(&name(which)))
     }
 }
 
@@ -63,6 +86,39 @@ pub fn parse_name(name: &str) -> Option<Holding> {
     Some(Holding { measure, cell, batch: Batch(batch.parse().ok()?) })
 }
 
+/// What a cell's next checkpoint goes on from.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Lineage {
+    /// It must rise by one with each job that ends in a checkpoint, so that it is the same in all copies.
+    pub number: u8,
+    /// The checkpoint since which the cell knows its changes, and its format. With none, the next is whole.
+    pub previous: Option<(Batch, FormatVersion)>,
+}
+
+impl Lineage {
+    /// Notes that `cell` and `history` have been saved as they are, or that another copy has done that.
+    pub fn advance(&mut self, cell: &mut dyn Cell, history: &History) {
+        let is_incremental = cell.incremental().map(|cell| cell.forget_changes()).is_some();
+        self.previous = previous(&history.results(), FormatVersion::in_use()).filter(|_| is_incremental);
+    }
+
+    /// The [period](chain::period) of a checkpoint that `cell` would make now.
+    pub fn period(self, cell: &mut dyn Cell) -> u32 {
+        let has_previous = self.previous.is_some_and(|(_, format)| format == FormatVersion::in_use());
+        cell.incremental().filter(|_| has_previous).map_or(1, |cell| chain::period(cell.unsaved()))
+    }
+}
+
+/// About what a whole checkpoint of a cell that saves increments would take.
+pub fn whole_bytes(cell: &mut dyn Cell, history: &History) -> u64 {
+    cell.incremental().map_or(0, |cell| cell.unsaved().whole_bytes) + history.results().len_bytes()
+}
+
+/// What can be built on a checkpoint of `results`. Changes are told by their dates, and an import has dated some ahead.
+fn previous(results: &Results, format: FormatVersion) -> Option<(Batch, FormatVersion)> {
+    (!results.has_changes_ahead()).then_some((results.through(), format))
+}
+
 /// A checkpoint that has its cell, and still lacks its history.
 ///
 /// The history's results never change, so the cell can go on to its next job while they are written.
@@ -71,34 +127,69 @@ pub struct Draft {
     which: Holding,
     results: Results,
     format: FormatVersion,
+    link: Option<Link>,
 }
 
 impl Draft {
     /// Begins a checkpoint in an empty file.
-    pub fn begin(file: Arc<dyn File>, which: Holding, cell: &dyn Cell, history: &History) -> io::Result<Self> {
-        let mut out = BufWriter::with_capacity(BUFFER_BYTES, Summing::new(FileWriter(file)));
+    pub fn begin(
+        file: Arc<dyn File>,
+        which: Holding,
+        cell: &mut dyn Cell,
+        history: &History,
+        lineage: Lineage,
+    ) -> io::Result<Self> {
+        let (results, stripes) = (history.results(), Stripes::in_turn(lineage.number, lineage.period(cell)));
+        let (mut out, mut link) = (BufWriter::with_capacity(BUFFER_BYTES, Summing::new(FileWriter(file))), None);
         out.write_all(label(which).as_bytes())?;
         out.write_all(&FormatVersion::in_use().tag())?;
-        cell.save(&mut out)?;
-        Ok(Self { out: out.into_inner()?, which, results: history.results(), format: FormatVersion::in_use() })
+        if let Some(cell) = cell.incremental() {
+            cell.save_head(&mut out)?;
+            let increment_start = out.get_ref().len_bytes + out.buffer().len() as u64;
+            cell.save_increment(stripes, &mut out)?;
+            let since = lineage.previous.filter(|_| stripes != Stripes::ALL).unwrap_or_default().0;
+            let (number, has_whole_view) = (lineage.number, stripes.has(0) || !results.remembers(since));
+            link = Some(Link {
+                segment_bytes: 0,
+                loaded_bytes: cell.loaded_bytes(),
+                increment_start,
+                previous: since.0,
+                number,
+                stripes,
+                has_whole_view,
+            });
+        } else {
+            cell.save(&mut out)?;
+        }
+        Ok(Self { out: out.into_inner()?, which, results, format: FormatVersion::in_use(), link })
+    }
+
+    /// The checkpoint since which it has the view's changes, unless it has all of the view.
+    fn view_since(&self) -> Option<Batch> {
+        self.link.filter(|link| !link.has_whole_view).map(|link| Batch(link.previous))
     }
 
     /// About how long the finished file will be.
     pub fn expected_bytes(&self) -> u64 {
-        self.out.len_bytes + self.results.len_bytes()
+        self.out.len_bytes + if self.view_since().is_none() { self.results.len_bytes() } else { 0 }
     }
 
     /// Writes the rest, and returns the file, which is not synced.
     pub fn finish(self, provenance: &Provenance) -> io::Result<Arc<dyn File>> {
-        let history_start = self.out.len_bytes;
+        let (history_start, since) = (self.out.len_bytes, self.view_since());
         let mut out = BufWriter::with_capacity(BUFFER_BYTES, self.out);
-        self.format.applying_to(|| self.results.save(&mut out))?;
+        self.format.applying_to(|| self.results.save(since, &mut out))?;
         let provenance = self.format.encode(provenance);
         let footer = Footer {
-            provenance_bytes: (provenance.len() as u32).to_le_bytes(),
+            provenance_bytes: (provenance.len() as u32 | self.link.map_or(0, |_| HAS_LINK)).to_le_bytes(),
             provenance_checksum: provenance_checksum(self.which, &provenance),
             history_start: history_start.to_le_bytes(),
         };
+        if let Some(link) = self.link {
+            let other_bytes = out.get_ref().len_bytes + (out.buffer().len() + provenance.len()) as u64;
+            let link = Link { segment_bytes: other_bytes + Link::BYTES + FOOTER_BYTES + CHECKSUM_BYTES, ..link };
+            out.write_all(&postcard::to_stdvec(&link).map_err(io::Error::other)?)?;
+        }
         out.write_all(&provenance)?;
         out.write_all(&postcard::to_stdvec(&footer).map_err(io::Error::other)?)?;
         out.into_inner()?.seal()
@@ -107,6 +198,15 @@ impl Draft {
 
 /// Checks that `file` is that checkpoint, whole and undamaged.
 pub fn verify(file: &Arc<dyn File>, which: Holding) -> io::Result<()> {
+    verified_chain(file, which).map(drop)
+}
+
+fn verified_chain(file: &Arc<dyn File>, which: Holding) -> io::Result<Chain> {
+    let chain = Chain::begin(file, which)?;
+    if chain.lacking().is_some() { Err(damaged(&name(which))) } else { chain.verify().map(|()| chain) }
+}
+
+pub(crate) fn verify_segment(file: &Arc<dyn File>, which: Holding) -> io::Result<()> {
     let (label, checksum_start) = (label(which), file.len_bytes()?.saturating_sub(CHECKSUM_BYTES));
     let (mut found, mut expected) = (vec![0; label.len()], [0; CHECKSUM_BYTES as usize]);
     file.read_at(0, &mut found)?;
@@ -124,73 +224,101 @@ pub fn checksum(file: &dyn File) -> io::Result<u32> {
     Ok(u32::from_le_bytes(checksum))
 }
 
-/// The cell and the history in a checkpoint.
+/// The cell and the history in a checkpoint, and what the next one goes on from.
 pub fn read(
     file: &Arc<dyn File>,
     which: Holding,
     measure: &dyn Measure,
     disk: Arc<dyn Disk>,
-) -> io::Result<(Box<dyn Cell>, History)> {
-    let (format, [cell, history]) = verified_parts(file, which)?;
+) -> io::Result<(Box<dyn Cell>, History, Lineage)> {
+    let saved @ SavedCell { format, link, .. } = &SavedCell::verified(file, which)?;
     format.applying_to(|| {
-        let history = History::load(disk, which.batch, &mut stretch(file, history))?;
-        Ok((measure.load_cell(which.cell, &mut stretch(file, cell))?, history))
+        let views = saved.views.iter().rev().map(|(file, place)| stretch(file, place.clone()));
+        let history = History::load(disk, which.batch, views)?;
+        let lineage = link.map(|link| Lineage { number: link.number, previous: previous(&history.results(), *format) });
+        Ok((measure.load_cell(which.cell, &mut saved.reader())?, history, lineage.unwrap_or_default()))
     })
 }
 
-/// The cell alone, unless it would not fit in `quota_bytes`. A saved cell is an image of its memory, and about as large.
+/// The cell alone, unless it would not fit in `quota_bytes`.
 pub fn read_cell(
     file: &Arc<dyn File>,
     which: Holding,
     measure: &dyn Measure,
     quota_bytes: u64,
 ) -> io::Result<Box<dyn Cell>> {
-    let (format, [cell, _]) = verified_parts(file, which)?;
-    if cell.end - cell.start > quota_bytes {
+    let saved = SavedCell::verified(file, which)?;
+    if saved.len_bytes() > quota_bytes {
         return Err(io::ErrorKind::OutOfMemory.into());
     }
-    format.applying_to(|| measure.load_cell(which.cell, &mut stretch(file, cell)))
+    saved.format.applying_to(|| measure.load_cell(which.cell, &mut saved.reader()))
 }
 
-/// The bytes that [`Cell::save`] wrote into a sound checkpoint.
-pub struct SavedCell(Arc<dyn File>, Range<u64>, FormatVersion);
+/// Some bytes of a segment.
+type Stretch = (Arc<dyn File>, Range<u64>);
+
+/// Where the bytes that a cell is loaded from are, in a sound checkpoint.
+pub struct SavedCell {
+    format: FormatVersion,
+    /// The newest head, and the increments from the newest back.
+    cell: Vec<Stretch>,
+    /// Newest first. The last is whole, and the others are its changes.
+    views: Vec<Stretch>,
+    link: Option<Link>,
+}
 
 impl SavedCell {
     /// Checks that `file` is that checkpoint, and finds its cell.
     pub fn verified(file: &Arc<dyn File>, which: Holding) -> io::Result<Self> {
-        verified_parts(file, which).map(|(format, [cell, _])| Self(file.clone(), cell, format))
+        // First, because a damaged length could make the cell allocate past the node's cap.
+        let segments = verified_chain(file, which)?.segments;
+        let (format, [head, ..]) = parts(&segments[0])?;
+        let (mut cell, mut views, mut has_view) = (vec![(segments[0].file.clone(), head)], Vec::new(), false);
+        for segment @ Segment { file, link, .. } in &segments {
+            let (own_format, [_, increment, view]) = parts(segment)?;
+            if own_format != format {
+                return Err(damaged(&name(which)));
+            }
+            cell.push((file.clone(), increment));
+            views.extend((!has_view).then(|| (file.clone(), view)));
+            has_view |= link.is_none_or(|link| link.has_whole_view);
+        }
+        has_view.then(|| Self { format, cell, views, link: segments[0].link }).ok_or_else(|| damaged(&name(which)))
     }
 
     /// Whether release 0.1.0 wrote it. No measure can load such a cell, and `roundhouse-conversion` reads it instead.
     pub fn is_of_first_release(&self) -> bool {
-        self.2 == FormatVersion::FIRST
+        self.format == FormatVersion::FIRST
     }
 
-    /// About what it takes once it is loaded.
+    /// About what it takes once it is loaded. One that saves no increments is an image of its memory.
     pub fn len_bytes(&self) -> u64 {
-        self.1.end - self.1.start
+        self.link.map_or_else(|| self.saved_bytes(), |link| link.loaded_bytes)
     }
 
     /// Reads it from its start.
     pub fn reader(&self) -> impl Read + use<> {
-        stretch(&self.0, self.1.clone())
+        stretch(&(Arc::new(Joined::of(self.cell.clone())) as _), 0..self.saved_bytes())
+    }
+
+    fn saved_bytes(&self) -> u64 {
+        self.cell.iter().map(|(_, place)| place.end - place.start).sum()
     }
 }
 
-/// The format of the cell and the history, and where they are.
-fn verified_parts(file: &Arc<dyn File>, which: Holding) -> io::Result<(FormatVersion, [Range<u64>; 2])> {
-    // First, because a damaged length could make the cell allocate past the node's cap.
-    verify(file, which)?;
+/// The format of a segment, and where the cell's head, its increment and the history are.
+fn parts(&Segment { ref file, which, link, .. }: &Segment) -> io::Result<(FormatVersion, [Range<u64>; 3])> {
     let (footer, provenance) = Footer::read(&**file, which)?;
     let (label_bytes, mut tag) = (label(which).len(), [0; FormatVersion::TAG_BYTES]);
     file.read_at(label_bytes as u64, &mut tag)?;
     let (format, _) = FormatVersion::untag(&tag).map_err(|_| io::Error::other("a checkpoint has a later format"))?;
-    let (start, history_start, end) =
-        ((label_bytes + format.tag().len()) as u64, u64::from_le_bytes(footer.history_start), provenance.start);
-    if !(start..end).contains(&history_start) {
+    let (start, history_start) = ((label_bytes + format.tag().len()) as u64, u64::from_le_bytes(footer.history_start));
+    let increment_start = link.map_or(history_start, |link| link.increment_start);
+    let end = provenance.start.saturating_sub(link.map_or(0, |_| Link::BYTES));
+    if ![start, increment_start, history_start, end].is_sorted() {
         return Err(damaged(&name(which)));
     }
-    Ok((format, [start..history_start, history_start..end]))
+    Ok((format, [start..increment_start, increment_start..history_start, history_start..end]))
 }
 
 /// What a checkpoint of a first cell says of its requests. Damage to the rest of `file` does not matter.

@@ -9,12 +9,26 @@ use roundhouse_environment::{Disk, File};
 use roundhouse_model::CellId;
 use roundhouse_protocol::{Holding, Inventory};
 
+use crate::chain::Chain;
 use crate::checkpoint::{self, SUFFIX};
 use crate::{export, layouts};
+
+/// What a file's name ends in once its checkpoint is gone, and later ones still build on it.
+const EARLIER_SUFFIX: &str = ".earlier.checkpoint";
 
 /// The name under which a checkpoint of `history` is kept.
 pub fn file_name(history: u64, which: Holding) -> String {
     checkpoint::name(which).replace(SUFFIX, &format!(".{history:016x}{SUFFIX}"))
+}
+
+/// The name of that file once only later checkpoints need it.
+pub fn earlier_name(history: u64, which: Holding) -> String {
+    file_name(history, which).replace(SUFFIX, EARLIER_SUFFIX)
+}
+
+/// Undoes [`earlier_name`].
+pub fn parse_earlier_name(name: &str) -> Option<(u64, Holding)> {
+    parse_file_name(&format!("{}{SUFFIX}", name.strip_suffix(EARLIER_SUFFIX)?))
 }
 
 /// The history and the checkpoint that a file's name stands for, if any.
@@ -30,10 +44,33 @@ pub fn list(disk: &dyn Disk, history: u64) -> io::Result<Vec<Holding>> {
     Ok(all.filter(|&(owner, _)| owner == history).map(|(_, which)| which).collect())
 }
 
-/// The file of `which`, once it has passed its check.
+/// The file that was made for `which`, under either of its names.
+pub fn open_part(disk: &dyn Disk, history: u64, which: Holding) -> io::Result<Arc<dyn File>> {
+    // In this order, as it may be renamed meanwhile.
+    match disk.open(&file_name(history, which)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => disk.open(&earlier_name(history, which)),
+        opened => opened,
+    }
+}
+
+/// The whole chain of `which`, unchecked.
+pub fn open_chain(disk: &dyn Disk, history: u64, which: Holding) -> io::Result<Chain> {
+    let mut chain = Chain::begin(&disk.open(&file_name(history, which))?, which)?;
+    while let Some(earlier) = chain.lacking() {
+        chain.extend(&open_part(disk, history, earlier)?)?;
+    }
+    Ok(chain)
+}
+
+/// The same as one file.
+pub fn open(disk: &dyn Disk, history: u64, which: Holding) -> io::Result<Arc<dyn File>> {
+    open_chain(disk, history, which)?.joined(None)
+}
+
+/// The same once it has passed its check.
 pub fn open_sound(disk: &dyn Disk, history: u64, which: Holding) -> io::Result<Arc<dyn File>> {
-    let file = disk.open(&file_name(history, which))?;
-    checkpoint::verify(&file, which).map(|()| file)
+    let chain = open_chain(disk, history, which)?;
+    chain.verify().and_then(|()| chain.joined(None))
 }
 
 /// What `disk` has of `history`. It reads only the ends of the files, and so lists none as damaged.

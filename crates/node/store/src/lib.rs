@@ -4,7 +4,7 @@
 //! - The [`History`] has the cell's view at every readable batch.
 //! - The [`UndoLog`] has what the cell's latest jobs did to its edges.
 //! - The [`DiskScratch`] has the working data of a job that does not fit in memory.
-//! - A [`checkpoint`] has the cell and its history between two jobs.
+//! - A [`checkpoint`] has the cell and its history between two jobs. That of a large cell is a [`chain`] of small files.
 //! - An [`export`] has the same, split up for the cells of another grid.
 //! - [`Runs`] has updates that are on their way to a backup or a converted cell.
 //!
@@ -32,6 +32,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod buffered;
+pub mod chain;
 pub mod checkpoint;
 mod edges;
 pub mod export;

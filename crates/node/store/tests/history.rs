@@ -64,7 +64,13 @@ fn assert_reads_right(results: &Results, maps: &[Map], since: usize, batch: usiz
 }
 
 fn saved(disk: &Arc<dyn Disk>, history: &History, batch: usize) -> (Arc<dyn File>, Vec<u8>) {
-    let draft = checkpoint::Draft::begin(disk.scratch().unwrap(), at(batch), &*measure().new_cell(CellId(0)), history);
+    let draft = checkpoint::Draft::begin(
+        disk.scratch().unwrap(),
+        at(batch),
+        &mut *measure().new_cell(CellId(0)),
+        history,
+        Default::default(),
+    );
     let file = draft.unwrap().finish(&Default::default()).unwrap();
     let mut bytes = vec![0; file.len_bytes().unwrap() as usize];
     file.read_at(0, &mut bytes).unwrap();
@@ -76,8 +82,11 @@ fn provenance(positions: Positions) -> Provenance {
 }
 
 fn saved_with(disk: &Arc<dyn Disk>, positions: &Provenance) -> Arc<dyn File> {
-    let (cell, history) = (measure().new_cell(CellId(0)), History::new(disk.clone()));
-    checkpoint::Draft::begin(disk.scratch().unwrap(), at(0), &*cell, &history).unwrap().finish(positions).unwrap()
+    let (mut cell, history) = (measure().new_cell(CellId(0)), History::new(disk.clone()));
+    checkpoint::Draft::begin(disk.scratch().unwrap(), at(0), &mut *cell, &history, Default::default())
+        .unwrap()
+        .finish(positions)
+        .unwrap()
 }
 
 /// A forced recovery can leave a graph twice as many sources as may be created: its checkpoint's, and those of the log's end.

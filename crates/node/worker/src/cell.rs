@@ -14,6 +14,7 @@ use roundhouse_protocol::{
     CheckpointOrder, Conversion, Finished, Holding, Job, Message, Page, Provenance, Sender, Stage, Stamp,
 };
 use roundhouse_rounds::{Cell, EdgeSource, Moment, NameTables, Outcome, Step};
+use roundhouse_store::checkpoint::Lineage;
 use roundhouse_store::{DiskScratch, History, UndoLog, checkpoint, export, record_edge};
 use tokio::time::Instant;
 
@@ -37,6 +38,7 @@ pub(crate) struct State {
     /// If its edges are read from the cell.
     pub(crate) undo: Option<UndoLog>,
     pub(crate) history: History,
+    pub(crate) lineage: Lineage,
     pub(crate) is_within_job: bool,
     /// What a cell that is being converted has read so far.
     pub(crate) replay: Option<Replay>,
@@ -51,6 +53,8 @@ pub(crate) struct RunningCell<'a> {
     has_pages: bool,
     /// That of its latest job. All copies must compute and write the same, whichever program runs them.
     format: FormatVersion,
+    /// That of a checkpoint after its latest job.
+    checkpoint_period: u32,
     state: Arc<Mutex<State>>,
     poster: Poster<'a>,
     pub(crate) collector: Collector<'a>,
@@ -68,7 +72,8 @@ impl Drop for AbandonOnDrop {
 enum Stepped {
     /// A message for each peer, and what the cell says to itself.
     Sent(Vec<Message>, Bytes),
-    Done(Outcome),
+    /// With the period that a checkpoint would have.
+    Done(Outcome, u32),
 }
 
 /// Runs the cell from the checkpoint `after` on, until its disk fails.
@@ -99,6 +104,7 @@ pub(crate) async fn run(
         id,
         has_pages: false,
         format,
+        checkpoint_period: 1,
         state: Arc::new(Mutex::new(state)),
         poster,
         collector,
@@ -130,9 +136,8 @@ pub(crate) async fn run(
             // The report is one. What a lone cell says to itself passes between no nodes.
             let rounds = 1 + if handle.receivers.len() > 1 { exchanges.0 } else { 0 };
             let [idle_ms, busy_ms] = [idle, began.elapsed() - idle].map(|time| time.as_millis() as u32);
-            reporter
-                .report(Finished { measure: handle.measure, batch: job.batch, outcome, rounds, idle_ms, busy_ms })
-                .await;
+            let (measure, batch, checkpoint_period) = (handle.measure, job.batch, copy.checkpoint_period);
+            reporter.report(Finished { measure, batch, outcome, rounds, idle_ms, busy_ms, checkpoint_period }).await;
         }
         // A checkpoint may also be ordered after its job has run. This is then the replay that makes it.
         if job.checkpoint.is_some() || shared.with_placement(handle.measure, |it| it.pending) == Some(job.batch) {
@@ -150,22 +155,26 @@ async fn load(shared: &Arc<Shared>, handle: &CopyHandle, from: Holding, lease: L
             cell: measure.new_cell(from.cell),
             history: History::empty_at(disk, from.batch),
             undo: None,
+            lineage: Lineage::default(),
             is_within_job: false,
             replay: None,
             _lease: lease,
         });
     }
+    let began = Instant::now();
     let file = checkpoints::obtain(shared, from).await;
+    let (fetching, bytes) = (began.elapsed(), file.len_bytes()?);
     let read = move || {
-        let (cell, history) = checkpoint::read(&file, from, &*measure, disk)?;
-        Ok(State { cell, history, undo: None, is_within_job: false, replay: None, _lease: lease })
+        let (cell, history, lineage) = checkpoint::read(&file, from, &*measure, disk)?;
+        Ok(State { cell, history, lineage, undo: None, is_within_job: false, replay: None, _lease: lease })
     };
     let loaded = match shared.host.blocking(|| contain_panic(read)).await {
         Ok(loaded) => loaded,
         Err(error) => stop_after_panic(shared, handle, &error).await,
     };
-    if loaded.is_err() {
-        checkpoints::recheck(shared, from).await;
+    match loaded {
+        Ok(_) => tracing::info!(?from, bytes, ?fetching, reading = ?began.elapsed() - fetching, "loaded"),
+        Err(_) => checkpoints::recheck(shared, from).await,
     }
     loaded
 }
@@ -276,11 +285,16 @@ impl RunningCell<'_> {
                         let own = std::mem::take(&mut bodies[own_place]);
                         handle.outbox.append(stamp, bodies).map(|messages| Stepped::Sent(messages, own))
                     }
-                    Step::Done(outcome) => state.finish(&handle, job).map(|()| Stepped::Done(outcome)),
+                    Step::Done(outcome) => state
+                        .finish(&handle, job)
+                        .map(|()| Stepped::Done(outcome, state.lineage.period(&mut *state.cell))),
                 }
             });
             inbox = match stepped.await? {
-                Stepped::Done(outcome) => return Ok((outcome, round)),
+                Stepped::Done(outcome, period) => {
+                    self.checkpoint_period = period;
+                    return Ok((outcome, round));
+                }
                 Stepped::Sent(messages, own) => self.exchange(stamp, messages, own).await,
             };
             round = round.next();
@@ -308,13 +322,27 @@ impl RunningCell<'_> {
             // The job says nothing of a checkpoint that was ordered after it.
             Some(_) | None => None,
         };
-        let Some(write_lock) = self.shared.checkpoint_files.write_lock(which) else { return };
-        let written = self.compute(move |state| {
-            checkpoint::Draft::begin(write_lock.create()?, which, &*state.cell, &state.history)
-                .map(|draft| (write_lock, draft))
+        let files = self.shared.checkpoint_files.clone();
+        // Damage to a lone copy of a chain would spoil all checkpoints that build on it before it is found.
+        let is_lone = self.shared.with_placement(which.measure, |it| it.checkpoint_replicas[self.id.index()].len() < 2);
+        let written = self.compute(move |State { cell, history, lineage, .. }| {
+            lineage.number = lineage.number.wrapping_add(job.checkpoint.is_some().into());
+            let whole_bytes = checkpoint::whole_bytes(&mut **cell, history);
+            lineage
+                .previous
+                .take_if(|&mut (batch, _)| is_lone || !files.is_good_base(Holding { batch, ..which }, whole_bytes));
+            let begin = |write_lock: checkpoints::WriteLock| {
+                let draft = checkpoint::Draft::begin(write_lock.create()?, which, &mut **cell, history, *lineage)?;
+                Ok((write_lock, draft))
+            };
+            let written = files.write_lock(which).map(begin).transpose();
+            lineage.advance(&mut **cell, history);
+            lineage.previous.take_if(|_| is_lone);
+            written
         });
         match written.await {
-            Ok((write_lock, draft)) => {
+            Ok(None) => {}
+            Ok(Some((write_lock, draft))) => {
                 drop(tokio::spawn(checkpoints::finish_in_turn(self.shared.clone(), write_lock, draft, known)))
             }
             Err(error) => self.shared.degradation.note_disk_error("writing a checkpoint", &error),

@@ -68,7 +68,7 @@ impl RunningCell<'_> {
             if SavedCell::verified(&file, which)?.is_of_first_release() {
                 return Ok(false);
             }
-            (state.cell, state.history) = checkpoint::read(&file, which, &*handle.definition, disk)?;
+            (state.cell, state.history, state.lineage) = checkpoint::read(&file, which, &*handle.definition, disk)?;
             handle.results.send_replace(Some(state.history.results()));
             Ok(true)
         });

@@ -76,6 +76,8 @@ pub struct Parts {
     pub round_delay: Duration,
     /// What messages that come early may take, beyond what they may on any node.
     pub mail_bytes: usize,
+    /// How many nodes run on its computer, itself included.
+    pub neighbour_count: usize,
 }
 
 /// A running worker.

@@ -108,9 +108,10 @@ impl Server {
         self.bulk(read).await.unwrap_or_default()
     }
 
-    async fn piece(self: Arc<Self>, FetchPiece { checkpoint, offset }: FetchPiece) -> Option<Piece> {
+    async fn piece(self: Arc<Self>, call: FetchPiece) -> Option<Piece> {
+        self.shared.checkpoint_files.leases.note_fetch(call.checkpoint, Instant::now());
         let checkpoint_files = self.shared.checkpoint_files.clone();
-        self.bulk(move || checkpoint_files.piece(checkpoint, offset)).await?.ok()
+        self.bulk(move || checkpoint_files.piece(&call)).await?.ok()
     }
 
     async fn recheck(self: Arc<Self>, Recheck(which): Recheck) {

@@ -32,6 +32,7 @@ pub(crate) struct Shared {
     pub(crate) placement: watch::Receiver<Option<Arc<Placement>>>,
     is_at_rest: watch::Receiver<bool>,
     pub(crate) kinds: Kinds,
+    pub(crate) neighbour_count: usize,
     pub(crate) round_delay: Duration,
     pub(crate) checkpoint_files: Arc<CheckpointFiles>,
     pub(crate) fetch_turns: FetchTurns,
@@ -58,7 +59,9 @@ pub(crate) struct Shared {
 }
 
 impl Shared {
-    pub(crate) fn new(Parts { host, log, placement, is_at_rest, kinds, round_delay, mail_bytes }: Parts) -> Self {
+    pub(crate) fn new(
+        Parts { host, log, placement, is_at_rest, kinds, round_delay, mail_bytes, neighbour_count }: Parts,
+    ) -> Self {
         Self {
             checkpoint_files: Arc::new(CheckpointFiles::new(host.disk().clone())),
             fetch_turns: FetchTurns::default(),
@@ -71,6 +74,7 @@ impl Shared {
             restart_wanted: Arc::default(),
             panicked: Mutex::default(),
             detours: Detours::default(),
+            neighbour_count,
             early_bytes: EarlyBytes::with_further(mail_bytes),
             large_fetch: Default::default(),
             degradation: Degradation::default(),

@@ -104,7 +104,9 @@ impl Source {
     async fn copy_from_any(&self, which: Holding, checkpoint_replicas: &[NodeId]) -> Result<Copied> {
         for &checkpoint_replica in checkpoint_replicas {
             let (file, mut offset) = (self.host.disk().scratch()?, 0);
-            while let Some(piece) = self.piece(checkpoint_replica, FetchPiece { checkpoint: which, offset }).await {
+            while let Some(piece) =
+                self.piece(checkpoint_replica, FetchPiece { checkpoint: which, offset, known: None }).await
+            {
                 file.append(&piece.bytes)?;
                 offset += piece.bytes.len() as u64;
                 if offset >= piece.file_bytes {

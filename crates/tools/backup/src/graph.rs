@@ -77,7 +77,7 @@ impl Makings<'_> {
                                 .await?;
                         }
                     } else {
-                        let (saved, _) = checkpoint::read(file, *which, self.measure, disk.clone())?;
+                        let (saved, ..) = checkpoint::read(file, *which, self.measure, disk.clone())?;
                         names.turn_to(&*saved);
                         let kept =
                             |update| names.renumber(update).filter(|it| net.spares(it)).map(|it| names.named(it));

@@ -13,7 +13,10 @@ use super::digests::{Errors, PairChanges, WatchedView};
 use super::opening::{Figures, Heard, Opening, Sweep};
 use super::table::{self, NameTables, SHARDS, Table};
 use super::{Named, SIDES, most_bytes, side_of, view};
-use crate::{Cell, EdgeChange, Format, Loader, Measure, Moment, Neighbour, Outcome, Saver, Scratch, Side, Step, View};
+use crate::{
+    Cell, EdgeChange, Format, Incremental, Loader, Measure, Moment, Neighbour, Outcome, Saver, Scratch, Side, Step,
+    View,
+};
 
 const FORMAT: Format = *b"textids1";
 /// Updates are handed on so many at a time.
@@ -367,6 +370,11 @@ impl Cell for NamedCell {
         self.tables.read().0.iter().try_for_each(|table| table.save(&mut saver))?;
         saver.finish()?;
         self.inner.save(out)
+    }
+
+    /// The tables do not know their changes.
+    fn incremental(&mut self) -> Option<&mut dyn Incremental> {
+        None
     }
 
     /// It begins with the names whose home it is, a shard at a time.

@@ -46,6 +46,9 @@ const SKIPPING_PAUSE_MS: u64 = 1_000;
 const JOBS_PER_REFRESH: u64 = 10;
 /// A checkpoint may be held up for as long as a node is down, and results must go on.
 const CHECKPOINT_WAIT_MS_MAX: u64 = 15_000;
+/// A cell of this size or more makes a cheap checkpoint after so much work. See journal/increments.md.
+const EARLY_CELL_BYTES_MIN: u64 = 32 << 20;
+const EARLY_WORK_MS: u64 = 1_000;
 /// A measure counts as busy for this long after a close.
 const BUSY_FOR_MS: u64 = 3_000;
 
@@ -131,10 +134,12 @@ impl Pace<'_> {
             Some(_) => {
                 let ready = wants.into_iter().filter(|(measure, at_ms)| !bound.contains(measure) && *at_ms <= now_ms);
                 let joining = Vec::from_iter(ready.map(|(measure, _)| measure));
+                let early = bound.iter().chain(&joining).filter(|&&id| self.checkpoints_early(cluster_state, id));
+                let early = Vec::from_iter(early.copied());
                 let unworn =
                     bound.iter().chain(&joining).filter(|&&id| self.puts_checkpoint_off(cluster_state, id, pause_ms));
-                let saving = unworn.copied().collect();
-                Turn::Close(Closing { joining, frees_room: self.wants_room, is_for_backup: false, saving })
+                let saving = unworn.copied().filter(|measure| !early.contains(measure)).collect();
+                Turn::Close(Closing { joining, frees_room: self.wants_room, is_for_backup: false, saving, early })
             }
         }
     }
@@ -178,6 +183,21 @@ impl Pace<'_> {
             && !self.wants_room
             && cluster_state.is_checkpoint_due(measure, expected_ms)
             && !cluster_state.is_checkpoint_due_after(wear, measure, expected_ms)
+    }
+
+    /// Whether the next job of `measure` should end in a checkpoint just to keep a replay short.
+    ///
+    /// That is for large cells, and only if it costs no more than whole checkpoints at the usual times would. A replica that is
+    /// catching up must start again whenever a checkpoint overtakes it, so it is left the time.
+    fn checkpoints_early(self, cluster_state: &ClusterState, measure: LayoutId) -> bool {
+        let layout_state = cluster_state.layout_state(measure);
+        let (Wear { work_ms, period, .. }, cell_bytes) = (layout_state.wear, layout_state.needs.settled_bytes());
+        cell_bytes >= EARLY_CELL_BYTES_MIN
+            && work_ms >= EARLY_WORK_MS
+            && period > 1
+            && work_ms * u64::from(period) >= checkpoint_every_work_ms(cell_bytes, layout_state.policy)
+            && cluster_state.pending(measure).is_none()
+            && !self.roll.is_some_and(|roll| roll.stragglers.is_catching_up(measure))
     }
 
     /// From when the graphs that would join a close for the sake of their claims are ready for it, unless they are far behind.

@@ -56,6 +56,7 @@ pub(super) struct Stragglers {
     /// For how long each starved node has held results up.
     starved_ms: BTreeMap<NodeId, u64>,
     reviewed_ms: u64,
+    catching_up: BTreeSet<LayoutId>,
     wants_slack: bool,
 }
 
@@ -83,6 +84,8 @@ impl Stragglers {
     pub fn review(&mut self, lags: &[Lag], member_count: usize, now_ms: u64) {
         self.spells.retain(|_, spell| now_ms < spell.seen_ms + FORGIVEN_MS);
         self.wants_slack = false;
+        let running = lags.iter().map(|lag| lag.assignment).filter(|assignment| assignment.task == Task::Run);
+        self.catching_up = running.map(|assignment| assignment.measure).collect();
         for lag in lags {
             let spell = self.spells.entry((lag.node, lag.assignment)).or_insert_with(|| Spell::new(now_ms));
             self.wants_slack |= lag.wants_slack && HELPED_MS.contains(&(now_ms - spell.since_ms));
@@ -137,6 +140,11 @@ impl Stragglers {
     /// Whether `node` is to do no `task`. One that cannot run a cell does nothing, but a slow checkpoint replica may still run one.
     pub fn is_quarantined(&self, node: NodeId, task: Task, now_ms: u64) -> bool {
         [Task::Run, task].iter().any(|&task| self.quarantines.get(&(node, task)).is_some_and(|it| now_ms < it.until_ms))
+    }
+
+    /// Whether a replica of a cell of `measure` was behind at the last review.
+    pub fn is_catching_up(&self, measure: LayoutId) -> bool {
+        self.catching_up.contains(&measure)
     }
 
     pub fn want_slack(&self) -> bool {

@@ -251,6 +251,7 @@ impl Story {
                 frees_room: count == 1,
                 is_for_backup: count == 2,
                 saving: Vec::new(),
+                early: Vec::from_iter((count == 3).then_some(measure)),
             })),
             32..56 => self.next_report(measure).map(Command::Publish),
             56..64 => Some(Command::Stabilize(measure, self.cluster_state().placement().measures[&measure].pending?)),

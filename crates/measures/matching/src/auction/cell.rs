@@ -4,7 +4,9 @@ use std::io::{self, Read, Write};
 
 use bytes::Bytes;
 use roundhouse_model::{CellId, Op, Update};
-use roundhouse_rounds::{Cell, EdgeChange, Format, Loader, Measure, Moment, Neighbour, Saver, Step, View};
+use roundhouse_rounds::{
+    Cell, EdgeChange, Format, Incremental, Loader, Measure, Moment, Neighbour, Saver, Step, Stripes, Unsaved, View,
+};
 
 use super::calls::Agenda;
 use super::job::Carried;
@@ -18,7 +20,7 @@ use crate::probe::Probe;
 use crate::weight::Weight;
 use crate::{Matching, Side};
 
-const FORMAT: Format = *b"auction1";
+const FORMAT: Format = *b"auction2";
 
 pub struct State<W> {
     pub measure: Matching,
@@ -48,8 +50,9 @@ impl<W: Weight> AuctionCell<W> {
         let state = &mut cell.state;
         (state.carried, state.market.method) = loader.small()?;
         (state.agenda, state.claims) = (Agenda::load(&mut loader)?, Claims::load(&mut loader)?);
-        state.market.load(&mut loader)?;
+        state.market.load_head(&mut loader)?;
         loader.finish()?;
+        state.market.load_increments(saved)?;
         state.applied = Applied::from(state.market.contents());
         Ok(cell)
     }
@@ -100,12 +103,11 @@ impl<W: Weight> Cell for AuctionCell<W> {
     }
 
     fn save(&self, out: &mut dyn Write) -> io::Result<()> {
-        let (state, mut saver) = (&self.state, Saver::new(out, FORMAT)?);
-        saver.small(&(state.carried, state.market.method))?;
-        state.agenda.save(&mut saver)?;
-        state.claims.save(&mut saver)?;
-        state.market.save(&mut saver)?;
-        saver.finish()
+        self.save_head(out).and_then(|()| self.save_increment(Stripes::ALL, out))
+    }
+
+    fn incremental(&mut self) -> Option<&mut dyn Incremental> {
+        Some(self)
     }
 
     fn edges(&self) -> Box<dyn Iterator<Item = Update> + '_> {
@@ -118,5 +120,32 @@ impl<W: Weight> Cell for AuctionCell<W> {
 
     fn forecast(&self, successor: &dyn Measure) -> Vec<u64> {
         crate::forecast::count(&self.state.market, successor.setup())
+    }
+}
+
+impl<W: Weight> Incremental for AuctionCell<W> {
+    fn unsaved(&self) -> Unsaved {
+        self.state.market.unsaved()
+    }
+
+    fn loaded_bytes(&self) -> u64 {
+        self.state.measure.budget.stored_bytes(self.state.market.contents())
+    }
+
+    fn save_head(&self, out: &mut dyn Write) -> io::Result<()> {
+        let (state, mut saver) = (&self.state, Saver::new(out, FORMAT)?);
+        saver.small(&(state.carried, state.market.method))?;
+        state.agenda.save(&mut saver)?;
+        state.claims.save(&mut saver)?;
+        state.market.save_head(&mut saver)?;
+        saver.finish()
+    }
+
+    fn save_increment(&self, stripes: Stripes, out: &mut dyn Write) -> io::Result<()> {
+        self.state.market.save_increment(stripes, out)
+    }
+
+    fn forget_changes(&mut self) {
+        self.state.market.forget_changes();
     }
 }

@@ -225,7 +225,7 @@ impl<W: Weight> Market<W> {
     /// The load must have no claim, whose owner is kept in the same bytes.
     #[inline]
     pub fn set_margin(&mut self, load: Slot, margin: u64) {
-        self.mates[load].owner_rest = Money::at_least(margin).0;
+        self.mates.edit(load).owner_rest = Money::at_least(margin).0;
     }
 
     /// Queues a call for the end of an edge that would gain by using it. The edge is no pair, and perhaps it `is_new`.

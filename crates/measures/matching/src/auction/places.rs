@@ -66,8 +66,8 @@ impl<W: Weight> Market<W> {
         self.sides[Side::Left]
             .edit(load, |it| [Flag::Holds, Flag::Reserved].into_iter().for_each(|flag| it.set(flag, false)));
         // A fleet may have other pairs here, and may become an ordinary carrier with one of them.
-        let record = self.sides[Side::Right].uncounted(carrier);
-        record.set(Flag::Holds, record.is(Flag::Fleet));
+        let is_fleet = self.sides[Side::Right].record(carrier).is(Flag::Fleet);
+        self.sides[Side::Right].uncounted(carrier).set(Flag::Holds, is_fleet);
     }
 
     /// Ends a pair or a reservation whose edge has gone, and vacates its places.

@@ -66,7 +66,8 @@ impl<W: Weight> Market<W> {
     }
 
     pub fn set_published(&mut self, load: Slot, pair: Pair) {
-        self.mates[load].slot_plus_one = pair.map_or(Mate::default(), |(carrier, _)| Mate::at(carrier)).slot_plus_one;
+        self.mates.edit(load).slot_plus_one =
+            pair.map_or(Mate::default(), |(carrier, _)| Mate::at(carrier)).slot_plus_one;
         self.sides[Side::Left].uncounted(load).weight = W::new(pair.map_or(0, |(_, weight)| weight));
     }
 

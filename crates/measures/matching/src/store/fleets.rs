@@ -3,14 +3,14 @@
 //! They lie side by side in pages, where the last fills a hole. The small nodes of a tree would leave holes in the heap when
 //! capacities are set back, which stay resident while their room is given out again.
 
-use super::paged::Paged;
+use super::changes::{Striped, Tracked};
 use super::{Ids, Slot, Usage};
 
 #[derive(Default)]
 pub struct Fleets {
     /// Each fleet's place among the usages, by its carrier's slot.
     places: Ids,
-    usages: Paged<Usage>,
+    usages: Tracked<Usage>,
 }
 
 impl Fleets {
@@ -34,7 +34,7 @@ impl Fleets {
 
     pub fn set(&mut self, slot: Slot, usage: Usage) {
         match self.places.find(slot.into()) {
-            Some(place) => self.usages[place] = usage,
+            Some(place) => *self.usages.edit(place) = usage,
             None => {
                 self.places.push(slot.into());
                 self.usages.push(usage);
@@ -63,6 +63,20 @@ impl Fleets {
     /// Follows all of them.
     pub fn renumber(&mut self, lower: impl Fn(Slot) -> Slot) {
         (0..self.count()).for_each(|place| self.put(place, lower(self.at(place).0)));
+    }
+
+    pub fn striped(&self) -> [&dyn Striped; 2] {
+        [&self.places.ids, &self.usages]
+    }
+
+    pub fn striped_mut(&mut self) -> [&mut dyn Striped; 2] {
+        [&mut self.places.ids, &mut self.usages]
+    }
+
+    /// Makes fleets that have been loaded findable, and says whether they all have slots below `slots`.
+    pub fn finish_loading(&mut self, slots: Slot) -> bool {
+        self.places.restore_index(|_| false);
+        self.places.slots() == self.count() && self.iter().all(|(slot, _)| slot < slots)
     }
 
     fn put(&mut self, place: u32, slot: Slot) {

@@ -4,20 +4,18 @@
 //! where each of the two is fetched for all before any is waited for.
 
 use std::hash::BuildHasher;
-use std::io;
 
 use roundhouse_model::Coin;
-use roundhouse_rounds::{Loader, Saver};
 
+use super::changes::Tracked;
 use super::index::Index;
-use super::paged::Paged;
 use super::{BUNCH, SLOTS_MAX, Slot};
 
 pub struct Ids {
     /// Secret even from those who know the cluster's seed, so that nobody can choose ids that crowd one bucket. It only
     /// decides where in the index a slot is listed, which no result or checkpoint depends on.
     secret: Coin,
-    ids: Paged<u64>,
+    pub(super) ids: Tracked<u64>,
     index: Index,
 }
 
@@ -25,7 +23,7 @@ impl Default for Ids {
     #[allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "see `secret`")]
     fn default() -> Self {
         let secret = Coin::new(std::hash::RandomState::new().hash_one(0));
-        Self { secret, ids: Paged::default(), index: Index::default() }
+        Self { secret, ids: Tracked::default(), index: Index::default() }
     }
 }
 
@@ -134,15 +132,7 @@ impl Ids {
         self.secret.toss(id) as u32
     }
 
-    pub(super) fn save(&self, saver: &mut Saver) -> io::Result<()> {
-        self.ids.save(saver)
-    }
-
-    /// Reads what [`Ids::save`] wrote. Nothing can be found until [`Ids::restore_index`].
-    pub(super) fn load(loader: &mut Loader) -> io::Result<Self> {
-        Ok(Self { ids: Paged::load(loader)?, ..Self::default() })
-    }
-
+    /// Makes ids that have been loaded findable.
     pub(super) fn restore_index(&mut self, is_vacant: impl Fn(Slot) -> bool) {
         self.rebuild_index(is_vacant);
     }

@@ -1,7 +1,7 @@
 //! A hash index from vertex ids to slots, in which a search usually reads one cache line.
 //!
 //! It holds no ids, only a slot and eight bits of the hash, and asks its owner for the rest. A library's table would
-//! double while keeping its old copy. This one is thrown away and built again from the ids, a fifth larger.
+//! double while keeping its old copy. This one is thrown away and built again from the ids, an eighth larger.
 //!
 //! Most searches are for ids that a cell has only heard of and does not have, so those must be cheap too. As in
 //! Facebook's F14, a bucket counts the entries that had to pass it by, and a search stops where that count is zero. We
@@ -70,13 +70,13 @@ impl Default for Index {
 }
 
 impl Index {
-    /// An index that `len` slots fill to 70%, which is 6.1 bytes each.
+    /// An index that `len` slots fill to 75%, which is 5.7 bytes each.
     pub fn with_room(len: usize) -> Self {
         Self { buckets: vec![Bucket::default(); Self::buckets_for(len)] }
     }
 
     fn buckets_for(len: usize) -> usize {
-        len * 100 / (70 * BUCKET_LEN) + 1
+        len * 100 / (75 * BUCKET_LEN) + 1
     }
 
     /// Whether it takes more than `len` slots are charged for.

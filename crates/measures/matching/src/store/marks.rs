@@ -4,9 +4,10 @@
 
 use std::io;
 
-use roundhouse_rounds::{Loader, Saver};
+use roundhouse_rounds::{Loader, Saver, ensure};
 
 use super::Slot;
+use super::changes::{Packer, Unpacker};
 
 #[derive(Default)]
 pub struct Marks {
@@ -142,14 +143,41 @@ impl Marks {
         Some(at as Slot * 64 + word.trailing_zeros())
     }
 
+    /// The marks of 64 slots in each.
+    pub(super) fn words(&self) -> &[u64] {
+        &self.words
+    }
+
+    /// Whether the steps from one mark to the next take less than the words.
+    fn is_sparse(&self) -> bool {
+        self.count as usize <= 4 * self.words.len()
+    }
+
     pub fn save(&self, saver: &mut Saver) -> io::Result<()> {
         saver.records(&[self.count, self.cursor])?;
-        if self.count == 0 { Ok(()) } else { saver.records(&self.words) }
+        if !self.is_sparse() {
+            return saver.records(&self.words);
+        }
+        let (mut packer, mut last) = (Packer::new(saver), 0);
+        for slot in self.iter() {
+            packer.number(slot - std::mem::replace(&mut last, slot));
+            packer.end_item()?;
+        }
+        packer.finish()
     }
 
     /// Reads saved marks into these, which must be empty and have been resized as those were.
     pub fn load(&mut self, loader: &mut Loader) -> io::Result<()> {
         (self.count, self.cursor) = (loader.record()?, loader.record()?);
-        if self.count == 0 { Ok(()) } else { loader.fill(&mut self.words) }
+        if !self.is_sparse() {
+            return loader.fill(&mut self.words);
+        }
+        let (mut unpacker, mut slot) = (Unpacker::new(loader), 0u32);
+        for _ in 0..std::mem::take(&mut self.count) {
+            slot = slot.saturating_add(unpacker.number()?);
+            ensure((slot as usize) < 64 * self.words.len(), "a mark has no slot")?;
+            self.set(slot);
+        }
+        Ok(())
     }
 }

@@ -5,6 +5,7 @@
 
 mod adjacency;
 mod apply;
+mod changes;
 mod duals;
 mod fleets;
 mod ids;
@@ -15,20 +16,19 @@ mod paged;
 mod queues;
 mod record;
 mod sampled;
+mod saved;
 mod vertices;
 
-use std::io;
-
 use roundhouse_model::{CellId, Update};
-use roundhouse_rounds::{Loader, Neighbour, Saver, ensure};
+use roundhouse_rounds::Neighbour;
 use serde::{Deserialize, Serialize};
 
 pub use adjacency::{Adjacency, Link};
 pub use apply::COUNTED_CAPACITY;
+use changes::Tracked;
 pub use ids::Ids;
 pub use marks::Marks;
 pub use method::Method;
-use paged::Paged;
 pub use queues::Queues;
 pub(crate) use queues::queues;
 
@@ -100,7 +100,7 @@ pub struct Store<W, M: Method = Sampled> {
     /// If edges weigh this less their costs. The digest then has the costs.
     pub unmatched_cost: Option<u32>,
     pub method: M,
-    pub mates: Paged<Mate>,
+    pub mates: Tracked<Mate>,
 }
 
 impl<W: Weight, M: Method> Store<W, M> {
@@ -113,7 +113,7 @@ impl<W: Weight, M: Method> Store<W, M> {
             sums: Sums::default(),
             unmatched_cost: None,
             method: M::default(),
-            mates: Paged::default(),
+            mates: Tracked::default(),
         }
     }
 
@@ -374,19 +374,5 @@ impl<W: Weight, M: Method> Store<W, M> {
         let carriers = &self.sides[Side::Right];
         let at_home = carriers.fleets().iter().filter(|&(slot, _)| carriers.record(slot).is(Flag::Home));
         at_home.map(|(slot, usage)| Update::capacity(carriers.ids.id(slot), usage.capacity))
-    }
-
-    /// Writes the store between two jobs.
-    pub fn save(&self, saver: &mut Saver) -> io::Result<()> {
-        saver.record(self.sums)?;
-        self.mates.save(saver)?;
-        self.sides.iter().try_for_each(|side| side.save(saver))
-    }
-
-    /// Reads what [`Store::save`] wrote into this store, which must be new.
-    pub fn load(&mut self, loader: &mut Loader) -> io::Result<()> {
-        (self.sums, self.mates) = (loader.record()?, Paged::load(loader)?);
-        self.sides.iter_mut().try_for_each(|side| side.load(loader))?;
-        ensure(self.mates.len() == self.sides[Side::Left].ids.slots(), "its sizes differ")
     }
 }

@@ -1,10 +1,8 @@
 //! An array that grows a page at a time, so that it never needs room for two copies of itself.
 
-use std::io;
 use std::ops::{Index, IndexMut};
 
 use prefetch_index::prefetch_index;
-use roundhouse_rounds::{Loader, Saver};
 
 use crate::word::Word;
 
@@ -17,6 +15,10 @@ pub struct Paged<T> {
 }
 
 impl<T: Word + Default> Paged<T> {
+    pub fn zeroed(len: u32) -> Self {
+        Self { pages: page_lens(len).map(|_| Box::new([T::default(); PAGE_LEN])).collect(), len }
+    }
+
     pub fn len(&self) -> u32 {
         self.len
     }
@@ -59,21 +61,6 @@ impl<T: Word + Default> Paged<T> {
             }
         }
         self.truncate(kept);
-    }
-
-    pub fn save(&self, saver: &mut Saver) -> io::Result<()> {
-        saver.record(self.len)?;
-        self.pages.iter().zip(page_lens(self.len)).try_for_each(|(page, len)| saver.records(&page[..len]))
-    }
-
-    pub fn load(loader: &mut Loader) -> io::Result<Self> {
-        let (len, mut pages) = (loader.record::<u32>()?, Vec::new());
-        for page_len in page_lens(len) {
-            let mut page = Box::new([T::default(); PAGE_LEN]);
-            loader.fill(&mut page[..page_len])?;
-            pages.push(page);
-        }
-        Ok(Self { pages, len })
     }
 }
 

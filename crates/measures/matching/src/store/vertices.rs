@@ -6,11 +6,11 @@ use roundhouse_model::Coin;
 use roundhouse_rounds::{Loader, Saver, ensure};
 use smallvec::SmallVec;
 
+use super::changes::{Edit, Striped, Tracked};
 use super::fleets::Fleets;
 use super::marks::{Gaps, Marks};
-use super::paged::Paged;
 use super::queues::Queues;
-use super::{Adjacency, BUNCH, Flag, GROUPS, Ids, Link, Method, Record, SLOTS_MAX, Sampled, Slot, Usage};
+use super::{Adjacency, BUNCH, Flag, GROUPS, Ids, Link, Method, Record, Sampled, Slot, Usage};
 use crate::weight::Weight;
 
 /// The marks grow by this many slots at a time.
@@ -21,7 +21,7 @@ pub struct Vertices<W, M: Method = Sampled> {
     pub adjacency: Adjacency<W>,
     pub queues: M::Queues,
     coin: Coin,
-    records: Paged<Record<W>>,
+    records: Tracked<Record<W>>,
     fleets: Fleets,
     vacant: Marks,
     account: M::Account,
@@ -68,24 +68,24 @@ impl<W: Weight, M: Method> Vertices<W, M> {
     #[inline]
     pub fn edit(&mut self, slot: Slot, change: impl FnOnce(&mut Record<W>)) {
         self.count(slot, -1);
-        change(&mut self.records[slot]);
+        change(&mut self.records.edit(slot));
         self.count(slot, 1);
     }
 
     /// A record, for a change that no sum depends on.
     #[inline]
-    pub fn uncounted(&mut self, slot: Slot) -> &mut Record<W> {
-        &mut self.records[slot]
+    pub fn uncounted(&mut self, slot: Slot) -> Edit<'_, Record<W>> {
+        self.records.edit(slot)
     }
 
     #[inline]
     pub fn set_group(&mut self, slot: Slot, group: u8) {
-        self.records[slot].set_group(group);
+        self.records.edit(slot).set_group(group);
     }
 
     #[inline]
     pub fn set_pair_cost(&mut self, slot: Slot, cost: u8) {
-        self.records[slot].pair_cost = cost;
+        self.records.edit(slot).pair_cost = cost;
     }
 
     /// The group that a vertex is in unless it has been invited to another.
@@ -108,7 +108,7 @@ impl<W: Weight, M: Method> Vertices<W, M> {
     #[inline]
     pub fn set_usage(&mut self, slot: Slot, usage: Usage) {
         self.count(slot, -1);
-        let record = &mut self.records[slot];
+        let mut record = self.records.edit(slot);
         record.set(Flag::Full, usage.spare() <= 0);
         record.set(Flag::Booked, usage.room() == 0);
         if record.is(Flag::Fleet) {
@@ -116,6 +116,7 @@ impl<W: Weight, M: Method> Vertices<W, M> {
         } else {
             record.weight = W::new(usage.weight as u32);
         }
+        drop(record);
         self.count(slot, 1);
     }
 
@@ -266,29 +267,35 @@ impl<W: Weight, M: Method> Vertices<W, M> {
         self.queues.all_mut().chain([&mut self.vacant]).for_each(|marks| marks.resize(slots));
     }
 
-    pub(super) fn save(&self, saver: &mut Saver) -> io::Result<()> {
-        self.ids.save(saver)?;
-        self.records.save(saver)?;
-        self.adjacency.save(saver)?;
-        self.queues.all().chain([&self.vacant]).try_for_each(|marks| marks.save(saver))?;
-        saver.small(&(&self.account, self.fleets_of_one, self.fleets.count()))?;
-        self.fleets.iter().try_for_each(|(slot, usage)| saver.record(slot).and_then(|()| saver.record(usage)))
+    pub(super) fn striped(&self) -> [&dyn Striped; 5] {
+        let [places, usages] = self.fleets.striped();
+        [&self.ids.ids, &self.records, &self.adjacency, places, usages]
     }
 
-    /// Reads what [`Vertices::save`] wrote into these, which must be new.
-    pub(super) fn load(&mut self, loader: &mut Loader) -> io::Result<()> {
-        (self.ids, self.records, self.adjacency) = (Ids::load(loader)?, Paged::load(loader)?, Adjacency::load(loader)?);
-        let slots = self.ids.slots();
-        ensure(slots <= SLOTS_MAX && [self.records.len(), self.adjacency.slots()] == [slots; 2], "its sizes differ")?;
+    pub(super) fn striped_mut(&mut self) -> [&mut dyn Striped; 5] {
+        let [places, usages] = self.fleets.striped_mut();
+        [&mut self.ids.ids, &mut self.records, &mut self.adjacency, places, usages]
+    }
+
+    pub(super) fn save_head(&self, saver: &mut Saver) -> io::Result<()> {
+        self.queues.all().chain([&self.vacant]).try_for_each(|marks| marks.save(saver))?;
+        saver.small(&(&self.account, self.fleets_of_one))
+    }
+
+    /// Reads what [`Vertices::save_head`] wrote into these, which must have their slots and nothing else.
+    pub(super) fn load_head(&mut self, loader: &mut Loader) -> io::Result<()> {
+        ensure([self.records.len(), self.adjacency.slots()] == [self.ids.slots(); 2], "its sizes differ")?;
         self.fit_marks();
         self.queues.all_mut().chain([&mut self.vacant]).try_for_each(|marks| marks.load(loader))?;
+        (self.account, self.fleets_of_one) = loader.small()?;
+        Ok(())
+    }
+
+    /// Makes what is not saved, once all increments of a cell with `edge_count` edges have been read.
+    pub(super) fn finish_loading(&mut self, edge_count: u64) -> io::Result<()> {
+        ensure(self.adjacency.link_count() == edge_count, "its increments do not have its edges")?;
         self.ids.restore_index(|slot| self.vacant.has(slot));
-        let fleet_count: u32;
-        (self.account, self.fleets_of_one, fleet_count) = loader.small()?;
-        for _ in 0..fleet_count {
-            self.fleets.set(loader.record()?, loader.record()?);
-        }
-        ensure(self.fleets.iter().all(|(slot, _)| slot < slots), "a fleet has no record")?;
+        ensure(self.fleets.finish_loading(self.ids.slots()), "a fleet has no record")?;
         let at_home = self.fleets.iter().filter(|&(slot, _)| self.records[slot].is(Flag::Home));
         self.excess = at_home.map(|(_, usage)| (-usage.spare()).max(0) as u64).sum();
         Ok(())

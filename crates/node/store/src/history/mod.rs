@@ -82,9 +82,19 @@ impl History {
         self.results.clone()
     }
 
-    /// The history whose results [`Results::save`] wrote after the job `through`.
-    pub(crate) fn load(disk: Arc<dyn Disk>, through: Batch, saved: &mut dyn Read) -> io::Result<Self> {
-        Ok(Self { results: Results::load(&*disk, through, saved)?, ..Self::new(disk) })
+    /// The history whose results [`Results::save`] wrote: whole, and then their changes up to the job `through`.
+    pub(crate) fn load(
+        disk: Arc<dyn Disk>,
+        through: Batch,
+        saved: impl Iterator<Item = impl Read>,
+    ) -> io::Result<Self> {
+        let mut history = Self::empty_at(disk, through);
+        for mut saved in saved {
+            let run;
+            (history.results.horizon, run) = Results::load(&*history.disk, &mut saved)?;
+            history.add_run(run)?;
+        }
+        Ok(history)
     }
 
     /// The batch of the job's changes. A job that runs a batch again must not change what readers have seen of it.

@@ -11,6 +11,7 @@ use roundhouse_rounds::{Change, Key};
 use super::block::{self, Packer, Unpacker};
 use super::merge::{Merge, condense};
 use super::run::Run;
+use super::version::Version;
 use crate::damaged;
 
 /// A page ends at the next key after this many versions, so that one read never holds up the node for long.
@@ -66,21 +67,30 @@ impl Results {
         self.runs.iter().map(|run| run.len_bytes()).sum()
     }
 
-    /// Writes the horizon, and then blocks with their lengths up to an empty one.
+    /// Whether any change is dated after its last job.
+    pub(crate) fn has_changes_ahead(&self) -> bool {
+        self.runs.iter().any(|run| run.newest > self.through)
+    }
+
+    /// Writes the horizon, and then blocks with their lengths up to an empty one. They have all of it, or the changes `since` a
+    /// batch that it remembers.
     ///
     /// The bytes do not depend on how the versions happen to be split into runs.
-    pub(crate) fn save(&self, out: &mut dyn Write) -> io::Result<()> {
+    pub(crate) fn save(&self, since: Option<Batch>, out: &mut dyn Write) -> io::Result<()> {
         out.write_all(&self.horizon.0.to_le_bytes())?;
         let mut packer = Packer::new(|bytes, _| {
             out.write_all(&(bytes.len() as u16).to_le_bytes())?;
             out.write_all(bytes)
         });
-        condense(&self.runs, self.horizon, true, |version| packer.push(version))?;
+        let first_run = self.runs.iter().take_while(|run| Some(run.newest) <= since).count();
+        let keep = |version: &Version| if Some(version.batch) > since { packer.push(version) } else { Ok(()) };
+        condense(&self.runs[first_run..], self.horizon, since.is_none(), keep)?;
         packer.flush()?;
         out.write_all(&0u16.to_le_bytes())
     }
 
-    pub(super) fn load(disk: &dyn Disk, through: Batch, saved: &mut dyn Read) -> io::Result<Self> {
+    /// The horizon and the versions that [`Results::save`] wrote.
+    pub(super) fn load(disk: &dyn Disk, saved: &mut dyn Read) -> io::Result<(Batch, Run)> {
         let (mut horizon, mut len, mut unpacker) = ([0; 8], [0; 2], Unpacker::default());
         saved.read_exact(&mut horizon)?;
         let run = Run::write(disk, |push| {
@@ -96,7 +106,7 @@ impl Results {
                 }
             }
         })?;
-        Ok(Self { runs: vec![Arc::new(run)], horizon: Batch(u64::from_le_bytes(horizon)), through })
+        Ok((Batch(u64::from_le_bytes(horizon)), run))
     }
 
     /// The changes of the `wanted` keys from `start` on, and the key at which it stopped early, if it did.

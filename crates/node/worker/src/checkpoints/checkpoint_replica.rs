@@ -27,24 +27,28 @@ pub(crate) async fn keep(shared: &Arc<Shared>) {
         sleep(RETRY_PAUSE).await;
         let Some(placement) = placements.borrow_and_update().clone() else { continue };
         note_layouts(shared, &placement, &mut noted).await;
-        let needless = files.held().into_iter().chain(files.unproved()).filter(|&which| is_needless(&placement, which));
+        let wanted = wanted(&placement, shared.host.id());
+        // With an older one, only the changes since have to be fetched.
+        let lacking = wanted.iter().filter(|&&which| !files.is_held(which));
+        let bases = Vec::from_iter(lacking.filter_map(|&it| Some(Holding { batch: files.held_before(it)?, ..it })));
+        let needless = files.held().into_iter().chain(files.unproved());
+        let needless = needless.filter(|&which| is_needless(&placement, which) && !bases.contains(&which));
         let (leased, free): (Vec<_>, Vec<_>) = needless.partition(|&which| files.leases.cover(which, Instant::now()));
         for which in free {
             let files = files.clone();
             shared.host.blocking(move || files.discard(which)).await;
         }
-        let wanted = wanted(&placement, shared.host.id());
         for &which in wanted.iter().filter(|&&which| !files.has(which)) {
             if Some(which.batch) == stable(&placement, which.measure) {
                 fetch_stable(shared, which).await;
-            } else {
+            } else if !files.is_making_earlier(which) {
                 seek_pending(shared, which).await;
             }
         }
         if wanted.iter().all(|&which| files.is_held(which)) {
             let _ = timeout(REST_PAUSE, placements.changed()).await;
             // Either of those ends the cluster's rest: a file that is dropped shows in the heartbeat. A lease's end does not.
-            if leased.is_empty() {
+            if leased.is_empty() && bases.is_empty() {
                 shared.stirring().await;
             }
         }
@@ -80,7 +84,11 @@ async fn seek_pending(shared: &Arc<Shared>, which: Holding) {
         return;
     }
     // This copy lost the file, or had gone past before it was ordered. If no other has it, a replay must make it.
-    if let Some(copy) = copy.filter(|copy| copy.reached() >= which.batch) {
+    // That needs the stable checkpoint. While no node has it whole, the copy's memory is all that is left.
+    let can_replay = shared.with_placement(which.measure, |part| {
+        !part.has_checkpoint() || shared.checkpoint_files.has(Holding { batch: part.stable.batch, ..which })
+    });
+    if let Some(copy) = copy.filter(|copy| can_replay && copy.reached() >= which.batch) {
         copy.ask_for_restart("only a replay can make a checkpoint that was ordered late, to free room, or was lost");
     }
 }

@@ -12,7 +12,7 @@ use super::{RETRY_PAUSE, WriteLock};
 use crate::shared::Shared;
 
 /// All cells checkpoint together, and may share a machine's cores and disk. So they take turns to begin, at about this
-/// much of the grid in a millisecond. Slower is not gentler: outboxes grow until the last has synced.
+/// much of a machine's cells in a millisecond. Slower is not gentler: outboxes grow until the last has synced.
 const SYNC_BYTES_PER_MS: u64 = 100_000;
 const SYNC_SPREAD_MS_MAX: u64 = 6_000;
 const POSITIONS_TIMEOUT: Duration = Duration::from_secs(2);
@@ -29,7 +29,8 @@ pub(crate) async fn finish_in_turn(
     known: Option<Provenance>,
 ) {
     let cell_count = shared.with_placement(write_lock.which.measure, |placement| placement.replica_nodes.len() as u64);
-    let spread_ms = (draft.expected_bytes() * cell_count / SYNC_BYTES_PER_MS).min(SYNC_SPREAD_MS_MAX);
+    let sharing_count = cell_count.min(shared.neighbour_count as u64);
+    let spread_ms = (draft.expected_bytes() * sharing_count / SYNC_BYTES_PER_MS).min(SYNC_SPREAD_MS_MAX);
     // Multiples of the golden ratio fall more evenly than random turns do.
     let turn = shared.host.id().0.wrapping_mul(0x9e37_79b9);
     sleep(Duration::from_millis((spread_ms * u64::from(turn)) >> u32::BITS)).await;
@@ -67,12 +68,16 @@ async fn ask_for_positions(shared: &Shared, which: Holding) -> Option<Provenance
 /// behind all of it.
 pub(crate) async fn commit_gently(shared: Arc<Shared>, write_lock: WriteLock, file: Arc<dyn File>) {
     let commit = async {
+        // It may build on one that the others made stable while this node was still syncing it.
+        while shared.checkpoint_files.is_making_earlier(write_lock.which) {
+            sleep(RETRY_PAUSE / 10).await;
+        }
         loop {
             let file = file.clone();
             let Some(pause) = shared.degradation.sync(&shared.host, move || file.write_back()).await? else { break };
             sleep(pause).await;
         }
-        shared.degradation.sync(&shared.host, move || write_lock.commit(&*file)).await
+        shared.degradation.sync(&shared.host, move || write_lock.commit(&file)).await
     };
     if let Err(error) = commit.await {
         shared.degradation.note_disk_error("syncing a checkpoint", &error);

@@ -8,8 +8,9 @@ use futures::stream::{self, StreamExt};
 use roundhouse_environment::File;
 use roundhouse_model::NodeId;
 use roundhouse_protocol::{FetchPiece, Holders, Holding, Piece, Recheck};
-use roundhouse_store::checkpoint;
+use roundhouse_store::chain::Chain;
 use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep_until};
 
 use super::WriteLock;
 use super::commit::commit_gently;
@@ -19,6 +20,10 @@ use crate::shared::Shared;
 const PIECES_IN_FLIGHT: usize = 8;
 const PIECE_TIMEOUT: Duration = Duration::from_secs(2);
 const PIECE_ATTEMPTS: usize = 3;
+/// A node that only keeps a checkpoint takes a piece this often, which is 60 MB a second, so that jobs get their share of both
+/// nodes' cores and links. A large file comes faster, to be there within [`SPREAD_MAX`].
+const PIECE_PAUSE: Duration = Duration::from_millis(2);
+const SPREAD_MAX: Duration = Duration::from_secs(3);
 const HOLDERS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What bounds the pieces on their way to a node. One that has lost its disk wants those of all its cells at once.
@@ -42,7 +47,7 @@ type Fetched = (WriteLock, Arc<dyn File>);
 ///
 /// Its checkpoint replicas may all have changed, so the leader is asked who else has it. Returns whether it is now on this disk, or
 /// on its way there.
-pub(super) async fn fetch_stable(shared: &Shared, which: Holding) -> bool {
+pub(super) async fn fetch_stable(shared: &Arc<Shared>, which: Holding) -> bool {
     let checkpoint_replicas = checkpoint_replicas(shared, which);
     let mut fetched = from_any(shared, which, &checkpoint_replicas).await;
     if fetched.is_none() {
@@ -50,10 +55,14 @@ pub(super) async fn fetch_stable(shared: &Shared, which: Holding) -> bool {
         holders.retain(|node| !checkpoint_replicas.contains(node));
         fetched = from_any(shared, which, &holders).await;
     }
-    if let Some((write_lock, file)) = fetched
-        && let Err(error) = shared.degradation.sync(&shared.host, move || write_lock.commit(&*file)).await
-    {
-        shared.degradation.note_disk_error("syncing a checkpoint", &error);
+    if let Some((write_lock, file)) = fetched {
+        write_lock.lend(&file);
+        let shared = shared.clone();
+        tokio::spawn(async move {
+            if let Err(error) = shared.degradation.sync(&shared.host, move || write_lock.commit(&file)).await {
+                shared.degradation.note_disk_error("syncing a checkpoint", &error);
+            }
+        });
     }
     shared.checkpoint_files.has(which)
 }
@@ -78,9 +87,10 @@ fn checkpoint_replicas(shared: &Shared, which: Holding) -> Vec<NodeId> {
 /// They are all asked at once. A cell is most often waiting just because some of them are dead, and nobody knows which.
 async fn from_any(shared: &Shared, which: Holding, sources: &[NodeId]) -> Option<Fetched> {
     let _turn = shared.fetch_turns.fetches.acquire().await;
+    let call = FetchPiece { checkpoint: which, offset: 0, known: shared.checkpoint_files.held_before(which) };
     let others = sources.iter().copied().filter(|&node| node != shared.host.id());
     let mut offers = stream::iter(others.collect::<Vec<_>>())
-        .map(|source| async move { (source, piece(shared, source, which, 0, 1).await) })
+        .map(|source| async move { (source, piece(shared, source, call, 1).await) })
         .buffer_unordered(PIECES_IN_FLIGHT);
     while let Some((source, first)) = offers.next().await {
         let Some(first) = first else { continue };
@@ -89,7 +99,7 @@ async fn from_any(shared: &Shared, which: Holding, sources: &[NodeId]) -> Option
         // Only now. A write lock held while a dead source times out would keep a replay that passes by from writing the file
         // itself. If nobody else has it, that replay is then started again, and may meet the same write lock each time.
         let write_lock = shared.checkpoint_files.write_lock(which)?;
-        let downloaded = download(shared, &write_lock, source, first).await;
+        let downloaded = download(shared, &write_lock, source, call, first).await;
         let noted = downloaded.inspect_err(|error| shared.degradation.note_disk_error("copying a checkpoint", error));
         if let Some(file) = noted.ok()? {
             return Some((write_lock, file));
@@ -103,17 +113,26 @@ async fn download(
     shared: &Shared,
     write_lock: &WriteLock,
     source: NodeId,
+    call: FetchPiece,
     first: Piece,
 ) -> io::Result<Option<Arc<dyn File>>> {
     let (which, file) = (write_lock.which, write_lock.create()?);
+    let (mut due, pause) = (
+        Instant::now(),
+        PIECE_PAUSE.min(SPREAD_MAX / (first.file_bytes / Piece::BYTES_MAX + 1).min(u32::MAX.into()) as u32),
+    );
     let offsets = (Piece::BYTES_MAX..first.file_bytes).step_by(Piece::BYTES_MAX as usize);
-    let rest = stream::iter(offsets).map(|offset| piece(shared, source, which, offset, PIECE_ATTEMPTS));
+    let rest = stream::iter(offsets).map(|offset| piece(shared, source, FetchPiece { offset, ..call }, PIECE_ATTEMPTS));
     let mut pieces = stream::iter([Some(first)]).chain(rest.buffered(PIECES_IN_FLIGHT));
     while let Some(piece) = pieces.next().await {
+        if shared.cell_handle(which.measure, which.cell).is_none() {
+            due = Instant::now().max(due + pause);
+            sleep_until(due).await;
+        }
         let (Some(piece), file) = (piece, file.clone()) else { return Ok(None) };
         shared.host.blocking(move || file.append(&piece.bytes)).await?;
     }
-    let verified = shared.host.blocking(move || checkpoint::verify(&file, which).map(|()| file)).await;
+    let verified = shared.host.blocking(move || Chain::begin(&file, which)?.verify().map(|()| file)).await;
     if let Err(error) = &verified {
         tracing::warn!(%error, %source, "fetched a damaged checkpoint");
         // Until its own scrub, the source would count as a replica, and send the same bytes again and again.
@@ -123,9 +142,9 @@ async fn download(
     Ok(verified.ok())
 }
 
-async fn piece(shared: &Shared, source: NodeId, checkpoint: Holding, offset: u64, attempts: usize) -> Option<Piece> {
+async fn piece(shared: &Shared, source: NodeId, call: FetchPiece, attempts: usize) -> Option<Piece> {
     for _ in 0..attempts {
-        if let Ok(piece) = shared.call(source, &FetchPiece { checkpoint, offset }, PIECE_TIMEOUT).await {
+        if let Ok(piece) = shared.call(source, &call, PIECE_TIMEOUT).await {
             shared.hold().await;
             return piece;
         }
@@ -174,6 +193,7 @@ mod tests {
                 kinds,
                 round_delay: Duration::ZERO,
                 mail_bytes: 0,
+                neighbour_count: 1,
             });
             shared.checkpoint_files.find_existing(1).unwrap();
             let which = |number| Holding { measure: LayoutId(number), cell: CellId(0), batch: Batch(1) };

@@ -1,8 +1,9 @@
-//! Old checkpoints that stay on this node because a backup is still copying them.
+//! Old checkpoints that stay on this node because a backup or another node is still copying them.
 //!
-//! A busy cluster replaces its checkpoints twice a minute, and a large graph takes longer than that to copy.
+//! A busy cluster replaces its checkpoints every few seconds, and a large cell takes longer than that to copy.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use roundhouse_model::{Batch, LayoutId};
@@ -12,9 +13,14 @@ use tokio::time::Instant;
 /// Each may keep one more copy of this node's checkpoints on its disk. At the cap, a further backup races the next
 /// checkpoint, until it gets a lease that has ended.
 const LEASES_MAX: usize = 8;
+/// A checkpoint stays for this long after a piece of it has been asked for.
+const FETCH_TERM: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
-pub(crate) struct Leases(Mutex<BTreeMap<u64, Granted>>);
+pub(crate) struct Leases {
+    granted: Mutex<BTreeMap<u64, Granted>>,
+    fetched: Mutex<BTreeMap<Holding, Instant>>,
+}
 
 struct Granted {
     checkpoints: Vec<(LayoutId, Batch)>,
@@ -23,15 +29,22 @@ struct Granted {
 
 impl Leases {
     pub(crate) fn grant(&self, Lease { lessee, checkpoints }: Lease, now: Instant) {
-        let mut leases = self.0.lock();
+        let mut leases = self.granted.lock();
         leases.retain(|&other, lease| other != lessee && now < lease.until);
         if !checkpoints.is_empty() && leases.len() < LEASES_MAX {
             leases.insert(lessee, Granted { checkpoints, until: now + Lease::TERM });
         }
     }
 
-    pub(super) fn cover(&self, Holding { measure, batch, .. }: Holding, now: Instant) -> bool {
-        self.0.lock().values().any(|lease| now < lease.until && lease.checkpoints.contains(&(measure, batch)))
+    pub(crate) fn note_fetch(&self, which: Holding, now: Instant) {
+        let mut fetched = self.fetched.lock();
+        fetched.retain(|_, &mut until| now < until);
+        fetched.insert(which, now + FETCH_TERM);
+    }
+
+    pub(super) fn cover(&self, which: Holding, now: Instant) -> bool {
+        let covers = |lease: &Granted| now < lease.until && lease.checkpoints.contains(&(which.measure, which.batch));
+        self.granted.lock().values().any(covers) || self.fetched.lock().get(&which).is_some_and(|&until| now < until)
     }
 }
 

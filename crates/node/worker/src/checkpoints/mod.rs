@@ -16,7 +16,7 @@ use std::time::Duration;
 use roundhouse_environment::{File, Host};
 use roundhouse_protocol::{Holding, Inventory, ListCheckpoints};
 use roundhouse_store::inventory;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::shared::Shared;
 pub(crate) use checkpoint_replica::keep;
@@ -31,6 +31,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const LOOK_PAUSE: Duration = Duration::from_secs(5);
 /// After this many, each is read back whole, so that rot is found while the other copies are sound.
 const LOOKS_PER_SCRUB: usize = 12;
+/// The pause after each file is this many times as long as its reading, as jobs may need the same core.
+const SCRUB_PAUSE_FACTOR: u32 = 8;
 
 /// Tells a leader what is here. It asks after a forced recovery, before there is any placement.
 ///
@@ -98,7 +100,7 @@ async fn prove(shared: &Shared) {
 /// A stable checkpoint, from this disk or else from another, however long that takes.
 pub(crate) async fn obtain(shared: &Arc<Shared>, which: Holding) -> Arc<dyn File> {
     loop {
-        if let Ok(file) = shared.checkpoint_files.open(which) {
+        if let Some(file) = shared.checkpoint_files.borrow(which) {
             return file;
         }
         recheck(shared, which).await;
@@ -116,10 +118,10 @@ pub(crate) async fn recheck(shared: &Shared, which: Holding) {
     shared.host.blocking(move || checkpoint_files.recheck(which)).await;
 }
 
-/// Looks for lost checkpoints, and reads back those that outlast a minute. On a busy cluster none does.
+/// Looks for lost checkpoints, and reads back the files that outlast a minute.
 pub(crate) async fn scrub(shared: &Shared) {
     loop {
-        let held = shared.checkpoint_files.held();
+        let old = shared.checkpoint_files.files_in_use();
         for _ in 0..LOOKS_PER_SCRUB {
             sleep(LOOK_PAUSE).await;
             let checkpoint_files = shared.checkpoint_files.clone();
@@ -128,8 +130,10 @@ pub(crate) async fn scrub(shared: &Shared) {
             }
             prove(shared).await;
         }
-        for which in held {
-            recheck(shared, which).await;
+        for &file in old.intersection(&shared.checkpoint_files.files_in_use()) {
+            let (checkpoint_files, began) = (shared.checkpoint_files.clone(), Instant::now());
+            shared.host.blocking(move || checkpoint_files.scrub(file)).await;
+            sleep((SCRUB_PAUSE_FACTOR * began.elapsed()).min(RETRY_PAUSE)).await;
         }
     }
 }

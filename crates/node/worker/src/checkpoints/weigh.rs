@@ -40,7 +40,7 @@ pub(crate) fn serve_weights(shared: &Arc<Shared>) {
 
 fn weigh(shared: &Shared, call: &WeighCheckpoint) -> io::Result<Bytes> {
     let measure = call.graph.measure(&shared.kinds).ok_or(io::ErrorKind::Unsupported)?;
-    let file = shared.host.disk().open(&inventory::file_name(call.history, call.which))?;
+    let file = inventory::open(&**shared.host.disk(), call.history, call.which)?;
     let weigh = || match SavedCell::verified(&file, call.which)? {
         saved if saved.len_bytes() > call.quota_bytes => Err(io::ErrorKind::OutOfMemory.into()),
         // Its conversion will be one job that imports it all.

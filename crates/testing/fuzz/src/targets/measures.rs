@@ -103,13 +103,19 @@ pub(super) fn checkpoints(id: LayoutId) -> Target {
     (0..3).for_each(|id| history.record(Change { key: Key { id, ..key }, old: None, new: Some(id) }));
     history.commit().expect("the disk works");
     let sample = |job: &Job| {
-        let draft = checkpoint::Draft::begin(file_with(&*disk, &[]), which, &*job.load(&*measure), &history);
+        let draft = checkpoint::Draft::begin(
+            file_with(&*disk, &[]),
+            which,
+            &mut *job.load(&*measure),
+            &history,
+            Default::default(),
+        );
         let file = draft.and_then(|draft| draft.finish(&Default::default())).expect("the disk works");
         contents(&*file).split_last_chunk::<4>().expect("it has a checksum").0.to_vec()
     };
     Target::new(Vec::from_iter(jobs.iter().map(sample)), move |input| {
         let file = file_with(&*disk, &[input, &crc32fast::hash(input).to_le_bytes()].concat());
-        let Ok((_, history)) = checkpoint::read(&file, which, &*measure, disk.clone()) else { return false };
+        let Ok((_, history, _)) = checkpoint::read(&file, which, &*measure, disk.clone()) else { return false };
         let results = history.results();
         results.remembers(which.batch) && results.scan(Batch(0), which.batch, key, usize::MAX).is_ok()
     })

@@ -7,6 +7,7 @@ use roundhouse_plan::Cluster;
 use roundhouse_sim::Simulation;
 
 use super::Disks;
+use crate::disks::increments;
 
 /// Adds an edge for each of `ids`, and leaves time for a checkpoint.
 fn load(sim: &mut Simulation, ids: std::ops::Range<u64>) {
@@ -107,4 +108,14 @@ fn a_log_of_which_only_the_cut_is_left_still_lists_the_graphs_without_checkpoint
     let salvaged = Disks::of(&mut filled(1).machines).without(&[0, 1, 2], is_gone).salvage();
     assert_eq!(["compat", "routes"].map(|name| salvaged.graphs[name].edges), [1000, 0]);
     assert!(salvaged.losses[0].starts_with("the logs of nodes [0, 1, 2] are missing or damaged"), "{salvaged:?}");
+}
+
+#[test]
+fn a_salvage_reads_a_chain_of_increments_from_the_disk_that_has_all_of_it() {
+    let mut sim = increments::start();
+    increments::trickle(&mut sim, 0..20);
+    let disks = Disks::of(&mut sim.machines).without(&[0, 1], |name| name.contains(".earlier"));
+    assert_eq!(disks.outcome(), (30_000, 0, String::new()));
+    let salvaged = disks.without(&[2], |name| name.contains(".earlier")).salvage();
+    assert_eq!(salvaged.losses, ["compat has no whole checkpoint, and is left out"]);
 }

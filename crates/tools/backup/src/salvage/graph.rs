@@ -105,7 +105,7 @@ impl Salvage {
     /// The files of all cells of `base`, which have `batch` in their names.
     fn files(&self, base: &Base, batch: Batch) -> Result<Vec<Copied>> {
         let files = base.graph.layout.setup.grid.cells().map(|cell| Holding { measure: base.layout, cell, batch });
-        files.map(|which| Ok((which, self.holders[&which].open(&inventory::file_name(self.history, which))?))).collect()
+        files.map(|which| Ok((which, inventory::open(&*self.holders[&which], self.history, which)?))).collect()
     }
 }
 

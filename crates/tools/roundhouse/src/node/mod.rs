@@ -139,8 +139,7 @@ impl Run {
             async || Folder::open_or_inherit(&path, identity, Identity { cluster: plan.first_fingerprint(), node: id });
         let folder = insist(open, |error| matches!(error, FolderError::Locked)).await;
         let folder = folder.with_context(|| format!("cannot use {}", path.display()))?;
-        let neighbours = plan.cluster().present().filter(|node| node.shares_computer_with(config));
-        let folder = folder.shared_by(neighbours.count() as u32);
+        let folder = folder.shared_by(plan.cluster().neighbour_count(config) as u32);
         tracing::info!(address = port.address(), ?roles, "starting {identity}");
 
         let identity = config::identity_on_the_network(&plan, id);

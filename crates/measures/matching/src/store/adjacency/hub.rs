@@ -4,16 +4,14 @@
 //! slabs, like lists. As blocks of the allocator's they would leave holes of under a page whenever they grew or went,
 //! which stay resident and which nothing else fits.
 
-use std::{io, slice};
-
-use roundhouse_rounds::{Loader, Saver, ensure};
+use std::slice;
 
 use super::Link;
 use super::slab::Slab;
 use crate::store::Slot;
 use crate::weight::Weight;
 
-const LEAF_LEN_MAX: usize = 400;
+pub(super) const LEAF_LEN_MAX: usize = 400;
 /// The shortest leaf, unless it is the only one.
 const LEAF_LEN_MIN: usize = 160;
 /// How many links the leaves of each slab have room for. Each is an eighth more than the last, which leaves the rest of
@@ -180,34 +178,23 @@ impl<W: Weight> Hubs<W> {
         }
     }
 
-    /// Where a leaf lies in its slab is not saved: nothing that a cell computes depends on it.
-    pub fn save(&self, saver: &mut Saver) -> io::Result<()> {
-        saver.record(self.hubs.len() as u32)?;
-        for hub in &self.hubs {
-            saver.records(&[hub.slot, hub.leaves.len() as u32])?;
-            for &leaf in &hub.leaves {
-                saver.records(&[leaf.floor, u32::from(leaf.len)])?;
-                saver.records(self.links(leaf))?;
-            }
-        }
-        Ok(())
+    pub fn floors(&self, hub: usize) -> impl Iterator<Item = Slot> {
+        self.hubs[hub].leaves.iter().map(|leaf| leaf.floor)
     }
 
-    pub fn load(loader: &mut Loader) -> io::Result<Self> {
-        let (mut loaded, mut links) = (Self::default(), [Link::default(); LEAF_LEN_MAX]);
-        for number in 0..loader.record::<u32>()? as usize {
-            let mut hub = Hub { slot: loader.record()?, len: 0, leaves: Vec::new() };
-            for _ in 0..loader.record::<u32>()? {
-                let (floor, len) = (loader.record()?, loader.record::<u32>()?);
-                ensure((1..=LEAF_LEN_MAX).contains(&(len as usize)), "a leaf is empty or too long")?;
-                loader.fill(&mut links[..len as usize])?;
-                hub.leaves.reserve_exact(1);
-                hub.leaves.push(loaded.put(number, floor, &links[..len as usize]));
-                hub.len = hub.len.saturating_add(len);
-            }
-            loaded.hubs.push(hub);
-        }
-        Ok(loaded)
+    /// Adds a hub that is being loaded, and returns its number.
+    pub fn add_bare_hub(&mut self, slot: Slot) -> u32 {
+        self.hubs.push(Hub { slot, len: 0, leaves: Vec::new() });
+        self.hubs.len() as u32 - 1
+    }
+
+    /// Gives such a hub its next leaf.
+    pub fn append_leaf(&mut self, hub: usize, floor: Slot, links: &[Link<W>]) {
+        let leaf = self.put(hub, floor, links);
+        let Hub { len, leaves, .. } = &mut self.hubs[hub];
+        leaves.reserve_exact(1);
+        leaves.push(leaf);
+        *len = len.saturating_add(links.len() as u32);
     }
 
     /// The leaf for `neighbour`, after its place among the hub's.

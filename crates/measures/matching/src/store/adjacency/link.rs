@@ -51,6 +51,17 @@ impl<W: Weight> Link<W> {
         self.bits >= MARK
     }
 
+    /// Its neighbour and whether it is a pair, in a number that rises with the neighbour.
+    #[inline]
+    pub(super) fn saved(self) -> u32 {
+        self.bits & !MARK
+    }
+
+    #[inline]
+    pub(super) fn loaded(saved: u32, weight: W) -> Self {
+        Self { bits: MARK | saved, weight }
+    }
+
     /// The same with another neighbour.
     pub(super) fn moved_to(self, neighbour: Slot) -> Self {
         Self { bits: (self.bits & (MARK | PAIRED)) | (neighbour << 1), ..self }

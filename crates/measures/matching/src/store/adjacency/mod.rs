@@ -12,20 +12,21 @@
 
 mod hub;
 mod link;
+mod saved;
 mod slab;
 #[cfg(test)]
 mod tests;
 
-use std::{io, slice};
+use std::slice;
 
 use hub::{Hubs, Leaves};
 pub use link::Link;
 use link::position;
 use prefetch_index::prefetch_index;
-use roundhouse_rounds::{Loader, Saver};
 use slab::{LIST_LEN_MAX, ROOMS, Slab, slab_for};
 
 use super::Slot;
+use super::changes::Changes;
 use super::paged::Paged;
 use crate::weight::Weight;
 
@@ -99,6 +100,10 @@ pub struct Adjacency<W> {
     slabs: [Slab<W>; ROOMS.len()],
     hubs: Hubs<W>,
     lone_count: u64,
+    link_count: u64,
+    /// The slots whose links have changed since the last checkpoint, and about how many links those have.
+    changes: Changes,
+    changed_links: u64,
     /// A vertex's links on their way from one place to another.
     lifted: Vec<Link<W>>,
 }
@@ -111,7 +116,9 @@ impl<W: Weight> Default for Adjacency<W> {
 
 impl<W: Weight> Adjacency<W> {
     fn empty(lifted: Vec<Link<W>>) -> Self {
-        Self { heads: Paged::default(), slabs: ROOMS.map(Slab::new), hubs: Hubs::default(), lone_count: 0, lifted }
+        let (heads, hubs, changes) = Default::default();
+        let slabs = ROOMS.map(Slab::new);
+        Self { heads, slabs, hubs, lone_count: 0, link_count: 0, changes, changed_links: 0, lifted }
     }
 
     /// Takes all of it away, with no allocation. The caller puts it back.
@@ -126,7 +133,12 @@ impl<W: Weight> Adjacency<W> {
 
     /// Adds a slot with no links.
     pub fn add_slot(&mut self) {
+        self.changes.note_added(self.slots());
         self.heads.push(Link::default());
+    }
+
+    pub fn link_count(&self) -> u64 {
+        self.link_count
     }
 
     /// How many slots have just one link.
@@ -185,6 +197,7 @@ impl<W: Weight> Adjacency<W> {
     }
 
     pub fn link_mut(&mut self, slot: Slot, neighbour: Slot) -> Option<&mut Link<W>> {
+        self.note_change(slot);
         let links = match self.place(slot) {
             Place::Bare => return None,
             Place::Lone => slice::from_mut(&mut self.heads[slot]),
@@ -215,12 +228,15 @@ impl<W: Weight> Adjacency<W> {
 
     /// Drops the slots from `len` on, which have no links.
     pub(super) fn truncate(&mut self, len: Slot) {
+        self.changes.truncate(self.slots(), len);
         self.heads.truncate(len);
     }
 
     /// Adds a link as it is, be it a pair's or not.
     #[inline]
     pub(super) fn put(&mut self, slot: Slot, link: Link<W>) {
+        self.note_change(slot);
+        self.link_count += 1;
         match self.place(slot) {
             Place::Bare => self.set_lone(slot, link),
             Place::List { len, at } if len < ROOMS[slab_for(len)] => {
@@ -234,10 +250,16 @@ impl<W: Weight> Adjacency<W> {
 
     #[inline]
     pub fn remove(&mut self, slot: Slot, neighbour: Slot) -> Option<Link<W>> {
+        self.note_change(slot);
+        self.take_out(slot, neighbour).inspect(|_| self.link_count -= 1)
+    }
+
+    #[inline]
+    fn take_out(&mut self, slot: Slot, neighbour: Slot) -> Option<Link<W>> {
         match self.place(slot) {
             Place::Bare => None,
             Place::Lone => {
-                Some(self.heads[slot]).filter(|link| link.neighbour() == neighbour).inspect(|_| self.clear(slot))
+                Some(self.heads[slot]).filter(|link| link.neighbour() == neighbour).inspect(|_| self.vacate(slot))
             }
             Place::List { len, at } => {
                 let links = self.slabs[slab_for(len)].links_mut(at, len);
@@ -263,6 +285,14 @@ impl<W: Weight> Adjacency<W> {
     /// Drops all links of `slot`.
     #[inline]
     pub fn clear(&mut self, slot: Slot) {
+        self.note_change(slot);
+        self.link_count -= self.degree(slot) as u64;
+        self.vacate(slot);
+    }
+
+    /// Frees the place where the links of `slot` lie.
+    #[inline]
+    fn vacate(&mut self, slot: Slot) {
         let moved = match self.place(slot) {
             Place::Bare => return,
             Place::Lone => {
@@ -285,7 +315,7 @@ impl<W: Weight> Adjacency<W> {
         links.extend(run);
         leaves.for_each(|leaf| links.extend(leaf));
         change(&mut links);
-        self.clear(slot);
+        self.vacate(slot);
         match links.len() {
             1 => self.set_lone(slot, links[0]),
             len @ ..=LIST_LEN_MAX => self.heads[slot] = Place::head(len, self.slabs[slab_for(len)].add(slot, &links)),
@@ -312,6 +342,8 @@ impl<W: Weight> Adjacency<W> {
         self.change_every_link(|link| link.moved_to(lower_neighbour(link.neighbour())));
         self.slabs.iter_mut().for_each(|slab| slab.renumber(&lower_slot));
         self.hubs.renumber(lower_slot);
+        self.changes.note_all(self.slots());
+        self.changed_links = self.link_count;
     }
 
     fn change_every_link(&mut self, change: impl Fn(Link<W>) -> Link<W>) {
@@ -355,17 +387,9 @@ impl<W: Weight> Adjacency<W> {
         Place::of(self.heads[slot])
     }
 
-    pub fn save(&self, saver: &mut Saver) -> io::Result<()> {
-        self.heads.save(saver)?;
-        self.slabs.iter().try_for_each(|slab| slab.save(saver))?;
-        self.hubs.save(saver)
-    }
-
-    pub fn load(loader: &mut Loader) -> io::Result<Self> {
-        let mut loaded = Self { heads: Paged::load(loader)?, ..Self::default() };
-        loaded.slabs.iter_mut().try_for_each(|slab| slab.load(loader))?;
-        loaded.hubs = Hubs::load(loader)?;
-        loaded.lone_count = loaded.heads.pages_mut().flatten().filter(|head| head.is_link()).count() as u64;
-        Ok(loaded)
+    /// Notes for the next checkpoint that the links of `slot` are about to change.
+    #[inline]
+    fn note_change(&mut self, slot: Slot) {
+        self.changed_links += if self.changes.note(slot) { self.degree(slot) as u64 + 1 } else { 1 };
     }
 }

@@ -2,12 +2,8 @@
 //!
 //! When a list leaves, the last one takes its place. So a slab never fragments, and rarely troubles the allocator.
 
-use std::io;
-
-use roundhouse_rounds::{Loader, Saver, ensure};
-
 use super::Link;
-use crate::store::{SLOTS_MAX, Slot};
+use crate::store::Slot;
 use crate::weight::Weight;
 
 /// How many links the lists of each slab have room for.
@@ -122,24 +118,6 @@ impl<W: Weight> Slab<W> {
         for first in self.pages_mut().flat_map(|page| page.iter_mut().step_by(list_words)) {
             first.bits = lower_slot(first.bits);
         }
-    }
-
-    pub fn save(&self, saver: &mut Saver) -> io::Result<()> {
-        saver.record(self.count)?;
-        self.pages.iter().try_for_each(|page| saver.records(page))
-    }
-
-    /// Reads what [`Slab::save`] wrote into this slab, which must be new.
-    pub fn load(&mut self, loader: &mut Loader) -> io::Result<()> {
-        self.count = loader.record()?;
-        ensure(self.count <= SLOTS_MAX, "a slab has too many lists")?;
-        let words = self.count as usize * self.list_words;
-        for start in (0..words).step_by(self.page_words()) {
-            let mut page = vec![Link::default(); self.page_words().min(words - start)];
-            loader.fill(&mut page)?;
-            self.pages.push(page);
-        }
-        Ok(())
     }
 
     /// The page of list number `at`, and where on it the list starts.

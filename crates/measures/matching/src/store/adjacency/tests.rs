@@ -4,7 +4,10 @@ use std::collections::BTreeSet;
 
 use roundhouse_model::Coin;
 
+use roundhouse_rounds::{Loader, Saver, Stripes};
+
 use super::*;
+use crate::store::changes::{Packer, Striped, Unpacker};
 
 #[test]
 fn links_are_what_a_set_would_hold_at_every_degree() {
@@ -56,7 +59,9 @@ fn check(adjacency: &Adjacency<u32>, expected: &BTreeSet<(Slot, Slot)>) {
 fn saved(adjacency: &Adjacency<u32>) -> Vec<u8> {
     let mut bytes = Vec::new();
     let mut saver = Saver::new(&mut bytes, *b"sample/1").unwrap();
-    adjacency.save(&mut saver).unwrap();
+    let mut packer = Packer::new(&mut saver);
+    adjacency.save(Stripes::ALL, &mut packer).unwrap();
+    packer.finish().unwrap();
     saver.finish().unwrap();
     bytes
 }
@@ -89,6 +94,9 @@ fn a_reloaded_copy_of_many_hubs_goes_on_as_the_live_one_does() {
         let bytes = saved(&copies[0]);
         assert!(bytes == saved(&copies[1]), "round {round}");
         let mut stream = &bytes[..];
-        copies[1] = Adjacency::load(&mut Loader::new(&mut stream, *b"sample/1").unwrap()).unwrap();
+        copies[1] = Adjacency::default();
+        let slots = copies[0].slots();
+        copies[1].begin_loading(slots);
+        copies[1].load(&mut Unpacker::new(&mut Loader::new(&mut stream, *b"sample/1").unwrap())).unwrap();
     }
 }

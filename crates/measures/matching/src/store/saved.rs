@@ -1,0 +1,73 @@
+//! A store in a checkpoint: a small head, and its arrays in increments.
+
+use std::io::{self, Read, Write};
+
+use roundhouse_rounds::{Coverage, Format, Loader, Saver, Stripes, Unsaved, ensure};
+
+use super::changes::{Packer, Striped, Unpacker};
+use super::{Method, SLOTS_MAX, Store};
+use crate::weight::Weight;
+
+const INCREMENT_FORMAT: Format = *b"stripes1";
+
+impl<W: Weight, M: Method> Store<W, M> {
+    /// All that is saved in increments. Anything that grows with the graph belongs here, and not in the head.
+    fn striped(&self) -> impl Iterator<Item = &dyn Striped> {
+        self.sides.iter().flat_map(|side| side.striped()).chain([&self.mates as &dyn Striped])
+    }
+
+    fn striped_mut(&mut self) -> impl Iterator<Item = &mut dyn Striped> {
+        self.sides.iter_mut().flat_map(|side| side.striped_mut()).chain([&mut self.mates as &mut dyn Striped])
+    }
+
+    pub fn unsaved(&self) -> Unsaved {
+        self.striped().map(Striped::unsaved).sum()
+    }
+
+    pub fn forget_changes(&mut self) {
+        self.striped_mut().for_each(Striped::forget_changes);
+    }
+
+    /// Writes the head of the store between two jobs.
+    pub fn save_head(&self, saver: &mut Saver) -> io::Result<()> {
+        self.striped().try_for_each(|part| saver.record(part.len()))?;
+        saver.seal()?;
+        saver.record(self.sums)?;
+        self.sides.iter().try_for_each(|side| side.save_head(saver))
+    }
+
+    /// Reads what [`Store::save_head`] wrote into this store, which must be new.
+    pub fn load_head(&mut self, loader: &mut Loader) -> io::Result<()> {
+        let lens = self.striped().map(|_| loader.record()).collect::<io::Result<Vec<u32>>>()?;
+        loader.check_seal()?;
+        ensure(lens.iter().all(|&len| len <= SLOTS_MAX), "it has too many slots")?;
+        self.striped_mut().zip(lens).for_each(|(part, len)| part.begin_loading(len));
+        ensure(self.mates.len() == self.sides[0].ids.slots(), "its sizes differ")?;
+        self.sums = loader.record()?;
+        self.sides.iter_mut().try_for_each(|side| side.load_head(loader))
+    }
+
+    pub fn save_increment(&self, stripes: Stripes, out: &mut dyn Write) -> io::Result<()> {
+        let mut saver = Saver::new(out, INCREMENT_FORMAT)?;
+        saver.record(stripes)?;
+        let mut packer = Packer::new(&mut saver);
+        self.striped().try_for_each(|part| part.save(stripes, &mut packer))?;
+        packer.finish()?;
+        saver.finish()
+    }
+
+    /// Reads increments, from the newest back, into a store that has its head.
+    pub fn load_increments(&mut self, saved: &mut dyn Read) -> io::Result<()> {
+        let (mut coverage, mut is_whole) = (Coverage::default(), false);
+        while !is_whole {
+            let mut loader = Loader::new(saved, INCREMENT_FORMAT)?;
+            is_whole = coverage.add(loader.record()?);
+            let mut unpacker = Unpacker::new(&mut loader);
+            self.striped_mut().try_for_each(|part| part.load(&mut unpacker))?;
+            loader.finish()?;
+        }
+        ensure(self.striped().all(|part| part.loaded_count() == part.len().into()), "its increments leave gaps")?;
+        self.forget_changes();
+        self.sides.iter_mut().try_for_each(|side| side.finish_loading(self.sums.edges.count))
+    }
+}

@@ -1,0 +1,204 @@
+//! Checkpoints that build on earlier ones.
+//!
+//! A cell that is [`Incremental`](roundhouse_rounds::Incremental) writes one *segment* at each checkpoint: its changes, and a
+//! few of its stripes. The checkpoint is then a *chain*: that segment, and as many before it as cover every stripe.
+//!
+//! ```text
+//! batch      40      50      60      70      80
+//! stripes    0, 4    1, 5    2, 6    3, 7    0, 4      and in each, all that changed since the one before
+//!                    └──── the checkpoint of batch 80 ────┘
+//! ```
+//!
+//! A file has one segment, or several in the order of their batches if it was fetched. So a chain's segments, joined, are
+//! again a file of that checkpoint, and all who read a checkpoint are given one file. A segment is right on top of any chain
+//! of the batch before it, as all copies of a cell are equal there.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use roundhouse_environment::File;
+use roundhouse_model::Batch;
+use roundhouse_protocol::Holding;
+use roundhouse_rounds::{Coverage, Stripes, Unsaved};
+use serde::{Deserialize, Serialize};
+
+use crate::checkpoint::{self, Footer};
+use crate::damaged;
+
+/// A chain has at most the root of its bytes over this many segments, as each is a file.
+const SEGMENT_COST_BYTES: u64 = 2 << 10;
+
+/// How many checkpoints may pass until a stripe is saved again, if a cell has that much `unsaved`. With 1, all of it is saved.
+///
+/// The stripes of a checkpoint are then 1.5 to 3 times its changes. Fewer would cost less, and leave more outdated changes
+/// in the chain for a new copy to fetch: as it is, they are under two thirds of the cell.
+pub fn period(Unsaved { changed_bytes, whole_bytes }: Unsaved) -> u32 {
+    let longest = (2 * whole_bytes / (3 * changed_bytes).max(1)).min((whole_bytes / SEGMENT_COST_BYTES).isqrt());
+    1 << longest.clamp(1, Stripes::COUNT.into()).ilog2()
+}
+
+/// A segment's place in its chain.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Link {
+    #[serde(with = "postcard::fixint::le")]
+    pub segment_bytes: u64,
+    /// What the cell takes in memory.
+    #[serde(with = "postcard::fixint::le")]
+    pub loaded_bytes: u64,
+    /// Where the cell's head ends.
+    #[serde(with = "postcard::fixint::le")]
+    pub increment_start: u64,
+    /// The batch since which it has the changes.
+    #[serde(with = "postcard::fixint::le")]
+    pub previous: u64,
+    /// It counts the checkpoints that jobs have ended in, and says whose turn it is among the stripes.
+    pub number: u8,
+    pub stripes: Stripes,
+    /// Otherwise it has only the view's changes. The segment with the first stripe always has all.
+    pub has_whole_view: bool,
+}
+
+impl Link {
+    pub(crate) const BYTES: u64 = 36;
+}
+
+#[derive(Clone)]
+pub(crate) struct Segment {
+    /// The segment alone.
+    pub file: Arc<dyn File>,
+    pub which: Holding,
+    /// It has none if it is the whole file of a cell that saves no increments, or an export.
+    pub link: Option<Link>,
+    /// The checkpoint whose file it lies in.
+    lies_in: Batch,
+}
+
+/// The segments of one checkpoint, newest first. They are found by their ends, and not checked.
+#[derive(Clone)]
+pub struct Chain {
+    pub(crate) segments: Vec<Segment>,
+    coverage: Coverage,
+    lacking: Option<Holding>,
+}
+
+impl Chain {
+    /// As much of the chain of `which` as `file` has.
+    pub fn begin(file: &Arc<dyn File>, which: Holding) -> io::Result<Self> {
+        let mut chain = Self { segments: Vec::new(), coverage: Coverage::default(), lacking: Some(which) };
+        chain.extend(file).map(|()| chain)
+    }
+
+    /// The earlier checkpoint that it goes on with, unless it is whole.
+    pub fn lacking(&self) -> Option<Holding> {
+        self.lacking
+    }
+
+    /// Adds what it needs of the file of the checkpoint that it is [lacking](Chain::lacking).
+    pub fn extend(&mut self, file: &Arc<dyn File>) -> io::Result<()> {
+        let (mut end, Some(Holding { batch: lies_in, .. })) = (file.len_bytes()?, self.lacking) else { return Ok(()) };
+        while let Some(which) = self.lacking {
+            let error = || damaged(&checkpoint::name(which));
+            let link = Footer::read_link(&Joined::of([(file.clone(), 0..end)]), which)?;
+            let start = match link {
+                None if self.segments.is_empty() => 0,
+                Some(link) if link.stripes == Stripes::ALL || link.previous < which.batch.0 => {
+                    end.checked_sub(link.segment_bytes).ok_or_else(error)?
+                }
+                _ => return Err(error()),
+            };
+            if self.segments.len() == Stripes::COUNT as usize * 2 {
+                return Err(error());
+            }
+            self.segments.push(Segment {
+                file: Arc::new(Joined::of([(file.clone(), start..end)])),
+                which,
+                link,
+                lies_in,
+            });
+            let previous = link.filter(|link| !self.coverage.add(link.stripes)).map(|link| Batch(link.previous));
+            (self.lacking, end) = (previous.map(|batch| Holding { batch, ..which }), start);
+            if end == 0 {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks every byte of the segments that it has.
+    pub fn verify(&self) -> io::Result<()> {
+        self.segments.iter().try_for_each(|segment| checkpoint::verify_segment(&segment.file, segment.which))
+    }
+
+    /// A sum of the checksums that its segments end in. It changes if a file is shortened or written over.
+    pub fn checksum(&self) -> io::Result<u32> {
+        self.segments.iter().try_fold(0u32, |sum, it| Ok(sum.wrapping_add(checkpoint::checksum(&*it.file)?)))
+    }
+
+    /// The checkpoints whose files it needs, some of them several times.
+    pub fn files(&self) -> impl Iterator<Item = Holding> {
+        self.segments.iter().map(|segment| Holding { batch: segment.lies_in, ..segment.which })
+    }
+
+    /// Its segments as one file, without those that the checkpoint `known` makes needless.
+    pub fn joined(&self, known: Option<Batch>) -> io::Result<Arc<dyn File>> {
+        let count = self.segments.iter().skip(1).take_while(|segment| Some(segment.which.batch) != known).count() + 1;
+        let whole = |segment: &Segment| Ok((segment.file.clone(), 0..segment.file.len_bytes()?));
+        Ok(Arc::new(Joined::of(self.segments[..count].iter().rev().map(whole).collect::<io::Result<Vec<_>>>()?)))
+    }
+}
+
+/// Stretches of files, which are read as one.
+pub(crate) struct Joined(Vec<Part>);
+
+struct Part {
+    file: Arc<dyn File>,
+    start: u64,
+    /// Where it lies in the whole.
+    place: Range<u64>,
+}
+
+impl Joined {
+    pub(crate) fn of(stretches: impl IntoIterator<Item = (Arc<dyn File>, Range<u64>)>) -> Self {
+        let place = |end: &mut u64, (file, stretch): (_, Range<u64>)| {
+            let place = *end..*end + (stretch.end - stretch.start);
+            *end = place.end;
+            Some(Part { file, start: stretch.start, place })
+        };
+        Self(stretches.into_iter().scan(0, place).collect())
+    }
+}
+
+impl File for Joined {
+    fn read_at(&self, mut offset: u64, mut buffer: &mut [u8]) -> io::Result<()> {
+        let mut parts = self.0[self.0.partition_point(|part| part.place.end <= offset)..].iter();
+        while !buffer.is_empty() {
+            let part = parts.next().ok_or(io::ErrorKind::UnexpectedEof)?;
+            let (piece, rest) = buffer.split_at_mut((part.place.end - offset).min(buffer.len() as u64) as usize);
+            part.file.read_at(part.start + (offset - part.place.start), piece)?;
+            (offset, buffer) = (part.place.end, rest);
+        }
+        Ok(())
+    }
+
+    fn len_bytes(&self) -> io::Result<u64> {
+        Ok(self.0.last().map_or(0, |part| part.place.end))
+    }
+
+    fn append(&self, _: &[u8]) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    fn write_at(&self, _: u64, _: &[u8]) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    fn write_back(&self) -> io::Result<Option<Duration>> {
+        Ok(None)
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        self.0.iter().try_for_each(|part| part.file.sync())
+    }
+}
