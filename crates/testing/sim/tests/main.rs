@@ -12,6 +12,7 @@ mod growth;
 mod large;
 mod late_machines;
 mod majority;
+mod narrowing;
 mod open_batch;
 #[cfg(feature = "planted-bugs")]
 mod planted;

@@ -5,12 +5,14 @@
 //! gains enough by it. One graph moves at a time, those aside that have halted, and none while nodes are coming and going.
 //!
 //! A graph whose jobs take long is [split](splits) among its workers' cores, although that gains it no capacity.
+//! A small one with few updates is [narrowed](narrowing), to save messages.
 //!
 //! While [room is kept spare](crate::spare), a cell without a peer replica can have only what another node could take over. So a graph
 //! that has a cell on every worker may have more capacity on a smaller grid. If it is full there too, it may become *lean*.
 //!
 //! Whether it fits a layout is for [its cells to say](super::prospects).
 
+mod narrowing;
 mod splits;
 
 use std::cmp::Reverse;
@@ -69,6 +71,8 @@ pub enum Reason {
     Large,
     /// Its jobs take long, and its workers have cores to spare.
     Busy,
+    /// It is small and has few updates, so most of its cells only add messages.
+    Light,
     /// An insert has been refused.
     Full,
     /// Its layout was made for more workers or more memory than there is now.
@@ -86,13 +90,13 @@ impl Reason {
             Self::Large => 150,
             Self::Full | Self::Unlucky => 105,
             Self::MakesWayFor(..) => 100,
-            Self::Oversized | Self::Busy => 0,
+            Self::Oversized | Self::Busy | Self::Light => 0,
         }
     }
 
     /// Whether the graph needs the move so much that it is worth a long wait for its cells, and holding up its writers.
     pub fn is_pressing(self) -> bool {
-        !matches!(self, Self::Large | Self::MakesWayFor(..))
+        !matches!(self, Self::Large | Self::Light | Self::MakesWayFor(..))
     }
 
     /// The reservations by which the new cells are placed. A graph that they make way for reserves what it is to gain.
@@ -169,7 +173,9 @@ impl<'a> Layouts<'a> {
             false => [self.making_way_for(it.measure), self.freeing_a_worker_for(it.measure)].concat(),
         });
         let lean = full.into_iter().flat_map(|id| self.leaner_for(id));
-        due.flatten().chain(self.splits_and_merges(full)).chain(last_resorts).chain(lean).collect()
+        let graphs = self.survey.cluster_state.graphs().filter(|_| full.is_none());
+        let narrowings = graphs.filter_map(|id| self.narrowing(id));
+        due.flatten().chain(self.splits_and_merges(full)).chain(last_resorts).chain(lean).chain(narrowings).collect()
     }
 
     /// Lean layouts for `full`, and for the large graphs beside it if it is near the end of the spare room.
@@ -313,16 +319,21 @@ impl<'a> Layouts<'a> {
         let is_crowded = setup.grid.cell_count() * layout_state.policy.copies
             > cells_per_worker_max * self.plan.worker_count()
             && setup.grid.cell_count() > widest.setup.grid.cell_count();
-        let stored_bytes = layout_state.needs.need(Depth::Settled).stored_bytes(graph.measure.empty().need());
         if is_crowded || setup.cell_bytes_max / 2 > widest.setup.cell_bytes_max {
             Some(Reason::Oversized)
         } else if refused == Some(graph.id) {
             // If it still has room of its own, smaller requests will fit.
             (!layout_state.needs.is_short_of_promise()).then_some(Reason::Full)
         } else {
-            (stored_bytes >= self.large_bytes(graph) && !self.survey.cluster_state.has_promises())
-                .then_some(Reason::Large)
+            let is_large = self.stored_bytes(graph) >= self.large_bytes(graph) || self.is_strained(graph);
+            (is_large && !self.survey.cluster_state.has_promises()).then_some(Reason::Large)
         }
+    }
+
+    /// What the fullest cell of `graph` stores.
+    fn stored_bytes(&self, graph: &Subject) -> u64 {
+        let needs = &self.survey.cluster_state.layout_state(graph.id).needs;
+        needs.need(Depth::Settled).stored_bytes(graph.measure.empty().need())
     }
 
     fn large_bytes(&self, graph: &Subject) -> u64 {

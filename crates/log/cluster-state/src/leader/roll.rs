@@ -6,6 +6,7 @@ use roundhouse_model::{Batch, LayoutId, NodeId};
 use roundhouse_protocol::{Beacon, Bulletin, DatedHeartbeat, Heartbeat, Heartbeats, Holding, MayStop, PlacementNews};
 
 use super::Survey;
+use super::demand::Demands;
 use super::rosters::Rosters;
 use super::stragglers::Stragglers;
 use crate::ClusterState;
@@ -43,6 +44,7 @@ pub struct Roll {
     heard: BTreeMap<NodeId, Heard>,
     rosters: Rosters,
     pub(super) stragglers: Stragglers,
+    pub(super) demands: Demands,
     /// The nodes that are about to stop, each with its incarnation and until when that is believed.
     stopping: BTreeMap<NodeId, (u64, u64)>,
     /// When each measure was last seen to do a job again whose checkpoint is pending.
@@ -140,6 +142,7 @@ impl Roll {
             heard,
             rosters,
             stragglers,
+            demands: Demands::default(),
             stopping: BTreeMap::new(),
             redone_ms: BTreeMap::new(),
             log_holds: BTreeMap::new(),

@@ -89,7 +89,7 @@ impl Layouts<'_> {
     }
 
     /// So many `percent` of what each cell of `shape` could have, or less if the spare room calls for that.
-    fn share_bytes(&self, graph: &Subject, (layout, policy): (Layout, Policy), percent: u64) -> u64 {
+    pub(super) fn share_bytes(&self, graph: &Subject, (layout, policy): (Layout, Policy), percent: u64) -> u64 {
         let free_bytes = self.free_bytes(graph.id, Reason::Busy);
         let count = policy.grid.cell_count() * policy.copies;
         let tightest_bytes = free_bytes.last().map_or(0, |(bytes, _)| bytes / count.div_ceil(free_bytes.len()) as u64);

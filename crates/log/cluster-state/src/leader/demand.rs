@@ -1,0 +1,88 @@
+//! How many updates a second the graphs have lately had, which says how many cells they need for their work.
+
+use std::collections::BTreeMap;
+
+use roundhouse_model::LayoutId;
+
+use super::Roll;
+use crate::ClusterState;
+use crate::layout_state::LayoutState;
+
+/// So many updates a second take a cell about as much CPU as its messages do.
+pub(super) const UPDATES_PER_CELL: u64 = 20_000;
+/// A graph goes to fewer cells only if that leaves it no more than this part of them.
+pub(super) const NARROWING_MIN: u64 = 4;
+/// Its updates are *light* once they have flowed for this long at a rate that so few could take.
+const LIGHT_AFTER_MS: u64 = 30_000;
+/// A graph that has none for this long has few jobs, and so little to save.
+const LULL_MS: u64 = 3_000;
+/// They are *heavy* once they have come for this long at twice the rate that suits its cells.
+const HEAVY_AFTER_MS: u64 = 2_000;
+
+/// What a leader has seen of each graph's updates.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Demands(BTreeMap<LayoutId, Demand>);
+
+#[derive(Clone, Copy, Debug)]
+struct Demand {
+    seen_ms: u64,
+    saved_updates: u64,
+    light_since_ms: u64,
+    /// What a cell needed then, and the highest rate since.
+    first_bytes: u64,
+    peak_rate: u64,
+    heavy_since_ms: u64,
+}
+
+impl Demand {
+    fn new(layout_state: &LayoutState, now_ms: u64) -> Self {
+        Self {
+            seen_ms: now_ms,
+            saved_updates: layout_state.saved_updates,
+            light_since_ms: now_ms,
+            first_bytes: layout_state.needs.settled_bytes(),
+            peak_rate: 0,
+            heavy_since_ms: now_ms,
+        }
+    }
+
+    fn next(self, layout_state: &LayoutState, now_ms: u64) -> Self {
+        let updates = layout_state.saved_updates.saturating_sub(self.saved_updates);
+        let rate = updates * 1_000 / now_ms.saturating_sub(self.seen_ms).max(1);
+        let suitable_rate = UPDATES_PER_CELL * layout_state.policy.grid.cell_count() as u64;
+        let mut next = Self::new(layout_state, now_ms);
+        // A graph that is being loaded slowly would only have to move back.
+        let is_growing = next.first_bytes > self.first_bytes + self.first_bytes / 4;
+        let is_flowing = layout_state.closed_updates_ms.is_some_and(|closed_ms| now_ms < closed_ms + LULL_MS);
+        if is_flowing && !is_growing && rate <= suitable_rate / NARROWING_MIN {
+            (next.light_since_ms, next.first_bytes) = (self.light_since_ms, self.first_bytes);
+            next.peak_rate = self.peak_rate.max(rate);
+        }
+        if rate > 2 * suitable_rate {
+            next.heavy_since_ms = self.heavy_since_ms;
+        }
+        next
+    }
+}
+
+impl Demands {
+    /// The highest rate that `graph` has had since its updates became light, if they are.
+    pub(super) fn light_rate(&self, graph: LayoutId) -> Option<u64> {
+        self.0.get(&graph).filter(|it| it.seen_ms >= it.light_since_ms + LIGHT_AFTER_MS).map(|it| it.peak_rate)
+    }
+
+    pub(super) fn is_heavy(&self, graph: LayoutId) -> bool {
+        self.0.get(&graph).is_some_and(|it| it.seen_ms >= it.heavy_since_ms + HEAVY_AFTER_MS)
+    }
+}
+
+impl Roll {
+    /// Takes note of the graphs' rates. It is called about twice a second.
+    pub fn review_demands(&mut self, cluster_state: &ClusterState, now_ms: u64) {
+        let review = |graph| {
+            let (layout_state, known) = (cluster_state.layout_state(graph), self.demands.0.get(&graph));
+            (graph, known.map_or_else(|| Demand::new(layout_state, now_ms), |it| it.next(layout_state, now_ms)))
+        };
+        self.demands.0 = cluster_state.graphs().map(review).collect();
+    }
+}
