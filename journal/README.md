@@ -16,6 +16,8 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 | [between-nodes](between-nodes.md) | TCP, memory and processes |
 | [wake-ups](wake-ups.md) | what a message costs, and sleeping through most of them |
 | [cpu](cpu.md) | where the CPU goes, and what batches, huge pages and one plane of letters save |
+| [job-cost](job-cost.md) | what a job of the auction costs, against its floor, and what did not make it cheaper |
+| [narrow-grids](narrow-grids.md) | fewer cells than nodes, for a small graph with few updates |
 | [cores](cores.md) | several cells on a large node, and what that costs |
 | [pace](pace.md) | a pause between batches that follows from their jobs |
 | [followers](followers.md) | ten thousand streams of one vertex each |

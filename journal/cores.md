@@ -12,7 +12,7 @@
 | the first grid follows the cores | not built. Equal flags would give other results on another computer, and every small graph would pay for 24 cells |
 | threads within a cell | not built. Each measure would need its own, and they would have to be deterministic |
 | an event loop of several threads | not built. The log reads its state between two waits, and relies on nothing else running |
-| fewer cells than nodes, where the work needs fewer | not built. `compat` still starts on the widest grid |
+| fewer cells than nodes, where the work needs fewer | [built later](narrow-grids.md), for small graphs |
 
 ## Figures
 

@@ -41,3 +41,20 @@ Only the last of those three had the cores to itself, as the run at 100 ms did. 
 
 **A wrong guess** was that messages would be most of a short job's cost. In a profile of 128 nodes with the auction, on six cores and just after a load,
 the kernel had 22% of the CPU, and the matching's own code most of the rest. Batching letters, and a cheaper log entry, were therefore not tried.
+
+## Wide grids
+
+A pause of three jobs keeps a third of the cores busy whatever a job costs. So every saving would become more jobs, and none less CPU. An empty job on 49 cells with two
+replicas takes [150 ms of CPU](job-cost.md), or 5 ms on 32 cores, which by that rule is 50 a second and over seven cores.
+
+So the pause is also a millisecond for each replica of a cell, up to 50. At 50 ms a p99 of 80 is just within reach. With the auction, `dense` at 500k a second and one run each:
+
+| | pause | CPU-s for a million | freshness p99, ms | pair wait p99 | median share of the bound |
+|---|--:|--:|--:|--:|--:|
+| 128 nodes, 50M edges | **50** | 25.5 | 80 | 179 | 0.997 |
+| | 100 | 17.4 | 135 | 333 | 0.994 |
+| 3 nodes, 24 cells, 12M edges | **about 28** | 8.0 | 54 | 114 | 0.994 |
+| | 50 | 4.9 | 72 | 171 | 0.989 |
+
+The rule alone changed nothing in those two, as three of their jobs already took as long. Two milliseconds a replica would save three nodes two fifths of their CPU.
+It was not taken, because the auction then has fewer exchanges and the matching is smaller.
