@@ -21,6 +21,7 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 | [cores](cores.md) | several cells on a large node, and what that costs |
 | [pace](pace.md) | a pause between batches that follows from their jobs |
 | [followers](followers.md) | ten thousand streams of one vertex each |
+| [deadlines](deadlines.md) | a time for each batch, and claims, vertices and edges that run out |
 | [sizing](sizing.md) | what `roundhouse plan` counts, and how near it comes |
 | [quotas](quotas.md) | keeping one graph from filling the cluster |
 | [undrop](undrop.md) | keeping a dropped graph for a day |

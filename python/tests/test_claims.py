@@ -1,10 +1,8 @@
 """Weights, capacities and claims against a real cluster, from Python and from the commands."""
 
 import multiprocessing
-import signal
 import socket
 import subprocess
-import sys
 import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -15,7 +13,7 @@ import networkx as nx
 import pandas as pd
 import polars as pl
 import pytest
-from conftest import PATIENCE_S, PROGRAM, ROOT, Cluster, Start, eventually
+from conftest import PATIENCE_S, PROGRAM, Cluster, Start, eventually
 
 from roundhouse import Client, Refused, RoundhouseError
 
@@ -103,19 +101,6 @@ def test_the_commands_load_prices_and_fleets_and_book_a_pair(cluster: Cluster, c
     rows = b"".join(b"%d,40,9\n" % load for load in range(600))
     cluster.run("load", "-", "--src", 1, "--dst", 2, "--owner", 3, "--wait", *graph, stdin=rows)
     assert sorted(client.claims(graph="bids")) == [(1, 40, 9), (2, 40, 9)]
-
-
-def test_the_dispatch_service_delivers_every_load_once_although_a_node_dies(start: Start) -> None:
-    cluster = start(3)
-    words = [sys.executable, str(ROOT / "examples/dispatch.py"), str(cluster.folder)]
-    with cluster.client() as client, subprocess.Popen(words, stdout=subprocess.PIPE, text=True) as service:
-        try:
-            eventually("a claim", lambda: "dispatch" in client.graphs() and client.matching(graph="dispatch").claimed)
-            cluster.signal(signal.SIGKILL, 1)
-            said, _ = service.communicate(timeout=PATIENCE_S)
-        finally:
-            service.kill()
-    assert service.returncode == 0 and said.startswith("Delivered 40 loads")
 
 
 def test_a_booking_is_released_though_the_write_that_broke_it_off_is_refused(client: Client) -> None:

@@ -26,7 +26,7 @@ from ._results import (
     Score,
     Status,
 )
-from ._tables import Capacities, Edges, Graph
+from ._tables import Capacities, Edges, Graph, Updates
 
 __all__ = [
     "At",
@@ -56,6 +56,7 @@ __all__ = [
     "Status",
     "Unavailable",
     "Unreachable",
+    "Updates",
     "Vertex",
     "VertexEdges",
     "local",

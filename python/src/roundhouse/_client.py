@@ -10,9 +10,10 @@ import time
 import warnings
 from collections.abc import Generator, Iterable, Iterator, Mapping
 from contextlib import closing, contextmanager, suppress
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal, Self, TypedDict, Unpack
+from typing import Any, Literal, Self, TypedDict, Unpack
 from urllib.parse import quote, urlencode
 
 import pyarrow as pa
@@ -43,11 +44,11 @@ from ._results import (
 )
 from ._seen import Seen
 from ._tables import (
-    ArrowStream,
     Capacities,
     Edges,
     Graph,
     Rows,
+    Updates,
     capacity_updates,
     edge_updates,
     fitting_definition,
@@ -57,9 +58,6 @@ from ._tables import (
     vertex_updates,
 )
 from ._weights import Repeats
-
-if TYPE_CHECKING:
-    import pandas
 
 _SKIPPED_BATCHES_MAX = 256
 """How far the first result that shows a release is looked for. A forced recovery skips billions of numbers."""
@@ -255,8 +253,13 @@ class Client:
         graph = usual if graph is None else graph
         return self._send_rows(graph, vertex_updates(op, vertices))
 
-    def apply(self, graph: Graph, updates: ArrowStream | pandas.DataFrame) -> Receipt:
-        """Saves a mix of updates: a table of `op`, `src` and, where needed, `dst`, `weight`, `capacity` and `owner`."""
+    def apply(self, graph: Graph, updates: Updates) -> Receipt:
+        """Saves a mix of updates, in order. Up to 20,000 are one atomic request.
+
+        They are tuples like the lines of the HTTP API, such as `("clear_right", 40)`, `("insert", 12, 40, 950)` and
+        `("retire_left", 12, 60_000)`. Or they are a table of `op`, `src` and, where needed, `dst`, `weight`,
+        `capacity`, `owner` and `ttl_ms`.
+        """
         return self._send_rows(graph, read_mixed(updates))
 
     def set_capacities(self, graph: Graph, capacities: Capacities) -> Receipt:
@@ -266,14 +269,27 @@ class Client:
         """
         return self._send_rows(graph, capacity_updates(capacities))
 
-    def claim(self, left: Vertex, right: Vertex, owner: int, *, graph: Graph = "compat") -> ClaimOutcome:
+    def claim(
+        self,
+        left: Vertex,
+        right: Vertex,
+        owner: int,
+        *,
+        graph: Graph = "compat",
+        ttl_ms: int | None = None,
+        renew: bool = False,
+    ) -> ClaimOutcome:
         """Books an edge for `owner`, and returns once the outcome is published: `if client.claim(12, 40, 7): ...`.
 
         A granted pair is in every result until it is released, or its edge is deleted. A claim that is only contended
         is made again, and one that gets no answer is repeated without being judged twice. If this raises `Unavailable`
         even so, the pair may be held: claim it again to find out, or release it.
+
+        With `ttl_ms` it is an offer, which ends by itself after that long. With `renew` it is granted only if `owner`
+        still holds the pair. So `renew` without `ttl_ms` confirms an offer, unless that has run out.
         """
-        outcome = self._producer.claim(self._claim(graph, left, right, owner))
+        terms = ({} if ttl_ms is None else {"ttl_ms": operator.index(ttl_ms)}) | ({"renew": True} if renew else {})
+        outcome = self._producer.claim(replace(self._claim(graph, left, right, owner), terms=terms))
         self._seen.note(graph, outcome.batch)
         return outcome
 
@@ -336,6 +352,10 @@ class Client:
     def close_batch(self) -> int:
         """Closes the open batch of a cluster with manual batches. If the outcome is unknown, it does not try again."""
         return int(self._gateways.call("/v1/batches", BaseHTTPResponse.json, body=b"", is_repeatable=False)["batch"])
+
+    def batch_time_ms(self, batch: int) -> int:
+        """The time of a batch of the last minute, in milliseconds since 1970. Its durations count from that."""
+        return int(self._gateways.call(f"/v1/batches/{operator.index(batch)}", BaseHTTPResponse.json)["time_ms"])
 
     def status(self) -> Status:
         """How the cluster is."""

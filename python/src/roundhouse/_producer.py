@@ -7,7 +7,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import AbstractContextManager, contextmanager, suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from urllib.parse import quote
 
 import pyarrow as pa
@@ -40,6 +40,8 @@ class Claim:
     left: str
     right: str
     owner: int
+    terms: dict[str, int] = field(default_factory=dict, compare=False)
+    """Its `ttl_ms` and `renew`, if it has them. One release ends it whatever they are."""
 
 
 @dataclass(frozen=True)
@@ -136,6 +138,14 @@ class Producer:
         """Has a claim judged until it is not contended. If its outcome was left unknown, this learns that first."""
         graph_path(claim.graph)
         with self.turn, self._alone():
+            # An offer whose outcome was left unknown must not answer for its confirmation.
+            if (
+                (earlier := self.place.unanswered) == claim
+                and earlier
+                and earlier.terms != claim.terms
+                and not self._owed
+            ):
+                self._post_claim(in_doubt=True)
             for _ in range(_JUDGEMENTS_MAX):
                 if not (in_doubt := self.place.unanswered == claim and not self._owed):
                     self._begin(claim.graph)
@@ -255,7 +265,9 @@ class Producer:
                 self._target(claim.graph, "matching/claims"),
                 lambda response: (ClaimOutcome._of(response.json()), response.headers),
                 headers={"Content-Type": "application/json"},
-                body=json.dumps({"left": claim.left, "right": claim.right, "owner": claim.owner}).encode(),
+                body=json.dumps(
+                    {"left": claim.left, "right": claim.right, "owner": claim.owner} | claim.terms
+                ).encode(),
                 in_doubt=in_doubt,
                 numbered=(place.next_seq, place.sent_at),
                 writes_to=claim.graph,

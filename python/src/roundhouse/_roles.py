@@ -4,7 +4,7 @@ import re
 from typing import Literal, TypeAlias
 
 Role: TypeAlias = Literal[
-    "src", "dst", "op", "deleted", "weight", "gain", "length", "capacity", "owner", "index", "note", "other"
+    "src", "dst", "op", "deleted", "weight", "gain", "length", "capacity", "owner", "ttl_ms", "index", "note", "other"
 ]
 """A `gain` is a weight of which more is better, as a matching has. Of a route's `length`, less is."""
 
@@ -13,7 +13,17 @@ INSERTS = {"insert", "add"}
 DELETES = {"delete", "deleted", "remove", "removed"}
 OP_LETTERS = {"i", "u", "d", "c", "r"}
 """Those of a change feed: I, U and D, or Debezium's c, r, u and d."""
-OPS = INSERTS | DELETES | {"delete_left", "delete_right", "delete_vertex", "capacity", "release"}
+FIELDS = {
+    "insert": ("src", "dst", "weight"),
+    "delete": ("src", "dst"),
+    "capacity": ("src", "capacity"),
+    "release": ("src", "dst", "owner"),
+    "block": ("src", "dst", "ttl_ms"),
+    **dict.fromkeys(["delete_left", "delete_right", "delete_vertex", "clear_left", "clear_right"], ("src",)),
+    **dict.fromkeys(["expire_left", "expire_right", "retire_left", "retire_right"], ("src", "ttl_ms")),
+}
+"""What follows each op in its line of CSV."""
+OPS = INSERTS | DELETES | FIELDS.keys()
 
 _FILLERS = {"id", "node", "vertex", "stop", "station", "location", "edge"}
 """Words that add nothing to a name: `FromNodeId` is `from`."""
@@ -22,6 +32,7 @@ _PATTERNS: dict[Role, str] = {
     "src": "src|source|from|left|origin|load|pu",
     "dst": "dst|target|to|right|dest|destination|carrier|do",
     "owner": "owner",
+    "ttl_ms": "ttl ms",
     "op": "op|operation|action",
     "deleted": "(.* )?(tombstone|(deleted?|removed)( at| on| flag)?)",
     "weight": "weights?",

@@ -17,6 +17,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from ._ids import Vertex, text_of
+from ._mixed import columns_of_lines
 from ._results import Definition
 from ._roles import DELETES, INSERTS, OP_LETTERS, OPS, SURE_ENDS, Role, role_of
 from ._weights import Repeats, Weights, one_weight_each
@@ -37,6 +38,9 @@ Graph: TypeAlias = str
 
 Edges: TypeAlias = "ArrowStream | pandas.DataFrame | Mapping[str, Any] | networkx.Graph[Any] | Iterable[Sequence[Any]]"
 """A table, a dict of columns, a NetworkX graph, a sparse array, or tuples of (src, dst) or (src, dst, weight)."""
+
+Updates: TypeAlias = "ArrowStream | pandas.DataFrame | Mapping[str, Any] | Iterable[Sequence[Any]]"
+"""A table or a dict of columns, of which one is `op`, or tuples that begin with an op."""
 
 Capacities: TypeAlias = "Mapping[Any, int] | pandas.Series[int] | Edges"
 """A dict or a series by right vertex, two columns or tuples of (vertex, capacity), or a NetworkX graph's nodes."""
@@ -128,16 +132,19 @@ def read_edges(
     return Rows(op, table, replace(weights, is_third_field=isinstance(columns, _Triples)), repeats)
 
 
-def read_mixed(updates: ArrowStream | pandas.DataFrame) -> Rows:
-    """A table that has the route's own columns."""
-    spare = _columns(updates)
-    roles: list[Role] = ["op", "src", "dst", "capacity", "owner"]
+def read_mixed(updates: Updates) -> Rows:
+    """A table that has the route's own columns, or tuples that are like its lines."""
+    is_table = hasattr(updates, "__arrow_c_stream__") or _is_a(updates, "pandas", "DataFrame")
+    spare = _columns(updates) if is_table or isinstance(updates, Mapping) else columns_of_lines(cast("Any", updates))
+    roles: list[Role] = ["op", "src", "dst", "capacity", "owner", "ttl_ms"]
     taken: dict[str, Any] = {role: spare.pop(name) for role in roles if (name := _named(spare, role))}
+    taken |= {"until_ms": spare.pop("until_ms")} if "until_ms" in spare else {}
     ops = pc.utf8_lower(_column(spare | taken, "op").cast(pa.string()))
-    # The narrow types keep a request of the most rows within its size.
-    kinds = {"capacity": pa.uint32(), "owner": pa.uint64()}
+    # The narrow types keep a request of the most rows within its size, and so does leaving out empty columns.
+    kinds = {"capacity": pa.uint32(), "owner": pa.uint64(), "ttl_ms": pa.uint32(), "until_ms": pa.uint64()}
     ids = {name: _ids(taken, name, may_be_null=True).cast(kind) for name, kind in kinds.items() if name in taken}
     ids |= {"dst": _ends(taken, "dst", may_be_null=True)} if "dst" in taken else {}
+    ids = {name: values for name, values in ids.items() if values.null_count < len(values)}
     table = partial(_for_ids, pa.table({"op": _own(ops), "src": _ends(spare | taken, "src")} | ids), _OWN_NAMES)
     has_inserts, weight = pc.any(pc.equal(ops, "insert")).as_py(), _named(spare, "weight")
     return Rows(None, table, _weights(spare, weight or (None if has_inserts else False), True), "last")

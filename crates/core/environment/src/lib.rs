@@ -62,6 +62,8 @@ pub struct Machine {
     pub resident_bytes: fn() -> u64,
     /// Measures the CPU time that the process has had, in all its threads.
     pub cpu_time: fn() -> Duration,
+    /// Reads the machine's calendar clock, in milliseconds since 1970.
+    pub wall_clock_ms: Box<dyn Fn() -> u64 + Send + Sync>,
 }
 
 /// Which of a machine's threads do a piece of work.
@@ -142,6 +144,11 @@ impl Host {
     /// The CPU time that this node has had since it started.
     pub fn cpu_time(&self) -> Duration {
         (self.0.machine.cpu_time)()
+    }
+
+    /// What its machine takes for the milliseconds since 1970. It may be wrong by any amount, and may jump either way.
+    pub fn wall_clock_ms(&self) -> u64 {
+        (self.0.machine.wall_clock_ms)()
     }
 
     /// This node's memory and traffic.

@@ -1,6 +1,6 @@
 //! Which updates each kind of graph takes.
 
-use crate::{Decimal, Op, Update};
+use crate::{Decimal, Op, Term, Update};
 
 /// The operation called `name`.
 #[inline]
@@ -13,7 +13,17 @@ pub fn op_named(name: &[u8]) -> Result<Op, &'static str> {
         b"delete_vertex" => Ok(Op::DeleteVertex),
         b"capacity" => Ok(Op::Capacity),
         b"release" => Ok(Op::Release),
-        _ => Err("the op is not insert, delete, delete_left, delete_right, delete_vertex, capacity or release"),
+        b"clear_left" => Ok(Op::ClearLeft),
+        b"clear_right" => Ok(Op::ClearRight),
+        b"expire_left" => Ok(Op::ExpireLeft),
+        b"expire_right" => Ok(Op::ExpireRight),
+        b"retire_left" => Ok(Op::RetireLeft),
+        b"retire_right" => Ok(Op::RetireRight),
+        b"block" => Ok(Op::Block),
+        b"expire_claim" => Ok(Op::ExpireClaim),
+        b"delete_on_release" => Ok(Op::DeleteOnRelease),
+        _ => Err("the op is not insert, delete, delete_left, delete_right, delete_vertex, capacity, release, block, \
+                  or clear, expire or retire with _left or _right"),
     }
 }
 
@@ -112,6 +122,10 @@ pub struct Fields {
     pub capacity: Option<u64>,
     /// Whose claim is released.
     pub owner: Option<u64>,
+    /// For how many milliseconds it holds.
+    pub ttl_ms: Option<u64>,
+    /// Or until which batch time.
+    pub until_ms: Option<u64>,
 }
 
 impl Shape {
@@ -142,6 +156,9 @@ impl Shape {
             Op::Capacity if third.is_some() => return Err("there are too many fields"),
             Op::Capacity => Fields { capacity: second, ..Fields::default() },
             Op::Release => Fields { dst: second, owner: third, ..Fields::default() },
+            Op::Block | Op::ExpireClaim => Fields { dst: second, ttl_ms: third, ..Fields::default() },
+            _ if op.needs_term() && third.is_some() => return Err("there are too many fields"),
+            _ if op.needs_term() => Fields { ttl_ms: second, ..Fields::default() },
             _ => Fields { dst: second, weight: third, ..Fields::default() },
         };
         self.update_of(op, src, fields)
@@ -150,25 +167,46 @@ impl Shape {
     /// The update with these fields, if this kind of graph takes it.
     #[inline]
     pub fn update_of(self, op: Op, src: u64, fields: Fields) -> Result<Update, &'static str> {
+        let update = self.update_without_term(op, src, fields)?;
+        match (op.needs_term(), fields.ttl_ms, fields.until_ms) {
+            (false, None, None) => Ok(update),
+            (false, ..) => Err("only expire_, retire_ and block have a duration"),
+            (true, Some(ttl_ms), None) => Ok(update.lasting(Term::checked_ms(ttl_ms)?)),
+            (true, None, Some(until_ms @ ..=Term::UNTIL_MAX)) => Ok(update.until(until_ms)),
+            (true, None, Some(_)) => Err("until_ms is in milliseconds since 1970"),
+            (true, None, None) => Err("the duration, ttl_ms, is missing"),
+            (true, Some(_), Some(_)) => Err("give ttl_ms or until_ms, not both"),
+        }
+    }
+
+    #[inline]
+    fn update_without_term(self, op: Op, src: u64, fields: Fields) -> Result<Update, &'static str> {
         let (Fields { dst, capacity, owner, .. }, weight) = (fields, fields.weight.unwrap_or(1));
         let has_sides = self.has_sides();
         match (op, dst) {
-            (Op::Claim | Op::Pair | Op::ClaimedPair, _) => Err("a pair is claimed by the route matching/claims"),
+            (Op::Claim | Op::Renew | Op::Pair | Op::ClaimedPair, _) => {
+                Err("a pair is claimed by the route matching/claims")
+            }
+            (Op::Time, _) => Err("only the log says what time it is"),
             (Op::Name, _) => Err("only the engine gives names"),
             (Op::DeleteVertex, _) if has_sides => Err("this graph takes delete_left and delete_right instead"),
             (Op::DeleteLeft | Op::DeleteRight, _) if !has_sides => Err("this graph takes delete_vertex instead"),
             (Op::Capacity | Op::Release, _) if !has_sides => Err("only a matching has capacities and claims"),
+            _ if !has_sides && !matches!(op, Op::Insert | Op::Delete | Op::DeleteVertex) => {
+                Err("only a matching clears, expires, retires and blocks")
+            }
             _ if weight != 1 && self == Self::Bipartite => Err("this graph has no weights other than 1"),
             _ if weight != 1 && op != Op::Insert => Err("only an insert has a weight"),
             _ if capacity.is_some() && op != Op::Capacity => Err("only the op capacity has a capacity"),
             _ if owner.is_some() && op != Op::Release => Err("only a release has an owner"),
-            (Op::Insert | Op::Delete | Op::Release, None) => Err("dst is missing"),
+            (_, None) if op.is_on_edge() => Err("dst is missing"),
             (Op::Insert | Op::Delete, Some(dst)) if !has_sides && dst == src => Err("the graph has no self-loops"),
             (Op::Insert | Op::Delete, Some(dst)) => match u32::try_from(weight) {
                 Ok(weight @ 1..) => Ok(Update { op, ..Update::weighted(src, dst, weight) }),
                 _ => Err("a weight is from 1 to 4294967295"),
             },
             (Op::Release, Some(dst)) => Ok(Update::release(src, dst, owner.ok_or("owner is missing")?)),
+            (_, Some(dst)) if op.is_on_edge() => Ok(Update::on_edge(op, src, dst)),
             (_, Some(_)) => Err("an op on a vertex has no dst"),
             (Op::Capacity, None) => match u32::try_from(capacity.ok_or("capacity is missing")?) {
                 Ok(capacity @ ..=Update::CAPACITY_MAX) => Ok(Update::capacity(src, capacity)),

@@ -67,6 +67,12 @@ impl Term {
     /// The latest deadline.
     pub const UNTIL_MAX: u64 = (1 << 48) - 1;
 
+    /// `ms`, if a duration may be so long.
+    pub fn checked_ms(ms: u64) -> Result<u32, &'static str> {
+        let allowed = u32::try_from(ms).ok().filter(|ms| (1..=Self::MS_MAX).contains(ms));
+        allowed.ok_or("a duration is from 1 to 604800000 milliseconds")
+    }
+
     /// When it runs out, if its batch has the time `now_ms`.
     pub fn deadline_ms(self, now_ms: u64) -> u64 {
         match self {
@@ -138,6 +144,11 @@ impl Op {
             self,
             Op::Block | Op::ExpireLeft | Op::ExpireRight | Op::RetireLeft | Op::RetireRight | Op::ExpireClaim
         )
+    }
+
+    /// Whether it says what is to happen later, as a move or a backup keeps it.
+    pub fn is_deferred(self) -> bool {
+        self.needs_term() || self == Op::DeleteOnRelease
     }
 
     /// Whether it asks for a pair, and so is judged after the other updates of its batch.

@@ -51,6 +51,7 @@ mod read;
 mod sources;
 mod stale;
 mod status;
+mod time;
 mod write;
 mod zones;
 
@@ -86,8 +87,9 @@ pub use status::{
     AskWitness, CheckpointWeight, GetLogObstacle, GetStatus, GetVitals, Inventory, ListCheckpoints, LogObstacle,
     MeasureStatus, NotedLayout, Status, Testimony, WeighCheckpoint,
 };
+pub use time::{BatchTime, GetBatchTime, ReadClock};
 pub use write::{
-    CloseBatch, CloseForAll, Producer, RESTORE_PREFIX, Receipt, Refusal, Request, SkipPast, Submit, Ticket,
+    CloseBatch, CloseForAll, Durations, Producer, RESTORE_PREFIX, Receipt, Refusal, Request, SkipPast, Submit, Ticket,
 };
 pub use zones::zones_in_turn;
 

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use roundhouse_model::{Batch, LayoutId};
+use roundhouse_model::{Batch, LayoutId, Since};
 use roundhouse_rounds::Key;
 use serde::{Deserialize, Serialize};
 
@@ -49,6 +49,9 @@ pub struct Published {
     pub summary: Bytes,
     /// The exchanges that it waited for.
     pub rounds: u32,
+    /// The time of its batch, in milliseconds since 1970.
+    #[serde(with = "Since::<15>")]
+    pub time_ms: u64,
 }
 
 /// Asks a node that runs a cell for the entries of a few ids. The node waits a little if it is about to have the batch.

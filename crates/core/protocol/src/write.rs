@@ -1,6 +1,6 @@
 //! From a gateway to the log: a client's writes.
 
-use roundhouse_model::{Batch, CellId, LayoutId, Records};
+use roundhouse_model::{Batch, CellId, LayoutId, Records, Since};
 use serde::{Deserialize, Serialize};
 
 use crate::{FromLeader, SourceStep};
@@ -33,6 +33,23 @@ pub struct Request {
     pub diagonal_updates: Vec<u32>,
     /// How much of [`Request::WHOLE_JOB`] it takes. This bounds work that reserves no room, such as judging claims.
     pub job_share: u32,
+    /// Whether any of its updates runs out.
+    #[serde(with = "Since::<15>")]
+    pub durations: Durations,
+}
+
+/// What a request has that runs out. Its cells then need its batch's time, and it may get room that inserts do not.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Durations {
+    /// Nothing.
+    #[default]
+    None,
+    /// Claims, and nothing else that takes room.
+    Claims,
+    /// The retiring of vertices, and nothing else that takes room.
+    Retirements,
+    /// Any others, or those beside inserts.
+    Others,
 }
 
 impl Request {
@@ -63,6 +80,7 @@ impl Request {
             reserve_bytes: Vec::new(),
             diagonal_updates: Vec::new(),
             job_share: 0,
+            durations: Durations::None,
         }
     }
 

@@ -5,7 +5,7 @@ use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use roundhouse_model::{Batch, CellId, Grid, Lane, Round, Update};
+use roundhouse_model::{Batch, CellId, Grid, Lane, Round, Since, Update};
 use serde::{Deserialize, Serialize};
 
 use crate::{EdgeChange, EdgeSource, Incremental, Key, NameTables, Need, Neighbour, Ramp, Scratch, Side, View};
@@ -168,9 +168,9 @@ pub trait Cell: Send {
     /// The inserts and capacities that would make its share of the graph again, outside a job. Backups are made of them.
     fn edges(&self) -> Box<dyn Iterator<Item = Update> + '_>;
 
-    /// The updates that would make its share of the result again, where that does not follow from the graph alone.
+    /// The updates that would make its share of the result again, where that does not follow from the graph alone, and its deadlines.
     ///
-    /// Fresh cells of any grid keep all of it if one job gives them these and [`Cell::edges`], in any order.
+    /// Fresh cells of any grid keep all of it if one job gives them these, in their order, before or after [`Cell::edges`].
     fn results(&self) -> Box<dyn Iterator<Item = Update> + '_> {
         Box::new(std::iter::empty())
     }
@@ -216,6 +216,12 @@ pub struct Outcome {
     pub ramp: Ramp,
     /// Whether a further job would do useful work even with no updates. It must turn false in the end.
     pub unfinished: bool,
+    /// If anything in the cells runs out: a batch time before which nothing does. They get a job when that has come.
+    ///
+    /// From a request with a duration until an outcome has none of this, each batch's updates follow its
+    /// [`Op::Time`](roundhouse_model::Op::Time), and so does each job.
+    #[serde(with = "Since::<15>")]
+    pub deadline_ms: Option<u64>,
 }
 
 impl Outcome {

@@ -169,7 +169,7 @@ impl ClusterState {
                     Err(self.renew(request).into())
                 }
                 Verdict::Refuse(obstacle) => Err(self.refusal(obstacle)),
-                Verdict::Accept => Ok(self.accept(request)),
+                Verdict::Accept => Ok(self.accept(request, index)),
             }
         };
         let fates = requests.iter().enumerate().map(save).collect();
@@ -191,7 +191,7 @@ impl ClusterState {
         changed.into_iter().for_each(|measure| self.layout_state_mut(measure).trail.save(index, excess_bytes));
     }
 
-    fn accept(&mut self, request: &Request) -> Receipt {
+    fn accept(&mut self, request: &Request, index: u64) -> Receipt {
         (self.position, self.is_job_owed) = (self.position + 1, false);
         self.end_promises(request);
         self.precedence.take_if(|first| first.key == key(request));
@@ -199,6 +199,7 @@ impl ClusterState {
         let (end, now_ms, layout_state) = (self.end, self.now_ms, self.layout_state_mut(request.measure));
         if !request.only_moves_source() {
             layout_state.take(request, end, now_ms);
+            layout_state.hold_if_timed(request, receipt.batch, index);
         }
         if let Some(step) = &request.source {
             layout_state.sources.take(step, receipt);

@@ -72,7 +72,7 @@ impl ClusterState {
     pub(crate) fn has_too_many_jobs(&self, layout_state: &LayoutState) -> bool {
         let (count, all_count) =
             (layout_state.trail.job_count(), || self.layout_states.values().map(|it| it.trail.job_count()));
-        count >= JOBS_SINCE_STABLE_MAX
+        count.max(layout_state.deadlines.told_count()) >= JOBS_SINCE_STABLE_MAX
             || (count >= 2 * CHECKPOINT_EVERY_JOBS as usize && all_count().sum::<usize>() >= ALL_JOBS_SINCE_STABLE_MAX)
     }
 
@@ -89,6 +89,7 @@ impl ClusterState {
     pub(crate) fn end_batch(&mut self, bound: &[LayoutId], closing: &Closing) -> Batch {
         let (batch, index, now_ms) = (self.open_batch, self.end.index, self.now_ms);
         self.open_batch = batch.next();
+        let time_ms = self.clock.close(batch, now_ms);
         for measure in self.graphs() {
             if closing.is_for_backup || self.is_manual {
                 self.layout_state_mut(measure).sources.note(batch);
@@ -106,12 +107,13 @@ impl ClusterState {
                     || (closing.early.contains(&measure) && self.pending(measure).is_none())
                     || (closing.frees_room && self.can_free_room(measure))
             };
-            self.layout_state_mut(measure).close(batch, checkpoint, index, now_ms);
+            self.layout_state_mut(measure).close(batch, time_ms, checkpoint, index, now_ms);
             if checkpoint {
                 self.order_checkpoint(measure, batch, self.layout_state(measure).sources.positions());
                 self.cuts.lay(self.end);
             }
         }
+        self.layout_states.values_mut().for_each(|layout_state| layout_state.deadlines.release(time_ms));
         self.is_job_owed = self.is_manual && self.graphs().any(|measure| self.lacks_job(measure));
         batch
     }

@@ -152,6 +152,8 @@ impl ClusterState {
         let graph = Arc::new(GraphEntry { id: measure.0.into(), ..GraphEntry::new(name, definition, layout, created) });
         let part = LayoutPlacement::unplaced(graph, Checkpoint { batch: created, closed_at: LogIndex(index) });
         self.layout_states.insert(measure, LayoutState::new(policy, &empty, created, index));
+        let time_ms = self.clock.closed_ms();
+        self.layout_state_mut(measure).date_all(time_ms);
         self.layout_state_mut(measure).needs.promised_bytes = new.promised_bytes();
         self.layout_state_mut(measure).created_ms = Some(self.now_ms);
         self.layout_state_mut(measure).oldest_ticket = self.tickets.raise();

@@ -12,6 +12,7 @@ use roundhouse_protocol::{
 use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
+use crate::clock::Clock;
 use crate::cuts::{Cuts, Point};
 use crate::layout_state::LayoutState;
 use crate::placement_state::PlacementState;
@@ -57,6 +58,8 @@ pub struct ClusterState {
     /// Whether inserts must leave room for the work of any one node.
     #[serde(with = "Since::<15>")]
     pub(crate) keeps_spare_room: bool,
+    #[serde(with = "Since::<15>")]
+    pub(crate) clock: Clock,
     #[cfg(feature = "planted-bugs")]
     pub(crate) applies_retries_twice: bool,
 }
@@ -101,6 +104,7 @@ impl ClusterState {
             placement_state: PlacementState::new(plan, empty.len()),
             quotas: Quotas::new(),
             keeps_spare_room: false,
+            clock: Clock::default(),
             #[cfg(feature = "planted-bugs")]
             applies_retries_twice: false,
         }
@@ -140,6 +144,7 @@ impl ClusterState {
             (self.cuts.clone(), self.layout_states.iter().map(lighter).collect(), self.placement_state.clone());
         Self {
             quotas: self.quotas.clone(),
+            clock: self.clock.clone(),
             cuts,
             fences: self.fences.clone(),
             layout_states,
@@ -178,6 +183,8 @@ impl ClusterState {
         let mut answer = Answer::Noted;
         if let Command::Save(requests) = &entry.command {
             answer = Answer::Saved(self.save(requests, index));
+        } else {
+            self.read_clock(stamp);
         }
         let last_index = self.end.index;
         self.end = Point { index, bytes: self.end.bytes + entry.command.weight_bytes() };
@@ -211,6 +218,7 @@ impl ClusterState {
             Command::Resize(nodes) => answer = if self.resize(nodes) { Answer::Noted } else { Answer::Declined },
             Command::Found(first) if !self.is_founded => {
                 *self = Self { is_founded: true, end: self.end, cuts: self.cuts.clone(), ..Self::clone(first) };
+                self.read_clock(stamp);
             }
             Command::NoteFull => self.refused_percent = Some(self.settled_percent()),
             Command::Halt(measure) => self.halt(*measure),
@@ -251,7 +259,7 @@ impl ClusterState {
 
     /// The time of the latest entry, and its index.
     pub fn stamp(&self) -> Timestamp {
-        Timestamp { at_ms: self.now_ms, committed: self.end.index }
+        Timestamp { at_ms: self.now_ms, committed: self.end.index, wall_ms: None }
     }
 
     /// The newest entry after which the log may some day be cut.
@@ -312,7 +320,8 @@ impl ClusterState {
     pub fn stretch(&self, measure: LayoutId, after: LogIndex) -> Result<Stretch, FeedError> {
         // A cluster state that is behind may not have heard of the graph yet.
         let missing = if measure < self.placement().next_measure { FeedError::Cut } else { FeedError::Unable };
-        self.layout_states.get(&measure).ok_or(missing)?.trail.stretch(after, self.end.index, &self.skips)
+        let LayoutState { trail, deadlines, .. } = self.layout_states.get(&measure).ok_or(missing)?;
+        Ok(deadlines.date(trail.stretch(after, self.end.index, &self.skips)?, after))
     }
 
     /// How `report` stands.

@@ -178,11 +178,12 @@ impl ClusterState {
         let (batch, index, now_ms) = (self.open_batch, self.end.index, self.now_ms);
         match self.next_step(measure, now_ms) {
             Some(Step::Save) => {
+                let time_ms = self.clock.open_ms();
                 // Only a client may end a manual batch, so that ends for this graph alone.
                 if !self.is_manual {
                     self.end_batch(&[], &Closing::default());
                 }
-                self.layout_state_mut(measure).close(batch, true, index, now_ms);
+                self.layout_state_mut(measure).close(batch, time_ms, true, index, now_ms);
                 self.order_checkpoint(measure, batch, self.layout_state(measure).sources.positions());
                 self.cuts.lay(self.end);
             }

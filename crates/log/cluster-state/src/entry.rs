@@ -1,6 +1,6 @@
 //! What the log holds.
 
-use roundhouse_model::{Batch, FormatVersion, LayoutId};
+use roundhouse_model::{Batch, FormatVersion, LayoutId, Since};
 use roundhouse_protocol::{
     AdminError, CreateError, Created, DropError, DropGraph, Finished, LayoutPlacement, LogIndex, Provenance, Receipt,
     Refusal, Request, Undrop, UndropError,
@@ -29,6 +29,9 @@ pub struct Timestamp {
     pub at_ms: u64,
     /// An entry that had committed by then. An entry's own stamp cannot say when it committed: that may be much later.
     pub committed: u64,
+    /// The milliseconds since 1970 by a majority of the log's nodes, if the leader knew them. Requests do without.
+    #[serde(with = "Since::<15>")]
+    pub wall_ms: Option<u64>,
 }
 
 /// One change to the cluster state.

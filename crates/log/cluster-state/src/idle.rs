@@ -20,7 +20,12 @@ impl ClusterState {
         let created = parts.filter(|((_, part), _)| part.graph.created > Batch(0));
         let is_moving =
             |measure| self.placement().migration_from(measure).or(self.placement().migration_to(measure)).is_some();
-        let state = |measure, layout_state| idle_after(layout_state, now_ms).filter(|_| !is_moving(measure));
+        // It must be awake before anything runs out, as waking takes a heartbeat.
+        let soon_ms = self.clock.time_at(now_ms, None) + IDLE_AFTER_MS;
+        let is_due_soon = |layout_state: &LayoutState| layout_state.deadlines.next_ms.is_some_and(|ms| ms < soon_ms);
+        let state = |measure, layout_state| {
+            idle_after(layout_state, now_ms).filter(|_| !is_moving(measure) && !is_due_soon(layout_state))
+        };
         let states =
             created.map(|((&measure, part), layout_state)| (measure, part.idle_after, state(measure, layout_state)));
         states.filter(|(_, said, state)| said != state).map(|(measure, _, state)| (measure, state)).collect()

@@ -2,13 +2,14 @@
 
 use std::collections::VecDeque;
 
-use roundhouse_model::{Batch, Coin, LayoutId};
+use roundhouse_model::{Batch, Coin, LayoutId, Since};
 use roundhouse_plan::Policy;
 use roundhouse_protocol::{CheckpointOrder, Finished, Job, LogIndex, MeasureStatus, Provenance, Published, Request};
 use roundhouse_rounds::{Need, Outcome};
 use serde::{Deserialize, Serialize};
 
 use crate::cuts::Point;
+use crate::deadlines::Deadlines;
 use crate::limits::{CHECKPOINT_EVERY_JOBS, USUAL_JOB_MS_MAX, checkpoint_every_expired_updates};
 use crate::needs::Needs;
 use crate::results::Results;
@@ -66,12 +67,15 @@ pub(crate) struct LayoutState {
     churned: Option<Batch>,
     /// What [`LayoutState::published_updates`] was then.
     churned_updates: u64,
-    pub needs: Needs,
+    /// Boxed, as a map of layouts keeps room for nearly twice as many as it has.
+    pub needs: Box<Needs>,
     pub results: Results,
     pub trail: Trail,
     pub sources: Sources,
     /// Writes with an older ticket are refused.
     pub oldest_ticket: u64,
+    #[serde(with = "Since::<15>")]
+    pub deadlines: Deadlines,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -84,6 +88,9 @@ pub(crate) struct InFlight {
     saved_updates: u64,
     /// What [`LayoutState::fingerprint`] was then.
     fingerprint: u32,
+    /// The time of its batch.
+    #[serde(with = "Since::<15>")]
+    pub time_ms: u64,
 }
 
 /// How long one job took.
@@ -139,12 +146,22 @@ impl LayoutState {
             wear: Wear::default(),
             churned: None,
             churned_updates: 0,
-            needs: Needs::new(policy.grid.cell_count(), empty),
-            results: Results::new(Published { batch: created, summary: empty.summary.clone(), rounds: 0 }, index),
+            needs: Box::new(Needs::new(policy.grid.cell_count(), empty)),
+            results: Results::new(
+                Published { batch: created, summary: empty.summary.clone(), rounds: 0, time_ms: 0 },
+                index,
+            ),
             trail: Trail::default(),
             sources: Sources::default(),
             oldest_ticket: 0,
+            deadlines: Deadlines::default(),
         }
+    }
+
+    /// Gives one time to its results and its jobs, which have none yet.
+    pub fn date_all(&mut self, time_ms: u64) {
+        self.results.date_all(time_ms);
+        self.in_flight.iter_mut().for_each(|job| job.time_ms = time_ms);
     }
 
     pub fn without_sources(&self) -> Self {
@@ -261,11 +278,12 @@ impl LayoutState {
         self.wear.first_update.get_or_insert(start);
     }
 
-    /// Ends the updates of the job for `batch`.
-    pub fn close(&mut self, batch: Batch, checkpoint: bool, index: u64, now_ms: u64) {
+    /// Ends the updates of the job for `batch`, whose time is `time_ms`.
+    pub fn close(&mut self, batch: Batch, time_ms: u64, checkpoint: bool, index: u64, now_ms: u64) {
+        self.date_job(index, time_ms);
         let (opened_ms, saved_updates, fingerprint) = (self.opened_ms.take(), self.saved_updates, self.fingerprint);
         let job = Job { batch, checkpoint: checkpoint.then(|| self.checkpoint_order(fingerprint)) };
-        self.in_flight.push_back(InFlight { job, closed_ms: now_ms, opened_ms, saved_updates, fingerprint });
+        self.in_flight.push_back(InFlight { job, closed_ms: now_ms, opened_ms, saved_updates, fingerprint, time_ms });
         self.trail.close(index, job);
         self.needs.close();
         self.open_updates.fill(0);
@@ -287,7 +305,7 @@ impl LayoutState {
 
     /// Publishes the oldest job in flight, if that is the one reported, and returns its result.
     pub fn publish(&mut self, report: &Finished, index: u64, now_ms: u64) -> Option<Published> {
-        let InFlight { job, closed_ms, opened_ms, saved_updates, .. } = self.take_reported(report)?;
+        let InFlight { job, closed_ms, opened_ms, saved_updates, time_ms, .. } = self.take_reported(report)?;
         self.published_updates = saved_updates;
         self.freshness_ms = opened_ms.map_or(self.freshness_ms, |opened_ms| now_ms - opened_ms);
         let timing =
@@ -302,12 +320,14 @@ impl LayoutState {
             self.wear.period = report.checkpoint_period;
         }
         self.is_unfinished = report.outcome.unfinished;
+        self.deadlines.next_ms = report.outcome.deadline_ms;
         self.needs.settle(&report.outcome, job.checkpoint.is_some());
         let state_bytes = self.needs.settled_bytes() * self.policy.grid.cell_count() as u64;
         if saved_updates - self.churned_updates >= checkpoint_every_expired_updates(state_bytes) {
             (self.churned, self.churned_updates) = (Some(job.batch), saved_updates);
         }
-        let result = Published { batch: job.batch, summary: report.outcome.summary.clone(), rounds: report.rounds };
+        let result =
+            Published { batch: job.batch, summary: report.outcome.summary.clone(), rounds: report.rounds, time_ms };
         self.results.push(result.clone(), index, now_ms);
         Some(result)
     }
@@ -353,22 +373,29 @@ impl LayoutState {
         let (batch, fingerprint) = (self.newest_job(), self.fingerprint_at(self.newest_job()));
         let import = has_import.then(|| Job { batch, checkpoint: Some(self.checkpoint_order(fingerprint)) });
         let saved_updates = self.in_flight.back().map_or(self.published_updates, |last| last.saved_updates);
-        let in_flight =
-            import.map(|job| InFlight { job, closed_ms: now_ms, opened_ms: None, saved_updates, fingerprint });
+        let in_flight = import.map(|job| InFlight {
+            job,
+            closed_ms: now_ms,
+            opened_ms: None,
+            saved_updates,
+            fingerprint,
+            time_ms: 0,
+        });
         let (trail, start) = self.trail.successor(import, former);
         let diagonal_count = policy.grid.diagonal_count();
         let open_updates = self.open_updates.iter().sum::<u32>().div_ceil(diagonal_count.into());
         let first_update = self.wear.first_update.filter(|_| self.has_updates);
-        let successor = Self {
+        let mut successor = Self {
             policy,
             open_updates: vec![open_updates; diagonal_count.into()],
             in_flight: in_flight.into_iter().collect(),
             wear: Wear { since: self.newest_job(), first_update, ..Wear::default() },
-            needs: self.needs.inherited(policy.grid.cell_count(), need, has_import, self.has_updates),
+            needs: Box::new(self.needs.inherited(policy.grid.cell_count(), need, has_import, self.has_updates)),
             trail,
             sources: std::mem::take(&mut self.sources),
             ..self.clone()
         };
+        successor.deadlines.drop_through(LogIndex(start.0 + u64::from(has_import)));
         (self.has_updates, self.opened_ms) = (false, None);
         (successor, start)
     }
@@ -383,13 +410,16 @@ impl LayoutState {
         let in_flight = VecDeque::from_iter(jobs.map(plain));
         let diagonal_count = policy.grid.diagonal_count();
         let open_updates = self.open_updates.iter().sum::<u32>().div_ceil(diagonal_count.into());
+        let mut deadlines = self.deadlines.clone();
+        deadlines.rejoin(&first.deadlines);
         Self {
             policy,
+            deadlines,
             open_updates: vec![open_updates; diagonal_count.into()],
             published_updates: first.published_updates,
             published_fingerprint: first.published_fingerprint,
             wear: Wear::default(),
-            needs: first.needs.relaid(next.map(|it| &it.needs), policy.grid.cell_count(), in_flight.len()),
+            needs: Box::new(first.needs.relaid(next.map(|it| &*it.needs), policy.grid.cell_count(), in_flight.len())),
             in_flight,
             trail: self.trail.relaid(left.map(|(id, left)| (id, &left.trail)), stable),
             ..self.clone()
@@ -406,7 +436,9 @@ impl LayoutState {
     /// Changes every mention of a batch that may be unpublished.
     pub fn renumber(&mut self, renumber: impl Fn(&mut Batch)) {
         let jobs = self.in_flight.iter_mut().map(|in_flight| &mut in_flight.job.batch);
-        jobs.chain([&mut self.wear.since, &mut self.touched]).chain(self.results.batches_mut()).for_each(&renumber);
+        jobs.chain([&mut self.wear.since, &mut self.touched, &mut self.deadlines.last_given])
+            .chain(self.results.batches_mut())
+            .for_each(&renumber);
         self.trail.edit_jobs(|job| renumber(&mut job.batch));
     }
 
@@ -420,6 +452,8 @@ impl LayoutState {
     /// Forgets what only a replay from before the checkpoint at `batch` needed. Returns the entry that closed it.
     pub fn stabilize(&mut self, batch: Batch) -> LogIndex {
         self.needs.forget_before_checkpoint();
-        self.trail.drop_through(batch)
+        let closed_at = self.trail.drop_through(batch);
+        self.deadlines.drop_through(closed_at);
+        closed_at
     }
 }

@@ -24,8 +24,10 @@
 mod admission;
 mod batches;
 mod catalogue;
+mod clock;
 mod cluster_state;
 mod cuts;
+mod deadlines;
 mod dropped;
 mod entry;
 mod fences;

@@ -238,6 +238,7 @@ impl ClusterState {
             let successor = self.layout_state_mut(to);
             successor.results.push(result, index, now_ms);
             successor.is_unfinished = report.outcome.unfinished;
+            successor.deadlines.next_ms = report.outcome.deadline_ms;
         }
     }
 

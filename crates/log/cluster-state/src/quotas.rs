@@ -10,7 +10,7 @@ use roundhouse_plan::Policy;
 use roundhouse_protocol::{CreateError, Created, Request};
 
 use crate::needs::Depth;
-use crate::room::is_restore;
+use crate::room::{is_restore, may_use_reserve};
 use crate::{ClusterState, FirstPlacement, NewGraph, Obstacle};
 
 /// By a graph's id and its measure, which both outlast a move and a drop. A cluster's first two graphs share their id.
@@ -68,6 +68,8 @@ impl ClusterState {
     pub(crate) fn quota_obstacle(&self, request: &Request) -> Option<Obstacle> {
         let (max_bytes, layout_state) = (self.max_bytes(request.measure)?, self.layout_state(request.measure));
         let cell_bytes_max = self.cell_quota_bytes(request.measure, layout_state.policy)?;
+        // A graph that is at its quota takes offers and retirements, as a full cluster does.
+        let cell_bytes_max = cell_bytes_max + if may_use_reserve(request) { cell_bytes_max / 16 } else { 0 };
         let passes = |depth| {
             layout_state
                 .needs

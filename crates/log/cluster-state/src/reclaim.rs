@@ -36,8 +36,12 @@ impl ClusterState {
 
     /// Begins a usage probe in the entry that has just been counted, if there is still a use for one.
     pub(crate) fn weigh(&mut self, measure: LayoutId) {
-        let (index, layout_state) = (self.end.index, self.layout_state_mut(measure));
+        let (index, layout_state) = (self.end.index, self.layout_states.get_mut(&measure).expect("it is a measure"));
         if layout_state.needs.can_weigh() {
+            // The cells cannot apply the open batch without its time, so it gets that now.
+            if layout_state.deadlines.is_holding() {
+                layout_state.deadlines.release(self.clock.fix_open());
+            }
             layout_state.needs.begin_usage_probe(index);
             layout_state.trail.weigh(index);
         }

@@ -29,13 +29,38 @@ struct Kept {
     /// The stamp of that entry, which is before anyone could read it.
     proposed_ms: u64,
     /// A time by which that entry had surely committed. The result before it stays readable for a minute from here.
-    committed_ms: Option<u64>,
+    committed_ms: MaybeMs,
+}
+
+/// An `Option<u64>` in half the room, as a cluster may keep tens of thousands of results.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[serde(from = "Option<u64>", into = "Option<u64>")]
+struct MaybeMs(u64);
+
+impl MaybeMs {
+    const NONE: Self = Self(u64::MAX);
+
+    fn get(self) -> Option<u64> {
+        (self.0 != Self::NONE.0).then_some(self.0)
+    }
+}
+
+impl From<Option<u64>> for MaybeMs {
+    fn from(ms: Option<u64>) -> Self {
+        ms.map_or(Self::NONE, Self)
+    }
+}
+
+impl From<MaybeMs> for Option<u64> {
+    fn from(ms: MaybeMs) -> Self {
+        ms.get()
+    }
 }
 
 impl Results {
     pub fn new(first: Published, index: u64) -> Self {
         Self {
-            kept: [Kept { result: first, index, proposed_ms: 0, committed_ms: Some(0) }].into(),
+            kept: [Kept { result: first, index, proposed_ms: 0, committed_ms: MaybeMs(0) }].into(),
             changed_index: index,
             shown_from: Batch(0),
         }
@@ -90,6 +115,11 @@ impl Results {
         self.kept.iter_mut().map(|kept| &mut kept.result.batch)
     }
 
+    /// Gives all of them one time.
+    pub fn date_all(&mut self, time_ms: u64) {
+        self.kept.iter_mut().for_each(|kept| kept.result.time_ms = time_ms);
+    }
+
     fn starting_at(&self, start: usize) -> Publishing {
         let results = self.kept.range(start..).map(|kept| &kept.result).filter(|it| it.batch >= self.shown_from);
         Publishing { oldest: self.oldest().max(self.shown_from), results: results.cloned().collect() }
@@ -105,19 +135,19 @@ impl Results {
     }
 
     pub fn push(&mut self, result: Published, index: u64, now_ms: u64) {
-        self.kept.push_back(Kept { result, index, proposed_ms: now_ms, committed_ms: None });
+        self.kept.push_back(Kept { result, index, proposed_ms: now_ms, committed_ms: MaybeMs::NONE });
         self.changed_index = index;
     }
 
     /// Whether an entry stamped `now_ms` would start a result's minute, or end one.
     pub fn wants_tick(&self, now_ms: u64) -> bool {
-        self.kept[self.kept.len() - 1].committed_ms.is_none() || self.has_expired(now_ms)
+        self.kept[self.kept.len() - 1].committed_ms.get().is_none() || self.has_expired(now_ms)
     }
 
     /// Lets time pass, in the entry `index`.
     pub fn age(&mut self, stamp: Timestamp, index: u64) {
-        let undated = self.kept.iter_mut().rev().take_while(|kept| kept.committed_ms.is_none());
-        undated.filter(|kept| kept.index <= stamp.committed).for_each(|kept| kept.committed_ms = Some(stamp.at_ms));
+        let undated = self.kept.iter_mut().rev().take_while(|kept| kept.committed_ms.get().is_none());
+        undated.filter(|kept| kept.index <= stamp.committed).for_each(|kept| kept.committed_ms = MaybeMs(stamp.at_ms));
         while self.has_expired(stamp.at_ms) {
             self.kept.pop_front();
             self.changed_index = index;
@@ -126,6 +156,9 @@ impl Results {
     }
 
     fn has_expired(&self, now_ms: u64) -> bool {
-        self.kept.get(1).and_then(|next| next.committed_ms).is_some_and(|since_ms| since_ms + READABLE_MS <= now_ms)
+        self.kept
+            .get(1)
+            .and_then(|next| next.committed_ms.get())
+            .is_some_and(|since_ms| since_ms + READABLE_MS <= now_ms)
     }
 }

@@ -14,7 +14,7 @@
 use std::collections::BTreeMap;
 
 use roundhouse_model::LayoutId;
-use roundhouse_protocol::{Migration, RESTORE_PREFIX, Request};
+use roundhouse_protocol::{Durations, Migration, RESTORE_PREFIX, Request};
 
 use crate::layout_state::LayoutState;
 use crate::needs::{Depth, Needs};
@@ -38,10 +38,29 @@ pub(crate) fn is_restore(request: &Request) -> bool {
 /// but the smallest nodes have little more than those, so they count for half of the room at most.
 fn is_kept_from(request: &Request, member: &Member, taken_bytes: u64) -> bool {
     let quota_bytes = member.quota_bytes();
-    !is_restore(request) && taken_bytes > quota_bytes - (quota_bytes - (quota_bytes / 2).min(4 << 20)) / 32
+    !is_restore(request)
+        && !may_use_reserve(request)
+        && taken_bytes > quota_bytes - (quota_bytes - (quota_bytes / 2).min(4 << 20)) / 32
+}
+
+/// Whether a full cluster should take `request`, although it needs room.
+pub(crate) fn may_use_reserve(request: &Request) -> bool {
+    matches!(request.durations, Durations::Claims | Durations::Retirements)
 }
 
 impl ClusterState {
+    /// How much of `bytes` a `request` must leave as the *reserve*, out of which a full cluster takes offers and retires
+    /// vertices. Retirements leave a quarter of it to the offers. It lies within the 3% that small inserts never get.
+    /// Nothing can run out in a cluster that keeps no time yet, and an older log must replay with its old verdicts.
+    fn reserve_of(&self, bytes: u64, request: &Request) -> u64 {
+        match request.durations {
+            _ if is_restore(request) || !self.knows_time() => 0,
+            Durations::Claims => 0,
+            Durations::Retirements => bytes / 256,
+            Durations::None | Durations::Others => bytes / 64,
+        }
+    }
+
     /// What keeps the inserts of `request` out, if anything does.
     pub(crate) fn room_obstacle(&self, request: &Request, now_ms: u64) -> Option<Obstacle> {
         if request.reserve_bytes.is_empty() {
@@ -55,12 +74,12 @@ impl ClusterState {
         let cell_bytes_max = self.placement().measures[&request.measure].graph.layout.setup.cell_bytes_max;
         let outgrows_layout = |depth: Depth| {
             let [after_bytes, before_bytes] = reservations[depth as usize].each_ref().map(|it| it.of(request.measure));
-            after_bytes > cell_bytes_max.max(before_bytes)
+            after_bytes > (cell_bytes_max - self.reserve_of(cell_bytes_max, request)).max(before_bytes)
         };
         let overflows = |member: &Member, depth: Depth| {
             let [after_bytes, before_bytes] =
                 reservations[depth as usize].each_ref().map(|reservations| reservations.on(member));
-            (after_bytes > member.quota_bytes()
+            (after_bytes > member.quota_bytes() - self.reserve_of(member.quota_bytes(), request)
                 || is_kept_from(request, member, before_bytes)
                 || outgrows_layout(depth))
                 && after_bytes > before_bytes
@@ -87,7 +106,10 @@ impl ClusterState {
         };
         let takes_spare_room = |depth: Depth| {
             let [after, before] = &reservations[depth as usize];
-            after.of(request.measure) > before.of(request.measure) && self.takes_spare_room(after)
+            let cell_bytes = after.of(request.measure);
+            let with_reserve =
+                || after.clone().with(request.measure, cell_bytes + self.reserve_of(cell_bytes, request));
+            cell_bytes > before.of(request.measure) && self.takes_spare_room(&with_reserve())
         };
         let spare_room_obstacle = (!is_restore(request) && takes_spare_room(Depth::Past)).then(|| match () {
             () if !takes_spare_room(Depth::Reserved) => Obstacle::Past,
@@ -240,6 +262,7 @@ impl ClusterState {
 }
 
 /// For each measure, the reservation of one of its cells.
+#[derive(Clone)]
 pub(crate) struct Reservations {
     cell_bytes: BTreeMap<LayoutId, u64>,
     /// Old and new layouts that a node never runs at the same time.

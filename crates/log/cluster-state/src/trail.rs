@@ -45,9 +45,16 @@ pub struct Stretch {
     pub through: LogIndex,
     /// Earlier layouts of the measure's graph. Each was left in the given entry.
     pub formers: Vec<(LayoutId, u64)>,
+    /// The entries before which the cells are to be told a batch's time, and that time.
+    pub times: Vec<(u64, u64)>,
 }
 
 impl Stretch {
+    /// The time that the cells are to be told before the entry `index`, if any.
+    pub fn time_before(&self, LogIndex(index): LogIndex) -> Option<u64> {
+        self.times.iter().find(|&&(told, _)| told == index).map(|&(_, time_ms)| time_ms)
+    }
+
     /// The earlier layout whose requests in the entry `index` are the graph's, unless its present one's are.
     ///
     /// After a forced recovery a graph may have a number that was another's then, or its own on another layout.
@@ -258,7 +265,7 @@ impl Trail {
         });
         let marks = Vec::from_iter(marks.take(STRETCH_MARKS_MAX));
         let through = marks.get(STRETCH_MARKS_MAX - 1).map_or(LogIndex(applied.max(after)), |&(index, _)| index);
-        Ok(Stretch { marks, through, formers: self.formers.clone() })
+        Ok(Stretch { marks, through, formers: self.formers.clone(), times: Vec::new() })
     }
 
     fn of(start: u64, spans: impl Iterator<Item = Span>) -> Self {

@@ -131,7 +131,7 @@ async fn await_checkpoints(log_node: &LogNode, graphs: &[LayoutId]) -> FromLeade
 }
 
 /// Has the leader's own loop close the open batch.
-async fn await_close(log_node: &LogNode, deadline: Instant) -> Closed {
+pub(crate) async fn await_close(log_node: &LogNode, deadline: Instant) -> Closed {
     let batch = log_node.lead(|cluster_state, tenure| *tenure.asked_batch.insert(cluster_state.open_batch()))?;
     log_node.close_asked.notify_one();
     if log_node.lead_until(deadline, |cluster_state, _| cluster_state.open_batch() > batch).await? {

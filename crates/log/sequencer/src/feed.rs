@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use roundhouse_cluster_state::{Command, Fences, Mark, Stretch};
 use roundhouse_consensus::Status;
-use roundhouse_model::RecordsBuilder;
+use roundhouse_model::{Lane, RecordsBuilder, Update};
 use roundhouse_protocol::{Feed, FeedError, FeedItem, Follow, LogIndex, Placement};
 use roundhouse_rounds::Measure;
 use tokio::sync::Semaphore;
@@ -125,6 +125,9 @@ impl Feeder {
             if terms.fences.at(index) != fence {
                 through = LogIndex(index.0 - 1);
                 break;
+            }
+            if let Some(time_ms) = stretch.time_before(index) {
+                picked.push(Lane::ALL_CELLS, Update::time(time_ms));
             }
             match mark {
                 Mark::Closed(job) => end = Some(FeedItem::Close(job, terms.placement.format_at(job.batch))),

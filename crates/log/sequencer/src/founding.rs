@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::stream::{self, StreamExt};
-use roundhouse_cluster_state::{ClusterState, Command, Draft, Entry, Membership, Remains, Revival};
+use roundhouse_cluster_state::{ClusterState, Command, Draft, Entry, Membership, Remains, Revival, Timestamp};
 use roundhouse_environment::{Disk, Host};
 use roundhouse_model::{Batch, FormatVersion, Grid, NodeId};
 use roundhouse_plan::Plan;
@@ -129,7 +129,8 @@ impl LogNode {
 
     /// Commits an entry although the cluster state is not current, and says whether it could.
     async fn commit(&self, command: Command) -> bool {
-        self.log.propose(Entry { stamp: self.read(ClusterState::stamp), command }).await.is_ok()
+        let stamp = Timestamp { wall_ms: self.await_wall_ms().await, ..self.read(ClusterState::stamp) };
+        self.log.propose(Entry { stamp, command }).await.is_ok()
     }
 
     /// The entry that begins the generation after `steps`, unless the log has changed since they were chosen at the entry `index`.

@@ -73,14 +73,23 @@ fn hold_log(log_node: &LogNode, HoldLog(measures): HoldLog) -> FromLeader<()> {
 async fn close_batches(log_node: Arc<LogNode>) {
     let mut news = log_node.news();
     loop {
+        let wall_ms = log_node.wall_ms();
         let turn = log_node.lead(|cluster_state, tenure| {
             let now_ms = tenure.now_ms();
             let wants_room = tenure.wanted_room_ms.is_some_and(|at_ms| now_ms < at_ms + WANTS_ROOM_MS);
             let (pause_ms, wants_slack) = (log_node.plan.cluster().batch_pause_ms, tenure.roll.wants_slack());
             let has_held_writes = tenure.held_write_ms.is_some_and(|at_ms| now_ms < at_ms + WANTS_ROOM_MS);
             let is_asked = tenure.asked_batch == Some(cluster_state.open_batch());
-            let turn = Pace { wants_room, has_held_writes, pause_ms, wants_slack, is_asked, roll: Some(&tenure.roll) }
-                .turn(cluster_state, now_ms);
+            let turn = Pace {
+                wants_room,
+                has_held_writes,
+                pause_ms,
+                wants_slack,
+                is_asked,
+                roll: Some(&tenure.roll),
+                wall_ms,
+            }
+            .turn(cluster_state, now_ms);
             let turn = match turn {
                 Turn::Close(closing) if tenure.growth.puts_off(cluster_state, &closing) => Turn::Rest,
                 Turn::Close(closing) => Turn::Close(heed_order(tenure, closing)),

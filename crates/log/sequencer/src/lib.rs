@@ -18,6 +18,7 @@ mod adopted_room;
 mod bundler;
 mod calm;
 mod catalogue;
+mod clocks;
 mod closes;
 mod counts;
 mod drops;
@@ -87,6 +88,7 @@ impl Sequencer {
         let log_node = Arc::new(LogNode::new(host, plan, kinds, log));
         writes::serve(&log_node);
         closes::serve(&log_node);
+        clocks::start(&log_node);
         feed::serve(&log_node);
         results::serve(&log_node);
         sources::serve(&log_node);

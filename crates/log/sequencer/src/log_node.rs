@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, timeout_at};
 
+use crate::clocks::Readings;
 use crate::closes::Order;
 use crate::founding::Inquiry;
 use crate::growth::Growth;
@@ -75,6 +76,9 @@ pub(crate) struct LogNode {
     pub unmet: watch::Sender<Option<Obstacle>>,
     /// Wakes the loop that closes batches, once [`Tenure::asked_batch`] is set.
     pub close_asked: Notify,
+    pub readings: watch::Sender<Readings>,
+    /// Wakes the loop that takes those.
+    pub clock_asked: Notify,
     pub inquiry: Mutex<Inquiry>,
     /// Wakes the loop that moves graphs, and tells of each end of its looks.
     pub move_asked: Notify,
@@ -152,6 +156,8 @@ impl LogNode {
             log,
             unmet,
             close_asked: Notify::new(),
+            readings: watch::Sender::default(),
+            clock_asked: Notify::new(),
             inquiry: Mutex::default(),
             move_asked: Notify::new(),
             looked: watch::Sender::new(()),
@@ -233,7 +239,8 @@ impl LogNode {
 
     /// Stamps a command and commits it.
     pub async fn propose(&self, command: Command) -> FromLeader<Answer> {
-        let stamp = self.lead(|cluster_state, tenure| Timestamp { at_ms: tenure.now_ms(), ..cluster_state.stamp() })?;
+        let wall_ms = if matches!(command, Command::Save(_)) { None } else { Box::pin(self.await_wall_ms()).await };
+        let stamp = self.lead(|it, tenure| Timestamp { at_ms: tenure.now_ms(), wall_ms, ..it.stamp() })?;
         self.log.propose(Entry { stamp, command }).await.map_err(not_served)
     }
 

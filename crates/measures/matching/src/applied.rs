@@ -15,6 +15,8 @@ pub struct Applied {
     /// Edges and capacities.
     pub inserted: u64,
     pub deleted: u64,
+    /// The deadlines that the updates may have set.
+    timed: u64,
     before: Contents,
 }
 
@@ -38,15 +40,22 @@ impl Applied {
             self.deleted += u64::from(change.new == 0);
             report(change);
         });
-        self.imported += updates.iter().filter(|it| matches!(it.op, Op::Pair | Op::ClaimedPair)).count() as u64;
-        self.updates += updates.len() as u64;
-        self.inserted += updates.iter().filter(|it| it.op == Op::Capacity && it.weight != 1).count() as u64;
+        self.updates += updates.len() as u64 + std::mem::take(&mut store.expiry.ran_out);
+        for update in updates.iter().filter(|it| !matches!(it.op, Op::Insert | Op::Delete)) {
+            self.imported += u64::from(matches!(update.op, Op::Pair | Op::ClaimedPair));
+            self.inserted += u64::from(update.op == Op::Capacity && update.weight != 1);
+            self.timed += u64::from(update.term().is_some()) + 2 * u64::from(update.op == Op::Block);
+            // Time that passes is no update, or the cells would never rest.
+            self.updates -= u64::from(update.op == Op::Time);
+        }
     }
 
     /// The most that a store can have taken on its way to `contents`. Records go only within a job, but links go at once.
     pub fn peak_stored_bytes(&self, budget: &Budget, contents: Contents) -> u64 {
         let with =
             |it: Contents, edges| budget.links_bytes(it.lists, it.listed_links) + edges * budget.edge_bytes_max();
-        budget.vertices_bytes(contents) + with(self.before, self.inserted).min(with(contents, self.deleted))
+        let deadlines = contents.deadlines.max(self.before.deadlines + self.timed);
+        budget.vertices_bytes(Contents { deadlines, ..contents })
+            + with(self.before, self.inserted).min(with(contents, self.deleted))
     }
 }

@@ -22,6 +22,8 @@ const RESERVATION_BYTES: u64 = 96;
 const VIABLE_RESERVATION_BYTES: u64 = 384;
 /// A fleet's usage, its slot and its entry in an index, and their pages.
 const FLEET_BYTES: u64 = 64;
+/// A deadline's entry (24), and its place in an index at its emptiest (7.7).
+const DEADLINE_BYTES: u64 = 32;
 
 /// What a cell stores.
 #[derive(Clone, Copy, Debug, Default)]
@@ -29,6 +31,7 @@ pub struct Contents {
     /// Records of loads and of carriers, vacant ones included.
     pub records: [u64; 2],
     pub fleets: u64,
+    pub deadlines: u64,
     /// Vertices with more than one link.
     pub lists: u64,
     /// Their links.
@@ -88,7 +91,7 @@ impl Budget {
 
     /// A load's record and a carrier's.
     ///
-    /// Both have an id (8), a record (9), a head (4), the index at its emptiest (5.7), sixteen marks (2) and their pages.
+    /// Both have an id (8), a record (9), a head (4), the index at its emptiest (5.7), seventeen marks (2.1) and their pages.
     /// Weights add to the record and the head, and a load has a mate (5) with a mark of its own.
     pub fn record_bytes(&self) -> [u64; 2] {
         [26, 21].map(|bytes| (bytes + 8 * self.link_words).max(self.record_bytes_min))
@@ -113,17 +116,26 @@ impl Budget {
         self.record_bytes()[1] + FLEET_BYTES
     }
 
+    /// A deadline has a slot, as a record has.
+    pub fn deadline_bytes(&self) -> u64 {
+        DEADLINE_BYTES.max(self.record_bytes_min)
+    }
+
     /// What so many lists of links take. A vertex's only link is in its head.
     pub fn links_bytes(&self, lists: u64, listed_links: u64) -> u64 {
         (2 * lists + 5 * listed_links) * self.link_words
     }
 
     /// What a cell needs for `contents`, links aside.
-    pub fn vertices_bytes(&self, Contents { records, fleets, .. }: Contents) -> u64 {
+    pub fn vertices_bytes(&self, Contents { records, fleets, deadlines, .. }: Contents) -> u64 {
         // Partly filled pages, and the buffers of a checkpoint.
         let fixed_bytes = (64 << 10) * self.link_words + self.claims_max * RESERVATION_BYTES;
         let [load_bytes, carrier_bytes] = self.record_bytes();
-        fixed_bytes + records[0] * load_bytes + records[1] * carrier_bytes + fleets * FLEET_BYTES
+        fixed_bytes
+            + records[0] * load_bytes
+            + records[1] * carrier_bytes
+            + fleets * FLEET_BYTES
+            + deadlines * self.deadline_bytes()
     }
 
     /// What a cell needs for `contents`.

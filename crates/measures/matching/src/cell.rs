@@ -112,6 +112,7 @@ impl<W: Weight> Cell for MatchingCell<W> {
         let job = self.job.get_or_insert_with(|| Progress::new(&self.state));
         let step = job.step(&mut self.state, at, Inbox { peers: &self.peers, messages }, view);
         if matches!(step, Step::Done(_)) {
+            self.state.store.settle_claim_terms();
             (self.job, self.state.applied) = (None, Applied::from(self.state.store.contents()));
         }
         step

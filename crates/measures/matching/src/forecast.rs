@@ -25,6 +25,8 @@ struct Share {
     /// Of its whole line. Every cell there has a record of a fleet.
     vertices: u64,
     fleets: u64,
+    /// All are counted on the left side.
+    deadlines: u64,
 }
 
 /// One cell's part: a [`Share`] for each cell of `successor` and each side.
@@ -63,6 +65,10 @@ pub fn count<W: Weight, M: Method>(store: &Store<W, M>, successor: Setup) -> Vec
             }
         }
     }
+    for update in store.deadline_updates().chain(store.expiry.offers()).filter(|it| it.term().is_some()) {
+        let count = crate::store::deadline_count(&update);
+        layout.keepers(&update).for_each(|cell| shares[cell.index()][Side::Left].deadlines += count);
+    }
     bytemuck::cast_slice(&shares).to_vec()
 }
 
@@ -83,7 +89,7 @@ pub fn expect(layout: &Layout, edges: u64, vertices: [u64; 2]) -> Vec<u64> {
             lists: (vertices - unlinked - lone) as u64,
             listed_links: (links - lone) as u64,
             vertices: vertices as u64,
-            fleets: 0,
+            ..Share::default()
         }
     });
     bytemuck::cast_slice::<_, u64>(&shares).repeat(cell_count)
@@ -109,7 +115,11 @@ pub fn need(Matching { layout, budget, .. }: &Matching, sums: &[u64]) -> Option<
         by_cells.min(vertices * record_bytes + all_listed_bytes)
     };
     let stored_bytes = |&[loads, carriers]: &[Share; 2]| {
-        let fixed_bytes = budget.vertices_bytes(Contents { fleets: carriers.fleets, ..Contents::default() });
+        let fixed_bytes = budget.vertices_bytes(Contents {
+            fleets: carriers.fleets,
+            deadlines: loads.deadlines,
+            ..Contents::default()
+        });
         fixed_bytes + side_bytes(Side::Left, loads) + side_bytes(Side::Right, carriers)
     };
     let inserted_max = shares.iter().map(|[loads, carriers]| loads.links + carriers.fleets).max()?;

@@ -212,6 +212,7 @@ impl Job {
             peak_bytes,
             ramp: budget.ramp(items),
             unfinished: self.bound > sums.pairs.weight && (is_searching || is_audit_owed || totals.dirty > 0),
+            deadline_ms: crate::store::deadline_ms(totals.urgency),
         }
     }
 }

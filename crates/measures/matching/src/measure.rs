@@ -162,6 +162,12 @@ impl Measure for Matching {
                 cell_bytes[layout.home(Side::Right, update.src).index()] += joins * record_bytes[Side::Right];
             }
             if !matches!(update.op, Op::Insert | Op::Pair | Op::ClaimedPair) {
+                let bytes = self.budget.deadline_bytes() * crate::store::deadline_count(update);
+                update
+                    .term()
+                    .into_iter()
+                    .flat_map(|_| layout.keepers(update))
+                    .for_each(|cell| cell_bytes[cell.index()] += bytes);
                 continue;
             }
             let ends = [update.src, update.dst];
@@ -209,7 +215,7 @@ impl Measure for Matching {
             cell_bytes,
             peak_bytes: cell_bytes,
             ramp: self.budget.ramp(0),
-            unfinished: false,
+            ..Outcome::default()
         }
     }
 

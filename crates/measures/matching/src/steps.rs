@@ -309,6 +309,7 @@ impl<W: Weight> Turn<'_, W> {
             inserted: state.applied.inserted,
             stored_bytes: state.stored_bytes(),
             peak_stored_bytes: progress.peak_stored_bytes,
+            urgency: store.urgency(),
             ..Tally::default()
         };
         heard.answer(own.plus(figures), &mut outbox);

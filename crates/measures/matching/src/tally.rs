@@ -40,12 +40,14 @@ pub struct Tally {
     pub inserted: u64,
     pub stored_bytes: u64,
     pub peak_stored_bytes: u64,
+    /// See [`Store::urgency`](crate::store::Store::urgency).
+    pub urgency: u64,
     /// In the step that audits, one more than the cell's number if it has an edge with a gain.
     pub gainer: u64,
 }
 
 /// How many words at the end are maxima. All others are wrapping sums, but for the two bounds.
-const MAXIMA: usize = 4;
+const MAXIMA: usize = 5;
 
 impl Tally {
     pub fn plus(mut self, other: Self) -> Self {

@@ -19,6 +19,7 @@ macro_rules! suite {
 
 suite! { sampled, Sampled:
     mod promises;
+    mod expiry;
     mod quality;
     mod room;
     mod rounds;
@@ -30,6 +31,7 @@ suite! { sampled, Sampled:
 
 suite! { manual_auction, ManualAuction:
     mod promises;
+    mod expiry;
     mod quality;
     mod room;
     mod rounds;
@@ -40,6 +42,7 @@ suite! { manual_auction, ManualAuction:
 
 suite! { auction, Auction:
     mod promises;
+    mod expiry;
     mod quality;
     mod room;
     mod rounds;

@@ -5,7 +5,7 @@ use crate::cases::side_by_side;
 use allocation_counter::{measure, opt_out};
 use bytes::Bytes;
 use roundhouse_matching::{Matching, Side};
-use roundhouse_model::{Batch, CellId, Grid, Op, Round, Update, mix};
+use roundhouse_model::{Batch, CellId, Grid, LaneSet, Op, Round, Update, mix};
 use roundhouse_rounds::{Cell, Change, Forecast, Measure, Moment, Outcome, Setup, Step, View};
 use roundhouse_workload::Workload;
 
@@ -98,8 +98,8 @@ impl Weighed {
 
     fn run_within(&mut self, updates: &[Update], rooms: Vec<u64>) -> u64 {
         for (id, (cell, account)) in (0..).map(CellId).zip(&mut self.cells) {
-            let lanes = self.measure.lanes_of(id);
-            let own: Vec<_> = updates.iter().copied().filter(|u| lanes.contains(&self.measure.lane(u))).collect();
+            let lanes = LaneSet::from_iter(self.measure.lanes_of(id));
+            let own: Vec<_> = updates.iter().copied().filter(|u| lanes.contains(self.measure.lane(u))).collect();
             (account.quota_bytes, account.peak_bytes) = (rooms[id.index()], 0);
             account.watch("applying", || cell.as_mut().unwrap().apply(&own));
         }
@@ -368,4 +368,25 @@ fn fleets_are_kept_in_few_large_blocks() {
     let capacities = Vec::from_iter((0..100_000).map(|id| Update::capacity(id, 3)));
     let counted = measure(|| cell.apply(&capacities));
     assert!(counted.bytes_current / counted.count_current > 2 << 10, "{counted:?}");
+}
+
+#[test]
+fn deadlines_take_no_more_than_is_reserved_and_give_it_back() {
+    let (mut grid, mut moved) = (Weighed::new(2, 2, 44 << 20), Weighed::new(1, 3, 44 << 20));
+    let claim_count = u64::from(grid.measure.claims_per_job_max());
+    grid.run(&Vec::from_iter((0..claim_count).map(|id| Update::insert(id, id))));
+    grid.rest();
+    let before_bytes = grid.outcome.cell_bytes;
+    grid.run(&Vec::from_iter((0..claim_count).map(|id| Update::claim(id, id, 7).lasting(900))));
+    for op in [Op::RetireLeft, Op::ExpireRight, Op::Block] {
+        let deadline = |at| Update::on_edge(op, mix(at), u64::from(op == Op::Block)).lasting(1 + (at % 1000) as u32);
+        grid.run(&Vec::from_iter((0..100_000).map(deadline)));
+    }
+    grid.reload();
+    grid.move_to(&mut moved);
+    assert!(grid.outcome.cell_bytes > before_bytes + (3 << 20));
+    (1..=10).for_each(|tenth| _ = grid.run(&[Update::time(100 * tenth)]));
+    grid.rest();
+    assert!(grid.outcome.cell_bytes <= before_bytes, "{} of {before_bytes}", grid.outcome.cell_bytes);
+    grid.reload();
 }

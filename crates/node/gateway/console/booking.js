@@ -8,6 +8,7 @@ const REASONS = {
   no_edge: "the edge no longer exists",
   left_taken: "the load has another claim",
   right_full: "the carrier is fully claimed",
+  not_held: "the claim has run out",
   contended: "another claim came first; try again",
 };
 

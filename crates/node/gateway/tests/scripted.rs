@@ -54,7 +54,7 @@ type Answer = (u16, Option<String>);
 fn published(batch: u64) -> Published {
     let matching_digest = (0..batch).map(|left| digest_term(left, batch)).fold(0, u64::wrapping_add);
     let summary = Summary { size: batch, matching_digest, ..Summary::default() };
-    Published { batch: Batch(batch), summary: summary.encode(), rounds: 4 }
+    Published { batch: Batch(batch), summary: summary.encode(), rounds: 4, time_ms: 1_000 * batch }
 }
 
 fn play_leader(host: &roundhouse_environment::Host, graph: Arc<GraphEntry>, script: Arc<Mutex<Script>>) {

@@ -60,6 +60,7 @@ pub fn start(identity: Identity, folder: Folder, port: Port, network_bytes: usiz
         incarnation: random(),
         resident_bytes,
         cpu_time: || clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default(),
+        wall_clock_ms: Box::new(|| std::time::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)),
     };
     let host = Host::new(identity.node, machine);
     net.serve(host.clone(), port);

@@ -136,7 +136,8 @@ impl Source {
             ensure!(args.writes.is_none(), "the writes of planted are not kept");
             return Ok(Self::Planted(Box::new(planted)));
         }
-        let (load, feeds) = Load::generate(move || graph.workloads(seed)).await?;
+        let refresh_share = graph.refresh_share;
+        let (load, feeds) = Load::generate(move || graph.workloads(seed), refresh_share).await?;
         Ok(Self::Markets(load, feeds))
     }
 
@@ -199,6 +200,9 @@ async fn measure(args: &Args, target: &Target, source: Source) -> Result<Measure
     session.settle(args.settle).await;
     let mut markets = session.follow(feeds, args.claims.claims.is_some(), &mut background).await?;
     if let Some(dispatchers) = &markets.dispatchers {
+        if let Some(offer_ms) = args.claims.offer_ms {
+            background.spawn(dispatchers.clone().make_offers_of(offer_ms));
+        }
         background.during(dispatchers.claim_share(args.claims.claimed_share)).await?;
     }
 
@@ -228,6 +232,9 @@ async fn measure(args: &Args, target: &Target, source: Source) -> Result<Measure
 
     let traffic = first_counts.zip(Counts::take(&client).await).map(|(first, last)| Traffic::between(&first, &last));
     let readings = target.readings(before_load, before_stream).await?;
+    if let Some(dispatchers) = &markets.dispatchers {
+        dispatchers.note_times().await?;
+    }
     let planted = planted.map(|(found, start, changing)| PlantedRun { found, start, end: changing.lock().clone() });
     let record = Record { planted, ..std::mem::take(&mut *session.record.lock()) };
     drop(background);

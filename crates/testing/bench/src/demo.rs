@@ -67,7 +67,7 @@ async fn show(Args { nodes, edges, rate, depots, duration }: Args) -> Result<()>
     let session = Session::open(gateways, &Definition::matching(false), &mut background).await?;
 
     say!("Loading a freight exchange with {} edges between loads and carriers.", HumanCount(edges as u64));
-    let (load, workloads) = Load::generate(move || Ok(vec![Workload::dense(edges, SEED)])).await?;
+    let (load, workloads) = Load::generate(move || Ok(vec![Workload::dense(edges, SEED)]), 0.).await?;
     background.during(session.load(load, PRODUCERS)).await?;
     let markets = session.follow(workloads, true, &mut background).await?;
     session.record.lock().sent.clear();
@@ -86,7 +86,7 @@ async fn show(Args { nodes, edges, rate, depots, duration }: Args) -> Result<()>
     background.spawn(display(session.clone(), routes.clients.clone()));
     background.spawn(routes.stream(ROUTES_RATE, Pace::steady(ROUTES_RATE, duration)));
     let dispatchers = markets.dispatchers.expect("they were asked for");
-    let claims = ClaimArgs { claims: Some(CLAIMS_RATE), claimed_share: 0.0 };
+    let claims = ClaimArgs { claims: Some(CLAIMS_RATE), claimed_share: 0.0, offer_ms: None };
     background.spawn(async move { dispatchers.book(&claims, Pace::steady(CLAIMS_RATE, duration)).await });
     background.during(session.stream(markets.generators, Pace::steady(rate, duration), PRODUCERS)).await?;
     ensure!(!session.record.lock().gave_up, "the cluster did not keep up: try a lower --rate");

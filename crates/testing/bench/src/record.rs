@@ -1,5 +1,6 @@
 //! What a run saw, kept for checking afterwards.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -130,6 +131,9 @@ pub struct Record {
     pub reads: Vec<Read>,
     pub edge_reads: Vec<EdgeRead>,
     pub bookings: Vec<Booking>,
+    /// The duration of every claim, if they have one, and then each batch's time since before the first.
+    pub offer_ms: Option<u32>,
+    pub times_ms: BTreeMap<Batch, u64>,
     pub fetches: Vec<Fetched>,
     pub failures: Vec<Failure>,
     /// The most that a generator was late with a request. That counts against freshness, but is not the cluster's fault.

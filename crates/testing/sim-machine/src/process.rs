@@ -30,6 +30,8 @@ pub(crate) struct Process {
     pub(crate) work_ms_max: Arc<AtomicU64>,
     /// Time that passed while it was paused, by which its clock must jump.
     missed: Duration,
+    /// What its calendar clock shows.
+    pub(crate) wall_clock_ms: Arc<AtomicU64>,
 }
 
 pub(crate) struct Outbox {
@@ -48,7 +50,7 @@ impl Net for Outbox {
 }
 
 impl Process {
-    pub(crate) fn new(id: NodeId, disk: &SimDisk, incarnation: u64) -> Self {
+    pub(crate) fn new(id: NodeId, disk: &SimDisk, incarnation: u64, wall_clock_ms: u64) -> Self {
         let mut builder = Builder::new_current_thread();
         builder.enable_time().start_paused(true);
         #[cfg(tokio_unstable)]
@@ -63,6 +65,8 @@ impl Process {
         });
         let hanging = disk.clone();
         let threads = Threads::Simulated(draw_waits, Arc::new(move || hanging.hold_up()));
+        let wall_clock_ms = Arc::new(AtomicU64::new(wall_clock_ms));
+        let shown_ms = wall_clock_ms.clone();
         let host = Host::new(
             id,
             Machine {
@@ -72,6 +76,7 @@ impl Process {
                 incarnation,
                 resident_bytes: || 0,
                 cpu_time: || Duration::ZERO,
+                wall_clock_ms: Box::new(move || shown_ms.load(Ordering::Relaxed)),
             },
         );
         Self {
@@ -84,11 +89,13 @@ impl Process {
             clock_rate: 1,
             work_ms_max,
             missed: Duration::ZERO,
+            wall_clock_ms,
         }
     }
 
     /// Hands the node its packets, and runs it for the `step` that ends at `now_ms`.
     pub(crate) fn advance(&mut self, step: Duration, now_ms: u64) {
+        self.wall_clock_ms.fetch_add((step * self.clock_rate).as_millis() as u64, Ordering::Relaxed);
         if self.is_paused || now_ms % THROTTLE_PERIOD_MS >= THROTTLE_PERIOD_MS / self.throttle {
             self.missed += step;
             return;

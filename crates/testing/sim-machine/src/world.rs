@@ -27,6 +27,9 @@ pub struct World {
 }
 
 impl World {
+    /// The true time at which every world begins, in milliseconds since 1970.
+    pub const EPOCH_MS: u64 = 1_800_000_000_000;
+
     /// A world with no nodes yet. The same seed and the same calls give the same history.
     pub fn new(seed: u64) -> Self {
         let mut rng = Rng::with_seed(roundhouse_model::mix(seed));
@@ -36,7 +39,7 @@ impl World {
     /// Starts a node that is down, on whatever its disk holds. `boot` runs inside the node, and may spawn tasks.
     pub fn start<T>(&mut self, node: NodeId, boot: impl FnOnce(Host) -> T) -> T {
         assert!(!self.is_up(node), "node {node} is already up");
-        let process = Process::new(node, &self.disk(node), self.rng.u64(..));
+        let process = Process::new(node, &self.disk(node), self.rng.u64(..), Self::EPOCH_MS + self.now_ms);
         self.processes.insert(node, process);
         self.enter(node, boot)
     }
@@ -79,6 +82,18 @@ impl World {
     /// Has a node's clock run `rate` times as fast as it should, for the rest of this life.
     pub fn set_clock_rate(&mut self, node: NodeId, rate: u32) {
         self.processes.entry(node).and_modify(|process| process.clock_rate = rate);
+    }
+
+    /// Sets a node's calendar clock to `error_ms` ahead of the true time, for the rest of this life.
+    pub fn set_clock_error(&mut self, node: NodeId, error_ms: i64) {
+        let shown_ms = (Self::EPOCH_MS + self.now_ms).saturating_add_signed(error_ms);
+        self.processes.entry(node).and_modify(|process| process.wall_clock_ms.store(shown_ms, Ordering::Relaxed));
+    }
+
+    /// How far ahead of the true time each node's calendar clock is.
+    pub fn clock_errors_ms(&self) -> impl Iterator<Item = i64> {
+        let shown_ms = self.processes.values().map(|process| process.wall_clock_ms.load(Ordering::Relaxed));
+        shown_ms.map(|shown_ms| shown_ms.wrapping_sub(Self::EPOCH_MS + self.now_ms) as i64)
     }
 
     /// Has each of a node's syncs and computations take up to about twice `ms`, for the rest of this life. It starts at 1.

@@ -3,7 +3,7 @@
 use axum::Router;
 use axum::body::{Body, to_bytes};
 use axum::http::{Method, Request};
-use roundhouse_model::Update;
+use roundhouse_model::{Op, Term, Update};
 use roundhouse_workload::Edge;
 use serde_json::{Value, json};
 use tower::ServiceExt;
@@ -17,7 +17,13 @@ pub(crate) fn request(ask: Ask, record: &Record) -> Request<Body> {
     let request = match ask {
         Ask::Write(index) if record.requests[index].claim().is_some() => {
             let crate::Request { producer, seq, updates, .. } = &record.requests[index];
-            let body = json!({"left": updates[0].src, "right": updates[0].dst, "owner": updates[0].owner});
+            let mut body = json!({"left": updates[0].src, "right": updates[0].dst, "owner": updates[0].owner});
+            if let Some(Term::For(ttl_ms)) = updates[0].term() {
+                body["ttl_ms"] = ttl_ms.into();
+            }
+            if updates[0].op == Op::Renew {
+                body["renew"] = true.into();
+            }
             let url = format!("/v1/graphs/compat/matching/claims?producer=p{producer}&seq={seq}");
             Request::post(url).header("content-type", "application/json").body(body.to_string().into())
         }
@@ -93,8 +99,15 @@ pub(crate) async fn call(routes: Router, ask: Ask, request: Request<Body>) -> An
         Ask::Edges(..) => Answer::Edges(json(body)),
         Ask::Status => Answer::Health(json(body)),
         Ask::Read(what, _) => {
-            let label = head.headers.get("roundhouse-batch").and_then(|label| label.to_str().ok()?.parse().ok());
-            Answer::Result(label.expect("a result has a label"), content(what, body))
+            let number = |name| head.headers.get(name).and_then(|number| number.to_str().ok()?.parse().ok());
+            let content = match content(what, body) {
+                Content::Summary(summary) => Content::Summary(crate::Summary {
+                    time_ms: number("roundhouse-time").expect("a result has a time"),
+                    ..summary
+                }),
+                other => other,
+            };
+            Answer::Result(number("roundhouse-batch").expect("a result has a label"), content)
         }
     }
 }

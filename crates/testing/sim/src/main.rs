@@ -60,6 +60,9 @@ struct Flags {
     /// Has only slow nodes, slow disks, planned stops and pairs of crashes, and limits the gap between results.
     #[arg(long, conflicts_with_all = ["many_routes", "long_jobs", "zones", "dispatchers", "growth", "tenants", "disks", "losses"])]
     stalls: bool,
+    /// Gives claims durations, clears, expires, retires and blocks, and sets calendars wrong.
+    #[arg(long, requires = "dispatchers")]
+    deadlines: bool,
     /// Keeps the matchings by the auction.
     #[arg(long)]
     auction: bool,
@@ -85,6 +88,7 @@ fn main() -> ExitCode {
         tenants,
         disks,
         stalls,
+        deadlines,
         auction,
         standbys,
     } = Flags::parse();
@@ -103,6 +107,7 @@ fn main() -> ExitCode {
         _ => Scenario::new,
     };
     let scenario = |seed| if cores { scenario(seed).with_cores() } else { scenario(seed) };
+    let scenario = |seed| if deadlines { scenario(seed).with_deadlines() } else { scenario(seed) };
     let scenario = |seed| if losses { scenario(seed).with_losses() } else { scenario(seed) };
     let scenario = |seed| if auction { scenario(seed).with_auction() } else { scenario(seed) };
     if verbose {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use roundhouse_model::{NodeId, Op, Update};
+use roundhouse_model::{NodeId, Update};
 use roundhouse_workload::Edge;
 use serde::Deserialize;
 
@@ -15,6 +15,10 @@ pub struct Record {
     pub exchanges: Vec<Exchange>,
     /// Whether any node's clock was made to run fast, which may shorten what the contract promises in seconds.
     pub had_fast_clock: bool,
+    /// Whether any node's calendar was ever behind, and whether those of half the log's nodes were ever ahead at once.
+    pub had_late_clock: bool,
+    #[allow(missing_docs, reason = "see the field before")]
+    pub had_early_majority: bool,
 }
 
 /// One numbered request of one producer.
@@ -32,7 +36,7 @@ pub struct Request {
 impl Request {
     /// The claim that it makes, if it is one.
     pub(crate) fn claim(&self) -> Option<Update> {
-        self.updates.first().copied().filter(|update| update.op == Op::Claim)
+        self.updates.first().copied().filter(|update| update.op.is_claim())
     }
 }
 
@@ -211,6 +215,9 @@ pub struct Summary {
     pub matching_digest: String,
     /// The exchanges that it waited for.
     pub rounds: u32,
+    /// Its header `Roundhouse-Time`.
+    #[serde(skip)]
+    pub time_ms: u64,
 }
 
 /// A result of betweenness, as the contract names its parts.

@@ -87,7 +87,7 @@ impl Scenario {
     pub fn with_bad_disks(seed: u64) -> Self {
         let mut roomy = Self::roomy(seed);
         roomy.mischief.faults.retain(|&fault| fault != Fault::LoseForGood);
-        roomy.mischief.faults.extend(Fault::VARIANTS[Fault::USUAL_COUNT..].repeat(3));
+        roomy.mischief.faults.extend(Fault::VARIANTS[Fault::USUAL_COUNT..Fault::WrongClock as usize].repeat(3));
         roomy.mischief.has_operator = seed.is_multiple_of(2) && roomy.cluster.nodes.len() > 1;
         roomy
     }
@@ -164,6 +164,14 @@ impl Scenario {
         Self { cluster: Cluster { auction: true, ..self.cluster }, ..self }
     }
 
+    /// The same with durations of every kind, and calendars that are wrong by seconds or by days.
+    #[must_use]
+    pub fn with_deadlines(mut self) -> Self {
+        self.load.ttl_ms_max = Some(pick(&mut Rng::with_seed(mix(self.seed ^ 1 << 61)), &[200, 1000, 5000]));
+        self.mischief.faults.extend([Fault::WrongClock].repeat(self.seed as usize % 4));
+        self
+    }
+
     /// The same on large nodes with four slow cores. Graphs are split among those, and batches follow the pace of their jobs.
     #[must_use]
     pub fn with_cores(self) -> Self {
@@ -219,6 +227,7 @@ impl Scenario {
             rest_ms_max: pick(rng, &[100, 400, 400, 3000]),
             weight_max: 1,
             has_fleets: false,
+            ttl_ms_max: None,
         };
         let mischief = Mischief {
             faults: Fault::VARIANTS[..Fault::USUAL_COUNT].iter().copied().filter(|_| rng.bool()).collect(),

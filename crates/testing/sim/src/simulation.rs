@@ -86,9 +86,18 @@ impl Simulation {
     /// Runs the nodes and the clients for a few milliseconds.
     pub fn step(&mut self) {
         self.machines.step();
+        self.note_wrong_clocks();
         self.clients.poll(&self.machines);
         self.operation.take_if(|operation| operation.poll(&mut self.machines));
         self.other_operations.retain_mut(|operation| !operation.poll(&mut self.machines));
+    }
+
+    fn note_wrong_clocks(&mut self) {
+        let (record, Machines { world, plan, .. }) = (&mut self.clients.shared.record, &self.machines);
+        record.had_late_clock |= world.clock_errors_ms().any(|error_ms| error_ms < 0);
+        // Any node may have been given a vote since the cluster began, and the first voters are the fewest.
+        let early_count = world.clock_errors_ms().filter(|&error_ms| error_ms > 0).count();
+        record.had_early_majority |= early_count >= 2 || (early_count == 1 && plan.log_nodes().len() < 3);
     }
 
     /// Has an operator begin `change` and see it through, unless another is under way.

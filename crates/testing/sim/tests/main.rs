@@ -1,6 +1,7 @@
 //! Whole clusters on simulated machines.
 
 mod cases;
+mod clocks;
 mod closes;
 mod dead_log_node;
 mod degraded;

@@ -54,6 +54,12 @@ fn and_while_dispatchers_race_for_few_trucks() {
 }
 
 #[test]
+fn and_while_offers_and_vertices_run_out_and_calendars_are_wrong() {
+    assert_pass_as(|seed| Scenario::with_dispatchers(seed).with_deadlines(), 0..6);
+    assert_pass_as(|seed| Scenario::with_dispatchers(seed).with_deadlines().with_auction(), 6..12);
+}
+
+#[test]
 fn and_while_the_cluster_grows_and_shrinks() {
     let outcomes = sweep(0..12, thread_count(), |seed| Scenario::with_growth(seed).run());
     let sum = |[all, by_disk]: [u64; 2], report: Report| [all + report.migrations[0], by_disk + report.migrations[1]];

@@ -22,7 +22,8 @@ use roundhouse_protocol::GraphEntry;
 use serde::{Deserialize, Serialize};
 
 /// The second has a run in the names of its parts. The first is still written where that is not needed.
-const FORMATS: [u32; 2] = [1, 2];
+/// The third has deadlines, which a program that reads only the others would drop.
+const FORMATS: [u32; 3] = [1, 2, 3];
 /// Whoever makes this file may give its parts names without a run. It stays if that command is killed.
 const BEGUN: &str = "backup.begun";
 pub(crate) const TAKEN: &str = "there is a backup there already";
@@ -72,6 +73,9 @@ pub struct Contents {
     /// How many claims those are.
     #[serde(default)]
     pub claims: u64,
+    /// How many further parts hold its deadlines.
+    #[serde(default)]
+    pub deadline_parts: u64,
     /// How many further parts each hold the position of one of its sources.
     #[serde(default)]
     pub sources: u64,
@@ -114,6 +118,7 @@ impl Contents {
             definition: Some(definition),
             parts: 0,
             claim_parts: 0,
+            deadline_parts: 0,
             sources: 0,
             lacks_sources: false,
             claims: 0,
@@ -130,6 +135,8 @@ pub(crate) enum Series {
     Updates(Graph),
     /// Its claims, as lines `claim,left,right,owner`.
     Claims(Graph),
+    /// The updates that set its deadlines again, once it has its claims.
+    Deadlines(Graph),
     /// Its sources, each as JSON: its name and its position.
     Sources(Graph),
     /// How all graphs lay in their cluster, as JSON.
@@ -254,6 +261,7 @@ impl Archive {
             Series::Updates(graph) => format!("{graph}-{number:08}{run}.csv.gz"),
             // No graph has a dot in its name.
             Series::Claims(graph) => format!("{graph}.claims-{number:08}{run}.csv.gz"),
+            Series::Deadlines(graph) => format!("{graph}.deadlines-{number:08}{run}.csv.gz"),
             Series::Sources(graph) => format!("{graph}.sources-{number:08}{run}.json.gz"),
             Series::Layouts => format!("cluster.layouts-{number:08}{run}.json.gz"),
         })
@@ -304,7 +312,8 @@ impl Draft {
     pub async fn seal(self, batch: Batch, graphs: Vec<Contents>) -> Result<Manifest> {
         let (archive, run) = (&self.archive, self.archive.run);
         let has_layouts = self.part_counts.lock().expect("nothing panics").contains_key(&Series::Layouts);
-        let format = FORMATS[usize::from(run.is_some())];
+        let has_deadlines = graphs.iter().any(|contents| contents.deadline_parts > 0);
+        let format = FORMATS[if has_deadlines { 2 } else { usize::from(run.is_some()) }];
         let manifest = Manifest { format, run, batch, is_unordered: true, has_layouts, graphs };
         let bytes = serde_json::to_vec_pretty(&manifest)?;
         // The failure may be of a repeat of this very write, or of a store that knows no conditions.

@@ -7,13 +7,14 @@ use anyhow::Result;
 use roundhouse_client::NamedUpdate;
 use roundhouse_conversion::read_graph;
 use roundhouse_environment::Disk;
-use roundhouse_model::{LaneSet, Op, Update};
+use roundhouse_model::{CellId, LaneSet, Op, Update};
 use roundhouse_protocol::Positions;
-use roundhouse_rounds::Measure;
+use roundhouse_rounds::{Cell, Measure};
 use roundhouse_store::checkpoint::{self, SavedCell};
 use roundhouse_store::{Runs, RunsBuilder};
 
 use crate::archive::{Draft, Parts, Series};
+use crate::bookings::Bookings;
 use crate::checkpoints::Copied;
 use crate::dictionary::Dictionary;
 use crate::net::Net;
@@ -30,17 +31,33 @@ pub(crate) struct Makings<'a> {
 }
 
 impl Makings<'_> {
-    /// Writes all parts of the graph, and counts them in `contents`.
+    /// Whether what the updates come to depends on the time, or on who holds which claim.
+    pub fn is_timed(&self) -> Result<bool> {
+        let is_timed = |it: Update| matches!(it.op, Op::Time | Op::ClearLeft | Op::ClearRight) || it.op.is_deferred();
+        for records in self.updates.iter() {
+            if records?.updates().any(is_timed) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Writes all parts of the graph, and counts them in `contents`. It needs the bookings if it [is timed](Self::is_timed).
     pub async fn store(
         self,
         draft: &Draft,
         contents: &mut Contents,
-        claims: Vec<NamedUpdate>,
+        (claims, bookings): (Vec<NamedUpdate>, Option<Bookings>),
         positions: Positions,
         disk: &Arc<dyn Disk>,
     ) -> Result<()> {
         let mut parts = Parts::new(draft, Series::Updates(contents.graph), contents.rules());
-        self.write(&mut parts, disk).await?;
+        let mut deadlines = Parts::new(draft, Series::Deadlines(contents.graph), contents.rules());
+        match bookings {
+            Some(bookings) => self.write_timed(bookings, [&mut parts, &mut deadlines], disk).await?,
+            None => self.write([&mut parts, &mut deadlines], disk).await?,
+        }
+        contents.deadline_parts = deadlines.finish().await?;
         (contents.parts, contents.claims) = (parts.finish().await?, claims.len() as u64);
         let mut parts = Parts::new(draft, Series::Claims(contents.graph), contents.rules());
         parts.extend(claims.into_iter()).await?;
@@ -49,8 +66,54 @@ impl Makings<'_> {
         Ok(())
     }
 
-    /// Writes each edge and each capacity once.
-    async fn write(self, parts: &mut Parts<'_>, disk: &Arc<dyn Disk>) -> Result<()> {
+    /// Has the measure's own cells apply the updates, one cell after another, and writes what they have then.
+    ///
+    /// They run no job, and so judge no claim. The edges whose fate may depend on one are taken from the `bookings`.
+    async fn write_timed(
+        self,
+        Bookings { named, contents, mut names }: Bookings,
+        [parts, deadlines]: [&mut Parts<'_>; 2],
+        disk: &Arc<dyn Disk>,
+    ) -> Result<()> {
+        let grid = self.measure.setup().grid;
+        let is_booked = |it: &Update| it.op == Op::Insert && named.contains(&(it.src, it.dst));
+        let is_of_pair = |it: &Update| it.op.is_claim() || matches!(it.op, Op::Pair | Op::ClaimedPair);
+        for diagonal in 0..grid.diagonal_count() {
+            let lanes = grid.cells_on(diagonal).flat_map(|cell| self.measure.lanes_of(cell)).collect();
+            let updates = self.updates.only(&lanes, &**disk)?;
+            for id in grid.cells_on(diagonal) {
+                let (lanes, mut cell) = (LaneSet::from_iter(self.measure.lanes_of(id)), self.load(id)?);
+                for records in updates.iter() {
+                    let records = records?;
+                    let own = records.iter().filter(|it| lanes.contains(it.lane) && !is_of_pair(&it.update));
+                    cell.apply(&Vec::from_iter(own.map(|it| it.update)));
+                }
+                names.turn_to(&*cell);
+                let kept = |update| names.renumber(update).filter(|it| !is_booked(it)).map(|it| names.named(it));
+                parts.extend(cell.edges().filter(|update| update.op != Op::Name).filter_map(kept)).await?;
+            }
+        }
+        parts.extend(contents.iter().copied().filter(is_booked).map(|it| names.named(it))).await?;
+        deadlines.extend(contents.into_iter().filter(|it| it.op.is_deferred()).map(|it| names.named(it))).await
+    }
+
+    fn load(&self, id: CellId) -> Result<Box<dyn Cell>> {
+        let mut cell = self.measure.new_cell(id);
+        if let Some((which, file)) = self.checkpoints.get(id.index()) {
+            let saved = SavedCell::verified(file, *which)?;
+            if !saved.is_of_first_release() {
+                return Ok(checkpoint::read_cell(file, *which, self.measure, u64::MAX)?);
+            }
+            read_graph(&saved, self.is_weighted, &mut |update| {
+                cell.apply(&[update]);
+                Ok(())
+            })?;
+        }
+        Ok(cell)
+    }
+
+    /// Writes each edge and each capacity once. If a checkpoint has deadlines, no update has come since.
+    async fn write(self, [parts, deadlines]: [&mut Parts<'_>; 2], disk: &Arc<dyn Disk>) -> Result<()> {
         let (grid, mut heard_lanes) = (self.measure.setup().grid, BTreeSet::new());
         // Sorting the updates by diagonal first, as the relays do, reads each of them 2√N times and not N times.
         for diagonal in 0..grid.diagonal_count() {
@@ -82,6 +145,10 @@ impl Makings<'_> {
                         let kept =
                             |update| names.renumber(update).filter(|it| net.spares(it)).map(|it| names.named(it));
                         parts.extend(saved.edges().filter(|update| update.op != Op::Name).filter_map(kept)).await?;
+                        let deferred = saved.results().filter(|update| update.op.is_deferred());
+                        deadlines
+                            .extend(deferred.filter_map(|it| names.renumber(it).map(|it| names.named(it))))
+                            .await?;
                     }
                 }
                 parts.extend(net.inserts().chain(net.capacities()).filter(is_news).map(|it| names.named(it))).await?;

@@ -16,6 +16,7 @@
 //! ```
 
 mod archive;
+mod bookings;
 mod check;
 mod checkpoints;
 mod claims;

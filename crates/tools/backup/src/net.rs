@@ -36,7 +36,7 @@ impl Net {
             // An export says by this that a vertex has more claims than its capacity of 1.
             Op::Capacity if update.weight > Update::CAPACITY_MAX => {}
             Op::Capacity => _ = self.capacities.insert(update.src, update.weight),
-            // They change the matching, and not the graph.
+            // They change the matching, and not the graph. Updates with a clear or a duration among them go another way.
             _ => {}
         }
     }

@@ -10,6 +10,7 @@ use roundhouse_protocol::RESTORE_PREFIX;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
+use crate::archive::Series;
 use crate::claims::Reclaim;
 use crate::layouts::Layouts;
 use crate::{Archive, Contents, Manifest, sources};
@@ -64,10 +65,30 @@ impl Restore {
                 contents.graph
             );
         }
+        // Only now, as what has run out meanwhile would have spoilt the proof.
         for contents in &manifest.graphs {
+            self.set_deadlines(archive, contents, client, &mut producer).await?;
             sources::restore(archive, contents, client).await?;
         }
         Ok(manifest)
+    }
+
+    async fn set_deadlines(
+        &self,
+        archive: &Archive,
+        contents: &Contents,
+        client: &Client,
+        producer: &mut Producer,
+    ) -> Result<()> {
+        for number in 0..contents.deadline_parts {
+            let part = archive.read(Series::Deadlines(contents.graph), number).await?;
+            let at = send_in_pieces(producer, contents.graph, part.as_ref(), async || Ok(false)).await?;
+            if self.closes_batches {
+                client.close_batch().await?;
+            }
+            shown(contents, client, at).await?;
+        }
+        Ok(())
     }
 
     /// In an equal cluster, creates the graphs where they were, with their room kept for them. Says whether it is one.

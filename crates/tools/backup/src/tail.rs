@@ -66,17 +66,17 @@ impl<'a> Tail<'a> {
         }
     }
 
-    /// The updates through `batch`, which must have been reached.
+    /// The updates through `batch`, which must have been reached, and how many runs of them there were at the end of each job.
     ///
     /// A measure that skipped it cannot tell where it ended. That does not matter if the job around it had no updates.
-    pub fn through(&self, batch: Batch) -> Result<Runs> {
+    pub fn through(&self, batch: Batch) -> Result<(Runs, Vec<usize>)> {
         let place = self.place_of(batch);
         let (job, run_count) = self.jobs[place];
         let is_exact = job == batch || self.jobs[place - 1].1 == run_count;
         ensure!(is_exact, "a measure skipped batch {batch}; the next one that it has is {job}");
         let mut runs = self.runs.clone();
         runs.places.truncate(run_count);
-        Ok(runs)
+        Ok((runs, self.jobs[..=place].iter().map(|&(_, end)| end).collect()))
     }
 
     fn place_of(&self, batch: Batch) -> usize {

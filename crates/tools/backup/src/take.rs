@@ -6,7 +6,7 @@
 //! The checkpoints, which are the bulk, are leased.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,6 +26,7 @@ use roundhouse_store::Runs;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::archive::{Draft, TAKEN};
+use crate::bookings;
 use crate::check::check;
 use crate::graph::Makings;
 use crate::layouts::Layouts;
@@ -132,17 +133,19 @@ impl Source {
         let draft = archive.begin(self.run).await?;
         let (mut graphs, gathered) = (Vec::new(), described.into_iter().zip(checkpoints).zip(updates));
         let storing = async {
-            for (&(_, LayoutPlacement { graph, .. }), ((described, checkpoints), updates)) in
+            for (&(_, LayoutPlacement { graph, .. }), ((described, checkpoints), (updates, job_ends))) in
                 chosen.iter().zip(gathered)
             {
+                let (measure, judge) = (self.measure(graph)?, bookings::judge(&**self.kind(graph)?, graph));
                 let (measure, is_undirected) =
-                    (&*self.measure(graph)?, !self.kind(graph)?.is_bipartite() && !graph.definition.is_directed);
+                    (&*measure, !self.kind(graph)?.is_bipartite() && !graph.definition.is_directed);
                 let is_weighted = graph.definition.is_weighted;
                 graphs.push(
                     self.store(
                         &draft,
                         described,
                         Makings { measure, is_weighted, is_undirected, checkpoints, updates },
+                        (judge, &job_ends),
                     )
                     .await?,
                 );
@@ -174,9 +177,18 @@ impl Source {
         draft: &Draft,
         (mut contents, claims, positions): Described,
         makings: Makings<'_>,
+        (judge, job_ends): (Arc<dyn Measure>, &[usize]),
     ) -> Result<Contents> {
         let is_undirected = makings.is_undirected;
-        makings.store(draft, &mut contents, claims, positions, self.host.disk()).await?;
+        let replay = || bookings::replay(&makings, (&[], job_ends), judge, self.host.disk());
+        let bookings = makings.is_timed()?.then(replay).transpose()?;
+        // Jobs that release 0.1.0 has judged may come out otherwise. The next try has checkpoints of its own.
+        let lines = |claims: &[NamedUpdate]| BTreeSet::from_iter(claims.iter().map(ToString::to_string));
+        ensure!(
+            bookings.as_ref().is_none_or(|it| lines(&it.claims()) == lines(&claims)),
+            Missed("the log's claims".into())
+        );
+        makings.store(draft, &mut contents, (claims, bookings), positions, self.host.disk()).await?;
         check(&draft.archive, &contents, is_undirected).await.map(|()| contents)
     }
 
@@ -206,7 +218,7 @@ impl Source {
         named: Option<Batch>,
         closed: Option<Batch>,
         is_repeat: bool,
-    ) -> Result<(Batch, Vec<Runs>, Vec<Described>)> {
+    ) -> Result<(Batch, Vec<(Runs, Vec<usize>)>, Vec<Described>)> {
         // The first two graphs come to a common batch by themselves. With others, each has jobs only as it needs them.
         // And the positions of sources are kept only for a batch that is closed for all.
         // Under manual batches, a later graph may have been created at batch 0 too.

@@ -3,7 +3,7 @@
 use std::io::Write;
 
 use anyhow::{Context, Result, bail, ensure};
-use roundhouse_client::{At, Batch, Body, Claim, ClaimOutcome, Client, Error, Graph, Id, Lookup, Receipt};
+use roundhouse_client::{At, Batch, Body, Claim, ClaimOutcome, ClaimTerms, Client, Error, Graph, Id, Lookup, Receipt};
 
 use crate::connect::Connect;
 use crate::{doubt, write_json};
@@ -37,6 +37,12 @@ pub struct MakeClaim {
     /// Repeats the claim that an earlier command left in doubt, so that it is judged once. That command gave the value.
     #[arg(long, value_name = "REQUEST", value_parser = request_named)]
     settle: Option<(String, u64, Option<u64>)>,
+    /// Ends the claim after so many milliseconds, unless it is made again.
+    #[arg(long, value_name = "MS")]
+    ttl_ms: Option<u32>,
+    /// Fails unless the owner still holds the pair. Without --ttl-ms, this confirms an offer.
+    #[arg(long)]
+    renew: bool,
     #[command(flatten)]
     booking: Booking,
 }
@@ -55,14 +61,16 @@ impl MakeClaim {
             self.settle.map(|(name, seq, sent_at)| doubt::resume(&client, &name, seq, sent_at)).transpose()?;
         // A claim of a command that was killed must not land behind this one, nor behind a release.
         let mut producer = resumed.unwrap_or_else(|| client.producer()).taking_over();
-        let outcome = match producer.book(graph, Claim { left: left.clone(), right: right.clone(), owner }).await {
-            Err(error @ Error::Unavailable(_)) => {
-                let request = format!("{}:{}:{}", producer.name(), producer.next_seq(), doubt::sent_at(&producer));
-                bail!("the pair may be held. Before any release, run this again with --settle {request}: {error}")
-            }
-            Err(error @ Error::Forgotten) => bail!("the pair may be held. Claim it afresh, or release it: {error}"),
-            outcome => outcome?,
-        };
+        let terms = ClaimTerms { ttl_ms: self.ttl_ms, renew: self.renew };
+        let outcome =
+            match producer.book_with(graph, Claim { left: left.clone(), right: right.clone(), owner }, terms).await {
+                Err(error @ Error::Unavailable(_)) => {
+                    let request = format!("{}:{}:{}", producer.name(), producer.next_seq(), doubt::sent_at(&producer));
+                    bail!("the pair may be held. Before any release, run this again with --settle {request}: {error}")
+                }
+                Err(error @ Error::Forgotten) => bail!("the pair may be held. Claim it afresh, or release it: {error}"),
+                outcome => outcome?,
+            };
         let ClaimOutcome { batch, granted, reason } = outcome;
         let printed = match (json, granted) {
             (true, _) => write_json(out, &outcome),

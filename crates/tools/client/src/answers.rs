@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::VertexId;
 
 /// Proof that a request is saved. Receipts sort in the order in which their requests apply.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Receipt {
     /// The batch that the request is in.
     pub batch: Batch,

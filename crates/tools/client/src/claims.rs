@@ -49,6 +49,35 @@ impl<I: VertexId> Row for Claim<I> {
     }
 }
 
+/// How a pair is asked for. By default it is claimed for good.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct ClaimTerms {
+    /// The claim ends so many milliseconds after the time of its batch, unless it is made again.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ttl_ms: Option<u32>,
+    /// It is granted only if the owner still holds the pair.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub renew: bool,
+}
+
+impl ClaimTerms {
+    /// Those that make an offer last for good, unless it has run out.
+    pub const CONFIRMATION: Self = Self { ttl_ms: None, renew: true };
+
+    /// Those of an offer that runs out.
+    pub fn offer(ttl_ms: u32) -> Self {
+        Self { ttl_ms: Some(ttl_ms), renew: false }
+    }
+}
+
+#[derive(Serialize)]
+struct Asking<T> {
+    #[serde(flatten)]
+    claim: T,
+    #[serde(flatten)]
+    terms: ClaimTerms,
+}
+
 /// What became of a claim.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClaimOutcome {
@@ -74,7 +103,7 @@ pub enum Reason {
     RightFull,
     #[error("earlier claims of the same batch were in the way; try again")]
     Contended,
-    #[error("the first answer has expired, and the owner does not hold the pair now")]
+    #[error("the owner does not hold the pair: a renewal has come too late, or a first answer has expired")]
     NotHeld,
 }
 
@@ -84,7 +113,17 @@ impl Producer {
     /// After [`Error::Unavailable`], or if the future is dropped, the pair may be held. Make the same claim again to learn
     /// whether it is: that is a repeat, and is not judged twice.
     pub async fn claim<I: VertexId>(&mut self, graph: Graph, claim: Claim<I>) -> Result<ClaimOutcome, Error> {
-        let body = serde_json::to_vec(&claim).expect("a claim is plain data").into();
+        self.claim_with(graph, claim, ClaimTerms::default()).await
+    }
+
+    /// As [`Self::claim`], for an offer that runs out or for its confirmation.
+    pub async fn claim_with<I: VertexId>(
+        &mut self,
+        graph: Graph,
+        claim: Claim<I>,
+        terms: ClaimTerms,
+    ) -> Result<ClaimOutcome, Error> {
+        let body = serde_json::to_vec(&Asking { claim, terms }).expect("a claim is plain data").into();
         let mut post = Post::new(graph, "matching/claims", body);
         post.is_slow = true;
         let outcome: ClaimOutcome =
@@ -95,13 +134,23 @@ impl Producer {
 
     /// As [`Self::claim`], but it tries again for as long as the claim is only [contended](Reason::Contended).
     pub async fn book<I: VertexId>(&mut self, graph: Graph, claim: Claim<I>) -> Result<ClaimOutcome, Error> {
+        self.book_with(graph, claim, ClaimTerms::default()).await
+    }
+
+    /// As [`Self::book`], on these terms.
+    pub async fn book_with<I: VertexId>(
+        &mut self,
+        graph: Graph,
+        claim: Claim<I>,
+        terms: ClaimTerms,
+    ) -> Result<ClaimOutcome, Error> {
         for _ in 1..BOOKING_ATTEMPTS_MAX {
-            let outcome = self.claim(graph, claim.clone()).await?;
+            let outcome = self.claim_with(graph, claim.clone(), terms).await?;
             if outcome.reason != Some(Reason::Contended) {
                 return Ok(outcome);
             }
         }
-        self.claim(graph, claim).await
+        self.claim_with(graph, claim, terms).await
     }
 
     /// Saves up to [`Claim::IMPORTED_MAX`] claims, in 32 KiB. The result that shows the receipt says which of them were granted.

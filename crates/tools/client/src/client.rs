@@ -158,6 +158,15 @@ impl<I: VertexId> Client<I> {
         let call = Call::post("/v1/batches".into(), Default::default(), Repeat::Unsafe);
         Ok(self.json::<Closed>(call).await?.batch)
     }
+
+    /// The time of a batch of the last minute, in milliseconds since 1970. The durations in that batch count from it.
+    pub async fn batch_time_ms(&self, batch: Batch) -> Result<u64, Error> {
+        #[derive(Deserialize)]
+        struct Dated {
+            time_ms: u64,
+        }
+        Ok(self.json::<Dated>(Call::get(format!("/v1/batches/{batch}"))).await?.time_ms)
+    }
 }
 
 fn base_url(address: &str, access: &Access) -> Result<String, Error> {

@@ -48,7 +48,7 @@ pub use answers::{
     Betweenness, Change, EdgeScore, Headline, Lookup, Matching, Member, Pair, Receipt, Score, Status, VertexScore,
     Vitals, digest_after,
 };
-pub use claims::{Claim, ClaimOutcome, Reason};
+pub use claims::{Claim, ClaimOutcome, ClaimTerms, Reason};
 pub use client::{Client, Options};
 pub use cluster_file::{ADDRESS_CLAIMS, ClusterFile, NodeEntry, is_same_folder};
 pub use dropped::DroppedGraph;
@@ -60,6 +60,6 @@ pub use ids::{Id, NamedUpdate, VertexId};
 pub use numbers::{REAL_EXACT_BELOW, whole_number};
 pub use producer::{Body, Producer};
 pub use reads::At;
-pub use roundhouse_model::{Batch, Decimal, Op, Update};
+pub use roundhouse_model::{Batch, Decimal, Op, Term, Update};
 pub use rows::{Row, Rows};
 pub use sources::Source;

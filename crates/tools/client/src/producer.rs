@@ -31,8 +31,8 @@ impl AsRef<[u8]> for Body {
 impl Body {
     /// This many updates always fit the 1 MiB that a request may have.
     pub const UPDATES_MAX: usize = (1 << 20) / Self::LINE_BYTES_MAX;
-    /// A release with three numbers of 20 digits.
-    pub(crate) const LINE_BYTES_MAX: usize = 71;
+    /// A release with three numbers of 20 digits, or a claim's deadline.
+    pub(crate) const LINE_BYTES_MAX: usize = 72;
 
     /// Takes lines that are written out already, as [`Body::new`] writes them.
     pub fn of_csv(csv: Bytes) -> Self {

@@ -51,6 +51,8 @@ const EARLY_CELL_BYTES_MIN: u64 = 32 << 20;
 const EARLY_WORK_MS: u64 = 1_000;
 /// A measure counts as busy for this long after a close.
 const BUSY_FOR_MS: u64 = 3_000;
+/// The calendar may jump, so a distant deadline is looked at again after this long.
+const CLOCK_LOOK_MS: u64 = 400;
 
 /// What the pace depends on beside the cluster state.
 #[derive(Clone, Copy, Debug, Default)]
@@ -67,6 +69,8 @@ pub struct Pace<'a> {
     pub is_asked: bool,
     /// What the leader has heard of the cells.
     pub roll: Option<&'a Roll>,
+    /// What a close would have as its [`Timestamp::wall_ms`](crate::Timestamp::wall_ms).
+    pub wall_ms: Option<u64>,
 }
 
 /// What to do about the open batch.
@@ -107,9 +111,10 @@ impl Pace<'_> {
             .map(reached)
             .max()
             .unwrap_or_default();
-        let wants = cluster_state
-            .graphs()
-            .filter_map(|id| Some((id, self.wants_job_ms(cluster_state, id, pause_ms, awaited)?)));
+        let wants = cluster_state.graphs().filter_map(|id| {
+            let for_expiry = self.expiry_ms(cluster_state, id, pause_ms, now_ms);
+            Some((id, self.wants_job_ms(cluster_state, id, pause_ms, awaited).into_iter().chain(for_expiry).min()?))
+        });
         let wants = Vec::from_iter(wants);
         let free = cluster_state
             .measures()
@@ -217,6 +222,14 @@ impl Pace<'_> {
         }
         let refresh_ms = cluster_state.placement().measures[&measure].graph.definition.refresh_ms;
         refresh_ms.min(JOBS_PER_REFRESH * layout_state.typical(|timing| timing.busy_ms))
+    }
+
+    /// From when `measure` would like a job because something runs out, as it seems at `now_ms`.
+    fn expiry_ms(self, cluster_state: &ClusterState, measure: LayoutId, pause_ms: u64, now_ms: u64) -> Option<u64> {
+        let layout_state = cluster_state.layout_state(measure);
+        let deadline_ms = layout_state.unmet_deadline_ms().filter(|_| cluster_state.job_obstacle(measure).is_none())?;
+        let left_ms = deadline_ms.saturating_sub(cluster_state.clock.time_at(now_ms, self.wall_ms));
+        Some((now_ms + left_ms.min(CLOCK_LOOK_MS)).max(self.free_ms(layout_state, pause_ms)))
     }
 
     /// From when `measure` would like a job, if it has a use for one. Some reader may be waiting for the batch `awaited`.

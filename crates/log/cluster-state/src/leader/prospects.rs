@@ -179,7 +179,7 @@ impl Prospect {
 
 /// The most that one update can add to a cell of `measure`.
 fn update_bytes(measure: &dyn Measure) -> u64 {
-    let dearest = [Update::insert(0, 1), Update::capacity(0, 2)];
+    let dearest = [Update::insert(0, 1), Update::capacity(0, 2), Update::claim(0, 1, 0).lasting(1)];
     dearest.into_iter().flat_map(|update| charges(measure, [update].into_iter())).max().unwrap_or(0)
 }
 

@@ -140,13 +140,16 @@ impl ClusterState {
         let is_known = self.layout_state(measure).has_job_of(batch, provenance);
         self.adopt_positions(measure, batch, is_known, provenance.map(|saved| &saved.positions));
         let (open_batch, index, now_ms) = (self.open_batch, self.end.index, self.now_ms);
+        let (time_ms, may_have_deadlines) = (self.clock.open_ms(), self.knows_time() && self.is_urgent(measure));
         let layout_state = self.layout_state_mut(measure);
+        // Only its cells can say whether the checkpoint has any.
+        layout_state.deadlines.next_ms = may_have_deadlines.then_some(0);
         // Otherwise it was made after all that this log has, or has rightly.
         let through = if is_known { batch } else { open_batch };
         if !is_known {
             // How many updates it has is lost. With none at all, a move would take it for empty.
             layout_state.saved_updates = layout_state.saved_updates.max(1);
-            layout_state.close(through, false, index, now_ms);
+            layout_state.close(through, time_ms, false, index, now_ms);
             layout_state.dropped_through = through;
             layout_state.is_past_dropped |= batch.generation() > open_batch.generation();
         }

@@ -96,6 +96,8 @@ impl ClusterState {
         let graph = Arc::new(GraphEntry { former_ids: Vec::new(), ..GraphEntry::clone(&part.graph) });
         let assignments = self.assignments_as_noted(*measure, part);
         self.layout_states.insert(*measure, LayoutState::new(policy, empty, created, index));
+        let time_ms = self.clock.closed_ms();
+        self.layout_state_mut(*measure).date_all(time_ms);
         let unplaced = LayoutPlacement::unplaced(graph, Checkpoint { batch: created, closed_at: LogIndex(index) });
         self.placement_state.add_graph(*measure, unplaced, assignments.into_iter());
         self.placement_state.skip_to(next_measure);

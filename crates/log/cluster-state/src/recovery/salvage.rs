@@ -65,7 +65,9 @@ impl ClusterState {
         for layout in [self.oldest_layout(measure), measure] {
             // Two layouts both list the batch that was open at the move.
             after = after.max(self.placement().measures[&layout].stable.closed_at);
-            while let Some(stretch) = self.stretch(layout, after).ok().filter(|it| !it.marks.is_empty()) {
+            // The trail also has the updates that are held for their batch's time.
+            let stretch_after = |after| self.layout_state(layout).trail.stretch(after, self.end.index, &self.skips);
+            while let Some(stretch) = stretch_after(after).ok().filter(|it| !it.marks.is_empty()) {
                 for &(index, mark) in &stretch.marks {
                     match mark {
                         Mark::Closed(job) if job.batch <= batch => marks.clear(),

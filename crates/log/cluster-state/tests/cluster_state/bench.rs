@@ -103,6 +103,7 @@ pub fn delete(measure: LayoutId) -> Request {
         update_count: 1,
         has_deletes: true,
         job_share: 0,
+        durations: Default::default(),
         reserve_bytes: vec![],
         diagonal_updates: vec![1],
     }

@@ -9,7 +9,7 @@ use roundhouse_rounds::Definition;
 
 use crate::bench::{Bench, delete, outcome, report};
 
-const OTHER: LayoutId = LayoutId(2);
+pub const OTHER: LayoutId = LayoutId(2);
 
 fn claim() -> Request {
     Request { job_share: 1, ..delete(MATCHING) }
@@ -24,14 +24,14 @@ fn create(bench: &mut Bench, name: &str) {
 }
 
 /// A cluster with a second matching, so that the first need not have a job for every batch.
-fn two_matchings() -> Bench {
+pub fn two_matchings() -> Bench {
     let mut bench = Bench::new(Cluster::of_size(1));
     create(&mut bench, "other");
     bench
 }
 
 /// Closes a batch for one graph.
-fn close(bench: &mut Bench, measure: LayoutId) -> Batch {
+pub fn close(bench: &mut Bench, measure: LayoutId) -> Batch {
     let closing = Closing { joining: vec![measure], ..Closing::default() };
     let Answer::Closed(closed) = bench.commit(Command::Close(closing)) else { panic!() };
     closed.unwrap()

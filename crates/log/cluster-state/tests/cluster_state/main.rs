@@ -5,6 +5,7 @@ mod any_order;
 mod bench;
 mod claims;
 mod crew;
+mod deadlines;
 mod dropped;
 mod feed;
 mod health;

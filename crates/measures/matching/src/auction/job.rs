@@ -469,6 +469,7 @@ impl Job {
             cell_bytes: stored_bytes + budget.working_bytes(items, 0),
             peak_bytes,
             ramp: budget.ramp(items),
+            deadline_ms: crate::store::deadline_ms(totals.urgency),
             unfinished: is_busy || (gap > 0 && idle_jobs < IDLE_JOBS_MAX) || carried.is_solve_due::<W>(measure),
         }
     }

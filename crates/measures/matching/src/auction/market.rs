@@ -159,6 +159,11 @@ impl Method for Auction {
         market.dissolve(slots, weight, 0);
     }
 
+    fn holds_claim<W: Weight>(market: &Market<W>, load: Slot) -> bool {
+        market.has_claim(load)
+            || (market.sides[Side::Left].queues.unannounced.has(load) && market.owner(load).is_some())
+    }
+
     fn released<W: Weight>(market: &mut Market<W>, load: Slot) {
         match market.partner(Side::Left, load) {
             Some(link) => market.end_claim(load, link.weight()),

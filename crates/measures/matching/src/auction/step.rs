@@ -395,7 +395,7 @@ impl<W: Weight> Turn<'_, W> {
             heaviest: market.method.heaviest.into(),
             inserted: applied.inserted,
             peak_stored_bytes,
-            padding: 0,
+            urgency: market.urgency(),
         }
     }
 }

@@ -18,11 +18,12 @@ pub struct Totals {
     pub scale: Scale,
     pub sums: Sums,
     pub counts: Counts,
-    /// These three are the most of any one cell.
+    /// These four are the most of any one cell.
     pub heaviest: u64,
     pub inserted: u64,
     pub peak_stored_bytes: u64,
-    pub padding: u64,
+    /// See [`Store::urgency`](crate::store::Store::urgency).
+    pub urgency: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]
@@ -73,6 +74,7 @@ impl Totals {
             heaviest: self.heaviest.max(other.heaviest),
             inserted: self.inserted.max(other.inserted),
             peak_stored_bytes: self.peak_stored_bytes.max(other.peak_stored_bytes),
+            urgency: self.urgency.max(other.urgency),
             ..self
         }
     }

@@ -54,6 +54,7 @@ impl<W: Weight, M: Method> Store<W, M> {
         let [loads, carriers] = &self.sides;
         let found = [loads.ids.find_guessed(ids[0], guesses[0]), carriers.ids.find_guessed(ids[1], guesses[1])];
         match (update.op, found) {
+            (Op::Insert, _) if self.expiry.bars(ids) => {}
             (Op::Insert, _) => self.insert(ids, found, W::new(update.weight), report),
             (Op::Delete, [Some(load), Some(carrier)]) => self.delete([load, carrier], ids, report),
             (Op::DeleteLeft, [Some(slot), _]) => self.delete_all(Side::Left, slot, report),
@@ -62,10 +63,10 @@ impl<W: Weight, M: Method> Store<W, M> {
             (Op::Release, [Some(load), Some(carrier)])
                 if self.mate(load) == Some(carrier) && self.owner(load) == Some(update.owner) =>
             {
-                M::released(self, load);
+                self.release([load, carrier], ids, report);
             }
             (Op::Pair | Op::ClaimedPair, _) => self.import(update, found),
-            _ => {}
+            _ => self.apply_timed(update, found, report),
         }
     }
 
@@ -100,7 +101,7 @@ impl<W: Weight, M: Method> Store<W, M> {
         Side::BOTH.map(|side| found[side].unwrap_or_else(|| self.admit(side, ids[side])))
     }
 
-    fn delete_all(&mut self, side: Side, slot: Slot, report: &mut impl FnMut(EdgeChange)) {
+    pub(super) fn delete_all(&mut self, side: Side, slot: Slot, report: &mut impl FnMut(EdgeChange)) {
         // The links are set aside, so that the method can have the rest of the store for each pair among them.
         let adjacency = self.sides[side].adjacency.set_aside();
         let mut links = adjacency.links(slot);
@@ -132,12 +133,13 @@ impl<W: Weight, M: Method> Store<W, M> {
         self.count_edge(ids, link.weight(), false);
         report(EdgeChange { src: ids[0], dst: ids[1], old: link.weight(), new: 0 });
         if link.is_paired() {
+            self.forget_claim_terms(slots[Side::Left], ids);
             M::pair_deleted(self, slots, link.weight());
         }
     }
 
     #[inline]
-    fn delete(&mut self, [load, carrier]: [Slot; 2], ids: [u64; 2], report: &mut impl FnMut(EdgeChange)) {
+    pub(super) fn delete(&mut self, [load, carrier]: [Slot; 2], ids: [u64; 2], report: &mut impl FnMut(EdgeChange)) {
         let [loads, carriers] = &mut self.sides;
         let Some(link) = loads.unlink(load, carrier) else { return };
         carriers.unlink(carrier, load).expect("an edge has a link at both ends");
@@ -173,5 +175,5 @@ impl<W: Weight, M: Method> Store<W, M> {
 /// The ids that an update names on each side. On a side where it names none, the id is of no account.
 #[inline]
 fn ends(update: &Update) -> [u64; 2] {
-    if matches!(update.op, Op::DeleteRight | Op::Capacity) { [0, update.src] } else { [update.src, update.dst] }
+    if update.op.is_on_right() { [0, update.src] } else { [update.src, update.dst] }
 }

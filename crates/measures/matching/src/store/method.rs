@@ -30,6 +30,9 @@ pub trait Method: Default {
     /// The edge of a pair has gone. One end's links may be out of reach meanwhile.
     fn pair_deleted<W: Weight>(store: &mut Store<W, Self>, slots: [Slot; 2], weight: u32);
 
+    /// Whether a load has a claim with its mate, as the updates so far have left it.
+    fn holds_claim<W: Weight>(store: &Store<W, Self>, load: Slot) -> bool;
+
     /// The owner of a load's claim has released it.
     fn released<W: Weight>(store: &mut Store<W, Self>, load: Slot);
 

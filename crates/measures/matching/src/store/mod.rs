@@ -6,7 +6,9 @@
 mod adjacency;
 mod apply;
 mod changes;
+mod deadlines;
 mod duals;
+mod expiry;
 mod fleets;
 mod ids;
 mod index;
@@ -26,6 +28,7 @@ use serde::{Deserialize, Serialize};
 pub use adjacency::{Adjacency, Link};
 pub use apply::COUNTED_CAPACITY;
 use changes::Tracked;
+pub use expiry::{Expiry, deadline_count, deadline_ms, side_of};
 pub use ids::Ids;
 pub use marks::Marks;
 pub use method::Method;
@@ -101,6 +104,7 @@ pub struct Store<W, M: Method = Sampled> {
     pub unmatched_cost: Option<u32>,
     pub method: M,
     pub mates: Tracked<Mate>,
+    pub expiry: Expiry,
 }
 
 impl<W: Weight, M: Method> Store<W, M> {
@@ -114,6 +118,7 @@ impl<W: Weight, M: Method> Store<W, M> {
             unmatched_cost: None,
             method: M::default(),
             mates: Tracked::default(),
+            expiry: Expiry::default(),
         }
     }
 
@@ -143,12 +148,12 @@ impl<W: Weight, M: Method> Store<W, M> {
         }
     }
 
-    /// Whether this cell has an edge of the vertex, or a capacity other than 1.
+    /// Whether this cell has an edge of the vertex, a deadline about it, or a capacity other than 1.
     pub fn has_vertex(&self, side: Side, vertex: u64) -> bool {
         let vertices = &self.sides[side];
         let is_kept =
             |slot| !vertices.adjacency.is_bare(slot) || (side == Side::Right && vertices.usage(slot).capacity != 1);
-        vertices.ids.find(vertex).is_some_and(is_kept)
+        vertices.ids.find(vertex).is_some_and(is_kept) || self.expiry.concerns(side, vertex)
     }
 
     /// How many pairs a carrier may be in, if this cell has a record of it.
@@ -270,6 +275,7 @@ impl<W: Weight, M: Method> Store<W, M> {
         Contents {
             records: self.sides.each_ref().map(|side| side.ids.slots().into()),
             fleets: self.sides[Side::Right].fleets().count().into(),
+            deadlines: self.expiry.charged_count(),
             lists: sum(Adjacency::list_count),
             listed_links: 2 * self.sums.edges.count - sum(Adjacency::lone_count),
         }
@@ -359,14 +365,17 @@ impl<W: Weight, M: Method> Store<W, M> {
         inserts.chain(self.capacities().filter(|update| update.weight != 1))
     }
 
-    /// The same for its share of the matching.
+    /// The same for its share of the matching, and of the deadlines.
     pub fn pair_updates(&self) -> impl Iterator<Item = Update> {
         let pairs = self.sides[Side::Left].occupied().filter_map(|load| {
             let [left, right] = self.ids([load, self.mate(load)?]);
             Some(self.owner(load).map_or(Update::pair(left, right), |owner| Update::claimed_pair(left, right, owner)))
         });
         let overbooked = self.capacities().filter(|update| update.weight == 1);
-        overbooked.map(|update| Update::capacity(update.src, COUNTED_CAPACITY)).chain(pairs)
+        overbooked
+            .map(|update| Update::capacity(update.src, COUNTED_CAPACITY))
+            .chain(pairs)
+            .chain(self.deadline_updates())
     }
 
     /// The capacities of the fleets whose home this is.

@@ -69,6 +69,10 @@ impl Method for Sampled {
         Self::released(store, slots[Side::Left]);
     }
 
+    fn holds_claim<W: Weight>(store: &Store<W>, load: Slot) -> bool {
+        store.owner(load).is_some() && !store.sides[Side::Left].queues.released.has(load)
+    }
+
     fn released<W: Weight>(store: &mut Store<W>, load: Slot) {
         let queues = &mut store.sides[Side::Left].queues;
         queues.changed.set(load);

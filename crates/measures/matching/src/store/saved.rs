@@ -33,6 +33,7 @@ impl<W: Weight, M: Method> Store<W, M> {
         self.striped().try_for_each(|part| saver.record(part.len()))?;
         saver.seal()?;
         saver.record(self.sums)?;
+        self.expiry.deadlines.save(saver)?;
         self.sides.iter().try_for_each(|side| side.save_head(saver))
     }
 
@@ -44,6 +45,7 @@ impl<W: Weight, M: Method> Store<W, M> {
         self.striped_mut().zip(lens).for_each(|(part, len)| part.begin_loading(len));
         ensure(self.mates.len() == self.sides[0].ids.slots(), "its sizes differ")?;
         self.sums = loader.record()?;
+        self.expiry.deadlines = super::deadlines::Deadlines::load(loader)?;
         self.sides.iter_mut().try_for_each(|side| side.load_head(loader))
     }
 

@@ -84,12 +84,17 @@ impl Checked {
 
     /// Runs one job, and checks all that is promised of its result.
     pub fn run(&mut self, updates: &[Update]) -> JobReport {
+        self.run_as(updates, updates)
+    }
+
+    /// The same for updates that are `sent` in place of the plain `updates` that they come to.
+    pub fn run_as(&mut self, sent: &[Update], updates: &[Update]) -> JobReport {
         self.batch = self.batch.next();
         let ends = |_, at: Moment, inbox: &[_]| {
             assert!(at.round.0 < 1000, "{:?}: a job does not end", self.setup);
             inbox.hash(&mut self.mail);
         };
-        let (report, before) = (self.grid.run_watched(self.batch, updates, ends), (self.summary, self.claims.clone()));
+        let (report, before) = (self.grid.run_watched(self.batch, sent, ends), (self.summary, self.claims.clone()));
         updates.iter().for_each(|&update| self.apply(update));
         self.check_claims(updates);
         if !updates.is_empty() {

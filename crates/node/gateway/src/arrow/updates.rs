@@ -10,7 +10,7 @@ use roundhouse_rounds::Namer;
 use super::CONTINUATION;
 use crate::write::{BAD_NUMBER, BAD_WEIGHT, Fault, STAND_INS, decimal, written_weight};
 
-const NAMES: [&str; 6] = ["op", "src", "dst", "weight", "capacity", "owner"];
+const NAMES: [&str; 8] = ["op", "src", "dst", "weight", "capacity", "owner", "ttl_ms", "until_ms"];
 const DAMAGED: Fault = "this is not a whole, sound Arrow IPC stream";
 /// About as many as the densest CSV has, so that a request is no larger in the log for being written in Arrow.
 const ROWS_MAX: usize = 100_000;
@@ -109,7 +109,7 @@ fn next_message<'a>(stream: &mut &'a [u8]) -> Result<Option<(Message<'a>, &'a [u
 /// A field's place in [`NAMES`], and its kind.
 fn describe(field: Field) -> Result<(usize, Kind), Fault> {
     let place = NAMES.iter().position(|&name| field.name() == Some(name));
-    let place = place.ok_or("the columns are op, src, dst, weight, capacity and owner")?;
+    let place = place.ok_or("the columns are op, src, dst, weight, capacity, owner, ttl_ms and until_ms")?;
     let kind = match (NAMES[place], field.type_type(), field.type_as_int()) {
         _ if field.dictionary().is_some() => None,
         (_, Type::Utf8, _) => Some(Kind::Text { offset_width: 4 }),
@@ -179,11 +179,12 @@ fn names<'a>([_, src, dst, ..]: &'a Columns, row: usize) -> Result<[Option<Cow<'
 }
 
 fn update(rules: Rules, columns: &Columns, row: usize, [src, dst]: [Option<u64>; 2]) -> Result<Update, Fault> {
-    let [op, _, _, weight, capacity, owner] = columns;
+    let [op, _, _, weight, capacity, owner, ttl_ms, until_ms] = columns;
     let op = op.as_ref().map_or(Ok(Op::Insert), |op| op_named(op.bytes(row)?.ok_or("op is missing")?))?;
     let number = |column: &Option<Column>| column.as_ref().map_or(Ok(None), |column| column.number(row));
     let weight = rules.weight(op, weight.as_ref().map_or(Ok(None), |column| column.weight(rules, row))?)?;
-    let fields = Fields { dst, weight, capacity: number(capacity)?, owner: number(owner)? };
+    let (ttl_ms, until_ms) = (number(ttl_ms)?, number(until_ms)?);
+    let fields = Fields { dst, weight, capacity: number(capacity)?, owner: number(owner)?, ttl_ms, until_ms };
     rules.shape.update_of(op, src.ok_or("src is missing")?, fields)
 }
 

@@ -70,7 +70,7 @@ mod tests {
     use super::*;
 
     fn result(batch: u64) -> Published {
-        Published { batch: Batch(batch), summary: Default::default(), rounds: 1 }
+        Published { batch: Batch(batch), summary: Default::default(), rounds: 1, time_ms: 0 }
     }
 
     fn answer(oldest: u64, batches: &[u64]) -> Publishing {

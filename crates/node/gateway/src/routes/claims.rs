@@ -14,7 +14,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use futures::future::try_join;
 use roundhouse_matching::{Side, Table};
-use roundhouse_model::{Batch, Op, Update, leading_csv_field};
+use roundhouse_model::{Batch, Op, Term, Update, leading_csv_field};
 use roundhouse_protocol::{Published, Request, Ticket};
 use roundhouse_rounds::{Key, Namer};
 use serde::{Deserialize, Serialize};
@@ -70,6 +70,11 @@ pub(super) struct Claim<'a> {
     /// Any number that names the claimant.
     #[schema(value_type = u64)]
     owner: Number,
+    /// The claim ends so many milliseconds after the time of its batch: 1 to 604800000. Without this it has no end.
+    #[schema(value_type = Option<u64>)]
+    ttl_ms: Option<Number>,
+    /// Grant it only if that owner still holds that pair.
+    renew: Option<bool>,
 }
 
 /// What became of a claim.
@@ -96,7 +101,7 @@ enum Reason {
     RightFull,
     /// Earlier claims of the same batch were in the way. Try again.
     Contended,
-    /// This is a repeat whose first answer has expired, or whose graph has been dropped.
+    /// A renewal has come too late. Or this is a repeat whose first answer has expired, or whose graph has been dropped.
     NotHeld,
 }
 
@@ -105,7 +110,8 @@ const JUDGED_REASONS: [Reason; 4] = [Reason::NoEdge, Reason::LeftTaken, Reason::
 
 /// Claim a pair.
 ///
-/// It answers once the outcome is published. A granted pair is in every result until it is released or its edge is deleted.
+/// It answers once the outcome is published. A granted pair is in every result until it is released, its edge is deleted, or its
+/// `ttl_ms` runs out. Claiming what one holds sets a new duration, or none.
 /// The header `Roundhouse-Receipt` has the claim's place among all writes, as `batch,position`.
 #[utoipa::path(
     post, path = "/v1/graphs/{graph}/matching/claims", tag = "matching", params(GraphName, Sender), request_body = Claim,
@@ -206,8 +212,12 @@ fn parse_claim(body: &[u8], has_text_ids: bool) -> Result<(Vec<Update>, [Id; 2])
         return Err(Error::bad_request("a claim is an object with left, right and owner"));
     }
     let claim: Claim = serde_json::from_slice(body).map_err(|error| Error::bad_request(error.to_string()))?;
+    let ask = if claim.renew == Some(true) { Update::renew } else { Update::claim };
+    let update = ask(0, 0, claim.owner.0);
+    let ttl_ms = claim.ttl_ms.map(|ttl_ms| Term::checked_ms(ttl_ms.0)).transpose().map_err(Error::bad_request)?;
+    let update = ttl_ms.map_or(update, |ttl_ms| update.lasting(ttl_ms));
     let (ends, mut updates) = ([claim.left, claim.right], Vec::new());
-    let ids = push_claim(&mut updates, Update::claim(0, 0, claim.owner.0), &ends, has_text_ids);
+    let ids = push_claim(&mut updates, update, &ends, has_text_ids);
     Ok((updates, ids.map_err(Error::bad_request)?))
 }
 
@@ -302,7 +312,7 @@ async fn outcome(
     let [held, refusal] = first_entries(gateway, graph, result.batch, Side::Left, starts, Patience::LONG).await?;
     let reason = match (held, refusal) {
         (Some(held), _) if held == (right, owner) => None,
-        _ if !is_first_answer => Some(Reason::NotHeld),
+        _ if !is_first_answer || claim.op == Op::Renew => Some(Reason::NotHeld),
         (Some(_), _) => Some(Reason::LeftTaken),
         (None, Some((refused, code))) if refused == right && code < 4 => Some(JUDGED_REASONS[code as usize]),
         (None, _) => Some(Reason::NotHeld),

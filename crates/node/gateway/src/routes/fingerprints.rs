@@ -1,4 +1,4 @@
-//! The headers by which a client notices that a batch's number has come to mean something else.
+//! A result's time, and the headers by which a client notices that a batch's number has come to mean something else.
 //!
 //! If every disk is put back from a snapshot, no node can tell, and numbers are used again. Only a client that remembers what
 //! it was shown can.
@@ -9,6 +9,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use roundhouse_model::Batch;
 
+use super::batches::time_of;
 use super::matching::figures;
 use super::{Shared, hex};
 use crate::Gateway;
@@ -17,6 +18,7 @@ use crate::write::decimal;
 
 /// Longer than any graph's name. A read keeps it while it waits.
 const NAME_BYTES_MAX: usize = 128;
+const TIME: &str = "roundhouse-time";
 
 /// Says of every read and write which cluster has answered, and what that has published as the answer's batch and as its `from`.
 pub(super) async fn identify(State(gateway): Shared, request: Request, next: Next) -> Response {
@@ -30,12 +32,25 @@ pub(super) async fn identify(State(gateway): Shared, request: Request, next: Nex
     if let Some(graph) = name.filter(|_| response.status().is_success()).and_then(|name| gateway.graphs.known(&name)) {
         stamp(&gateway, &graph, from, &mut response);
     }
+    // The result has just expired, or its graph has been dropped.
+    if let Some(batch) = label(&response).filter(|_| !response.headers().contains_key(TIME))
+        && let Ok(time_ms) = Box::pin(time_of(&gateway, Batch(batch))).await
+    {
+        response.headers_mut().insert(TIME, time_ms.into());
+    }
     response
+}
+
+fn label(response: &Response) -> Option<u64> {
+    decimal(response.headers().get("roundhouse-batch")?.as_bytes())
 }
 
 /// Adds those headers. An answer that is given later does not pass [`identify`].
 pub(super) fn stamp(gateway: &Gateway, graph: &Graph, from: Option<u64>, response: &mut Response) {
-    let batch = response.headers().get("roundhouse-batch").and_then(|batch| decimal(batch.as_bytes()));
+    let batch = label(response);
+    if let Some(result) = batch.and_then(|batch| graph.results.readable(Batch(batch))) {
+        response.headers_mut().insert(TIME, result.time_ms.into());
+    }
     let of = |batch: Option<u64>| fingerprint(gateway, graph, Batch(batch?));
     let headers = [
         ("roundhouse-history", gateway.cells.placement().map(|placement| hex(placement.history))),

@@ -1,5 +1,6 @@
 //! The routes, each with the description that `/openapi.json` is made from.
 
+mod batches;
 mod betweenness;
 mod claims;
 mod console;
@@ -69,6 +70,7 @@ pub(crate) fn all(gateway: Arc<Gateway>) -> Router {
         .routes(routes!(dropped::purge))
         .routes(routes!(updates::post_updates))
         .routes(routes!(updates::close_batch))
+        .routes(routes!(batches::batch_time))
         .routes(routes!(restore::skip_batches))
         .routes(routes!(sources::list_sources))
         .routes(routes!(sources::get_source, sources::forget_source))

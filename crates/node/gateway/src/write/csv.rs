@@ -2,10 +2,10 @@
 
 use std::borrow::Cow;
 
-use roundhouse_model::{Op, Rules, Update, leading_csv_field, op_named};
+use roundhouse_model::{Fields, Op, Rules, Update, leading_csv_field, op_named};
 use roundhouse_rounds::Namer;
 
-use super::parse::{BAD_NUMBER, Fault, STAND_INS, leading_decimal, written_weight};
+use super::parse::{BAD_NUMBER, Fault, STAND_INS, decimal, leading_decimal, written_weight};
 
 /// Well above any update's, with every byte of its names a quote. Such a line is copied.
 const NAMED_LINE_BYTES_MAX: usize = 1024;
@@ -62,6 +62,12 @@ fn for_each_line(body: &[u8], mut take: impl FnMut(&[u8]) -> Result<(), Fault>) 
 fn parse_line(rules: Rules, line: &[u8]) -> Result<Update, Fault> {
     let (name, mut rest) = line.split_at(line.iter().position(|&byte| byte == b',').unwrap_or(line.len()));
     let op = op_named(name)?;
+    let mut until_ms = None;
+    if op.needs_term()
+        && let Some(at) = memchr::memmem::rfind(rest, b",@")
+    {
+        (until_ms, rest) = (Some(decimal(&rest[at + 2..]).ok_or(BAD_NUMBER)?), &rest[..at]);
+    }
     let mut next_number = || {
         let Some(field) = rest.strip_prefix(b",") else { return Ok(None) };
         let number;
@@ -74,8 +80,11 @@ fn parse_line(rules: Rules, line: &[u8]) -> Result<Update, Fault> {
         return rules.shape.update(op, src, second, rules.weight(op, written)?);
     }
     let third = next_number()?;
-    if !rest.is_empty() {
+    if !rest.is_empty() || (until_ms.is_some() && third.is_some()) {
         return Err("there are too many fields");
+    }
+    if until_ms.is_some() {
+        return rules.shape.update_of(op, src, Fields { dst: second, until_ms, ..Fields::default() });
     }
     rules.shape.update(op, src, second, third)
 }

@@ -113,6 +113,8 @@ struct Entry<'a> {
     weight: Option<&'a RawValue>,
     capacity: Option<Number>,
     owner: Option<Number>,
+    ttl_ms: Option<Number>,
+    until_ms: Option<Number>,
 }
 
 impl Entry<'_> {
@@ -124,7 +126,8 @@ impl Entry<'_> {
         });
         let weight = rules.weight(op, written.transpose()?)?;
         let [capacity, owner] = [self.capacity, self.owner].map(|field| field.map(|it| it.0));
-        rules.shape.update_of(op, src, Fields { dst, weight, capacity, owner })
+        let [ttl_ms, until_ms] = [self.ttl_ms, self.until_ms].map(|field| field.map(|it| it.0));
+        rules.shape.update_of(op, src, Fields { dst, weight, capacity, owner, ttl_ms, until_ms })
     }
 }
 

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use roundhouse_model::{CellId, LayoutId, NameReader, Op, RecordsBuilder, Rules, Update};
-use roundhouse_protocol::{Producer, Request};
+use roundhouse_protocol::{Durations, Producer, Request};
 use roundhouse_rounds::{Measure, Namer};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
@@ -31,6 +31,16 @@ pub(crate) fn claim_lines(claims: &[Update]) -> String {
         None => format!("{update}\n"),
     };
     claims.iter().map(line).collect()
+}
+
+fn durations_of(update: &Update) -> Durations {
+    match update.op {
+        Op::DeleteOnRelease => Durations::Claims,
+        _ if update.term().is_none() => Durations::None,
+        Op::Claim | Op::Renew => Durations::Claims,
+        Op::RetireLeft | Op::RetireRight => Durations::Retirements,
+        _ => Durations::Others,
+    }
 }
 
 /// Packs one graph's updates.
@@ -111,14 +121,20 @@ impl Packer {
         let mut lane_updates = vec![0u32; self.diagonals.len()];
         let mut cell_bytes = vec![0u64; grid.cell_count()];
         let mut slice: Vec<Update> = Vec::new();
-        let mut has_deletes = false;
+        let (mut has_deletes, mut has_inserts, mut durations) = (false, false, Durations::None);
         fill(&mut |update| {
             let lane = self.measure.lane(&update);
             if records.len_bytes() <= RECORDS_BYTES_MAX {
                 records.push(lane, update);
             }
             lane_updates[usize::from(lane.0)] += u32::from(update.op != Op::Name);
-            has_deletes |= !matches!(update.op, Op::Insert | Op::Name);
+            if update.op == Op::Insert {
+                has_inserts = true;
+            } else if update.op != Op::Name {
+                has_deletes = true;
+                has_inserts |= update.op == Op::Capacity && update.weight != 1;
+                durations = durations.max(durations_of(&update));
+            }
             slice.push(update);
             if slice.len() == SLICE_UPDATES {
                 self.measure.reserve(&slice, &mut cell_bytes);
@@ -140,6 +156,7 @@ impl Packer {
             update_count: lane_updates.iter().sum(),
             has_deletes,
             job_share: 0,
+            durations: if has_inserts && durations != Durations::None { Durations::Others } else { durations },
             reserve_bytes: grid.cells().zip(cell_bytes).filter(|&(_, bytes)| bytes > 0).collect(),
             diagonal_updates: (0..grid.diagonal_count()).map(handed_to).collect(),
         })

@@ -11,7 +11,7 @@ use crate::arrow;
 pub enum Format {
     /// `text/csv`: a line for each update, and no header.
     Csv,
-    /// `application/json`: `{"updates": [{"op", "src", "dst", "weight", "capacity", "owner"}]}`.
+    /// `application/json`: `{"updates": [{"op", "src", "dst", "weight", "capacity", "owner", "ttl_ms", "until_ms"}]}`.
     Json,
     /// `application/vnd.apache.arrow.stream`: columns named as those fields. Without `op`, every row is an insert.
     Arrow,

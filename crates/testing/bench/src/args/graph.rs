@@ -50,6 +50,9 @@ pub struct GraphArgs {
     /// The mean degree of planted's loads. With 12, a 2×2 grid's cells have the vertices of those at 2B edges [default: up to 100].
     #[arg(long, value_parser = clap::value_parser!(u8).range(4..=100))]
     pub degree: Option<u8>,
+    /// Spends this share of the rate, such as 0.5, on refreshing the carriers in turn: a clear_right, and their edges again.
+    #[arg(long, default_value_t = 0.0, conflicts_with = "writes")]
+    pub refresh_share: f64,
     /// Only sends this part of planted, such as 2/3, and checks nothing: to load from several machines.
     #[arg(long, value_parser = parse_part)]
     pub load_part: Option<(usize, usize)>,
@@ -93,6 +96,7 @@ impl GraphArgs {
             ensure!(self.degree.is_none(), "only planted takes --degree");
             return Ok(None);
         }
+        ensure!(self.refresh_share == 0.0, "planted takes no --refresh-share");
         ensure!(self.markets == 1 && self.hub.is_none() && !self.giant, "planted takes no --markets, --hub or --giant");
         let planted = Planted::with_degree(self.edges, self.degree.map(usize::from), self.weighted, seed);
         Ok(Some(planted.following(self.edges.div_ceil(FOLLOWED_EDGES) as u64)))

@@ -158,6 +158,9 @@ pub struct ClaimArgs {
     /// Claims this share of the pairs before the stream, such as 0.5, and keeps as many claimed.
     #[arg(long, default_value_t = 0.0, requires = "claims")]
     pub claimed_share: f64,
+    /// Makes the claims offers, which are not released but run out after so many milliseconds.
+    #[arg(long, value_name = "MS", requires = "claims", conflicts_with = "claimed_share")]
+    pub offer_ms: Option<u32>,
 }
 
 fn parse_count_or_zero(text: &str) -> Result<usize, &'static str> {

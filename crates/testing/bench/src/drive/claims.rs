@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use roundhouse_client::{At, Body, Change, Claim, Client, Pair, Producer};
+use roundhouse_client::{At, Batch, Body, Change, Claim, ClaimTerms, Client, Pair, Producer};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, sleep_until};
@@ -97,6 +97,31 @@ impl Dispatchers {
         Ok(Self { session: session.clone(), client: session.client(false)?, desk })
     }
 
+    /// Gives all claims a duration from now on. The task that this returns notes the batches' times for ever.
+    pub fn make_offers_of(self, offer_ms: u32) -> impl Future<Output = Result<()>> {
+        self.session.record.lock().offer_ms = Some(offer_ms);
+        async move {
+            loop {
+                self.note_times().await?;
+                sleep(RELEASE_EVERY).await;
+            }
+        }
+    }
+
+    /// Notes the times of the batches through the newest result, if claims run out.
+    pub async fn note_times(&self) -> Result<()> {
+        let newest = self.session.newest.borrow().matching.batch;
+        let first = match &*self.session.record.lock() {
+            record if record.offer_ms.is_none() => return Ok(()),
+            record => record.times_ms.last_key_value().map_or(newest, |(last, _)| last.next()),
+        };
+        for batch in (first.0..=newest.0).map(Batch) {
+            let time_ms = self.client.batch_time_ms(batch).await?;
+            self.session.record.lock().times_ms.insert(batch, time_ms);
+        }
+        Ok(())
+    }
+
     /// Claims `share` of the pairs, as fast as the cluster takes that.
     pub async fn claim_share(&self, share: f64) -> Result<()> {
         let (mut tasks, count) = (Background::default(), (self.desk.lock().published.len() as f64 * share) as usize);
@@ -139,7 +164,8 @@ impl Dispatchers {
     async fn claim(self, due: Instant) -> Result<()> {
         let Some((claim, is_just_published)) = self.desk.lock().next_claim() else { return Ok(()) };
         let mut producer = self.desk.lock().idle.pop().unwrap_or_else(|| self.client.producer());
-        let outcome = producer.claim(self.session.graph, claim).await.context("a claim failed")?;
+        let terms = ClaimTerms { ttl_ms: self.session.record.lock().offer_ms, renew: false };
+        let outcome = producer.claim_with(self.session.graph, claim, terms).await.context("a claim failed")?;
         let booking = Booking { due, latency: due.elapsed(), claim, is_just_published, outcome };
         self.session.record.lock().bookings.push(booking);
         let mut desk = self.desk.lock();
@@ -160,14 +186,26 @@ impl Dispatchers {
             let result = self.session.newest.borrow().matching;
             let size = result.size as f64;
             let wanted = (size * share).max((claims_per_s * HOLD.as_secs_f64()).min(size / 4.0));
-            let count = count_max.min((result.claimed as f64 - wanted) as usize);
+            let offer_ms = self.session.record.lock().offer_ms;
+            // Offers end in the order in which they were made, so those that the result does not count are the oldest.
+            let ended_count = self.desk.lock().held.len().saturating_sub(result.claimed as usize);
+            let count =
+                if offer_ms.is_some() { ended_count } else { count_max.min((result.claimed as f64 - wanted) as usize) };
             let claims: Vec<Claim> = (0..count).map_while(|_| self.desk.lock().held.pop_front()).collect();
             if claims.is_empty() {
                 continue;
             }
-            let (due, updates) = (Instant::now(), Vec::from_iter(claims.iter().map(|claim| claim.release())));
-            let receipt = producer.send(self.session.graph, &updates).await.context("a release failed")?;
-            self.session.record.lock().sent.push(Sent { due, saved: Instant::now(), receipt, updates, abridged: None });
+            if offer_ms.is_none() {
+                let (due, updates) = (Instant::now(), Vec::from_iter(claims.iter().map(|claim| claim.release())));
+                let receipt = producer.send(self.session.graph, &updates).await.context("a release failed")?;
+                self.session.record.lock().sent.push(Sent {
+                    due,
+                    saved: Instant::now(),
+                    receipt,
+                    updates,
+                    abridged: None,
+                });
+            }
             let mut desk = self.desk.lock();
             for Claim { left, right, .. } in claims {
                 desk.busy.remove(&left);

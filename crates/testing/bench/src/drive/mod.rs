@@ -4,6 +4,7 @@ mod claims;
 mod generator;
 mod planted;
 mod readers;
+mod refresh;
 mod results;
 mod senders;
 
@@ -90,22 +91,27 @@ impl Load {
     /// Makes the workloads and runs their loads, off the runtime's threads.
     pub async fn generate(
         make: impl FnOnce() -> Result<Vec<Workload>> + Send + 'static,
+        refresh_share: f64,
     ) -> Result<(Self, Vec<Box<dyn Feed>>)> {
-        spawn_blocking(|| {
-            let (mut workloads, mut requests) = (make()?, Vec::new());
+        spawn_blocking(move || {
+            let (mut workloads, mut requests, mut spans) = (make()?, Vec::new(), Vec::new());
             for workload in &mut workloads {
+                let start = requests.len();
                 // Asking for a little less leaves room for the last vertex's edges.
                 let parts = std::iter::repeat_with(|| workload.load(Body::UPDATES_MAX * 15 / 16));
                 requests.extend(parts.take_while(|part| !part.is_empty()).flat_map(|part| senders::split(&part)));
+                spans.push(start..requests.len());
             }
             let definition = match workloads.iter().find_map(Workload::unmatched_cost) {
                 Some(cost) => Definition { unmatched_cost: Some(u64::from(cost).into()), ..Definition::min_cost() },
                 None => Definition::matching(workloads.iter().any(Workload::is_weighted)),
             };
-            Ok((
-                Self { requests, definition: definition.into() },
-                workloads.into_iter().map(|workload| Box::new(workload) as _).collect(),
-            ))
+            let feed = |(workload, span)| match refresh_share > 0.0 {
+                true => Box::new(refresh::Refreshing::new(workload, &requests[span], refresh_share)) as Box<dyn Feed>,
+                false => Box::new(workload),
+            };
+            let feeds = workloads.into_iter().zip(spans).map(feed).collect();
+            Ok((Self { requests, definition: definition.into() }, feeds))
         })
         .await?
     }

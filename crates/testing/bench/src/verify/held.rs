@@ -24,12 +24,16 @@ impl Held {
         self.pairs.remove((left, right)).is_ok() && self.by_right.remove(&(right, left))
     }
 
+    pub fn of_right(&self, right: u64) -> impl Iterator<Item = Pair> {
+        self.by_right.range((right, 0)..=(right, u64::MAX)).map(|&(right, left)| (left, right))
+    }
+
     /// Removes the pairs whose edges `update` deletes, and returns them.
     pub fn lose_to(&mut self, &Update { op, src, dst, .. }: &Update) -> Vec<Pair> {
         let mut lost = match op {
             Op::Delete => return Vec::from_iter(self.remove((src, dst)).then_some((src, dst))),
             Op::DeleteLeft => Vec::from_iter(self.pairs.right_of(src).map(|right| (src, right))),
-            Op::DeleteRight => self.by_right.range((src, 0)..=(src, u64::MAX)).map(|&(_, left)| (left, src)).collect(),
+            Op::DeleteRight => self.of_right(src).collect(),
             _ => Vec::new(),
         };
         lost.retain(|&pair| self.remove(pair));

@@ -74,10 +74,12 @@ pub fn verify(record: &Record, samples: &[Batch], epsilon: f64) -> Result<Verifi
             None => ((id.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) * count as u64) >> 32 == index as u64,
         }
     };
+    let spared = claims::spared(record, &requests)?;
     let (followed, waits, shares) = std::thread::scope(|scope| {
         let followed = scope.spawn(|| check_pairs(record, &requests, samples));
         let waits = scope.spawn(|| pair_waits(record, &requests, is_in(0, needed)));
-        let shares = in_parallel(count, threads(), |index| replay(record, &requests, samples, is_in(index, count)));
+        let shares =
+            in_parallel(count, threads(), |index| replay(record, (&requests, &spared), samples, is_in(index, count)));
         (followed.join().expect("checking does not panic"), waits.join().expect("nor does this"), shares)
     });
     let planted_totals = record.planted.as_ref().map(|run| planted::totals(record, run, &requests));

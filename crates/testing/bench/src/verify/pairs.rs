@@ -32,6 +32,7 @@ pub fn check_pairs(record: &Record, requests: &[&Sent], samples: &[Batch]) -> Re
     for result @ &Matching { batch, claimed, .. } in record.seen.iter().map(|seen| &seen.matching) {
         while let Some(sent) = requests.next_if(|sent| sent.receipt.batch <= batch) {
             claims.grant_before(sent.receipt.batch)?;
+            claims.expire_at(sent.receipt.batch);
             for update in &sent.updates {
                 claims.apply(update);
                 if update.op == Op::Capacity {
@@ -41,6 +42,7 @@ pub fn check_pairs(record: &Record, requests: &[&Sent], samples: &[Batch]) -> Re
             }
         }
         claims.grant_before(batch.next())?;
+        claims.expire_at(batch);
         let held = claims.pairs().size() as u64;
         ensure!(claimed == held, "batch {batch} has {claimed} claims, but the answers to them give {held}");
         if samples.contains(&batch) {

@@ -3,7 +3,7 @@
 //! The reference manages about a million updates a second. So left vertices are dealt out into *shares*, each with a
 //! graph of its own. Counts, weights and digests are sums, which makes the whole the sum of its shares.
 
-use roundhouse_client::{Batch, Change, Op, Pair, Update};
+use roundhouse_client::{Batch, Change, Op, Pair, Receipt, Update};
 use roundhouse_workload::WeightedEdge;
 use roundhouse_workload::reference::Graph;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -46,8 +46,14 @@ struct Replay {
     share: Share,
 }
 
-/// Replays the share that `is_own` picks, by the first id of an update. `requests` are in the order of their receipts.
-pub fn replay(record: &Record, requests: &[&Sent], samples: &[Batch], is_own: impl Fn(u64) -> bool) -> Share {
+/// Replays the share that `is_own` picks, by the first id of an update. `requests` are in the order of their receipts,
+/// and come with the edges that their clears have spared.
+pub fn replay(
+    record: &Record,
+    (requests, spared): (&[&Sent], &FxHashSet<(Receipt, u64, u64)>),
+    samples: &[Batch],
+    is_own: impl Fn(u64) -> bool,
+) -> Share {
     let (mut requests, mut steps) = (requests.iter().peekable(), record.steps.iter().peekable());
     let mut replay =
         Replay { graph: Graph::new(record.is_weighted).with_costs(record.unmatched_cost), ..Replay::default() };
@@ -57,8 +63,18 @@ pub fn replay(record: &Record, requests: &[&Sent], samples: &[Batch], is_own: im
     (0..).zip(&record.edge_reads).for_each(|(index, read)| reads.entry(read.answer.batch).or_default().push(index));
     for batch in record.seen.iter().map(|seen| seen.matching.batch) {
         while let Some(sent) = requests.next_if(|sent| sent.receipt.batch <= batch) {
-            let own = sent.updates.iter().filter(|update| update.op == Op::DeleteRight || is_own(update.src));
-            own.for_each(|&update| replay.apply(update));
+            let own = sent
+                .updates
+                .iter()
+                .filter(|update| matches!(update.op, Op::DeleteRight | Op::ClearRight) || is_own(update.src));
+            for &update in own {
+                if let (Op::ClearRight, right) = (update.op, update.src) {
+                    let lefts =
+                        replay.graph.lefts_of(right).filter(|&left| !spared.contains(&(sent.receipt, left, right)));
+                    Vec::from_iter(lefts).into_iter().for_each(|left| replay.apply(Update::delete(left, right)));
+                }
+                replay.apply(update);
+            }
         }
         let Replay { graph, share, .. } = &mut replay;
         share.totals.push((graph.edge_count() as u64, graph.digest()));

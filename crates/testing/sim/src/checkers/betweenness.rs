@@ -39,7 +39,7 @@ pub(super) fn check_labelled(record: &Record, truth: &Truth) -> Verdict {
         require!(!is_published, "the batch had been published: {exchange:?}");
     }
     let (mut network, mut unapplied) = (Network::default(), truth.batches.iter().peekable());
-    for top in firsts.into_values() {
+    for top in firsts.into_values().filter(|top| !truth.is_cut_short || top.batch < truth.batches.len() as u64) {
         while let Some(batch) = unapplied.next_if(|batch| batch.number <= top.batch) {
             network.extend(batch.route_updates.iter().copied());
         }

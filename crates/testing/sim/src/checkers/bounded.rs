@@ -11,7 +11,7 @@ pub(super) fn check(record: &Record) -> Verdict {
     let refused_as_full = record.writes().filter(|(exchange, _)| matches!(exchange.answer, Answer::Error(507, _)));
     for (exchange, request) in refused_as_full {
         let is_insert = |update: &Update| update.op == Op::Insert || (update.op == Op::Capacity && update.weight != 1);
-        let has_insert = record.requests[request].updates.iter().any(is_insert);
+        let has_insert = record.requests[request].updates.iter().any(|it| is_insert(it) || it.term().is_some());
         require!(has_insert, "a request with no insert was refused as too much: {exchange:?}");
     }
     for exchange in &record.exchanges {

@@ -34,6 +34,7 @@ pub(super) fn check_forward(record: &Record) -> Verdict {
 
 pub(super) fn check_labelled(record: &Record, truth: &Truth) -> Verdict {
     let mut reads = Vec::from_iter(reads(record));
+    reads.retain(|(.., edges)| !truth.is_cut_short || edges.batch < truth.batches.len() as u64);
     reads.sort_by_key(|(.., edges)| edges.batch);
     let (mut batches, mut graph, mut routes) =
         (truth.batches.iter().peekable(), truth.empty_graph(), Routes::default());

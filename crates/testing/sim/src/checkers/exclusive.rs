@@ -48,7 +48,7 @@ impl Claims {
     fn is_contended(&self, claim: &Update, earlier: &[Update], graph: &Graph) -> bool {
         let reasons = [Reason::NoEdge, Reason::LeftTaken, Reason::RightFull];
         let is_doomed = |other: &Update| reasons.into_iter().any(|reason| self.bears_out(reason, other, graph));
-        let rivals = || earlier.iter().filter(|other| !self.holds(other) && !is_doomed(other));
+        let rivals = || earlier.iter().filter(|other| other.op == Op::Claim && !self.holds(other) && !is_doomed(other));
         let wanted_count = self.count_on(claim.dst) + rivals().filter(|other| other.dst == claim.dst).count() as u32;
         rivals().any(|other| other.src == claim.src)
             || (rivals().any(|other| other.dst == claim.dst) && wanted_count >= graph.capacity(claim.dst))
@@ -108,6 +108,7 @@ fn judge(before: &Claims, judged: &[(Update, (&Exchange, Outcome))], graph: &Gra
         if after.holds(claim) {
             continue;
         }
+        require!(claim.op != Op::Renew, "{claim} is granted to one who does not hold the pair: {exchange:?}");
         for reason in [Reason::NoEdge, Reason::LeftTaken, Reason::RightFull] {
             require!(!after.bears_out(reason, claim, graph), "{claim} is granted despite {reason:?}: {exchange:?}");
         }
@@ -118,6 +119,7 @@ fn judge(before: &Claims, judged: &[(Update, (&Exchange, Outcome))], graph: &Gra
         let is_true = match outcome.reason {
             None => outcome.granted,
             Some(_) if outcome.granted || after.holds(claim) => false,
+            Some(reason) if claim.op == Op::Renew => reason == Reason::NotHeld,
             Some(Reason::Contended) => before.is_contended(claim, &order[..place], graph),
             Some(reason) => after.bears_out(reason, claim, graph),
         };

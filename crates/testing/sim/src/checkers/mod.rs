@@ -11,6 +11,7 @@ mod labelled;
 mod live;
 mod repeatable;
 mod saved;
+mod timely;
 mod truth;
 
 use crate::Simulation;
@@ -37,6 +38,8 @@ pub enum Promise {
     Live,
     /// A granted pair is its owner's alone until the claim ends, and a claim is refused only for a true reason.
     Exclusive,
+    /// A batch's time never falls, and is right while a majority's clocks are.
+    Timely,
 }
 
 /// A promise that was not kept.
@@ -73,6 +76,7 @@ pub(crate) fn check_all(sim: &mut Simulation) -> Result<(), Broken> {
     betweenness::check_forward(record).map_err(of(Promise::Forward))?;
     edges::check_forward(record).map_err(of(Promise::Forward))?;
     honest::check(record).map_err(of(Promise::Honest))?;
+    timely::check(record).map_err(of(Promise::Timely))?;
     bounded::check(record).map_err(of(Promise::Bounded))?;
     // While a request is unsettled, no one knows which graph a result should reflect. The cluster is then not live.
     if sim.clients.shared.unsettled_count == 0 {

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use roundhouse_matching::Table;
-use roundhouse_model::Batch;
+use roundhouse_model::{Batch, Update};
 use roundhouse_node::kinds;
 use roundhouse_plan::Plan;
 use roundhouse_rounds::Lockstep;
@@ -30,7 +30,12 @@ pub(super) fn check(truth: &Truth, plan: &Plan, layouts: &Layouts) -> Verdict {
             };
         }
         if batch.number > 0 {
-            outcome = calm.run(Batch(batch.number), &batch.updates).outcome;
+            outcome = calm
+                .run(
+                    Batch(batch.number),
+                    &Vec::from_iter(batch.time_ms.map(Update::time).into_iter().chain(batch.sent.iter().copied())),
+                )
+                .outcome;
         }
         matchings.push(calm.entries(Table::PairsByLeft as u8).map(|(left, right, _)| (left, right)).collect());
         let figures = roundhouse_matching::Summary::decode(&outcome.summary).expect("a summary decodes");

@@ -2,22 +2,28 @@
 
 use std::collections::BTreeMap;
 
-use roundhouse_model::Update;
+use roundhouse_model::{Op, Update};
 use roundhouse_plan::Plan;
-use roundhouse_workload::reference::Graph;
+use roundhouse_workload::reference::{Graph, Timetable};
 
 use super::Verdict;
-use crate::{Content, Exchange, Moment, Record};
+use crate::{Answer, Content, Exchange, Moment, Record};
 
 pub(super) struct Truth<'a> {
     /// From batch 0 to the last that anyone has heard of.
     pub(super) batches: Vec<BatchTruth<'a>>,
     pub(super) is_weighted: bool,
+    /// Whether they end sooner, as nobody can tell what a later one's durations came to.
+    pub(super) is_cut_short: bool,
 }
 
 #[derive(Default)]
 pub(super) struct BatchTruth<'a> {
     pub(super) number: u64,
+    /// Its time, if a client has read its summary.
+    pub(super) time_ms: Option<u64>,
+    /// What was sent, and the plain updates that this and the batch's time come to.
+    pub(super) sent: Vec<Update>,
     pub(super) updates: Vec<Update>,
     pub(super) route_updates: Vec<Update>,
     /// Which of the record's requests are its claims, in order.
@@ -36,12 +42,22 @@ impl<'a> Truth<'a> {
             let batch = &mut batches[receipt.batch as usize];
             batch.claim_requests.extend(record.requests[request].claim().map(|_| request));
             let request = &record.requests[request];
-            if request.is_routes { &mut batch.route_updates } else { &mut batch.updates }.extend(&request.updates);
+            if request.is_routes { &mut batch.route_updates } else { &mut batch.sent }.extend(&request.updates);
         }
         for (exchange, batch, content) in record.results() {
             batches[batch as usize].shown.push((exchange, content));
+            if let Content::Summary(summary) = content {
+                batches[batch as usize].time_ms = Some(summary.time_ms);
+            }
         }
-        Self { batches, is_weighted: plan.cluster().is_compat_weighted }
+        let count = batches.len();
+        let is_timed = |update: &Update| update.term().is_some() || matches!(update.op, Op::ClearLeft | Op::ClearRight);
+        if batches.iter().any(|batch| batch.sent.iter().any(is_timed)) {
+            work_out_durations(record, &mut batches);
+        } else {
+            batches.iter_mut().for_each(|batch| batch.updates.clone_from(&batch.sent));
+        }
+        Self { is_cut_short: batches.len() < count, batches, is_weighted: plan.cluster().is_compat_weighted }
     }
 
     pub(super) fn empty_graph(&self) -> Graph {
@@ -55,6 +71,24 @@ impl<'a> Truth<'a> {
             graph.extend(batch.updates.iter().copied());
             check(batch, &graph)
         })
+    }
+}
+
+/// Fills in the plain updates, and drops the batches from the first whose time, or the outcome of one of whose claims, nobody has heard.
+fn work_out_durations(record: &Record, batches: &mut Vec<BatchTruth>) {
+    let first_answers = record.writes().filter_map(|(exchange, request)| match exchange.answer {
+        Answer::Judged(receipt, outcome) if receipt.batch == outcome.batch => Some((request, outcome.granted)),
+        _ => None,
+    });
+    let (grants, mut timetable) = (BTreeMap::from_iter(first_answers), Timetable::default());
+    let is_known = |batch: &&BatchTruth| {
+        (batch.time_ms.is_some() || batch.number == 0) && batch.claim_requests.iter().all(|it| grants.contains_key(it))
+    };
+    batches.truncate(batches.iter().take_while(is_known).count());
+    for batch in batches {
+        batch.updates = timetable.batch(batch.time_ms.unwrap_or(0), &batch.sent);
+        let granted = batch.claim_requests.iter().filter(|request| grants[request]);
+        granted.for_each(|&request| timetable.grant(record.requests[request].updates[0]));
     }
 }
 

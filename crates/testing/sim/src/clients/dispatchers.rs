@@ -13,7 +13,19 @@ pub(super) struct Dispatcher {
 }
 
 impl Dispatcher {
+    /// With durations, most claims are offers, and some of those are confirmed or extended, in time or too late.
     pub(super) fn next_update(&mut self, owner: u64, load: Load, shared: &mut Shared) -> Update {
+        let Some(ttl_ms_max) = load.ttl_ms_max else { return self.next_plain_update(owner, load, shared) };
+        let (update, odds_of_duration) = match self.held.last().filter(|_| shared.rng.bool()) {
+            Some(held) if shared.rng.u8(..5) == 0 => (Update::claim(held.src, held.dst, owner), 2),
+            Some(held) => (Update::renew(held.src, held.dst, owner), 2),
+            None => (self.next_plain_update(owner, load, shared), 4),
+        };
+        let has_duration = update.op.is_claim() && shared.rng.u8(..5) < odds_of_duration;
+        if has_duration { update.lasting(shared.rng.u32(1..=ttl_ms_max)) } else { update }
+    }
+
+    fn next_plain_update(&mut self, owner: u64, load: Load, shared: &mut Shared) -> Update {
         let Shared { rng, pairs, .. } = shared;
         if rng.usize(..self.held.len() + 6) >= 6 {
             let Update { src: left, dst: right, .. } = self.held.swap_remove(rng.usize(..self.held.len()));
@@ -36,7 +48,7 @@ impl Dispatcher {
     pub(super) fn hear(&mut self, request: &Request, answer: &Answer) {
         if let (Answer::Judged(_, outcome), Some(claim)) = (answer, request.claim())
             && outcome.granted
-            && !self.held.contains(&claim)
+            && !self.held.iter().any(|held| (held.src, held.dst) == (claim.src, claim.dst))
         {
             self.held.push(claim);
         }

@@ -27,6 +27,8 @@ pub(crate) struct Load {
     pub(crate) weight_max: u32,
     /// Whether capacities are set too, and dispatchers claim pairs.
     pub(crate) has_fleets: bool,
+    /// The longest duration, if claims have any, and vertices are cleared, expired and retired.
+    pub(crate) ttl_ms_max: Option<u32>,
 }
 
 impl Load {
@@ -46,6 +48,10 @@ impl Load {
             (15..25, _) => Update::delete(self.vertex(rng), self.vertex(rng)),
             (25..27, _) => Update::on_vertex(Op::DeleteLeft, self.vertex(rng)),
             (27..29, _) => Update::on_vertex(Op::DeleteRight, self.vertex(rng)),
+            (37..52, pair) if let Some(ttl_ms_max) = self.ttl_ms_max => {
+                let edge = pair.copied().filter(|_| rng.bool()).unwrap_or((self.vertex(rng), self.vertex(rng)));
+                timed_update(edge, ttl_ms_max, rng)
+            }
             (29..37, _) if self.has_fleets => {
                 Update::capacity(self.vertex(rng), pick(rng, &[0, 1, 1, 2, 2, 3, 1_000_000]))
             }
@@ -56,6 +62,16 @@ impl Load {
         };
         (0..count).map(update).collect()
     }
+}
+
+fn timed_update((left, right): (u64, u64), ttl_ms_max: u32, rng: &mut Rng) -> Update {
+    let ops = [Op::ClearLeft, Op::ClearRight, Op::ExpireLeft, Op::ExpireRight];
+    let op = if rng.u8(..4) > 0 { pick(rng, &ops) } else { pick(rng, &[Op::RetireLeft, Op::RetireRight, Op::Block]) };
+    let update = match op {
+        Op::Block => Update::on_edge(op, left, right),
+        _ => Update::on_vertex(op, if op.is_on_right() { right } else { left }),
+    };
+    if op.needs_term() { update.lasting(rng.u32(1..=ttl_ms_max)) } else { update }
 }
 
 /// Few weights, so that shortest paths tie.

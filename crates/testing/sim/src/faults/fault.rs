@@ -52,6 +52,8 @@ pub(crate) enum Fault {
     Overwrite,
     /// The first log nodes that have since been replaced run again, with their first configuration and empty disks.
     RetiredReturn,
+    /// Its calendar is set ahead or back. This is for [`Scenario::with_deadlines`](crate::Scenario::with_deadlines).
+    WrongClock,
 }
 
 use Fault::*;
@@ -111,6 +113,7 @@ impl Fault {
             ForeignDisk if rng.bool() => disk.restore(&foreign_disk(machines, node, rng)),
             ForeignDisk => disk.restore(&mangled(disk.copy(), &foreign_disk(machines, node, rng), rng)),
             Overwrite => disk.overwrite(backup),
+            WrongClock => world.set_clock_error(node, rng.i64(-3000..=3000) << rng.u8(..18)),
             RetiredReturn => bring_back_retired(machines),
         }
     }
@@ -122,7 +125,10 @@ impl Fault {
         match self {
             CutAllPower => machines.start_all(),
             Pause => world.set_paused(node, false),
-            FastClock => world.set_clock_rate(node, 1),
+            FastClock | WrongClock => {
+                world.set_clock_rate(node, 1);
+                world.set_clock_error(node, 0);
+            }
             SlowWork => world.set_slowness(node, machines.slowness_ms),
             Isolate | Partition | OneWayCut => world.heal(),
             BadWeather => world.set_weather(Weather::CALM),

@@ -60,6 +60,12 @@ impl Graph {
         }
     }
 
+    /// The next right vertex that has an edge, or after the last the first.
+    pub fn right_after(&self, right: u64) -> Option<u64> {
+        let later = self.by_right.range((right, u64::MAX)..).find(|edge| edge.0 > right);
+        later.or(self.by_right.first()).map(|edge| edge.0)
+    }
+
     fn term(&self, left: u64, right: u64, weight: u32) -> u64 {
         edge_digest((left, right), self.is_weighted.then_some(self.unmatched_cost.map_or(weight, |it| it - weight)))
     }

@@ -11,6 +11,7 @@ mod network;
 mod pairs;
 mod problem;
 mod random_paths;
+mod timetable;
 
 pub use arcs::{Arcs, Centrality};
 pub use estimate::Estimate;
@@ -19,6 +20,7 @@ pub use indexed::Indexed;
 pub use network::{Network, recall};
 pub use pairs::{Invalid, Pairs};
 pub use problem::{Problem, Solution};
+pub use timetable::Timetable;
 
 use crate::Edge;
 

@@ -7,13 +7,14 @@ use roundhouse_cluster_state::{Base, ClusterState, Command, Entry, Fit, Form, Ma
 use roundhouse_environment::Disk;
 use roundhouse_model::{Batch, LayoutId, Op, RecordsBuilder, Update};
 use roundhouse_protocol::Holding;
-use roundhouse_rounds::{Definition, Figures, Kind, Kinds};
+use roundhouse_rounds::{Figures, Kind, Kinds};
 use roundhouse_store::Runs;
 use roundhouse_store::{export, inventory};
 
-use super::{Salvage, claims};
+use super::Salvage;
 use crate::Contents;
 use crate::archive::Draft;
+use crate::bookings::{self, Bookings};
 use crate::check::tally;
 use crate::checkpoints::Copied;
 use crate::graph::Makings;
@@ -65,6 +66,9 @@ impl Salvage {
         for (index, mark, layout) in
             log.into_iter().flat_map(|(cluster_state, id)| cluster_state.marks_after(id, base.batch))
         {
+            if let Some(time_ms) = log.and_then(|(cluster_state, id)| cluster_state.time_before(id, index)) {
+                updates.push(&tagged(&mut [Update::time(time_ms)].into_iter()))?;
+            }
             if let Mark::Closed(job) = mark {
                 job_ends.push(updates.places.len());
                 old_job_count = if Some(job.batch) <= old_through { job_ends.len() } else { old_job_count };
@@ -81,21 +85,19 @@ impl Salvage {
         let is_undirected = !kind.is_bipartite() && !base.graph.definition.is_directed;
         let is_weighted = base.graph.definition.is_weighted;
         let makings = Makings { measure: &*measure, is_weighted, is_undirected, checkpoints, updates };
-        let claims = match kind.claims(&measure.empty().summary) {
-            Some(_) => {
-                let by_number = Definition { has_text_ids: false, ..last_graph.definition.clone() };
-                claims::replay(
-                    &makings,
-                    job_ends.split_at(old_job_count),
-                    kind.build(&by_number, &last_graph.layout),
-                    scratch,
-                )?
-            }
-            None => Vec::new(),
+        let bookings = match kind.claims(&measure.empty().summary) {
+            Some(_) => bookings::replay(
+                &makings,
+                job_ends.split_at(old_job_count),
+                bookings::judge(&**kind, last_graph),
+                scratch,
+            )?,
+            None => Bookings::default(),
         };
         let max_bytes = log.and_then(|(cluster_state, _)| cluster_state.graph_state(&base.graph.name)?.max_bytes);
         let mut contents = Contents::of(&base.graph, max_bytes)?;
-        makings.store(draft, &mut contents, claims, found.positions.clone(), scratch).await?;
+        let (claims, bookings) = (bookings.claims(), makings.is_timed()?.then_some(bookings));
+        makings.store(draft, &mut contents, (claims, bookings), found.positions.clone(), scratch).await?;
         (contents.edges, contents.graph_digest) = tally(&draft.archive, &contents, is_undirected).await?;
         log.into_iter()
             .try_for_each(|(cluster_state, id)| hold_against_result(&contents, &**kind, cluster_state, id))?;

@@ -3,7 +3,6 @@
 //! The logs are joined and replayed into a cluster state. Each graph then gets [its best checkpoint](Remains::salvageable), and the log's
 //! requests after that if the log has them. The restore does the rest, under the rules for any client's writes.
 
-mod claims;
 mod graph;
 
 use std::collections::{BTreeMap, BTreeSet};

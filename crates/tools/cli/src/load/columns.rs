@@ -78,6 +78,7 @@ impl Choice {
             dst: dst?,
             capacity: capacity?,
             owner: owner?,
+            ttl_ms: None,
             weight: weight?,
             op: op?,
             watched: Vec::new(),
@@ -104,10 +105,15 @@ impl Choice {
         if layout.owner.is_some() {
             ensure!(layout.op.is_none(), "its rows name their own ops, so --owner cannot make claims of them");
             ensure!(definition.is_matching(), "only a matching has claims");
+            ensure!(
+                spare.named(Role::Ttl)?.is_none(),
+                "a file's claims have no durations: use `claim --ttl-ms`, or --ignore"
+            );
             return Ok(Layout { usual_op: Op::Claim, ..layout });
         }
         if layout.op.is_some() {
             (layout.capacity, layout.owner) = (spare.named(Role::Capacity)?, spare.named(Role::Owner)?);
+            layout.ttl_ms = spare.named(Role::Ttl)?;
         }
         if layout.weight.is_none() && !self.delete {
             layout.weight = spare.weight(layout.rules())?;
@@ -272,7 +278,7 @@ impl<'a> Spare<'a> {
             _ if is_bare && column == 2 && self.is_padding(column) => true,
             Role::Gain | Role::Length => true,
             Role::Index if column == 0 || heading.name(column) != "``" => false,
-            Role::Note | Role::Deleted | Role::Owner | Role::Src | Role::Dst => false,
+            Role::Note | Role::Deleted | Role::Owner | Role::Ttl | Role::Src | Role::Dst => false,
             _ => !self.is_padding(column) && self.table.sample(column).is_some_and(|sample| may_be_number(&sample)),
         };
         match Vec::from_iter(self.columns.iter().copied().filter(may_be_weight))[..] {

@@ -25,6 +25,7 @@ pub struct Layout {
     pub weight: Option<usize>,
     pub capacity: Option<usize>,
     pub owner: Option<usize>,
+    pub ttl_ms: Option<usize>,
     pub watched: Vec<Watched>,
 }
 
@@ -39,7 +40,7 @@ impl Layout {
     }
 
     pub fn columns(&self) -> impl Iterator<Item = usize> {
-        [self.op, Some(self.src), self.dst, self.weight, self.capacity, self.owner].into_iter().flatten()
+        [self.op, Some(self.src), self.dst, self.weight, self.capacity, self.owner, self.ttl_ms].into_iter().flatten()
     }
 
     /// Says which columns are taken for what, and which are not, so that a wrong guess or a forgotten flag is noticed.
@@ -63,6 +64,7 @@ impl Layout {
             (self.weight, if self.unmatched_cost.is_some() { "the cost" } else { "the weight" }),
             (self.capacity, "the capacity"),
             (self.owner, "the owner"),
+            (self.ttl_ms, "the duration"),
         ];
         let taken: Vec<_> =
             roles.iter().filter_map(|&(column, role)| Some(format!("{} as {role}", name(column?)))).collect();
@@ -140,10 +142,13 @@ impl Layout {
             ensure!(matches!(table.heading(), Heading::Updates) && field(self.weight).is_none(), "weight is missing");
         }
         let update = match (op, self.capacity, self.owner) {
+            _ if let ttl_ms @ Some(_) = number("ttl_ms", self.ttl_ms)? => {
+                self.shape.update_of(op, src, Fields { dst, weight, ttl_ms, ..Fields::default() })
+            }
             (Op::Capacity, Some(column), _) => self.shape.update_of(
                 op,
                 src,
-                Fields { dst, weight, capacity: number("capacity", Some(column))?, owner: None },
+                Fields { dst, weight, capacity: number("capacity", Some(column))?, ..Fields::default() },
             ),
             (Op::Claim, _, owner) => Ok(Update::claim(
                 src,
@@ -153,7 +158,7 @@ impl Layout {
             (Op::Release, _, Some(column)) => self.shape.update_of(
                 op,
                 src,
-                Fields { dst, weight, capacity: None, owner: number("owner", Some(column))? },
+                Fields { dst, weight, owner: number("owner", Some(column))?, ..Fields::default() },
             ),
             // Without a column of its own, such a number stands where it does in the API's lines.
             _ => self.shape.update(op, src, dst, weight),

@@ -25,6 +25,7 @@ pub enum Role {
     Length,
     Capacity,
     Owner,
+    Ttl,
     /// The numbers of a table's rows.
     Index,
     Note,
@@ -39,6 +40,7 @@ impl Role {
             ["src" | "source" | "from" | "left" | "origin" | "load" | "pu"] => Self::Src,
             ["dst" | "target" | "to" | "right" | "dest" | "destination" | "carrier" | "do"] => Self::Dst,
             ["owner"] => Self::Owner,
+            ["ttl", "ms"] => Self::Ttl,
             // `operation_id` and `bid_id` may well be vertices.
             _ if name.ends_with("_id") => Self::Other,
             ["op" | "operation" | "action"] => Self::Op,

@@ -70,6 +70,12 @@ fn capacities_claims_and_releases_come_from_lines_or_from_columns() {
             "claim,12,40,7 ! line 3: owner is missing",
         ),
         ("", "src,dst,capacity\n12,40,3\n", "insert,12,40"),
+        ("", "clear_right,40\nexpire_left,12,500\nblock,12,40,9\n", "clear_right,40 expire_left,12,500 block,12,40,9"),
+        (
+            "",
+            "op,src,dst,ttl_ms\ninsert,1,2,\nretire_left,12,,500\nblock,3,4,9\n",
+            "insert,1,2 retire_left,12,500 block,3,4,9",
+        ),
         ("", "op,src,dst,owner,capacity\ncapacity,40,,,3\nrelease,12,40,7,\n", "capacity,40,3 release,12,40,7"),
         ("", "carrier,capacity\n40,1000001\n", "! line 2: a capacity is from 0 to 1000000"),
     ]);

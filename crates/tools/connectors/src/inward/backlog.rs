@@ -5,13 +5,15 @@
 //! later deletes which have overtaken or are its own. It is sent without moving the position, and cancels the inserts before it.
 //! All else keeps its order, so the graph ends as it would have.
 //!
+//! A retirement or a block overtakes as the plain delete that it begins with. It also stays in its place, for its duration's sake.
+//!
 //! After a crash such a delete is applied again. That ends no claim, since no insert that follows it is saved before the
 //! position has passed it.
 
 use std::collections::{HashMap, VecDeque};
 use std::mem::take;
 
-use roundhouse_client::{Body, Id, NamedUpdate, Op};
+use roundhouse_client::{Body, Id, NamedUpdate, Op, Update};
 use roundhouse_model::Shape;
 
 use super::Groups;
@@ -29,6 +31,8 @@ type Target = (Op, Id, Option<Id>);
 struct Waiting {
     number: u32,
     ends_group: bool,
+    /// Whether its delete has overtaken.
+    is_sent: bool,
     update: NamedUpdate,
 }
 
@@ -64,7 +68,12 @@ impl<P: Clone> Backlog<P> {
         for group in groups.each() {
             for (count, update) in (1..).zip(group) {
                 self.count += update.size() as u32;
-                waiting.push(Waiting { number: self.count, ends_group: count == group.len(), update: update.clone() });
+                waiting.push(Waiting {
+                    number: self.count,
+                    ends_group: count == group.len(),
+                    is_sent: false,
+                    update: update.clone(),
+                });
             }
         }
         match self.requests.back_mut() {
@@ -82,20 +91,23 @@ impl<P: Clone> Backlog<P> {
             let mut staying = Vec::new();
             for group in waiting.split_inclusive(|each| each.ends_group).rev() {
                 let Some(deletes) = self.only_deletes(group) else {
-                    staying.push(group);
+                    staying.push(group.to_vec());
                     continue;
                 };
-                let updates = group.iter().map(|each| &each.update).filter(|it| it.update.op != Op::Insert);
-                let size = NamedUpdate::size_of(updates.clone());
+                let lasting = group.iter().filter(|each| each.update.update.op.needs_term());
+                staying.push(lasting.map(|each| Waiting { ends_group: true, is_sent: true, ..each.clone() }).collect());
+                let updates =
+                    group.iter().map(|each| without_term(&each.update)).filter(|it| it.update.op != Op::Insert);
+                let size = updates.clone().map(|update| update.size()).sum::<usize>();
                 match found.last_mut() {
-                    Some(last) if last.size() + size <= Body::UPDATES_MAX => last.push(updates.cloned()),
-                    _ => found.push(Groups::of(updates.cloned())),
+                    Some(last) if last.size() + size <= Body::UPDATES_MAX => last.push(updates),
+                    _ => found.push(Groups::of(updates)),
                 }
                 for (key, number) in deletes {
                     self.deletes.entry(key).and_modify(|latest| *latest = number.max(*latest)).or_insert(number);
                 }
             }
-            *waiting = staying.into_iter().rev().flatten().cloned().collect();
+            *waiting = staying.into_iter().rev().flatten().collect();
         }
         self.requests = requests;
         found.iter().map(|request| request.to_vec()).collect()
@@ -105,7 +117,8 @@ impl<P: Clone> Backlog<P> {
     fn only_deletes(&self, group: &[Waiting]) -> Option<Deletes> {
         let mut own = Deletes::new();
         for each @ Waiting { number, update, .. } in group.iter().rev() {
-            let key = match (update.update.op, update.ends()) {
+            let key = match (without_term(update).update.op, update.ends()) {
+                _ if each.is_sent => return None,
                 (Op::Delete, ends) => self.edge(ends),
                 (op @ (Op::DeleteLeft | Op::DeleteRight | Op::DeleteVertex), [vertex, _]) => (op, vertex, None),
                 _ if self.is_undone(each, &self.deletes) || self.is_undone(each, &own) => continue,
@@ -150,12 +163,23 @@ impl<P: Clone> Backlog<P> {
     }
 }
 
+/// The delete that a retirement or a block begins with, and any other update as it is.
+fn without_term(named: &NamedUpdate) -> NamedUpdate {
+    let (update, mut plain) = (named.update, named.clone());
+    plain.update = match update.op {
+        Op::RetireLeft => Update::on_vertex(Op::DeleteLeft, update.src),
+        Op::RetireRight => Update::on_vertex(Op::DeleteRight, update.src),
+        Op::Block => Update::delete(update.src, update.dst),
+        _ => update,
+    };
+    plain
+}
+
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeMap;
 
     use proptest::prelude::*;
-    use roundhouse_client::Update;
 
     use super::*;
 
@@ -172,6 +196,17 @@ mod tests {
                 _ => edges.retain(|&(one, other), _| one != src && other != src),
             }
         }
+    }
+
+    #[test]
+    fn a_retirement_makes_room_at_once_and_gets_its_duration_in_its_turn() {
+        let (retirement, mut groups) = (Update::on_vertex(Op::RetireLeft, 1).lasting(500), Groups::default());
+        [Update::insert(1, 2), Update::insert(3, 4), retirement].into_iter().for_each(|it| groups.push([it.into()]));
+        let mut backlog = Backlog::new(Shape::Bipartite);
+        backlog.push(&groups, ());
+        assert_eq!(backlog.overtakers(), [[Update::on_vertex(Op::DeleteLeft, 1).into()]]);
+        assert!(backlog.overtakers().is_empty());
+        assert_eq!(backlog.front().unwrap().0, [Update::insert(3, 4), retirement].map(NamedUpdate::from));
     }
 
     proptest! {

@@ -130,10 +130,10 @@ impl Keying {
         let is = |ids: &[u64]| self.1.or(frame) == frame && numbers.as_ref().is_some_and(|numbers| spell(numbers, ids));
         let (Update { op, .. }, [src, dst]) = (update, named.ends());
         let [src, dst] = <[Id; 2]>::from(graph.definition.shape().ordered(src, dst)).map(|id| id.digest_id());
-        let is_on_edge = matches!(op, Op::Insert | Op::Delete | Op::Release);
+        let is_on_edge = op.is_on_edge();
         let fits = |scheme| match scheme {
-            Scheme::Src => (is_on_edge || op == Op::DeleteLeft) && is(&[src]),
-            Scheme::Dst => is_on_edge && is(&[dst]) || op == Op::DeleteRight && is(&[src]),
+            Scheme::Src => (is_on_edge || op.is_on_left()) && is(&[src]),
+            Scheme::Dst => is_on_edge && is(&[dst]) || op.is_on_right() && op != Op::Capacity && is(&[src]),
             Scheme::SrcDst => is_on_edge && is(&[src, dst]),
             Scheme::DstSrc => is_on_edge && is(&[dst, src]),
             Scheme::Graph => is(&[]),

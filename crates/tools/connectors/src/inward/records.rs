@@ -296,12 +296,13 @@ impl Decoder {
         let mut fields = Fields { dst: op.is_on_edge().then(|| id(&mapping.dst)).transpose()?, ..Fields::default() };
         // In a record with both ends, the right vertex is dst, and the op would hit another that has the left one's id.
         let has_capacity_apart = mapping.dst != "capacity" && field("capacity").is_some();
-        let is_on_right = op == Op::DeleteRight || (op == Op::Capacity && has_capacity_apart);
+        let has_duration_in_place = op.needs_term() && mapping.format == Format::Csv && field("ttl_ms").is_none();
+        let is_on_right = op.is_on_right() && !has_duration_in_place && (op != Op::Capacity || has_capacity_apart);
         if is_on_right && field(&mapping.dst).is_some() {
             let Mapping { src, dst, .. } = mapping;
             return Err(format!("this op takes its right vertex from {src}, so it must have no {dst}"));
         }
-        // In the lines of the HTTP API, a capacity has the place of dst, and an owner that of the weight.
+        // In the lines of the HTTP API, a capacity has the place of dst, and an owner that of the weight. A duration comes last.
         let number = |name, place: &str| {
             let in_place = || field(place).filter(|_| mapping.format == Format::Csv);
             field(name).or_else(in_place).map(|text| amount(name, text)).transpose()
@@ -316,6 +317,10 @@ impl Decoder {
             }
             Op::Capacity => fields.capacity = number("capacity", &mapping.dst)?,
             Op::Release => fields.owner = number("owner", "weight")?,
+            _ if op.needs_term() => {
+                fields.ttl_ms = number("ttl_ms", if op.is_on_edge() { "weight" } else { &mapping.dst })?;
+                fields.until_ms = field("until_ms").map(|text| amount("until_ms", text)).transpose()?;
+            }
             _ => {}
         }
         if !graph.has_text_ids() {

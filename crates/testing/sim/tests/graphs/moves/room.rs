@@ -225,8 +225,13 @@ fn restore_full_clusters(is_laid_out: bool, keeps_spare_room: bool) {
             });
         }
         let mut target = Story { producer: "restore.story", ..start(2) };
-        // Both clusters have the graph `g` already.
         let placings = source.placings();
+        // Both clusters have the graph `g` already, but the source may have moved it.
+        if is_laid_out {
+            let body = json!({ "measure": "matching", "placing": placings["g"] }).to_string();
+            assert_eq!(target.insist(axum::http::Method::DELETE, "graphs/g", "").0, 200);
+            assert_eq!(target.insist(axum::http::Method::PUT, "graphs/g", &body).0, 201);
+        }
         let mut first = (0..graph_count).filter(|_| is_laid_out);
         assert!(first.all(|graph| create(&mut target, graph, Some(&placings[&format!("g{graph}")]))));
         for (graph, &count) in counts.iter().enumerate() {

@@ -1,4 +1,4 @@
-//! Finding out who holds which claim, where no cell is left to ask.
+//! Finding out who holds which claim, where no cell is left to ask, and what has become of the edges that depend on that.
 //!
 //! The log says only what was asked for. But a claim's fate depends on nothing but its edge, the capacity and the other claims. So
 //! they are judged again, job by job, on a graph that has only the edges which some claim names. The conversion does that for the
@@ -13,7 +13,8 @@ use roundhouse_client::NamedUpdate;
 use roundhouse_conversion::{Replay, read_cell};
 use roundhouse_environment::Disk;
 use roundhouse_model::{Batch, Op, Update};
-use roundhouse_rounds::{Lockstep, Measure};
+use roundhouse_protocol::GraphEntry;
+use roundhouse_rounds::{Definition, Kind, Lockstep, Measure};
 use roundhouse_store::checkpoint::{self, SavedCell};
 
 use crate::checkpoints::Copied;
@@ -23,15 +24,39 @@ use crate::graph::Makings;
 /// The conversion makes more passes over its updates if they would take more than half of this.
 const CONVERSION_BYTES: u64 = 1 << 30;
 
-/// The claims that stand after all of `makings`.
+/// The part of a graph that depends on who was granted what.
+#[derive(Default)]
+pub(crate) struct Bookings {
+    /// The edges that any claim has named. A clear or an expiry may have spared them.
+    pub named: BTreeSet<(u64, u64)>,
+    /// What stands of those in the end, with the claims and all deadlines.
+    pub contents: Vec<Update>,
+    /// What the numbers in both stand for.
+    pub names: Dictionary,
+}
+
+impl Bookings {
+    pub fn claims(&self) -> Vec<NamedUpdate> {
+        let held = self.contents.iter().filter(|update| update.op == Op::ClaimedPair);
+        held.map(|pair| self.names.named(Update::claim(pair.src, pair.dst, pair.owner))).collect()
+    }
+}
+
+/// The measure that judges the claims of `graph` again. It knows only numbers.
+pub(crate) fn judge(kind: &dyn Kind, graph: &GraphEntry) -> Arc<dyn Measure> {
+    kind.build(&Definition { has_text_ids: false, ..graph.definition.clone() }, &graph.layout)
+}
+
+/// The bookings after all of `makings`.
 ///
-/// The `judge` is for a graph of numbers. Each end is how many runs of updates there were at the end of a job. The `old_ends` are those of the jobs of 0.1.0.
-pub(super) fn replay(
+/// The `judge` is for a graph of numbers. Each end is how many runs of updates there were at the end of a job.
+/// The `old_ends` are those of the jobs of 0.1.0.
+pub(crate) fn replay(
     makings: &Makings,
     (old_ends, new_ends): (&[usize], &[usize]),
     judge: Arc<dyn Measure>,
     scratch: &Arc<dyn Disk>,
-) -> Result<Vec<NamedUpdate>> {
+) -> Result<Bookings> {
     let claimed_edge = |it: Update| matches!(it.op, Op::Claim | Op::ClaimedPair).then_some((it.src, it.dst));
     let (mut named, mut job, mut names) = (BTreeSet::new(), Vec::new(), Dictionary::of(makings.measure));
     for records in makings.updates.iter() {
@@ -41,8 +66,8 @@ pub(super) fn replay(
         visit_cell(makings, copied, &mut names, |update| named.extend(claimed_edge(update)))?;
         visit_cell(makings, copied, &mut names, |update| job.extend(matters(&update, &named).then_some(update)))?;
     }
-    if named.is_empty() {
-        return Ok(Vec::new());
+    if named.is_empty() && !makings.is_timed()? {
+        return Ok(Bookings::default());
     }
     let rights = BTreeSet::from_iter(named.iter().map(|&(_, right)| right));
     let (mut runs, mut run_count) = (makings.updates.iter(), 0);
@@ -66,8 +91,7 @@ pub(super) fn replay(
             cells.run(batch, &updates);
         }
     }
-    let held = cells.contents().into_iter().filter(|update| update.op == Op::ClaimedPair);
-    Ok(held.map(|pair| names.named(Update::claim(pair.src, pair.dst, pair.owner))).collect())
+    Ok(Bookings { named, contents: cells.contents(), names })
 }
 
 /// Visits the updates that would make a saved cell again.
@@ -108,5 +132,6 @@ fn convert(jobs: impl Iterator<Item = io::Result<Vec<Update>>>, scratch: &Arc<dy
 }
 
 fn matters(update: &Update, named: &BTreeSet<(u64, u64)>) -> bool {
-    update.op != Op::Pair && (!update.op.is_on_edge() || named.contains(&(update.src, update.dst)))
+    update.op != Op::Pair
+        && (!update.op.is_on_edge() || update.op == Op::Block || named.contains(&(update.src, update.dst)))
 }

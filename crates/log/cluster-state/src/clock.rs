@@ -1,0 +1,186 @@
+//! The time of each batch.
+//!
+//! It is the calendar time of the entry that ends the batch, as a majority of the log's nodes had it. It must never fall, though
+//! their clocks may be set back. It then stays ahead of them, and runs at 31/32 of their pace until they have caught up. So a
+//! duration is never stretched by more than that, and downtime counts either way.
+
+use std::collections::VecDeque;
+
+use roundhouse_model::{Batch, FormatVersion};
+use roundhouse_protocol::BatchTime;
+use serde::{Deserialize, Serialize};
+
+use crate::results::READABLE_MS;
+use crate::{ClusterState, Timestamp};
+
+/// Readings fall by less than this from the delays of a network, or from a leader whose clock runs fast. The time then only stands still.
+const JITTER_MS: u64 = 950;
+/// A time that is ahead loses a millisecond in so many.
+const SLEW: u64 = 32;
+/// The most batches whose times are kept. The pace of closes allows under half as many in a minute.
+const CLOSED_MAX: usize = 16_384;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Clock {
+    latest: Reading,
+    /// The time of the open batch, if cells have needed it before its end.
+    open_ms: Option<u64>,
+    /// The last minute's batches, and always the last one.
+    closed: VecDeque<Closed>,
+}
+
+/// The time at one entry, and what its stamp said. All are 0 until some stamp has had a calendar time.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+struct Reading {
+    time_ms: u64,
+    wall_ms: u64,
+    at_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Closed {
+    batch: Batch,
+    time_ms: u64,
+    /// By the cluster state's own clock, which does not jump.
+    at_ms: u64,
+}
+
+impl Reading {
+    fn next(self, at_ms: u64, wall_ms: Option<u64>) -> Self {
+        let Self { time_ms, wall_ms: last_wall_ms, .. } = self;
+        let counted_ms = at_ms.saturating_sub(self.at_ms);
+        match wall_ms {
+            None if time_ms == 0 => self,
+            None => Self { time_ms: time_ms + counted_ms, wall_ms: last_wall_ms + counted_ms, at_ms },
+            Some(wall_ms) if wall_ms + JITTER_MS >= time_ms => Self { time_ms: time_ms.max(wall_ms), wall_ms, at_ms },
+            // The clocks have just been set back, and say nothing of how much time has passed.
+            Some(wall_ms) if wall_ms + JITTER_MS < last_wall_ms => {
+                Self { time_ms: time_ms + counted_ms, wall_ms, at_ms }
+            }
+            Some(wall_ms) => {
+                let wall_ms = wall_ms.max(last_wall_ms);
+                let slowed = |ms: u64| ms - ms / SLEW;
+                Self { time_ms: time_ms + slowed(wall_ms) - slowed(last_wall_ms), wall_ms, at_ms }
+            }
+        }
+    }
+}
+
+impl Clock {
+    /// The time that an entry with these readings would have.
+    pub fn time_at(&self, at_ms: u64, wall_ms: Option<u64>) -> u64 {
+        self.latest.next(at_ms, wall_ms).time_ms
+    }
+
+    /// The time of the open batch, if that were fixed now.
+    pub fn open_ms(&self) -> u64 {
+        self.open_ms.unwrap_or(self.latest.time_ms)
+    }
+
+    /// Fixes it.
+    pub fn fix_open(&mut self) -> u64 {
+        *self.open_ms.insert(self.open_ms())
+    }
+
+    /// The time of the last batch that has ended.
+    pub fn closed_ms(&self) -> u64 {
+        self.closed.back().map_or(0, |closed| closed.time_ms)
+    }
+
+    /// Notes that `batch` ends at `now_ms`, and returns its time.
+    pub fn close(&mut self, batch: Batch, now_ms: u64) -> u64 {
+        let is_old = |closed: &Closed| closed.at_ms + READABLE_MS <= now_ms;
+        self.closed.drain(..self.closed.partition_point(is_old).max(usize::from(self.closed.len() == CLOSED_MAX)));
+        roundhouse_protocol::trim_results(&mut self.closed);
+        let time_ms = self.open_ms.take().unwrap_or(self.latest.time_ms);
+        self.closed.push_back(Closed { batch, time_ms, at_ms: now_ms });
+        time_ms
+    }
+
+    pub fn batches_mut(&mut self) -> impl Iterator<Item = &mut Batch> {
+        self.closed.iter_mut().map(|closed| &mut closed.batch)
+    }
+}
+
+impl ClusterState {
+    /// Moves the batches' time on to that of the entry with `stamp`.
+    pub(crate) fn read_clock(&mut self, stamp: Timestamp) {
+        if self.format() == FormatVersion::FIRST {
+            return;
+        }
+        let is_first = self.clock.latest.time_ms == 0;
+        self.clock.latest = self.clock.latest.next(self.now_ms, stamp.wall_ms);
+        let time_ms = self.clock.latest.time_ms;
+        // Batch 0 gets this time, and so do those that release 0.1.0 has closed.
+        if is_first && time_ms > 0 {
+            if self.clock.closed.is_empty() {
+                self.clock.close(Batch(self.open_batch.0 - 1), self.now_ms);
+            }
+            self.clock.closed.iter_mut().for_each(|closed| closed.time_ms = time_ms);
+            self.layout_states.values_mut().for_each(|layout_state| layout_state.date_all(time_ms));
+        }
+    }
+
+    /// Whether any entry has had a calendar time.
+    pub fn knows_time(&self) -> bool {
+        self.clock.latest.time_ms > 0
+    }
+
+    /// The time of `batch`, if it is of the last minute or has a readable result.
+    pub fn batch_time(&self, batch: Batch) -> BatchTime {
+        let closed = self.clock.closed.iter().rfind(|closed| closed.batch == batch).map(|closed| closed.time_ms);
+        match closed.or_else(|| self.layout_states.values().find_map(|it| Some(it.results.get(batch)?.time_ms))) {
+            _ if batch >= self.open_batch => BatchTime::Unclosed,
+            Some(time_ms) => BatchTime::Known(time_ms),
+            None => BatchTime::Forgotten,
+        }
+    }
+
+    /// Whether some graph has updates that are in no job yet.
+    pub fn has_unclosed_updates(&self) -> bool {
+        self.graphs().any(|measure| self.layout_state(measure).has_updates)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const HOUR_MS: u64 = 3_600_000;
+
+    /// The time after readings of both clocks.
+    fn time_after(readings: impl IntoIterator<Item = (u64, Option<u64>)>) -> u64 {
+        let step = |last: Reading, (at_ms, wall_ms)| {
+            let next = last.next(at_ms, wall_ms);
+            assert!(next.time_ms >= last.time_ms);
+            next
+        };
+        readings.into_iter().fold(Reading::default(), step).time_ms
+    }
+
+    #[test]
+    fn it_follows_the_calendar_through_downtime_and_whatever_the_leader_counts() {
+        assert_eq!(time_after([(5, None), (9, Some(HOUR_MS))]), HOUR_MS);
+        assert_eq!(time_after([(0, Some(HOUR_MS)), (1, Some(9 * HOUR_MS))]), 9 * HOUR_MS);
+        assert_eq!(time_after([(0, Some(HOUR_MS)), (9_000, Some(HOUR_MS + 70))]), HOUR_MS + 70);
+        assert_eq!(time_after([(0, Some(HOUR_MS)), (30, Some(HOUR_MS - 20)), (50, None)]), HOUR_MS + 20);
+    }
+
+    #[test]
+    fn once_it_is_ahead_it_keeps_about_the_true_pace_until_the_clocks_have_caught_up() {
+        let set_back = |seconds: u64| {
+            let ticks = (1..=seconds * 100).map(|tick| (10 * tick, Some(HOUR_MS + 10 * tick)));
+            time_after([(0, Some(HOUR_MS + 5_000))].into_iter().chain(ticks)) - HOUR_MS - 1_000 * seconds
+        };
+        assert!((4_670..4_700).contains(&set_back(10)), "{}", set_back(10));
+        assert_eq!(set_back(160), 0);
+        let after_downtime = time_after([(0, Some(9 * HOUR_MS)), (0, Some(HOUR_MS)), (0, Some(HOUR_MS + 32_000))]);
+        assert_eq!(after_downtime, 9 * HOUR_MS + 31_000);
+    }
+
+    #[test]
+    fn clocks_that_were_set_back_by_mistake_do_not_put_it_ahead_when_they_are_mended() {
+        let readings = [(0, 9 * HOUR_MS), (100, HOUR_MS), (900, HOUR_MS + 800), (1_000, 9 * HOUR_MS + 1_000)];
+        assert_eq!(time_after(readings.map(|(at_ms, wall_ms)| (at_ms, Some(wall_ms)))), 9 * HOUR_MS + 1_000);
+    }
+}

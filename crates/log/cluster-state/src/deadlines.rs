@@ -1,0 +1,103 @@
+//! Telling a graph's cells the time, while they have anything that runs out.
+//!
+//! What runs out does so at the start of a batch, but a batch gets its time at its end. So the updates of such a graph are *held*:
+//! no relay is fed them until their batch has ended, and then its time comes first. A job may cover several batches, each with its time.
+//! Other graphs are fed as their updates are saved, and are never told the time.
+
+use roundhouse_model::{Batch, LayoutId};
+use roundhouse_protocol::{Durations, LogIndex, Request};
+use serde::{Deserialize, Serialize};
+
+use crate::layout_state::LayoutState;
+use crate::{ClusterState, Stretch};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Deadlines {
+    /// What the cells said with their newest result.
+    pub next_ms: Option<u64>,
+    /// The last batch that has a request with a duration.
+    pub last_given: Batch,
+    /// The first entry whose updates wait for their batch's time.
+    held_from: Option<u64>,
+    /// Since the stable checkpoint: the entries before which the cells are told a time, and that time.
+    told: Vec<(u64, u64)>,
+}
+
+impl Deadlines {
+    pub fn is_holding(&self) -> bool {
+        self.held_from.is_some()
+    }
+
+    pub fn told_count(&self) -> usize {
+        self.told.len()
+    }
+
+    /// Lets the held updates go, as their batch has the time `time_ms`.
+    pub fn release(&mut self, time_ms: u64) {
+        self.told.extend(self.held_from.take().map(|index| (index, time_ms)));
+    }
+
+    /// Forgets the entries through `index`.
+    pub fn drop_through(&mut self, LogIndex(index): LogIndex) {
+        self.told.retain(|&(told, _)| told > index);
+        self.told.shrink_to_fit();
+    }
+
+    /// Takes back the entries of the layout that this one has `left`.
+    pub fn rejoin(&mut self, left: &Self) {
+        self.told.extend(&left.told);
+        self.told.sort_unstable();
+        self.told.dedup_by_key(|&mut (index, _)| index);
+    }
+
+    /// Ends `stretch`, which begins `after` an entry, before the held updates, and adds the times of the rest.
+    pub fn date(&self, mut stretch: Stretch, after: LogIndex) -> Stretch {
+        if let Some(held_from) = self.held_from {
+            stretch.marks.retain(|&(LogIndex(index), _)| index < held_from);
+            stretch.through = stretch.through.min(LogIndex(held_from - 1)).max(after);
+        }
+        let [start, end] = [after, stretch.through].map(|index| self.told.partition_point(|it| it.0 <= index.0));
+        Stretch { times: self.told[start..end].to_vec(), ..stretch }
+    }
+}
+
+impl LayoutState {
+    /// Whether its cells may have anything that runs out.
+    fn has_deadlines(&self) -> bool {
+        self.deadlines.next_ms.is_some() || self.deadlines.last_given > self.results.newest()
+    }
+
+    /// Holds a `request` of `batch` that the entry `index` applies, if it must wait for that batch's time.
+    pub fn hold_if_timed(&mut self, request: &Request, batch: Batch, index: u64) {
+        if request.durations != Durations::None {
+            self.deadlines.last_given = batch;
+        }
+        if self.has_deadlines() {
+            self.deadlines.held_from.get_or_insert(index);
+        }
+    }
+
+    /// Has the job that the entry `index` closes come after its batch's time.
+    pub fn date_job(&mut self, index: u64, time_ms: u64) {
+        if self.has_deadlines() {
+            self.deadlines.held_from.get_or_insert(index);
+            self.deadlines.release(time_ms);
+        }
+    }
+
+    /// The batch time at which it needs another job for something to run out.
+    pub fn unmet_deadline_ms(&self) -> Option<u64> {
+        self.deadlines.next_ms.filter(|&due_ms| self.in_flight.back().is_none_or(|newest| newest.time_ms < due_ms))
+    }
+}
+
+impl ClusterState {
+    /// The time that the cells of the graph under `measure` are told before the entry `index`, or would be if its batch ended now.
+    pub fn time_before(&self, measure: LayoutId, index: u64) -> Option<u64> {
+        [measure, self.oldest_layout(measure)].into_iter().find_map(|layout| {
+            let Deadlines { told, held_from, .. } = &self.layout_state(layout).deadlines;
+            let found = told.binary_search_by_key(&index, |it| it.0).ok().map(|at| told[at].1);
+            found.or((*held_from == Some(index)).then(|| self.clock.open_ms()))
+        })
+    }
+}

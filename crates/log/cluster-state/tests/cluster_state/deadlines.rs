@@ -1,0 +1,125 @@
+//! Batches' times, and what the log does for a graph that has deadlines.
+
+use roundhouse_cluster_state::leader::{Pace, Turn};
+use roundhouse_cluster_state::{Command, Entry, Timestamp};
+use roundhouse_model::{Batch, LayoutId};
+use roundhouse_plan::{Cluster, MATCHING};
+use roundhouse_protocol::{BatchTime, Durations, LogIndex, Request};
+
+use crate::bench::{Bench, delete, insert, report};
+use crate::claims::{OTHER, close, two_matchings};
+
+const START_MS: u64 = 1_800_000_000_000;
+
+/// Commits an entry so long after the start, by both clocks.
+fn tick(bench: &mut Bench, ms: u64) {
+    bench.now_ms = ms;
+    let stamp = Timestamp { at_ms: ms, wall_ms: Some(START_MS + ms), ..bench.cluster_state.stamp() };
+    bench.cluster_state.apply(stamp.committed + 1, &Entry { stamp, command: Command::Tick });
+}
+
+fn timed(durations: Durations, request: Request) -> Request {
+    Request { durations, ..request }
+}
+
+/// For each entry that the relays of `measure` are fed, the time since the start that comes before it.
+fn fed(bench: &Bench, measure: LayoutId) -> Vec<Option<u64>> {
+    let stretch = bench.cluster_state.stretch(measure, LogIndex(0)).unwrap();
+    stretch.marks.iter().map(|&(index, _)| Some(stretch.time_before(index)? - START_MS)).collect()
+}
+
+fn publish(bench: &mut Bench, batch: Batch, deadline_ms: Option<u64>) {
+    let mut report = report(MATCHING, batch, 0);
+    report.outcome.deadline_ms = deadline_ms.map(|ms| START_MS + ms);
+    bench.commit(Command::Publish(report));
+}
+
+#[test]
+fn a_batch_has_the_time_of_its_end_for_a_minute_whether_or_not_it_is_published() {
+    let mut bench = two_matchings();
+    tick(&mut bench, 10);
+    let batch = bench.save(delete(MATCHING)).unwrap().batch;
+    assert_eq!(bench.cluster_state.batch_time(batch), BatchTime::Unclosed);
+    for (ms, known) in [(700, true), (60_700, true), (70_000, false)] {
+        tick(&mut bench, ms);
+        let newest = close(&mut bench, OTHER);
+        assert_eq!(bench.cluster_state.batch_time(newest), BatchTime::Known(START_MS + ms));
+        assert_eq!(bench.cluster_state.batch_time(batch) == BatchTime::Known(START_MS + 700), known);
+    }
+    assert_eq!(bench.cluster_state.batch_time(Batch(0)), BatchTime::Known(START_MS + 10));
+}
+
+#[test]
+fn updates_wait_for_their_batchs_time_only_while_their_graph_has_deadlines() {
+    let mut bench = two_matchings();
+    tick(&mut bench, 10);
+    bench.save(timed(Durations::Others, delete(MATCHING))).unwrap();
+    assert_eq!(fed(&bench, MATCHING), []);
+    tick(&mut bench, 20);
+    close(&mut bench, OTHER);
+    assert_eq!(fed(&bench, MATCHING), [Some(20)]);
+    // The job covers two more batches, of which the last has no updates.
+    tick(&mut bench, 30);
+    let batch = close(&mut bench, MATCHING);
+    assert_eq!(fed(&bench, MATCHING), [Some(20), Some(30)]);
+
+    publish(&mut bench, batch, Some(40));
+    bench.save(delete(MATCHING)).unwrap();
+    assert_eq!(fed(&bench, MATCHING).len(), 2);
+    tick(&mut bench, 50);
+    let batch = close(&mut bench, MATCHING);
+    publish(&mut bench, batch, None);
+    bench.save(delete(MATCHING)).unwrap();
+    let told = fed(&bench, MATCHING);
+    assert_eq!((told[2], told.last()), (Some(50), Some(&None)));
+}
+
+#[test]
+fn a_deadline_brings_one_job_when_it_has_come() {
+    let mut bench = two_matchings();
+    tick(&mut bench, 0);
+    let batch = close(&mut bench, MATCHING);
+    publish(&mut bench, batch, Some(5_000));
+    let joins = |bench: &Bench, ms, wall_ms| {
+        let turn = Pace { wall_ms: Some(START_MS + wall_ms), ..Pace::default() }.turn(&bench.cluster_state, ms);
+        matches!(turn, Turn::Close(closing) if closing.joining.contains(&MATCHING))
+    };
+    // The last is after downtime, which the leader's own clock has not counted.
+    assert_eq!(
+        [(4_999, 4_999), (5_000, 5_000), (200, 9_000)].map(|(ms, wall)| joins(&bench, ms, wall)),
+        [false, true, true]
+    );
+    tick(&mut bench, 5_000);
+    close(&mut bench, MATCHING);
+    assert!(!joins(&bench, 6_000, 6_000));
+}
+
+#[test]
+fn a_usage_probe_of_held_updates_gives_the_open_manual_batch_its_time() {
+    let mut bench = Bench::new(Cluster { manual_batches: true, ..Cluster::of_size(1) });
+    tick(&mut bench, 10);
+    bench.save(timed(Durations::Others, insert(MATCHING, 100))).unwrap();
+    bench.commit(Command::Weigh(MATCHING));
+    assert_eq!(fed(&bench, MATCHING), [Some(10), None]);
+    tick(&mut bench, 900);
+    let batch = bench.try_close(false).unwrap();
+    assert_eq!(bench.cluster_state.batch_time(batch), BatchTime::Known(START_MS + 10));
+}
+
+#[test]
+fn no_insert_takes_the_room_that_a_full_cluster_keeps_for_retirements_and_offers() {
+    let mut bench = Bench::new(Cluster::of_size(1));
+    tick(&mut bench, 10);
+    // Each kind takes all that it can, in one request.
+    let mut taken_bytes = 0;
+    for durations in [Durations::None, Durations::Retirements, Durations::Claims] {
+        let request = |bytes| timed(durations, insert(MATCHING, bytes));
+        let bytes =
+            (1..4096).rev().map(|steps| steps << 14).find(|&bytes| bench.status(request(bytes)) == 200).unwrap();
+        assert!(bytes >= 100_000, "{durations:?} got {bytes}");
+        taken_bytes += bytes;
+        bench.run(false, [taken_bytes, 0]);
+        assert_eq!(bench.status(timed(Durations::Others, insert(MATCHING, 32))), 507);
+    }
+    assert!(bench.cluster_state.fullness() <= 1.0);
+}

@@ -1,0 +1,112 @@
+//! The calendar time by a majority of the log's nodes, and the answer to when a batch ended.
+//!
+//! The leader's own clock may be wrong, so it keeps asking the other voters for theirs. It takes the latest time that a majority
+//! have reached. That is right if a majority's clocks are, and is never ahead unless a majority's clocks are.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use roundhouse_model::{Batch, NodeId};
+use roundhouse_protocol::{BatchTime, FromLeader, GetBatchTime, ReadClock};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::closes::await_close;
+use crate::log_node::{LogNode, ask_again};
+
+const POLL_PAUSE: Duration = Duration::from_millis(450);
+/// The leader's own clock carries a reading forward, and may run at any rate. In this time it cannot gain a second.
+const READING_LIFE: Duration = Duration::from_millis(950);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long an entry waits before it asks for readings again, and a new leader for a majority that agree.
+const READINGS_WAIT: Duration = Duration::from_millis(300);
+const AGREEMENT_MS: u64 = 500;
+const CLOSE_WAIT: Duration = Duration::from_secs(6);
+
+/// What the other voters' clocks have shown.
+#[derive(Default)]
+pub(crate) struct Readings {
+    /// When this node began to lead.
+    since: Option<Instant>,
+    /// Each with the moment at which it arrived.
+    latest: BTreeMap<NodeId, (u64, Instant)>,
+}
+
+pub(crate) fn start(log_node: &Arc<LogNode>) {
+    let host = log_node.host.clone();
+    log_node.host.serve(move |_, ReadClock| std::future::ready(host.wall_clock_ms()));
+    let server = log_node.clone();
+    log_node.serve(ask_again, move |GetBatchTime(batch)| batch_time(server.clone(), batch));
+    tokio::spawn(poll(log_node.clone()));
+}
+
+async fn poll(log_node: Arc<LogNode>) {
+    let mut status = log_node.status.clone();
+    while let Ok(voters) = status.wait_for(|status| status.is_leading).await.map(|status| status.voters.clone()) {
+        log_node.readings.send_modify(|readings| _ = readings.since.get_or_insert_with(Instant::now));
+        for voter in voters.into_iter().filter(|&voter| voter != log_node.host.id()) {
+            tokio::spawn(read_clock(log_node.clone(), voter));
+        }
+        tokio::select! {
+            biased;
+            _ = status.wait_for(|status| !status.is_leading) => drop(log_node.readings.send_replace(Readings::default())),
+            () = log_node.clock_asked.notified() => {}
+            () = sleep(POLL_PAUSE) => {}
+        }
+    }
+}
+
+async fn read_clock(log_node: Arc<LogNode>, voter: NodeId) {
+    let asked_at = Instant::now();
+    // A leader that was paused would take an old answer for a new one.
+    if let Ok(wall_ms) = log_node.host.call(voter, &ReadClock, ANSWER_TIMEOUT).await
+        && asked_at.elapsed() < ANSWER_TIMEOUT
+    {
+        log_node.readings.send_modify(|readings| _ = readings.latest.insert(voter, (wall_ms, Instant::now())));
+    }
+}
+
+impl LogNode {
+    /// The milliseconds since 1970, if this node leads and has heard enough clocks lately.
+    pub fn wall_ms(&self) -> Option<u64> {
+        let (voters, readings) = (self.status.borrow().voters.clone(), self.readings.borrow());
+        let reading_of = |voter: &NodeId| match readings.latest.get(voter) {
+            _ if *voter == self.host.id() => Some(self.host.wall_clock_ms()),
+            Some((wall_ms, at)) if at.elapsed() < READING_LIFE => Some(wall_ms + at.elapsed().as_millis() as u64),
+            _ => None,
+        };
+        let (mut times_ms, majority) = (Vec::from_iter(voters.iter().filter_map(reading_of)), voters.len() / 2 + 1);
+        times_ms.sort_unstable();
+        // After downtime, a slow clock among the first to answer would give a batch a time from before it.
+        let is_settled = times_ms.len() == voters.len()
+            || times_ms.windows(majority).any(|near| near[majority - 1] - near[0] <= AGREEMENT_MS)
+            || readings.since.is_some_and(|since| since.elapsed() >= READINGS_WAIT);
+        Some(times_ms[times_ms.len().checked_sub(majority)?]).filter(|_| is_settled)
+    }
+
+    /// The same, after a wait if it must. A cluster that has never known the time takes this node's rather than none.
+    pub async fn await_wall_ms(&self) -> Option<u64> {
+        let (mut readings, began) = (self.readings.subscribe(), Instant::now());
+        // Counting on by this node's clock could put the time ahead for good. And no entry commits without a majority.
+        while self.wall_ms().is_none() && self.status.borrow().is_leading && began.elapsed() < ANSWER_TIMEOUT {
+            self.clock_asked.notify_waiters();
+            let known = async { while self.wall_ms().is_none() && readings.changed().await.is_ok() {} };
+            let _or_without = timeout(READINGS_WAIT, known).await;
+        }
+        self.wall_ms().or_else(|| self.read(|it| !it.knows_time()).then(|| self.host.wall_clock_ms()))
+    }
+}
+
+async fn batch_time(log_node: Arc<LogNode>, batch: Batch) -> FromLeader<BatchTime> {
+    let look = || log_node.lead(|cluster_state, _| cluster_state.batch_time(batch));
+    if look()? == BatchTime::Unclosed {
+        // A receipt has named it, and its client cannot know when it will end.
+        let may_close = !log_node.plan.cluster().manual_batches
+            && log_node.lead(|it, _| it.open_batch() == batch && it.has_unclosed_updates())?;
+        if may_close && Box::pin(await_close(&log_node, Instant::now() + CLOSE_WAIT)).await?.is_err() {
+            return ask_again();
+        }
+        Box::pin(log_node.confirm()).await?;
+    }
+    look()
+}

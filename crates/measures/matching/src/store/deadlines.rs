@@ -1,0 +1,240 @@
+//! What runs out in one cell, and when: a heap by time, with an index by subject.
+//!
+//! So setting, finding and ending a deadline each take a few steps, and a batch in which nothing runs out takes one.
+
+use std::hash::BuildHasher;
+use std::io;
+
+use roundhouse_model::{Coin, Op, Update};
+use roundhouse_rounds::{Loader, Saver, ensure};
+
+use super::Slot;
+use super::index::Index;
+use super::paged::Paged;
+use crate::word::packed;
+
+/// The children of an entry in the heap. Every move of one changes the index, so the heap is shallow.
+const ARITY: Slot = 4;
+/// A saver is slow to take entries one by one.
+const SAVED_AT_ONCE: Slot = 128;
+/// The operations that set deadlines. A kind's number is its place here.
+const KINDS: [Op; 8] =
+    [Op::ExpireClaim, Op::ExpireLeft, Op::ExpireRight, Op::RetireLeft, Op::RetireRight, Op::Block, PINS[0], PINS[1]];
+/// These stand for no operation. A *pin* says until when a left or a right vertex may be an end of a blocked edge.
+pub const PINS: [Op; 2] = [Op::ClearLeft, Op::ClearRight];
+
+/// What a deadline is about: the operation that sets it, and that one's `src` and `dst`. Each has one deadline at most.
+pub type Subject = (Op, [u64; 2]);
+
+packed! {
+    Entry {
+        ids: [u64; 2],
+        /// The time, and in the lowest byte the kind.
+        due: u64,
+    }
+}
+
+impl Entry {
+    fn kind(self) -> usize {
+        usize::from(self.due as u8)
+    }
+
+    fn subject(self) -> Subject {
+        (KINDS[self.kind()], self.ids)
+    }
+
+    fn due_ms(self) -> u64 {
+        self.due >> 8
+    }
+}
+
+#[inline]
+fn kind_of(op: Op) -> usize {
+    KINDS.iter().position(|&kind| kind == op).expect("only these have deadlines")
+}
+
+pub struct Deadlines {
+    heap: Paged<Entry>,
+    index: Index,
+    /// So that nobody can choose ids that crowd one bucket. No result or checkpoint depends on it.
+    secret: Coin,
+    /// How many there are of each kind.
+    counts: [u32; KINDS.len()],
+}
+
+impl Default for Deadlines {
+    #[allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "see `secret`")]
+    fn default() -> Self {
+        let secret = Coin::new(std::hash::RandomState::new().hash_one(0));
+        Self { heap: Paged::default(), index: Index::default(), secret, counts: Default::default() }
+    }
+}
+
+impl Deadlines {
+    #[inline]
+    pub fn count(&self) -> u64 {
+        self.heap.len().into()
+    }
+
+    /// The earliest.
+    pub fn first_ms(&self) -> Option<u64> {
+        (self.count() > 0).then(|| self.heap[0].due_ms())
+    }
+
+    #[inline]
+    pub fn has(&self, subject: Subject) -> bool {
+        self.find(subject).is_some()
+    }
+
+    /// Gives `subject` a deadline, in place of any that it has.
+    pub fn set(&mut self, subject @ (op, ids): Subject, due_ms: u64) {
+        let entry = Entry { ids, due: (due_ms << 8) | kind_of(op) as u64 };
+        let hole = self.find(subject).inspect(|&at| self.unlist(at)).unwrap_or_else(|| {
+            if self.index.is_crowded_by(self.heap.len() as usize + 1) {
+                self.rebuild_index();
+            }
+            self.counts[entry.kind()] += 1;
+            self.heap.push(entry);
+            self.heap.len() - 1
+        });
+        self.fill(hole, entry);
+    }
+
+    /// Gives `subject` a deadline, unless it has a later one.
+    pub fn extend(&mut self, subject: Subject, due_ms: u64) {
+        if self.find(subject).is_none_or(|at| self.heap[at].due_ms() < due_ms) {
+            self.set(subject, due_ms);
+        }
+    }
+
+    #[inline]
+    pub fn remove(&mut self, subject: Subject) {
+        if let Some(at) = self.find(subject) {
+            self.remove_at(at);
+        }
+    }
+
+    /// Removes the earliest, if it has come by `now_ms`.
+    pub fn pop_due(&mut self, now_ms: u64) -> Option<Subject> {
+        let subject = self.first_ms().filter(|&due_ms| due_ms <= now_ms).map(|_| self.heap[0].subject())?;
+        self.remove_at(0);
+        Some(subject)
+    }
+
+    /// The updates that would set all of them again.
+    pub fn updates(&self) -> impl Iterator<Item = Update> {
+        (0..self.heap.len()).filter(|&at| !PINS.contains(&self.heap[at].subject().0)).map(|at| {
+            let (op, [src, dst]) = self.heap[at].subject();
+            Update::on_edge(op, src, dst).until(self.heap[at].due_ms())
+        })
+    }
+
+    #[inline]
+    fn find(&self, subject: Subject) -> Option<Slot> {
+        if self.counts[kind_of(subject.0)] == 0 {
+            return None;
+        }
+        self.index.find(self.hash(subject), |at| self.heap[at].subject() == subject)
+    }
+
+    fn remove_at(&mut self, hole: Slot) {
+        let last = self.heap.len() - 1;
+        let moved = self.heap[last];
+        self.counts[self.heap[hole].kind()] -= 1;
+        self.unlist(hole);
+        if hole != last {
+            self.unlist(last);
+        }
+        self.heap.truncate(last);
+        if hole != last {
+            self.fill(hole, moved);
+        }
+        if self.index.is_too_large_for((last + last / 4 + 32) as usize) {
+            self.rebuild_index();
+        }
+    }
+
+    /// Puts `entry` where the heap wants it, starting from a `hole` that the index does not list.
+    fn fill(&mut self, mut hole: Slot, entry: Entry) {
+        loop {
+            let parent = hole.checked_sub(1).map(|at| at / ARITY).filter(|&at| { self.heap[at].due } > { entry.due });
+            let children = hole * ARITY + 1..self.heap.len().min((hole + 1) * ARITY + 1);
+            let child =
+                || children.min_by_key(|&at| self.heap[at].due).filter(|&at| { self.heap[at].due } < { entry.due });
+            let Some(from) = parent.or_else(child) else { return self.put(hole, entry) };
+            self.unlist(from);
+            self.put(hole, self.heap[from]);
+            hole = from;
+        }
+    }
+
+    fn put(&mut self, at: Slot, entry: Entry) {
+        self.heap[at] = entry;
+        self.index.insert(self.hash(entry.subject()), at);
+    }
+
+    fn unlist(&mut self, at: Slot) {
+        self.index.remove(self.hash(self.heap[at].subject()), at);
+    }
+
+    fn rebuild_index(&mut self) {
+        // The old one goes first: there is no room for both.
+        self.index = Index::default();
+        self.index = Index::with_room(self.heap.len() as usize + 1);
+        (0..self.heap.len()).for_each(|at| self.put(at, self.heap[at]));
+    }
+
+    #[inline]
+    fn hash(&self, (op, [src, dst]): Subject) -> u32 {
+        self.secret.with(src).toss(dst ^ ((op as u64) << 56)) as u32
+    }
+
+    pub fn save(&self, saver: &mut Saver) -> io::Result<()> {
+        saver.record(self.heap.len())?;
+        (0..self.heap.len()).step_by(SAVED_AT_ONCE as usize).try_for_each(|start| {
+            let stretch = start..self.heap.len().min(start + SAVED_AT_ONCE);
+            saver.records(&Vec::from_iter(stretch.map(|at| self.heap[at])))
+        })
+    }
+
+    pub fn load(loader: &mut Loader) -> io::Result<Self> {
+        let mut deadlines = Self::default();
+        for at in 0..loader.record::<Slot>()? {
+            deadlines.heap.push(loader.record()?);
+            let kind = deadlines.heap[at].kind();
+            ensure(kind < KINDS.len(), "a deadline is of no known kind")?;
+            deadlines.counts[kind] += 1;
+        }
+        deadlines.rebuild_index();
+        Ok(deadlines)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    #[test]
+    fn each_subject_runs_out_once_at_the_last_time_that_it_was_given() {
+        let (mut deadlines, mut model) = (Deadlines::default(), BTreeMap::new());
+        for now_ms in 0..60_000 {
+            let coin = Coin::new(now_ms);
+            let key @ (kind, ids) = (coin.below(0, 6) as usize, [coin.below(1, 90), coin.below(2, 9)]);
+            // The heap fills and empties again and again.
+            if coin.below(3, 20_000) < now_ms % 20_000 {
+                deadlines.remove((KINDS[kind], ids));
+                model.remove(&key);
+            } else {
+                deadlines.set((KINDS[kind], ids), *model.entry(key).insert_entry(now_ms + coin.below(4, 4_000)).get());
+            }
+            while let Some((op, ids)) = deadlines.pop_due(now_ms) {
+                assert_eq!(model.remove(&(kind_of(op), ids)), Some(now_ms));
+            }
+            assert_eq!(deadlines.count(), model.len() as u64);
+            assert_eq!(deadlines.has((KINDS[kind], ids)), model.contains_key(&key));
+        }
+        assert_eq!(deadlines.first_ms(), model.into_values().min());
+    }
+}
