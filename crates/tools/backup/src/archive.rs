@@ -11,6 +11,7 @@ use anyhow::{Context, Error, Result, anyhow, ensure};
 use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
+use futures::future::join_all;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
@@ -20,6 +21,7 @@ use roundhouse_model::Batch;
 use roundhouse_model::{Rules, Shape};
 use roundhouse_protocol::GraphEntry;
 use serde::{Deserialize, Serialize};
+use tokio::task::{JoinHandle, spawn_blocking};
 
 /// The second has a run in the names of its parts. The first is still written where that is not needed.
 /// The third has deadlines, which a program that reads only the others would drop.
@@ -30,6 +32,8 @@ pub(crate) const TAKEN: &str = "there is a backup there already";
 const MANIFEST: &str = "backup.json";
 /// No part is larger, and no cluster would take one that is.
 const PART_BYTES_MAX: u64 = 1 << 20;
+/// So many parts are packed or unpacked at once, each by a thread. That is most of a backup's work.
+pub(crate) const PARTS_AT_ONCE: usize = 16;
 /// Over twice what the most graphs take, with the longest names. Parsing may take a dozen times as much memory.
 const MANIFEST_BYTES_MAX: u64 = 256 << 10;
 
@@ -244,15 +248,13 @@ impl Archive {
     pub(crate) async fn read(&self, series: Series, number: u64) -> Result<Body> {
         let (path, mut csv) = (self.part_path(series, number), Vec::new());
         let packed = self.store.get(&path).await?.bytes().await?;
-        let unpacked = GzDecoder::new(&packed[..]).take(PART_BYTES_MAX + 1).read_to_end(&mut csv);
-        unpacked.with_context(|| format!("{path} is damaged"))?;
+        let unpack = move || GzDecoder::new(&packed[..]).take(PART_BYTES_MAX + 1).read_to_end(&mut csv).map(|_| csv);
+        let csv = spawn_blocking(unpack).await?.with_context(|| format!("{path} is damaged"))?;
         Ok(Body::of_csv(csv.into()))
     }
 
-    async fn write(&self, series: Series, number: u64, bytes: &[u8]) -> Result<()> {
-        let mut packer = GzEncoder::new(Vec::new(), Compression::fast());
-        packer.write_all(bytes)?;
-        Ok(self.store.put(&self.part_path(series, number), packer.finish()?.into()).await.map(drop)?)
+    async fn write(&self, series: Series, number: u64, packed: Vec<u8>) -> Result<()> {
+        Ok(self.store.put(&self.part_path(series, number), packed.into()).await.map(drop)?)
     }
 
     fn part_path(&self, series: Series, number: u64) -> Path {
@@ -301,10 +303,16 @@ pub(crate) struct Draft {
 }
 
 impl Draft {
-    /// Stores a part. Those of a series come in order.
+    /// Stores a part.
     pub async fn write(&self, series: Series, number: u64, bytes: &[u8]) -> Result<()> {
-        self.archive.write(series, number, bytes).await?;
-        self.part_counts.lock().expect("nothing panics").insert(series, number + 1);
+        self.write_packed(series, number, pack(bytes)?).await
+    }
+
+    async fn write_packed(&self, series: Series, number: u64, packed: Vec<u8>) -> Result<()> {
+        self.archive.write(series, number, packed).await?;
+        let mut part_counts = self.part_counts.lock().expect("nothing panics");
+        let count = part_counts.entry(series).or_default();
+        *count = (number + 1).max(*count);
         Ok(())
     }
 
@@ -332,8 +340,10 @@ impl Draft {
     pub async fn abandon(self, why: Error) -> Error {
         let part_counts = self.part_counts.lock().expect("nothing panics").clone();
         for (series, number) in part_counts.into_iter().flat_map(|(it, count)| (0..count).map(move |at| (it, at))) {
-            if self.archive.store.delete(&self.archive.part_path(series, number)).await.is_err() {
-                return why;
+            // A part may have failed while a later one was written.
+            match self.archive.store.delete(&self.archive.part_path(series, number)).await {
+                Ok(()) | Err(object_store::Error::NotFound { .. }) => {}
+                Err(_) => return why,
             }
         }
         self.end().await;
@@ -347,6 +357,12 @@ impl Draft {
     }
 }
 
+fn pack(bytes: &[u8]) -> std::io::Result<Vec<u8>> {
+    let mut packer = GzEncoder::new(Vec::new(), Compression::fast());
+    packer.write_all(bytes)?;
+    packer.finish()
+}
+
 /// Cuts one graph's updates into parts.
 pub(crate) struct Parts<'a> {
     draft: &'a Draft,
@@ -355,17 +371,22 @@ pub(crate) struct Parts<'a> {
     unwritten: Vec<NamedUpdate>,
     /// Their sizes together.
     size: usize,
+    /// The parts that other threads are packing.
+    packing: Vec<JoinHandle<std::io::Result<Vec<u8>>>>,
     count: u64,
 }
 
 impl<'a> Parts<'a> {
     pub fn new(draft: &'a Draft, series: Series, rules: Rules) -> Self {
-        Self { draft, series, rules, unwritten: Vec::new(), size: 0, count: 0 }
+        Self { draft, series, rules, unwritten: Vec::new(), size: 0, packing: Vec::new(), count: 0 }
     }
 
     pub async fn extend(&mut self, updates: impl Iterator<Item = NamedUpdate>) -> Result<()> {
         for update in updates {
             if self.size + update.size() > Body::UPDATES_MAX {
+                self.begin_packing();
+            }
+            if self.packing.len() == PARTS_AT_ONCE {
                 self.write().await?;
             }
             self.size += update.size();
@@ -374,18 +395,28 @@ impl<'a> Parts<'a> {
         Ok(())
     }
 
-    /// Writes the last part, and says how many there are.
+    /// Writes the last parts, and says how many there are.
     pub async fn finish(mut self) -> Result<u64> {
         if !self.unwritten.is_empty() {
-            self.write().await?;
+            self.begin_packing();
         }
-        Ok(self.count)
+        self.write().await.map(|()| self.count)
+    }
+
+    fn begin_packing(&mut self) {
+        let (updates, rules) = (std::mem::take(&mut self.unwritten), self.rules);
+        self.unwritten.reserve(updates.len());
+        self.packing.push(spawn_blocking(move || pack(Body::named_by_rules(&updates, rules).as_ref())));
+        self.size = 0;
     }
 
     async fn write(&mut self) -> Result<()> {
-        self.draft.write(self.series, self.count, Body::named_by_rules(&self.unwritten, self.rules).as_ref()).await?;
-        self.unwritten.clear();
-        (self.size, self.count) = (0, self.count + 1);
-        Ok(())
+        let Self { draft, series, count, .. } = *self;
+        self.count += self.packing.len() as u64;
+        let write = |(packed, number): (JoinHandle<std::io::Result<_>>, _)| async move {
+            draft.write_packed(series, number, packed.await??).await
+        };
+        // All end before an error is passed on, so that none comes after the draft has been removed.
+        join_all(std::mem::take(&mut self.packing).into_iter().zip(count..).map(write)).await.into_iter().collect()
     }
 }

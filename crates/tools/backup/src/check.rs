@@ -2,13 +2,13 @@
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use roundhouse_client::{Id, Ids, VertexId};
+use roundhouse_client::{Body, Id, Ids, VertexId};
 use roundhouse_model::{Decimal, leading_csv_field, mix};
+use tokio::task::spawn_blocking;
 
+use crate::archive::PARTS_AT_ONCE;
 use crate::claims::Reclaim;
 use crate::{Archive, Contents};
-
-const PARTS_AHEAD: usize = 8;
 
 /// Fails unless the stored parts of a graph have its edges, its digest and its claims.
 pub(crate) async fn check(archive: &Archive, contents: &Contents, is_undirected: bool) -> Result<()> {
@@ -21,16 +21,22 @@ pub(crate) async fn check(archive: &Archive, contents: &Contents, is_undirected:
 /// The number of edges and the digest of the stored parts of a graph. It fails unless they have its claims.
 pub(crate) async fn tally(archive: &Archive, contents: &Contents, is_undirected: bool) -> Result<(u64, String)> {
     let is_weighted = contents.definition.as_ref().is_some_and(|definition| definition.weighted);
-    let (graph, mut edges, mut digest) = (contents.graph, 0, 0u64);
-    let (places, ids) = (contents.rules().decimals.unwrap_or(0), contents.ids());
-    let mut parts = stream::iter(0..contents.parts).map(|number| archive.part(graph, number)).buffered(PARTS_AHEAD);
-    while let Some(part) = parts.try_next().await? {
-        for line in str::from_utf8(part.as_ref())?.lines() {
-            let term = term(line, is_undirected, is_weighted, places, ids)
-                .with_context(|| format!("{graph} has the line {line}"))?;
-            edges += u64::from(line.starts_with("insert"));
-            digest = digest.wrapping_add(term);
-        }
+    let (graph, places, ids) = (contents.graph, contents.rules().decimals.unwrap_or(0), contents.ids());
+    let add_up = move |part: Body| {
+        str::from_utf8(part.as_ref())?.lines().try_fold((0, 0u64), |(edges, digest), line| {
+            let term = term(line, is_undirected, is_weighted, places, ids);
+            let term = term.with_context(|| format!("{graph} has the line {line}"))?;
+            anyhow::Ok((edges + u64::from(line.starts_with("insert")), digest.wrapping_add(term)))
+        })
+    };
+    let of_part = |number| async move {
+        let part = archive.part(graph, number).await?;
+        spawn_blocking(move || add_up(part)).await?
+    };
+    let (mut sums, mut edges, mut digest) =
+        (stream::iter(0..contents.parts).map(of_part).buffered(PARTS_AT_ONCE), 0, 0u64);
+    while let Some((more_edges, terms)) = sums.try_next().await? {
+        (edges, digest) = (edges + more_edges, digest.wrapping_add(terms));
     }
     let found = (edges, format!("{digest:016x}"));
     Reclaim::read(archive, contents).await.map(|_| found)

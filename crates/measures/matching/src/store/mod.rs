@@ -360,8 +360,18 @@ impl<W: Weight, M: Method> Store<W, M> {
             let [left, right] = self.ids([load, link.neighbour()]);
             Update::weighted(left, right, link.weight())
         };
-        let inserts =
-            loads.occupied().flat_map(move |load| loads.adjacency.links(load).map(move |it| insert(load, it)));
+        let edges_of = move |load: Slot| {
+            // Each neighbour's id is a cache miss, and whoever takes the updates has too much to do for those to overlap.
+            let ahead = (load + 4).min(loads.ids.slots() - 1);
+            loads.adjacency.prefetch_links((load + 8).min(loads.ids.slots() - 1), 0);
+            loads
+                .adjacency
+                .links(ahead)
+                .take(4 * BUNCH)
+                .for_each(|it| self.sides[Side::Right].ids.prefetch(it.neighbour()));
+            loads.adjacency.links(load).map(move |it| insert(load, it))
+        };
+        let inserts = loads.occupied().flat_map(edges_of);
         inserts.chain(self.capacities().filter(|update| update.weight != 1))
     }
 

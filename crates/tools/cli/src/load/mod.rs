@@ -19,6 +19,7 @@ mod preamble;
 mod record;
 mod repeats;
 mod report;
+mod rows;
 mod send;
 mod source;
 mod watch;

@@ -8,10 +8,10 @@ use indicatif::{HumanCount, ProgressBar};
 use roundhouse_client::{Body, Claim, Client, Error, Graph, NamedUpdate, Op, Producer, Receipt};
 use roundhouse_model::{Rules, Shape};
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use tokio::sync::mpsc::Receiver;
 use tokio::time::timeout;
 
 use super::report::{Doubt, Report};
+use super::rows::Rows;
 use super::source::Row;
 use crate::doubt::{resume, sent_at};
 
@@ -58,19 +58,17 @@ impl Sender {
     }
 
     /// Sends every update up to the first error. A request takes whatever has been read, so a slow pipe is not held up.
-    pub async fn send_all(&mut self, mut rows: Receiver<Result<Row>>, rules: Rules) -> Result<()> {
+    pub async fn send_all(&mut self, mut rows: Rows, rules: Rules) -> Result<()> {
         self.rules = rules;
         if let Some(doubt) = self.report.in_doubt.clone() {
             let mut request = Vec::new();
             while request.len() < doubt.rows {
-                request.push(self.stop.unless(rows.recv()).await?.context("the file ends within the rows to settle")??);
+                let more = self.stop.unless(rows.take(doubt.rows - request.len())).await??;
+                request.extend(more.context("the file ends within the rows to settle")?);
             }
             self.send(&request).await?;
         }
-        let mut taken = Vec::new();
-        while self.stop.unless(rows.recv_many(&mut taken, Body::UPDATES_MAX)).await? > 0 {
-            let mut request = Vec::with_capacity(taken.len());
-            let reading = taken.drain(..).try_for_each(|row| row.map(|row| request.push(row)));
+        while let Some(request) = self.stop.unless(rows.take(Body::UPDATES_MAX)).await?? {
             let has_claims = request.iter().find_map(Row::update).is_some_and(|it| it.update.op == Op::Claim);
             let (mut rest, size_max) = (&request[..], if has_claims { Claim::IMPORTED_MAX } else { Body::UPDATES_MAX });
             while !rest.is_empty() {
@@ -83,7 +81,6 @@ impl Sender {
                 (piece, rest) = rest.split_at(fitting.count());
                 self.send(piece).await?;
             }
-            reading?;
         }
         Ok(())
     }

@@ -1,5 +1,6 @@
 //! A file as a stream of updates.
 
+use std::mem::replace;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -12,6 +13,7 @@ use super::csv::Dialect;
 use super::input::{self, Heading, Table};
 use super::layout::Layout;
 use super::repeats::{Repeats, Rule};
+use super::rows::Rows;
 use super::watch::ensure_same_order;
 use crate::graphs::Settings;
 
@@ -116,12 +118,20 @@ impl Source {
         Some((table, layout))
     }
 
-    /// Reads the rows as they come.
-    pub fn start(self, definition: Definition, progress: ProgressBar) -> mpsc::Receiver<Result<Row>> {
-        self.on_a_thread(move |source, queue| {
-            let say = |words| progress.suspend(|| remark!("{words}"));
-            source.read(&definition, &progress, say, |row| queue.blocking_send(Ok(row)).is_ok())
-        })
+    /// Reads the rows as they come. Those of a pipe are handed over singly, as it may fall silent.
+    pub fn start(self, definition: Definition, progress: ProgressBar) -> Rows {
+        let bunch_len = if self.can_be_read_twice() { Rows::BUNCH_LEN } else { 1 };
+        let bunches = self.on_a_thread(2 * Body::UPDATES_MAX / bunch_len, move |source, queue| {
+            let (say, mut bunch) = (|words| progress.suspend(|| remark!("{words}")), Vec::with_capacity(bunch_len));
+            let outcome = source.read(&definition, &progress, say, |row| {
+                bunch.push(row);
+                bunch.len() < bunch_len
+                    || queue.blocking_send(Ok(replace(&mut bunch, Vec::with_capacity(bunch_len)))).is_ok()
+            });
+            let _or_stopped = queue.blocking_send(Ok(bunch));
+            outcome
+        });
+        Rows::new(bunches)
     }
 
     /// How many rows are good, and how many bad.
@@ -143,16 +153,17 @@ impl Source {
         self,
         work: impl FnOnce(&Self) -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let mut outcome = self.on_a_thread(|source, queue| work(source).map(|it| drop(queue.blocking_send(Ok(it)))));
+        let mut outcome = self.on_a_thread(1, |source, queue| work(source).map(|it| drop(queue.blocking_send(Ok(it)))));
         outcome.recv().await.context("the file's reader has gone")?
     }
 
     /// Nothing waits for the thread, since it may be stuck on a quiet pipe.
     fn on_a_thread<T: Send + 'static>(
         self,
+        queue_len: usize,
         work: impl FnOnce(&Self, &mpsc::Sender<Result<T>>) -> Result<()> + Send + 'static,
     ) -> mpsc::Receiver<Result<T>> {
-        let (queue, outcomes) = mpsc::channel(2 * Body::UPDATES_MAX);
+        let (queue, outcomes) = mpsc::channel(queue_len);
         std::thread::spawn(move || {
             let (weak_queue, name) = (queue.downgrade(), self.file.display().to_string());
             let fail = move |error: anyhow::Error| {
