@@ -8,10 +8,11 @@ use roundhouse_plan::Policy;
 use roundhouse_rounds::Layout;
 
 use super::{Layouts, Prospect, Reason, Subject};
-use crate::ClusterState;
 use crate::leader::pace::is_filling;
+use crate::{ClusterState, DIAGONAL_UPDATES_MAX};
 
-/// A graph is busy if its usual job takes this long, or if many updates wait for one that has taken as long so far.
+/// A graph is busy if its usual job takes this long, or if many updates wait for one that has taken ten times as long.
+/// If they could fill a job, that one need only have taken as long.
 const BUSY_JOB_MS: u64 = 25;
 /// It must also have taken as many updates as make a cell large, at this size. Slow jobs without those are a busy computer's.
 const UPDATE_BYTES: u64 = 16;
@@ -80,8 +81,9 @@ impl Layouts<'_> {
             (self.survey.cluster_state, self.survey.cluster_state.layout_state(graph.id));
         let running_ms =
             layout_state.running_since_ms().map_or(0, |since_ms| self.survey.now_ms.saturating_sub(since_ms));
-        let is_swamped =
-            running_ms >= BUSY_JOB_MS && layout_state.unpublished_updates() * UPDATE_BYTES >= self.large_bytes(graph);
+        let waiting_count = layout_state.unpublished_updates();
+        let patience_ms = if waiting_count >= DIAGONAL_UPDATES_MAX.into() { BUSY_JOB_MS } else { 10 * BUSY_JOB_MS };
+        let is_swamped = running_ms >= patience_ms && waiting_count * UPDATE_BYTES >= self.large_bytes(graph);
         !cluster_state.is_manual
             && self.plan.cluster().round_delay_ms < BUSY_JOB_MS
             && layout_state.saved_updates * UPDATE_BYTES >= self.large_bytes(graph)
