@@ -8,7 +8,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use roundhouse_client::Definition;
-use roundhouse_client::Graph;
+use roundhouse_client::{Graph, Ids};
 use roundhouse_model::{Rules, Shape};
 use roundhouse_workload::planted::{Planted, Totals};
 use roundhouse_workload::routes::Family;
@@ -134,6 +134,7 @@ impl Source {
         let (graph, seed) = (args.graph.clone(), args.seed);
         if let Some(planted) = graph.planted(seed)? {
             ensure!(args.writes.is_none(), "the writes of planted are not kept");
+            ensure!(!args.uuids, "planted has only numbers");
             return Ok(Self::Planted(Box::new(planted)));
         }
         let refresh_share = graph.refresh_share;
@@ -182,7 +183,8 @@ struct Measured {
 }
 
 async fn measure(args: &Args, target: &Target, source: Source) -> Result<Measured> {
-    let (session, mut background) = target.open(&source.definition()).await?;
+    let ids = if args.uuids { Ids::Text } else { Ids::Number };
+    let (session, mut background) = target.open(&Definition { ids, ..source.definition() }).await?;
     let routes = match args.routes.routes {
         Some(shape) => {
             remark!("loading the routes");

@@ -45,6 +45,10 @@ pub struct Args {
     /// Also saves every write and its receipt in this file, for `roundhouse-check beside`.
     #[arg(long)]
     pub writes: Option<PathBuf>,
+    /// Calls every vertex by a UUID, in a graph with text ids. It drops `compat` if that was never written to.
+    // It measures what text ids cost. It is off because the other figures are for numbers. See journal/text-ids.md.
+    #[arg(long, conflicts_with_all = ["writes", "claims", "readers", "edge_reads", "followers"])]
+    pub uuids: bool,
     /// What to send.
     #[command(flatten)]
     pub graph: GraphArgs,

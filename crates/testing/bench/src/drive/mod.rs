@@ -7,6 +7,7 @@ mod readers;
 mod refresh;
 mod results;
 mod senders;
+mod uuids;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -33,6 +34,7 @@ const PATIENCE: Duration = Duration::from_secs(180);
 const REST: Duration = Duration::from_secs(3);
 
 const WEIGHTED_GRAPH: &str = "weighted";
+const GRAPH_OF_UUIDS: &str = "uuids";
 const GRAPH_WITH_COSTS: &str = "costs";
 
 /// What the clients of a run share.
@@ -123,10 +125,18 @@ impl Session {
     pub async fn open(gateways: Vec<String>, definition: &Definition, background: &mut Background) -> Result<Self> {
         let (is_weighted, rules) = (definition.weighted, definition.rules());
         let name = if rules.unmatched_cost.is_some() { GRAPH_WITH_COSTS } else { WEIGHTED_GRAPH };
-        let graph = if is_weighted { name.parse()? } else { Graph::Compat };
+        let name = if rules.has_text_ids { GRAPH_OF_UUIDS } else { name };
+        let graph = if is_weighted || rules.has_text_ids { name.parse()? } else { Graph::Compat };
         let client = Client::new(&gateways)?.on(graph);
-        if is_weighted {
-            client.create_graph(graph, definition).await.context("creating a weighted graph failed")?;
+        if rules.has_text_ids {
+            // Its cells would otherwise leave the new graph less of the cluster than a run with numbers has.
+            let unused = client.graph_state(Graph::Compat).await?.filter(|state| state.saved_updates == 0);
+            if let Some(state) = unused {
+                client.drop_unchanged(Graph::Compat, &state).await?;
+            }
+        }
+        if graph != Graph::Compat {
+            client.create_graph(graph, definition).await.context("creating the graph failed")?;
         }
         let first = Seen { matching: client.matching(At::Latest).await?, at: Instant::now() };
         let (publish, newest) = watch::channel(first);

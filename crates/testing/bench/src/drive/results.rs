@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use roundhouse_client::{At, Batch, Change, Client, Error};
 use tokio::sync::{mpsc, watch};
 
-use super::{Loads, Session};
+use super::{Loads, Session, uuids};
 use crate::record::{Record, Seen, Step};
 
 /// A follower that is further behind than this skips to the newest result.
@@ -31,6 +31,16 @@ pub async fn watch(client: Client, record: Arc<Mutex<Record>>, newest: watch::Se
     }
 }
 
+/// The changes `from` a batch, or from nothing, to `batch`: for the workloads, and for the record.
+async fn fetch(session: &Session, client: &Client, from: Option<Batch>, batch: Batch) -> Result<[Arc<Vec<Change>>; 2]> {
+    let changes = Arc::new(match from {
+        _ if session.rules.has_text_ids => return Ok(uuids::changes(client, from, batch).await?.map(Arc::new)),
+        Some(from) => client.all_changes(from, At::Exactly(batch)).await?.1,
+        None => client.all_pairs(At::Exactly(batch)).await?.1.into_iter().map(Change::Added).collect(),
+    });
+    Ok([changes.clone(), changes])
+}
+
 /// Fetches the pairs of each result, for the record and for the workloads.
 pub struct Follower {
     session: Session,
@@ -47,11 +57,10 @@ impl Follower {
         listeners: Vec<mpsc::UnboundedSender<Arc<Vec<Change>>>>,
     ) -> Result<(Self, Arc<Vec<Change>>)> {
         let (client, batch) = (session.client(false)?, session.newest.borrow().matching.batch);
-        let (_, pairs) =
-            client.all_pairs(At::Exactly(batch)).await.with_context(|| format!("fetching batch {batch}"))?;
-        let loads = Loads::new(&pairs);
-        let changes = Arc::new(pairs.into_iter().map(Change::Added).collect::<Vec<_>>());
-        session.record.lock().steps.push(Step { batch, changes: changes.clone() });
+        let fetched = fetch(session, &client, None, batch).await;
+        let [changes, recorded] = fetched.with_context(|| format!("fetching batch {batch}"))?;
+        let loads = Loads::new(&Vec::from_iter(changes.iter().map(|&(Change::Added(it) | Change::Removed(it))| it)));
+        session.record.lock().steps.push(Step { batch, changes: recorded });
         Ok((Self { session: session.clone(), client, batch: watch::Sender::new(batch), listeners, loads }, changes))
     }
 
@@ -70,13 +79,13 @@ impl Follower {
             let next = self.session.record.lock().showing(from.next()).copied();
             let batch =
                 next.filter(|seen| seen.at.elapsed() < FOLLOWER_LAG_MAX).map_or(newest, |seen| seen.matching.batch);
-            let fetched = self.client.all_changes(from, At::Exactly(batch)).await;
-            let changes =
-                Arc::new(fetched.with_context(|| format!("fetching the changes from batch {from} to {batch}"))?.1);
+            let fetched = fetch(&self.session, &self.client, Some(from), batch).await;
+            let [changes, recorded] =
+                fetched.with_context(|| format!("fetching the changes from batch {from} to {batch}"))?;
             // A generator that has finished no longer listens.
             self.listeners.retain(|listener| listener.send(changes.clone()).is_ok());
             self.loads.refresh(&changes);
-            self.session.record.lock().steps.push(Step { batch, changes });
+            self.session.record.lock().steps.push(Step { batch, changes: recorded });
             self.batch.send_replace(batch);
         }
     }

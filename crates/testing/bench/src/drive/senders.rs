@@ -8,7 +8,7 @@ use indicatif::ProgressBar;
 use roundhouse_client::{Body, Producer, Update};
 use tokio::sync::watch;
 
-use super::{Background, Session};
+use super::{Background, Session, uuids};
 use crate::record::{Abridged, Sent};
 
 /// A stream that is this late is given up. The rate is plainly too high, and the backlog could take hours.
@@ -69,7 +69,7 @@ async fn send(
     saved: watch::Sender<Saved>,
     progress: ProgressBar,
 ) -> Result<()> {
-    while let Ok(Request { due, updates, abridged, number, after }) = queue.recv().await {
+    while let Ok(Request { due, mut updates, abridged, number, after }) = queue.recv().await {
         let due = due.unwrap_or_else(Instant::now);
         if due.elapsed() > LATENESS_MAX {
             session.record.lock().gave_up = true;
@@ -79,10 +79,18 @@ async fn send(
             }
         }
         saved.subscribe().wait_for(|saved| saved.through >= after).await?;
-        let receipt = producer
-            .send_body(session.graph, Body::by_rules(&updates, session.rules))
-            .await
-            .context("a write failed")?;
+        while session.rules.has_text_ids && updates.len() > uuids::UPDATES_MAX {
+            let mut part = Vec::from_iter(updates.drain(..updates.len().div_ceil(2)));
+            let receipt = producer.send_body(session.graph, uuids::body(&mut part, session.rules)).await;
+            let (receipt, saved) = (receipt.context("a write failed")?, Instant::now());
+            progress.inc(part.len() as u64);
+            session.record.lock().sent.push(Sent { due, saved, receipt, updates: part, abridged: None });
+        }
+        let body = match session.rules.has_text_ids {
+            true => uuids::body(&mut updates, session.rules),
+            false => Body::by_rules(&updates, session.rules),
+        };
+        let receipt = producer.send_body(session.graph, body).await.context("a write failed")?;
         saved.send_modify(|saved| saved.add(number));
         progress.inc(updates.len() as u64);
         let (updates, abridged) = abridged.map_or((updates, None), |(kept, abridged)| (kept, Some(abridged)));
