@@ -18,6 +18,42 @@ const PIECE_BYTES: usize = 3 + 8 + 8;
 const IS_RIGHT: u8 = 0x04;
 const IS_FIRST: u8 = 0x08;
 const IS_LAST: u8 = 0x10;
+/// The piece is a whole UUID in its usual spelling, and `dst` and `owner` are its 16 bytes. That nearly halves their log.
+const IS_UUID: u8 = 0x20;
+const UUID_TEXT_BYTES: usize = 36;
+/// Where each group of a UUID's digits begins among them, and how many it has. Hyphens part them.
+const UUID_GROUPS: [(usize, usize); 5] = [(0, 8), (8, 4), (12, 4), (16, 4), (20, 12)];
+
+/// Whether the piece with this `weight` is of a right vertex's name.
+#[inline]
+pub(crate) fn is_of_right_name(weight: u32) -> bool {
+    weight.to_le_bytes()[3] & IS_RIGHT != 0
+}
+
+/// The bytes that `text` spells, if [`uuid_text`] makes just that of them.
+#[inline]
+fn uuid_bytes(text: &[u8]) -> Option<[u8; 16]> {
+    let (text, mut digits) = (<&[u8; UUID_TEXT_BYTES]>::try_from(text).ok()?, [0; 32]);
+    for (hyphens, (at, len)) in UUID_GROUPS.into_iter().enumerate() {
+        digits[at..at + len].copy_from_slice(&text[at + hyphens..][..len]);
+    }
+    let values = digits.map(|digit| ((digit & 15) + 9 * (digit >> 6)) & 15);
+    let bytes = std::array::from_fn(|at| values[2 * at] << 4 | values[2 * at + 1]);
+    (uuid_text(&bytes) == *text).then_some(bytes)
+}
+
+#[inline]
+fn uuid_text(bytes: &[u8; 16]) -> [u8; UUID_TEXT_BYTES] {
+    let (mut values, mut text) = ([0; 32], [b'-'; UUID_TEXT_BYTES]);
+    for (at, byte) in bytes.iter().enumerate() {
+        (values[2 * at], values[2 * at + 1]) = (byte >> 4, byte & 15);
+    }
+    let digits = values.map(|value| value.wrapping_add(if value < 10 { b'0' } else { b'a' - 10 }));
+    for (hyphens, (at, len)) in UUID_GROUPS.into_iter().enumerate() {
+        text[at + hyphens..][..len].copy_from_slice(&digits[at..at + len]);
+    }
+    text
+}
 
 /// `text`, if it may be a name.
 #[inline]
@@ -68,11 +104,20 @@ impl Naming<'_> {
     /// The updates that carry it. They must stay together.
     #[inline]
     pub fn updates(self) -> impl Iterator<Item = Update> {
-        let last = (self.text.len() - 1) / PIECE_BYTES;
-        self.text.chunks(PIECE_BYTES).enumerate().map(move |(number, piece)| {
+        let uuid = uuid_bytes(self.text);
+        let last = if uuid.is_some() { 0 } else { (self.text.len() - 1) / PIECE_BYTES };
+        self.text.chunks(PIECE_BYTES).take(last + 1).enumerate().map(move |(number, piece)| {
             let mut bytes = [0; PIECE_BYTES];
-            bytes[..piece.len()].copy_from_slice(piece);
-            let flags = [(self.is_right, IS_RIGHT), (number == 0, IS_FIRST), (number == last, IS_LAST)];
+            match &uuid {
+                Some(uuid) => bytes[3..].copy_from_slice(uuid),
+                None => bytes[..piece.len()].copy_from_slice(piece),
+            }
+            let flags = [
+                (self.is_right, IS_RIGHT),
+                (number == 0, IS_FIRST),
+                (number == last, IS_LAST),
+                (uuid.is_some(), IS_UUID),
+            ];
             let flags = flags.iter().fold(self.purpose as u8, |all, &(is_set, flag)| all | (flag * u8::from(is_set)));
             let word = |at: usize| u64::from_le_bytes(*bytes[at..].first_chunk().expect("a piece has two words"));
             let weight = u32::from_le_bytes([bytes[0], bytes[1], bytes[2], flags]);
@@ -122,6 +167,9 @@ impl NamePiece {
     /// How much of the text it has. No name has a zero byte.
     #[inline]
     pub fn len_bytes(&self) -> usize {
+        if self.flags & IS_UUID != 0 {
+            return UUID_TEXT_BYTES;
+        }
         let word = |at: usize| u64::from_le_bytes(*self.bytes[at..].first_chunk().expect("a piece has two words"));
         let end = |at: usize| at + 8 - word(at).leading_zeros() as usize / 8;
         [11, 3].into_iter().find(|&at| word(at) != 0).map_or(end(0), end)
@@ -131,7 +179,7 @@ impl NamePiece {
 /// Puts [`Naming`]s together again.
 #[derive(Clone, Debug)]
 pub struct NameReader {
-    text: [u8; NAME_BYTES_MAX + PIECE_BYTES],
+    text: [u8; NAME_BYTES_MAX + UUID_TEXT_BYTES],
     len: usize,
 }
 
@@ -147,7 +195,10 @@ impl NameReader {
     pub fn take(&mut self, update: &Update) -> Option<Naming<'_>> {
         let piece = NamePiece::of(update)?;
         let start = if piece.is_first() { 0 } else { self.len };
-        self.text[start..start + PIECE_BYTES].copy_from_slice(&piece.bytes);
+        match piece.bytes.last_chunk().filter(|_| piece.flags & IS_UUID != 0) {
+            Some(uuid) => self.text[start..start + UUID_TEXT_BYTES].copy_from_slice(&uuid_text(uuid)),
+            None => self.text[start..start + PIECE_BYTES].copy_from_slice(&piece.bytes),
+        }
         self.len = (start + piece.len_bytes()).min(NAME_BYTES_MAX);
         (piece.flags & IS_LAST != 0 && self.len > 0).then(|| Naming {
             is_right: piece.is_right(),
@@ -216,9 +267,19 @@ mod tests {
         assert!([r#"a"b"#, r#""a"b"#, r#""a"#, r#""a"""#].iter().all(|it| leading_csv_field(it.as_bytes()).is_err()));
     }
 
+    const UUID_OR_NEARLY: &str = "[0-9a-f]{7}[0-9a-gA-F:`/][-_]([0-9a-f]{4}-){3}[0-9a-f]{12}";
+
+    #[test]
+    fn an_edge_to_another_uuid_takes_35_bytes() {
+        let (text, mut records) = (b"01234567-89ab-cdef-0123-456789abcdef", RecordsBuilder::default());
+        let naming = Naming { is_right: true, purpose: Purpose::Admit, id: 7, text };
+        naming.updates().chain([Update::insert(0, 7)]).for_each(|update| records.push(Lane(0), update));
+        assert_eq!(records.len_bytes(), 35);
+    }
+
     proptest! {
         #[test]
-        fn a_name_comes_through_records_and_through_csv(name in "[ -~]{1,128}|[é,\"]{1,64}", is_right: bool, id: u64) {
+        fn a_name_comes_through_records_and_through_csv(name in prop_oneof!["[ -~]{1,128}|[é,\"]{1,64}", UUID_OR_NEARLY], is_right: bool, id: u64) {
             let naming = Naming { is_right, purpose: Purpose::Admit, id, text: name.as_bytes() };
             let (mut records, mut reader) = (RecordsBuilder::default(), NameReader::default());
             naming.updates().for_each(|update| records.push(Lane(0), update));

@@ -6,12 +6,14 @@
 //! A record is its lane (2 bytes), its operation (1, or 2 for a rare one), `src` (8), and then `dst` (8), a weight (4) and an owner (8)
 //! where it has them.
 //! Edges mostly come and go a vertex at a time, so an end that is the same as in the record before is left out.
+//! A piece of a name has its text before its id, and that id counts as the last end of its side.
 
 use std::hint::select_unpredictable;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::name::is_of_right_name;
 use crate::{Op, Update};
 
 const HEAD_BYTES: usize = 3;
@@ -26,6 +28,8 @@ const OP_BITS: u8 = 0x0f;
 /// These bits say that the next byte has the operation's code, as it is this or higher.
 const RARE_OP: u8 = OP_BITS;
 const RECORD_BYTES_MAX: usize = HEAD_BYTES + 1 + 8 + 8 + 4 + 8;
+/// A piece of a name has its weight and `dst` up to here.
+const NAME_HEAD_BYTES: usize = HEAD_BYTES + 1 + 4 + 8;
 const SIFTED_AT_ONCE: usize = 128;
 
 /// An audience of cells, numbered by the measure: one cell, say, or a whole row.
@@ -84,6 +88,9 @@ impl Ends {
     #[inline]
     fn unpack(&mut self, bytes: &[u8; RECORD_BYTES_MAX]) -> Option<(Record, usize)> {
         let code = bytes[2];
+        if code & OP_BITS == RARE_OP && bytes[3] == Op::Name as u8 {
+            return self.unpack_name(bytes);
+        }
         let (op, mut len) =
             if code & OP_BITS == RARE_OP { (bytes[3], HEAD_BYTES + 1) } else { (code & OP_BITS, HEAD_BYTES) };
         let op = *Op::ALL.get(usize::from(op))?;
@@ -101,11 +108,51 @@ impl Ends {
         Some((Record { lane, update }, len + 8 * usize::from(is_owned)))
     }
 
+    #[inline]
+    fn unpack_name(&mut self, bytes: &[u8; RECORD_BYTES_MAX]) -> Option<(Record, usize)> {
+        let word = |at: usize| bytes[at..].first_chunk().map(|&word| u64::from_le_bytes(word));
+        let (weight, has_id, is_owned) = (word(4)? as u32, bytes[2] & SAME_SRC == 0, bytes[2] & OWNED != 0);
+        let (last, len) = (self.of_name(weight), NAME_HEAD_BYTES + 8 * usize::from(has_id));
+        let src = if has_id { word(NAME_HEAD_BYTES)? } else { last };
+        self.set_of_name(weight, src);
+        let update = Update { op: Op::Name, src, dst: word(8)?, weight, owner: if is_owned { word(len)? } else { 0 } };
+        Some((Record { lane: Lane(word(0)? as u16), update }, len + 8 * usize::from(is_owned)))
+    }
+
+    #[inline]
+    fn pack_name(&mut self, Record { lane, update }: Record, bytes: &mut [u8; RECORD_BYTES_MAX]) -> usize {
+        let (is_same, is_owned) = (self.of_name(update.weight) == update.src, update.owner != 0);
+        self.set_of_name(update.weight, update.src);
+        let len = NAME_HEAD_BYTES + 8 * usize::from(!is_same);
+        bytes[..2].copy_from_slice(&lane.0.to_le_bytes());
+        bytes[2] = RARE_OP | (SAME_SRC * u8::from(is_same)) | (OWNED * u8::from(is_owned));
+        bytes[3] = Op::Name as u8;
+        bytes[4..8].copy_from_slice(&update.weight.to_le_bytes());
+        for (at, word) in [(8, update.dst), (NAME_HEAD_BYTES, update.src), (len, update.owner)] {
+            bytes[at..at + 8].copy_from_slice(&word.to_le_bytes());
+        }
+        len + 8 * usize::from(is_owned)
+    }
+
+    /// The end on the side of a name whose piece has this `weight`.
+    #[inline]
+    fn of_name(self, weight: u32) -> u64 {
+        if is_of_right_name(weight) { self.dst } else { self.src }
+    }
+
+    #[inline]
+    fn set_of_name(&mut self, weight: u32, id: u64) {
+        *self = if is_of_right_name(weight) { Self { dst: id, ..*self } } else { Self { src: id, ..*self } };
+    }
+
     /// Writes `record` at the start of `bytes`, and returns how many of them it takes.
     #[inline]
     fn pack(&mut self, Record { lane, update }: Record, bytes: &mut [u8; RECORD_BYTES_MAX]) -> usize {
         let (mut code, mut len) = (update.op as u8, HEAD_BYTES);
         if code >= RARE_OP {
+            if update.op == Op::Name {
+                return self.pack_name(Record { lane, update }, bytes);
+            }
             (bytes[len], code, len) = (code, RARE_OP, len + 1);
         }
         let dst = if update.op.is_on_edge() { update.dst } else { self.dst };

@@ -23,6 +23,7 @@ type Pair = (String, String);
 fn name(number: u64) -> String {
     match number % 4 {
         twin @ (0 | 1) => format!("{}{}", TWINS[twin as usize], number / 4),
+        2 if number > 4 => format!("{number:08x}-89ab-cdef-0123-456789abcdef"),
         2 => format!(r#" "é", /%+?{number}"#),
         _ => format!("{number:x>128}"),
     }

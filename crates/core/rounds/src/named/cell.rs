@@ -5,7 +5,7 @@ use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use roundhouse_model::{CellId, NameReader, Naming, Op, Purpose, Round, Update};
+use roundhouse_model::{CellId, NamePiece, NameReader, Naming, Op, Purpose, Round, Update};
 use serde::{Deserialize, Serialize};
 
 use super::claims::{End, HeldClaims};
@@ -143,6 +143,10 @@ impl NamedCell {
         let mut plain = Vec::with_capacity(updates.len().min(UPDATES_PER_PIECE));
         for piece in updates.chunks(UPDATES_PER_PIECE) {
             let mut tables = self.tables.write();
+            // A loop that does nothing else waits for several names to come from memory at once.
+            for (id, name) in piece.iter().filter_map(|update| Some((update.src, NamePiece::of(update)?))) {
+                std::hint::black_box(name.is_first() && tables[usize::from(name.is_right())].get(id).is_some());
+            }
             for update in piece {
                 match update.op {
                     Op::Name => self.intake.hear(&mut tables, update),
