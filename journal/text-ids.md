@@ -54,6 +54,11 @@ Records, stores, letters, views and exports all have ids of 64 bits. A vertex ha
 
 ## What it costs
 
+[BENCHMARKS.md](../BENCHMARKS.md#text-ids) has the figures. No one place takes the time: the largest part is the kernel's, for the bytes.
+
+At first a UUID took two records, and its id was written again in the edge: 73 bytes for an edge to another carrier, against 11 with numbers. That kept
+0.39 of the rate. Now a UUID in lower case is logged as its 16 bytes, and a name's id counts as the last end of its side: 35 bytes, and about half the rate.
+
 - Room for names grows with the root of the number of cells. In a betweenness every cell has every name.
 - Anyone can make names that share their low 32 bits, and so fill one row. The cap holds, and such a graph is full early.
 - Vertices with equal scores are ordered by text among a ranking's first 10,000. Which of those that tie at its end are in it goes by id.

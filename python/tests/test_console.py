@@ -5,6 +5,7 @@ import shlex
 import shutil
 import signal
 from collections.abc import Iterator
+from urllib.parse import quote
 
 import pytest
 import urllib3
@@ -258,3 +259,15 @@ def test_each_further_loss_of_a_node_is_explained(page: Page, cluster: Cluster, 
     expect(problems).to_contain_text(re.compile(r"This gateway does not answer. The figures below are from \d"))
     expect(problems.get_by_role("link")).to_have_text([node["http"] for node in cluster.nodes[1:3]])
     expect(page.locator("section:not(.stale, #terms, #welcome)")).to_have_count(0)
+
+
+def test_a_load_is_found_and_booked_by_its_name(page: Page, client: Client) -> None:
+    load, carrier = "steel / #1", '<b>"Acme"</b>'
+    client.matching(graph="named", after=client.insert("named", [(load, carrier, 900)], create="matching"))
+    page.goto(f"/?matching=named#left/{quote(load, safe='')}")
+    page.get_by_label("Who books").fill("7")
+    page.locator("#options").get_by_role("button").click()
+    expect(page.locator("#outcome")).to_have_text(f"Booked load {load} on carrier {carrier}.")
+    assert list(client.claims(graph="named")) == [(load, carrier, 7)]
+    page.goto(f"/?matching=named#right/{quote(carrier, safe='')}")
+    expect(page.locator("#options")).to_contain_text(load)

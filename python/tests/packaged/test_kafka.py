@@ -379,3 +379,15 @@ def test_the_top_vertices(cluster: Cluster, client: Client, kafka: Kafka, connec
     eventually("a result", lambda: connector.metric("batch"))
     top = json.loads(kafka.read("top")[0].value() or "")
     assert top["batch"] >= result.batch and [each["vertex"] for each in top["top"]] == [TOP_ID]
+
+
+def test_names_go_from_one_topic_to_another(cluster: Cluster, client: Client, kafka: Kafka, connect: Connect) -> None:
+    client.create_graph("g", ids="text")
+    kafka.create("offers")
+    kafka.write("offers", [(None, 'insert,"Acme, ""A""",007\ninsert,steel,7\ndelete_left,steel')])
+    connect(cluster, "from-kafka", *on(kafka, "offers"), "--format", "csv", "--graph", "g")
+    eventually("the pair", lambda: list(client.pairs(graph="g")) == [('Acme, "A"', "007")])
+    connector = connect(cluster, "to-kafka", *on(kafka, "pairs"), "--graph", "g")
+    eventually("a result", lambda: connector.metric("batch"))
+    pair = json.loads(kafka.read("pairs")[0].value() or "")
+    assert (pair["left"], pair["right"]) == ('Acme, "A"', "007")

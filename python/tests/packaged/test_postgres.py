@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 from urllib.request import urlopen
+from uuid import UUID
 
 import psycopg
 import pytest
@@ -559,3 +560,25 @@ def test_numeric_prices_keep_their_cents(cluster: Cluster, postgres: Postgres, c
     eventually("the copy", lambda: client.matching(graph="bids").graph_digest == digest([(1, 2, 950)]))
     postgres.sql("UPDATE edges SET weight = 0.01")
     eventually("the change", lambda: client.matching(graph="bids").graph_digest == digest([(1, 2, 1)]))
+
+
+def test_names_go_from_one_table_to_another(cluster: Cluster, postgres: Postgres, connect: Connect) -> None:
+    cluster.client().create_graph("g", ids="text")
+    loads, odd = [str(UUID(int=number)) for number in range(3)], 'Zürich, "\\N"'
+    postgres.sql("CREATE TABLE edges (src uuid, dst text, PRIMARY KEY (src, dst))")
+    postgres.sql(f"INSERT INTO edges VALUES ('{loads[0]}', '{odd}'), ('{loads[1]}', '007')")
+    words = ("to-postgres", "--postgres", postgres.url, "--table", "pairs", "--graph", "g")
+    connect(cluster, *feeding(postgres, "--graph", "g"))
+    sink = connect(cluster, *words)
+
+    def has(*pairs: tuple[str, str]) -> bool:
+        return set(postgres.sql("SELECT left_id, right_id FROM pairs")) == set(pairs)
+
+    eventually("its table", lambda: sink.metric("batch"))
+    eventually("the copy", lambda: has((loads[0], odd), (loads[1], "007")))
+    postgres.sql(
+        f"UPDATE edges SET src = '{loads[2]}' WHERE dst <> '007'; UPDATE edges SET dst = '7' WHERE dst = '007'"
+    )
+    eventually("the changes", lambda: has((loads[2], odd), (loads[1], "7")))
+    postgres.sql("TRUNCATE pairs")
+    eventually("the table to be filled again", lambda: has((loads[2], odd), (loads[1], "7")))
