@@ -28,6 +28,8 @@ def test_two_clients_cannot_book_one_uuid_twice(cluster: Cluster, client: Client
     other.insert("loads", pd.DataFrame({"src": [str(load)], "dst": [42]}))
     assert client.claim(load, 41, owner=1, graph="loads")
     assert other.claim(str(load), 42, owner=2, graph="loads").reason == "left_taken"
+    assert client.claim(load, 41, 1, graph="loads", renew=True)
+    assert client.claim("unknown", 41, 1, graph="loads", renew=True).reason == "not_held"
     assert other.matching(graph="loads", after=other.delete("loads", [(load, 41), (load, 42)])).edges == 0
 
 

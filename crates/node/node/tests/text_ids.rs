@@ -196,6 +196,23 @@ fn names_give_their_memory_back_and_deleting_reserves_none() {
     }
 }
 
+#[test]
+fn a_retired_name_is_kept_until_that_runs_out() {
+    let (mut grid, mut batch) = (Lockstep::new(measure(&matching(Method::Auction), (2, 2), 1)), Batch(0));
+    let mut settled_count = |time_ms, lines: &[Line]| {
+        let mut updates = [vec![Update::time(time_ms)], request(true, lines)].concat();
+        loop {
+            batch = batch.next();
+            if !grid.run(batch, &updates).outcome.unfinished {
+                break names(&grid, 0).len();
+            }
+            updates.truncate(1);
+        }
+    };
+    let retirements = long_names(Update::on_vertex(Op::RetireLeft, 0).lasting(100), 0..1000);
+    assert_eq!([settled_count(1, &retirements), settled_count(50, &[]), settled_count(200, &[])], [1000, 1000, 0]);
+}
+
 struct NoView;
 
 impl View for NoView {

@@ -16,6 +16,7 @@ use crate::cases::side_by_side;
 /// They have the same FNV-1a, also with any one ending.
 const TWINS: [&str; 2] = ["8yn0iYCKYHlIj4-BwPqk", "GReLUrM4wMqfg9yzV3KQ"];
 const NAME_COUNT: u64 = 12;
+const WEEK_MS: u64 = 604_800_000;
 const PATIENCE: Duration = Duration::from_secs(120);
 
 type Pair = (String, String);
@@ -57,6 +58,8 @@ struct Story {
     seq: u64,
     edges: BTreeMap<Pair, u64>,
     claims: BTreeMap<Pair, u64>,
+    /// The edges that are blocked, or whose load is retired, for the rest of the story.
+    barred: BTreeSet<Pair>,
     /// The batches that were checked last, with their pairs.
     past: Vec<(u64, BTreeSet<Pair>)>,
 }
@@ -65,9 +68,9 @@ impl Story {
     fn new(seed: u64, measure: &str) -> Self {
         let cluster =
             Cluster { seed: Some(seed), auction: seed % 2 == 1, spread_from_bytes: Some(1), ..Cluster::of_size(4) };
-        let (sim, rng, (edges, claims, past)) =
+        let (sim, rng, (edges, claims, barred, past)) =
             (Simulation::start(&cluster, seed), Rng::with_seed(seed), Default::default());
-        let mut story = Self { sim, rng, has_sides: measure == "matching", seq: 0, edges, claims, past };
+        let mut story = Self { sim, rng, has_sides: measure == "matching", seq: 0, edges, claims, barred, past };
         story.sim.await_health();
         story.ask(Method::PUT, "", json!({ "measure": measure, "weighted": true, "ids": "text" }).to_string());
         story
@@ -141,6 +144,14 @@ impl Story {
                     self.edges.retain(|(_, right), _| right != dst);
                     format!("delete_right,{}\n", field(dst))
                 }
+                (2, true) if self.rng.u8(..12) == 0 => {
+                    self.barred.extend((0..NAME_COUNT).map(|right| (src.clone(), name(right))));
+                    format!("retire_left,{},{WEEK_MS}\n", field(src))
+                }
+                (2, true) if self.rng.bool() => {
+                    self.barred.insert(pair.clone());
+                    format!("block,{},{WEEK_MS}\n", line(pair))
+                }
                 (2, _) => {
                     self.edges.remove(pair);
                     format!("delete,{}\n", line(pair))
@@ -150,6 +161,7 @@ impl Story {
                     format!("insert,{},{}\n", line(pair), self.edges[pair])
                 }
             };
+            self.edges.retain(|pair, _| !self.barred.contains(pair));
             self.claims.retain(|pair, _| self.edges.contains_key(pair));
         }
         self.post("updates", body)["batch"].as_u64().unwrap()

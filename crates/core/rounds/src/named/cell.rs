@@ -41,6 +41,7 @@ struct Carried {
     sweeps: [Sweep; 2],
     /// Of the whole graph.
     edge_count: u64,
+    deadline_ms: Option<u64>,
     /// This cell's part of what must be added to the digest of the pairs.
     pairs_error: u64,
 }
@@ -290,6 +291,9 @@ impl NamedCell {
         // Edges also go when their time runs out.
         let edge_count = self.measure.inner.edge_count(&outcome.summary);
         let may_free = std::mem::replace(&mut self.carried.edge_count, edge_count) > edge_count || job.all.has_mentions;
+        // A vertex that was retired, or an end of a blocked edge, is kept until that runs out.
+        let deadline_ms = std::mem::replace(&mut self.carried.deadline_ms, outcome.deadline_ms);
+        let may_free = may_free || deadline_ms.is_some_and(|old_ms| outcome.deadline_ms.is_none_or(|ms| ms > old_ms));
         if may_free && self.measure.is_bipartite {
             self.carried.sweeps.iter_mut().for_each(Sweep::owe_a_round);
         }

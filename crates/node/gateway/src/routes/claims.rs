@@ -305,7 +305,7 @@ async fn outcome(
     let (names, owner) = (gateway.names.at(graph, result.batch, Patience::LONG), claim.owner);
     let (Some(left), Some(right)) = try_join(names.number(Side::Left, left), names.number(Side::Right, right)).await?
     else {
-        let reason = Some(if is_first_answer { Reason::NoEdge } else { Reason::NotHeld });
+        let reason = Some(if is_first_answer && claim.op != Op::Renew { Reason::NoEdge } else { Reason::NotHeld });
         return Ok(Outcome { batch: result.batch.0, granted: false, reason });
     };
     let starts = [Key::first(Table::Claims as u8, left), Key { table: Table::Refusals as u8, id: left, second: right }];
