@@ -169,6 +169,25 @@ fn a_claim_finds_a_vertex_that_comes_later_in_its_batch_and_not_the_one_that_it_
     }
 }
 
+#[test]
+fn a_renewal_lends_its_ends_to_no_claim_beside_it() {
+    for (method, grid) in [(Method::Sampled, (2, 3)), (Method::Auction, (3, 2))] {
+        let mut grid = Lockstep::new(measure(&matching(method), grid, 1));
+        // Both pairs lie in one cell, and the second has aliases.
+        let lines = |updates: [Update; 2]| [0, 1].map(|at| (updates[at], TWINS[at].into(), TWINS[at].into()));
+        let (claim, renewal) = (Update::claim(0, 0, 7), Update::renew(0, 0, 7));
+        let batches = [[Update::insert(0, 0); 2], [claim.lasting(10), renewal], [renewal, claim.lasting(10)]];
+        for (batch, updates) in (1..).zip(batches) {
+            grid.run(Batch(batch), &request(true, &lines(updates)));
+        }
+        let claimed =
+            |grid: &Lockstep| Vec::from_iter(grid.entries(Table::Claims as u8).map(|it| names(grid, 1)[&it.1].clone()));
+        assert_eq!(claimed(&grid).len(), 2);
+        grid.run(Batch(4), &[Update::on_vertex(Op::Time, 10)]);
+        assert_eq!(claimed(&grid), [TWINS[0]]);
+    }
+}
+
 fn long_names(update: Update, numbers: impl Iterator<Item = u64>) -> Vec<Line> {
     numbers.map(|number| (update, format!("{number:<128}"), format!("{number:>128}"))).collect()
 }
