@@ -28,8 +28,8 @@ pub trait Kind: Send + Sync {
         false
     }
 
-    /// Whether its cells need less memory for the same graph in a [lean](Layout::is_lean) layout.
-    fn has_lean_layouts(&self) -> bool {
+    /// Whether cells of this setup may need much less memory in a [lean](Layout::is_lean) layout.
+    fn gains_by_being_lean(&self, _setup: Setup) -> bool {
         false
     }
 

@@ -178,27 +178,32 @@ impl<'a> Layouts<'a> {
         due.flatten().chain(self.splits_and_merges(full)).chain(last_resorts).chain(lean).chain(narrowings).collect()
     }
 
-    /// Lean layouts for `full`, and for the large graphs beside it if it is near the end of the spare room.
+    /// Lean layouts for `full` and for the large graphs beside it, unless only the size of its request has kept that out.
     ///
-    /// They win back most of what that takes, and may cost time and accuracy.
+    /// They win back much of what spare room takes, and may cost time and accuracy.
     fn leaner_for(&self, full: LayoutId) -> Vec<Prospect> {
         let (cluster_state, reservations) = (self.survey.cluster_state, self.survey.cluster_state.reservations());
         if !self.plan.cluster().keeps_spare_room() || !cluster_state.is_graph(full) {
             return Vec::new();
         }
-        let eighth_bytes = cluster_state.placement().measures[&full].graph.layout.setup.cell_bytes_max / 8;
-        let is_short = self.keeps_spare_room
-            && cluster_state
-                .takes_spare_room(&cluster_state.reservations().with(full, reservations.of(full) + eighth_bytes));
-        let others =
-            cluster_state.graphs().filter(|&id| is_short && id != full && reservations.of(id) > 2 * eighth_bytes);
-        [full].into_iter().chain(others).filter_map(|id| self.lean(id)).collect()
+        let quarter_bytes = cluster_state.placement().measures[&full].graph.layout.setup.cell_bytes_max / 4;
+        let grown = cluster_state.reservations().with(full, reservations.of(full) + quarter_bytes);
+        let is_short = match self.keeps_spare_room {
+            true => cluster_state.takes_spare_room(&grown),
+            false => cluster_state.fullness() > 0.75,
+        };
+        let others = cluster_state.graphs().filter(|&id| id != full && reservations.of(id) > quarter_bytes);
+        [full].into_iter().chain(others).filter(|_| is_short).filter_map(|id| self.lean(id)).collect()
     }
 
+    /// A graph with peer replicas gives up no spare room, and so has none to win back.
     fn lean(&self, id: LayoutId) -> Option<Prospect> {
-        let (graph, needs) = (self.subject(id)?, &self.survey.cluster_state.layout_state(id).needs);
-        let is_possible = graph.kind.has_lean_layouts() && !graph.layout.is_lean && !needs.is_short_of_promise();
-        let (layout, policy) = self.shape(&graph, graph.layout.setup.grid);
+        let (graph, layout_state) = (self.subject(id)?, self.survey.cluster_state.layout_state(id));
+        let (needs, (layout, policy)) = (&layout_state.needs, self.shape(&graph, graph.layout.setup.grid));
+        let is_possible = graph.kind.gains_by_being_lean(graph.layout.setup)
+            && layout_state.policy.copies == 1
+            && !graph.layout.is_lean
+            && !needs.is_short_of_promise();
         let shape = (Layout { is_lean: true, ..layout }, policy);
         is_possible.then(|| self.prospect(&graph, Reason::Full, shape, needs.settled_bytes() / 100 * LEAN_PERCENT_MAX))
     }

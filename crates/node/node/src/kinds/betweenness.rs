@@ -30,8 +30,8 @@ impl Kind for BetweennessKind {
         ["directed", "refresh_ms", "ids"].contains(&field)
     }
 
-    fn has_lean_layouts(&self) -> bool {
-        true
+    fn gains_by_being_lean(&self, setup: Setup) -> bool {
+        setup.grid.cell_count() > 1
     }
 
     fn build(&self, definition: &Definition, layout: &Layout) -> Arc<dyn Measure> {

@@ -4,7 +4,12 @@ use std::sync::Arc;
 
 use roundhouse_matching::{Matching, Method, Summary, Table};
 use roundhouse_plan::Cluster;
-use roundhouse_rounds::{ClaimsTable, Definition, Figures, Kind, Layout, Measure};
+use roundhouse_rounds::{ClaimsTable, Definition, Figures, Kind, Layout, Measure, Setup};
+
+/// A lean cell has this many times less working memory, and so takes more exchanges to mend a storm.
+const LEAN_DIVISOR: u64 = 4;
+/// Working memory stops growing at 20 MiB, so a larger cell has too little of it to gain a tenth.
+const LEAN_CELL_BYTES_MAX: u64 = 128 << 20;
 
 /// `{"measure": "matching"}`.
 pub struct MatchingKind {
@@ -42,13 +47,17 @@ impl Kind for MatchingKind {
         ["objective", "ids"].contains(&field)
     }
 
+    fn gains_by_being_lean(&self, setup: Setup) -> bool {
+        setup.cell_bytes_max <= LEAN_CELL_BYTES_MAX
+    }
+
     fn build(&self, definition: &Definition, layout: &Layout) -> Arc<dyn Measure> {
         let has_costs = definition.unmatched_cost.or(definition.switch_cost).is_some();
         let matching = Matching::new(layout.setup)
             .by(if has_costs { self.auction } else { self.usual })
             .with_costs(definition.unmatched_cost, definition.switch_cost.unwrap_or(0))
             .weighted(definition.is_weighted)
-            .working_within(layout.working_quota_bytes);
+            .working_within(layout.working_quota_bytes / if layout.is_lean { LEAN_DIVISOR } else { 1 });
         if definition.has_text_ids { Arc::new(matching.named()) } else { Arc::new(matching) }
     }
 
