@@ -30,6 +30,8 @@ pub struct StalePlacement {
     /// The placement.
     #[serde(rename = "board")]
     pub placement: Arc<Placement>,
+    /// The same with other nodes for the work of the log node that is being waited for, if that is just one.
+    pub with_stand_ins: Option<Arc<Placement>>,
     /// What each measure had published by then.
     pub published: BTreeMap<LayoutId, Batch>,
 }

@@ -4,6 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use roundhouse_model::NodeId;
+use roundhouse_protocol::Placement;
 
 use crate::placement_state::Member;
 use crate::room::Reservations;
@@ -69,18 +70,28 @@ impl<'a> Hosts<'a> {
         Self { cluster_state, reservations, emptiest }
     }
 
-    /// One of the `assignments` of the node `lost` that finds no room. The largest goes first, each to the host with the most.
+    /// One of the `assignments` of the node `lost` that finds no room.
     pub fn homeless(&self, lost: NodeId, assignments: impl Iterator<Item = Assignment>) -> Option<Assignment> {
+        self.rehome(lost, assignments).find_map(|(assignment, host)| host.is_none().then_some(assignment))
+    }
+
+    /// Each of those with its new node, if that has the room. The largest goes first, each to the host with the most.
+    fn rehome(
+        &self,
+        lost: NodeId,
+        assignments: impl Iterator<Item = Assignment>,
+    ) -> impl Iterator<Item = (Assignment, Option<NodeId>)> {
         let mut assignments =
             Vec::from_iter(assignments.filter(|assignment| self.cluster_state.goes_on_taking_room(assignment)));
         assignments.sort_by_key(|assignment| (assignment.task, Reverse(self.reservations.of(assignment.measure))));
         let mut others =
             Vec::from_iter(self.emptiest.iter().copied().filter(|host| host.node != lost).take(assignments.len()));
-        assignments.into_iter().find(|&assignment| {
-            others.iter_mut().max_by_key(|host| host.free_bytes()).is_none_or(|host| {
+        assignments.into_iter().map(move |assignment| {
+            let host = others.iter_mut().max_by_key(|host| host.free_bytes()).and_then(|host| {
                 *host = host.with(assignment, self.reservations);
-                host.free_bytes().is_none()
-            })
+                host.free_bytes().map(|_| host.node)
+            });
+            (assignment, host)
         })
     }
 }
@@ -89,6 +100,23 @@ impl ClusterState {
     /// That is not so for a dropped graph, or a layout that a graph is leaving. It is for a graph that is being created.
     fn goes_on_taking_room(&self, assignment: &Assignment) -> bool {
         assignment.task != Task::Keep && (self.is_graph(assignment.measure) || !self.has(assignment.measure))
+    }
+
+    /// The placement in which others run what only the node `missing` did, as far as they have the room. It has the same version.
+    ///
+    /// It is in no log, and serves stale reads while there is no leader to move anything.
+    pub fn placement_without(&self, missing: NodeId) -> Placement {
+        let (members, reservations) = (&self.placement_state.members, self.reservations());
+        let hosts = Hosts::new(self, members, &reservations, |_| true);
+        let held = members.get(&missing).into_iter().flat_map(|member| &member.assignments).copied();
+        let sole = held.filter(|&assignment| *self.placement_state.holders(assignment) == [missing]);
+        let mut placement = Placement::clone(self.placement());
+        for (Assignment { measure, task, number }, host) in hosts.rehome(missing, sole) {
+            let part = placement.measures.get_mut(&measure).expect("its assignments are of graphs in the catalogue");
+            let places = if task == Task::Run { &mut part.replica_nodes } else { &mut part.relays };
+            places[usize::from(number)] = vec![host.unwrap_or(missing)];
+        }
+        placement
     }
 
     /// Why the cluster could not do without some node that `is_up`, if that is so of any.

@@ -4,7 +4,8 @@ use std::future::ready;
 use std::sync::Arc;
 
 use roundhouse_cluster_state::ClusterState;
-use roundhouse_consensus::Status;
+use roundhouse_consensus::{Obstacle, Status};
+use roundhouse_model::NodeId;
 use roundhouse_protocol::{GetStalePlacement, StaleAnswer, StalePlacement, WatchStale};
 
 use crate::log_node::LogNode;
@@ -20,8 +21,13 @@ fn placement(log_node: &LogNode, known_version: u64) -> StaleAnswer {
     if log_node.status.borrow().is_caught_up {
         return StaleAnswer::HasLeader;
     }
+    let missing = match log_node.log.obstacle() {
+        Some(Obstacle::Missing(nodes)) if nodes.len() == 1 => nodes.first().copied().map(NodeId),
+        _ => None,
+    };
     let found = read(log_node, |cluster_state| StalePlacement {
         placement: cluster_state.placement().clone(),
+        with_stand_ins: missing.map(|node| cluster_state.placement_without(node).into()),
         published: cluster_state.measures().map(|measure| (measure, cluster_state.newest(measure))).collect(),
     });
     found.filter(|it| it.placement.version > known_version).map_or(StaleAnswer::Nothing, StaleAnswer::Found)

@@ -87,7 +87,8 @@ impl Node {
         let sighting = roundhouse_sequencer::keep_sightings(&host);
         roundhouse_worker::serve_as_go_between(&host);
         let entry = plan.entry(host.id()).expect("a node is in its configuration");
-        let affordable_placement = memory::agree(log.clone(), entry, placement.clone());
+        let (fallback, in_force) = stale_placement::Fallback::new(placement.clone());
+        let affordable_placement = memory::agree(log.clone(), entry, in_force.clone());
         let worker = roles.worker.then(|| {
             Worker::start(roundhouse_worker::Parts {
                 host: host.clone(),
@@ -101,7 +102,8 @@ impl Node {
             })
         });
 
-        let is_leaderless = stale_placement::start(host.clone(), log.clone(), placement.clone(), worker.clone());
+        let is_leaderless = fallback.is_leaderless.clone();
+        tokio::spawn(fallback.run(host.clone(), log.clone(), worker.clone()));
 
         let mut founders: Vec<_> = cluster.nodes.iter().map(|node| node.id).collect();
         founders.sort();
@@ -134,15 +136,8 @@ impl Node {
                 && replay.as_ref().is_none_or(JoinHandle::is_finished)
                 && !is_stopping.load(Ordering::Relaxed)
         });
-        let gateway = roundhouse_gateway::Parts {
-            host,
-            plan,
-            log,
-            placement: placement.clone(),
-            caught_up,
-            is_leaderless,
-            kinds,
-        };
+        let gateway =
+            roundhouse_gateway::Parts { host, plan, log, placement: in_force, caught_up, is_leaderless, kinds };
         Started {
             routes: roles.gateway.then(|| roundhouse_gateway::router(gateway)),
             is_at_rest,

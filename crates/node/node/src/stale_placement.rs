@@ -1,4 +1,7 @@
 //! Getting a placement without a leader, so that cells load and stale reads work while the log waits for a member.
+//!
+//! That member may have had the only copies of some cells, and only a leader can move those. So the log's nodes also name
+//! *stand-ins*. They count only on the node that has asked, and only until it finds a leader. Its heartbeats pass none on.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -15,36 +18,74 @@ const ASK_TIMEOUT: Duration = Duration::from_secs(1);
 
 type Placements = watch::Receiver<Option<Arc<Placement>>>;
 
-/// Asks the log's nodes for what they have, until a leader has sent a placement or is about to.
-///
-/// It returns whether the node is going by such a placement.
-pub(crate) fn start(host: Host, log: LogClient, placement: Placements, worker: Option<Worker>) -> Arc<AtomicBool> {
-    let is_leaderless = Arc::new(AtomicBool::new(false));
-    let flag = is_leaderless.clone();
-    tokio::spawn(async move {
-        fetch(host, log, placement, worker, &flag).await;
-        flag.store(false, Ordering::Relaxed);
-    });
-    is_leaderless
+/// A node's way to a placement while it has had none from a leader.
+pub(crate) struct Fallback {
+    /// Those of the log.
+    committed: Placements,
+    with_stand_ins: watch::Sender<Option<Arc<Placement>>>,
+    /// Whether the node is going by one that came from no leader.
+    pub is_leaderless: Arc<AtomicBool>,
 }
 
-async fn fetch(host: Host, log: LogClient, placement: Placements, worker: Option<Worker>, is_leaderless: &AtomicBool) {
-    let (version, mut stale_version) = (|| placement.borrow().as_ref().map_or(0, |placement| placement.version), 0);
-    loop {
-        sleep(ASK_PAUSE).await;
-        for node in log.log_nodes() {
-            if version() > stale_version {
-                return;
-            }
-            match host.call(node, &GetStalePlacement(stale_version), ASK_TIMEOUT).await {
-                Ok(StaleAnswer::HasLeader) => return,
-                Ok(StaleAnswer::Found(stale)) => {
-                    stale_version = stale.placement.version;
-                    worker.iter().for_each(|worker| worker.note_stale(&stale));
-                    host.tell([host.id()], &PlacementNews::Whole(stale.placement));
-                    is_leaderless.store(true, Ordering::Relaxed);
+impl Fallback {
+    /// With it come the placements that the node is to act on: the `committed` ones, with any stand-ins.
+    pub fn new(committed: Placements) -> (Self, Placements) {
+        let ((with_stand_ins, mut stand_ins), (sender, in_force)) = (watch::channel(None), watch::channel(None));
+        let mut placements = committed.clone();
+        tokio::spawn(async move {
+            loop {
+                let placement = placements.borrow_and_update().clone();
+                let is_current = |it: &Arc<Placement>| placement.as_ref().is_some_and(|own| own.version == it.version);
+                let stand_in: Option<Arc<Placement>> = stand_ins.borrow_and_update().clone();
+                if let Some(placement) = stand_in.filter(is_current).or(placement) {
+                    sender.send_replace(Some(placement));
                 }
-                Ok(StaleAnswer::Nothing) | Err(_) => {}
+                tokio::select! {
+                    biased;
+                    Ok(()) = placements.changed() => {}
+                    Ok(()) = stand_ins.changed() => {}
+                    else => return,
+                }
+            }
+        });
+        (Self { committed, with_stand_ins, is_leaderless: Arc::default() }, in_force)
+    }
+
+    /// Asks the log's nodes for what they have, until there is a leader.
+    pub async fn run(self, host: Host, log: LogClient, worker: Option<Worker>) {
+        tokio::select! {
+            biased;
+            () = self.fetch(&host, &log, worker) => {}
+            // A leader gives out room without knowing of the stand-ins, so they must not outlast its election.
+            () = async {
+                let _never_closed = self.with_stand_ins.subscribe().wait_for(Option::is_some).await.is_ok();
+                log.reach_leader().await;
+            } => {}
+        }
+        self.with_stand_ins.send_if_modified(|placement| placement.take().is_some());
+        self.is_leaderless.store(false, Ordering::Relaxed);
+    }
+
+    async fn fetch(&self, host: &Host, log: &LogClient, worker: Option<Worker>) {
+        let (version, mut stale_version) = (|| self.committed.borrow().as_ref().map_or(0, |it| it.version), 0);
+        loop {
+            sleep(ASK_PAUSE).await;
+            for node in log.log_nodes() {
+                // Another node may have passed a stale placement on, without its stand-ins.
+                if version() > stale_version && log.leader().is_some() {
+                    return;
+                }
+                match host.call(node, &GetStalePlacement(stale_version), ASK_TIMEOUT).await {
+                    Ok(StaleAnswer::HasLeader) => return,
+                    Ok(StaleAnswer::Found(stale)) => {
+                        stale_version = stale.placement.version;
+                        worker.iter().for_each(|worker| worker.note_stale(&stale));
+                        self.with_stand_ins.send_replace(stale.with_stand_ins);
+                        host.tell([host.id()], &PlacementNews::Whole(stale.placement));
+                        self.is_leaderless.store(true, Ordering::Relaxed);
+                    }
+                    Ok(StaleAnswer::Nothing) | Err(_) => {}
+                }
             }
         }
     }

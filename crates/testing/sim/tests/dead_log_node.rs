@@ -32,12 +32,17 @@ fn status_of(sim: &mut Simulation, node: NodeId, path: &str) -> u16 {
 
 #[test]
 fn stale_reads_go_on_when_all_nodes_restart_and_a_log_node_stays_away() {
-    for (size, batch_count) in [(4, 3), (9, 300), (16, 3)] {
-        let mut sim = Simulation::start(&Cluster { twins: Some(true), ..Cluster::of_size(size) }, 1);
+    let without_replicas = [(3, 3, false), (3, 300, false), (6, 300, false)];
+    for (size, batch_count, twins) in [(4, 3, true), (9, 300, true), (16, 3, true)].into_iter().chain(without_replicas)
+    {
+        let mut sim = Simulation::start(&Cluster { twins: Some(twins), ..Cluster::of_size(size) }, 1);
         let batch = (0..batch_count).map(|id| publish(&mut sim, id)).max().unwrap();
         sim.run_for(2 * SECOND);
         stop_all(&mut sim);
-        start_all_but(&mut sim, DEAD);
+        for node in sim.machines.nodes().into_iter().filter(|&node| node != DEAD) {
+            sim.machines.start(node);
+            sim.run_for(if twins { Duration::ZERO } else { 3 * SECOND / 2 });
+        }
         sim.run_for(30 * SECOND);
         for gateway in [1, 2].map(NodeId) {
             let pairs = sim.ask(gateway, Ask::Read(What::Pairs, When::AtLeast(batch)));
@@ -51,6 +56,9 @@ fn stale_reads_go_on_when_all_nodes_restart_and_a_log_node_stays_away() {
         assert!(!health.healthy && health.problems.concat().contains("without a leader or nodes [0]"), "{health:?}");
         sim.machines.start(DEAD);
         publish(&mut sim, batch_count);
+        let began = sim.machines.world.now();
+        publish(&mut sim, batch_count + 1);
+        assert!(sim.machines.world.now() < began + SECOND / 4, "messages still go to the stand-ins");
         sim.finish().unwrap();
     }
 }

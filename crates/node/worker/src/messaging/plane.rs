@@ -1,5 +1,7 @@
 //! The nodes that one copy exchanges messages with, worked out once for each placement.
 
+use std::sync::{Arc, Weak};
+
 use roundhouse_model::{CellId, LayoutId, NodeId};
 use roundhouse_protocol::{Placement, Sender};
 
@@ -10,7 +12,8 @@ use crate::shared::Shared;
 /// The copies in the same place on the placement as this one. On a calm day its messages stay among them.
 #[derive(Default)]
 pub(super) struct Plane {
-    placement_version: u64,
+    /// Its version would not do, as one with stand-ins for a missing log node has the same.
+    placement: Weak<Placement>,
     /// The other copies of the same sender.
     pub(super) twins: Vec<NodeId>,
     /// Whether it shares the posting with them.
@@ -34,13 +37,13 @@ impl Plane {
     /// Follows the newest placement.
     pub(super) fn refresh(&mut self, shared: &Shared, handle: &CopyHandle) {
         shared.with_whole_placement(|placement| {
-            if placement.version != self.placement_version && placement.measures.contains_key(&handle.measure) {
+            if self.placement.as_ptr() != Arc::as_ptr(placement) && placement.measures.contains_key(&handle.measure) {
                 *self = Self::new(placement, shared, handle);
             }
         });
     }
 
-    fn new(placement: &Placement, shared: &Shared, handle: &CopyHandle) -> Self {
+    fn new(placement: &Arc<Placement>, shared: &Shared, handle: &CopyHandle) -> Self {
         let (here, part) = (shared.host.id(), &placement.measures[&handle.measure]);
         let copies = part.copies(handle.sender);
         // On a slow network the word between replicas, which is held like any message, would always come too late.
@@ -60,7 +63,7 @@ impl Plane {
             partners.filter(|&(_, cell)| cell != handle.sender).chain(twins.iter().map(|&it| (it, handle.sender)));
         let may_doze = is_first_cell(placement, here, handle.measure);
         let quiet = nodes.filter(|&(node, _)| may_doze && is_only_worker(placement, node)).collect();
-        Self { placement_version: placement.version, twins, is_paired: place.is_some(), ways, quiet }
+        Self { placement: Arc::downgrade(placement), twins, is_paired: place.is_some(), ways, quiet }
     }
 }
 
