@@ -178,7 +178,7 @@ impl<'a> Layouts<'a> {
         due.flatten().chain(self.splits_and_merges(full)).chain(last_resorts).chain(lean).chain(narrowings).collect()
     }
 
-    /// Lean layouts for `full` and for the large graphs beside it, unless only the size of its request has kept that out.
+    /// Lean layouts for the large graphs, that of `full` first, unless only the size of its request has kept that out.
     ///
     /// They win back much of what spare room takes, and may cost time and accuracy.
     fn leaner_for(&self, full: LayoutId) -> Vec<Prospect> {
@@ -192,8 +192,9 @@ impl<'a> Layouts<'a> {
             true => cluster_state.takes_spare_room(&grown),
             false => cluster_state.fullness() > 0.75,
         };
-        let others = cluster_state.graphs().filter(|&id| id != full && reservations.of(id) > quarter_bytes);
-        [full].into_iter().chain(others).filter(|_| is_short).filter_map(|id| self.lean(id)).collect()
+        // Many small graphs would gain so much that their backup might not fit an equal cluster, in which they start anew.
+        let all = [full].into_iter().chain(cluster_state.graphs().filter(|&id| id != full));
+        all.filter(|&id| is_short && reservations.of(id) > quarter_bytes).filter_map(|id| self.lean(id)).collect()
     }
 
     /// A graph with peer replicas gives up no spare room, and so has none to win back.
