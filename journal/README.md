@@ -92,7 +92,7 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 | [stalls](stalls.md) | results through a second fault, a planned stop, a slow disk and a starved worker |
 | [recovery-rule](recovery-rule.md) | how a log node regains its vote, and how a voter leaves |
 | [forced-recovery](forced-recovery.md) | going on without lost log nodes |
-| [salvage](salvage.md) | a backup from a stopped cluster's folders, and why adoption stays |
+| [salvage](salvage.md) | a backup from a stopped cluster's folders, and a forced recovery in one entry |
 | [dead-log-node](dead-log-node.md) | standbys, stale reads without a leader, and why four of five log nodes may not start |
 
 | clients and operators | |

@@ -38,8 +38,16 @@ On five real nodes with 200,000 edges, on busy cores, the summary came 4.2 s aft
 
 Two traps showed in reading. A worker would have replaced its notes of layouts by an old board's, which a forced recovery may need next. And a replay stops after 256 reports that no leader takes.
 
-We had expected lookups to work in that run too, and they got 503. Below eight nodes the dead log node has a cell without a twin, the others' replay needs its messages, and only a leader
-can move it. A placement that is not in the log would have no fence to keep nodes under their caps, so we left that. By reading, cells also cannot load if the log's very last entry made a checkpoint stable.
+We had expected lookups to work in that run too, and they got 503. Below eight nodes the dead log node has a cell without a second replica, the others' replay needs its messages, and only a leader
+can move it. So the log's nodes now name *stand-ins*, by the rule that keeps [spare room](spare-room.md) for just this.
+
+| how a node hears of stand-ins | outcome |
+|---|---|
+| a placement with a later version | not built: the next leader gives that version to another placement |
+| one with an earlier version | not built: a fence at the true version would stop the replay |
+| **a view on top of the true placement, which no heartbeat passes on** | built. A node drops it as soon as it finds a leader, so no fence is needed |
+
+Cells also [could not load](bugs/stale-reads-lack-the-last-checkpoint.md) if the log's very last entry had made a checkpoint stable.
 
 ## A standby takes the vote
 
@@ -64,5 +72,14 @@ On five real nodes, in folders of the last release, with a patience of 20 s (one
 `roundhouse-sim --standbys` aims faults at log nodes and standbys, with a patience of 0 to 3 s. Its first 400 seeds passed, but the faults were so short that a vote changed hands only about once a seed.
 With longer ones, seed 51 of 150 failed: the repeat of a finished `replace` was refused while a standby had the new node's vote. That is mended, and all 150 pass.
 
-It is off by default for two reasons. The contract says that `roles` has `log` on a node that holds the log. Whoever reads that and wipes one log node and one worker may take two of three copies, while
-a vote is lent. And from 16 nodes up to 47, the standby is the smallest worker, with 43 MiB for 49, which sets every cell's room. A standby that dies while the first node is still dead has no successor.
+## Turning it on
+
+It was off for two reasons.
+
+- **Room.** From 16 nodes up to 47 the standby was the smallest worker, with 43 MiB for 49, which sets every cell's room. Now its cells keep the log's share until it first takes a vote. If they have used that, it cannot, and the status says so.
+- **`roles`.** The contract says that it has `log` on a node that holds the log. Whoever reads that, and wipes one log node and one worker while a vote is lent, may take two of three copies. The log then waits for an operator.
+  Listing the standby would mislead every program that counts log nodes, all the time. So the patience is 45 s, as long as the promised minute allows, and the status is unhealthy and names the standby for as long as it votes.
+
+The checker's story `dead-log-node` passed under load with claims, on 5 nodes and on 18 in three zones, with two deaths each. So did 120 new seeds of `--standbys` with the auction.
+
+A forced recovery now waits for the standbys too, before it waits for other workers. A standby that dies while the first node is still dead has no successor.

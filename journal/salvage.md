@@ -1,4 +1,4 @@
-# Salvage, and why adoption stays
+# Salvage, and a forced recovery in one entry
 
 **The problem.** A fifth of the notes on bugs are about forced recovery, which merges the surviving log with newer checkpoints inside the running ledger.
 And it could do nothing once no log had its beginning: the cluster started empty beside whole checkpoints. Nor could any backup hold the updates of a graph whose job kept failing.
@@ -25,17 +25,24 @@ For 3.95M skewed edges from nine nodes, a fifth of them only in the log, it took
 
 We had wanted it to need no configuration. But the method of matching is only there, and decides how a checkpoint is read.
 
-## Why adoption was not deleted
+The cells of 0.1.0 are read by the conversion, which also judges the claims of that release's jobs. So a salvage does not need its method.
 
-The plan was to force a recovery only where the log's own checkpoints are whole, and to salvage and restore otherwise. None of these ways to do so was built:
+## Taking adoption out of the log
 
-| option | why not |
+The plan was to force a recovery only where the log's own checkpoints are whole, and to salvage and restore otherwise.
+
+| option | outcome |
 |---|---|
-| the operator salvages and restores | The released steps bring such graphs back by themselves. On several machines, all folders would first have to be gathered in one place |
-| the nodes restore as their own clients | It needs a state in which a graph is half there, closes that no client has asked for, and room for a cell beside its copy. That is no less code |
-| one entry replaces all graphs at once | It would end the guards against late entries. But requests of an open batch can follow a checkpoint on a layout that the log has never had, so their trail must still be carried over |
+| the operator salvages and restores | Not built. The released steps bring such graphs back by themselves. On several machines, all folders would first have to be gathered in one place |
+| the nodes restore as their own clients | Not built. It needs a state in which a graph is half there, closes that no client has asked for, and room for a cell beside its copy. That is no less code |
+| a new and simpler rule, beside a frozen copy of the old | Not built. Requests of an open batch can follow a checkpoint on a layout that the log has never had, so it would be hardly simpler, and there would be two |
+| **the leader merges on a copy, and one entry puts the outcome in force** | Built. Applying it merges nothing |
 
-And none deletes what applies `Adopt`, `AdoptMoved`, `Revive` and `Vacate`. A released folder may have those entries after its cut, and every start applies them again.
-That code can go once old logs are no longer replayed by the running ledger. Until then, a new form of checkpoint must only tell `Remains` which sets of files are whole.
+That ends every state in which a recovery is half done, and the numbering that was kept for those. An entry that comes late meets one test, of its index, where each step had its own. A later release may also
+merge otherwise, and still replay this one's log. The entry leaves out the producers and each graph that no step has changed, as the whole cluster state can be larger than a frame.
+
+**It deletes little.** A folder of 0.1.0 may have `Adopt`, `AdoptMoved`, `Revive` and `Vacate` after its cut, and later requests must get their old verdicts. So those entries are still applied while a log has that release's format,
+by the same functions, and their guards stay.
 
 Membership is also still in the configuration as well as in the log. After a whole restart with old disks, only the file's `left` keeps [a past group of voters](dead-log-node.md) from passing for the present one.
+And the documented `force-recovery` is given nothing but that file. We did not try to change it.

@@ -34,6 +34,38 @@ One run each, in the test profile, at a load average of 80 on 32 cores.
 | 4, `compat` | 1,073, 885 | 4, 3 | none in 15, 1.7 |
 | 9, `routes` | 1,412, 1,262 | 9, 8 | none in 15, 3.1 |
 
+## Lean layouts
+
+Two nodes cannot hold what three did, so a third is the price as long as an edge takes the same memory. That was too much: a route graph of 473,000 edges, which 0.1.0 took on three nodes
+of 64 MiB, got 507. It needs 32 MB in each of two cells, and a node that stands in has 30.
+
+| option | outcome |
+|---|---|
+| Exempt betweenness, which then waits for the node | On paper. It is the outage that the rule is there to prevent |
+| Charge less for the overheads of empty graphs | On paper. They are up to 6 MiB of 35, and all of it would barely be enough for that one graph |
+| Give every cell less working memory | On paper. Graphs that fit today would stop contracting, for nothing |
+| Stop a cell's memory at three quarters of its node, until it needs more | On paper. The ceiling on reservations has two slopes and this needs three. With two, a full node's neighbours get 507 sooner |
+| Let a stand-in displace a matching's second replica | Not built. It would gain up to a fifth on eight nodes, and nothing below |
+| **Move a graph that is full to a layout with less working memory** | Chosen. It costs nothing until the alternative is 507, and it is an ordinary move |
+
+Betweenness gets 76% of its memory, as counting a whole load's degrees takes 66 of an edge's 100 bytes. A matching gets a quarter of its working memory. Thousands of lone edges on nodes of 64 MiB, one run each:
+
+| nodes, graph | no spare room | spare room | and lean | until a result with a node killed, s |
+|---|--:|--:|--:|--:|
+| 3, `compat`, either method | 865 | 584 | 710 | 1.3, 1.7 |
+| 3, `routes` | 433 | 282 | 375 | 19.5, which is a whole job on busy cores |
+| 8, `routes` beside 60,000 edges of `compat` | 1,270 | 680 | 900 | |
+
+The route graph now loads, and ranks its port 58th in all of eight results, as it did on three cells. We have not measured what being lean costs other graphs in accuracy, or a matching in a storm.
+
+**Wrong guesses.** At first only what betweenness *needs* was cut. On eight nodes its optional memory is the larger figure, so the lean layout gained nothing and was never taken. And at first small matchings became
+lean too. Sixteen of them then held so much that their backup did not fit an equal cluster, in which each starts with all its working memory. Now a graph must have a quarter of a node.
+
+**Why tests turn the rule off.** Six fail with it on. Five set up a state that it forbids or undoes, such as a full graph on every worker, or show a known issue that it hides. The sixth, with 960,000 routes on eight
+nodes, showed a real loss of nearly half. The matching's replicas are on every node there, so a stand-in has less room than the graph's own nodes. And the next smaller grid has six cells, some of them on log nodes, and holds no more.
+
+Two of the older reproductions still need `--spare-room off`: three hubs with 900,000 edges, of which 880,000 fit, and 17 million vertices on three nodes of 264 MiB, where working memory is too small a part to help.
+
 ## What it does not do
 
 It packs a lost node's cells greedily, the largest onto the emptiest worker. The leader places them by other ranks, so with many graphs it may first have

@@ -119,6 +119,7 @@ async fn close_batches(log_node: Arc<LogNode>) {
 async fn do_chores(log_node: Arc<LogNode>) {
     let cluster = log_node.plan.cluster();
     let (mut upkept_ms, mut learned, mut status) = (0, (0, false), log_node.status.clone());
+    let mut has_dropped_files = false;
     loop {
         // A follower too must know where a new voter is, even if no leader is there to tell it.
         let is_recovered = status.borrow().is_recovered;
@@ -140,8 +141,13 @@ async fn do_chores(log_node: Arc<LogNode>) {
             let may_be_one_of_many =
                 matches!(command, Command::Stabilize(..) | Command::WindDown(_) | Command::Purge(_));
             if carry_out(&log_node, command).await && may_be_one_of_many {
+                has_dropped_files = true;
                 continue;
             }
+        }
+        // Stale reads start from what a later entry proves to be committed. That must not name files which the workers now delete.
+        if std::mem::take(&mut has_dropped_files) {
+            carry_out(&log_node, Command::Tick).await;
         }
         let is_new = log_node.lead(|_, tenure| tenure.age_ms() < FIRST_LOOKS_MS) == Ok(true);
         // A tenure begins with the first look at it, so that should come at once.
