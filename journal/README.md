@@ -370,6 +370,8 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [lost-batch-answers-410](bugs/lost-batch-answers-410.md) | A batch that a forced recovery had lost answered 410 after a minute, as if it had been published |
 | [new-history-on-a-damaged-log](bugs/new-history-on-a-damaged-log.md) | After a forced recovery from a log that had lost its beginning, the cluster did not come up again |
 | [old-cut-over-a-running-node](bugs/old-cut-over-a-running-node.md) | An old copy written over one running node after another lost everything, while the cluster stayed healthy |
+| [old-log-adopts-a-converted-checkpoint](bugs/old-log-adopts-a-converted-checkpoint.md) | A log of 0.1.0 could not go on from checkpoints that were made after the upgrade |
+| [stale-reads-lack-the-last-checkpoint](bugs/stale-reads-lack-the-last-checkpoint.md) | Stale reads failed if the log's last entry had made a checkpoint stable |
 | [old-log-counts-a-replaced-node](bugs/old-log-counts-a-replaced-node.md) | A forced recovery waits for a node that is gone for good, although a majority runs. **Open** |
 | [old-majority-goes-back](bugs/old-majority-goes-back.md) | With most of the log's disks put back from old copies, the cluster went back and used batch numbers again. **Fixed in part** |
 | [once-lost-node-is-not-waited-for](bugs/once-lost-node-is-not-waited-for.md) | Long after a forced recovery, two emptied disks began a new cluster without the third |

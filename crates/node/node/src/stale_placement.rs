@@ -8,7 +8,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use roundhouse_environment::Host;
-use roundhouse_protocol::{GetStalePlacement, LogClient, Placement, PlacementNews, StaleAnswer};
+use roundhouse_model::NodeId;
+use roundhouse_protocol::{GetStalePlacement, LogClient, NodeEntry, Placement, PlacementNews, StaleAnswer};
 use roundhouse_worker::Worker;
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -66,13 +67,20 @@ impl Fallback {
         self.is_leaderless.store(false, Ordering::Relaxed);
     }
 
+    /// Whether it is not enough for `node` that another has passed a stale placement on: that has no stand-ins, and makes no gateway ready.
+    ///
+    /// The workers of a large cluster need neither, and would be too many to ask.
+    fn needs_own_answer(&self, node: NodeId) -> bool {
+        let matters = |it: &NodeEntry| (it.roles.log && it.roles.worker) || (it.id == node && it.roles.gateway);
+        self.committed.borrow().as_ref().is_some_and(|placement| placement.nodes.iter().any(matters))
+    }
+
     async fn fetch(&self, host: &Host, log: &LogClient, worker: Option<Worker>) {
         let (version, mut stale_version) = (|| self.committed.borrow().as_ref().map_or(0, |it| it.version), 0);
         loop {
             sleep(ASK_PAUSE).await;
             for node in log.log_nodes() {
-                // Another node may have passed a stale placement on, without its stand-ins.
-                if version() > stale_version && log.leader().is_some() {
+                if version() > stale_version && (log.leader().is_some() || !self.needs_own_answer(host.id())) {
                     return;
                 }
                 match host.call(node, &GetStalePlacement(stale_version), ASK_TIMEOUT).await {

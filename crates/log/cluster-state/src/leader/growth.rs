@@ -183,7 +183,7 @@ impl<'a> Layouts<'a> {
     /// They win back much of what spare room takes, and may cost time and accuracy.
     fn leaner_for(&self, full: LayoutId) -> Vec<Prospect> {
         let (cluster_state, reservations) = (self.survey.cluster_state, self.survey.cluster_state.reservations());
-        if !self.plan.cluster().keeps_spare_room() || !cluster_state.is_graph(full) {
+        if !self.plan.cluster().keeps_spare_room() || self.plan.worker_count() == 1 || !cluster_state.is_graph(full) {
             return Vec::new();
         }
         let quarter_bytes = cluster_state.placement().measures[&full].graph.layout.setup.cell_bytes_max / 4;
