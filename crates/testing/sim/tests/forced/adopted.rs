@@ -424,7 +424,8 @@ fn an_adopted_checkpoint_waits_for_room_and_says_so_and_goes_on_whole_once_there
         for (node, mut files) in sim.machines.nodes().into_iter().zip(old_disks) {
             sim.machines.world.cut_power(node);
             let newer = sim.machines.world.disk(node).copy().0.into_iter();
-            files.0.extend(newer.filter(|(name, _)| name.ends_with(".checkpoint")));
+            // A node that has a checkpoint also has the note of its layout, which is a new one if the graph has moved.
+            files.0.extend(newer.filter(|(name, _)| name.ends_with(".checkpoint") || name == "layouts"));
             sim.machines.world.disk(node).restore(&files);
         }
         sim.machines.force_recovery(&[]);
