@@ -7,6 +7,7 @@ mod dead_log_node;
 mod degraded;
 mod disks;
 mod feed_memory;
+mod floods;
 mod forced;
 mod graphs;
 mod growth;

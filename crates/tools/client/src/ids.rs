@@ -63,6 +63,13 @@ impl VertexId for Id {
         if ids.is_number() { text.parse().ok().map(Self::Number) } else { Some(Self::Text(text.into())) }
     }
 
+    fn to_csv(&self) -> String {
+        match self {
+            Self::Number(number) => itoa::Buffer::new().format(*number).into(),
+            Self::Text(text) => text.to_csv(),
+        }
+    }
+
     fn digest_id(&self) -> u64 {
         match self {
             Self::Number(number) => *number,
