@@ -79,8 +79,13 @@ impl Writes {
     }
 
     async fn save(&self, mut request: Request, memory: Option<OwnedSemaphorePermit>) -> Saved {
-        if memory.is_some() && is_for_the_log(&self.log_node, &request).await? {
-            return self.bundler.save(request).await;
+        let deadline = Instant::now() + HOLD;
+        while memory.is_some() && is_for_the_log(&self.log_node, &request, deadline).await? {
+            let fate = self.bundler.save(request.clone()).await?;
+            // Requests that were let in together may be too many for the open batch. The rest are held for the next.
+            if fate != Err(Obstacle::OpenBatch.into()) || Instant::now() >= deadline {
+                return Ok(fate);
+            }
         }
         request.records = Records::default();
         drop(memory);
@@ -93,11 +98,11 @@ impl Writes {
 }
 
 /// Whether `request` is worth an entry, after waiting out an obstacle that is about to pass.
-async fn is_for_the_log(log_node: &LogNode, request: &Request) -> FromLeader<bool> {
+async fn is_for_the_log(log_node: &LogNode, request: &Request, deadline: Instant) -> FromLeader<bool> {
     let has_passed = |cluster_state: &ClusterState, tenure: &mut Tenure| {
         !is_passing(cluster_state, request, judge(log_node, cluster_state, tenure, request))
     };
-    log_node.lead_until(Instant::now() + HOLD, has_passed).await?;
+    log_node.lead_until(deadline, has_passed).await?;
     log_node.lead(|cluster_state, tenure| {
         let verdict = judge(log_node, cluster_state, tenure, request);
         verdict == Verdict::Accept
