@@ -19,6 +19,7 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 | [job-cost](job-cost.md) | what a job of the auction costs, against its floor, and what did not make it cheaper |
 | [narrow-grids](narrow-grids.md) | fewer cells than nodes, for a small graph with few updates |
 | [cores](cores.md) | several cells on a large node, and what that costs |
+| [update-cost](update-cost.md) | an update's way through large nodes, against its floor, and why a load still repairs |
 | [pace](pace.md) | a pause between batches that follows from their jobs |
 | [followers](followers.md) | ten thousand streams of one vertex each |
 | [deadlines](deadlines.md) | a time for each batch, and claims, vertices and edges that run out |
@@ -417,6 +418,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [a-move-cuts-readers-off](bugs/a-move-cuts-readers-off.md) | A move with no fault cut downloads off, and gave 503 for batches that were still to be readable |
 | [a-move-loses-edges](bugs/a-move-loses-edges.md) | Saved edges vanished for good when a node paused while a graph moved |
 | [add-after-an-interrupted-add](bugs/add-after-an-interrupted-add.md) | The workers of an interrupted `add` ran, were in `cluster.json`, and never joined |
+| [429-in-a-flood](bugs/429-in-a-flood.md) | Writers got 429 in a flood, though the next batch was moments away |
 | [closes-put-off-a-checkpoint](bugs/closes-put-off-a-checkpoint.md) | Behind a long queue of manual batches, a write got 429 for minutes. **No promise is broken, and it stays** |
 | [deleted-sources-stay-in-memory](bugs/deleted-sources-stay-in-memory.md) | Deleted sources stayed in the log nodes' memory, past any cap |
 | [deletes-free-nothing](bugs/deletes-free-nothing.md) | Deleting 50,000 edges of a full cluster freed nothing |

@@ -51,5 +51,5 @@ These are single profiles, and the second was at 1M a second. On six shared core
 
 ## What is left
 
-10M a second on three nodes needs at most 2 µs an update, and the matching's own work must fall for that. A load still repairs after every batch.
+10M a second on three nodes needs at most 2 µs an update, and the matching's own work must fall for that. [Later work](update-cost.md) says how far it has come.
 If `cores` is far above what a node really gets, a replay catches up slowly: 24 copies on six busy cores took 53 s to be healthy after a kill.

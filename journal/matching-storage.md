@@ -83,6 +83,30 @@ With ten million edges a cell, a worker that lost its disk was healthy again aft
 apart. The narrowest field is a slot's 24 bits. Past 436 MB of room a record is charged more than it takes, so that a cell is full
 before its slots run out.
 
+## At the real size
+
+The target is 14 bytes for an edge in each copy, and **it is missed**. Nothing below is built. A cell of the graph of 2B edges has 7.6M edges and 2.46M vertices.
+
+    roundhouse bench planted --edges 30M --degree 12 --nodes 4 --memory 400MiB --up-arg=--auction --up-arg=--cores=1 --rate 20k --duration 5s
+
+In one run at db0dced5, four nodes with such a cell each had 740 MiB, or 25.6 bytes an edge. That includes their code, working memory, logs and gateways. On paper the store has:
+
+| | bytes for each | for an edge | could be | by |
+|---|--:|--:|--:|---|
+| two links, with the slack of their lists | 8.6 | 8.6 | 6.5 | links of three bytes. A slot then has 23 bits, so large cells would need the present form too |
+| the word that names a list's vertex | 4 | 1.2 | 0.9 | the same |
+| an id, and the index | 8 + 5.5 | 4.4 | 2.7 | numbers for each line, with ids only at home. Every update would need an exchange to be translated |
+| a record | 9 | 2.9 | 1.9 | six bytes for the auction without weights |
+| a head | 4 | 1.3 | 1.3 | |
+| a load's mate, and all marks | 2.5 + 2 | 1.5 | 1.0 | a mate only where the pair is. A claim would then take room |
+| **all** | | **19.9** | **14.3** | |
+
+So even all of these together do not quite reach it, and each by itself gains a tenth at most.
+
+Only the sampled method needs a record's group, `Vertices::coin`, `Method::HAS_GROUPS`, `Adjacency::some_links`, and the files `sampled.rs` and `duals.rs`.
+Deleting it frees no byte by itself: the auction keeps its flags and an age in the group's five bits, and a price of 40 bits in `price`, `dual` and `pair_cost`.
+But it leaves the record free to depend on the weights, and without them a price needs two bytes.
+
 ## Ids that never repeat
 
 `roundhouse bench wide --edges 1M --nodes 9 --rate 20k --duration 30m`, at c210925 on a busy machine: 36M updates, and every
