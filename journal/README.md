@@ -507,6 +507,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [slow-release-ends-a-later-claim](bugs/slow-release-ends-a-later-claim.md) | One release ended two claims, and another owner was granted a pair that was booked |
 | [slow-uplink-never-gets-through](bugs/slow-uplink-never-gets-through.md) | On an uplink of 2 Mbit/s, `load` never got a full request to a healthy cluster |
 | [source-denied](bugs/source-denied.md) | A gateway that had been paused denied a source that was acknowledged |
+| [short-names-overflow-an-entry](bugs/short-names-overflow-an-entry.md) | A request of very short names ended the log's leader, and then the next |
 | [source-fills-manual-batch](bugs/source-fills-manual-batch.md) | A source that only moved its position could leave a manual batch no room for its updates |
 | [source-manual-batch](bugs/source-manual-batch.md) | A manual batch was full at 32,768 updates when a source moved between them |
 | [source-version-reused](bugs/source-version-reused.md) | After a forced recovery, a source's version was given out twice and a record was skipped |

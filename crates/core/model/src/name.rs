@@ -20,14 +20,16 @@ const IS_FIRST: u8 = 0x08;
 const IS_LAST: u8 = 0x10;
 /// The piece is a whole UUID in its usual spelling, and `dst` and `owner` are its 16 bytes. That nearly halves their log.
 const IS_UUID: u8 = 0x20;
+/// It only helps to pack the update that follows.
+const IS_DST: u8 = 0x40;
 const UUID_TEXT_BYTES: usize = 36;
 /// Where each group of a UUID's digits begins among them, and how many it has. Hyphens part them.
 const UUID_GROUPS: [(usize, usize); 5] = [(0, 8), (8, 4), (12, 4), (16, 4), (20, 12)];
 
-/// Whether the piece with this `weight` is of a right vertex's name.
+/// Whether the piece with this `weight` is of a name that the next update probably has as its `dst`.
 #[inline]
-pub(crate) fn is_of_right_name(weight: u32) -> bool {
-    weight.to_le_bytes()[3] & IS_RIGHT != 0
+pub(crate) fn is_of_dst(weight: u32) -> bool {
+    weight.to_le_bytes()[3] & (IS_RIGHT | IS_DST) != 0
 }
 
 /// The bytes that `text` spells, if [`uuid_text`] makes just that of them.
@@ -101,6 +103,13 @@ pub struct Naming<'a> {
 }
 
 impl Naming<'_> {
+    /// Its [updates](Self::updates), for an edge that comes next. It `is_dst` of that, or else its `src`.
+    #[inline]
+    pub fn updates_as_end(self, is_dst: bool) -> impl Iterator<Item = Update> {
+        let hint = u32::from(IS_DST * u8::from(is_dst)) << 24;
+        self.updates().map(move |update| Update { weight: update.weight | hint, ..update })
+    }
+
     /// The updates that carry it. They must stay together.
     #[inline]
     pub fn updates(self) -> impl Iterator<Item = Update> {
@@ -279,7 +288,8 @@ mod tests {
 
     proptest! {
         #[test]
-        fn a_name_comes_through_records_and_through_csv(name in prop_oneof!["[ -~]{1,128}|[é,\"]{1,64}", UUID_OR_NEARLY], is_right: bool, id: u64) {
+        fn a_name_comes_through_records_and_through_csv(name in prop_oneof!["[ -~]{1,128}|[ -~]{1,12}|[é,\"]{1,64}", UUID_OR_NEARLY], is_right: bool, id: Option<u64>) {
+            let id = id.unwrap_or(fnv(name.as_bytes()));
             let naming = Naming { is_right, purpose: Purpose::Admit, id, text: name.as_bytes() };
             let (mut records, mut reader) = (RecordsBuilder::default(), NameReader::default());
             naming.updates().for_each(|update| records.push(Lane(0), update));

@@ -6,15 +6,16 @@
 //! A record is its lane (2 bytes), its operation (1, or 2 for a rare one), `src` (8), and then `dst` (8), a weight (4) and an owner (8)
 //! where it has them.
 //! Edges mostly come and go a vertex at a time, so an end that is the same as in the record before is left out.
-//! A piece of a name has its text before its id, and that id counts as the last end of its side.
+//! A piece of a name has its text before its id, and that id counts as the last end of its side. A short name has only its
+//! flags, its length and its text, so that a request of those is not several times its body.
 
 use std::hint::select_unpredictable;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::name::is_of_right_name;
-use crate::{Op, Update};
+use crate::name::is_of_dst;
+use crate::{Op, Update, fnv};
 
 const HEAD_BYTES: usize = 3;
 /// Set in the operation's byte when a weight other than 1 follows.
@@ -30,6 +31,11 @@ const RARE_OP: u8 = OP_BITS;
 const RECORD_BYTES_MAX: usize = HEAD_BYTES + 1 + 8 + 8 + 4 + 8;
 /// A piece of a name has its weight and `dst` up to here.
 const NAME_HEAD_BYTES: usize = HEAD_BYTES + 1 + 4 + 8;
+/// Set in the operation's byte of a name that lies in its weight and `dst`, and whose id is its [`fnv`].
+const SHORT_NAME: u8 = SAME_DST;
+const SHORT_NAME_BYTES_MAX: usize = 3 + 8;
+/// Its text starts here.
+const SHORT_HEAD_BYTES: usize = HEAD_BYTES + 3;
 const SIFTED_AT_ONCE: usize = 128;
 
 /// An audience of cells, numbered by the measure: one cell, say, or a whole row.
@@ -111,12 +117,22 @@ impl Ends {
     #[inline]
     fn unpack_name(&mut self, bytes: &[u8; RECORD_BYTES_MAX]) -> Option<(Record, usize)> {
         let word = |at: usize| bytes[at..].first_chunk().map(|&word| u64::from_le_bytes(word));
+        let lane = Lane(word(0)? as u16);
+        if bytes[2] & SHORT_NAME != 0 {
+            let (len, mut text) = (usize::from(bytes[5]), [0; SHORT_NAME_BYTES_MAX]);
+            text.get_mut(..len)?.copy_from_slice(&bytes[SHORT_HEAD_BYTES..][..len]);
+            let (src, [a, b, c, rest @ ..]) = (fnv(&text[..len]), text);
+            let (weight, dst) = (u32::from_le_bytes([a, b, c, bytes[4]]), u64::from_le_bytes(rest));
+            self.set_of_name(weight, src);
+            let update = Update { op: Op::Name, src, dst, weight, owner: 0 };
+            return Some((Record { lane, update }, SHORT_HEAD_BYTES + len));
+        }
         let (weight, has_id, is_owned) = (word(4)? as u32, bytes[2] & SAME_SRC == 0, bytes[2] & OWNED != 0);
         let (last, len) = (self.of_name(weight), NAME_HEAD_BYTES + 8 * usize::from(has_id));
         let src = if has_id { word(NAME_HEAD_BYTES)? } else { last };
         self.set_of_name(weight, src);
         let update = Update { op: Op::Name, src, dst: word(8)?, weight, owner: if is_owned { word(len)? } else { 0 } };
-        Some((Record { lane: Lane(word(0)? as u16), update }, len + 8 * usize::from(is_owned)))
+        Some((Record { lane, update }, len + 8 * usize::from(is_owned)))
     }
 
     #[inline]
@@ -127,6 +143,15 @@ impl Ends {
         bytes[..2].copy_from_slice(&lane.0.to_le_bytes());
         bytes[2] = RARE_OP | (SAME_SRC * u8::from(is_same)) | (OWNED * u8::from(is_owned));
         bytes[3] = Op::Name as u8;
+        let ([a, b, c, flags], mut text) = (update.weight.to_le_bytes(), [0; SHORT_NAME_BYTES_MAX]);
+        text[..3].copy_from_slice(&[a, b, c]);
+        text[3..].copy_from_slice(&update.dst.to_le_bytes());
+        let text = &text[..text.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1)];
+        if !is_owned && fnv(text) == update.src {
+            (bytes[2], bytes[4], bytes[5]) = (RARE_OP | SHORT_NAME, flags, text.len() as u8);
+            bytes[SHORT_HEAD_BYTES..][..text.len()].copy_from_slice(text);
+            return SHORT_HEAD_BYTES + text.len();
+        }
         bytes[4..8].copy_from_slice(&update.weight.to_le_bytes());
         for (at, word) in [(8, update.dst), (NAME_HEAD_BYTES, update.src), (len, update.owner)] {
             bytes[at..at + 8].copy_from_slice(&word.to_le_bytes());
@@ -137,12 +162,12 @@ impl Ends {
     /// The end on the side of a name whose piece has this `weight`.
     #[inline]
     fn of_name(self, weight: u32) -> u64 {
-        if is_of_right_name(weight) { self.dst } else { self.src }
+        if is_of_dst(weight) { self.dst } else { self.src }
     }
 
     #[inline]
     fn set_of_name(&mut self, weight: u32, id: u64) {
-        *self = if is_of_right_name(weight) { Self { dst: id, ..*self } } else { Self { src: id, ..*self } };
+        *self = if is_of_dst(weight) { Self { dst: id, ..*self } } else { Self { src: id, ..*self } };
     }
 
     /// Writes `record` at the start of `bytes`, and returns how many of them it takes.

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use axum::http::Method;
@@ -296,4 +297,21 @@ impl Story {
 fn every_answer_has_the_true_names_through_faults_and_moves() {
     let cases = [(1, "matching"), (2, "matching"), (3, "matching"), (4, "betweenness")];
     side_by_side(cases, |(seed, measure)| Story::new(seed, measure).run());
+}
+
+#[test]
+fn a_whole_mebibyte_of_short_names_is_saved() {
+    side_by_side([("matching", "block", ",1"), ("betweenness", "delete", "")], |(measure, op, rest)| {
+        let mut story = Story::new(1, measure);
+        for len in [1, 2, 4, 12, 20] {
+            let mut name = |first: RangeInclusive<char>| {
+                String::from_iter(
+                    (0..len).map(|at| if at == 0 { story.rng.char(first.clone()) } else { story.rng.alphanumeric() }),
+                )
+            };
+            let mut line = || format!("{op},{},{}{rest}\n", name('A'..='Z'), name('a'..='z'));
+            let body = String::from_iter((0..(1 << 20) / line().len()).map(|_| line()));
+            story.post("updates", body);
+        }
+    });
 }

@@ -58,13 +58,13 @@ impl Namer {
         }
         let last = &self.slots[self.last_src];
         update.src = if last.has(is_right, src) { last.id } else { fnv(src) };
-        self.last_src = self.name(is_right, admits, update.src, src, sink)?;
+        self.last_src = self.name([is_right, false], admits, update.src, src, sink)?;
         if update.op.is_on_edge() {
             update.dst = fnv(dst);
             if !self.has_sides && update.dst == update.src {
                 return self.push_colliding(update, [src, dst], sink);
             }
-            self.name(self.has_sides, admits, update.dst, dst, sink)?;
+            self.name([self.has_sides, true], admits, update.dst, dst, sink)?;
         }
         sink(update);
         Ok(())
@@ -83,7 +83,7 @@ impl Namer {
         }
         let id = (1..).map(|attempt| candidate_id(dst, attempt)).find(|&id| id != update.src).expect("there is no end");
         self.forget();
-        self.name(false, update.may_make_vertex(), id, dst, sink)?;
+        self.name([false, true], update.may_make_vertex(), id, dst, sink)?;
         self.forget();
         sink(Update { dst: id, ..update });
         Ok(())
@@ -97,7 +97,7 @@ impl Namer {
     #[inline]
     fn name(
         &mut self,
-        is_right: bool,
+        [is_right, is_dst]: [bool; 2],
         admits: bool,
         id: u64,
         text: &[u8],
@@ -111,7 +111,7 @@ impl Namer {
             (slot.id, slot.is_right, slot.is_admitted, slot.len) = (id, is_right, admits, text.len() as u8);
             slot.text[..text.len()].copy_from_slice(text);
             let purpose = if admits { Purpose::Admit } else { Purpose::Mention };
-            Naming { is_right, purpose, id, text }.updates().for_each(sink);
+            Naming { is_right, purpose, id, text }.updates_as_end(is_dst).for_each(sink);
         }
         Ok(place)
     }

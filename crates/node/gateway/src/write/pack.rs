@@ -14,8 +14,8 @@ use super::{Format, parse_updates};
 /// unpacked updates would be twice its size.
 const SLICE_UPDATES: usize = 4096;
 
-/// What 1 MiB of CSV can come to, with text ids of two or three bytes. Only Arrow can be denser.
-const RECORDS_BYTES_MAX: usize = 9 << 19;
+/// A request must fit one entry of the log, of 3 MiB. No CSV or JSON comes to this much, but Arrow with text ids can.
+const RECORDS_BYTES_MAX: usize = 11 << 18;
 
 /// Tells a retry of `body` from any other request. It goes by the graph's name, which outlasts a drop.
 pub(super) fn fingerprint(name: &str, body: &[u8]) -> u128 {
