@@ -89,6 +89,22 @@ def test_a_bad_duration_is_refused(client: Client) -> None:
         client.apply("compat", [("expire_left", 1)])
 
 
+@pytest.mark.parametrize("node_count", [1, 3])
+def test_a_full_cluster_takes_offers_clears_and_retirements(node_count: int, start: Start) -> None:
+    client, count = start(node_count, "--memory", "64MiB").client(), 0
+    for step in (16_000, 1_000, 50, 1):
+        with pytest.raises(Refused) as refusal:
+            while True:
+                client.insert("compat", [(load, load) for load in range(count, count + step)])
+                count += step
+        assert refusal.value.status == 507
+    assert all(client.claim(load, load, 7, ttl_ms=HOUR_MS) for load in range(50))
+    client.apply("compat", [("clear_right", truck) for truck in range(100)])
+    receipt = client.apply("compat", [("retire_left", load, HOUR_MS) for load in range(100, 600)])
+    result = client.matching(after=receipt)
+    assert (result.claimed, result.edges) == (50, count - 550)
+
+
 @pytest.mark.parametrize("ids", ["number", "text"])
 @pytest.mark.parametrize("way", ["backup", "salvage"])
 def test_a_backup_keeps_the_deadlines(

@@ -7,6 +7,7 @@ mod http;
 mod intruder;
 mod keys;
 mod named;
+mod offers;
 mod probes;
 mod producer;
 mod readers;
@@ -23,6 +24,7 @@ use fastrand::Rng;
 
 pub use crowd::besiege;
 pub use named::{Caller, Lockstep, Straggler, saved_calls};
+pub use offers::Racer;
 pub use producer::{Producer, Sent};
 pub use session::{Gateway, Session};
 pub use settle::{

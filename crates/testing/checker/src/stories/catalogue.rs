@@ -4,7 +4,7 @@ use anyhow::Result;
 use clap::ValueEnum;
 
 use super::{
-    Stage, backups, booked, bulk, disks, faults, forced, great, markets, moves, queue, repeat, room, stalls,
+    Stage, backups, booked, bulk, disks, faults, forced, great, markets, moves, offers, queue, repeat, room, stalls,
     stragglers, throng, upgrade,
 };
 use crate::record::{Event, Graph};
@@ -102,6 +102,8 @@ pub enum Story {
     BackupOfNewcomer,
     /// Drops, creations, imports, claims and releases lie at a paused or cut-off gateway while they are undone elsewhere.
     Stragglers,
+    /// Dispatchers race the ends of their offers, expiries, retirements and blocks, in chaos.
+    Offers,
     /// The disks of one node, of most and of all are full for a while.
     FullDisks,
     /// Again and again, some nodes or all lose what they had not synced.
@@ -164,6 +166,7 @@ impl Story {
             Story::Imports => UnderLoad(markets::imports),
             Story::Namesakes => UnderLoad(markets::namesakes),
             Story::Stragglers => UnderLoad(stragglers::stragglers),
+            Story::Offers => UnderLoad(offers::offers),
             Story::LostInGrowth => UnderLoad(moves::lost_in_growth),
             Story::FailedReads => Alone(disks::failed_reads),
             Story::HungSyncs => UnderLoad(disks::hung_syncs),

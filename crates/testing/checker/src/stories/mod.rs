@@ -14,6 +14,7 @@ mod great;
 mod manual;
 mod markets;
 mod moves;
+mod offers;
 mod queue;
 mod remote;
 mod repeat;
