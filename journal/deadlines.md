@@ -25,10 +25,15 @@ and the time could never come back. So the leader asks the voters twice a second
 The first design kept an offset for a time that had got ahead. But clocks that are set back by mistake and then mended would leave that offset behind, and every deadline would come early by it.
 The rule that was built follows the calendar whenever that has caught up, and otherwise runs at 31/32 of its pace.
 
+A fall of under 950 ms is not taken for a clock that was set back. The limit was first 250 ms, and the simulation found that a leader with a fast clock then put the time ahead by more than a second:
+it carried each reading too far, and took every fresh one for a setback.
+
 ## In the cells
 
 An expiry needs no message: a vertex's deadline is kept in every cell of its line, and all are told the same time. The price is 32 bytes for each of those cells.
 Two B-trees, by subject and by time, would have been charged about 150 for their worst case. A heap with the store's own index takes 24 and up to 7.7.
+
+A text id must not pass to another name while a block is about it. So a block also sets a deadline for each of its ends, which the sweep of names looks up.
 
 An expired vertex's claimed edges go when their claims end. A fleet may have a million, and an expiry can reserve nothing, so that is one more bit for each record.
 
@@ -38,3 +43,18 @@ A renewal is not judged at all. When the job ends, each pair takes the duration 
 
 A backup adds the log to a checkpoint, and what a clear spares depends on who was granted what. The salvage already judged claims again on the few edges that any claim names.
 Backups now do that too if the log has a clear or a time. For all other edges they let the measure's own cell apply the updates, without a job.
+
+## What it costs
+
+`roundhouse bench dense --nodes 3 --rate 200k --duration 12s --up-arg=--auction`, with the dev profile. The nodes and the bench shared eight cores of a very busy machine. Each row is three runs, taken in turn.
+
+| further flags | CPU, s per million updates | freshness p50, ms | p99, ms |
+|---|--:|--:|--:|
+| none | 5.4, 5.7, 5.3 | 46, 45, 58 | 98, 88, 111 |
+| `--claims 2500` | 7.5, 7.8, 7.5 | 102, 93, 119 | 203, 184, 240 |
+| `--claims 2500 --offer-ms 1000 --refresh-share 0.5` | 8.0, 7.7, 7.7 | 86, 96, 108 | 244, 257, 288 |
+
+The aim was to stay within a fifth of the first row, and it is missed. Most of the difference comes with the claims themselves: durations and clears add 3% to the CPU, and a quarter to the 99th percentile.
+At 500,000 updates a second that machine did not keep up in five runs of six, so there is no figure.
+
+A cell's deadlines are saved whole in every checkpoint, and not in increments.
