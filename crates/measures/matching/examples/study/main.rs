@@ -237,8 +237,7 @@ impl Study {
         print!("{part:6} {:3} jobs  quality {:.4}", rows.len(), last.summary.weight as f64 / maximum);
         // A stream hardly moves the maximum, so the last one serves for all its jobs.
         let worst = rows.iter().map(|row| row.summary.weight).min().unwrap_or(0) as f64 / maximum;
-        let mean = sum(|row| row.summary.weight as f64) / rows.len() as f64 / maximum;
-        print!("  mean {mean:.4}  worst {worst:.4}  bound {:.4}", last.summary.upper_bound as f64 / maximum);
+        print!("  worst {worst:.4}  bound {:.4}", last.summary.upper_bound as f64 / maximum);
         if self.workload.is_weighted() {
             print!("  greedy {:.4}", self.graph.problem().greedy().weight as f64 / maximum);
         }

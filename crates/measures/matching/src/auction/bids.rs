@@ -4,13 +4,14 @@ use smallvec::SmallVec;
 
 use super::calls::Agenda;
 use super::early::Naming;
-use super::judge::{Fate, Judging};
+use super::judge::{Fate, Judging, Sale};
 use super::market::{AGE_MAX, BUSY, Market};
 use super::messages::{
     Bid, Choice, FLEET, FREE, KEPT, MODEST, MOVED, MOVING, NAMED, NAMED_BIDDERS, Notice, bids, choices, notices,
 };
 use super::quotas::Quotas;
 use super::rules::{Mode, Rules, rank};
+use super::walks::{Fetched, Reach};
 use crate::layout::Side;
 use crate::mail::{Inbox, Outbox, push};
 use crate::money::Money;
@@ -47,7 +48,7 @@ impl<W: Weight> Market<W> {
         let carrier = self.sides[Side::Right].record(link.neighbour());
         let is_open = !carrier.is(Flag::Full);
         let worth = rules.worth(link.weight(), carrier.ask(), is_open)?;
-        let may_win = rank(worth + (rules.step(link.weight()) << u8::from(is_open)), 0) >= least;
+        let may_win = rank(worth + rules.step(link.weight()) * (1 + u64::from(is_open) * rules.spare_lead), 0) >= least;
         (may_win && carrier.is_tradable() && !link.is_paired())
             .then(|| (worth, rank(worth, rules.lead(link.weight(), is_open, [load, link.neighbour()]))))
     }
@@ -84,19 +85,14 @@ impl<W: Weight> Market<W> {
         let length = (left / waiting.max(1) as usize).clamp(2, CHOICES_MAX);
         let (mut loads, mut heads, mut names) = (Vec::new(), Vec::new(), Vec::new());
         for reason in [Reason::Waiting, Reason::Awarded, Reason::Vacated, Reason::Moving] {
-            let mut lap = self.queue_of(reason).lap();
+            let (mut lap, mut fetched) = (self.queue_of(reason).lap(), Fetched::default());
             while left >= length
                 && loads.len() < most
                 && let Some(load) = self.queue_of(reason).next(&mut lap)
             {
                 let queues = &self.sides[Side::Left].queues;
-                let queue = match reason {
-                    Reason::Awarded => Some(&queues.bidding),
-                    Reason::Vacated => Some(&queues.vacated),
-                    Reason::Moving => Some(&queues.moving),
-                    Reason::Waiting => None,
-                };
-                queue.inspect(|queue| self.prefetch_queued(Side::Left, queue, load));
+                let queue = [&queues.moving, &queues.bidding, &queues.vacated, &queues.moving][reason as usize];
+                self.fetch_from(Side::Left, queue, load, Reach::Neighbours, &mut fetched);
                 let Some((best, outside)) = self.prepare_bid(load, reason, length, rules) else { continue };
                 best.edges.iter().for_each(|&(.., link)| outbox.broadcast(Side::Right, choices(), self.choice(link)));
                 let (choices, age) = (best.edges.len() as u8, self.sides[Side::Left].record(load).age());
@@ -196,7 +192,7 @@ impl<W: Weight> Market<W> {
             debug_assert_eq!(self.sides[Side::Right].ids.id(link.neighbour()), carrier);
             self.evict([load, link.neighbour()], link.weight(), age);
         }
-        let sell = |market: &mut Self, carrier, sale: super::judge::Sale| {
+        let sell = |market: &mut Self, carrier, sale: Sale| {
             #[cfg(feature = "planted-bugs")]
             if crate::planted::is_planted(crate::planted::Bug::EvictionIgnored)
                 && own.is_empty()
@@ -212,7 +208,8 @@ impl<W: Weight> Market<W> {
                 carriers.queues.pinned.set(carrier);
             }
         };
-        self.for_each_sure(Side::Right, judging.sales(), |sale| sale.carrier, sell);
+        let reach = |market: &Self, slot, sale: &Sale| market.reach_of_pricing(Side::Right, slot, sale.price);
+        self.walk_sure(Side::Right, judging.sales(), |sale| sale.carrier, reach, sell);
         agenda.sweep[Side::Left][0] += (pairs_before - self.sums.pairs.count) as u32 * (SWEEP << rules.heat);
         self.method.undone += pairs_before - self.sums.pairs.count;
         agenda.demands = crate::collector::collect(|| judging.demands());
@@ -260,7 +257,8 @@ impl<W: Weight> Market<W> {
                 outbox.broadcast(side, notices(), Notice { price: notice.price.get().min(most).into(), ..notice });
             }
         };
-        self.for_each_sure(side, waiting.drain(..most.min(waiting.len())), |notice| notice.id, send);
+        let reach = |_: &Self, _, _: &_| [Reach::Record, Reach::Links][side];
+        self.walk_sure(side, waiting.drain(..most.min(waiting.len())), |notice| notice.id, reach, send);
         waiting.shrink_to_fit();
     }
 
@@ -280,7 +278,8 @@ impl<W: Weight> Market<W> {
                 }
             }
         };
-        self.for_each_sure(side, inbox.with_senders(side, notices::<W>()), |(_, notice)| notice.id, hear);
+        let reach = |market: &Self, slot, (_, it): &(_, Notice<W>)| market.reach_of_pricing(side, slot, it.price.get());
+        self.walk_sure(side, inbox.with_senders(side, notices::<W>()), |(_, notice)| notice.id, reach, hear);
     }
 
     /// Gives a load's place to the cell that has reserved a better pair, which perhaps `is_own`. The old pair ends in the same step.

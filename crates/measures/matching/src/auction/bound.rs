@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::market::Market;
 use super::rules::UNIT;
 use super::scale::Scale;
+use super::walks::{Fetched, Reach};
 use crate::layout::Side;
 use crate::money::Money;
 use crate::store::{Flag, Link, Record, Slot};
@@ -147,11 +148,11 @@ impl<W: Weight> Market<W> {
     /// Goes over the raises in turn, for about so many `edges`. It drops those whose reason has gone, and follows up the others.
     pub fn review_raises(&mut self, edges: usize) {
         for side in Side::BOTH {
-            let (mut lap, mut left) = (self.sides[side].queues.raised.lap(), edges);
+            let (mut lap, mut left, mut fetched) = (self.sides[side].queues.raised.lap(), edges, Fetched::default());
             while left > 0
                 && let Some(slot) = self.sides[side].queues.raised.next(&mut lap)
             {
-                self.prefetch_queued(side, &self.sides[side].queues.raised, slot);
+                self.fetch_from(side, &self.sides[side].queues.raised, slot, Reach::Neighbours, &mut fetched);
                 left = left.saturating_sub(4 + self.sides[side].adjacency.degree(slot));
                 let neediest = self.cover_edges(side, slot);
                 self.attend_link(side, slot, neediest);

@@ -7,7 +7,7 @@ use crate::layout::{Position, Side};
 use crate::mail::{Inbox, Outbox};
 use crate::messages::{LEAVES, USAGES};
 use crate::money::Money;
-use crate::store::{Flag, Record, Slot};
+use crate::store::{Flag, Slot};
 use crate::weight::Weight;
 
 impl<W: Weight> Market<W> {
@@ -20,8 +20,7 @@ impl<W: Weight> Market<W> {
         id: impl Fn(&T) -> u64,
         mut visit: impl FnMut(&mut Self, Slot, T),
     ) {
-        let may_walk = |record: Record<W>| record.is(Flag::Holds) || record.raise() > 0;
-        self.for_each_walking(side, items, id, may_walk, |market, slot, item| {
+        self.for_each(side, items, id, |market, slot, item| {
             if let Some(slot) = slot.filter(|&slot| market.sides[side].record(slot).is(Flag::Sure)) {
                 visit(market, slot, item);
             }

@@ -90,7 +90,7 @@ impl<W: Weight> Record<W> {
         self.local_dual().parts()
     }
 
-    /// Of a load, how many evictions and lost bids have led to its search. Of a carrier, 2 once it has been called in vain.
+    /// Of a load, how many evictions and lost bids have led to its search. Of a carrier, one more than its calls in vain.
     ///
     /// It is 0 for a vertex that an update has left free, until that has had its first chance.
     #[inline]

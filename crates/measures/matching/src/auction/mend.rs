@@ -7,6 +7,7 @@
 use super::market::Market;
 use super::quotas::Quotas;
 use super::rules::Rules;
+use super::walks::{Fetched, Reach};
 use crate::flow::{self, Problem};
 use crate::layout::Side;
 use crate::mail::push;
@@ -76,7 +77,9 @@ impl<W: Weight> Market<W> {
         let [loads, carriers] = &self.sides;
         let (mut slots, mut problem) = (Vec::new(), Problem { starts: vec![0], offers: Vec::new(), bonus: 0 });
         let is_loose = |&load: &Slot| loads.record(load).is_tradable() && !loads.record(load).is(Flag::Holds);
+        let mut fetched = Fetched::default();
         for load in loads.queues.vacated.iter().filter(is_loose) {
+            self.fetch_from(Side::Left, &loads.queues.vacated, load, Reach::Links, &mut fetched);
             let ask = loads.record(load).ask();
             let vacated = loads.adjacency.links(load).filter(|it| carriers.queues.vacated.has(it.neighbour()));
             let edges = vacated.filter_map(|link| {

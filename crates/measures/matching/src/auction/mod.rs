@@ -66,6 +66,7 @@ mod scale;
 mod step;
 mod totals;
 mod verdicts;
+mod walks;
 mod whole;
 
 pub use cell::AuctionCell;

@@ -1,5 +1,6 @@
 //! Offers: each cell of a line answers a call with the best that it has. All then draw the same conclusion, which is in `pricing`.
 
+use std::cell::Cell;
 use std::cmp::Reverse;
 
 use super::calls::{Agenda, Called};
@@ -7,6 +8,7 @@ use super::market::{BUSY, Market, SWEPT};
 use super::messages::{GUESSED, OPEN, OWN, Offer, TAKEN, UNANSWERED, offers};
 use super::quotas::Quotas;
 use super::rules::{Mode, Rules, rank};
+use super::walks::Reach;
 use crate::gauge::Shortlist;
 use crate::layout::{Position, Side};
 use crate::mail::{Inbox, Outbox};
@@ -17,8 +19,6 @@ use crate::word::Word;
 
 /// A fleet with more spare places than this is offered only every so many of the keenest loads.
 const PLACES_QUOTED: usize = 32;
-/// How many vertices' edges are fetched together.
-const BUNCH: usize = 128;
 
 /// A load that would take a carrier's spare place: its rank, what it would pay, its slot and the edge's weight.
 type Suitor = Reverse<(u64, u64, Slot, u32)>;
@@ -30,52 +30,42 @@ impl<W: Weight> Offer<W> {
 }
 
 impl<W: Weight> Market<W> {
-    /// Visits calls in order with their vertices' slots, and their edges at hand, until `visit` says to stop.
-    fn visit_calls(&mut self, side: Side, calls: &[Called], mut visit: impl FnMut(&mut Self, Slot, u16) -> bool) {
-        let (mut slots, mut numbers) = ([0; BUNCH], [0; BUNCH]);
-        for bunch in calls.chunks(BUNCH) {
-            let mut len = 0;
-            let note = |_: &mut Self, slot: Option<Slot>, call: &Called| {
-                if let Some(slot) = slot {
-                    (slots[len], numbers[len], len) = (slot, call.number, len + 1);
-                }
-            };
-            self.for_each(side, bunch.iter(), |call| call.id, note);
-            for at in 0..len {
-                self.prefetch_ahead(side, &slots[at..len]);
-                if !visit(self, slots[at], numbers[at]) {
-                    return;
-                }
-            }
-        }
-    }
-
     /// Answers `calls`, as far as the allowance goes.
     pub fn offer(&mut self, side: Side, calls: &[Called], rules: &Rules, quotas: &Quotas, outbox: &mut Outbox) {
         let (mut left, mut made) = (quotas.rest(side, outbox) / Offer::<W>::BYTES, Vec::new());
-        self.visit_calls(side, calls, |market, slot, call| {
-            made.clear();
-            let mut add = |worth: u64, lead, weight, kind| {
-                made.push(Offer {
-                    call,
-                    worth: worth.into(),
-                    lead: Money::at_least(lead),
-                    weight: W::new(weight),
-                    kind,
-                })
-            };
-            match side {
-                Side::Left => market.offers_for_load(slot, rules, &mut add),
-                Side::Right => market.offers_for_carrier(slot, rules, quotas, &mut add),
-            }
-            let Some(rest) = left.checked_sub(made.len()) else {
-                outbox.broadcast(side, UNANSWERED, call);
-                return false;
-            };
-            made.iter().for_each(|&offer| outbox.broadcast(side, offers::<W>(), offer));
-            left = rest;
-            true
-        });
+        let is_full = Cell::new(false);
+        let calls = calls.iter().take_while(|_| !is_full.get());
+        self.walk(
+            side,
+            calls,
+            |it| it.id,
+            |_, _, _| Reach::Neighbours,
+            |market, slot, &Called { number: call, .. }| {
+                if is_full.get() {
+                    return;
+                }
+                made.clear();
+                let mut add = |worth: u64, lead, weight, kind| {
+                    made.push(Offer {
+                        call,
+                        worth: worth.into(),
+                        lead: Money::at_least(lead),
+                        weight: W::new(weight),
+                        kind,
+                    })
+                };
+                match side {
+                    Side::Left => market.offers_for_load(slot, rules, &mut add),
+                    Side::Right => market.offers_for_carrier(slot, rules, quotas, &mut add),
+                }
+                let Some(rest) = left.checked_sub(made.len()) else {
+                    outbox.broadcast(side, UNANSWERED, call);
+                    return is_full.set(true);
+                };
+                made.iter().for_each(|&offer| outbox.broadcast(side, offers::<W>(), offer));
+                left = rest;
+            },
+        );
     }
 
     fn offers_for_load(&self, load: Slot, rules: &Rules, add: &mut impl FnMut(u64, u64, u32, u8)) {
@@ -177,29 +167,39 @@ impl<W: Weight> Market<W> {
         let positions = 0..self.layout.line_len(side) as Position;
         let mut senders = Vec::from_iter(positions.map(|at| (at, inbox.slice_from(side, at, offers::<W>()))));
         let mut made = Vec::new();
-        self.visit_calls(side, calls, |market, slot, call| {
-            made.clear();
-            for (position, offers) in &mut senders {
-                while let [offer, ref rest @ ..] = **offers
-                    && offer.call <= call
-                {
-                    *offers = rest;
-                    if offer.call == call {
-                        made.push((*position, offer));
+        let reach = |market: &Self, slot, _: &_| match market.sides[side].record(slot) {
+            // The price of a vertex with a pair seldom falls.
+            record if record.is(Flag::Full) => market.reach_of_pricing(side, slot, u64::MAX),
+            _ => Reach::Neighbours,
+        };
+        self.walk(
+            side,
+            calls.iter(),
+            |it| it.id,
+            reach,
+            |market, slot, &Called { number: call, .. }| {
+                made.clear();
+                for (position, offers) in &mut senders {
+                    while let [offer, ref rest @ ..] = **offers
+                        && offer.call <= call
+                    {
+                        *offers = rest;
+                        if offer.call == call {
+                            made.push((*position, offer));
+                        }
                     }
                 }
-            }
-            let record = market.sides[side].record(slot);
-            match side {
-                _ if record.is(Flag::Booked) => {}
-                Side::Left if record.is(Flag::Full) => market.reconsider(slot, &made, agenda, rules, quotas),
-                Side::Left => market.award(slot, &made),
-                Side::Right if made.iter().any(|(_, it)| it.kind == TAKEN) => {
-                    market.cheapen(slot, &made, agenda, rules, quotas)
+                let record = market.sides[side].record(slot);
+                match side {
+                    _ if record.is(Flag::Booked) => {}
+                    Side::Left if record.is(Flag::Full) => market.reconsider(slot, &made, agenda, rules, quotas),
+                    Side::Left => market.award(slot, &made),
+                    Side::Right if made.iter().any(|(_, it)| it.kind == TAKEN) => {
+                        market.cheapen(slot, &made, agenda, rules, quotas)
+                    }
+                    Side::Right => market.advertise(slot, &mut made, rules, quotas),
                 }
-                Side::Right => market.advertise(slot, &mut made, rules, quotas),
-            }
-            true
-        });
+            },
+        );
     }
 }

@@ -23,6 +23,8 @@ use crate::weight::Weight;
 
 /// How many steps a load that has a pair must gain, to undo another's as well as its own.
 const EVICTING_MOVE_STEPS: u64 = 3;
+/// The age from which even a patient carrier invites loads that have pairs.
+const PATIENT_AGE: u8 = SWEPT - 1;
 
 /// Each cell's offers for one vertex.
 type Offers<W> = [(Position, Offer<W>)];
@@ -142,6 +144,7 @@ impl<W: Weight> Market<W> {
     /// Prices a carrier's spare places so that just enough loads want them, and invites those.
     ///
     /// A load that has a pair is not invited at the first call, since a free one often turns up and then no pair need change.
+    /// Where edges are many and equal, a searching load is so likely to come by that the carrier waits for several calls.
     pub fn advertise(&mut self, carrier: Slot, offers: &mut Offers<W>, rules: &Rules, quotas: &Quotas) {
         let weakest = offers.iter().filter(|(_, offer)| offer.kind == OWN).map(|(_, offer)| offer.worth.get()).min();
         let old_price = self.sides[Side::Right].record(carrier).ask();
@@ -162,7 +165,7 @@ impl<W: Weight> Market<W> {
         let neediest = self.set_price(Side::Right, carrier, price);
         let carriers = &mut self.sides[Side::Right];
         let record = carriers.record(carrier);
-        carriers.uncounted(carrier).set_age(2);
+        carriers.uncounted(carrier).set_age((record.age() + 1).clamp(2, PATIENT_AGE));
         if taken.is_empty() {
             return self.attend_link(Side::Right, carrier, neediest.filter(|_| rules.mode == Mode::Open));
         }
@@ -172,11 +175,13 @@ impl<W: Weight> Market<W> {
         let own = taken.iter().filter(|&&(position, _)| position == self.here[Side::Right]).count() * stride;
         if own > 0 {
             for Reverse((_, _, load, _)) in self.suitors(carrier, own.min(quotas.shortlist), rules) {
+                let may_wait =
+                    rules.is_patient && !W::IS_STORED && !record.is(Flag::Fleet) && !self.is_narrow([load, carrier]);
                 let loads = &mut self.sides[Side::Left];
                 if !loads.record(load).is(Flag::Full) {
                     loads.queues.wanted.set(load);
                     loads.uncounted(load).set_age(record.age().min(1));
-                } else if record.age() >= 2 {
+                } else if record.age() >= if may_wait { PATIENT_AGE } else { 2 } {
                     loads.queues.moving.set(load);
                     loads.uncounted(load).set_age(1);
                 }

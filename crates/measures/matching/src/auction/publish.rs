@@ -9,6 +9,7 @@ use roundhouse_rounds::{Change, Key, View};
 use super::market::Market;
 use super::messages::{PairChange, changes};
 use super::quotas::Quotas;
+use super::walks::{Fetched, Reach};
 use crate::Table;
 use crate::layout::Side;
 use crate::mail::{Inbox, Outbox, push};
@@ -96,7 +97,9 @@ impl<W: Weight> Market<W> {
         let mut left = Side::BOTH.map(|side| vec![most(side); self.layout.line_len(side)]);
         let (mut told, mut lap) =
             (Told { is_complete: true, ..Told::default() }, self.sides[Side::Left].queues.changed.lap());
+        let mut fetched = Fetched::default();
         while let Some(load) = self.sides[Side::Left].queues.changed.next(&mut lap) {
+            self.fetch_from(Side::Left, &self.sides[Side::Left].queues.changed, load, Reach::Links, &mut fetched);
             let (old, new, queues) = (self.published(load), self.current(load), &mut self.sides[Side::Left].queues);
             // The end of a claim is yet to be sent, and needs the mate.
             if queues.released.has(load) || queues.unannounced.has(load) {

@@ -30,6 +30,10 @@ pub struct Rules {
     pub heat: u32,
     /// The graph's, or zero in a job that is late, as the proof of 2+ε comes first.
     pub switch_cost: u32,
+    /// Whether updates keep coming that may bring a free carrier its load, so that it need not undo a pair to get one.
+    pub is_patient: bool,
+    /// By how many steps a spare place leads.
+    pub spare_lead: u64,
     pub coin: Coin,
 }
 
@@ -61,11 +65,11 @@ impl Rules {
         }
     }
 
-    /// What is added to an edge's worth when a load chooses: luck, so that equal loads spread, and a step for a spare place.
+    /// What is added to an edge's worth when a load chooses: luck, so that equal loads spread, and some steps for a spare place.
     #[inline]
     pub fn lead(&self, weight: u32, is_open: bool, ends: [u32; 2]) -> u64 {
-        let luck = self.coin.toss((u64::from(ends[0]) << 32) | u64::from(ends[1])) >> 56;
-        let parts = luck + if is_open { 256 } else { 0 };
+        let luck = self.coin.toss((u64::from(ends[0]) << 32) | u64::from(ends[1])) >> 58;
+        let parts = luck + if is_open { 256 * self.spare_lead } else { 0 };
         if self.mode == Mode::Ascending { 0 } else { self.step(weight) * parts }
     }
 

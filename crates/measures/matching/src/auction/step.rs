@@ -133,6 +133,8 @@ impl<W: Weight> Progress<W> {
             haste: self.job.haste,
             heat: if self.job.mode == Mode::Ascending { 0 } else { state.carried.heat.doublings() },
             switch_cost: if self.job.haste == 0 { state.measure.switch_cost } else { 0 },
+            is_patient: state.measure.method == Method::Auction && !state.carried.is_quiet() && self.job.haste == 0,
+            spare_lead: if W::IS_STORED { 2 } else { 3 },
             coin,
         }
     }

@@ -171,32 +171,7 @@ impl<W: Weight, M: Method> Store<W, M> {
         id: impl Fn(&T) -> u64,
         visit: impl FnMut(&mut Self, Option<Slot>, T),
     ) {
-        vertices::for_each_found(self, |store| &store.sides[side], items, id, |_| false, visit);
-    }
-
-    /// The same, with the edges at hand of the vertices whose records say that `visit` `may_walk` them.
-    #[inline]
-    pub fn for_each_walking<T>(
-        &mut self,
-        side: Side,
-        items: impl Iterator<Item = T>,
-        id: impl Fn(&T) -> u64,
-        may_walk: impl Fn(Record<W>) -> bool,
-        visit: impl FnMut(&mut Self, Option<Slot>, T),
-    ) {
-        vertices::for_each_found(self, |store| &store.sides[side], items, id, may_walk, visit);
-    }
-
-    /// [`Store::prefetch_ahead`] for a walk through `queue` that has come to `slot`.
-    #[inline]
-    pub fn prefetch_queued(&self, side: Side, queue: &Marks, slot: Slot) {
-        let (mut slots, mut len) = ([slot; 9], 1);
-        while len < slots.len()
-            && let Some(next) = queue.first_from(slots[len - 1] + 1)
-        {
-            (slots[len], len) = (next, len + 1);
-        }
-        self.prefetch_ahead(side, &slots[..len]);
+        vertices::for_each_found(self, |store| &store.sides[side], items, id, visit);
     }
 
     /// Starts fetching what it takes to walk the edges of the next few `slots`, each a stage further than the one after it.

@@ -311,14 +311,11 @@ pub fn for_each_found<S, W: Weight, M: Method, T>(
     vertices: impl Fn(&S) -> &Vertices<W, M>,
     items: impl Iterator<Item = T>,
     id: impl Fn(&T) -> u64,
-    may_walk: impl Fn(Record<W>) -> bool,
     mut visit: impl FnMut(&mut S, Option<Slot>, T),
 ) {
     let mut bunch = SmallVec::new();
     let mut visit_bunch = |bunch: &mut SmallVec<[T; BUNCH]>| {
         let guesses = vertices(state).ids.guess_bunch(bunch.iter().map(&id), |slot| vertices(state).prefetch(slot));
-        let walked = guesses.into_iter().flatten().filter(|&slot| may_walk(vertices(state).record(slot)));
-        walked.for_each(|slot| vertices(state).adjacency.prefetch_links(slot, 0));
         for (item, guess) in bunch.drain(..).zip(guesses) {
             visit(state, vertices(state).ids.find_guessed(id(&item), guess), item);
         }
