@@ -136,3 +136,8 @@ quarter of the step changed nothing. It is the loads that are between two pairs 
 - It undoes more pairs: on `dense` more than the 1.5 times that we allow.
 - On a small graph with drifting weights it has 0.985 where the sampled method, which sees most of such a graph, has 0.997.
   `quality_holds_with_drifting_weights_too` is expected to fail for that.
+
+## On machines of their own
+
+**The question.** On one computer a storm's steps run in a hundred copies of cells on 32 cores, and we blame the missed gap on that. Is the gap under a second when each node
+has a core, as in the brief? And how much of the 0.2 s that freshness has beyond its five hops is waiting for cores?
