@@ -141,7 +141,6 @@ fn a_city_that_is_twice_too_large_to_be_gathered_rests_at_the_least_cost_too() {
 }
 
 #[test]
-#[ignore = "it rests at 1.08 since a job shows its first wins; see journal/costs.md"]
 fn prices_come_down_when_cars_cease_to_be_scarce() {
     let grid = filled_slowly(&mut Workload::named("city", 20_000, 3).unwrap(), 1 << 20);
     assert!(shortfall(&grid).0 <= 1.04, "{:?}", shortfall(&grid));

@@ -26,7 +26,7 @@ fn any_updates(is_weighted: bool, is_market: bool) {
             grid.run(&grid.chaos(coin.with(batch), vertices, 2 * vertices, is_market));
         }
         grid.rest();
-        assert!(grid.quality() >= 0.95, "seed {seed}: {}", grid.quality());
+        assert!(grid.quality() >= 0.95, "seed {seed}: {}, {:?}", grid.quality(), grid.summary);
     });
 }
 
