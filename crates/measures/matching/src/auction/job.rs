@@ -27,6 +27,8 @@ const REST_JOBS: u32 = 16;
 const IDLE_JOBS_MAX: u32 = 24;
 /// Up to so many more do not count, while prices have far to go.
 const HOT_JOBS_MAX: u32 = 500;
+/// In this job of a rest, a wide gap has every vertex called.
+const SECOND_LOOK_JOB: u32 = 7;
 /// A job that is not proved by this cut doubles the auction's step, and again at each further one, up to a quarter of the weight.
 const HASTE_FROM_CUT: u32 = 4;
 const HASTE_MAX: u32 = 3;
@@ -170,6 +172,16 @@ impl Job {
             selection: None,
             purpose: Purpose::Result,
             lacks_proof: false,
+        }
+    }
+
+    pub fn first_order(&self, carried: &Carried) -> Order {
+        // Prices that nothing has touched for long may hide a gain, and a grid that rests far from its bound has time to look.
+        let is_stuck = carried.quiet_jobs == SECOND_LOOK_JOB && carried.gap > carried.pairs.weight / 16;
+        match self.phase {
+            Phase::Gathering => Order::Gather,
+            _ if is_stuck && self.mode == Mode::Open => Order::CallAll,
+            _ => Order::None,
         }
     }
 

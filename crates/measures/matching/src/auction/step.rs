@@ -80,7 +80,7 @@ impl<W: Weight> Progress<W> {
         let (totals, told) = (&mut { heard.grid }, std::mem::take(&mut self.told));
         // Bids and offers are judged by the rules that they were made under.
         let (last_rules, was_gathering) = (self.rules(state, at), self.job.is_gathering_alone());
-        let mut order = Some(if self.job.phase == Phase::Gathering && step == 0 { Order::Gather } else { Order::None });
+        let mut order = Some(if step == 0 { self.job.first_order(&state.carried) } else { Order::None });
         if step == 2 {
             self.verdicts = Verdicts::of(&inbox, &state.market, &mut state.claims);
             self.job.has_grants = self.verdicts.has_grants();
@@ -345,7 +345,11 @@ impl<W: Weight> Turn<'_, W> {
             market.review_raises(if self.progress.job.lacks_proof { usize::MAX } else { edges as usize });
         }
         if rules.mode == Mode::Open {
-            Side::BOTH.into_iter().for_each(|side| market.sweep(side, &mut agenda.sweep[side], calls[side]));
+            for side in Side::BOTH {
+                // Sweeps would double a storm's traffic, and so the time that updates wait, and keep free loads from their turn.
+                let spared = if carried.is_quiet() { 0 } else { quotas.calls[side] * 3 / 4 };
+                market.sweep(side, &mut agenda.sweep[side], calls[side].saturating_sub(spared));
+            }
         }
         for side in Side::BOTH {
             market.call(side, calls[side], &mut self.counts, outbox);
