@@ -36,6 +36,8 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 |---|---|
 | [auction](auction.md) | a continuous auction in jobs of two exchanges, and what keeps it from being the default |
 | [auction-scale](auction-scale.md) | steps that follow how much weights differ, for costs |
+| [auction-first-exchange](auction-first-exchange.md) | early wins, guesses, and storms that each cell mends by itself |
+| [auction-churn](auction-churn.md) | carriers that wait, hints that failed, and the line between quality and churn |
 | [costs](costs.md) | minimising costs, solving on a selection of the edges, and the switch cost |
 | [auction-claims](auction-claims.md) | judging claims within those two exchanges |
 | [matching-priced](matching-priced.md) | one method for counts, weights and capacities, and how it came to beat the first |
