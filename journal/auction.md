@@ -45,7 +45,7 @@ Two later changes were measured in the study:
   and sparing it in the judging too to 0.2%.
 
 I expected the latter to take 0.3 s off the pair wait's p99, and it did not. Three runs of 99b32e19, as above but with `--seed 824` and no claims, had 1.61 to 1.70 s,
-a freshness p99 of 0.91 to 0.96 s, and 0.986 to 0.987 of the maximum at worst. Why over 1% of the loads still wait for a fourth result is not known.
+a freshness p99 of 0.91 to 0.96 s, and 0.986 to 0.987 of the maximum at worst. That p99 is [the third result](auction-first-exchange.md#guessing), and not the fourth.
 
 ## Quality and churn
 
@@ -129,15 +129,58 @@ prices nine steps for each eviction, only moves lowered them, and so moves grew 
 weight. The sweep of carriers is the missing half. Later, a loss of 1.5% on a small graph looked like the step's doing, but a
 quarter of the step changed nothing. It is the loads that are between two pairs when the cut is taken.
 
-## Why it is not the default
+## After the second pass
 
-- It loses over 0.005 on the bold families, and on `dense` after ten minutes. An augmenting path takes it three exchanges for each eviction.
-  Two leads are left: a row could remember a load's second-best cell, which saves one of the three, and the flow solver could improve in the background.
-- It undoes more pairs: on `dense` more than the 1.5 times that we allow.
-- On a small graph with drifting weights it has 0.985 where the sampled method, which sees most of such a graph, has 0.997.
-  `quality_holds_with_drifting_weights_too` is expected to fail for that.
+[Early changes](auction-first-exchange.md) and [patient carriers](auction-churn.md) came later. These are the means of twenty exact checks over exchanges 200 to 600, at 150,000 edges on 4×4 cells of 2 MiB.
+
+| graph | sampled | auction | churn: sampled | auction |
+|---|--:|--:|--:|--:|
+| `fleets` | 0.988 | 0.988 | 0.8% | 4.0% |
+| `greedy-trap` | 0.991 | **0.971** | 0.3% | 3.2% |
+| `half` | 0.991 | **0.975** | 0.2% | 2.7% |
+| `layers` | 0.897 | 0.947 | 1.0% | 8.1% |
+| `magnitudes` | 0.983 | 0.987 | 2.6% | 4.6% |
+| `nested` | 0.916 | 0.917 | 1.3% | 16.6% |
+| `no-geometry` | 0.973 | 0.981 | 1.6% | 3.8% |
+| `paths` | 0.902 | 0.983 | 0.2% | 3.0% |
+| `rush` | 0.990 | 0.986 | 1.8% | 3.9% |
+| `sparse` | 0.933 | 0.985 | 0.4% | 5.1% |
+| `tenders` | 0.961 | 0.962 | 1.3% | 10.9% |
+| `weighted-dense` | 0.981 | 0.978 | 2.7% | 5.0% |
+| `weighted-fleets` | 0.969 | 0.984 | 1.4% | 3.0% |
+| `weighted-giant` | 0.983 | 0.981 | 2.4% | 3.2% |
+| `weighted-sparse` | 0.940 | 0.988 | 0.6% | 3.3% |
+| `weighted-wide` | 0.983 | 0.997 | 0.3% | 0.5% |
+| `wide` | 0.965 | 0.998 | 0.2% | 0.5% |
+| `windows` | 0.969 | 0.982 | 0.6% | 2.4% |
+| `dense`, 1M edges, exchanges 1,250 to 4,000 | 0.997 | **0.988** | 1.4% | 1.7% |
 
 ## On machines of their own
 
-**The question.** On one computer a storm's steps run in a hundred copies of cells on 32 cores, and we blame the missed gap on that. Is the gap under a second when each node
+**The question.** On one computer a storm's steps run in a hundred copies of cells on 32 cores, and we blamed the missed gap on that. Is the gap under a second when each node
 has a core, as in the brief? And how much of the 0.2 s that freshness has beyond its five hops is waiting for cores?
+
+128 virtual machines ran a node of 64 MiB each, the workers on one core. Their traffic goes through tunnels that use that core, with a round trip of 2 ms or more, and their processors differ.
+`bench` had 50M edges, 500k updates/s, `--duration 25s --settle 15s`. These are single runs, and every answer was right.
+
+| | freshness p99 | pair wait p99 | longest gap | share of the maximum |
+|---|--:|--:|--:|--:|
+| `dense --claims`, 150 ms | 0.98 s | 1.62 s | 0.43 s | 0.974 of the bound or more |
+| `storm`, 150 ms | 2.55 s | 3.4 s | 1.24 s | 0.72 at worst of three samples |
+| the same with [fewer sweeps](auction-first-exchange.md#sweeps-in-a-storm) | 2.22 s | 3.0 s | 0.97 s | 0.91 |
+| `wide` with its hub, 14M edges, 150 ms | 1.03 s | 1.76 s | 0.44 s | 0.984 |
+| `dense`, no delay | 187 ms | 364 ms | 130 ms | 0.995 |
+| the same with `batch_pause_ms` 20 | 148 ms | 210 ms | 79 ms | 0.995 of the bound |
+
+- A calm freshness is the same as on shared cores. So its 0.2 s are the jobs' work and the log, and no queue for cores.
+- A storm's gap is half as long, but its freshness still misses. An update that just misses the storm's batch waits for a relay and two heavy jobs, whose quotas are megabytes a round.
+- The pause between batches saves CPU that nobody else could use here. Without it results come 2.8 times as often, and pairs are undone 1.3 times as fast.
+
+## Why it is not the default
+
+- It loses over 0.005 on `half`, `greedy-trap` and a long run of `dense`. On the first two, the pairs that a job's own batch breaks are about 1% by themselves, and no job of two exchanges can replace those.
+  On `dense` it lacks [a search that undoes nothing](auction-churn.md).
+- A storm of every pair has a freshness over 2 s.
+- It undoes more pairs on every family.
+- On a small graph with drifting weights it has 0.985 where the sampled method, which sees most of such a graph, has 0.997.
+  `quality_holds_with_drifting_weights_too` is expected to fail for that.
