@@ -51,6 +51,7 @@ Replicas do the same work at the same moment. So most changes were given to the 
 | [A longer pause on wide grids](pace.md#wide-grids) | nothing until jobs are shorter | yes |
 | [Fewer cells](narrow-grids.md) | 16% here, but a move of this graph takes seconds | for small graphs |
 | `SCHED_BATCH`, so that a receiver does not preempt its sender | nothing | no |
+| A lower priority for one replica of each cell, so that the other ends sooner | p99 91 ms against 95, in one run each at 6ee3cb4e, which is noise | no |
 | No fast bins in the allocator (busy machine) | nothing | no |
 | A deeper cache of small blocks, and Reno (busy machine) | nothing in either's share of the profile | no |
 
@@ -64,3 +65,22 @@ These were weighed and not built.
 | One plane of messages on a slow network too | about 6% there | After a death that plane would lag by a round, and it has no pause in which to catch up |
 | A cache of large blocks | up to 3% | It has to round their sizes up, and a cell's edges lie in such blocks, which the budget counts exactly |
 | Telling followers of commits only for a close | under 1% | The three log nodes take 0.6 cores in all, and no part of that stands out |
+
+## Where that left it
+
+The same command for 25 s, with seeds 1, 2 and 3 and the two commits in turn. 6ee3cb4e also has other work on the auction, the store and checkpoints. Every result was correct.
+
+| | 01fc4f49 | 6ee3cb4e | target |
+|---|--:|--:|--:|
+| CPU-s for a million updates | 27.2; 27.8; 27.0 | 27.3; 27.1; 27.0 | 8 |
+| freshness p99, ms | 108; 282; 140 | 95; 136; 134 | 80 |
+| pair wait p99, ms | 239; 348; 311 | 200; 301; 266 | 200 |
+| a replica's CPU for a job, ms | 7.2; 11.7; 9.5 | 7.1; 10.3; 9.2 | |
+| with 150 ms a round, seed 1: CPU-s; p99 | 14.0; 930 | 13.5; 925 | |
+| the gap at two kills and two pauses of workers, ms | 88, 64; 69, 85 | 114, 62; 81, 61 | |
+| three nodes of 8 GiB, 12M edges, seeds 2 and 3: CPU-s | 8.8; 8.4 | 8.1; 8.0 | |
+| their p99, ms | 70; 61 | 82; 71 | |
+
+**The targets are missed.** The CPU does not move, because a job still takes over 17 ms, so [the pace](pace.md#wide-grids) turns what it saves into more jobs.
+With `--batch-pause 40ms`, seed 1 had a p99 of 78 ms and a pair wait of 148, for 31.3 CPU-s. No pause meets both targets. That takes a job of a third of the CPU, and most of that
+must come from the auction. Why three nodes had longer jobs is not known.

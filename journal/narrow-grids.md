@@ -15,11 +15,11 @@ So it does not move to and fro. It also keeps an eighth of the widest grid, so t
 
     roundhouse bench dense --edges 1M --nodes 128 --rate 10k --duration 60s --settle 8s --up-arg=--auction
 
-| on eight overloaded cores, in one run | cores used | jobs a second | share of the bound |
+| on 32 idle cores, in one run at 6ee3cb4e | cores used | jobs a second | share of the bound |
 |---|--:|--:|--:|
-| 7×7 cells | 2.5 to 2.9 | 10 | 0.992 |
-| 2×4 cells | 1.4 to 1.5 | 28 | 0.997 |
+| the first 30 s, on 7×7 cells | 3.6 to 3.7 | 20 | 0.995 |
+| after the move | 1.6 to 1.7 | 48 | 0.997 |
 
-**The cost** is the move's gap, which was 1 s there. On 35 nodes, with claims and a worker killed, paused or wiped every 7 s, it was 0.4 s and every result was correct.
+**The cost** is the move's gap. It was 200 ms there, and 1 s on eight overloaded cores, where the graph went to 2×4 cells. On 35 nodes, with claims and a worker killed, paused or wiped every 7 s, it was 0.4 s and every result was correct.
 
 **What is left.** 50M edges on a thousand nodes would be as well off on a third of their cells. That needs a move during which results go on.
