@@ -46,7 +46,8 @@ Records, stores, letters, views and exports all have ids of 64 bits. A vertex ha
   measure's digests the contract's for free. A name whose FNV-1a is taken gets an alias with the same low 32 bits, and only those bits choose a cell.
   While a graph has an alias, three more exchanges after each job correct the digests. With keyed ids every job would need them.
 - **Freeing.** Each job opens with one exchange, in which the cells of a line send a bit for each name of some shards. A name that none uses goes.
-  Those bits could ride on the measure's first messages, but claims must have their true ids before its first step.
+  For a matching the bits ride on its own first messages. At first they had an exchange of their own, in which an edge's cell also told the others a claim's true ids. That made five hops of freshness seven.
+  But a cell needs the true id only of the end that is in its own line, and it has that name itself.
 - **Answers.** A name's home also keeps it in its view, so older batches have their names. Gateways ask the homes a page at a time.
   The cell that has a vertex's edges has all their names, so it breaks ties by text itself.
 - **A trap.** An id can pass to another name between two batches. Changes by id then hide changes by name, so the gateway looks such vertices up again.

@@ -170,6 +170,18 @@ fn a_claim_finds_a_vertex_that_comes_later_in_its_batch_and_not_the_one_that_it_
 }
 
 #[test]
+fn a_job_of_the_auction_takes_two_exchanges_with_names_and_claims_too() {
+    let mut grid = Lockstep::new(measure(&matching(Method::Auction), (2, 3), 1));
+    let line = |update, number: u64| (update, format!("load {}", number / 4), format!("truck {}", mix(number) % 5000));
+    let inserts = Vec::from_iter((0..20_000).map(|number| line(Update::insert(0, 0), number)));
+    grid.run(Batch(1), &request(true, &inserts));
+    for batch in 2..20 {
+        let job = grid.run(Batch(batch), &request(true, &[line(Update::claim(0, 0, 7), 4 * batch)]));
+        assert!(batch < 10 || job.exchanges == 2, "batch {batch}: {}", job.exchanges);
+    }
+}
+
+#[test]
 fn a_renewal_lends_its_ends_to_no_claim_beside_it() {
     for (method, grid) in [(Method::Sampled, (2, 3)), (Method::Auction, (3, 2))] {
         let mut grid = Lockstep::new(measure(&matching(method), grid, 1));

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::claims::{End, HeldClaims};
 use super::digests::{Errors, PairChanges, WatchedView};
-use super::opening::{Figures, Heard, Opening, Sweep};
+use super::opening::{self, Figures, Heard, Opening, Sweep};
 use super::table::{self, NameTables, SHARDS, Table};
 use super::{Named, SIDES, most_bytes, side_of, view};
 use crate::{
@@ -66,6 +66,8 @@ struct Job {
     /// What the opening has said of all tables together.
     all: Figures,
     pair_changes: PairChanges,
+    /// The measure's own, if it came before the openings.
+    untold: Option<Outcome>,
     /// The measure's own, and the round in which it came.
     outcome: Option<(Outcome, Round)>,
 }
@@ -114,12 +116,14 @@ impl Intake {
         Some(update)
     }
 
-    fn hold(&mut self, claim: Update, is_own: bool) {
-        let mut end = |side: Side, id| match self.unknown[side as usize].take() {
+    /// Holds a claim, of which each end `is_in_line` or not.
+    fn hold(&mut self, claim: Update, is_in_line: [bool; 2]) {
+        let mut end = |side: Side, id| match self.unknown[side as usize].take_if(|_| is_in_line[side as usize]) {
             Some(text) => End::Unknown(text),
-            None => End::Known(self.meaning(side, id).unwrap_or(id)),
+            None if is_in_line[side as usize] => End::Known(self.meaning(side, id).unwrap_or(id)),
+            None => End::Known(id),
         };
-        let ends = is_own.then(|| [end(Side::Left, claim.src), end(Side::Right, claim.dst)]);
+        let ends = [end(Side::Left, claim.src), end(Side::Right, claim.dst)];
         self.claims.hold(claim, ends);
     }
 }
@@ -153,7 +157,8 @@ impl NamedCell {
                     Op::Name => self.intake.hear(&mut tables, update),
                     Op::Time => plain.push(*update),
                     op if op.is_claim() => {
-                        self.intake.hold(*update, self.measure.cell_of(update.src, update.dst) == self.here)
+                        let edges_cell = self.measure.cell_of(update.src, update.dst);
+                        self.intake.hold(*update, SIDES.map(|side| self.shares_line(side, edges_cell)));
                     }
                     _ => plain.extend(self.intake.translate(&self.measure, *update)),
                 }
@@ -200,7 +205,7 @@ impl NamedCell {
     fn open(&mut self, job: &mut Job) -> Vec<Bytes> {
         let shared = self.tables.clone();
         let mut tables = shared.write();
-        let mut opening = Opening { claims: self.intake.claims.corrections(&tables), ..Opening::default() };
+        let mut opening = Opening::default();
         for (side, table) in SIDES.into_iter().zip(tables.iter_mut()) {
             if self.intake.has_imports {
                 table.sort_new();
@@ -215,6 +220,9 @@ impl NamedCell {
             };
             job.swept[side as usize] = self.survey(side, table);
         }
+        let claims = std::mem::take(&mut self.intake).claims.release(&tables);
+        drop(tables);
+        self.inner.apply(&claims);
         let mut messages = BTreeMap::new();
         let message = |&peer: &CellId| {
             let is_shared = SIDES.map(|side| peer != self.here && self.shares_line(side, peer));
@@ -227,9 +235,23 @@ impl NamedCell {
         self.peers.iter().map(message).collect()
     }
 
-    fn hear_openings(&mut self, job: &mut Job, inbox: Vec<Bytes>) {
-        let decode = |message: Bytes| postcard::from_bytes::<Opening>(&message).expect("a job begins with openings");
-        let openings = Vec::from_iter(inbox.into_iter().map(decode));
+    /// The first exchange. That of a bipartite measure carries the openings, so that names cost its jobs no round.
+    fn begin(&mut self, job: &mut Job, at: Moment, view: &mut dyn View) -> Vec<Bytes> {
+        let (openings, mut own) = (self.open(job), vec![Bytes::new(); self.peers.len()]);
+        match self.measure.is_bipartite.then(|| self.step_inner(job, at, Vec::new(), view)) {
+            Some(Step::Send(messages)) => own = messages,
+            Some(Step::Done(outcome)) => job.untold = Some(outcome),
+            None => {}
+        }
+        opening::append(&own, &openings)
+    }
+
+    /// Takes the openings off the messages of the first exchange.
+    fn hear_openings(&mut self, job: &mut Job, inbox: &mut Vec<Bytes>) {
+        let openings = Vec::from_iter(inbox.iter_mut().map(opening::take));
+        if !self.measure.is_bipartite {
+            inbox.clear();
+        }
         job.all.bytes = most_bytes(openings.iter().map(|opening| opening.tables.map(|table| table.bytes)));
         for Opening { tables, used, .. } in &openings {
             for ((figures, theirs), (_, own)) in tables.iter().zip(used).zip(&mut job.swept) {
@@ -239,14 +261,16 @@ impl NamedCell {
                 own.iter_mut().zip(theirs).for_each(|(own, theirs)| *own |= theirs);
             }
         }
-        let corrections = self.peers.iter().copied().zip(openings.iter().map(|opening| &opening.claims[..]));
-        let claims = std::mem::take(&mut self.intake).claims.release(&self.measure, corrections);
-        self.inner.apply(&claims);
     }
 
     fn step_inner(&mut self, job: &mut Job, at: Moment, inbox: Vec<Bytes>, view: &mut dyn View) -> Step {
-        let at = Moment { round: Round(at.round.0 - 1), ..at };
-        if !job.all.has_aliases {
+        if let Some(outcome) = job.untold.take() {
+            return Step::Done(outcome);
+        }
+        // Before the openings have come, there may be aliases.
+        let is_watched = job.all.has_aliases || at.round == Round(0);
+        let at = Moment { round: Round(at.round.0 - u32::from(!self.measure.is_bipartite)), ..at };
+        if !is_watched {
             return self.inner.step(at, inbox, view);
         }
         let tables = self.tables.read();
@@ -349,10 +373,10 @@ impl Cell for NamedCell {
         let mut job = self.job.take().unwrap_or_default();
         let to_all = |errors: [u64; 2], count| vec![Bytes::copy_from_slice(bytemuck::bytes_of(&errors)); count];
         if at.round == Round(1) {
-            self.hear_openings(&mut job, std::mem::take(&mut inbox));
+            self.hear_openings(&mut job, &mut inbox);
         }
         let messages = match job.outcome.clone().map(|(outcome, round)| (outcome, at.round.0 - round.0)) {
-            None if at.round == Round(0) => self.open(&mut job),
+            None if at.round == Round(0) => self.begin(&mut job, at, view),
             None => match self.step_inner(&mut job, at, inbox, view) {
                 Step::Send(messages) => messages,
                 Step::Done(outcome) if !job.all.has_aliases => return Step::Done(self.close(job, outcome, at, view)),

@@ -9,7 +9,7 @@
 //! full, so no hash decides whether two are one vertex. While a graph has any alias, [three more exchanges](digests) after
 //! each job put the digests right.
 //!
-//! Each job begins with [one exchange](opening) of the layer's own, in which the cells of a line find the names that none of
+//! With each job's first exchange goes [an opening](opening), by which the cells of a line find the names that none of
 //! them uses any more. One of them, the name's *home*, also keeps it in its [view](view), for readers of older batches.
 //!
 //! The price is that a name is kept once for each cell of its line. `journal/text-ids.md` has the other options.

@@ -1,9 +1,11 @@
-//! The exchange that begins each job, and the sweep that frees names.
+//! What the layer says in the first exchange of each job, and the sweep that frees names.
 //!
 //! A cell's peers include one of every row and one of every column, so this one exchange tells all cells of all tables.
 //!
 //! The cells of a line go round their table together, a few shards in each job. Each sends the others a bit for every name
 //! there, which says whether it uses that vertex. Those that nobody uses are freed when the job ends.
+
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -20,8 +22,23 @@ pub(super) struct Opening {
     pub tables: [Figures; 2],
     /// For each table that the two share: the bits of the shards that are being swept. Each shard's begin at a byte.
     pub used: [Bytes; 2],
-    /// See [`HeldClaims::corrections`](super::claims::HeldClaims::corrections).
-    pub claims: Vec<[u64; 2]>,
+}
+
+/// Puts each opening and its length behind the measure's `own` message to that peer. What was shared stays so.
+pub(super) fn append(own: &[Bytes], openings: &[Bytes]) -> Vec<Bytes> {
+    let mut made = BTreeMap::new();
+    let message = |(own, opening): (&Bytes, &Bytes)| {
+        let join = || Bytes::from([own, opening, &(opening.len() as u32).to_le_bytes()[..]].concat());
+        made.entry((own.as_ptr(), own.len(), opening.as_ptr())).or_insert_with(join).clone()
+    };
+    own.iter().zip(openings).map(message).collect()
+}
+
+/// Takes the opening off such a message.
+pub(super) fn take(message: &mut Bytes) -> Opening {
+    let (rest, len) = message.split_last_chunk().expect("a job begins with openings");
+    let opening = message.split_off(rest.len() - u32::from_le_bytes(*len) as usize);
+    postcard::from_bytes(&opening).expect("a job begins with openings")
 }
 
 /// What all cells of a line say alike of their table.
