@@ -183,20 +183,18 @@ fn a_job_of_the_auction_takes_two_exchanges_with_names_and_claims_too() {
 
 #[test]
 fn a_renewal_lends_its_ends_to_no_claim_beside_it() {
-    for (method, grid) in [(Method::Sampled, (2, 3)), (Method::Auction, (3, 2))] {
-        let mut grid = Lockstep::new(measure(&matching(method), grid, 1));
+    for (method, seed) in (0..8).flat_map(|seed| [(Method::Sampled, seed), (Method::Auction, seed)]) {
+        let mut grid = Lockstep::new(measure(&matching(method), (3, 3), seed));
         // Both pairs lie in one cell, and the second has aliases.
         let lines = |updates: [Update; 2]| [0, 1].map(|at| (updates[at], TWINS[at].into(), TWINS[at].into()));
-        let (claim, renewal) = (Update::claim(0, 0, 7), Update::renew(0, 0, 7));
-        let batches = [[Update::insert(0, 0); 2], [claim.lasting(10), renewal], [renewal, claim.lasting(10)]];
-        for (batch, updates) in (1..).zip(batches) {
-            grid.run(Batch(batch), &request(true, &lines(updates)));
+        grid.run(Batch(1), &request(true, &lines([Update::insert(0, 0); 2])));
+        for (batch, owner) in [(2, 7), (3, 7), (4, 8)] {
+            let updates = request(true, &lines([Update::renew(0, 0, 7), Update::claim(0, 0, owner)]));
+            let summary = Summary::decode(&grid.run(Batch(batch), &updates).outcome.summary).unwrap();
+            let rights = names(&grid, 1);
+            let claims = Vec::from_iter(grid.entries(Table::Claims as u8).map(|it| (&*rights[&it.1], it.2)));
+            assert_eq!((summary.claimed, claims), (1, vec![(TWINS[1], 7)]), "{method:?} with seed {seed}");
         }
-        let claimed =
-            |grid: &Lockstep| Vec::from_iter(grid.entries(Table::Claims as u8).map(|it| names(grid, 1)[&it.1].clone()));
-        assert_eq!(claimed(&grid).len(), 2);
-        grid.run(Batch(4), &[Update::on_vertex(Op::Time, 10)]);
-        assert_eq!(claimed(&grid), [TWINS[0]]);
     }
 }
 
