@@ -49,6 +49,16 @@ def test_answers_have_costs_as_they_were_written(cluster: Cluster) -> None:
     assert client.matching(graph="g", after=receipt).size == 4
 
 
+def test_the_weight_of_the_freight_is_not_taken_for_its_cost(cluster: Cluster) -> None:
+    client, offers = cluster.client(), {"src": [1], "dst": [40], "weight": [9000], "cost": [5]}
+    client.create_graph("g", objective="min_cost")
+    with pytest.raises(ValueError, match="'weight' or 'cost'"):
+        client.insert("g", offers)
+    with pytest.raises(ValueError, match="'weight' or 'cost'"):
+        client.apply("g", {"op": ["insert"], **offers})
+    assert client.matching(graph="g", after=client.insert("g", offers, weight="cost")).cost == 5
+
+
 def test_a_switch_cost_keeps_a_pair_until_the_gain_is_as_great(cluster: Cluster) -> None:
     client = cluster.client()
     client.create_graph("g", objective="min_cost", decimals=1, switch_cost=2.5)

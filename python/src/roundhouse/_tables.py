@@ -129,6 +129,7 @@ def read_edges(
         _for_ids, pa.table({"src": _ends(columns, src), "dst": _ends(columns, dst)}), {"src": src, "dst": dst}
     )
     weights = _weights(columns if weight else spare, weight)
+    weights = replace(weights, is_beside_costs=not weight and _has_weight_and_cost(spare))
     return Rows(op, table, replace(weights, is_third_field=isinstance(columns, _Triples)), repeats)
 
 
@@ -147,7 +148,8 @@ def read_mixed(updates: Updates) -> Rows:
     ids = {name: values for name, values in ids.items() if values.null_count < len(values)}
     table = partial(_for_ids, pa.table({"op": _own(ops), "src": _ends(spare | taken, "src")} | ids), _OWN_NAMES)
     has_inserts, weight = pc.any(pc.equal(ops, "insert")).as_py(), _named(spare, "weight")
-    return Rows(None, table, _weights(spare, weight or (None if has_inserts else False), True), "last")
+    weights = _weights(spare, weight or (None if has_inserts else False), True)
+    return Rows(None, table, replace(weights, is_beside_costs=_has_weight_and_cost(spare)), "last")
 
 
 def edge_updates(rows: Rows, definition: Callable[[], Definition]) -> pa.Table:
@@ -254,6 +256,10 @@ def _guess_ends(columns: Mapping[str, Any]) -> tuple[str, str]:
     if not are_sure and any(role_of(name) == "other" and _may_be_weights(name, columns[name]) for name in names):
         raise ValueError(f"choose src and dst among the columns {names}")
     return src, dst
+
+
+def _has_weight_and_cost(spare: Mapping[str, Any]) -> bool:
+    return any(name.lower() == "cost" for name in spare) and any(role_of(name) == "weight" for name in spare)
 
 
 def _weights(spare: Mapping[str, Any], weight: str | Literal[False] | None, may_be_null: bool = False) -> Weights:

@@ -26,6 +26,8 @@ class Weights:
     is_chosen: bool = False
     """Weights that the caller asked for go to a graph without weights too, which refuses them."""
     is_third_field: bool = False
+    is_beside_costs: bool = False
+    """Whether they were taken for their name, though another column is named `cost`."""
     fractions: pa.Array | None = None
     """The values, if all that is wrong with them is that they are not whole."""
 
@@ -45,6 +47,10 @@ class Weights:
             if self.is_third_field:
                 raise ValueError("the graph has no weights, so its edges are (src, dst)")
             return None
+        if self.is_beside_costs and definition().objective == "min_cost":
+            raise ValueError(
+                f"the costs may be in {self.names[0]!r} or 'cost': leave one out, or give `insert` its name as weight="
+            )
         if not self.is_chosen:
             has_costs = definition().objective == "min_cost"
             usual = "gain" if definition().measure == "matching" and not has_costs else "length"

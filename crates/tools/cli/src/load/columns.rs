@@ -270,6 +270,11 @@ impl<'a> Spare<'a> {
             Shape::WeightedBipartite if rules.unmatched_cost.is_none() => Role::Gain,
             _ => Role::Length,
         };
+        // Beside a cost, a `weight` is more likely that of the freight.
+        let cost = self.columns.iter().map(|it| it.0).find(|&at| heading.name(at).eq_ignore_ascii_case("`cost`"));
+        if let Some(column) = cost.filter(|_| rules.unmatched_cost.is_some()) {
+            return Ok(Some(self.take(column)));
+        }
         if let weight @ Some(_) = self.named(Role::Weight)? {
             return Ok(weight);
         }

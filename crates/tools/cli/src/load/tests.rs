@@ -502,6 +502,7 @@ fn costs_are_read_as_written_and_stored_as_weights() {
     let flags = "--graph g --create matching --objective min_cost --unmatched-cost 100";
     check(&[
         (flags, "load,carrier,minutes\n1,2,0\n1,3,30\n", "insert,1,2,100 insert,1,3,70"),
+        (flags, "load,carrier,weight,cost\n1,2,90,30\n", "insert,1,2,70"),
         (flags, "1,2,0.5\n", "insert,1,2,9950"),
         (&format!("{flags} --repeats min"), "1,2,30\n1,2,40\n", "insert,1,2,70 insert,1,2,70"),
         (&format!("{flags} --repeats sum"), "1,2,30\n1,2,40\n", "insert,1,2,70 insert,1,2,30"),

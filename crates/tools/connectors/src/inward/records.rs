@@ -41,7 +41,7 @@ pub struct Mapping {
     /// The field with the right vertex, or with a route's other end.
     #[arg(long, default_value = "dst", value_name = "FIELD")]
     dst: String,
-    /// The field with the weight, which every insert must then have. [default: one named weight, if the graph has weights; or else cost, if it has costs]
+    /// The field with the weight, which every insert must then have. [default: one named cost, if the graph has costs; or else weight, if it has either]
     #[arg(long, value_name = "FIELD")]
     weight: Option<String>,
     /// The field that says insert, delete, delete_left and so on. [default: one named op; without it, an insert]
@@ -309,11 +309,8 @@ impl Decoder {
         };
         match op {
             Op::Insert if graph.is_weighted() => {
-                let weight = match chosen(&mapping.weight, "weight")? {
-                    None if graph.has_costs() => chosen(&None, "cost")?,
-                    weight => weight,
-                };
-                fields.weight = graph.weight("the weight", weight)?;
+                let usual = if graph.has_costs() && field("cost").is_some() { "cost" } else { "weight" };
+                fields.weight = graph.weight("the weight", chosen(&mapping.weight, usual)?)?;
             }
             Op::Capacity => fields.capacity = number("capacity", &mapping.dst)?,
             Op::Release => fields.owner = number("owner", "weight")?,

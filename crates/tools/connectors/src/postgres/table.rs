@@ -89,7 +89,7 @@ pub struct TableFlags {
     /// The column of right vertices, or of a route's other end.
     #[arg(long, default_value = "dst", value_name = "COLUMN")]
     dst: String,
-    /// The column of weights. [default: one named weight, if the graph has weights; or else cost, if it has costs]
+    /// The column of weights. [default: one named cost, if the graph has costs; or else weight, if it has either]
     #[arg(long, value_name = "COLUMN")]
     weight: Option<String>,
 }
@@ -149,8 +149,11 @@ impl TableFlags {
         };
         ensure!(self.src != self.dst, "--src and --dst are the same column");
         ensure!(self.weight.is_none() || graph.is_weighted(), "{} has no weights", graph.name());
-        let usual_weight = (graph.is_weighted() && form("weight").is_ok()).then(|| "weight".to_owned());
-        let weight = self.weight.clone().or(usual_weight).or_else(|| graph.has_costs().then(|| "cost".to_owned()));
+        let usual_weight = match form("weight") {
+            weight if graph.has_costs() && (weight.is_err() || form("cost").is_ok()) => Some("cost"),
+            weight => (graph.is_weighted() && weight.is_ok()).then_some("weight"),
+        };
+        let weight = self.weight.clone().or(usual_weight.map(str::to_owned));
         let columns: Vec<String> = [self.src.clone(), self.dst.clone()].into_iter().chain(weight).collect();
         let forms = columns.iter().map(|column| form(column)).collect::<Result<Vec<_>, _>>()?;
         let mut generated = rows.iter().filter(|row| row.get(3)).map(|row| row.get::<_, String>(0));

@@ -2,7 +2,7 @@
 
 use clap::Parser;
 use proptest::prelude::*;
-use roundhouse_client::{Definition, Ids, Update};
+use roundhouse_client::{Definition, Ids, Objective, Update};
 
 use super::*;
 
@@ -207,6 +207,16 @@ fn a_graph_with_decimals_gets_weights_in_its_smallest_unit() {
     decoder.graphs[0].definition.decimals = Some(2);
     decoder.decode(None, Some(br#"{"src":1,"dst":2,"weight":9.505} {"src":1,"dst":3}"#), &mut updates).unwrap();
     assert_eq!(updates, [(0, Update::weighted(1, 2, 950).into()), (0, Update::weighted(1, 3, 100).into())]);
+}
+
+#[test]
+fn a_graph_with_costs_takes_a_cost_before_a_weight() {
+    let (mut decoder, mut updates) = (decoder(""), Vec::new());
+    let definition = &mut decoder.graphs[0].definition;
+    (definition.objective, definition.unmatched_cost) = (Objective::MinCost, Some(100.into()));
+    let records = br#"{"src":1,"dst":2,"weight":90,"cost":1} {"src":1,"dst":3,"weight":5}"#;
+    decoder.decode(None, Some(records), &mut updates).unwrap();
+    assert_eq!(updates, [(0, Update::weighted(1, 2, 99).into()), (0, Update::weighted(1, 3, 95).into())]);
 }
 
 fn text_decoder(flags: &str) -> Decoder {
