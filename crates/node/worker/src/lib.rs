@@ -22,7 +22,7 @@
 //! let worker = world.start(NodeId(1), |host| {
 //!     let log = LogClient::start(host.clone(), vec![NodeId(0)]);
 //!     let (kinds, round_delay, mail_bytes) = Default::default();
-//!     Worker::start(Parts { host, log, placement, is_at_rest, kinds, round_delay, mail_bytes })
+//!     Worker::start(Parts { host, log, placement, is_at_rest, kinds, round_delay, mail_bytes, neighbour_count: 1 })
 //! });
 //! world.run_for(Duration::from_secs(1));
 //! assert!(worker.heartbeat().running.is_empty(), "it runs nothing until it has a board");
