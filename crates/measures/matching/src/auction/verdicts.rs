@@ -106,7 +106,7 @@ impl Verdicts {
         inbox.read(Side::Right, ROOMS).for_each(|it| *rooms.entry((it.side, it.id)).or_insert(1) += it.change);
         let room = |side: Side, id| rooms.get(&(side as u8, id)).copied().unwrap_or(1);
         let mut unless = |reason: Option<Reason>, pair: ClaimedPair| {
-            let is_home = market.layout.home_position(Side::Left, pair.left) == market.here[Side::Left];
+            let is_home = market.layout.home(Side::Left, pair.left) == market.cell();
             reason.filter(|_| is_home).into_iter().for_each(|reason| claims.note_refusal(reason.to(pair)));
             reason.is_none()
         };

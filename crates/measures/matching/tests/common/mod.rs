@@ -179,6 +179,7 @@ impl Checked {
         }
         assert_eq!(held, self.claims, "{:?}", (self.setup, self.batch));
         assert!(refusals.len() <= claims.len(), "refusals stay for one result only");
+        assert_eq!(table(Table::Refusals).count(), refusals.len(), "only the load's home has a refusal");
     }
 
     /// Runs one job, and tells `workload` which pairs came and went.
