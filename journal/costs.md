@@ -49,7 +49,7 @@ The other rests had as many pairs as SciPy. A moving city has 7 to 50 fewer, whi
 The last row misses its targets of 1% and 4%: a cell has room for only four of a load's twenty edges.
 
 These figures are from before a job showed its first wins in its own result. Since then the first row is the same, the others were not measured again,
-and a city of 20,000 edges that is too large for a selection rests at 1.08, where it had under 1.04 (`prices_come_down_…`).
+and a city of 20,000 edges that is too large for a selection rested at 1.08, where it had under 1.04 (`prices_come_down_…`). With [a greater lead for spare places](auction-churn.md) that test passes again, which may be luck.
 
 ## The switch cost
 
