@@ -170,3 +170,19 @@ def test_a_graph_of_hashed_names_is_converted(cluster: Cluster, client: Client, 
     assert list(client.edges("right", "Acme", graph="new")) == [("steel", "Acme", 9.5), (str(UUID(int=5)), "Acme", 3)]
     assert list(client.claims(graph="new")) == [(str(UUID(int=5)), "Acme", 7)]
     eventually("all pairs", lambda: client.matching(graph="new").size == 3)
+
+
+def test_a_graph_made_without_ids_takes_names_unless_it_has_been_written_to(start: Start) -> None:
+    cluster = start(1)
+    with cluster.client() as client, cluster.client() as other:
+        for _run in range(2):
+            client.create_graph("offers", weighted=True)
+            receipt = client.insert("offers", nx.DiGraph([("steel", "Acme", {"weight": 5})]))
+            assert other.partner("left", "steel", graph="offers", after=receipt).right == "Acme"
+        client.create_graph("written")
+        client.create_graph("numbers", ids="number")
+        receipt = other.insert("written", [(1, 2)])
+        for graph in ["written", "numbers"]:
+            with pytest.raises(ValueError, match="For names"):
+                client.insert(graph, nx.DiGraph([("steel", "Acme")]))
+        assert other.partner("left", 1, graph="written", after=receipt).right == 2

@@ -47,11 +47,13 @@ from ._tables import (
     Capacities,
     Edges,
     Graph,
+    NameAmongNumbers,
     Rows,
     Updates,
     capacity_updates,
     edge_updates,
     fitting_definition,
+    is_network,
     read_edges,
     read_mixed,
     release_update,
@@ -112,6 +114,7 @@ class Client:
         token, ca_file = token or os.getenv("ROUNDHOUSE_TOKEN"), ca_file or os.getenv("ROUNDHOUSE_CA_FILE")
         self._gateways = Gateways(addresses, token, ca_file, patience_s)
         self._seen = Seen()
+        self._created_without_ids: dict[Graph, dict[str, Any]] = {}
         self._producer = Producer(self._gateways, self._seen, producer, next_seq)
 
     @classmethod
@@ -156,7 +159,8 @@ class Client:
             measure: `matching`, `betweenness`, or another that the cluster's program has.
             weighted: Whether a matching's edges have weights, whose total it then maximises.
             decimals: Gives it weights with fractions, which are rounded to this many places, from 0 to 6.
-            ids: With `text`, its vertices are strings of 1 to 128 bytes, and not numbers.
+            ids: With `text`, its vertices are strings of 1 to 128 bytes, and not numbers. By default they are numbers,
+                unless this client's first `insert` finds the graph unwritten and brings NetworkX's names.
             objective: With `min_cost`, each edge has a cost in place of a weight, and a matching minimises their total.
             unmatched_cost: What a left vertex without a pair adds to that. By default so much that pairs come first.
             switch_cost: The least gain for which a matching undoes an unclaimed pair.
@@ -169,8 +173,17 @@ class Client:
         asked |= {"directed": directed, "refresh_ms": refresh_ms, "objective": objective, "ids": ids}
         costs = {"unmatched_cost": unmatched_cost, "switch_cost": switch_cost}
         asked |= {name: str(cost) for name, cost in costs.items() if cost is not None}
-        body = json.dumps({name: value for name, value in asked.items() if value is not None}, default=operator.index)
-        return int(self._change_catalogue("PUT", graph, body.encode())["batch"])
+        self._created_without_ids.pop(graph, None)
+        try:
+            batch = self._create(graph, asked)
+        except Refused as refusal:
+            # An earlier run of the same program may have brought names.
+            if refusal.status != 409 or ids is not None or self._state(graph).get("ids") != "text":
+                raise
+            return self._create(graph, asked | {"ids": "text"})
+        if ids is None:
+            self._created_without_ids[graph] = asked
+        return batch
 
     def set_quota(self, graph: Graph, max_bytes: int | None) -> None:
         """Changes the most memory that a graph may take. With `None` it may take any amount."""
@@ -234,6 +247,13 @@ class Client:
             self.create_graph(graph, create, **chosen)
             words = "".join(f", {name}={value!r}" for name, value in chosen.items())
             print(f"Created the graph as by create_graph({graph!r}, {create!r}{words}).", file=sys.stderr)
+        # In a table, a text among numbers is as likely a mistake.
+        asked = self._created_without_ids.pop(graph, None) if is_network(edges) else None
+        try:
+            return self._send_rows(graph, rows)
+        except NameAmongNumbers:
+            if asked is None or not self._give_text_ids(graph, asked):
+                raise
         return self._send_rows(graph, rows)
 
     def delete(self, graph: Graph, edges: Edges, *, src: str | None = None, dst: str | None = None) -> Receipt:
@@ -498,6 +518,26 @@ class Client:
         """The result of any graph's measure, as the cluster gives it, with up to `k` vertices if it ranks them."""
         measure = self._state(graph)["measure"]
         return dict(json.loads(self._read(graph, measure, at, {} if measure == "matching" else {"k": k})[1]))
+
+    def _create(self, graph: Graph, asked: Mapping[str, Any]) -> int:
+        body = json.dumps({name: value for name, value in asked.items() if value is not None}, default=operator.index)
+        return int(self._change_catalogue("PUT", graph, body.encode())["batch"])
+
+    def _give_text_ids(self, graph: Graph, asked: Mapping[str, Any]) -> bool:
+        """Makes a graph anew with text ids, if it is still as it was `asked` for and nobody has written to it."""
+        try:
+            state = self._state(graph)
+            self._create(graph, asked)
+            # The cluster judges the condition with the drop, so no other client's write can be lost.
+            self._change_catalogue("DELETE", graph, None, f"?graph_id={state['id']}&saved_updates=0&purge=true")
+        except Refused as refusal:
+            # Another client with the same names may have been first.
+            if refusal.status != 404:
+                return Definition._of(self._state(graph)).ids == "text"
+            state = {}
+        self._create(graph, {**asked, "ids": "text", "max_bytes": state.get("max_bytes", asked["max_bytes"])})
+        print(f"Gave the empty graph {graph!r} text ids, as its first edges have names.", file=sys.stderr)
+        return True
 
     def _change_catalogue(self, method: str, graph: Graph, body: bytes | None, query: str = "") -> Any:
         target = graph_path(graph) + query

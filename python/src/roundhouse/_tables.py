@@ -97,7 +97,7 @@ def read_edges(
     """The same `op` for every edge."""
     if repeats not in (None, *get_args(Repeats)):
         raise ValueError(f"repeats is one of {get_args(Repeats)}, not {repeats!r}")
-    if _is_a(edges, "networkx", "Graph"):
+    if is_network(edges):
         network = cast("networkx.Graph[Any]", edges)
         given, sides = list(network.edges(data=True)), dict(network.nodes(data="bipartite"))
         pairs = [(one, other) for one, other, _ in given]
@@ -176,6 +176,15 @@ def edge_updates(rows: Rows, definition: Callable[[], Definition]) -> pa.Table:
     if weights is not None and len(table) > 1:
         table = one_weight_each(table, rows.repeats, definition())
     return table if rows.op == "insert" else _with_op(rows.op, table)
+
+
+class NameAmongNumbers(ValueError):
+    """A vertex has a name, and its graph takes numbers."""
+
+
+def is_network(edges: Edges) -> bool:
+    """Whether they are a NetworkX graph."""
+    return _is_a(edges, "networkx", "Graph")
 
 
 def fitting_definition(rows: Rows, measure: str) -> dict[str, Any]:
@@ -545,7 +554,10 @@ def _ids(columns: Mapping[str, Any], name: str, may_be_null: bool = False) -> An
             # Arrow would read "0x10" as 16.
             values = values.cast(pa.large_string())
             if (at := pc.index(pc.ascii_is_decimal(values), False).as_py()) >= 0:
-                raise pa.ArrowInvalid(f"{values[at].as_py()!r} is none. For names, create the graph with ids='text'")
+                raise NameAmongNumbers(
+                    f"{name!r} must hold whole numbers from 0 to 2**64 - 1: {values[at].as_py()!r} is none. "
+                    "For names, create the graph with ids='text'"
+                )
             if not _is_padded_alike(values):
                 raise ValueError(f"{name!r} is not padded alike with leading zeros, and '007' and '7' are one number")
         return _own(values.cast(pa.uint64()))
