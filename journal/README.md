@@ -52,6 +52,7 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 | [betweenness-bands](betweenness-bands.md) | large grids, many hops a round, since replaced; and how long a job may hold the log |
 | [betweenness-regions](betweenness-regions.md) | cutting regions without coordinates, and redoing few of them |
 | [betweenness-routes](betweenness-routes.md) | directions, every vertex's score, the ranking of edges, and resting between jobs |
+| [carried-updates](carried-updates.md) | cutting the log past the updates that a long job still needs |
 | [betweenness-even-pairs](betweenness-even-pairs.md) | pairs that are spread evenly, and nearly the same in every job |
 | [betweenness-bound](betweenness-bound.md) | an error bound from the sample itself |
 
@@ -295,7 +296,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [halted-move-holds-up-a-drain](bugs/halted-move-holds-up-a-drain.md) | A drain never ended while a graph on that node had a move that kept failing |
 | [large-worker-refuses-large-inserts](bugs/large-worker-refuses-large-inserts.md) | Beside a far larger worker, a graph of betweenness answered large requests with 507 though it was empty. **Open** |
 | [log-node-that-never-started-stops-restart](bugs/log-node-that-never-started-stops-restart.md) | After a `replace` whose new node could not start, the next restart never came up |
-| [long-job-fills-the-log](bugs/long-job-fills-the-log.md) | While a job of betweenness runs for many minutes, other graphs' writes get 429. **Open** |
+| [long-job-fills-the-log](bugs/long-job-fills-the-log.md) | While a job of betweenness runs for many minutes, other graphs' writes get 429 |
 | [mended-graph-waits-for-a-close](bugs/mended-graph-waits-for-a-close.md) | Under manual batches, a graph that had halted never published the batches that closed meanwhile |
 | [nearly-full-routes-429](bugs/nearly-full-routes-429.md) | Near the end of a load of routes on three nodes, a large insert got 429 for over 90 s |
 | [neighbour-does-not-make-way](bugs/neighbour-does-not-make-way.md) | A graph got 507 until another graph on its nodes was given more edges, and moved. **Fixed in part** |

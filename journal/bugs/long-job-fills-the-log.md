@@ -1,4 +1,4 @@
-# While a job of betweenness runs for many minutes, other graphs' writes get 429 (open)
+# While a job of betweenness runs for many minutes, other graphs' writes get 429
 
 **How it showed.** By reading, and then in the ledger alone: beside one job that does not end, the matching is refused after 4 GiB of writes.
 
@@ -7,7 +7,7 @@ last for two jobs. At 500,000 updates a second with large ids, 4 GiB last about 
 So it takes an exact job on millions of edges among 4,096 vertices, cells that are starved of CPU, or a low `log_bytes_max`. Nothing is lost,
 and writes go on when the job is saved.
 
-**Fix.** None yet. The refusal now names the graph, so that an operator can drop it or raise `log_bytes_max`. These were weighed on paper:
+**Fix.** The leader [copies the slow graph's updates to the log's end](../carried-updates.md). At first the refusal only named the graph, and these were weighed on paper:
 
 | option | why not |
 |---|---|
@@ -17,7 +17,6 @@ and writes go on when the job is saved.
 | Cut the search short | The result would depend on timing, against P6, and up to 4,096 vertices it has to be exact. |
 | Copy the slow graph's updates to the log's end, or keep a log for each graph | Either would mend it. Both change how every relay is fed and every log node is restored, which is more risk to saved data than this wait is worth. |
 
-**Cost.** None.
+**Cost.** A slow graph's own writes wait sooner, at a quarter of the log.
 
-**Test.** `the_matching_is_written_however_long_a_job_of_betweenness_takes` (`log/cluster-state/tests/cluster_state/log.rs`) is expected to fail.
-`a_refusal_names_the_graph_whose_long_job_has_let_the_log_fill` is beside it.
+**Test.** `a_long_job_holds_back_only_the_writes_of_its_own_graph` in the simulation, and `log/cluster-state/tests/cluster_state/carry.rs`.

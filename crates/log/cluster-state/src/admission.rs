@@ -2,7 +2,7 @@
 //!
 //! The producer's history is asked first, so that a repeat gets its receipt however full or far behind the cluster is.
 
-use roundhouse_model::LayoutId;
+use roundhouse_model::{FormatVersion, LayoutId};
 use roundhouse_protocol::{Receipt, Refusal, Request, Ticket};
 
 use crate::layout_state::LayoutState;
@@ -39,6 +39,8 @@ pub enum Obstacle {
     Moving,
     #[error("a graph has yet to say how much room it takes since the forced recovery")]
     Unweighed,
+    #[error("the graph's job takes long, and the updates that wait for it have filled their part of the log")]
+    LogShare,
     #[error("the log is waiting for a checkpoint")]
     Log,
     #[error("a node is short of room while it stands in for another")]
@@ -196,9 +198,12 @@ impl ClusterState {
         self.end_promises(request);
         self.precedence.take_if(|first| first.key == key(request));
         let receipt = Receipt { batch: self.open_batch, position: self.position };
+        // A saved state of 0.1.0's format has no such count, and all log nodes must agree on it.
+        let counted_bytes = if self.format() > FormatVersion::FIRST { request.weight_bytes() } else { 0 };
         let (end, now_ms, layout_state) = (self.end, self.now_ms, self.layout_state_mut(request.measure));
         if !request.only_moves_source() {
             layout_state.take(request, end, now_ms);
+            layout_state.log_share.add(counted_bytes);
             layout_state.hold_if_timed(request, receipt.batch, index);
         }
         if let Some(step) = &request.source {
@@ -214,11 +219,7 @@ impl ClusterState {
     }
 
     pub(crate) fn log_bytes_max(&self) -> u64 {
-        if self
-            .layout_states
-            .values()
-            .any(|layout_state| !layout_state.policy.every_batch && layout_state.has_long_job(self.now_ms))
-        {
+        if self.layout_states.values().any(|layout_state| layout_state.is_slow(self.now_ms)) {
             self.limits.log_bytes_max_for_long_jobs(self.state_bytes())
         } else {
             self.limits.log_bytes_max(self.state_bytes())
@@ -266,6 +267,7 @@ impl ClusterState {
             ahead.is_some_and(|first| self.is_in_the_way(request, first)).then_some(Obstacle::Reservations),
             (overfills && layout_state.has_updates).then_some(Obstacle::OpenBatch),
             (request.job_share > 0 && !self.has_place_for_claims(layout_state)).then_some(Obstacle::Jobs),
+            (can_wait && self.has_filled_its_log(layout_state)).then_some(Obstacle::LogShare),
             ((is_long && can_wait) || is_out_of_memory).then_some(Obstacle::Log),
         ]
         .into_iter()

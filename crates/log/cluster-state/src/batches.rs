@@ -178,12 +178,12 @@ impl ClusterState {
 
     /// Moves the cut, and lays a cut point if none has been laid for long, as entries without updates also add up.
     pub(crate) fn cut_what_is_done(&mut self) {
-        let first_needed = self
-            .layout_states
-            .values()
-            .filter_map(|layout_state| layout_state.trail.first_needed())
-            .min()
-            .unwrap_or(u64::MAX);
+        let mut first_needed = self.first_needed();
+        self.carriers.drop_before(first_needed);
+        if !self.carriers.is_empty() {
+            let firsts = self.layout_states.values().filter_map(|layout_state| self.first_read(&layout_state.trail));
+            first_needed = firsts.min().unwrap_or(u64::MAX);
+        }
         self.cuts.advance(first_needed);
         self.skips.drop_before(first_needed);
         let newest = self.cuts.newest();

@@ -20,7 +20,7 @@ use crate::producers::Producers;
 use crate::quotas::Quotas;
 use crate::skips::Skips;
 use crate::tickets::Tickets;
-use crate::{Answer, Command, Entry, Fences, Limits, Membership, Precedence, Stretch, Timestamp};
+use crate::{Answer, Carriers, Command, Entry, Fences, Limits, Membership, Precedence, Stretch, Timestamp};
 
 /// Everything that the log's nodes agree on.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -60,6 +60,8 @@ pub struct ClusterState {
     pub(crate) keeps_spare_room: bool,
     #[serde(with = "Since::<15>")]
     pub(crate) clock: Clock,
+    #[serde(with = "Since::<15>")]
+    pub(crate) carriers: Carriers,
     #[cfg(feature = "planted-bugs")]
     pub(crate) applies_retries_twice: bool,
 }
@@ -105,6 +107,7 @@ impl ClusterState {
             quotas: Quotas::new(),
             keeps_spare_room: false,
             clock: Clock::default(),
+            carriers: Carriers::default(),
             #[cfg(feature = "planted-bugs")]
             applies_retries_twice: false,
         }
@@ -145,6 +148,7 @@ impl ClusterState {
         Self {
             quotas: self.quotas.clone(),
             clock: self.clock.clone(),
+            carriers: self.carriers.clone(),
             cuts,
             fences: self.fences.clone(),
             layout_states,
@@ -228,6 +232,7 @@ impl ClusterState {
             Command::Checkpoint(measure) => self.checkpoint_late(*measure),
             Command::Place(moves) => moves.iter().for_each(|&step| self.make_move(step)),
             Command::KeepSpareRoom(is_kept) => self.keeps_spare_room = *is_kept,
+            Command::Carry(carrier) => answer = if self.carry(carrier) { Answer::Noted } else { Answer::Declined },
             Command::Limit(limits) => self.limits = *limits,
             Command::Recover(recovery) => {
                 answer = if self.recover(recovery, last_index) { Answer::Noted } else { Answer::Declined }
@@ -321,7 +326,8 @@ impl ClusterState {
         // A cluster state that is behind may not have heard of the graph yet.
         let missing = if measure < self.placement().next_measure { FeedError::Cut } else { FeedError::Unable };
         let LayoutState { trail, deadlines, .. } = self.layout_states.get(&measure).ok_or(missing)?;
-        Ok(deadlines.date(trail.stretch(after, self.end.index, &self.skips)?, after))
+        let stretch = deadlines.date(trail.stretch(after, self.end.index, &self.skips)?, after);
+        Ok(Stretch { carriers: self.carriers.covering(after.0 + 1, stretch.through.0), ..stretch })
     }
 
     /// How `report` stands.

@@ -29,6 +29,11 @@ impl Cuts {
         self.ahead.back().copied().unwrap_or(self.cut)
     }
 
+    /// Where the cut would move to, if anywhere, were `first_needed` the oldest entry to keep.
+    pub fn newest_before(&self, first_needed: u64) -> Option<u64> {
+        self.ahead.iter().map(|point| point.index).rfind(|&index| index < first_needed)
+    }
+
     /// Makes the entry that is being applied a cut point, unless there are too many.
     pub fn lay(&mut self, end: Point) {
         if self.ahead.len() < POINTS_MAX && self.newest() != end {

@@ -269,7 +269,7 @@ impl ClusterState {
             let (part, layout_state) = (&self.placement().measures[&measure], self.layout_state(measure));
             self.has_reported(measure)
                 && self.placement().migration_to(measure).is_none()
-                && layout_state.trail.first_needed().is_none_or(|first| first > cut)
+                && self.first_read(&layout_state.trail).is_none_or(|first| first > cut)
                 && (!part.has_checkpoint() || remains.is_whole(measure, part, part.stable.batch))
                 && part.stable.batch <= layout_state.newest_job()
                 && remains

@@ -9,8 +9,8 @@ use roundhouse_rounds::Need;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AdoptedNeed, ClusterState, FirstPlacement, Limits, Membership, MigrationPlan, Move, NewGraph, Precedence, Recovery,
-    Resized, Revival,
+    AdoptedNeed, Carrier, ClusterState, FirstPlacement, Limits, Membership, MigrationPlan, Move, NewGraph, Precedence,
+    Recovery, Resized, Revival,
 };
 
 /// One entry of the log.
@@ -115,6 +115,8 @@ pub enum Command {
     KeepSpareRoom(bool),
     /// Begins a generation with the outcome of a forced recovery. It is declined unless it directly follows its draft's last entry.
     Recover(Box<Recovery>),
+    /// Holds copies of old requests that are still needed, so that the log can be cut past them.
+    Carry(Carrier),
 }
 
 /// What goes with the end of a batch.
@@ -177,6 +179,7 @@ impl Command {
     pub fn weight_bytes(&self) -> u64 {
         match self {
             Self::Save(requests) => requests.iter().map(Request::weight_bytes).sum(),
+            Self::Carry(carrier) => 64 + carrier.weight_bytes(),
             _ => 64,
         }
     }

@@ -14,21 +14,21 @@ use crate::ClusterState;
 pub struct Fences(Vec<(u64, u64)>);
 
 impl Fences {
-    /// The placement that a node must have acted on before it applies the updates of an entry after the cut.
+    /// The placement that a node must have acted on before it applies the updates of an entry that is still needed.
     pub fn at(&self, LogIndex(index): LogIndex) -> u64 {
         self.0.iter().rfind(|&&(set_at, _)| set_at < index).map_or(0, |&(_, version)| version)
     }
 }
 
 impl ClusterState {
-    /// All fences that matter to the entries after the cut.
+    /// All fences that matter to the entries that are still needed.
     pub fn fences(&self) -> &Fences {
         &self.fences
     }
 
     /// Sets a fence in the entry that has just been counted, unless an earlier one is as high.
     pub(crate) fn fence(&mut self, version: u64) {
-        let (cut, Fences(fences)) = (self.cuts.cut.index, &mut self.fences);
+        let (cut, Fences(fences)) = (self.cuts.cut.index.min(self.first_needed() - 1), &mut self.fences);
         fences.drain(..fences.partition_point(|&(set_at, _)| set_at <= cut).saturating_sub(1));
         if fences.last().is_none_or(|&(_, highest)| highest < version) {
             fences.push((self.end.index, version));

@@ -8,6 +8,7 @@ use roundhouse_protocol::{CheckpointOrder, Finished, Job, LogIndex, MeasureStatu
 use roundhouse_rounds::{Need, Outcome};
 use serde::{Deserialize, Serialize};
 
+use crate::carry::LogShare;
 use crate::cuts::Point;
 use crate::deadlines::Deadlines;
 use crate::limits::{CHECKPOINT_EVERY_JOBS, USUAL_JOB_MS_MAX, checkpoint_every_expired_updates};
@@ -76,6 +77,8 @@ pub(crate) struct LayoutState {
     pub oldest_ticket: u64,
     #[serde(with = "Since::<15>")]
     pub deadlines: Deadlines,
+    #[serde(with = "Since::<15>")]
+    pub log_share: LogShare,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -155,6 +158,7 @@ impl LayoutState {
             sources: Sources::default(),
             oldest_ticket: 0,
             deadlines: Deadlines::default(),
+            log_share: LogShare::default(),
         }
     }
 
@@ -212,6 +216,11 @@ impl LayoutState {
     pub fn has_long_job(&self, now_ms: u64) -> bool {
         let running_ms = self.running_since_ms().map(|since_ms| now_ms.saturating_sub(since_ms));
         running_ms.max(self.timings.front().map(|timing| timing.ran_ms)) > Some(USUAL_JOB_MS_MAX)
+    }
+
+    /// Whether it skips batches and has long jobs, so that its updates would hold the log for long.
+    pub fn is_slow(&self, now_ms: u64) -> bool {
+        !self.policy.every_batch && self.has_long_job(now_ms)
     }
 
     /// Whether the cells may be about to need less. They give back the room of a great deletion over several jobs.
@@ -295,6 +304,7 @@ impl LayoutState {
         self.wear.jobs += 1;
         if checkpoint {
             self.wear = Wear { since: batch, ..Wear::default() };
+            self.log_share.begin_checkpoint();
             self.churned = self.churned.filter(|_| !self.has_expired_history());
         }
     }
@@ -395,6 +405,7 @@ impl LayoutState {
             sources: std::mem::take(&mut self.sources),
             ..self.clone()
         };
+        successor.log_share.begin_checkpoint();
         successor.deadlines.drop_through(LogIndex(start.0 + u64::from(has_import)));
         (self.has_updates, self.opened_ms) = (false, None);
         (successor, start)
@@ -452,6 +463,7 @@ impl LayoutState {
     /// Forgets what only a replay from before the checkpoint at `batch` needed. Returns the entry that closed it.
     pub fn stabilize(&mut self, batch: Batch) -> LogIndex {
         self.needs.forget_before_checkpoint();
+        self.log_share.end_checkpoint();
         let closed_at = self.trail.drop_through(batch);
         self.deadlines.drop_through(closed_at);
         closed_at

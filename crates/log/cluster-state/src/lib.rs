@@ -23,6 +23,7 @@
 
 mod admission;
 mod batches;
+mod carry;
 mod catalogue;
 mod clock;
 mod cluster_state;
@@ -57,6 +58,7 @@ mod trail;
 mod upgrade;
 
 pub use admission::{Obstacle, Verdict};
+pub use carry::{Carrier, Carriers, CarryPlan, CarryRead};
 pub use catalogue::{FirstPlacement, NewGraph};
 pub use cluster_state::{ClusterState, Standing};
 pub use entry::{Answer, Closing, Command, Entry, Timestamp};

@@ -10,6 +10,7 @@ use roundhouse_model::{Batch, LayoutId};
 use roundhouse_protocol::{FeedError, Job, LogIndex};
 use serde::{Deserialize, Serialize};
 
+use crate::Carriers;
 use crate::skips::Skips;
 
 /// The most marks in a [`Stretch`].
@@ -47,6 +48,8 @@ pub struct Stretch {
     pub formers: Vec<(LayoutId, u64)>,
     /// The entries before which the cells are to be told a batch's time, and that time.
     pub times: Vec<(u64, u64)>,
+    /// Where to read the entries that have been carried. A later carrier may lack what the measure no longer needs by then.
+    pub carriers: Carriers,
 }
 
 impl Stretch {
@@ -59,13 +62,17 @@ impl Stretch {
     ///
     /// After a forced recovery a graph may have a number that was another's then, or its own on another layout.
     pub fn former_at(&self, LogIndex(index): LogIndex) -> Option<LayoutId> {
-        self.formers.iter().find(|&&(_, left_at)| index < left_at).map(|&(former, _)| former)
+        former_at(&self.formers, index)
     }
 
     /// Whether waiting could not make it longer.
     pub fn is_full(&self) -> bool {
         self.marks.len() == STRETCH_MARKS_MAX
     }
+}
+
+fn former_at(formers: &[(LayoutId, u64)], index: u64) -> Option<LayoutId> {
+    formers.iter().find(|&&(_, left_at)| index < left_at).map(|&(former, _)| former)
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -236,6 +243,13 @@ impl Trail {
         self.spans_after(closed_at).find(|span| matches!(span.kind, Kind::Run(_))).map(|span| span.first)
     }
 
+    /// The entries after `after` that a replay would read, each with its [`Stretch::former_at`].
+    pub fn saved_after(&self, after: u64) -> impl Iterator<Item = (u64, Option<LayoutId>)> {
+        let runs = self.spans_after(after).filter(|span| matches!(span.kind, Kind::Run(_)));
+        let indexes = runs.flat_map(move |run| run.first.max(after + 1)..=run.last());
+        indexes.map(|index| (index, former_at(&self.formers, index)))
+    }
+
     /// Whether it has the job of `batch`, or an earlier one.
     pub fn reaches_back_to(&self, batch: Batch) -> bool {
         self.closes().next().is_some_and(|(_, job)| job.batch <= batch)
@@ -265,7 +279,7 @@ impl Trail {
         });
         let marks = Vec::from_iter(marks.take(STRETCH_MARKS_MAX));
         let through = marks.get(STRETCH_MARKS_MAX - 1).map_or(LogIndex(applied.max(after)), |&(index, _)| index);
-        Ok(Stretch { marks, through, formers: self.formers.clone(), times: Vec::new() })
+        Ok(Stretch { marks, through, formers: self.formers.clone(), times: Vec::new(), carriers: Carriers::default() })
     }
 
     fn of(start: u64, spans: impl Iterator<Item = Span>) -> Self {

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use roundhouse_cluster_state::{Command, Fences, Mark, Stretch};
+use roundhouse_cluster_state::{Fences, Mark, Stretch};
 use roundhouse_consensus::Status;
 use roundhouse_model::{Lane, RecordsBuilder, Update};
 use roundhouse_protocol::{Feed, FeedError, FeedItem, Follow, LogIndex, Placement};
@@ -47,12 +47,6 @@ struct Feeder {
 struct Terms {
     fences: Fences,
     placement: Arc<Placement>,
-}
-
-/// The requests of an open batch that were saved for a graph's earlier layouts, and have to be tagged for its new one.
-struct Inherited<'a> {
-    stretch: &'a Stretch,
-    measure: Arc<dyn Measure>,
 }
 
 pub(crate) fn serve(log_node: &Arc<LogNode>) {
@@ -132,7 +126,7 @@ impl Feeder {
             match mark {
                 Mark::Closed(job) => end = Some(FeedItem::Close(job, terms.placement.format_at(job.batch))),
                 Mark::Weighed => end = Some(FeedItem::Weigh(index)),
-                Mark::Saved { skipped } => self.pick(call, &inherited, index, skipped, &mut picked).await?,
+                Mark::Saved { skipped } => self.pick(call, stretch, &inherited, index, skipped, &mut picked).await?,
             }
             if end.is_some() || picked.len_bytes() >= FEED_BYTES || began.elapsed() >= READ_TIME {
                 through = index;
@@ -143,7 +137,8 @@ impl Feeder {
         Ok((updates.into_iter().chain(end).collect(), through))
     }
 
-    fn inherited<'a>(&self, call: &Follow, stretch: &'a Stretch) -> Result<Option<Inherited<'a>>, FeedError> {
+    /// What tags the requests that were saved for a graph's earlier layouts for its new one, if there are any.
+    fn inherited(&self, call: &Follow, stretch: &Stretch) -> Result<Option<Arc<dyn Measure>>, FeedError> {
         if stretch.formers.is_empty() {
             return Ok(None);
         }
@@ -151,30 +146,34 @@ impl Feeder {
             .log_node
             .read(|cluster_state| Some(cluster_state.placement().measures.get(&call.measure)?.graph.clone()));
         let measure = graph.and_then(|graph| graph.measure(&self.log_node.kinds)).ok_or(FeedError::Unable)?;
-        Ok(Some(Inherited { stretch, measure }))
+        Ok(Some(measure))
     }
 
     /// Adds to `picked` the records that `call` wants from the applied requests of one entry.
     async fn pick(
         &self,
         call: &Follow,
-        inherited: &Option<Inherited<'_>>,
+        stretch: &Stretch,
+        inherited: &Option<Arc<dyn Measure>>,
         index: LogIndex,
         skipped: u64,
         picked: &mut RecordsBuilder,
     ) -> Result<(), FeedError> {
-        let entry = self.entries.get(&self.log_node, index.0).await?;
+        let holder = stretch.carriers.holder(index.0);
+        // They may have been carried on since the stretch was read, and the next call will find them.
+        let has_moved = || self.log_node.read(|cluster_state| cluster_state.carriers().holder(index.0)) > holder;
+        let entry = self.entries.get(&self.log_node, holder).await;
+        let entry = entry.map_err(|error| if has_moved() { FeedError::Unable } else { error })?;
         let Some(entry) = entry else { return Ok(()) };
-        let former = inherited.as_ref().and_then(|it| Some((it.stretch.former_at(index)?, it.measure.clone())));
+        let former = stretch.former_at(index).zip(inherited.clone());
         let is_large = self.cores > 1 && entry.command.weight_bytes() > INLINE_BYTES_MAX;
         let (call, mut sifted) = (call.clone(), std::mem::take(picked));
         let sift = move || {
-            let Command::Save(requests) = &entry.command else { return sifted };
-            for (_, request) in requests.iter().enumerate().filter(|(slot, _)| skipped >> slot & 1 == 0) {
-                if former.is_none() && request.measure == call.measure {
-                    sifted.copy_for(&call.lanes, &request.records);
-                } else if let Some((_, measure)) = former.as_ref().filter(|(id, _)| *id == request.measure) {
-                    let tagged = request.records.updates().map(|update| (measure.lane(&update), update));
+            for (layout, records) in entry.command.applied(index.0, skipped) {
+                if former.is_none() && layout == call.measure {
+                    sifted.copy_for(&call.lanes, records);
+                } else if let Some((_, measure)) = former.as_ref().filter(|(id, _)| *id == layout) {
+                    let tagged = records.updates().map(|update| (measure.lane(&update), update));
                     tagged.filter(|&(lane, _)| call.lanes.contains(lane)).for_each(|(lane, it)| sifted.push(lane, it));
                 }
             }

@@ -17,6 +17,7 @@ mod admin;
 mod adopted_room;
 mod bundler;
 mod calm;
+mod carry;
 mod catalogue;
 mod clocks;
 mod closes;
@@ -97,6 +98,7 @@ impl Sequencer {
         stale::serve(&log_node);
         admin::serve(&log_node);
         leader::start(&log_node);
+        tokio::spawn(carry::carry_old_updates(log_node.clone()));
         tokio::spawn(reach::give_way_when_cut_off(log_node.clone()));
         tokio::spawn(founding::tell_witnesses(log_node.clone()));
         tokio::spawn(reach::call_the_silent(log_node.clone()));

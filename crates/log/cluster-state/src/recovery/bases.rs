@@ -107,8 +107,8 @@ impl ClusterState {
     /// Whether the graph under `measure` has updates after `batch` that are in the entry `cut` or an earlier one.
     pub(crate) fn replays_through(&self, cut: u64, measure: LayoutId, batch: Batch) -> bool {
         let left = Some(self.oldest_layout(measure)).filter(|&left| batch < self.newest_job(left));
-        let mut firsts =
-            left.into_iter().chain([measure]).filter_map(|id| self.layout_state(id).trail.first_needed_after(batch));
+        let trails = left.into_iter().chain([measure]).map(|id| &self.layout_state(id).trail);
+        let mut firsts = trails.filter_map(|it| Some(self.carriers.first_read(it, it.first_needed_after(batch)?)));
         firsts.any(|first| first <= cut)
     }
 }

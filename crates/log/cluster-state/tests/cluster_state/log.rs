@@ -267,7 +267,7 @@ fn a_long_job_of_betweenness_leaves_the_matching_four_times_the_log() {
 }
 
 /// Writes 16 MiB a second to the matching for five minutes, while one job of betweenness runs. Returns the first refusal.
-fn refusal_beside_a_long_job() -> Option<Refusal> {
+fn refusal_beside_a_long_job(is_carrying: bool) -> Option<Refusal> {
     let mut bench = Bench::new(Cluster::of_size(3));
     bench.save(delete(BETWEENNESS)).unwrap();
     let mut batch = bench.try_close(false).unwrap();
@@ -276,6 +276,9 @@ fn refusal_beside_a_long_job() -> Option<Refusal> {
         bench.commit(Command::Publish(report(MATCHING, batch, 0)));
         bench.commit(Command::Stabilize(MATCHING, batch));
         bench.pass_ms(1_000);
+        while let Some(plan) = bench.cluster_state.carry_plan().filter(|_| is_carrying) {
+            assert_eq!(bench.commit(plan.finish()), Answer::Noted);
+        }
         let refusal = bench.save(heavy.clone()).err();
         let Answer::Closed(Ok(closed)) = bench.commit(Command::Close(Closing::default())) else { panic!() };
         batch = closed;
@@ -283,17 +286,15 @@ fn refusal_beside_a_long_job() -> Option<Refusal> {
     })
 }
 
-/// Expected to fail: see the README's known issues.
 #[test]
-#[should_panic = "one graph's job has stopped another's writes"]
 fn the_matching_is_written_however_long_a_job_of_betweenness_takes() {
-    assert_eq!(refusal_beside_a_long_job(), None, "one graph's job has stopped another's writes");
+    assert_eq!(refusal_beside_a_long_job(true), None, "one graph's job has stopped another's writes");
 }
 
 #[test]
 fn a_refusal_names_the_graph_whose_long_job_has_let_the_log_fill() {
     let why = "the log is waiting for a checkpoint, and graph routes has jobs that take long";
-    assert_eq!(refusal_beside_a_long_job(), Some(Refusal::Behind(why.into())));
+    assert_eq!(refusal_beside_a_long_job(false), Some(Refusal::Behind(why.into())));
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod adoption;
 mod any_order;
 mod bench;
+mod carry;
 mod claims;
 mod crew;
 mod deadlines;

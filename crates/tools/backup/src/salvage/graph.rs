@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use roundhouse_cluster_state::{Base, ClusterState, Command, Entry, Fit, Form, Mark, Salvageable};
+use roundhouse_cluster_state::{Base, ClusterState, Entry, Fit, Form, Mark, Salvageable};
 use roundhouse_environment::Disk;
 use roundhouse_model::{Batch, LayoutId, Op, RecordsBuilder, Update};
 use roundhouse_protocol::Holding;
@@ -73,11 +73,11 @@ impl Salvage {
                 job_ends.push(updates.places.len());
                 old_job_count = if Some(job.batch) <= old_through { job_ends.len() } else { old_job_count };
             } else if let Mark::Saved { skipped } = mark
-                && let Some(Entry { command: Command::Save(requests), .. }) = self.log.command(index)?
+                && let Some((cluster_state, _)) = log
+                && let Some(Entry { command, .. }) = self.log.command(cluster_state.carriers().holder(index))?
             {
-                let applied =
-                    (0..).zip(&requests).filter(|(slot, it)| skipped >> slot & 1 == 0 && it.measure == layout);
-                updates.push(&tagged(&mut applied.flat_map(|(_, request)| request.records.updates())))?;
+                let applied = command.applied(index, skipped).filter(|&(id, _)| id == layout);
+                updates.push(&tagged(&mut applied.flat_map(|(_, records)| records.updates())))?;
             }
         }
         job_ends.push(updates.places.len());

@@ -1,5 +1,6 @@
 //! A graph whose job goes wrong stops no other.
 
+mod long_jobs;
 mod planted;
 
 use std::collections::BTreeSet;
@@ -125,18 +126,18 @@ fn a_mended_graph_publishes_the_manual_batches_that_closed_without_it() {
 fn a_graph_whose_job_panics_is_named_when_the_log_is_full_and_can_be_dropped() {
     let limits = Cluster { log_bytes_max: Some(1 << 20), checkpoint_every_bytes: Some(1 << 18), ..Cluster::of_size(3) };
     let mut sim = planted(&limits);
-    insert(&mut sim, "routes", POISON);
-    assert_status_names(&mut sim, "routes");
+    insert(&mut sim, "compat", POISON);
+    assert_status_names(&mut sim, "compat");
     let deletes: String = (0..20_000).map(|load| format!("delete,{},{load}\n", u64::MAX - load)).collect();
     let refusal = (0..200).find_map(|_| {
         sim.run_for(SECOND);
-        Some(write(&mut sim, "compat", &deletes)).filter(|(status, _)| *status != 200)
+        Some(write(&mut sim, "routes", &deletes)).filter(|(status, _)| *status != 200)
     });
     let (status, body) = refusal.expect("the log fills up");
-    assert!(status == 429 && body.to_string().contains("graph routes keeps failing"), "{body}");
-    assert_eq!(ask(&mut sim, 0, Method::DELETE, "graphs/routes", "").0, 200);
+    assert!(status == 429 && body.to_string().contains("graph compat keeps failing"), "{body}");
+    assert_eq!(ask(&mut sim, 0, Method::DELETE, "graphs/compat", "").0, 200);
     sim.run_for(10 * SECOND);
-    assert_eq!(write(&mut sim, "compat", &deletes).0, 200);
+    assert_eq!(write(&mut sim, "routes", &deletes).0, 200);
     sim.await_health();
 }
 

@@ -1,0 +1,263 @@
+//! Cutting the log past the updates that a long job still needs.
+//!
+//! All graphs share the log, and only its head can be cut. So the leader *carries* a slow graph's old updates forward: it copies
+//! them into new entries, the *carriers*. A carrier applies nothing. Updates keep the index of the entry that saved them, in the
+//! trails and in the feed, and only whoever reads them from the log asks which entry [holds](Carriers::holder) them now.
+//!
+//! The carriers divide the head of the log into ranges. Each has all that any trail needed from its range when it was read,
+//! and a trail never comes to need more of the past. A carrier that has grown old is carried like any other entry.
+//!
+//! Slow graphs may fill only a quarter of the log, or carrying would free nothing. Beyond that their own writes wait.
+//! See journal/carried-updates.md.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use roundhouse_model::{FormatVersion, LayoutId, Records};
+use serde::{Deserialize, Serialize};
+
+use crate::layout_state::LayoutState;
+use crate::limits::ENTRIES_MAX;
+use crate::trail::Trail;
+use crate::{ClusterState, Command};
+
+/// A carrier takes no entry that would bring it past this size, unless that is its first. Every node can cache it.
+const CARRIER_BYTES: u64 = 128 << 10;
+/// The most entries that are read for one carrier.
+const CARRIED_ENTRIES_MAX: usize = 2_048;
+/// What a request takes in a carrier beside its records.
+const REQUEST_BYTES: u64 = 16;
+
+/// Copies of the applied requests that were still needed from a range of entries.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Carrier {
+    after: u64,
+    through: u64,
+    /// In the log's order, each with the entry that saved it.
+    requests: Vec<(u64, LayoutId, Records)>,
+}
+
+/// What the next carrier is to be made from.
+#[derive(Debug)]
+pub struct CarryPlan {
+    carrier: Carrier,
+    len_bytes: u64,
+    /// The entries to read, in order.
+    pub reads: Vec<CarryRead>,
+}
+
+/// One entry whose requests are to be carried.
+#[derive(Clone, Debug)]
+pub struct CarryRead {
+    /// The entry that holds them now.
+    pub holder: u64,
+    index: u64,
+    skipped: u64,
+    layouts: Vec<LayoutId>,
+}
+
+/// The carriers that may still be read, each by the last entry of its range. That begins after the range before it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Carriers(BTreeMap<u64, Carried>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Carried {
+    holder: u64,
+    len_bytes: u64,
+}
+
+/// About how much of the log a layout's requests take since its stable checkpoint.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct LogShare {
+    /// Up to the job that was last given a checkpoint, and after it.
+    saving_bytes: u64,
+    later_bytes: u64,
+}
+
+impl LogShare {
+    pub fn add(&mut self, bytes: u64) {
+        self.later_bytes += bytes;
+    }
+
+    pub fn begin_checkpoint(&mut self) {
+        self.saving_bytes += std::mem::take(&mut self.later_bytes);
+    }
+
+    pub fn end_checkpoint(&mut self) {
+        self.saving_bytes = 0;
+    }
+}
+
+impl Carrier {
+    pub(crate) fn weight_bytes(&self) -> u64 {
+        self.requests.iter().map(|(_, _, records)| request_bytes(records)).sum()
+    }
+}
+
+fn request_bytes(records: &Records) -> u64 {
+    REQUEST_BYTES + records.as_bytes().len() as u64
+}
+
+impl Command {
+    /// The requests that the entry `index` has applied, if this is the entry that holds them. `skipped` is from its mark.
+    pub fn applied(&self, index: u64, skipped: u64) -> impl Iterator<Item = (LayoutId, &Records)> {
+        let (saved, carried) = match self {
+            Self::Save(requests) => (&requests[..], &[][..]),
+            Self::Carry(Carrier { requests, .. }) => {
+                (&[][..], &requests[requests.partition_point(|it| it.0 < index)..])
+            }
+            _ => (&[][..], &[][..]),
+        };
+        let saved = saved.iter().enumerate().filter(move |(slot, _)| skipped >> slot & 1 == 0);
+        let carried = carried.iter().take_while(move |it| it.0 == index).map(|(_, layout, records)| (*layout, records));
+        saved.map(|(_, request)| (request.measure, &request.records)).chain(carried)
+    }
+}
+
+impl CarryPlan {
+    /// Adds what `read` wants from the command of its holder. If that does not fit, the carrier ends before it.
+    pub fn take(&mut self, read: &CarryRead, holder: &Command) -> bool {
+        let wanted = || holder.applied(read.index, read.skipped).filter(|(layout, _)| read.layouts.contains(layout));
+        self.len_bytes += wanted().map(|(_, records)| request_bytes(records)).sum::<u64>();
+        if self.len_bytes > CARRIER_BYTES && !self.carrier.requests.is_empty() {
+            self.carrier.through = read.index - 1;
+            return false;
+        }
+        // The records share their entry's memory, which must not be kept for them.
+        let copy = |records: &Records| Bytes::copy_from_slice(records.as_bytes()).into();
+        self.carrier.requests.extend(wanted().map(|(layout, records)| (read.index, layout, copy(records))));
+        true
+    }
+
+    /// The entry to commit, once all reads were taken or one was not.
+    pub fn finish(self) -> Command {
+        Command::Carry(self.carrier)
+    }
+}
+
+impl Carriers {
+    /// The entry that holds the requests of the entry `index`.
+    pub fn holder(&self, index: u64) -> u64 {
+        self.0.range(index..).next().map_or(index, |(_, carried)| carried.holder)
+    }
+
+    /// Those that may hold entries from `first` through `last`.
+    pub(crate) fn covering(&self, first: u64, last: u64) -> Self {
+        let end = self.0.range(last..).next().map_or(last, |(&end, _)| end);
+        Self(self.0.range(first..=end.max(first)).map(|(&through, &carried)| (through, carried)).collect())
+    }
+
+    /// The oldest entry that is read for the updates of `trail` from the entry `first` on, or an older carrier.
+    pub(crate) fn first_read(&self, trail: &Trail, first: u64) -> u64 {
+        let Some(holder) = self.0.range(first..).map(|(_, carried)| carried.holder).min() else { return first };
+        trail.saved_after(self.through()).next().map_or(holder, |(index, _)| index.min(holder))
+    }
+
+    /// Forgets those whose range ends before the entry `first_needed`.
+    pub(crate) fn drop_before(&mut self, first_needed: u64) {
+        while let Some(oldest) = self.0.first_entry().filter(|oldest| *oldest.key() < first_needed) {
+            oldest.remove();
+        }
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    fn through(&self) -> u64 {
+        self.0.last_key_value().map_or(0, |(&through, _)| through)
+    }
+}
+
+impl ClusterState {
+    /// Which entries hold the updates that have been carried.
+    pub fn carriers(&self) -> &Carriers {
+        &self.carriers
+    }
+
+    /// What to carry next, if the log is long and only slow graphs keep it from being cut.
+    pub fn carry_plan(&self) -> Option<CarryPlan> {
+        let slow_bytes = self.slow_bytes()?.max(self.carriers.0.values().map(|carried| carried.len_bytes).sum());
+        // A pass frees as much as it copies, where the limit allows. It comes before a long log slows the others' batches.
+        let least_bytes = self.limits.log_bytes_max(self.state_bytes()) / 4;
+        let garbage_bytes = slow_bytes.min(self.log_bytes_max() / 4).max(least_bytes);
+        if self.log_bytes() < slow_bytes + garbage_bytes
+            && self.log_entries() < ENTRIES_MAX / 8
+            && !self.skips.is_full()
+        {
+            return None;
+        }
+        let others = self.layout_states.values().filter(|it| !it.is_slow(self.now_ms));
+        let others_first = others.filter_map(|it| self.first_read(&it.trail)).min();
+        let goal = self.cuts.newest_before(others_first.unwrap_or(u64::MAX))?;
+        // Carriers go first, as the entries after their ranges have to stay until then anyway.
+        let old_carrier = self.carriers.0.iter().find(|(_, carried)| carried.holder <= goal);
+        let after = match old_carrier {
+            Some((&through, _)) => self.carriers.0.range(..through).next_back().map_or(0, |(&after, _)| after),
+            None => self.carriers.through(),
+        };
+        let plan = self.plan_range(after, goal.max(self.carriers.through()));
+        (old_carrier.is_some() || !plan.reads.is_empty()).then_some(plan)
+    }
+
+    fn plan_range(&self, after: u64, mut through: u64) -> CarryPlan {
+        let mut wanted = BTreeMap::<u64, Vec<LayoutId>>::new();
+        for (&id, layout_state) in &self.layout_states {
+            for (index, former) in layout_state.trail.saved_after(after) {
+                if index > through {
+                    break;
+                }
+                wanted.entry(index).or_default().push(former.unwrap_or(id));
+                if wanted.len() > CARRIED_ENTRIES_MAX {
+                    through = wanted.pop_last().map_or(through, |(last, _)| last - 1);
+                }
+            }
+        }
+        let read = |(index, layouts)| CarryRead {
+            holder: self.carriers.holder(index),
+            index,
+            skipped: self.skips.of(index),
+            layouts,
+        };
+        let reads = wanted.into_iter().map(read).collect();
+        CarryPlan { carrier: Carrier { after, through, requests: Vec::new() }, len_bytes: 0, reads }
+    }
+
+    /// Notes that the entry which has just been counted is `carrier`. It is declined if others have changed the ranges since.
+    pub(crate) fn carry(&mut self, carrier: &Carrier) -> bool {
+        let Carrier { after, through, .. } = *carrier;
+        if !self.carriers.0.contains_key(&after) && self.first_needed() <= after {
+            return false;
+        }
+        self.carriers.0.retain(|&last, _| last <= after || last > through);
+        self.carriers.0.insert(through, Carried { holder: self.end.index, len_bytes: carrier.weight_bytes() });
+        // A run that went on would bridge entries which may be cut from now on.
+        self.layout_states.values_mut().for_each(|layout_state| layout_state.trail.end_run());
+        true
+    }
+
+    /// The oldest entry that has saved an update which a replay would need. It may have been carried, and cut.
+    pub(crate) fn first_needed(&self) -> u64 {
+        self.layout_states.values().filter_map(|it| it.trail.first_needed()).min().unwrap_or(u64::MAX)
+    }
+
+    /// The oldest entry that a replay of `trail` would read.
+    pub(crate) fn first_read(&self, trail: &Trail) -> Option<u64> {
+        trail.first_needed().map(|first| self.carriers.first_read(trail, first))
+    }
+
+    /// Whether `layout_state` is in a long job, and the slow graphs have used up their part of the log.
+    pub(crate) fn has_filled_its_log(&self, layout_state: &LayoutState) -> bool {
+        // Between jobs nothing would be sure to end the wait.
+        layout_state.is_slow(self.now_ms)
+            && !layout_state.in_flight.is_empty()
+            && self.slow_bytes() >= Some(self.log_bytes_max() / 4)
+    }
+
+    /// How much of the log the slow graphs' requests take, if there are any such graphs.
+    fn slow_bytes(&self) -> Option<u64> {
+        let slow = self.layout_states.values().filter(|it| it.is_slow(self.now_ms));
+        let bytes = slow.map(|it| it.log_share.saving_bytes + it.log_share.later_bytes).reduce(|sum, more| sum + more);
+        bytes.filter(|_| self.format() > FormatVersion::FIRST)
+    }
+}

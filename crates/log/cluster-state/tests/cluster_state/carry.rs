@@ -1,0 +1,122 @@
+//! A slow graph's updates are carried to the log's end, and read back the same from a log that is cut past them.
+
+use std::collections::BTreeMap;
+
+use proptest::prelude::*;
+use roundhouse_cluster_state::{Answer, Closing, Command, Mark};
+use roundhouse_model::{Batch, Records};
+use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
+use roundhouse_protocol::{LogIndex, Request};
+
+use crate::bench::{Bench, delete, from, report};
+
+const LOG_BYTES_MAX: u64 = 2 << 20;
+
+/// A cluster state beside the entries that it has not cut, while betweenness is in a job that does not end.
+struct Stuck {
+    bench: Bench,
+    log: BTreeMap<u64, Command>,
+    saved: Vec<Records>,
+}
+
+impl Stuck {
+    fn new() -> Self {
+        let bench = Bench::new(Cluster { log_bytes_max: Some(LOG_BYTES_MAX), ..Cluster::of_size(3) });
+        let mut stuck = Self { bench, log: BTreeMap::new(), saved: Vec::new() };
+        assert!(stuck.write(10, 10));
+        stuck.run_matching(vec![BETWEENNESS]);
+        stuck.bench.pass_ms(31_000);
+        stuck
+    }
+
+    fn commit(&mut self, command: Command) -> Answer {
+        let answer = self.bench.commit(command.clone());
+        self.log.insert(self.bench.cluster_state.stamp().committed, command);
+        self.log = self.log.split_off(&(self.bench.cluster_state.cut() + 1));
+        answer
+    }
+
+    /// Saves one entry with a request for each graph and a repeat. Says whether betweenness took its own.
+    fn write(&mut self, slow_bytes: usize, matching_bytes: usize) -> bool {
+        let seq = self.saved.len() as u64 + 1;
+        let records = |len| Records::from(bytes::Bytes::from_iter(seq.to_le_bytes().into_iter().cycle().take(len)));
+        let slow = from("p", seq, 0, Request { records: records(slow_bytes), ..delete(BETWEENNESS) });
+        let mut requests = vec![Request { records: records(matching_bytes), ..delete(MATCHING) }];
+        requests.extend(std::iter::repeat_n(slow, if slow_bytes > 0 { 2 } else { 0 }));
+        let Answer::Saved(fates) = self.commit(Command::Save(requests)) else { panic!() };
+        assert!(fates[0].is_ok(), "the matching is refused: {fates:?}");
+        let is_taken = fates.get(1).is_some_and(Result::is_ok);
+        self.saved.extend(is_taken.then(|| records(slow_bytes)));
+        is_taken
+    }
+
+    fn run_matching(&mut self, joining: Vec<roundhouse_model::LayoutId>) -> Batch {
+        let Answer::Closed(Ok(batch)) = self.commit(Command::Close(Closing { joining, ..Closing::default() })) else {
+            panic!()
+        };
+        self.commit(Command::Publish(report(MATCHING, batch, 0)));
+        self.commit(Command::Stabilize(MATCHING, batch));
+        self.bench.pass_ms(1_000);
+        batch
+    }
+
+    fn next_carrier(&self) -> Option<Command> {
+        let mut plan = self.bench.cluster_state.carry_plan()?;
+        plan.reads.clone().iter().all(|read| plan.take(read, self.entry(read.holder)));
+        Some(plan.finish())
+    }
+
+    fn entry(&self, index: u64) -> &Command {
+        assert!(index > self.bench.cluster_state.cut(), "entry {index} is cut");
+        self.log.get(&index).unwrap_or(&Command::Tick)
+    }
+
+    /// What a relay of betweenness is fed from the start.
+    fn replay(&self) -> Vec<Records> {
+        let (mut after, mut fed) = (LogIndex(0), Vec::new());
+        while after.0 < self.bench.cluster_state.stamp().committed {
+            let stretch = self.bench.cluster_state.stretch(BETWEENNESS, after).unwrap();
+            for &(LogIndex(index), mark) in &stretch.marks {
+                let Mark::Saved { skipped } = mark else { continue };
+                let applied = self.entry(stretch.carriers.holder(index)).applied(index, skipped);
+                fed.extend(applied.filter(|it| it.0 == BETWEENNESS).map(|(_, records)| records.clone()));
+            }
+            after = stretch.through;
+        }
+        fed
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(24))]
+
+    /// Some carriers are committed late and a second time, as a deposed leader's may be.
+    #[test]
+    fn a_replay_reads_each_update_once_however_often_it_was_carried(
+        steps in prop::collection::vec((prop_oneof![Just(0), 8..12_000_usize], 0..100_000_usize, 0..8), 300)
+    ) {
+        let (mut stuck, mut late) = (Stuck::new(), Vec::new());
+        for (slow_bytes, matching_bytes, dice) in steps {
+            stuck.write(slow_bytes, matching_bytes);
+            stuck.run_matching(Vec::new());
+            if let Some(carrier) = late.pop_if(|_| dice == 0) {
+                stuck.commit(carrier);
+            }
+            while let Some(carrier) = stuck.next_carrier() {
+                late.extend((dice == 1).then(|| carrier.clone()));
+                prop_assert_eq!(stuck.commit(carrier), Answer::Noted);
+                prop_assert!(stuck.replay() == stuck.saved);
+            }
+        }
+        prop_assert!(stuck.replay() == stuck.saved && stuck.saved.len() > 50 && stuck.bench.cluster_state.cut() > 1_000);
+    }
+}
+
+#[test]
+fn only_the_slow_graph_waits_once_it_has_filled_a_quarter_of_the_log() {
+    let mut stuck = Stuck::new();
+    let taken_count = (0..100).take_while(|_| stuck.write(32 << 10, 0)).count() as u64;
+    assert_eq!(taken_count, LOG_BYTES_MAX / 4 / (32 << 10));
+    stuck.commit(Command::Publish(report(BETWEENNESS, Batch(1), 0)));
+    assert!(stuck.write(10, 0));
+}

@@ -1,0 +1,29 @@
+# Carrying a slow graph's updates to the end of the log
+
+**The problem.** All graphs share one log, which is cut only at its head. One update of a graph whose job takes many minutes held all that came after it,
+and at the log's limit [every graph got 429](bugs/long-job-fills-the-log.md). So betweenness could stop the matching.
+
+| option, weighed on paper | why not |
+|---|---|
+| refuse only the slow graph, or save its cells before their search | it is the others' writes that fill the log, and one update is enough to hold it |
+| keep the slow graph's updates in the cluster state | they may be hundreds of megabytes, and a log node may have 64 MB |
+| a file for each graph beside the log | a second thing to sync, scrub, mend and send to a new log node |
+| let the relays keep them | a relay that is lost has to be fed again |
+| save the requests again, as new ones | they would get new places among the closes, and all that names an entry would have to follow |
+| **copy them into new entries that apply nothing** | chosen |
+
+**The design.** A copy is an ordinary entry, so consensus is unchanged. Updates keep their first entry's index everywhere. The cluster state maps ranges of indexes to
+the entries that now hold them, and the feed, a salvage and a forced recovery look there. The leader begins when the log has a quarter of its usual limit to gain,
+or 50,000 entries, which is before a long log spaces out the matching's batches. A pass copies at most as much as it frees.
+Slow graphs together may fill a quarter of the log. Beyond that their own writes get 429 while a job runs.
+
+| beside a job that does not end | before | now |
+|---|--:|--:|
+| the cluster state alone, 16 MiB a second to the matching | refused after 4 GiB | never, in 4.7 GiB |
+| three simulated nodes with a log of 1 MiB | refused once it is full | never, in 7 times as much |
+
+Three things would have been wrong, and were found by reading. A run in a trail bridges other graphs' entries, so a carrier has to end it. Fences were forgotten at the cut,
+and must now last as long as carried updates. And a feed must take the ranges from the same state as its marks, since a later carrier leaves out what a checkpoint has replaced.
+
+**What it leaves.** A job counts as long only after 30 s, so a graph that fills most of a small log before that still holds the others up.
+A matching that has stopped is not carried: it is usually the one that fills the log. The cost of a pass on real disks has not been measured.
