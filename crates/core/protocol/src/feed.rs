@@ -94,9 +94,9 @@ pub struct Finished {
     pub idle_ms: u32,
     /// How long it then took over the job. Only the pace of later batches depends on these two.
     pub busy_ms: u32,
-    /// About how many times cheaper than a whole one a checkpoint after this job is, in the reporting cell.
+    /// How many times larger the reporting cell is than its changes since the last checkpoint. It is 0 if the next would be whole.
     #[serde(with = "roundhouse_model::Since::<15>")]
-    pub checkpoint_period: u32,
+    pub cell_per_change: u32,
 }
 call!(23, Finished => FromLeader<bool>);
 

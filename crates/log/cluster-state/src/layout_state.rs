@@ -114,9 +114,9 @@ pub(crate) struct Wear {
     pub work_ms: u64,
     /// The end of the log before the first update.
     pub first_update: Option<Point>,
-    /// The newest job's [`Finished::checkpoint_period`].
+    /// The newest job's [`Finished::cell_per_change`].
     #[serde(with = "roundhouse_model::Since::<15>")]
-    pub period: u32,
+    pub cell_per_change: u32,
 }
 
 impl LayoutState {
@@ -327,7 +327,7 @@ impl LayoutState {
         self.timings.push_front(timing);
         if job.batch > self.wear.since {
             self.wear.work_ms += timing.ran_ms;
-            self.wear.period = report.checkpoint_period;
+            self.wear.cell_per_change = report.cell_per_change;
         }
         self.is_unfinished = report.outcome.unfinished;
         self.deadlines.next_ms = report.outcome.deadline_ms;

@@ -30,12 +30,19 @@ use crate::damaged;
 /// A chain has at most the root of its bytes over this many segments, as each is a file.
 const SEGMENT_COST_BYTES: u64 = 2 << 10;
 
+/// A cell of this many bytes has at least that period, unless nearly all of it has changed.
+const LARGE_CELL: (u64, u64) = (16 << 20, 8);
+
 /// How many checkpoints may pass until a stripe is saved again, if a cell has that much `unsaved`. With 1, all of it is saved.
 ///
-/// The stripes of a checkpoint are then 1.5 to 3 times its changes. Fewer would cost less, and leave more outdated changes
-/// in the chain for a new copy to fetch: as it is, they are under two thirds of the cell.
+/// The stripes of a checkpoint are then one to two times its changes. Fewer would cost less, and leave more outdated changes
+/// in the chain for a new copy to fetch: as it is, they are no larger than the cell.
+///
+/// A large checkpoint takes so long that the next has many changes. If those brought many stripes, a busy cell would never get
+/// back to small and frequent ones. So a large cell then lets its chain grow instead.
 pub fn period(Unsaved { changed_bytes, whole_bytes }: Unsaved) -> u32 {
-    let longest = (2 * whole_bytes / (3 * changed_bytes).max(1)).min((whole_bytes / SEGMENT_COST_BYTES).isqrt());
+    let least = if whole_bytes >= LARGE_CELL.0 && 3 * changed_bytes < 2 * whole_bytes { LARGE_CELL.1 } else { 1 };
+    let longest = (whole_bytes / changed_bytes.max(1)).max(least).min((whole_bytes / SEGMENT_COST_BYTES).isqrt());
     1 << longest.clamp(1, Stripes::COUNT.into()).ilog2()
 }
 

@@ -102,8 +102,15 @@ impl Lineage {
         self.previous = previous(&history.results(), FormatVersion::in_use()).filter(|_| is_incremental);
     }
 
+    /// How many times larger `cell` is than its changes, or 0 if it would now be saved whole.
+    pub fn cell_per_change(self, cell: &mut dyn Cell) -> u32 {
+        let is_whole = self.period(cell) == 1;
+        let unsaved = cell.incremental().filter(|_| !is_whole).map(|cell| cell.unsaved());
+        unsaved.map_or(0, |it| (it.whole_bytes / it.changed_bytes.max(1)).min(Stripes::COUNT.into()) as u32)
+    }
+
     /// The [period](chain::period) of a checkpoint that `cell` would make now.
-    pub fn period(self, cell: &mut dyn Cell) -> u32 {
+    fn period(self, cell: &mut dyn Cell) -> u32 {
         let has_previous = self.previous.is_some_and(|(_, format)| format == FormatVersion::in_use());
         cell.incremental().filter(|_| has_previous).map_or(1, |cell| chain::period(cell.unsaved()))
     }
@@ -169,9 +176,9 @@ impl Draft {
         self.link.filter(|link| !link.has_whole_view).map(|link| Batch(link.previous))
     }
 
-    /// About how long the finished file will be.
-    pub fn expected_bytes(&self) -> u64 {
-        self.out.len_bytes + if self.view_since().is_none() { self.results.len_bytes() } else { 0 }
+    /// About how long the finished file will be, if it is whole.
+    pub fn whole_bytes(&self) -> Option<u64> {
+        self.link.is_none_or(|link| link.stripes == Stripes::ALL).then(|| self.out.len_bytes + self.results.len_bytes())
     }
 
     /// Writes the rest, and returns the file, which is not synced.
@@ -231,13 +238,9 @@ pub fn read(
     measure: &dyn Measure,
     disk: Arc<dyn Disk>,
 ) -> io::Result<(Box<dyn Cell>, History, Lineage)> {
-    let saved @ SavedCell { format, link, .. } = &SavedCell::verified(file, which)?;
-    format.applying_to(|| {
-        let views = saved.views.iter().rev().map(|(file, place)| stretch(file, place.clone()));
-        let history = History::load(disk, which.batch, views)?;
-        let lineage = link.map(|link| Lineage { number: link.number, previous: previous(&history.results(), *format) });
-        Ok((measure.load_cell(which.cell, &mut saved.reader())?, history, lineage.unwrap_or_default()))
-    })
+    let saved = SavedCell::verified(file, which)?;
+    let (history, lineage) = saved.load_history(disk)?;
+    Ok((saved.load(measure)?, history, lineage))
 }
 
 /// The cell alone, unless it would not fit in `quota_bytes`.
@@ -251,7 +254,7 @@ pub fn read_cell(
     if saved.len_bytes() > quota_bytes {
         return Err(io::ErrorKind::OutOfMemory.into());
     }
-    saved.format.applying_to(|| measure.load_cell(which.cell, &mut saved.reader()))
+    saved.load(measure)
 }
 
 /// Some bytes of a segment.
@@ -259,6 +262,7 @@ type Stretch = (Arc<dyn File>, Range<u64>);
 
 /// Where the bytes that a cell is loaded from are, in a sound checkpoint.
 pub struct SavedCell {
+    which: Holding,
     format: FormatVersion,
     /// The newest head, and the increments from the newest back.
     cell: Vec<Stretch>,
@@ -283,7 +287,22 @@ impl SavedCell {
             views.extend((!has_view).then(|| (file.clone(), view)));
             has_view |= link.is_none_or(|link| link.has_whole_view);
         }
-        has_view.then(|| Self { format, cell, views, link: segments[0].link }).ok_or_else(|| damaged(&name(which)))
+        has_view
+            .then(|| Self { which, format, cell, views, link: segments[0].link })
+            .ok_or_else(|| damaged(&name(which)))
+    }
+
+    /// The cell.
+    pub fn load(&self, measure: &dyn Measure) -> io::Result<Box<dyn Cell>> {
+        self.format.applying_to(|| measure.load_cell(self.which.cell, &mut self.reader()))
+    }
+
+    /// Its history, and what its next checkpoint goes on from.
+    pub fn load_history(&self, disk: Arc<dyn Disk>) -> io::Result<(History, Lineage)> {
+        let views = self.views.iter().rev().map(|(file, place)| stretch(file, place.clone()));
+        let history = self.format.applying_to(|| History::load(disk, self.which.batch, views))?;
+        let previous = previous(&history.results(), self.format);
+        Ok((history, self.link.map(|link| Lineage { number: link.number, previous }).unwrap_or_default()))
     }
 
     /// Whether release 0.1.0 wrote it. No measure can load such a cell, and `roundhouse-conversion` reads it instead.

@@ -14,7 +14,7 @@ use roundhouse_protocol::{
     CheckpointOrder, Conversion, Finished, Holding, Job, Message, Page, Provenance, Sender, Stage, Stamp,
 };
 use roundhouse_rounds::{Cell, EdgeSource, Moment, NameTables, Outcome, Step};
-use roundhouse_store::checkpoint::Lineage;
+use roundhouse_store::checkpoint::{Lineage, SavedCell};
 use roundhouse_store::{DiskScratch, History, UndoLog, checkpoint, export, record_edge};
 use tokio::time::Instant;
 
@@ -53,8 +53,8 @@ pub(crate) struct RunningCell<'a> {
     has_pages: bool,
     /// That of its latest job. All copies must compute and write the same, whichever program runs them.
     format: FormatVersion,
-    /// That of a checkpoint after its latest job.
-    checkpoint_period: u32,
+    /// As of its latest job. See [`Finished::cell_per_change`].
+    cell_per_change: u32,
     state: Arc<Mutex<State>>,
     poster: Poster<'a>,
     pub(crate) collector: Collector<'a>,
@@ -72,7 +72,7 @@ impl Drop for AbandonOnDrop {
 enum Stepped {
     /// A message for each peer, and what the cell says to itself.
     Sent(Vec<Message>, Bytes),
-    /// With the period that a checkpoint would have.
+    /// With [`Finished::cell_per_change`].
     Done(Outcome, u32),
 }
 
@@ -104,7 +104,7 @@ pub(crate) async fn run(
         id,
         has_pages: false,
         format,
-        checkpoint_period: 1,
+        cell_per_change: 0,
         state: Arc::new(Mutex::new(state)),
         poster,
         collector,
@@ -136,8 +136,8 @@ pub(crate) async fn run(
             // The report is one. What a lone cell says to itself passes between no nodes.
             let rounds = 1 + if handle.receivers.len() > 1 { exchanges.0 } else { 0 };
             let [idle_ms, busy_ms] = [idle, began.elapsed() - idle].map(|time| time.as_millis() as u32);
-            let (measure, batch, checkpoint_period) = (handle.measure, job.batch, copy.checkpoint_period);
-            reporter.report(Finished { measure, batch, outcome, rounds, idle_ms, busy_ms, checkpoint_period }).await;
+            let (measure, batch, cell_per_change) = (handle.measure, job.batch, copy.cell_per_change);
+            reporter.report(Finished { measure, batch, outcome, rounds, idle_ms, busy_ms, cell_per_change }).await;
         }
         // A checkpoint may also be ordered after its job has run. This is then the replay that makes it.
         if job.checkpoint.is_some() || shared.with_placement(handle.measure, |it| it.pending) == Some(job.batch) {
@@ -164,19 +164,33 @@ async fn load(shared: &Arc<Shared>, handle: &CopyHandle, from: Holding, lease: L
     let began = Instant::now();
     let file = checkpoints::obtain(shared, from).await;
     let (fetching, bytes) = (began.elapsed(), file.len_bytes()?);
-    let read = move || {
-        let (cell, history, lineage) = checkpoint::read(&file, from, &*measure, disk)?;
+    let read = async {
+        let saved = Arc::new(contained(shared, handle, move || SavedCell::verified(&file, from)).await?);
+        let for_history = saved.clone();
+        let ((cell, lease), (history, lineage)) = tokio::try_join!(
+            biased;
+            contained(shared, handle, move || saved.load(&*measure).map(|cell| (cell, lease))),
+            contained(shared, handle, move || for_history.load_history(disk))
+        )?;
         Ok(State { cell, history, lineage, undo: None, is_within_job: false, replay: None, _lease: lease })
     };
-    let loaded = match shared.host.blocking(|| contain_panic(read)).await {
-        Ok(loaded) => loaded,
-        Err(error) => stop_after_panic(shared, handle, &error).await,
-    };
+    let loaded = read.await;
     match loaded {
         Ok(_) => tracing::info!(?from, bytes, ?fetching, reading = ?began.elapsed() - fetching, "loaded"),
         Err(_) => checkpoints::recheck(shared, from).await,
     }
     loaded
+}
+
+async fn contained<T: Send + 'static>(
+    shared: &Shared,
+    handle: &CopyHandle,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    match shared.host.blocking(|| contain_panic(work)).await {
+        Ok(outcome) => outcome,
+        Err(error) => stop_after_panic(shared, handle, &error).await,
+    }
 }
 
 /// Stops a copy whose work has panicked, and nothing else. Ending the node would only pass the job on to the next.
@@ -287,12 +301,12 @@ impl RunningCell<'_> {
                     }
                     Step::Done(outcome) => state
                         .finish(&handle, job)
-                        .map(|()| Stepped::Done(outcome, state.lineage.period(&mut *state.cell))),
+                        .map(|()| Stepped::Done(outcome, state.lineage.cell_per_change(&mut *state.cell))),
                 }
             });
             inbox = match stepped.await? {
-                Stepped::Done(outcome, period) => {
-                    self.checkpoint_period = period;
+                Stepped::Done(outcome, ratio) => {
+                    self.cell_per_change = ratio;
                     return Ok((outcome, round));
                 }
                 Stepped::Sent(messages, own) => self.exchange(stamp, messages, own).await,

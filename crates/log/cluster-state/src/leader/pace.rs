@@ -48,7 +48,9 @@ const JOBS_PER_REFRESH: u64 = 10;
 const CHECKPOINT_WAIT_MS_MAX: u64 = 15_000;
 /// A cell of this size or more makes a cheap checkpoint after so much work. See journal/increments.md.
 const EARLY_CELL_BYTES_MIN: u64 = 32 << 20;
-const EARLY_WORK_MS: u64 = 1_000;
+const EARLY_WORK_MS: u64 = 500;
+/// That is unless its changes would add up to over so many times its size in the usual time between two checkpoints.
+const EARLY_CHANGE_MAX: u64 = 4;
 /// A measure counts as busy for this long after a close.
 const BUSY_FOR_MS: u64 = 3_000;
 /// The calendar may jump, so a distant deadline is looked at again after this long.
@@ -192,15 +194,16 @@ impl Pace<'_> {
 
     /// Whether the next job of `measure` should end in a checkpoint just to keep a replay short.
     ///
-    /// That is for large cells, and only if it costs no more than whole checkpoints at the usual times would. A replica that is
+    /// That is for large cells, and only while they change slowly enough. A replica that is
     /// catching up must start again whenever a checkpoint overtakes it, so it is left the time.
     fn checkpoints_early(self, cluster_state: &ClusterState, measure: LayoutId) -> bool {
         let layout_state = cluster_state.layout_state(measure);
-        let (Wear { work_ms, period, .. }, cell_bytes) = (layout_state.wear, layout_state.needs.settled_bytes());
+        let (Wear { work_ms, cell_per_change, .. }, cell_bytes) =
+            (layout_state.wear, layout_state.needs.settled_bytes());
         cell_bytes >= EARLY_CELL_BYTES_MIN
             && work_ms >= EARLY_WORK_MS
-            && period > 1
-            && work_ms * u64::from(period) >= checkpoint_every_work_ms(cell_bytes, layout_state.policy)
+            && EARLY_CHANGE_MAX * work_ms * u64::from(cell_per_change)
+                >= checkpoint_every_work_ms(cell_bytes, layout_state.policy)
             && cluster_state.pending(measure).is_none()
             && !self.roll.is_some_and(|roll| roll.stragglers.is_catching_up(measure))
     }

@@ -89,7 +89,7 @@ pub fn outcome(cell_bytes: u64) -> Outcome {
 }
 
 pub fn report(measure: LayoutId, batch: Batch, cell_bytes: u64) -> Finished {
-    Finished { measure, batch, outcome: outcome(cell_bytes), rounds: 4, idle_ms: 0, busy_ms: 0, checkpoint_period: 1 }
+    Finished { measure, batch, outcome: outcome(cell_bytes), rounds: 4, idle_ms: 0, busy_ms: 0, cell_per_change: 0 }
 }
 
 /// One update that reserves nothing.

@@ -97,6 +97,30 @@ fn cells_rest_twice_as_long_as_they_work_but_have_ten_jobs_a_second() {
 }
 
 #[test]
+fn a_large_cell_has_a_checkpoint_after_half_a_second_of_work_while_that_is_cheap() {
+    let count = |cell_bytes: u64, cell_per_change| {
+        let mut bench = Bench::new(Cluster { memory_bytes: 256 << 20, ..Cluster::of_size(9) });
+        let has_checkpoint = |_: &u32| {
+            let grid = bench.cluster_state.placement().measures[&MATCHING].graph.layout.setup.grid;
+            bench
+                .save(Request { diagonal_updates: vec![1; grid.diagonal_count().into()], ..delete(MATCHING) })
+                .unwrap();
+            bench.now_ms += 100;
+            let Turn::Close(closing) = Pace::default().turn(&bench.cluster_state, bench.now_ms) else { panic!() };
+            let Answer::Closed(Ok(batch)) = bench.commit(Command::Close(closing)) else { panic!() };
+            bench.now_ms += 100;
+            bench.commit(Command::Publish(Finished { cell_per_change, ..report(MATCHING, batch, cell_bytes) }));
+            let is_pending = bench.cluster_state.placement().measures[&MATCHING].pending == Some(batch);
+            bench.commit(Command::Stabilize(MATCHING, batch));
+            is_pending
+        };
+        (0..101).filter(has_checkpoint).count()
+    };
+    assert_eq!([64, 4, 0].map(|ratio| count(100 << 20, ratio)), [16, 5, 0]);
+    assert_eq!(count(20 << 20, 64), 0);
+}
+
+#[test]
 fn a_wide_grid_has_fewer_jobs_however_fast_they_are() {
     for (node_count, pause_ms) in [(12, 20), (35, 32), (128, 50)] {
         let (jobs, _) = run(Cells { node_count, ..FAST }, 10);

@@ -7,11 +7,12 @@
 use std::io;
 use std::ops::{Deref, DerefMut, Index, IndexMut, Range};
 
-use bytemuck::{bytes_of, pod_read_unaligned};
+use bytemuck::{bytes_of, cast_slice, pod_read_unaligned};
 use roundhouse_rounds::{Loader, Saver, Stripes, Unsaved, ensure};
+use smallvec::SmallVec;
 
 use super::paged::Paged;
-use super::{Marks, Slot};
+use super::{BUNCH, Marks, Slot};
 use crate::word::Word;
 
 /// Small items are gathered into blocks of about this size, as a saver is slow to take them one by one.
@@ -19,7 +20,7 @@ const BLOCK_BYTES: usize = 4096;
 /// The marks grow by this many slots at a time.
 const MARKS_STEP: usize = 2048;
 /// What it takes to say where a lone slot is.
-const RUN_BYTES: u64 = 3;
+const RUN_BYTES: u64 = 1;
 
 /// Writes small items. None may be split between two blocks.
 pub struct Packer<'a, 'b> {
@@ -34,7 +35,12 @@ impl<'a, 'b> Packer<'a, 'b> {
 
     #[inline]
     pub fn number(&mut self, number: u32) {
-        self.block.extend_from_slice(postcard::to_slice(&number, &mut [0; 5]).expect("it has five bytes at most"));
+        match u8::try_from(number) {
+            Ok(byte @ ..0x80) => self.block.push(byte),
+            _ => self
+                .block
+                .extend_from_slice(postcard::to_slice(&number, &mut [0; 5]).expect("it has five bytes at most")),
+        }
     }
 
     /// Ends an item, which must be smaller than a block.
@@ -144,26 +150,51 @@ impl Changes {
         self.0.clear_all();
     }
 
+    /// No run goes beyond its group of 64.
+    fn runs(&self, len: Slot, stripes: Stripes) -> impl Iterator<Item = Range<Slot>> {
+        (0..len).step_by(64).zip(self.0.words().iter().enumerate()).flat_map(move |(first, (stripe, &changed))| {
+            let mut due = if stripes.has(stripe) { u64::MAX >> 64u32.saturating_sub(len - first) } else { changed };
+            std::iter::from_fn(move || {
+                let start = (due != 0).then(|| due.trailing_zeros())?;
+                let end = start + (due >> start).trailing_ones();
+                due &= u64::MAX.unbounded_shl(end);
+                Some(first + start..first + end)
+            })
+        })
+    }
+
     /// Has `pack` write each run of the slots below `len` that have changed or are in `stripes`.
+    ///
+    /// They lie anywhere in a cold cell. So `prefetch` is shown a bunch of them first, and then again for a second stage.
     #[inline]
     pub fn save(
         &self,
         len: Slot,
         stripes: Stripes,
         packer: &mut Packer,
+        prefetch: impl Fn(Range<Slot>, bool),
         mut pack: impl FnMut(Range<Slot>, &mut Packer) -> io::Result<()>,
     ) -> io::Result<()> {
-        let mut end = 0;
-        for (first, (stripe, &changed)) in (0..len).step_by(64).zip(self.0.words().iter().enumerate()) {
-            let mut due = if stripes.has(stripe) { u64::MAX >> 64u32.saturating_sub(len - first) } else { changed };
-            while due != 0 {
-                let skipped = due.trailing_zeros();
-                let (start, run_len) = (first + skipped, (due >> skipped).trailing_ones());
-                due &= u64::MAX.unbounded_shl(skipped + run_len);
-                packer.number(run_len);
-                packer.number(start - end);
-                end = start + run_len;
-                pack(start..end, packer)?;
+        let (mut runs, mut bunch, mut end) = (self.runs(len, stripes), SmallVec::<[Range<Slot>; BUNCH]>::new(), 0);
+        loop {
+            let mut slot_count = 0;
+            while slot_count < BUNCH
+                && let Some(run) = runs.next()
+            {
+                slot_count += run.len();
+                prefetch(run.clone(), false);
+                bunch.push(run);
+            }
+            if bunch.is_empty() {
+                break;
+            }
+            bunch.iter().for_each(|run| prefetch(run.clone(), true));
+            for run in bunch.drain(..) {
+                // Most runs of changes are one slot, and near the last.
+                let gap = run.start - std::mem::replace(&mut end, run.end);
+                packer.number(1 + 2 * gap + u32::from(run.len() > 1));
+                (run.len() > 1).then(|| packer.number(run.len() as u32));
+                pack(run, packer)?;
             }
         }
         packer.number(0);
@@ -179,9 +210,9 @@ impl Changes {
         mut unpack: impl FnMut(Slot, bool, &mut Unpacker) -> io::Result<()>,
     ) -> io::Result<()> {
         let mut end: Slot = 0;
-        while let run_len @ 1.. = unpacker.number()? {
-            let start = end.saturating_add(unpacker.number()?);
-            end = start.saturating_add(run_len);
+        while let Some(code) = unpacker.number()?.checked_sub(1) {
+            let start = end.saturating_add(code / 2);
+            end = start.saturating_add(if code % 2 == 1 { unpacker.number()? } else { 1 });
             (start..end).try_for_each(|slot| unpack(slot, slot < len && self.note(slot), unpacker))?;
         }
         Ok(())
@@ -283,8 +314,9 @@ impl<T: Word + Default> Striped for Tracked<T> {
     }
 
     fn save(&self, stripes: Stripes, packer: &mut Packer) -> io::Result<()> {
-        self.changes.save(self.len(), stripes, packer, |run, packer| {
-            run.for_each(|slot| packer.block.extend_from_slice(bytes_of(&self.values[slot])));
+        let prefetch = |run: Range<Slot>, _| self.values.prefetch(run.start);
+        self.changes.save(self.len(), stripes, packer, prefetch, |run, packer| {
+            packer.block.extend_from_slice(cast_slice(self.values.run(run)));
             packer.end_item()
         })
     }

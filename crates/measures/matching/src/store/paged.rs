@@ -1,6 +1,6 @@
 //! An array that grows a page at a time, so that it never needs room for two copies of itself.
 
-use std::ops::{Index, IndexMut};
+use std::ops::{Index, IndexMut, Range};
 
 use prefetch_index::prefetch_index;
 
@@ -36,6 +36,12 @@ impl<T: Word + Default> Paged<T> {
     #[inline]
     pub fn prefetch(&self, at: u32) {
         prefetch_index(&self.pages[at as usize / PAGE_LEN][..], at as usize % PAGE_LEN);
+    }
+
+    /// Some values that lie on one page, as any 64 do that begin at a multiple of that.
+    #[inline]
+    pub fn run(&self, run: Range<u32>) -> &[T] {
+        &self.pages[run.start as usize / PAGE_LEN][run.start as usize % PAGE_LEN..][..run.len()]
     }
 
     /// Every value, in stretches.

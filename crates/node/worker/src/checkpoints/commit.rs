@@ -29,8 +29,9 @@ pub(crate) async fn finish_in_turn(
     known: Option<Provenance>,
 ) {
     let cell_count = shared.with_placement(write_lock.which.measure, |placement| placement.replica_nodes.len() as u64);
-    let sharing_count = cell_count.min(shared.neighbour_count as u64);
-    let spread_ms = (draft.expected_bytes() * sharing_count / SYNC_BYTES_PER_MS).min(SYNC_SPREAD_MS_MAX);
+    let sharing_count = cell_count.min(shared.neighbour_count as u64 - 1);
+    // An increment does not wait, as the next would only be larger for it.
+    let spread_ms = (draft.whole_bytes().unwrap_or(0) * sharing_count / SYNC_BYTES_PER_MS).min(SYNC_SPREAD_MS_MAX);
     // Multiples of the golden ratio fall more evenly than random turns do.
     let turn = shared.host.id().0.wrapping_mul(0x9e37_79b9);
     sleep(Duration::from_millis((spread_ms * u64::from(turn)) >> u32::BITS)).await;

@@ -20,9 +20,9 @@ use crate::shared::Shared;
 const PIECES_IN_FLIGHT: usize = 8;
 const PIECE_TIMEOUT: Duration = Duration::from_secs(2);
 const PIECE_ATTEMPTS: usize = 3;
-/// A node that only keeps a checkpoint takes a piece this often, which is 60 MB a second, so that jobs get their share of both
+/// A node that only keeps a checkpoint takes a piece this often, which is 120 MB a second, so that jobs get their share of both
 /// nodes' cores and links. A large file comes faster, to be there within [`SPREAD_MAX`].
-const PIECE_PAUSE: Duration = Duration::from_millis(2);
+const PIECE_PAUSE: Duration = Duration::from_millis(1);
 const SPREAD_MAX: Duration = Duration::from_secs(3);
 const HOLDERS_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -126,7 +126,7 @@ async fn download(
     let mut pieces = stream::iter([Some(first)]).chain(rest.buffered(PIECES_IN_FLIGHT));
     while let Some(piece) = pieces.next().await {
         if shared.cell_handle(which.measure, which.cell).is_none() {
-            due = Instant::now().max(due + pause);
+            due += pause;
             sleep_until(due).await;
         }
         let (Some(piece), file) = (piece, file.clone()) else { return Ok(None) };

@@ -22,7 +22,7 @@ use super::leases::Leases;
 
 const SUFFIX: &str = ".checkpoint";
 const UNFINISHED_SUFFIX: &str = ".checkpoint.unfinished";
-/// How many times larger than a whole checkpoint a chain may be. Under a steady load it is under twice as large.
+/// How many times larger than a whole checkpoint a chain may be. Under a steady load it is about twice as large.
 const CHAIN_SIZE_MAX: u64 = 3;
 
 pub(crate) struct CheckpointFiles {

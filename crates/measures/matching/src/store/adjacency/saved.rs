@@ -4,6 +4,7 @@
 //! bytes as the highest slot among them needs, and a hub's only the step from one neighbour to the next.
 
 use std::io;
+use std::ops::Range;
 
 use bytemuck::{bytes_of, pod_read_unaligned};
 use roundhouse_rounds::{Stripes, Unsaved, ensure};
@@ -18,9 +19,7 @@ use crate::weight::Weight;
 
 /// What a link usually takes beside its weight, and a vertex beside its links.
 const LINK_BYTES: u64 = 3;
-const VERTEX_BYTES: u64 = 4;
-/// Lists lie anywhere, so those of a stripe are fetched this far ahead.
-const PREFETCH_SLOTS: Slot = 8;
+const VERTEX_BYTES: u64 = 2;
 
 impl<W: Weight> Striped for Adjacency<W> {
     fn unsaved(&self) -> Unsaved {
@@ -50,11 +49,12 @@ impl<W: Weight> Striped for Adjacency<W> {
     }
 
     fn save(&self, stripes: Stripes, packer: &mut Packer) -> io::Result<()> {
-        self.changes.save(self.slots(), stripes, packer, |run, packer| {
-            for slot in run.clone() {
-                if slot + PREFETCH_SLOTS < run.end {
-                    self.prefetch_links(slot + PREFETCH_SLOTS, 0);
-                }
+        let prefetch = |run: Range<Slot>, has_heads| match has_heads {
+            false => self.prefetch_head(run.start),
+            true => run.for_each(|slot| self.prefetch_links(slot, 0)),
+        };
+        self.changes.save(self.slots(), stripes, packer, prefetch, |run, packer| {
+            for slot in run {
                 match self.place(slot) {
                     Place::Hub { at } => self.pack_hub(at, packer)?,
                     _ => pack_list(self.links(slot).run.as_slice(), packer),
@@ -139,11 +139,15 @@ fn pack_list<W: Weight>(links: &[Link<W>], packer: &mut Packer) {
     let highest = links.iter().fold(0, |bits, link| bits | link.saved());
     let width = (highest | 1).ilog2() as usize / 8 + 1;
     packer.number((4 * links.len() + width - 1) as u32);
-    for link in links {
-        packer.block.extend_from_slice(&link.saved().to_le_bytes());
-        packer.block.truncate(packer.block.len() - (4 - width));
-        packer.block.extend_from_slice(bytes_of(&{ link.weight }));
+    let (start, stride) = (packer.block.len(), width + W::BYTES);
+    // Each link is written in four bytes, and what follows covers those that it does not need.
+    packer.block.resize(start + links.len() * stride + 4, 0);
+    let bytes = &mut packer.block[start..];
+    for (at, link) in (0..).step_by(stride).zip(links) {
+        bytes[at..at + 4].copy_from_slice(&link.saved().to_le_bytes());
+        bytes[at + width..][..W::BYTES].copy_from_slice(bytes_of(&{ link.weight }));
     }
+    packer.block.truncate(start + links.len() * stride);
 }
 
 #[inline]
