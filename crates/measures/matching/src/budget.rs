@@ -22,7 +22,7 @@ const RESERVATION_BYTES: u64 = 96;
 const VIABLE_RESERVATION_BYTES: u64 = 384;
 /// A fleet's usage, its slot and its entry in an index, and their pages.
 const FLEET_BYTES: u64 = 64;
-/// A deadline's entry (24), and its place in an index at its emptiest (7.7).
+/// A deadline's entry (24) with a mark, and its place in an index at its emptiest (7.7).
 const DEADLINE_BYTES: u64 = 32;
 
 /// What a cell stores.

@@ -96,6 +96,9 @@ fn any_mix_of_durations_is_kept_through_checkpoints_and_moves() {
             let batches = [(coin.below(0, 60), &first[..]), (coin.below(1, 60), &last[..])];
             grid.run_all(&batches[usize::from(job % 4 > 0)..]);
             grid.checked.grid.reload(CellId(0));
+            let last_cell = setup_at((job - 1) / 30).grid.cells().last().unwrap();
+            grid.checked.grid.save_increment(last_cell, 4);
+            grid.checked.grid.reload_increments(last_cell);
             if job % 30 == 0 {
                 let successor = matching(setup_at(job / 30)).weighted(is_weighted);
                 grid.checked.grid = grid.checked.grid.migration_plan(Arc::new(successor.clone()), Batch(job));

@@ -6,17 +6,15 @@ use std::hash::BuildHasher;
 use std::io;
 
 use roundhouse_model::{Coin, Op, Update};
-use roundhouse_rounds::{Loader, Saver, ensure};
+use roundhouse_rounds::ensure;
 
 use super::Slot;
+use super::changes::{Striped, Tracked};
 use super::index::Index;
-use super::paged::Paged;
 use crate::word::packed;
 
 /// The children of an entry in the heap. Every move of one changes the index, so the heap is shallow.
 const ARITY: Slot = 4;
-/// A saver is slow to take entries one by one.
-const SAVED_AT_ONCE: Slot = 128;
 /// The operations that set deadlines. A kind's number is its place here.
 const KINDS: [Op; 8] =
     [Op::ExpireClaim, Op::ExpireLeft, Op::ExpireRight, Op::RetireLeft, Op::RetireRight, Op::Block, PINS[0], PINS[1]];
@@ -54,7 +52,7 @@ fn kind_of(op: Op) -> usize {
 }
 
 pub struct Deadlines {
-    heap: Paged<Entry>,
+    heap: Tracked<Entry>,
     index: Index,
     /// So that nobody can choose ids that crowd one bucket. No result or checkpoint depends on it.
     secret: Coin,
@@ -66,7 +64,7 @@ impl Default for Deadlines {
     #[allow(clippy::disallowed_types, clippy::disallowed_methods, reason = "see `secret`")]
     fn default() -> Self {
         let secret = Coin::new(std::hash::RandomState::new().hash_one(0));
-        Self { heap: Paged::default(), index: Index::default(), secret, counts: Default::default() }
+        Self { heap: Tracked::default(), index: Index::default(), secret, counts: Default::default() }
     }
 }
 
@@ -169,7 +167,7 @@ impl Deadlines {
     }
 
     fn put(&mut self, at: Slot, entry: Entry) {
-        self.heap[at] = entry;
+        *self.heap.edit(at) = entry;
         self.index.insert(self.hash(entry.subject()), at);
     }
 
@@ -189,24 +187,23 @@ impl Deadlines {
         self.secret.with(src).toss(dst ^ ((op as u64) << 56)) as u32
     }
 
-    pub fn save(&self, saver: &mut Saver) -> io::Result<()> {
-        saver.record(self.heap.len())?;
-        (0..self.heap.len()).step_by(SAVED_AT_ONCE as usize).try_for_each(|start| {
-            let stretch = start..self.heap.len().min(start + SAVED_AT_ONCE);
-            saver.records(&Vec::from_iter(stretch.map(|at| self.heap[at])))
-        })
+    pub fn striped(&self) -> &dyn Striped {
+        &self.heap
     }
 
-    pub fn load(loader: &mut Loader) -> io::Result<Self> {
-        let mut deadlines = Self::default();
-        for at in 0..loader.record::<Slot>()? {
-            deadlines.heap.push(loader.record()?);
-            let kind = deadlines.heap[at].kind();
+    pub fn striped_mut(&mut self) -> &mut dyn Striped {
+        &mut self.heap
+    }
+
+    /// Counts and indexes a heap that has been loaded.
+    pub fn finish_loading(&mut self) -> io::Result<()> {
+        for at in 0..self.heap.len() {
+            let kind = self.heap[at].kind();
             ensure(kind < KINDS.len(), "a deadline is of no known kind")?;
-            deadlines.counts[kind] += 1;
+            self.counts[kind] += 1;
         }
-        deadlines.rebuild_index();
-        Ok(deadlines)
+        self.rebuild_index();
+        Ok(())
     }
 }
 

@@ -13,11 +13,14 @@ const INCREMENT_FORMAT: Format = *b"stripes1";
 impl<W: Weight, M: Method> Store<W, M> {
     /// All that is saved in increments. Anything that grows with the graph belongs here, and not in the head.
     fn striped(&self) -> impl Iterator<Item = &dyn Striped> {
-        self.sides.iter().flat_map(|side| side.striped()).chain([&self.mates as &dyn Striped])
+        self.sides.iter().flat_map(|side| side.striped()).chain([&self.mates, self.expiry.deadlines.striped()])
     }
 
     fn striped_mut(&mut self) -> impl Iterator<Item = &mut dyn Striped> {
-        self.sides.iter_mut().flat_map(|side| side.striped_mut()).chain([&mut self.mates as &mut dyn Striped])
+        self.sides
+            .iter_mut()
+            .flat_map(|side| side.striped_mut())
+            .chain([&mut self.mates, self.expiry.deadlines.striped_mut()])
     }
 
     pub fn unsaved(&self) -> Unsaved {
@@ -33,7 +36,6 @@ impl<W: Weight, M: Method> Store<W, M> {
         self.striped().try_for_each(|part| saver.record(part.len()))?;
         saver.seal()?;
         saver.record(self.sums)?;
-        self.expiry.deadlines.save(saver)?;
         self.sides.iter().try_for_each(|side| side.save_head(saver))
     }
 
@@ -45,7 +47,6 @@ impl<W: Weight, M: Method> Store<W, M> {
         self.striped_mut().zip(lens).for_each(|(part, len)| part.begin_loading(len));
         ensure(self.mates.len() == self.sides[0].ids.slots(), "its sizes differ")?;
         self.sums = loader.record()?;
-        self.expiry.deadlines = super::deadlines::Deadlines::load(loader)?;
         self.sides.iter_mut().try_for_each(|side| side.load_head(loader))
     }
 
@@ -70,6 +71,7 @@ impl<W: Weight, M: Method> Store<W, M> {
         }
         ensure(self.striped().all(|part| part.loaded_count() == part.len().into()), "its increments leave gaps")?;
         self.forget_changes();
+        self.expiry.deadlines.finish_loading()?;
         self.sides.iter_mut().try_for_each(|side| side.finish_loading(self.sums.edges.count))
     }
 }
