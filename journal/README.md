@@ -84,6 +84,7 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 | faults | |
 |---|---|
 | [checkpoints](checkpoints.md) | what a checkpoint costs, and how little of it stops a cell |
+| [increments](increments.md) | a checkpoint has the changes and a few stripes, so a takeover replays about a second |
 | [outboxes](outboxes.md) | keeping sent letters from crowding the log off the disk |
 | [one-disk](one-disk.md) | pacing bulk writes, so that the log's syncs never queue behind them |
 | [catching-up](catching-up.md) | replaying faster than the others go on, on a slow network and on busy cores |
