@@ -15,9 +15,17 @@ const LOADS: u64 = 30_000;
 
 /// One cell with a checkpoint on all three nodes, and another due after every step of a [`trickle`].
 pub(crate) fn start() -> Simulation {
+    start_on(3)
+}
+
+fn start_on(node_count: u32) -> Simulation {
     let one = Some(roundhouse_model::Grid::new(1, 1));
-    let cluster =
-        Cluster { checkpoint_every_bytes: Some(100), auction: true, matching_grid: one, ..Cluster::of_size(3) };
+    let cluster = Cluster {
+        checkpoint_every_bytes: Some(100),
+        auction: true,
+        matching_grid: one,
+        ..Cluster::of_size(node_count)
+    };
     let mut sim = Simulation::start(&cluster, 1);
     for first in (0..LOADS).step_by(10_000) {
         sim.save((first..first + 10_000).map(|load| Update::insert(load, load)).collect());
@@ -51,7 +59,8 @@ fn finish_after_power_loss(mut sim: Simulation) {
 fn small_changes_cost_a_tenth_of_whole_checkpoints_and_old_files_go() {
     let mut sim = start();
     let (first, mut written) = (files(&mut sim, 2), BTreeMap::new());
-    let whole_bytes = *first.values().max().unwrap();
+    // A lone node saves no increments.
+    let [whole_bytes] = Vec::from_iter(files(&mut start_on(1), 0).into_values())[..] else { panic!("it has one file") };
     for step in 0..60 {
         trickle(&mut sim, step..step + 1);
         let new = files(&mut sim, 2)
