@@ -75,3 +75,22 @@ Twins checkpoint after up to 25 s of work, and a replay repeats that. We changed
 | Trust a reset connection | It saves 0.6 s after a kill, and nothing after a loss of power. |
 
 `checkpoint_every_work_ms` is used while entries are applied. So a shorter time must come from the leader, or an old log would order other checkpoints.
+
+## With the auction
+
+Its jobs are short, so a replay of small cells is too. We changed one thing: while a node is stopping, the leader looks for moves every 100 ms and not every 500, which begins a handover about 0.3 s sooner.
+Real processes in the test profile, on four or eight cores of a machine whose load average was 80 to 250. The old figures are those above, and were not taken side by side.
+
+| fault | the sampled method | the auction, each fault | target |
+|---|---|---|---|
+| rolling restart, 20M edges: gap, s | 3.0 to 4.3 | 0.1, 0.1, 0.7; with that change 0.1, 0.1, 0.2 | 2 |
+| planned stop, 20M edges | up to 1.2 | 0.12 to 0.15, in six | 0.5 |
+| second restart | 1.6 to 2.3 | 0.2 to 1.6, in ten | 2 |
+| both replicas, 16 nodes | 1.1 to 2.9 | 0.8 to 1.3, in six | 2 |
+| a tenth of 30 nodes | | 0.05 to 0.11, in three | 2 |
+| both replicas of a cell of 170 MB | 5.9 to 22.6 | **13.4** | 2 |
+
+In the last, the stand-in began after 0.7 s and had loaded after 0.6 more. The rest was the replay of about 90 jobs, as checkpoints were still 15 s apart.
+That command's other two faults showed 9.7 and 15.9 s, but prove less than we thought, here and above. On five nodes a cell's replicas can be two of the three log nodes, and the log then waits out the whole fault of 8 s.
+
+We had blamed the slow planned stops on a node that starts no work until a stopping cell's step has ended. It still waits so, and with the auction that never showed.

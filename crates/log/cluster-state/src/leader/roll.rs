@@ -294,6 +294,15 @@ impl Roll {
         self.heard.get(&node)
     }
 
+    /// How much sooner than usual `node` should have been heard. All send a heartbeat as soon as they learn of an election.
+    ///
+    /// That is left out in a large cluster, where the news takes longer to spread.
+    pub(super) fn head_start_ms(&self, cluster_state: &ClusterState, node: NodeId) -> u64 {
+        let is_small = cluster_state.placement_state.members.len() < RESTING_MEMBERS_MIN;
+        let is_awaited = self.predecessor.is_some_and(|it| it != node) && self.heard(node).is_none();
+        if is_small && is_awaited { Heartbeat::PAUSE_MS } else { 0 }
+    }
+
     /// The last leader's silence began before the election. Its cells should not wait for the same silence twice.
     pub(super) fn silence_ms(&self, node: NodeId, now_ms: u64) -> u64 {
         let earlier_ms = if self.predecessor == Some(node) { ELECTION_MS_MIN } else { 0 };

@@ -291,7 +291,9 @@ impl<'a> Survey<'a> {
             true => IDLE_PATIENCE_MS + self.slack_ms,
             false => WAITING_PATIENCE_MS + jitter_ms.max(self.rescue_slack_ms),
         };
-        let is_gone = |&node: &NodeId| self.is_degraded(node) || self.roll.silence_ms(node, self.now_ms) >= patience_ms;
+        let silence_ms =
+            |node| self.roll.silence_ms(node, self.now_ms) + self.roll.head_start_ms(self.cluster_state, node);
+        let is_gone = |&node: &NodeId| self.is_degraded(node) || silence_ms(node) >= patience_ms;
         self.cluster_state.placement_state.holders(assignment).iter().all(is_gone)
     }
 
