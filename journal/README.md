@@ -376,6 +376,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [new-history-on-a-damaged-log](bugs/new-history-on-a-damaged-log.md) | After a forced recovery from a log that had lost its beginning, the cluster did not come up again |
 | [old-cut-over-a-running-node](bugs/old-cut-over-a-running-node.md) | An old copy written over one running node after another lost everything, while the cluster stayed healthy |
 | [old-log-adopts-a-converted-checkpoint](bugs/old-log-adopts-a-converted-checkpoint.md) | A log of 0.1.0 could not go on from checkpoints that were made after the upgrade |
+| [slow-leader-waits-for-a-mended-follower](bugs/slow-leader-waits-for-a-mended-follower.md) | A leader with a slow disk kept leading, because a follower's had been slow a little earlier |
 | [stale-reads-lack-the-last-checkpoint](bugs/stale-reads-lack-the-last-checkpoint.md) | Stale reads failed if the log's last entry had made a checkpoint stable |
 | [old-log-counts-a-replaced-node](bugs/old-log-counts-a-replaced-node.md) | A forced recovery waits for a node that is gone for good, although a majority runs. **Open** |
 | [old-majority-goes-back](bugs/old-majority-goes-back.md) | With most of the log's disks put back from old copies, the cluster went back and used batch numbers again. **Fixed in part** |

@@ -94,3 +94,6 @@ In the last, the stand-in began after 0.7 s and had loaded after 0.6 more. The r
 That command's other two faults showed 9.7 and 15.9 s, but prove less than we thought, here and above. On five nodes a cell's replicas can be two of the three log nodes, and the log then waits out the whole fault of 8 s.
 
 We had blamed the slow planned stops on a node that starts no work until a stopping cell's step has ended. It still waits so, and with the auction that never showed.
+
+The simulation's `--stalls --auction` passed 159 of 160 seeds. In seed 116 one replica of a cell is the leader, and both fail at once: 0.6 s for the election, 0.7 s to give up the other, and then a replay of 167 jobs.
+A new leader of a small cluster now waits 0.25 s less for a node that it has never heard, which is not enough. Small cells would need more frequent checkpoints.

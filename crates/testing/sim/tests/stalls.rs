@@ -114,6 +114,20 @@ fn a_leader_with_slow_syncs_hands_over_within_three_seconds() {
 }
 
 #[test]
+fn a_leader_with_slow_syncs_hands_over_although_a_follower_had_them_a_few_seconds_ago() {
+    let mut sim = Simulation::start(&Cluster::of_size(3), 1);
+    let leader = sim.await_health().leader.unwrap();
+    sim.machines.world.disk(NodeId((leader.0 + 1) % 3)).set_trouble(Some(Trouble::SyncsTake(5 * SECOND)));
+    work(&mut sim, 12 * SECOND);
+    sim.machines.mend();
+    work(&mut sim, 8 * SECOND);
+    sim.machines.world.disk(leader).set_trouble(Some(Trouble::SyncsTake(5 * SECOND)));
+    work(&mut sim, 5 * SECOND / 2);
+    assert_ne!(status(&mut sim).leader, Some(leader));
+    sim.finish().unwrap();
+}
+
+#[test]
 fn the_lead_stays_where_it_is_if_most_disks_are_slow() {
     side_by_side([2, 3], |slow_count| {
         let mut sim = Simulation::start(&Cluster::of_size(3), 1);

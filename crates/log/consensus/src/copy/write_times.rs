@@ -5,7 +5,9 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 /// A write is remembered for at least this long, and for as long as no other follows.
-const PERIOD: Duration = Duration::from_secs(10);
+///
+/// It must be short, as a leader with a slow disk stays while a follower remembers that its own was slow.
+const PERIOD: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct WriteTimes {
