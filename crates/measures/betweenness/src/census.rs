@@ -26,6 +26,8 @@ pub(crate) struct Census {
     pub held_bytes: u64,
     /// The most edges that one of its vertices has.
     pub degree_max: u64,
+    /// How many edges its hubs have together.
+    pub hub_degrees: u64,
     /// Its part of the core, and what that took. All zero if it has no regions, or they did not contract in their room.
     pub core: Part,
     pub is_contracted: u64,

@@ -20,7 +20,10 @@ const SMALL_CELLS_COUNTED_MIN: u64 = 6;
 const MAP_FAR_PERCENT_MAX: u64 = 3;
 const MAP_CELLS_COUNTED_MIN: u64 = 8;
 /// A graph has hubs if some vertex has more edges.
-const USUAL_DEGREE_MAX: usize = 32;
+pub(crate) const USUAL_DEGREE_MAX: usize = 32;
+
+/// It is a network of hubs if they have one end of an edge in this many. A map with airports has far fewer.
+const ENDS_PER_HUB_END_MAX: u64 = 8;
 
 /// How hard a job tries on a graph that is too large for exact scores. It counts operations, never time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -83,6 +86,12 @@ impl Effort {
         let by_size = self.visits_per_cell * cells_counted_for(graph.edges).min(2 * cells) / cells;
         let far_percent = if graph.pays_for_far_hops() { graph.far_percent } else { 0 };
         by_size.max(self.visits_on_whole_graph(graph, cells) * 100 / (100 + far_percent))
+    }
+
+    /// Whether a contraction of `graph` is likely to be given up, so that pairs had better be tried before it.
+    pub(crate) fn doubts_contraction(self, graph: &Censuses) -> bool {
+        self.relative_error_percent_max < u16::MAX
+            && graph.sum(|cell| cell.hub_degrees) * ENDS_PER_HUB_END_MAX >= 2 * graph.shape().edges
     }
 
     /// How many samples to try first. A graph of middling size has the room and the time for twice as many.

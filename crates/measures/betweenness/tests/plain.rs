@@ -226,7 +226,7 @@ fn a_small_change_leaves_the_ranking_by_pairs_as_it_was() {
 }
 
 #[test]
-fn a_graph_is_not_contracted_again_until_its_pairs_turn_dear() {
+fn a_network_of_hubs_is_not_contracted_until_its_pairs_turn_dear() {
     let effort = Effort { samples: 512, samples_max: 512, visits_per_cell: 3_000_000, pairs_max: 20_000, ..USUAL };
     let mut rig = Rig::new(measure(1, 3, 1).with_effort(effort));
     let tiers = Traffic::new(routes::tiered(20_000, Tiers::USUAL, 1), 1).load(usize::MAX);
@@ -235,5 +235,5 @@ fn a_graph_is_not_contracted_again_until_its_pairs_turn_dear() {
     let map = Vec::from_iter(deletes.chain(inserts(routes::roads(20_000, 1))));
     let ways =
         [tiers, heavier, map].map(|updates| rig.run(&updates).summary).map(|it| (it.method(), it.contraction_work > 0));
-    assert_eq!(ways, [(Method::Pairs, true), (Method::Pairs, false), (Method::Contraction, true)]);
+    assert_eq!(ways, [(Method::Pairs, false), (Method::Pairs, false), (Method::Contraction, true)]);
 }

@@ -5,6 +5,7 @@ use bytemuck::Zeroable;
 use super::{Job, left_of};
 use crate::census::{Census, Censuses, Part};
 use crate::directory::Ends;
+use crate::effort::USUAL_DEGREE_MAX;
 use crate::estimate::{EXACT_VERTICES_MAX, Estimate};
 use crate::gathered::Gathering;
 use crate::layout::{Layout, Purpose};
@@ -24,6 +25,7 @@ impl Job<'_> {
         let degrees = share.directory.table().iter().map(|resident| resident.degree);
         let mut own = Census {
             stored: Part { vertices: share.directory.table().len() as u64, edges: share.store.table().len() as u64 },
+            hub_degrees: degrees.clone().map(u64::from).filter(|&degree| degree > USUAL_DEGREE_MAX as u64).sum(),
             degree_max: degrees.max().unwrap_or(0).into(),
             ..Census::zeroed()
         };

@@ -34,6 +34,7 @@ use crate::{Method, Summary};
 /// A graph that did not contract is tried again once one edge in this many has changed.
 const EDGES_PER_PATIENCE: u64 = 4;
 /// One that was searched by pairs is not, for as long as it can afford this part of the most pairs. No core ranks better.
+/// So a network of hubs that has just outgrown exact scores tries pairs first.
 const PAIRS_MAX_PER_AMPLE: u64 = 4;
 
 /// What a job leaves besides the cell's share.
@@ -110,9 +111,12 @@ impl Job<'_> {
         self.allowance = Allowance::new(self.share.layout.room.bytes(bare.shape()));
         if bare.vertices() > EXACT_VERTICES_MAX && self.share.patience == 0 && self.share.layout.effort.samples > 0 {
             let ample = self.share.layout.effort.pairs_max / PAIRS_MAX_PER_AMPLE;
-            if self.share.summary.method() == Method::Pairs
-                && let Some(estimate) = self.search_as_it_is(&bare, ample).await?
-            {
+            let tries_pairs = match self.share.summary.method() {
+                Method::Pairs => true,
+                Method::Exact => self.share.layout.effort.doubts_contraction(&bare),
+                Method::Contraction | Method::Sources => false,
+            };
+            if tries_pairs && let Some(estimate) = self.search_as_it_is(&bare, ample).await? {
                 return Ok(estimate);
             }
             if let Some(estimate) = self.search_anew(&bare).await {

@@ -9,7 +9,7 @@
 use std::cmp::Reverse;
 use std::collections::binary_heap::{BinaryHeap, PeekMut};
 
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::FxHashMap;
 
 use super::lists::{EDGE, Hop, Lists};
 use super::reduced::Reduced;
@@ -75,10 +75,11 @@ impl Side {
     }
 }
 
-/// The lists of a search, kept from one pair to the next. None of them ever grows.
+/// The lists of a search, kept from one pair to the next. None of them outgrows its lease.
 pub(super) struct Meeting {
     sides: [Side; 2],
     labels: Vec<Label>,
+    /// It is kept near the size of a usual search. In a table for the largest, nearly every look-up missed the processor's cache.
     known: FxHashMap<u32, u32>,
     parents: Vec<Parent>,
     best: u64,
@@ -88,12 +89,15 @@ pub(super) struct Meeting {
     lightest: u64,
     /// How many hops all searches so far have crossed.
     pub steps: u64,
+    search_count: u64,
     _lease: Lease,
 }
 
 impl Meeting {
     /// What it takes for a step of each side, [`Meeting::credit`] included.
     const STEP_BYTES: usize = 2 * 144;
+    /// How many usual searches the table of vertices keeps room for.
+    const USUAL_SEARCHES_KEPT: usize = 4;
     const STEPS_MIN: usize = 64;
     const STEPS_MAX: usize = 1 << 15;
 
@@ -103,12 +107,13 @@ impl Meeting {
         Self {
             sides: [(); 2].map(|()| Side { queue: BinaryHeap::with_capacity(room), steps: 0 }),
             labels: Vec::with_capacity(2 * room),
-            known: FxHashMap::with_capacity_and_hasher(2 * room, FxBuildHasher),
+            known: FxHashMap::default(),
             parents: Vec::with_capacity(2 * room),
             best: UNREACHED,
             steps_max: room - 1,
             lightest: lightest.into(),
             steps: 0,
+            search_count: 0,
             _lease: lease,
         }
     }
@@ -129,6 +134,8 @@ impl Meeting {
     fn begin(&mut self, graph: &mut Reduced, ends: [u32; 2]) -> Result<()> {
         self.labels.clear();
         self.known.clear();
+        self.search_count += 1;
+        self.known.shrink_to(Self::USUAL_SEARCHES_KEPT * (self.steps / self.search_count) as usize);
         self.parents.clear();
         self.best = UNREACHED;
         for (index, side) in self.sides.iter_mut().enumerate() {
