@@ -25,4 +25,21 @@ the line had taken a tenth of the memory, and the graph had not got its cache ba
 
 **Contracting again.** A graph that was searched by pairs is now contracted again only once it can afford under a quarter of the most pairs. The attempt was 13 to 18 CPU-s of a cold job's 29 to 34.
 If its pairs have turned dear, the same job tries the contraction, so a map that is loaded in scattered pieces does not end with a poor result. That job gathers the graph in vain once.
-A first job still makes the attempt, as nothing says beforehand whether a network of hubs ranks well by its core.
+
+## The first job
+
+It still made the attempt. Now it tries pairs first if vertices of over 32 edges have an eighth of all ends, and keeps them by the same rule.
+Also, a search's table of vertices was sized for the largest search, and in a profile nearly every look-up missed the cache. It now follows the usual search.
+Each row is one run of `accuracy` before and after, on a very busy machine. Samples, bounds and best scores came out the same.
+
+| CPU-s | before | after | by |
+|---|--:|--:|---|
+| `tiered`, 1M, `--grid 4x5 --own-nodes`, cold | 397 | 45 | nearly all by pairs first |
+| the same, 100 changes | 47 | 44 | the table alone. It is within the noise |
+| `tiered`, 300,000, three cells, cold | 48 | 23 | both |
+| the same, 100 changes | 26 | 18 | the table alone |
+| `airports`, 100,000, cold | 5.5 | 5.3 | neither applies |
+| `hubs`, 100,000, cold | 18 | 14 | noise: its pairs are too dear, so it gathers once in vain, and sends 29 MB and not 23 |
+
+The first row gains most, as its core only just counted as small. A warm job now costs nearly as much as a cold one, and a load still runs a whole search
+for every job. Only kept paths, and jobs that publish nothing, would change those.
