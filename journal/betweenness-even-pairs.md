@@ -39,7 +39,7 @@ Each row is one run of `accuracy` before and after, on a very busy machine. Samp
 | `tiered`, 300,000, three cells, cold | 48 | 23 | both |
 | the same, 100 changes | 26 | 18 | the table alone |
 | `airports`, 100,000, cold | 5.5 | 5.3 | neither applies |
-| `hubs`, 100,000, cold | 18 | 14 | noise: its pairs are too dear, so it gathers once in vain, and sends 29 MB and not 23 |
+| `hubs`, 1M, `--grid 2x4 --own-nodes`, cold | 50 | 56 | **a loss**: its pairs are too dear, so it gathers once in vain, and sends 607 MB and not 453 |
 
 The first row gains most, as its core only just counted as small. A warm job now costs nearly as much as a cold one, and a load still runs a whole search
 for every job. Only kept paths, and jobs that publish nothing, would change those.

@@ -20,12 +20,13 @@ Slow graphs together may fill a quarter of the log. Beyond that their own writes
 | beside a job that does not end | before | now |
 |---|--:|--:|
 | the cluster state alone, 16 MiB a second to the matching | refused after 4 GiB | never, in 4.7 GiB |
-| three simulated nodes with a log of 1 MiB | refused once it is full | never, in 7 times as much |
+| three simulated nodes with a log of 1 MiB | refused once it is full | never, in several times as much |
 
 Three things would have been wrong, and were found by reading. A run in a trail bridges other graphs' entries, so a carrier has to end it. Fences were forgotten at the cut,
 and must now last as long as carried updates. And a feed must take the ranges from the same state as its marks, since a later carrier leaves out what a checkpoint has replaced.
 
 Few simulated jobs last 30 s. So the sweeps were also run with a throwaway build that carries every graph's updates at every cut point, five entries at a time.
+All 152 seeds passed, with moves, deadlines, lost nodes and failing disks.
 
 **What it leaves.** A job counts as long only after 30 s, so a graph that fills most of a small log before that still holds the others up.
 A matching that has stopped is not carried: it is usually the one that fills the log. The cost of a pass on real disks has not been measured.
