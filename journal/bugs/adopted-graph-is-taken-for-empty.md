@@ -10,4 +10,4 @@ And until the first result after an adoption, the ledger's sizes are those of th
 
 **Cost.** `saved_updates` is 1 and not 0 for such a graph.
 
-**Test.** `so_do_those_that_only_an_adopted_checkpoint_has` in `sim/tests/moves/room.rs`, and `a_graph_stays_where_it_is_until_…` in `log/cluster-state/tests/cluster_state/adoption.rs`.
+**Test.** `edges_that_only_an_adopted_checkpoint_has_count_for_the_new_cells` in `sim/tests/moves/room.rs`, and `a_graph_stays_where_it_is_until_…` in `log/cluster-state/tests/cluster_state/adoption.rs`.

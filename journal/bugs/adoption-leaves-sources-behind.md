@@ -20,5 +20,5 @@ The positions of the last manual batch get its new number too, as a move or a la
 **Cost.** One call for each checkpoint of a graph with sources, and for each late one. The ledger has one more copy of the positions, and two while a graph moves with a checkpoint pending.
 A graph's only checkpoint, if its end is destroyed, holds up a forced recovery until the operator removes it. The formats of checkpoints, the ledger and the wire change. That of backups does not.
 
-**Test.** All of `sim/tests/moves/sources.rs`, such as `and_if_its_positions_could_not_be_noted` and `and_if_the_log_loses_its_leader_just_before`.
+**Test.** All of `sim/tests/moves/sources.rs`, such as `a_source_goes_on_from_an_adopted_checkpoint_whose_positions_could_not_be_noted` and `a_source_goes_on_from_an_adopted_checkpoint_if_the_log_loses_its_leader_just_before`.
 In `log/cluster-state/tests/cluster_state/sources.rs`, those from `a_position_that_was_never_committed_…` on. `any_order` checks that every checkpoint that is ordered has its positions.

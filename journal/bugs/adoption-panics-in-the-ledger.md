@@ -9,4 +9,4 @@ that made the same move at an earlier batch.
 
 **Cost.** If the graph has no other, it is stranded.
 
-**Test.** `nor_do_forced_recoveries_from_whatever_checkpoints_are_left` in `log/cluster-state/tests/cluster_state/any_order.rs`.
+**Test.** `no_forced_recovery_from_whatever_checkpoints_are_left_breaks_the_cluster_state` in `log/cluster-state/tests/cluster_state/any_order.rs`.

@@ -11,5 +11,5 @@ tosses a coin. The two cases now take 15 exchanges and 93.
 
 **Cost.** None.
 
-**Test.** `an_audit_ends_soon_when_the_loads_of_all_fleets_bid_for_each_others_places` in `measures/matching/tests/rounds.rs`. `nor_do_audits` in
+**Test.** `an_audit_ends_soon_when_the_loads_of_all_fleets_bid_for_each_others_places` in `measures/matching/tests/rounds.rs`. `audits_stay_within_their_room` in
 `room.rs` holds such audits against the cells' room.

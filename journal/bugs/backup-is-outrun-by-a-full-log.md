@@ -12,5 +12,5 @@ Under manual batches it is a client's next close that gets the checkpoints.
 **Cost.** One more checkpoint of each graph for such a try, and others are put off for up to 8 s, in which a full log stays full. `CloseForAll` on the wire, and `Closing` in the log, have one more field. A batch that is named with `--batch` is not helped:
 once a newer checkpoint is stable it is out of reach, as the documents say.
 
-**Test.** `test_and_although_the_log_has_no_room_to_wait_for_it` in `python/tests/test_whole_backups.py`, and
-`a_backup_gets_checkpoints_at_its_batch_although_some_graph_always_has_one_pending` in `crates/sim/tests/graphs.rs`. There `so_it_does_if_those_stay_pending_for_long` is expected to fail.
+**Test.** `test_a_backup_ends_although_the_log_has_no_room_to_wait_for_it` in `python/tests/test_whole_backups.py`, and
+`a_backup_gets_checkpoints_at_its_batch_although_some_graph_always_has_one_pending` in `crates/sim/tests/graphs.rs`. There `a_backup_gets_checkpoints_at_its_batch_although_others_stay_pending_for_long` is expected to fail.

@@ -8,6 +8,6 @@
 
 **Cost.** None.
 
-**Test.** `nor_are_they_if_those_are_in_capitals` in `crates/tools/cli/src/load/tests.rs`, and `test_names_in_capitals_are_heeded_too` in `python/tests/test_tables.py`.
+**Test.** `two_columns_whose_names_say_otherwise_in_capitals_are_not_taken_for_the_ends` in `crates/tools/cli/src/load/tests.rs`, and `test_names_in_capitals_are_heeded_too` in `python/tests/test_tables.py`.
 
-Python's `insert` also took the rows of a table whose column `OP` said `DELETE`, which it refused in small letters. It now refuses both: `test_so_is_a_column_of_ops`.
+Python's `insert` also took the rows of a table whose column `OP` said `DELETE`, which it refused in small letters. It now refuses both: `test_a_column_of_ops_is_heeded_in_capitals_too`.

@@ -11,4 +11,4 @@ Inserts would have filled them, but a full cluster takes none.
 
 **Cost.** Such a job may visit all of the cell's edges, where it used to be short.
 
-**Test.** `so_is_the_room_of_a_few_deletes_in_a_cell_that_takes_no_more_inserts` in the matching.
+**Test.** `the_room_of_a_few_deletes_comes_back_in_a_cell_that_takes_no_more_inserts` in the matching.

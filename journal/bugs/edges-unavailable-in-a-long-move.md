@@ -11,4 +11,4 @@ Answering from the exports would take a pass over their files for each read, whi
 
 **Cost.** Such a read can take as long as the import, so a client with a shorter timeout must still ask again.
 
-**Test.** `and_for_one_that_takes_over_half_a_minute` in `crates/sim/tests/moves/readers.rs`.
+**Test.** `a_read_of_edges_waits_for_a_move_that_takes_over_half_a_minute` in `crates/sim/tests/moves/readers.rs`.

@@ -9,4 +9,4 @@ the point where rounding turns.
 
 **Cost.** Scores that truly differ by so little count as equal. A replay of an older job can differ in those last bits.
 
-**Test.** `so_do_those_of_mirror_images_in_a_grid` (`measures/betweenness/tests/exact.rs`).
+**Test.** `scores_of_mirror_images_in_a_grid_go_by_id` (`measures/betweenness/tests/exact.rs`).

@@ -11,4 +11,4 @@ failed for 2 s. Both deleted their logs, and 450 acknowledged edges were gone.
 
 **Cost.** A named node whose log and term both stay unreadable does not start until its `log-*` files are moved away. Its status says why.
 
-**Test.** `so_is_that_of_a_node_that_was_once_named_as_lost` in `sim/tests/survivors`.
+**Test.** `the_unreadable_log_of_a_node_that_was_once_named_as_lost_is_kept` in `sim/tests/survivors`.

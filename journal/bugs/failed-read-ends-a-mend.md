@@ -12,4 +12,4 @@ A fourth showed that this was compared with the worst that had ever been, and no
 
 **Cost.** One more answer on the wire. The recovery may wait those 30 s. A disk that keeps getting worse and better again never counts as damaged.
 
-**Test.** `also_if_the_reads_of_the_node_that_can_mend_it_fail_for_a_moment` and the one after it in `sim/tests/survivors`, and the one in `log/consensus/src/life.rs`.
+**Test.** `a_damaged_log_is_mended_if_the_reads_of_the_node_that_can_do_it_fail_for_a_moment` and the one after it in `sim/tests/survivors`, and the one in `log/consensus/src/life.rs`.

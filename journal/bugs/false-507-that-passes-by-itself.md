@@ -10,7 +10,7 @@ cluster full, until that cell went home. And what a weighing had found stayed cl
 **Cost.** A cluster that is really full may answer 429 for a minute after a cell has moved.
 
 **Test.** `a_node_that_stands_in_for_a_cell_of_another_graph_than_its_own_does_not_make_the_cluster_full` and
-`nor_is_it_taken_after_a_later_usage_probe_with_a_smaller_margin` in the ledger.
-A storm of deletes gives all its room back in its own job (`so_is_that_of_several_hundred_thousand_on_a_small_cluster` in the matching), so the
+`what_was_refused_as_full_is_not_taken_after_a_usage_probe_with_a_smaller_margin` in the ledger.
+A storm of deletes gives all its room back in its own job (`the_room_of_several_hundred_thousand_deletes_on_a_small_cluster_is_back_in_their_job` in the matching), so the
 contract no longer excuses it. [So does a batch with inserts too](room-back-a-batch-late.md).
 `nothing_that_was_refused_as_full_is_taken_while_nothing_is_deleted` holds the ledger to the checker's rule in 2,000 orders of inserts, weighings and closes.

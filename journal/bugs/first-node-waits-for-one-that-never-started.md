@@ -12,4 +12,4 @@ for a file that is copied around, so only `add --dir` sets the mark.
 
 **Cost.** One more field in the configuration. Such a restart takes five seconds longer.
 
-**Test.** `nor_does_one_that_was_to_join_a_lone_node` in the simulation. `a_first_node_that_has_lost_its_disk_waits_…` guards the other side.
+**Test.** `a_node_that_was_to_join_a_lone_one_and_never_started_does_not_hold_up_a_restart` in the simulation. `a_first_node_that_has_lost_its_disk_waits_…` guards the other side.

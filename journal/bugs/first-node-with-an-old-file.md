@@ -16,5 +16,5 @@ of one, which must come up by itself, and it hears nothing from the others. No o
 and its disk, it cannot tell this from the case above, and a wait loses nothing. Asking for five seconds first was tried, and is what failed.
 
 **Test.** `a_file_that_is_to_be_copied_calls_no_node_unstarted` in `roundhouse`, and `a_first_node_that_is_cut_off_on_its_old_disk_starts_no_second_log`
-in the simulation. `nor_does_it_with_its_file_from_before_the_cluster_grew` and `nor_does_it_if_the_file_is_one_that_is_copied_around` show what is
+in the simulation. `a_first_node_with_its_file_from_before_the_cluster_grew_starts_no_second_log` and `a_node_that_never_started_does_not_hold_up_a_lone_one_whose_file_is_copied_around` show what is
 left, and are expected to fail.

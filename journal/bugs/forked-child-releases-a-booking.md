@@ -9,4 +9,4 @@ error, and another owner was then granted the pair. A tester found it, on real p
 
 **Cost.** A child that is to take a booking over from its parent has to call `release` itself.
 
-**Test.** `test_nor_does_one_that_exits_within_a_booking_release_its_parents_pair` in `python/tests/test_first_steps.py`.
+**Test.** `test_a_forked_process_that_exits_within_a_booking_keeps_its_parents_pair` in `python/tests/test_first_steps.py`.

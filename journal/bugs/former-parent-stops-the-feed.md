@@ -10,7 +10,7 @@ moment, since a former parent's earlier changes may still be the table's, and le
 Commits that the server then sends again are not judged by the new ones. At first they were, and a tester showed that this stopped it for good.
 
 **What is left.** A former parent that is published and written before that, which takes about two seconds and the stream's lag, still stops it.
-Started again, it runs on. `test_also_in_the_transaction_that_detaches_the_table` is expected to fail.
+Started again, it runs on. `test_a_former_parent_may_join_in_the_transaction_that_detaches_the_table` is expected to fail.
 And a connector that is down while its table is attached does not know the earlier ancestors. If the new parent had been published and written since it stopped, it ends,
 and a new start does not help. Before that earlier fix it went on, but it then also lost changes without a word.
 

@@ -11,4 +11,4 @@ swap cells between nodes that have no room for a second copy of either.
 
 **Cost.** None.
 
-**Test.** `so_they_do_if_they_cannot_be_put_where_they_were` in `crates/sim/tests/moves/room.rs` is expected to fail.
+**Test.** `the_graphs_of_a_full_cluster_fit_an_equal_one_if_they_cannot_be_put_where_they_were` in `crates/sim/tests/moves/room.rs` is expected to fail.

@@ -8,4 +8,4 @@
 
 **Cost.** None. A client that writes during a restore could already make it fail for want of room.
 
-**Test.** `and_keeps_out_no_insert_and_no_new_graph_meanwhile` in `crates/sim/tests/moves/room.rs`.
+**Test.** `a_placing_that_promises_all_room_keeps_out_no_insert_and_no_new_graph` in `crates/sim/tests/moves/room.rs`.

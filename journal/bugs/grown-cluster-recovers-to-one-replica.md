@@ -10,4 +10,4 @@ but the two others never voted again, and `up` never returned. `add` made only w
 
 **Cost.** None.
 
-**Test.** `a_log_from_before_the_cluster_grew_gets_its_three_replicas_again` and `so_it_does_by_the_replacement_of_an_added_node_that_is_gone` in `sim`.
+**Test.** `a_log_from_before_the_cluster_grew_gets_its_three_replicas_again` and `an_old_log_gets_its_three_replicas_by_the_replacement_of_an_added_node_that_is_gone` in `sim`.

@@ -9,7 +9,7 @@ any that is running. Checkpoints move as before, so nothing that is saved depend
 
 **Cost.** None.
 
-**Test.** `so_can_those_of_one_whose_import_does` and `or_whose_export_does` in `crates/sim/tests/troubled`.
+**Test.** `the_nodes_of_a_graph_whose_import_keeps_failing_can_be_drained` and `the_nodes_of_a_graph_whose_export_keeps_failing_can_be_drained` in `crates/sim/tests/troubled`.
 
 In a full cluster a drain could still wait for ever, if another node of that graph had been down for a while. Its stand-in was never dropped, as neither copy catches up,
 and held the only free room. While any node is drained, a halted graph's spare copies now go by the same rule: `a_stand_in_that_can_never_catch_up_keeps_no_room_from_a_drain`.

@@ -19,4 +19,4 @@ Undoing the cap would bring back a graph that is acknowledged and can never be p
 
 **Cost.** None.
 
-**Test.** `nor_does_it_keep_a_large_request_out_of_them` (`measures/betweenness/src/room.rs`) is expected to fail.
+**Test.** `a_large_worker_keeps_no_large_request_out_of_a_graph_on_small_ones` (`measures/betweenness/src/room.rs`) is expected to fail.

@@ -10,4 +10,4 @@ The recovery then goes on as usual, and the replacements are made again on the b
 
 **Cost.** None.
 
-**Test.** `a_log_from_before_two_replacements_goes_on_with_the_new_nodes` and `so_it_does_if_the_power_fails_or_another_recovery_is_forced_meanwhile` in `sim`.
+**Test.** `a_log_from_before_two_replacements_goes_on_with_the_new_nodes` and `an_old_log_goes_on_with_two_new_nodes_if_the_power_fails_or_another_recovery_is_forced` in `sim`.

@@ -13,5 +13,5 @@ A snapshot that takes the note back too leaves the very bytes that a loss of pow
 
 **Cost.** One small file beside the folder, written without a sync. A lone node reads its log twice at a start.
 
-**Test.** `a_lone_node_uses_no_batch_again_on_an_old_copy_and_goes_on_as_usual_on_a_fresh_one` and `nor_on_a_copy_that_was_made_since_its_last_start` in
+**Test.** `a_lone_node_uses_no_batch_again_on_an_old_copy_and_goes_on_as_usual_on_a_fresh_one` and `a_lone_node_uses_no_batch_again_on_a_copy_that_was_made_since_its_last_start` in
 `roundhouse`. `a_lone_node_uses_no_batch_again_on_a_snapshot_of_its_whole_disk` is expected to fail.

@@ -11,4 +11,4 @@ So it was beside an unfinished `add`.
 
 **Cost.** None.
 
-**Test.** `so_is_a_lost_addition` and `also_if_another_addition_is_finished_first` in `sim/tests/survivors`.
+**Test.** `a_lost_addition_is_made_again_beside_an_unfinished_change` and `a_lost_addition_is_made_again_if_another_is_finished_first` in `sim/tests/survivors`.

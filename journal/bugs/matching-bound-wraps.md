@@ -10,4 +10,4 @@ The matching's own weight has 64 bits as before, which hold 4.29 billion pairs o
 
 **Cost.** None.
 
-**Test.** `a_sum_of_edges_that_has_wrapped_is_no_bound` and `nor_is_an_audit_that_passes_64_bits` in `measures/matching/src/job.rs`, on made-up totals.
+**Test.** `a_sum_of_edges_that_has_wrapped_is_no_bound` and `an_audit_that_passes_64_bits_is_no_bound` in `measures/matching/src/job.rs`, on made-up totals.

@@ -10,4 +10,4 @@ With no other standby the commit waits on, as every commit there does while the 
 **Cost.** A new session after such a commit, if it takes over a second to be seen.
 
 **Test.** `test_an_alteration_does_not_wait_for_a_connector_that_waits_for_it` in `python/tests/packaged/test_postgres_ddl.py`.
-`test_nor_does_it_if_there_is_no_other_standby` is expected to fail.
+`test_a_migration_does_not_wait_for_the_connector_as_the_only_standby` is expected to fail.

@@ -13,5 +13,5 @@ So is one that reaches into the generation: at first, reads that failed for half
 
 **Cost.** One more field in a log node's report. Such a recovery needs the nodes that were named as lost to run too, as one with only empty logs does.
 
-**Test.** `so_does_one_that_starts_anew_on_a_damaged_log`, `and_three_nodes_whose_cuts_are_all_damaged` and
+**Test.** `a_cluster_that_starts_anew_on_a_damaged_log_survives_a_restart`, `three_nodes_whose_cuts_are_all_damaged_start_anew_and_survive_a_restart` and
 `a_log_whose_beginning_is_unreadable_for_a_while_long_after_a_recovery_is_kept` in `sim/tests/survivors`.

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `so_does_one_whose_job_has_had_to_wait_for_room_among_the_results` in `log/cluster-state/tests/cluster_state/migration.rs`.
+**Test.** `a_graph_whose_job_waited_for_room_gets_a_job_for_the_manual_batches_that_it_missed` in `log/cluster-state/tests/cluster_state/migration.rs`.

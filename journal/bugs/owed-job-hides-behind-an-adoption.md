@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `and_its_relays_are_fed_the_job_that_it_was_owed` in `log/cluster-state/tests/cluster_state/adoption.rs`.
+**Test.** `a_halted_graphs_relays_are_fed_the_job_that_it_was_owed_once_it_adopts_a_checkpoint` in `log/cluster-state/tests/cluster_state/adoption.rs`.

@@ -11,4 +11,4 @@ and node 3 then threw its log away as outdated. With old logs on 0 or 1, all was
 
 **Cost.** The new node of a `replace` that never started must be named as lost too, or the recovery waits for it. The nodes' messages name it.
 
-**Test.** `a_survivor_that_came_by_a_replacement_is_waited_for` and `so_it_is_by_a_survivor_whose_log_is_from_before_that` in `sim/tests/survivors`.
+**Test.** `a_survivor_that_came_by_a_replacement_is_waited_for` and `a_survivor_that_came_by_a_replacement_is_waited_for_by_one_whose_log_is_older` in `sim/tests/survivors`.

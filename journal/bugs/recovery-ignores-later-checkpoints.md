@@ -10,4 +10,4 @@ copies of one. Keepers now note every graph that a client has created, since the
 
 **Cost.** Creating a graph costs its three keepers a small synced file. A recovery waits for dead workers that were not named more often, and the status says so.
 
-**Test.** `a_graph_that_the_log_has_no_checkpoint_of_…`, `so_does_one_whose_old_checkpoint_is_still_there` and `the_recovery_waits_for_enough_workers_…` in `sim/tests/adopted`.
+**Test.** `a_graph_that_the_log_has_no_checkpoint_of_…`, `a_graph_whose_old_checkpoint_is_still_there_goes_on_from_a_later_one` and `the_recovery_waits_for_enough_workers_…` in `sim/tests/adopted`.

@@ -10,4 +10,4 @@ restarted wrote one without that, which was of no use to a log that had never kn
 
 **Cost.** During such a move the disks hold that graph's old checkpoint as well as its export and its new checkpoint.
 
-**Test.** `a_graph_whose_old_cells_have_stopped_goes_on_from_their_last_checkpoint` and `so_does_one_whose_old_layout_the_log_has_never_known_…` in `sim`.
+**Test.** `a_graph_whose_old_cells_have_stopped_goes_on_from_their_last_checkpoint` and `a_graph_goes_on_from_the_checkpoint_of_an_unknown_old_layout_whose_replicas_have_restarted` in `sim`.

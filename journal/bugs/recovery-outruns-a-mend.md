@@ -10,4 +10,4 @@
 
 **Cost.** One more field in a log node's report. A forced recovery waits for as long as such a node cannot reach the others, or cannot write what it fetches, unless it is named as lost.
 
-**Test.** `a_damaged_log_has_time_to_be_mended` and `however_long_that_takes` in `sim/tests/survivors`.
+**Test.** `a_damaged_log_has_time_to_be_mended` and `a_damaged_log_is_mended_however_long_each_step_takes` in `sim/tests/survivors`.

@@ -10,4 +10,4 @@ And a graph kept the log's own checkpoint as long as its files were there, whate
 
 **Cost.** None.
 
-**Test.** `an_intact_checkpoint_on_a_node_that_was_given_up_comes_before_a_later_damaged_one` and `and_before_the_logs_own_if_that_is_damaged` in `sim/tests/adopted`.
+**Test.** `an_intact_checkpoint_on_a_node_that_was_given_up_comes_before_a_later_damaged_one` and `an_intact_checkpoint_on_a_node_that_was_given_up_comes_before_the_logs_own_damaged_one` in `sim/tests/adopted`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `nor_does_it_wait_for_one_that_was_to_replace_its_own_and_never_starts` in `sim/tests/survivors`.
+**Test.** `a_missed_replacement_does_not_wait_for_a_node_that_was_to_replace_its_own_and_never_starts` in `sim/tests/survivors`.

@@ -11,4 +11,4 @@ and the look-up is left out if the release is in a later batch. The Rust client 
 **Cost.** A release takes two more calls, and may wait 0.4 s if others have just lost their tickets. Other clients of that graph send their next request twice.
 If its batch has claims, or has closed by then, it waits for the result. Among eight busy dispatchers, the median release went from 25 to 260 ms. To end many claims whose outcomes are known, use `apply`. `GraphState` has one more field on the wire.
 
-**Test.** `test_so_does_that_of_a_client_that_was_writing_long_before` in `python/tests/test_claims.py`, and `test_so_does_every_release` in `test_retries.py`.
+**Test.** `test_the_release_of_a_client_that_was_writing_long_before_ends_a_killed_programs_claim` in `python/tests/test_claims.py`, and `test_every_release_voids_what_a_killed_program_has_on_its_way` in `test_retries.py`.

@@ -10,4 +10,4 @@ and 30 s at most. They wait for one such request at a time, and go on after each
 
 **Cost.** Beside a stream of renewals, a slow writer may send each request three times, and a release or a first write may wait for one of those.
 
-**Test.** `nor_does_one_of_releases_keep_out_clients_whose_requests_take_seconds` in `crates/sim/tests/requests`.
+**Test.** `a_stream_of_releases_does_not_keep_out_clients_whose_requests_take_seconds` in `crates/sim/tests/requests`.

@@ -13,5 +13,5 @@ committed, and so nothing after it was. The graph then takes the checkpoint and 
 **Cost.** Four bytes in a job, in an order for a checkpoint and in its file, which changes the wire and the data folder. A request that is dropped was never acknowledged, and [its
 repeat is applied](repeat-of-a-dropped-request.md). Two different histories have the same hash once in four billion times, and the request is then replayed as before.
 
-**Test.** `a_request_that_the_adopted_checkpoint_has_is_not_replayed` and `but_one_that_was_acknowledged_is_…` in `log/cluster-state/tests/cluster_state/sources.rs`, which now take what a checkpoint says from a second ledger.
+**Test.** `a_request_that_the_adopted_checkpoint_has_is_not_replayed` and `an_acknowledged_request_is_replayed_however_late_the_adopted_checkpoint_was_ordered` in `log/cluster-state/tests/cluster_state/sources.rs`, which now take what a checkpoint says from a second ledger.
 `any_order.rs` checks that only the requests decide the hash. `a_write_that_was_never_committed_is_not_replayed_…` in `sim/tests/adopted`.

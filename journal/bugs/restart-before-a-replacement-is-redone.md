@@ -10,5 +10,5 @@ present log nodes have answered. A node that leaves later is still waited for, a
 
 **Cost.** None.
 
-**Test.** `so_it_does_after_a_restart_before_the_replacement_is_made_again` in the simulation.
+**Test.** `an_old_log_goes_on_with_the_new_node_after_a_restart_before_the_replacement_is_made_again` in the simulation.
 `a_recovery_does_not_excuse_the_loss_of_a_later_replacement` guards the other side.

@@ -13,4 +13,4 @@ leaves them where they are, as it must drop nothing that holds edges, and they m
 [Since then](first-graphs-are-not-laid-out.md), a restore that finds a worker silent waits those 15 s before it drops anything.
 
 **Test.** `test_a_graph_that_an_earlier_restore_has_left_empty_is_laid_out_anew` in `python/tests/test_whole_backups.py`.
-`so_they_do_if_they_cannot_be_put_where_they_were` in `crates/sim/tests/moves/room.rs` is expected to fail.
+`the_graphs_of_a_full_cluster_fit_an_equal_one_if_they_cannot_be_put_where_they_were` in `crates/sim/tests/moves/room.rs` is expected to fail.

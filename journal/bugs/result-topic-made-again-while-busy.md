@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `test_so_it_does_if_the_next_result_makes_the_new_topic_as_long_as_the_old` in `python/tests/packaged/test_kafka_model.py`, on the model of a broker.
+**Test.** `test_it_fills_a_remade_topic_that_the_next_result_makes_as_long_as_the_old` in `python/tests/packaged/test_kafka_model.py`, on the model of a broker.

@@ -12,5 +12,5 @@ visits only their own edges.
 **Cost.** Under a steady stream of vertices that come and go, the edges of each new one are stored a second time. Jobs with a few deletes and no
 inserts no longer visit every edge.
 
-**Test.** `so_is_that_of_deletes_among_as_many_inserts` in the matching's `room.rs`. `vertices_that_move_into_gaps_keep_…` checks the moves against the model.
+**Test.** `the_room_of_deletes_among_as_many_inserts_is_back_in_their_job` in the matching's `room.rs`. `vertices_that_move_into_gaps_keep_…` checks the moves against the model.
 `p6_a_reloaded_copy_sends_saves_and_exports_the_same_bytes_…` in `planted.rs` fuzzes them, with hubs, fleets, claims, storms, reloads and other grids.

@@ -10,4 +10,4 @@ the hubs gained less than that, and still more than there was to spare.
 
 **Cost.** A restore that does not fit may move a graph a few more times before it is told so.
 
-**Test.** `and_if_they_are_so_small_that_another_hash_gains_little` in `crates/sim/tests/moves/room.rs`.
+**Test.** `a_restore_gets_another_hash_even_if_its_hubs_are_so_small_that_it_gains_little` in `crates/sim/tests/moves/room.rs`.

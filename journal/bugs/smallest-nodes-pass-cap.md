@@ -12,4 +12,4 @@ Within 5 MiB it unmaps the code. The allocator also looks after every 2,048 smal
 
 **Cost.** No room. Such a node takes more page faults, and about 2,300 mappings, which are half a MiB in the kernel.
 
-**Test.** `so_does_the_smallest_within_its_cap` in `crates/tools/roundhouse/tests/promises.rs`, which is the first of those runs.
+**Test.** `the_smallest_full_node_takes_deletes_and_then_inserts_within_its_cap` in `crates/tools/roundhouse/tests/promises.rs`, which is the first of those runs.

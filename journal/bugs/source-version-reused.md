@@ -11,4 +11,4 @@ request, whose position the lost history gave to another. So a source whose last
 **Cost.** After a forced recovery, the client of such a source gets one 409, and must read its position again.
 
 **Test.** `sources::a_forced_recovery_gives_out_no_version_that_the_lost_history_may_have` and
-`sources::nor_does_it_keep_a_version_that_may_never_have_been_committed` in the ledger.
+`sources::a_forced_recovery_keeps_no_version_that_may_never_have_been_committed` in the ledger.

@@ -9,4 +9,4 @@
 
 **Cost.** Those nodes can come as near to their cap in a cluster of 1, or of 4 to 15, as in one of three.
 
-**Test.** `so_do_three_nodes_with_replicas_that_began_as_one_or_as_more` in `node/node/tests/capacity.rs`.
+**Test.** `three_nodes_with_replicas_hold_half_a_million_edges_whether_they_began_as_one_or_as_more` in `node/node/tests/capacity.rs`.

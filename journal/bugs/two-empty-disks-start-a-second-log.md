@@ -12,4 +12,4 @@ adds those that may have joined it. Of two empty logs the other one was taken.
 
 **Cost.** None.
 
-**Test.** `two_emptied_nodes_of_such_a_cluster_start_no_second_log` and `and_so_is_one_that_joined_a_cluster_of_one` in `sim/tests/survivors`.
+**Test.** `two_emptied_nodes_of_such_a_cluster_start_no_second_log` and `a_survivor_that_joined_a_cluster_of_one_is_waited_for` in `sim/tests/survivors`.

@@ -13,5 +13,5 @@ So files are only ever made under a number that was committed, and none has to b
 **Cost.** The workers drop any files under the old number at once, and not at the graph's next checkpoint. The recovery has by then adopted any that is sound and has more than its log.
 A graph whose new cells were importing a stable export imports it again.
 
-**Test.** `nor_one_whose_number_has_a_checkpoint_in_this_log` and the three after it, in `log/cluster-state/tests/cluster_state/adoption.rs`. The first used to put two graphs under one number by hand,
-and now takes the number from a first recovery. `also_if_it_was_filled_between_two_recoveries` in `sim/tests/adopted`.
+**Test.** `an_uncommitted_move_does_not_hide_a_graph_whose_number_has_a_checkpoint_in_this_log` and the three after it, in `log/cluster-state/tests/cluster_state/adoption.rs`. The first used to put two graphs under one number by hand,
+and now takes the number from a first recovery. `a_graph_that_was_filled_between_two_recoveries_comes_back` in `sim/tests/adopted`.

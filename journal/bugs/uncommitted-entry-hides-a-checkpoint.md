@@ -19,5 +19,5 @@ A layout that has a checkpoint in this log keeps its number, since its files are
 
 **Cost.** One more kind of entry.
 
-**Test.** `log/cluster-state/tests/cluster_state/tail.rs`; `nor_one_whose_result_the_log_has_missed` and `nor_a_new_graph_that_was_given_its_number` in `adoption.rs` beside it;
+**Test.** `log/cluster-state/tests/cluster_state/tail.rs`; `an_uncommitted_move_does_not_hide_a_checkpoint_whose_result_the_log_has_missed` and `an_uncommitted_move_does_not_hide_a_new_graph_that_was_given_its_number` in `adoption.rs` beside it;
 `a_graph_comes_back_although_the_log_…` and `a_close_that_was_never_committed_…` in `sim/tests/adopted`.

@@ -10,4 +10,4 @@
 
 **Cost.** One more flag on the wire. If the reads never work again, the operator must move that node's `log-*` files away.
 
-**Test.** `and_one_whose_first_file_is_unreadable_for_a_while_during_a_recovery` in `sim/tests/survivors`.
+**Test.** `a_log_whose_first_file_is_unreadable_for_a_while_during_a_recovery_is_kept` in `sim/tests/survivors`.

@@ -11,4 +11,4 @@ One of them then wrote new voters over its entries, and 50 to 200 acknowledged e
 
 **Cost.** If a recovery from a damaged log is interrupted, and then turns out to need other voters, it has to be forced again.
 
-**Test.** `and_one_whose_cut_names_the_nodes_that_were_lost` in `sim/tests/survivors`.
+**Test.** `an_unreadable_log_whose_cut_names_the_nodes_that_were_lost_is_kept` in `sim/tests/survivors`.

@@ -12,4 +12,4 @@ A log whose beginning could be read was still gone on from. [That was mended lat
 
 **Cost.** If the reads never work again, the operator must move that node's `log-*` files away.
 
-**Test.** `so_is_one_that_cannot_be_read_at_all` in `sim/tests/survivors`.
+**Test.** `a_log_that_cannot_be_read_at_all_is_kept` in `sim/tests/survivors`.

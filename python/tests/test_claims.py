@@ -148,7 +148,7 @@ def test_a_release_ends_a_killed_programs_claim_that_is_in_its_own_batch(start: 
     assert client.partner("left", 12, min_batch=client.close_batch()).owner is None
 
 
-def test_so_does_that_of_a_client_that_was_writing_long_before(start: Start) -> None:
+def test_the_release_of_a_client_that_was_writing_long_before_ends_a_killed_programs_claim(start: Start) -> None:
     cluster = start(1, "--manual-batches")
     client = cluster.client()
     client.insert("compat", [(12, 40)])

@@ -30,7 +30,7 @@ def test_a_local_cluster_leaves_nothing_behind() -> None:
     assert len(pids) == 3 and all(map(is_still, pids)) and not client.folder.exists()
 
 
-def test_nor_does_it_when_python_is_killed() -> None:
+def test_a_local_cluster_leaves_nothing_behind_when_python_is_killed() -> None:
     script = "import roundhouse; client = roundhouse.local(); print(client.folder, flush=True); input()"
     with subprocess.Popen([sys.executable, "-c", script], stdin=subprocess.PIPE, stdout=subprocess.PIPE) as python:
         assert python.stdout
@@ -52,7 +52,7 @@ def test_a_forked_process_that_closes_its_client_leaves_the_cluster_to_its_paren
 
 
 @pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
-def test_nor_does_one_that_exits_within_a_booking_release_its_parents_pair() -> None:
+def test_a_forked_process_that_exits_within_a_booking_keeps_its_parents_pair() -> None:
     with roundhouse.local() as client:
         client.insert("compat", [(1, 2)])
         with (booking := client.booking(1, 2, 7)) as outcome:
@@ -94,7 +94,7 @@ def test_a_matching_comes_back_under_its_names(cluster: Cluster, client: Client)
     assert stranger.matching(after=cluster.client().delete("compat", graph)).edges == 0
 
 
-def test_so_does_betweenness(client: Client) -> None:
+def test_betweenness_comes_back_under_its_names(client: Client) -> None:
     graph = nx.path_graph(["Bremen", "(0, 1)", "12", 7, -1, "2.5"])
     client.drop_graph("routes")
     result = client.betweenness(after=client.insert("routes", graph, create="betweenness"))

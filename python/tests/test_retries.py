@@ -244,7 +244,7 @@ def test_a_buffer_that_is_refilled_before_resume_changes_nothing(client: Client)
         "arrow level",
     ],
 )
-def test_nor_does_one_behind_another_kind_of_column(client: Client, kind: str) -> None:
+def test_a_refilled_buffer_behind_another_kind_of_column_changes_nothing(client: Client, kind: str) -> None:
     cells, values, rest = array("q", [1, 2, 30]), {0: 1}, {"dst": [2], "weight": [30]}
     shared = np.frombuffer(cells, "int64")[:1]
     index = pd.Index(shared, name="src", copy=False)
@@ -459,7 +459,7 @@ def test_the_first_write_to_each_graph_voids_what_a_killed_program_has_on_its_wa
     assert tickets == ["renew", "5", "5", "renew", "6", "6"]
 
 
-def test_so_does_every_release() -> None:
+def test_every_release_voids_what_a_killed_program_has_on_its_way() -> None:
     tickets: list[str] = []
     with scripted(void(5), RECEIPT, void(6), RECEIPT, void(7), RECEIPT, tickets=tickets) as (client, _):
         client.insert("compat", [(1, 2)])
@@ -497,13 +497,13 @@ def test_a_proxys_own_refusal_ends_no_doubt(status: int, body: bytes) -> None:
     assert len(set(requests)) == 1
 
 
-def test_nor_does_it_say_that_a_graph_is_gone() -> None:
+def test_a_proxys_own_refusal_does_not_say_that_a_graph_is_gone() -> None:
     no_route = answer(404, b"no route")
     with scripted(no_route, answer(200, b'{"id": 5}'), no_route, answer(200, b"{}")) as (client, _):
         client.drop_graph("berlin")
 
 
-def test_but_it_ends_a_write_that_it_has_never_let_through() -> None:
+def test_a_proxys_own_refusal_ends_a_write_that_it_has_never_let_through() -> None:
     with scripted(answer(413, b"too large")) as (client, _), pytest.raises(Refused):
         client.insert("compat", [(1, 2)])
 

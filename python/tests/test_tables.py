@@ -181,7 +181,7 @@ def test_names_in_capitals_are_heeded_too(client: Client) -> None:
     assert client.matching(after=client.set_capacities("compat", pd.DataFrame({"CAPACITY": [2], "ID": [44]}))).size == 2
 
 
-def test_so_is_a_column_of_ops(client: Client) -> None:
+def test_a_column_of_ops_is_heeded_in_capitals_too(client: Client) -> None:
     changes = pd.DataFrame({"OP": ["insert", "DELETE"], "SRC": [1, 2], "DST": [44, 44]})
     with pytest.raises(ValueError, match="not all rows are inserts"):
         client.insert("compat", changes, src="SRC", dst="DST")

@@ -159,7 +159,9 @@ def test_a_backup_ends_although_the_log_grows_faster_than_it_can_be_copied(start
 
 
 @pytest.mark.parametrize("flags", [[], ["--manual-batches"]])
-def test_and_although_the_log_has_no_room_to_wait_for_it(start: Start, tmp_path: Path, flags: list[str]) -> None:
+def test_a_backup_ends_although_the_log_has_no_room_to_wait_for_it(
+    start: Start, tmp_path: Path, flags: list[str]
+) -> None:
     cluster = start(1, "--log-max", "2MiB", "--round-delay", "100ms", *flags)
     client, ids = cluster.client(), [edge * 0x9E3779B97F4A7C15 % 2**64 for edge in range(4_000)]
     client.insert("compat", [(1, 2)])
@@ -402,7 +404,7 @@ def test_the_first_graphs_are_left_where_they_are_while_a_worker_is_down(
     assert (restored.matching().edges, restored._state("compat")["id"]) == (count, 0)
 
 
-def test_but_one_that_is_about_to_return_is_waited_for(start: Start, tmp_path: Path) -> None:
+def test_a_restore_waits_for_a_worker_that_is_about_to_return(start: Start, tmp_path: Path) -> None:
     cluster, count = start(5, "--memory", "32MiB"), 0
     client = cluster.client()
     while cluster.status()["fullness"] < 0.55:

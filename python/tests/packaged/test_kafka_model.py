@@ -472,7 +472,7 @@ def test_it_fills_a_topic_that_was_made_again_while_the_graph_is_quiet(
     eventually("the result again", lambda: pairs(broker) == {1: 40})
 
 
-def test_so_it_does_if_the_next_result_makes_the_new_topic_as_long_as_the_old(
+def test_it_fills_a_remade_topic_that_the_next_result_makes_as_long_as_the_old(
     cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect
 ) -> None:
     broker.create("pairs")

@@ -392,7 +392,7 @@ def test_text_that_is_no_utf_8_in_another_column_holds_nothing_up(
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="See the README's known issues.")
-def test_nor_does_it_beside_a_name_that_is_not_ascii(
+def test_bad_text_holds_nothing_up_beside_a_name_that_is_not_ascii(
     cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
 ) -> None:
     create = "CREATE DATABASE freight OWNER feed ENCODING 'WIN1252' LOCALE 'C' TEMPLATE template0"
@@ -501,7 +501,7 @@ def test_no_change_goes_to_a_table_that_has_replaced_its_own(
         assert postgres.sql("SELECT left_id FROM pairs") == []
 
 
-def test_nor_does_it_take_that_table_with_the_lock_of_the_old_one(
+def test_a_replacing_table_is_not_taken_with_the_lock_of_the_old_one(
     cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
 ) -> None:
     # This stands in for the server's function, and has the connector wait once it has its lock.
@@ -523,7 +523,7 @@ def test_nor_does_it_take_that_table_with_the_lock_of_the_old_one(
         assert postgres.sql("SELECT left_id FROM pairs") == []
 
 
-def test_nor_can_the_table_be_replaced_while_a_result_without_changes_labels_it(
+def test_the_table_cannot_be_replaced_while_a_result_without_changes_labels_it(
     cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
 ) -> None:
     batch = client.matching(after=client.insert("compat", [(1, 1), (2, 2)])).batch

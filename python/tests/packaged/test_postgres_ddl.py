@@ -172,7 +172,9 @@ def test_a_partition_that_moves_again_during_an_audit(
 
 
 @pytest.mark.xfail(strict=True, raises=TimeoutError, reason="see the README's known issues")
-def test_nor_does_it_if_there_is_no_other_standby(cluster: Cluster, postgres: Postgres, connect: Connect) -> None:
+def test_a_migration_does_not_wait_for_the_connector_as_the_only_standby(
+    cluster: Cluster, postgres: Postgres, connect: Connect
+) -> None:
     postgres.sql(f"{EDGES}; {rows(1, 1)}")
     postgres.administer("ALTER ROLE ALL SET synchronous_commit = local")
     postgres.administer("ALTER SYSTEM SET synchronous_standby_names = roundhouse")

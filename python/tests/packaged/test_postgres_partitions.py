@@ -117,7 +117,7 @@ def test_changes_that_were_published_as_a_parents_stop_it(
     await_table(client, postgres)
 
 
-def test_so_do_those_of_a_parent_that_came_after_its_start(
+def test_changes_of_a_parent_that_came_after_its_start_stop_it(
     cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
 ) -> None:
     postgres.sql(f"{EDGES}; INSERT INTO edges VALUES (1, 1)")
@@ -145,7 +145,7 @@ def test_a_former_parent_may_join_the_publication(
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="See the README's known issues.")
-def test_also_in_the_transaction_that_detaches_the_table(
+def test_a_former_parent_may_join_in_the_transaction_that_detaches_the_table(
     cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
 ) -> None:
     postgres.sql(f"{EDGES}; {EDGES.replace('edges', 'parent')} PARTITION BY RANGE (src)")

@@ -336,7 +336,7 @@ mod tests {
     /// Expected to fail: see the README's known issues.
     #[test]
     #[should_panic = "an empty graph refuses the request"]
-    fn nor_does_it_keep_a_large_request_out_of_them() {
+    fn a_large_worker_keeps_no_large_request_out_of_a_graph_on_small_ones() {
         let (small_bytes, inserts) = (48 << 20, 50_000);
         let [equal_bytes, mixed_bytes] = [small_bytes, 256 << 30].map(|cell_bytes_max| {
             let setup = Setup { seed: 1, grid: Grid::new(1, 1), cell_bytes_max, epsilon_thousandths: 100 };

@@ -103,7 +103,7 @@ fn equal_scores_go_by_id() {
 
 /// The sums of mirror images are added up in different orders, and so differ in their last bits.
 #[test]
-fn so_do_those_of_mirror_images_in_a_grid() {
+fn scores_of_mirror_images_in_a_grid_go_by_id() {
     for (side, columns) in [(24, 1), (30, 3), (33, 2), (47, 4), (64, 3)] {
         let top = Rig::new(measure(1, columns, 1)).run(&inserts(routes::grid((side * side) as usize, 1, 1))).top;
         let mut scores = vec![0.0; top.len()];

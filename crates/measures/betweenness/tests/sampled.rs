@@ -33,7 +33,7 @@ fn the_bound_of_a_core_covers_the_error_under_many_seeds() {
 }
 
 #[test]
-fn so_does_it_with_half_of_the_samples_as_sources_and_with_fewer() {
+fn the_bound_of_a_core_covers_the_error_with_half_of_the_samples_as_sources_and_with_fewer() {
     let routes = routes::roads(5_000, 3);
     let graph = (&routes[..], &true_scores(&routes));
     for (samples, visits_per_cell, sources) in [(512, 500_000, 250..258), (4_096, 200_000, 50..200)] {

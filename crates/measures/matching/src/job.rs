@@ -256,7 +256,7 @@ mod tests {
     }
 
     #[test]
-    fn nor_is_an_audit_that_passes_64_bits() {
+    fn an_audit_that_passes_64_bits_is_no_bound() {
         let [half, overcounted] = [(1 << 63) + 100, 50].map(|it| Tally { audited_bound: it, ..Tally::default() });
         assert_eq!(bound_after(Stage::Sample, &[half, overcounted]), (1 << 63) + 50);
         assert_eq!(bound_after(Stage::Sample, &[half.plus(half), overcounted]), u64::MAX);

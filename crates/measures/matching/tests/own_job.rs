@@ -94,7 +94,7 @@ fn needs_after_deletes(
 }
 
 #[test]
-fn so_is_that_of_several_hundred_thousand_on_a_small_cluster() {
+fn the_room_of_several_hundred_thousand_deletes_on_a_small_cluster_is_back_in_their_job() {
     let cases = [(1, 3, SHAPES[0]), (2, 2, SHAPES[0]), (2, 2, SHAPES[1]), (1, 3, SHAPES[4])];
     side_by_side(cases, |(rows, columns, shape)| {
         let [at_once, later] =
@@ -104,14 +104,14 @@ fn so_is_that_of_several_hundred_thousand_on_a_small_cluster() {
 }
 
 #[test]
-fn so_is_that_of_deletes_among_as_many_inserts() {
+fn the_room_of_deletes_among_as_many_inserts_is_back_in_their_job() {
     let [at_once, later] = needs_after_deletes(&mut Weighed::new(1, 3, 28 << 20), SHAPES[0], [120_000, 5_000, 5_000]);
     assert!(at_once <= later, "room came back a batch late: {at_once} bytes, and then {later}");
 }
 
 /// These free so little that the last vertices are moved into the gaps, one by one.
 #[test]
-fn so_is_that_of_a_few_deletes_among_inserts_of_any_shape() {
+fn the_room_of_a_few_deletes_among_inserts_of_any_shape_is_back_in_their_job() {
     for shape in SHAPES {
         let mut grid = Weighed::new(1, 1, 28 << 20);
         let [at_once, later] = needs_after_deletes(&mut grid, shape, [60_000, 600, 600]);
@@ -120,7 +120,7 @@ fn so_is_that_of_a_few_deletes_among_inserts_of_any_shape() {
 }
 
 #[test]
-fn so_is_the_room_of_a_few_deletes_in_a_cell_that_takes_no_more_inserts() {
+fn the_room_of_a_few_deletes_comes_back_in_a_cell_that_takes_no_more_inserts() {
     let (mut grid, edges) = (Weighed::new(1, 3, 32 << 20), |ids: std::ops::Range<u64>| ids.map(|id| (id, id)));
     grid.run(&each(Update::insert, edges(0..120_000)));
     grid.rest();

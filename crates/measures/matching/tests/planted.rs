@@ -81,7 +81,7 @@ fn fuzz_floods_of_bids(seed: u64) {
 
 /// The other seeds seldom come to an audit that uses a second solver, or that counts a load's gain in several cells.
 #[test]
-fn so_it_is_when_a_flood_of_bids_takes_two_solvers_and_several_audits() {
+fn every_result_is_right_when_a_flood_of_bids_takes_two_solvers_and_several_audits() {
     seeds(100).for_each(fuzz_floods_of_bids);
 }
 

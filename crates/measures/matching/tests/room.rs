@@ -196,7 +196,7 @@ fn no_shape_outgrows_its_room() {
 }
 
 #[test]
-fn nor_does_a_graph_that_one_solver_can_only_just_hold() {
+fn a_graph_that_one_solver_can_only_just_hold_stays_within_its_room() {
     for (rows, columns) in [(1, 2), (1, 3), (3, 3)] {
         for vertices in [300, 2500, 6000] {
             let edges: Vec<_> = (0..50_000).map(|i| (mix(i) % vertices, mix(!i) % vertices)).collect();
@@ -207,7 +207,7 @@ fn nor_does_a_graph_that_one_solver_can_only_just_hold() {
 }
 
 #[test]
-fn nor_do_ids_that_were_aimed_at_one_row_or_one_cell() {
+fn ids_that_were_aimed_at_one_row_or_one_cell_stay_within_their_room() {
     for (one_row, one_column) in [(true, false), (false, true), (true, true)] {
         let grid = Weighed::new(3, 3, 6 << 20);
         let aimed = |side, aim: bool| {
@@ -220,7 +220,7 @@ fn nor_do_ids_that_were_aimed_at_one_row_or_one_cell() {
 }
 
 #[test]
-fn nor_do_weights_capacities_and_as_many_claims_as_a_job_may_have() {
+fn weights_capacities_and_as_many_claims_as_a_job_may_have_stay_within_their_room() {
     side_by_side([(1, 1, 6 << 20), (1, 3, 1 << 20), (3, 3, 3 << 20)], |(rows, columns, cell_bytes_max)| {
         for (shape, edge_count) in SHAPES.into_iter().zip([40_000, 300].into_iter().cycle()) {
             let mut grid = Weighed::with_weights(rows, columns, cell_bytes_max, true);
@@ -247,7 +247,7 @@ fn nor_do_weights_capacities_and_as_many_claims_as_a_job_may_have() {
 
 /// Every load has a pair and then bids far more for other carriers, so audits take all their quotas.
 #[test]
-fn nor_do_audits() {
+fn audits_stay_within_their_room() {
     let shapes = [(1, 1, 2 << 20), (1, 3, 2 << 20), (5, 5, 2 << 20), (7, 9, 1 << 20)];
     let cases = shapes.into_iter().flat_map(|it| [1, 20, 5000].map(|n| (it, n)));
     side_by_side(cases, |((rows, columns, cell_bytes_max), capacity)| {
@@ -262,7 +262,7 @@ fn nor_do_audits() {
 
 /// Each bid ends two pairs and begins one, and all that news, from both columns of solvers, goes to the first column.
 #[test]
-fn nor_do_audits_that_fill_two_columns_of_solvers() {
+fn audits_that_fill_two_columns_of_solvers_stay_within_their_room() {
     for (columns, capacity) in [(2, 1), (2, 500), (3, 1), (3, 500)] {
         let (mut grid, count) = (Weighed::with_weights(1, columns, 6 << 20, true), 6000);
         let in_column = (0..).filter(|&id| grid.measure.home(Side::Right, id) == CellId(0));
@@ -338,7 +338,7 @@ fn storms_in_a_stream_stay_within_their_room() {
 
 /// Every pair is deleted twice over, so the news and the samples take all their quotas.
 #[test]
-fn nor_do_storms_that_are_too_much_for_one_pass() {
+fn storms_that_are_too_much_for_one_pass_stay_within_their_room() {
     for (rows, columns) in [(1, 3), (2, 2), (2, 3)] {
         let (mut grid, count) = (Weighed::new(rows, columns, 3 << 20), 25_000 * u64::from(rows * columns));
         let pairs = |shift| (0..count).map(move |i| (i, (i + shift) % count));

@@ -159,7 +159,7 @@ fn deleting_pairs_again_and_again_never_takes_over_nine_exchanges() {
 /// Three nodes have less room, and four to nine have four cells. These graphs fill them, again at a fiftieth of the size.
 #[test]
 #[should_panic = "over nine exchanges"]
-fn nor_does_a_full_small_grid_when_one_batch_takes_all_its_pairs_or_brings_them_back() {
+fn a_full_small_grid_takes_few_exchanges_when_one_batch_takes_all_its_pairs_or_brings_them_back() {
     let graphs = [(0..15_000).map(|i| (i, i)).collect(), adversarial::paths(22_000, 4), adversarial::stars(45_000, 4)];
     let deletions: [fn(Edge) -> Update; 3] = [
         |(left, right)| Update::delete(left, right),

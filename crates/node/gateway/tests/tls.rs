@@ -168,7 +168,7 @@ fn a_broken_stream_never_looks_whole() {
 
 /// Python, for one, does not mind if TLS's own end is missing.
 #[test]
-fn nor_to_a_client_that_takes_the_end_of_the_connection_for_the_end_of_the_answer() {
+fn a_broken_stream_never_looks_whole_to_a_client_that_reads_until_the_connection_ends() {
     let server = Server::start(Limits::within(8 << 20));
     assert_eq!(rest(server.open("GET /broken HTTP/1.0\r\n\r\n")).unwrap_err().kind(), io::ErrorKind::ConnectionReset);
 }

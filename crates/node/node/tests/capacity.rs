@@ -23,7 +23,7 @@ fn small_clusters_hold_half_a_million_edges_with_a_tenth_to_spare() {
 }
 
 #[test]
-fn so_do_three_nodes_with_replicas_that_began_as_one_or_as_more() {
+fn three_nodes_with_replicas_hold_half_a_million_edges_whether_they_began_as_one_or_as_more() {
     let inserts: Vec<_> = (0..500_000).map(|id| Update::insert(id, id)).collect();
     let with_replicas = |nodes| Plan::new(&Cluster { twins: Some(true), ..Cluster::of_size(nodes) }).unwrap();
     let members = Vec::from_iter((0..3).filter_map(|id| with_replicas(3).entry(NodeId(id))));

@@ -260,7 +260,7 @@ mod tests {
     }
 
     #[test]
-    fn so_are_broadcasts_that_follow_each_receivers_own_part_and_end_alike() {
+    fn broadcasts_that_follow_each_receivers_own_part_and_end_alike_are_stored_once() {
         let message = |line, own: &[u8]| Bytes::from([own, &[line; 640], &[0; PIECE_BYTES]].concat());
         let bodies = [message(1, b"a"), message(2, b"bb"), message(2, b"c"), message(1, b"ddd"), message(2, b"")];
         assert_eq!(lay_out(STAMP, &bodies).0.bodies_bytes, 2 * (640 + PIECE_BYTES as u32) + 7);

@@ -321,14 +321,14 @@ fn a_log_node_that_never_started_does_not_hold_up_a_full_restart() {
 }
 
 #[test]
-fn nor_does_one_that_was_to_join_a_lone_node() {
+fn a_node_that_was_to_join_a_lone_one_and_never_started_does_not_hold_up_a_restart() {
     restart_without_the_new_node(1, Change::AddWorker);
 }
 
 /// `add --config` marks no node as unstarted. Expected to fail: see the README's known issues.
 #[test]
 #[should_panic = "the updates are never saved"]
-fn nor_does_it_if_the_file_is_one_that_is_copied_around() {
+fn a_node_that_never_started_does_not_hold_up_a_lone_one_whose_file_is_copied_around() {
     let mut sim = Simulation::start(&Cluster::of_size(1), 1);
     sim.save(lone_edges(0..10));
     sim.begin(Change::AddWorker);
@@ -398,7 +398,7 @@ fn a_first_node_that_is_cut_off_on_its_old_disk_starts_no_second_log() {
 /// Expected to fail: see the README's limits.
 #[test]
 #[should_panic = "a second log takes writes"]
-fn nor_does_it_with_its_file_from_before_the_cluster_grew() {
+fn a_first_node_with_its_file_from_before_the_cluster_grew_starts_no_second_log() {
     put_the_first_node_back_behind_a_partition(1);
 }
 

@@ -70,7 +70,7 @@ fn a_node_whose_joining_was_called_off_gets_no_vote() {
 }
 
 #[test]
-fn nor_does_one_whose_place_another_has_taken() {
+fn a_node_whose_place_another_has_taken_gets_no_vote() {
     let mut sim = start(3, 1);
     let follower = NodeId((sim.await_health().leader.unwrap().0 + 1) % 3);
     let new = begin_without_machine(&mut sim, Change::ReplaceLogNode(follower));
@@ -93,7 +93,7 @@ fn a_change_that_was_called_off_is_refused_from_then_on() {
 }
 
 #[test]
-fn also_if_it_was_to_add_only_a_worker() {
+fn adding_a_worker_is_refused_once_it_was_called_off() {
     let mut sim = start(3, 1);
     sim.begin(Change::AddWorker);
     let (call, new) = (sim.interrupt(), NodeId(3));
@@ -102,7 +102,7 @@ fn also_if_it_was_to_add_only_a_worker() {
 }
 
 #[test]
-fn and_so_is_one_that_a_rival_has_made() {
+fn a_change_that_a_rival_has_made_is_refused_from_then_on() {
     let mut sim = start(3, 1);
     let follower = NodeId((sim.await_health().leader.unwrap().0 + 1) % 3);
     begin_without_machine(&mut sim, Change::ReplaceLogNode(follower));

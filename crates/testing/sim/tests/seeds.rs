@@ -23,44 +23,44 @@ fn every_promise_is_kept() {
 }
 
 #[test]
-fn so_it_is_while_betweenness_takes_several_rounds() {
+fn every_promise_is_kept_while_betweenness_takes_several_rounds() {
     assert_pass_as(Scenario::with_many_routes, 0..20);
 }
 
 #[test]
-fn and_while_it_goes_the_long_way_of_a_large_graph() {
+fn every_promise_is_kept_while_betweenness_goes_the_long_way_of_a_large_graph() {
     assert_pass_as(Scenario::with_long_jobs, 0..20);
 }
 
 #[test]
-fn and_while_whole_zones_fail() {
+fn every_promise_is_kept_while_whole_zones_fail() {
     assert_pass_as(Scenario::with_zones, 0..20);
 }
 
 #[test]
-fn and_while_reads_fail_syncs_hang_and_strangers_turn_up() {
+fn every_promise_is_kept_while_reads_fail_syncs_hang_and_strangers_turn_up() {
     assert_pass_as(Scenario::with_bad_disks, 0..20);
 }
 
 #[test]
-fn and_while_graphs_are_created_and_dropped() {
+fn every_promise_is_kept_while_graphs_are_created_and_dropped() {
     assert_pass_as(Scenario::with_tenants, 0..20);
 }
 
 #[test]
-fn and_while_dispatchers_race_for_few_trucks() {
+fn every_promise_is_kept_while_dispatchers_race_for_few_trucks() {
     assert_pass_as(Scenario::with_dispatchers, 0..20);
     assert_pass_as(Scenario::with_dispatchers_and_growth, 0..6);
 }
 
 #[test]
-fn and_while_offers_and_vertices_run_out_and_calendars_are_wrong() {
+fn every_promise_is_kept_while_offers_and_vertices_run_out_and_calendars_are_wrong() {
     assert_pass_as(|seed| Scenario::with_dispatchers(seed).with_deadlines(), 0..6);
     assert_pass_as(|seed| Scenario::with_dispatchers(seed).with_deadlines().with_auction(), 6..12);
 }
 
 #[test]
-fn and_while_the_cluster_grows_and_shrinks() {
+fn every_promise_is_kept_while_the_cluster_grows_and_shrinks() {
     let outcomes = sweep(0..12, thread_count(), |seed| Scenario::with_growth(seed).run());
     let sum = |[all, by_disk]: [u64; 2], report: Report| [all + report.migrations[0], by_disk + report.migrations[1]];
     let [all, by_disk] = outcomes.into_iter().map(Result::unwrap).fold([0; 2], sum);
@@ -68,7 +68,7 @@ fn and_while_the_cluster_grows_and_shrinks() {
 }
 
 #[test]
-fn and_while_busy_graphs_are_split_among_cores_and_batches_follow_their_jobs() {
+fn every_promise_is_kept_while_busy_graphs_are_split_among_cores_and_batches_follow_their_jobs() {
     let outcomes = sweep(0..6, thread_count(), |seed| Scenario::with_dispatchers(seed).with_cores().run());
     assert!(outcomes.into_iter().map(|outcome| outcome.unwrap().migrations[0]).sum::<u64>() > 0);
 }

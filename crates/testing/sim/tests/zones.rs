@@ -167,7 +167,7 @@ fn a_tenth_is_cut_off_with_all_replicas_of_a_cell_and_others_take_over() {
 
 /// That is enough for the leader to suspect itself, and to leave all else where it is.
 #[test]
-fn so_they_do_if_it_is_a_fifth() {
+fn a_fifth_is_cut_off_with_all_replicas_of_a_cell_and_others_take_over() {
     let mut sim = start(Cluster::of_size(64), 1);
     let part = &sim.machines.plan.first_placement(1).measures[&MATCHING];
     let is_spare = |node: &NodeId| !part.checkpoint_replicas[0].contains(node);

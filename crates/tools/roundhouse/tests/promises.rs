@@ -39,7 +39,7 @@ fn a_full_node_takes_deletes_and_then_inserts_again() {
 
 /// Its program's pages alone would nearly fill it.
 #[test]
-fn so_does_the_smallest_within_its_cap() {
+fn the_smallest_full_node_takes_deletes_and_then_inserts_within_its_cap() {
     check("full --nodes 1 --seed 1665 -- --memory 24MiB");
 }
 

@@ -103,7 +103,7 @@ fn a_move_that_was_never_committed_gets_no_files_of_another_that_was_given_its_n
 }
 
 #[test]
-fn nor_does_it_hide_its_graphs_checkpoints_wherever_those_are() {
+fn a_move_that_was_never_committed_does_not_hide_its_graphs_checkpoints() {
     for (measure, like) in [(MATCHING, MATCHING), (NEW, MATCHING), (NEW, NEW), (NEW.next(), NEW)] {
         let mut bench = ending_in_a_move();
         let mut part = bench.cluster_state.placement().measures[&like].clone();
@@ -115,7 +115,7 @@ fn nor_does_it_hide_its_graphs_checkpoints_wherever_those_are() {
 }
 
 #[test]
-fn nor_one_that_was_pending_when_it_began() {
+fn an_uncommitted_move_does_not_hide_a_checkpoint_that_was_pending_when_it_began() {
     let mut bench = checkpointed(false);
     assert_eq!([MIB, MIB, MIB / 2].map(|bytes| bench.run(false, [bytes, 0]))[2], LOST_BATCH);
     bench.commit(Command::Checkpoint(MATCHING));
@@ -128,7 +128,7 @@ fn nor_one_that_was_pending_when_it_began() {
 }
 
 #[test]
-fn nor_one_whose_result_the_log_has_missed() {
+fn an_uncommitted_move_does_not_hide_a_checkpoint_whose_result_the_log_has_missed() {
     let mut bench = checkpointed(false);
     (0..2).for_each(|_| _ = bench.run(false, [MIB, 0]));
     let closed =
@@ -140,7 +140,7 @@ fn nor_one_whose_result_the_log_has_missed() {
 }
 
 #[test]
-fn nor_a_new_graph_that_was_given_its_number() {
+fn an_uncommitted_move_does_not_hide_a_new_graph_that_was_given_its_number() {
     let bench = ending_in_a_move();
     let mut others = bench.cluster_state.placement().measures[&NEW].clone();
     Arc::make_mut(&mut others.graph).name = "other".into();
@@ -166,12 +166,12 @@ fn recover_twice(end: impl Fn(&mut Bench)) {
 }
 
 #[test]
-fn nor_one_whose_number_has_a_checkpoint_in_this_log() {
+fn an_uncommitted_move_does_not_hide_a_graph_whose_number_has_a_checkpoint_in_this_log() {
     recover_twice(|bench| _ = create(bench, "other"));
 }
 
 #[test]
-fn also_if_it_got_that_number_by_a_move_while_it_was_empty() {
+fn an_uncommitted_move_does_not_hide_a_graph_that_moved_to_its_number_while_empty() {
     recover_twice(|bench| {
         let from = create(bench, "other");
         assert_eq!(migration_plan_from(bench, from, 0), Answer::Noted);
@@ -179,7 +179,7 @@ fn also_if_it_got_that_number_by_a_move_while_it_was_empty() {
 }
 
 #[test]
-fn or_by_a_second_import_of_a_stable_export() {
+fn an_uncommitted_move_does_not_hide_a_graph_that_got_its_number_by_a_second_import() {
     recover_twice(|bench| {
         let from = create(bench, "other");
         let batch = bench.save(delete(from)).unwrap().batch;
@@ -227,7 +227,7 @@ fn a_graph_gets_no_room_that_its_adopted_checkpoint_has_taken() {
 }
 
 #[test]
-fn nor_does_another() {
+fn no_other_graph_gets_room_that_an_adopted_checkpoint_has_taken() {
     insert_after_an_adoption(BETWEENNESS);
 }
 
@@ -298,7 +298,7 @@ fn a_graph_that_had_halted_gets_manual_batches_again_once_it_has_adopted_a_check
 }
 
 #[test]
-fn and_its_relays_are_fed_the_job_that_it_was_owed() {
+fn a_halted_graphs_relays_are_fed_the_job_that_it_was_owed_once_it_adopts_a_checkpoint() {
     let mut bench = checkpointed(true);
     bench.try_close(false).unwrap();
     let adoption = Command::Adopt(MATCHING, LOST_BATCH.in_generation(1), None);

@@ -390,7 +390,7 @@ fn no_order_of_entries_breaks_the_cluster_state_and_no_reload_changes_it() {
 }
 
 #[test]
-fn nor_do_forced_recoveries_from_whatever_checkpoints_are_left() {
+fn no_forced_recovery_from_whatever_checkpoints_are_left_breaks_the_cluster_state() {
     let mut adopted_count = 0;
     for seed in 0..60 {
         let mut story = Story::new(seed);

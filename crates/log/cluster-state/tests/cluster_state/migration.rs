@@ -162,7 +162,7 @@ fn a_graph_that_had_halted_at_the_end_of_its_move_gets_a_job_for_the_manual_batc
 }
 
 #[test]
-fn so_does_one_whose_job_has_had_to_wait_for_room_among_the_results() {
+fn a_graph_whose_job_waited_for_room_gets_a_job_for_the_manual_batches_that_it_missed() {
     let mut bench = bench(MIB, true);
     let stuck = bench.try_close(false).unwrap();
     bench.commit(Command::Publish(report(BETWEENNESS, stuck, 0)));

@@ -267,7 +267,7 @@ fn it_waits_on_while_the_last_job_is_done_again() {
 }
 
 #[test]
-fn but_not_for_ever_and_not_for_a_node_that_keeps_restarting() {
+fn the_wait_for_a_job_that_is_done_again_ends_and_is_short_if_its_node_keeps_restarting() {
     assert_eq!(wait_after_a_lost_job_ms(u64::MAX, 1), 135_000);
     assert!(wait_after_a_lost_job_ms(u64::MAX, u64::MAX) < 20_000);
 }

@@ -73,7 +73,7 @@ fn small_writes_of_either_measure_or_both_do_not_starve_a_large_one() {
 }
 
 #[test]
-fn nor_do_writes_that_keep_the_open_batch_full() {
+fn writes_that_keep_the_open_batch_full_do_not_starve_a_large_one() {
     let deletes = |count| Request { update_count: count, diagonal_updates: vec![count], ..delete(BETWEENNESS) };
     let others = vec![deletes(DIAGONAL_UPDATES_MAX / 8); 8];
     assert_eq!(Led::new().jobs_until_saved(&deletes(DIAGONAL_UPDATES_MAX / 4), &others), Some(3));

@@ -94,7 +94,7 @@ fn what_an_open_batch_was_refused_as_full_needs_a_delete_and_not_just_a_close() 
 }
 
 #[test]
-fn nor_is_it_taken_after_a_later_usage_probe_with_a_smaller_margin() {
+fn what_was_refused_as_full_is_not_taken_after_a_usage_probe_with_a_smaller_margin() {
     let mut bench = weighed_bench(850);
     assert_eq!(bench.status(insert(MATCHING, 160)), 507);
     bench.run(true, [800, 0]);

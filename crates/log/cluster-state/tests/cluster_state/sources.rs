@@ -77,7 +77,7 @@ fn a_forced_recovery_gives_out_no_version_that_the_lost_history_may_have() {
 }
 
 #[test]
-fn nor_does_it_keep_a_version_that_may_never_have_been_committed() {
+fn a_forced_recovery_keeps_no_version_that_may_never_have_been_committed() {
     let [mut lost, mut survivor] = [(); 2].map(|()| Bench::new(Cluster::of_size(1)));
     let [first, _] = [&mut lost, &mut survivor].map(|bench| bench.save(read(step("s", 0, "a1"))).unwrap().position);
     let lost_version = lost.save(read(step("s", first, "a2"))).unwrap().position;
@@ -154,7 +154,7 @@ fn a_position_that_was_never_committed_does_not_get_ahead_of_an_adopted_checkpoi
 
 /// An earlier recovery has gone on from a log that had never heard of the source, and nothing has fed the graph since.
 #[test]
-fn nor_does_one_that_the_checkpoints_history_never_had() {
+fn a_position_that_an_adopted_checkpoints_history_never_had_does_not_get_ahead_of_it() {
     let mut bench = bench(MIB, false);
     advance(&mut bench, "1");
     let batch = bench.run(false, [MIB, 0]);
@@ -225,7 +225,7 @@ fn unpublished(bench: &Bench) -> u64 {
 
 /// The log ends in a committed close and request. The lost history goes on from there, and orders the checkpoint only then.
 #[test]
-fn but_one_that_was_acknowledged_is_however_late_that_was_ordered() {
+fn an_acknowledged_request_is_replayed_however_late_the_adopted_checkpoint_was_ordered() {
     for (is_move, is_published) in [(false, true), (true, false), (true, true)] {
         let [mut kept, mut lost] = [(); 2].map(|()| bench(2 * MIB, true));
         let [batch, _] = [&mut kept, &mut lost].map(|bench| {

@@ -123,7 +123,7 @@ fn a_graph_that_was_never_created_gives_way_to_one_that_has_moved_to_its_number(
 }
 
 #[test]
-fn and_to_one_that_was_created_in_its_place_however_far_the_logs_batches_have_run_ahead() {
+fn a_graph_that_was_never_created_gives_way_to_one_created_in_its_place_whatever_the_batches() {
     for names in [&["late"][..], &["late", "lost"]] {
         let mut bench = checkpointed(false);
         let numbers = Vec::from_iter(names.iter().map(|name| create(&mut bench, name)));

@@ -172,7 +172,7 @@ fn faults_never_cost_an_acknowledged_command() {
 }
 
 #[test]
-fn nor_do_they_while_a_voter_is_replaced() {
+fn faults_cost_no_acknowledged_command_while_a_voter_is_replaced() {
     assert_all_pass("0..60", run_replacement);
 }
 

@@ -89,7 +89,7 @@ fn a_follower_can_leave_whoever_campaigns() {
 
 #[test]
 #[ignore = "takes some minutes and gigabytes"]
-fn nor_do_they_with_more_faults() {
+fn groups_of_three_and_five_lose_nothing_with_more_faults() {
     assert!(!can_lose(Group { budget: Budget { restarts: 2, ..LITTLE }, ..FIVE }));
     assert!(!can_lose(Group { budget: Budget { restarts: 3, ..LITTLE }, ..THREE }));
     assert!(!can_lose(Group { budget: Budget { restarts: 2, campaigns: 2, ..LITTLE }, ..THREE }));

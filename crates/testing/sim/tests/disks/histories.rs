@@ -83,7 +83,7 @@ fn one_foreign_disk_or_some_of_its_files_cost_the_others_nothing() {
 }
 
 #[test]
-fn so_does_one_that_comes_as_soon_as_a_new_cluster_is_healthy() {
+fn a_foreign_disk_that_comes_as_soon_as_a_new_cluster_is_healthy_costs_the_others_nothing() {
     side_by_side([0, 1, 2].map(NodeId), |node| {
         let foreign = foreign_disk(&cutting(3), node);
         for (seed, is_restarted) in [(3, false), (4, true), (5, false), (6, true)] {
@@ -241,7 +241,7 @@ fn with_every_disk_as_old_as_the_copies_the_log_waits_for_a_forced_recovery() {
 /// Expected to fail: see the README's limits.
 #[test]
 #[should_panic = "the cluster has gone back"]
-fn so_it_does_if_all_that_know_better_start_late() {
+fn a_log_on_old_disks_waits_for_a_forced_recovery_if_all_that_know_better_start_late() {
     let mut sim = Simulation::start(&Cluster::of_size(4), 1);
     let (last, _) = put_back_most(&mut sim, true);
     (0..3).for_each(|node| sim.machines.start(NodeId(node)));

@@ -55,7 +55,7 @@ fn a_cluster_that_has_lost_every_copy_does_not_start_afresh_and_call_itself_heal
 
 /// With no checkpoint yet, an emptied log looks just like a new one.
 #[test]
-fn nor_does_one_that_has_never_cut_its_log() {
+fn a_cluster_that_never_cut_its_log_does_not_start_afresh_after_losing_every_copy() {
     let mut sim = Simulation::start(&Cluster::of_size(1), 1);
     let receipt = sim.save(vec![Update::insert(1, 1)]);
     sim.summary_through(receipt.batch);

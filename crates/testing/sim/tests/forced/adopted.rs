@@ -73,7 +73,7 @@ fn recover_without_the_other_logs(sim: &mut Simulation) {
 
 /// The survivor's whole disk is old, so it still has the checkpoint that its log names.
 #[test]
-fn so_does_one_whose_old_checkpoint_is_still_there() {
+fn a_graph_whose_old_checkpoint_is_still_there_goes_on_from_a_later_one() {
     let mut sim = start(Cluster::of_size(3));
     load(&mut sim, "compat", 0);
     let old_disk = sim.machines.world.disk(KEPT).copy();
@@ -130,7 +130,7 @@ fn an_intact_checkpoint_on_a_node_that_was_given_up_comes_before_a_later_damaged
 }
 
 #[test]
-fn and_before_the_logs_own_if_that_is_damaged() {
+fn an_intact_checkpoint_on_a_node_that_was_given_up_comes_before_the_logs_own_damaged_one() {
     recover_with_damage(false);
 }
 
@@ -220,7 +220,7 @@ fn a_graph_comes_back_although_the_log_has_given_its_number_to_another() {
 /// The first recovery keeps the log with that creation, and finds no file of the other graph. The second keeps the other's log,
 /// or the same again.
 #[test]
-fn also_if_it_was_filled_between_two_recoveries() {
+fn a_graph_that_was_filled_between_two_recoveries_comes_back() {
     for is_same_log in [false, true] {
         let (mut sim, definition) = (start(Cluster::of_size(3)), r#"{"measure": "matching"}"#);
         let early = Vec::from_iter(sim.machines.nodes().into_iter().map(|id| (id, sim.machines.world.disk(id).copy())));

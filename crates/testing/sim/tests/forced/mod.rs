@@ -272,7 +272,7 @@ fn put_back_from_before_a_replacement(sim: &mut Simulation) {
 }
 
 #[test]
-fn so_it_does_after_a_restart_before_the_replacement_is_made_again() {
+fn an_old_log_goes_on_with_the_new_node_after_a_restart_before_the_replacement_is_made_again() {
     for restarted in [&[0, 1, 3][..], &[0]] {
         let (mut sim, _) = start(Cluster::of_size(3));
         put_back_from_before_a_replacement(&mut sim);
@@ -337,7 +337,7 @@ fn a_log_from_before_two_replacements_goes_on_with_the_new_nodes() {
 }
 
 #[test]
-fn so_it_does_if_the_power_fails_or_another_recovery_is_forced_meanwhile() {
+fn an_old_log_goes_on_with_two_new_nodes_if_the_power_fails_or_another_recovery_is_forced() {
     for pause_ms in (0..900).step_by(100) {
         let (mut sim, _) = put_back_from_before_two_replacements();
         sim.machines.force_recovery(&[3, 4].map(NodeId));
@@ -592,7 +592,7 @@ fn a_log_from_before_the_cluster_grew_gets_its_three_replicas_again() {
 }
 
 #[test]
-fn so_it_does_by_the_replacement_of_an_added_node_that_is_gone() {
+fn an_old_log_gets_its_three_replicas_by_the_replacement_of_an_added_node_that_is_gone() {
     let mut sim = recover_from_before_it_grew(1);
     sim.machines.destroy(NodeId(2));
     sim.machines.start_all();

@@ -51,7 +51,7 @@ fn a_survivor_that_came_by_a_replacement_is_waited_for() {
 }
 
 #[test]
-fn so_it_is_by_a_survivor_whose_log_is_from_before_that() {
+fn a_survivor_that_came_by_a_replacement_is_waited_for_by_one_whose_log_is_older() {
     let mut sim = Simulation::start(&Cluster::of_size(3), 1);
     sim.await_health();
     let old_disk = sim.machines.world.disk(NodeId(0)).copy();
@@ -64,7 +64,7 @@ fn so_it_is_by_a_survivor_whose_log_is_from_before_that() {
 }
 
 #[test]
-fn and_so_is_one_that_joined_a_cluster_of_one() {
+fn a_survivor_that_joined_a_cluster_of_one_is_waited_for() {
     recover(grown_from_one(), &[0, 2], 1);
     recover(grown_from_one(), &[0, 1], 2);
 }
@@ -165,7 +165,7 @@ fn mark_replacing(sim: &mut Simulation, old: u32) {
 }
 
 #[test]
-fn so_can_one_from_a_copy_of_its_log_that_was_taken_then() {
+fn a_recovery_can_go_on_from_a_copy_of_the_log_taken_in_the_middle_of_a_replacement() {
     recover_from_each_step(|sim| {
         await_change(sim);
         sim.machines.mark_left();
@@ -214,7 +214,7 @@ fn a_replacement_that_the_log_has_missed_does_not_take_the_new_node_of_the_next(
 }
 
 #[test]
-fn nor_does_it_wait_for_one_that_was_to_replace_its_own_and_never_starts() {
+fn a_missed_replacement_does_not_wait_for_a_node_that_was_to_replace_its_own_and_never_starts() {
     let (mut sim, old_log) = replace_and_list_the_next(3);
     sim.machines.destroy(NodeId(4));
     sim.machines.world.cut_power(NodeId(0));
@@ -245,7 +245,7 @@ fn a_lost_replacement_is_made_again_beside_an_unfinished_one() {
 
 /// The log is from before node 2 was added. The leader's configuration still has node 3 as joining, and not node 0 as left.
 #[test]
-fn so_is_a_lost_addition() {
+fn a_lost_addition_is_made_again_beside_an_unfinished_change() {
     let mut sim = Simulation::start(&Cluster::of_size(1), 1);
     publish(&mut sim, edges(0..10));
     sim.make(Change::AddWorker);
@@ -262,7 +262,7 @@ fn so_is_a_lost_addition() {
 
 /// The log is from before node 1 was added, and the leader's configuration has node 2 as joining.
 #[test]
-fn also_if_another_addition_is_finished_first() {
+fn a_lost_addition_is_made_again_if_another_is_finished_first() {
     let mut sim = Simulation::start(&Cluster::of_size(1), 1);
     publish(&mut sim, edges(0..10));
     sim.run_for(Duration::from_secs(2));
@@ -310,7 +310,7 @@ fn a_damaged_log_has_time_to_be_mended() {
 }
 
 #[test]
-fn however_long_that_takes() {
+fn a_damaged_log_is_mended_however_long_each_step_takes() {
     [5_000, 10_000].into_iter().for_each(mend_with_steps_of);
 }
 
@@ -333,12 +333,12 @@ fn mend_while_reads_fail(bad_at: u64) {
 }
 
 #[test]
-fn also_if_the_reads_of_the_node_that_can_mend_it_fail_for_a_moment() {
+fn a_damaged_log_is_mended_if_the_reads_of_the_node_that_can_do_it_fail_for_a_moment() {
     mend_while_reads_fail(u64::MAX);
 }
 
 #[test]
-fn and_if_that_has_long_had_a_bad_sector_in_another_entry() {
+fn a_damaged_log_is_mended_by_a_node_that_has_a_bad_sector_in_another_entry() {
     [1_050, 1_350, 1_950].into_iter().for_each(mend_while_reads_fail);
 }
 
@@ -358,7 +358,7 @@ fn a_log_that_ends_at_its_cut_goes_on_from_the_checkpoint() {
 }
 
 #[test]
-fn so_it_does_if_only_nodes_that_were_named_as_lost_have_that() {
+fn a_log_that_ends_at_its_cut_goes_on_from_a_checkpoint_that_only_lost_nodes_have() {
     let mut sim = Simulation::start(&Cluster { checkpoint_every_bytes: Some(200), ..Cluster::of_size(3) }, 1);
     publish(&mut sim, edges(0..10));
     sim.run_for(Duration::from_secs(2));
@@ -392,7 +392,7 @@ fn a_cluster_that_starts_anew_without_a_log_survives_a_restart() {
 }
 
 #[test]
-fn so_does_one_that_starts_anew_on_a_damaged_log() {
+fn a_cluster_that_starts_anew_on_a_damaged_log_survives_a_restart() {
     start_anew_and_restart(|log| {
         log.0.get_mut("log-cut").unwrap()[900] ^= 1;
         log.0.iter_mut().filter(|(name, _)| name.starts_with("log-entries-")).for_each(|(_, bytes)| bytes[100] ^= 1);
@@ -400,7 +400,7 @@ fn so_does_one_that_starts_anew_on_a_damaged_log() {
 }
 
 #[test]
-fn and_three_nodes_whose_cuts_are_all_damaged() {
+fn three_nodes_whose_cuts_are_all_damaged_start_anew_and_survive_a_restart() {
     for lost in [&[][..], &[NodeId(0)]] {
         let (mut sim, _) = start(Cluster { checkpoint_every_bytes: Some(200), ..Cluster::of_size(3) });
         for node in sim.machines.nodes() {
@@ -444,7 +444,7 @@ fn a_log_whose_beginning_is_unreadable_for_a_while_long_after_a_recovery_is_kept
 
 /// Such a log does not even say whose it is, so no witness can be asked about it.
 #[test]
-fn so_is_one_that_cannot_be_read_at_all() {
+fn a_log_that_cannot_be_read_at_all_is_kept() {
     for (size, is_forced_again) in [(1, false), (3, false), (1, true), (3, true)] {
         let mut sim = Simulation::start(&Cluster::of_size(size), 1);
         publish(&mut sim, edges(0..10));
@@ -467,7 +467,7 @@ fn so_is_one_that_cannot_be_read_at_all() {
 
 /// The configuration still names those nodes as lost, and what can be read of their logs is from before the recovery.
 #[test]
-fn so_is_that_of_a_node_that_was_once_named_as_lost() {
+fn the_unreadable_log_of_a_node_that_was_once_named_as_lost_is_kept() {
     let lost = [0, 1].map(NodeId);
     for (unreadable, seconds) in [("log-", 2), ("log-", 60), ("log-entries-", 2), ("log-entries-", 60)] {
         let (mut sim, _) = start(Cluster { checkpoint_every_bytes: Some(64), ..Cluster::of_size(3) });
@@ -491,7 +491,7 @@ fn so_is_that_of_a_node_that_was_once_named_as_lost() {
 
 /// Its cut is from before the recovery, and names voters that have since been replaced.
 #[test]
-fn and_one_whose_cut_names_the_nodes_that_were_lost() {
+fn an_unreadable_log_whose_cut_names_the_nodes_that_were_lost_is_kept() {
     let (mut sim, _) = start(Cluster { checkpoint_every_bytes: Some(64), ..Cluster::of_size(3) });
     sim.run_for(MINUTE);
     let old_cut = log_of(&mut sim, NodeId(2)).0["log-cut"].clone();
@@ -515,7 +515,7 @@ fn and_one_whose_cut_names_the_nodes_that_were_lost() {
 }
 
 #[test]
-fn and_one_whose_first_file_is_unreadable_for_a_while_during_a_recovery() {
+fn a_log_whose_first_file_is_unreadable_for_a_while_during_a_recovery_is_kept() {
     let mut sim = Simulation::start(&Cluster::of_size(1), 1);
     publish(&mut sim, edges(0..10));
     sim.machines.world.cut_power(NodeId(0));

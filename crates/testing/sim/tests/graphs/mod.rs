@@ -146,7 +146,7 @@ fn a_backup_gets_checkpoints_at_its_batch_although_some_graph_always_has_one_pen
 /// Expected to fail: see the README's known issues.
 #[test]
 #[should_panic = "some graph still needs its log"]
-fn so_it_does_if_those_stay_pending_for_long() {
+fn a_backup_gets_checkpoints_at_its_batch_although_others_stay_pending_for_long() {
     order_checkpoints_of_busy_graphs(2500);
 }
 

@@ -103,7 +103,7 @@ fn two_columns_whose_names_say_otherwise_are_not_taken_for_the_ends() {
 }
 
 #[test]
-fn nor_are_they_if_those_are_in_capitals() {
+fn two_columns_whose_names_say_otherwise_in_capitals_are_not_taken_for_the_ends() {
     for header in ["Carrier,Load", "Right,Left", "LOAD,PRICE", "Carrier,Trucks"] {
         let words = read("", format!("{header}\n1,2\n").as_bytes());
         assert!(words.starts_with("! choose columns with --src and --dst"), "{header}: {words}");

@@ -163,7 +163,7 @@ fn a_full_node_under_siege_stays_within_its_cap_and_serves_honest_clients() {
 
 /// Its writers fill one open batch after another, so batches are closed all the while.
 #[test]
-fn so_does_one_with_manual_batches() {
+fn a_full_node_with_manual_batches_stays_within_its_cap_under_siege() {
     let (cluster, mut model) = (Cluster::new(1, "--manual-batches"), Model::default());
     for request in 0.. {
         if model.offer(cluster.gateway(0), &lone_edges(request)).status == 507 {

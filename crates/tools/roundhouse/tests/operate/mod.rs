@@ -385,7 +385,7 @@ async fn a_lone_node_uses_no_batch_again_on_an_old_copy_and_goes_on_as_usual_on_
 }
 
 #[tokio::test]
-async fn nor_on_a_copy_that_was_made_since_its_last_start() {
+async fn a_lone_node_uses_no_batch_again_on_a_copy_that_was_made_since_its_last_start() {
     let dir = Dir::new();
     let (folder, copy) = (dir.0.path().join("node-0"), dir.0.path().join("copy"));
     let up = || Client::new(dir.up("--nodes 1")[0]["http"].as_str()).unwrap();

@@ -150,17 +150,17 @@ fn a_reloaded_cell_of_betweenness_exports_what_a_live_one_did() {
 }
 
 #[test]
-fn so_does_one_of_a_matching() {
+fn a_reloaded_cell_of_a_matching_exports_what_a_live_one_did() {
     moves_twice("matching", 900_000);
 }
 
 #[test]
-fn and_one_of_degrees() {
+fn a_reloaded_cell_of_degrees_exports_what_a_live_one_did() {
     moves_twice("degree", 500_000);
 }
 
 #[test]
-fn so_they_do_by_way_of_the_disks() {
+fn reloaded_cells_export_what_live_ones_did_by_way_of_the_disks() {
     side_by_side((1..).zip(MEASURES), |(seed, measure)| {
         let mut story = Story::new(&Cluster { quota_bytes_max: Some(4 << 20), ..cluster() }, seed, measure);
         story.load_clique(10_000);
@@ -183,7 +183,7 @@ fn so_they_do_by_way_of_the_disks() {
 
 /// In the test above, checkpoints have netted the past out by the second move. Here none comes between the two.
 #[test]
-fn and_when_that_follows_another_move_at_once() {
+fn reloaded_cells_export_what_live_ones_did_when_one_move_follows_another_at_once() {
     let mut story = Story::new(&Cluster { quota_bytes_max: Some(4 << 20), ..cluster() }, 1, "betweenness");
     let (first, mut edges) = (story.layout().0, clique());
     while story.write(&Vec::from_iter(edges.by_ref().take(10_000))) {

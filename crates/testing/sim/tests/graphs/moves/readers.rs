@@ -93,7 +93,7 @@ fn a_read_of_edges_waits_for_a_slow_move_by_way_of_the_disks() {
 }
 
 #[test]
-fn and_for_one_that_takes_over_half_a_minute() {
+fn a_read_of_edges_waits_for_a_move_that_takes_over_half_a_minute() {
     let longest = read_edges_through_a_move(2500);
     assert!(longest > 30 * SECOND, "no read had to wait that long: {longest:?}");
 }
@@ -142,6 +142,6 @@ fn a_download_that_has_outlasted_its_batch_goes_on_across_a_move() {
 }
 
 #[test]
-fn and_across_one_by_way_of_the_disks() {
+fn a_download_that_has_outlasted_its_batch_goes_on_across_a_move_by_way_of_the_disks() {
     assert!(is_a_long_download_whole(3, Some(18 * MIB)), "a move cuts off a download whose batch has expired");
 }

@@ -93,7 +93,7 @@ fn a_graph_whose_old_cells_have_stopped_goes_on_from_their_last_checkpoint() {
 }
 
 #[test]
-fn so_does_one_whose_old_layout_the_log_has_never_known_and_whose_checkpoint_replicas_have_restarted() {
+fn a_graph_goes_on_from_the_checkpoint_of_an_unknown_old_layout_whose_replicas_have_restarted() {
     recover(true, |story, migration| {
         let has_stopped = !story.sim.machines.layouts.placement().unwrap().runs_old_cells(migration);
         if has_stopped {

@@ -125,7 +125,7 @@ fn hubs_of_degrees_never_meet_in_a_cell_that_cannot_hold_them() {
 }
 
 #[test]
-fn nor_do_those_of_a_matching() {
+fn hubs_of_a_matching_never_meet_in_a_cell_that_cannot_hold_them() {
     hubs_stay_apart("matching", usize::MAX, 1);
 }
 
@@ -144,7 +144,7 @@ fn a_restore_gets_another_hash_if_its_hubs_meet_in_an_equal_cluster() {
 }
 
 #[test]
-fn and_if_they_are_so_small_that_another_hash_gains_little() {
+fn a_restore_gets_another_hash_even_if_its_hubs_are_so_small_that_it_gains_little() {
     let mut source = Story::new(&small(3, 1), 1, "matching");
     let edges = Vec::from_iter(source.edges_of_three_hubs().take(6000));
     source.fill(edges.iter().copied());
@@ -187,7 +187,7 @@ fn the_graphs_of_a_full_cluster_fit_an_equal_one() {
 /// Expected to fail: see the README's known issues.
 #[test]
 #[should_panic = "the graphs do not fit an equal cluster"]
-fn so_they_do_if_they_cannot_be_put_where_they_were() {
+fn the_graphs_of_a_full_cluster_fit_an_equal_one_if_they_cannot_be_put_where_they_were() {
     restore_full_clusters(false, false);
 }
 
@@ -266,7 +266,7 @@ fn the_placing_of_a_graph_on_thousands_of_nodes_is_not_too_long_to_be_read() {
 }
 
 #[test]
-fn and_keeps_out_no_insert_and_no_new_graph_meanwhile() {
+fn a_placing_that_promises_all_room_keeps_out_no_insert_and_no_new_graph() {
     for is_insert in [true, false] {
         let mut story = Story::new(&small(3, 1), 1, "matching");
         let (placing, mut count) = (story.placings().remove("g").unwrap(), 0);
@@ -328,7 +328,7 @@ fn edges_that_an_open_batch_has_deleted_count_for_the_new_cells_too() {
 }
 
 #[test]
-fn so_do_those_that_only_an_adopted_checkpoint_has() {
+fn edges_that_only_an_adopted_checkpoint_has_count_for_the_new_cells() {
     let mut story = Story::new(&Cluster { checkpoint_every_bytes: Some(200), ..small(4, 1) }, 1, "degree");
     story.sim.run_for(SECOND);
     let mut old_log = story.sim.machines.world.disk(NodeId(0)).copy();

@@ -77,7 +77,7 @@ fn a_source_goes_on_from_where_the_adopted_checkpoint_ends() {
 
 /// The move finds updates in the open batch, and more come while it lasts.
 #[test]
-fn so_it_does_if_that_is_the_first_checkpoint_after_a_move() {
+fn a_source_goes_on_from_an_adopted_checkpoint_that_is_the_first_after_a_move() {
     for manual_batches in [false, true] {
         recover(Cluster { manual_batches, spread_from_bytes: Some(4096), ..Cluster::of_size(3) }, false, |story| {
             published_records(story);
@@ -146,23 +146,23 @@ fn stop_at_a_checkpoint(count: usize, seed: u64, harm: impl Fn(&mut DiskCopy)) {
 }
 
 #[test]
-fn and_if_all_nodes_stop_just_as_that_is_made() {
+fn a_source_goes_on_from_an_adopted_checkpoint_if_all_nodes_stop_just_as_it_is_made() {
     (1..=4).for_each(|seed| stop_at_a_checkpoint(2, seed, |_| {}));
 }
 
 /// They once had a file of their own.
 #[test]
-fn and_if_its_positions_could_not_be_noted() {
+fn a_source_goes_on_from_an_adopted_checkpoint_whose_positions_could_not_be_noted() {
     stop_at_a_checkpoint(2, 1, |files| files.0.retain(|name, _| name != "positions"));
 }
 
 #[test]
-fn and_if_it_is_the_first_with_a_source() {
+fn a_source_goes_on_from_an_adopted_checkpoint_that_is_the_first_with_one() {
     (1..=4).for_each(|seed| stop_at_a_checkpoint(0, seed, |_| {}));
 }
 
 #[test]
-fn and_if_the_log_loses_its_leader_just_before() {
+fn a_source_goes_on_from_an_adopted_checkpoint_if_the_log_loses_its_leader_just_before() {
     for seed in 1..=3 {
         let (mut story, old_log) = begin_with(2, seed);
         let (maker, nodes) = (maker(&story), story.sim.machines.nodes());

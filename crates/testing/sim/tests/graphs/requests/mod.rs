@@ -173,7 +173,7 @@ fn a_stream_of_loads_does_not_keep_a_slow_client_from_writing() {
 }
 
 #[test]
-fn nor_does_one_of_releases_keep_out_clients_whose_requests_take_seconds() {
+fn a_stream_of_releases_does_not_keep_out_clients_whose_requests_take_seconds() {
     let mut story = Story::new(1);
     let send = |story: &Story, ticket: String, query: &str| {
         let url = format!("/v1/graphs/compat/updates?{query}");

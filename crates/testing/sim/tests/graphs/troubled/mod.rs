@@ -263,7 +263,7 @@ fn other_graphs_spread_while_the_import_of_one_keeps_failing() {
 }
 
 #[test]
-fn and_while_its_export_does() {
+fn other_graphs_spread_while_the_export_of_one_keeps_failing() {
     others_go_on_beside_a_move_that_keeps_failing(ROOTED);
 }
 
@@ -304,12 +304,12 @@ fn the_nodes_of_a_graph_whose_job_keeps_failing_can_be_drained() {
 }
 
 #[test]
-fn so_can_those_of_one_whose_import_does() {
+fn the_nodes_of_a_graph_whose_import_keeps_failing_can_be_drained() {
     drain_beside(HOMESICK);
 }
 
 #[test]
-fn or_whose_export_does() {
+fn the_nodes_of_a_graph_whose_export_keeps_failing_can_be_drained() {
     drain_beside(ROOTED);
 }
 
