@@ -71,6 +71,11 @@ impl Claims {
         Side::BOTH.into_iter().filter(|&side| is_in_line[side]).for_each(|side| push(&mut self.named[side], ids[side]));
     }
 
+    /// The loads that are claimed in this cell's row, and the carriers in its column.
+    pub fn named(&self) -> &[Vec<u64>; 2] {
+        &self.named
+    }
+
     /// Hands over the vertices that are claimed in this cell's lines, and the claims on its own edges.
     pub fn take(&mut self) -> ([Vec<u64>; 2], Vec<Claim>) {
         (std::mem::take(&mut self.named), std::mem::take(&mut self.own))

@@ -20,8 +20,8 @@ fn exchanges_until(grid: &mut Checked, updates: &[Update], is_done: impl Fn(&Che
 }
 
 #[test]
-fn every_job_of_a_stream_takes_two_exchanges_or_three_with_lower_capacities_and_new_loads_wait_for_eight() {
-    side_by_side([("dense", 2), ("weighted-dense", 3)], |(family, exchanges_max)| {
+fn every_job_of_a_stream_takes_two_exchanges_also_with_lower_capacities_and_new_loads_wait_for_six() {
+    side_by_side(["dense", "weighted-dense"], |family| {
         let mut workload = Workload::named(family, 200_000, 1).unwrap();
         let mut grid = at_rest((3, 3), 6 << 20, &mut workload);
         let is_own = |pair: &&Edge| pair.0 < u64::MAX - 100;
@@ -34,12 +34,28 @@ fn every_job_of_a_stream_takes_two_exchanges_or_three_with_lower_capacities_and_
                 let before = grid.pairs.clone();
                 let exchanges = grid.run(&[workload.stream(400), std::mem::take(&mut extra)].concat()).exchanges;
                 waited += exchanges;
-                assert!(exchanges <= exchanges_max && waited <= 10 - 2, "{family}: {exchanges}, and {waited} in all");
+                assert!(exchanges == 2 && waited <= 6, "{family}: {exchanges}, and {waited} in all");
                 before.difference(&grid.pairs).filter(is_own).for_each(|&(left, right)| workload.unpaired(left, right));
                 grid.pairs.difference(&before).filter(is_own).for_each(|&(left, right)| workload.paired(left, right));
             }
         }
     });
+}
+
+#[test]
+fn new_lone_edges_are_pairs_of_the_next_result() {
+    let mut grid = at_rest((3, 3), 6 << 20, &mut Workload::dense(100_000, 1));
+    let edges = Vec::from_iter((1..200).map(|id| (u64::MAX - id, u64::MAX - id)));
+    assert_eq!(grid.run(&inserts(edges.iter().copied())).exchanges + grid.run(&[]).exchanges, 4);
+    assert!(edges.iter().all(|edge| grid.pairs.contains(edge)));
+}
+
+#[test]
+fn a_storm_that_takes_every_pair_of_a_dense_graph_has_a_result_in_two_exchanges() {
+    let mut workload = Workload::dense(200_000, 5);
+    let mut grid = at_rest((3, 3), 8 << 20, &mut workload);
+    let storm = Vec::from_iter(grid.pairs.iter().map(|&(left, right)| Update::delete(left, right)));
+    assert_eq!(grid.run(&storm).exchanges, 2);
 }
 
 #[test]
@@ -52,7 +68,7 @@ fn results_go_on_through_storms_and_soon_have_nine_tenths() {
         while grid.quality() < 0.9 && first + rest <= limit {
             rest += grid.run_for(&mut workload, &[]).exchanges;
         }
-        assert!(first <= 6 && first + rest <= limit, "{pairs} pairs: {first} and {rest} more");
+        assert!(first <= 3 && first + rest <= limit, "{pairs} pairs: {first} and {rest} more");
     }
 }
 

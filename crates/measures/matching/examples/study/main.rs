@@ -7,6 +7,7 @@
 
 mod graphs;
 mod grid;
+mod waits;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -19,6 +20,7 @@ use roundhouse_model::{Grid, Op, Update};
 use roundhouse_rounds::{Change, Setup};
 use roundhouse_workload::Workload;
 use roundhouse_workload::reference::{Graph, Indexed, Pairs};
+use waits::Waits;
 
 #[derive(Parser)]
 struct Flags {
@@ -89,6 +91,7 @@ struct Study {
     graph: Graph,
     pairs: Pairs,
     rows: Vec<Row>,
+    waits: Waits,
     unfinished: bool,
 }
 
@@ -97,7 +100,8 @@ impl Study {
         let Job { outcome, exchanges, sent_bytes, busy, slowest, changes } = self.grid.run(&updates);
         let summary = Summary::decode(&outcome.summary).context("no summary")?;
         self.graph.extend(updates.iter().copied());
-        let undone @ [_, unforced] = self.follow(&changes)?;
+        let (undone @ [_, unforced], freed) = self.follow(&changes)?;
+        self.waits.follow(&updates, &freed, &self.graph, &self.pairs);
         ensure!((summary.matching_digest, summary.graph_digest) == (self.pairs.digest(), self.graph.digest()));
         let (busy_s, cell_bytes) = (busy.map(|time| time.as_secs_f64()), outcome.cell_bytes);
         if self.flags.trace {
@@ -110,13 +114,14 @@ impl Study {
         Ok(())
     }
 
-    /// Checks a job's net changes to the pairs, and passes them on. Returns [`Row::undone`].
-    fn follow(&mut self, changes: &[Change]) -> Result<[usize; 2]> {
+    /// Checks a job's net changes to the pairs, and passes them on. Returns [`Row::undone`], and the loads that lost their pairs' edges.
+    fn follow(&mut self, changes: &[Change]) -> Result<([usize; 2], Vec<u64>)> {
         let net: BTreeMap<_, _> = changes.iter().map(|it| ((it.key.id, it.key.second), it.new.is_some())).collect();
-        let mut undone = [0; 2];
+        let (mut undone, mut freed) = ([0; 2], Vec::new());
         for (&(left, right), _) in net.iter().filter(|&(_, &is_pair)| !is_pair) {
             if self.pairs.right_of(left) == Some(right) {
                 undone[usize::from(self.graph.contains(left, right))] += 1;
+                freed.extend((!self.graph.contains(left, right)).then_some(left));
                 self.pairs.remove((left, right))?;
                 self.workload.unpaired(left, right);
             }
@@ -128,7 +133,7 @@ impl Study {
                 self.workload.paired(left, right);
             }
         }
-        Ok(undone)
+        Ok((undone, freed))
     }
 
     fn load(&mut self) -> Result<()> {
@@ -229,7 +234,8 @@ impl Study {
         print!("{part:6} {:3} jobs  quality {:.4}", rows.len(), last.summary.weight as f64 / maximum);
         // A stream hardly moves the maximum, so the last one serves for all its jobs.
         let worst = rows.iter().map(|row| row.summary.weight).min().unwrap_or(0) as f64 / maximum;
-        print!("  worst {worst:.4}  bound {:.4}", last.summary.upper_bound as f64 / maximum);
+        let mean = sum(|row| row.summary.weight as f64) / rows.len() as f64 / maximum;
+        print!("  mean {mean:.4}  worst {worst:.4}  bound {:.4}", last.summary.upper_bound as f64 / maximum);
         if self.workload.is_weighted() {
             print!("  greedy {:.4}", self.graph.problem().greedy().weight as f64 / maximum);
         }
@@ -241,6 +247,7 @@ impl Study {
             print!("; greedy's {:.3}, with {}", mean(greedy) / mean(best), best.0 - greedy.0);
         }
         print!("  waiting {}", self.waiting_count());
+        print!("  wait for 3, 4, 5 results {:.1?}%", self.waits.take_percents([3, 4, 5]));
         print!("  exchanges {}/{}", exchanges[rows.len() / 2], exchanges[rows.len() - 1]);
         let pair_exchanges = sum(|row| (row.summary.size * u64::from(row.exchanges)) as f64);
         print!("  churn in 5 of them {:.3}%", 500.0 * sum(|row| row.undone[1] as f64) / pair_exchanges);
@@ -271,7 +278,8 @@ fn main() -> Result<()> {
         Matching::new(setup).weighted(workload.is_weighted()).by(method).with_costs(None, flags.switch_cost),
     );
     let (graph, pairs) = (Graph::new(workload.is_weighted()), Pairs::default());
-    let mut study = Study { flags, workload, grid, graph, pairs, rows: Vec::new(), unfinished: false };
+    let mut study =
+        Study { flags, workload, grid, graph, pairs, rows: Vec::new(), waits: Waits::default(), unfinished: false };
 
     study.load()?;
     study.rest()?;

@@ -3,9 +3,12 @@
 use smallvec::SmallVec;
 
 use super::calls::Agenda;
+use super::early::Naming;
 use super::judge::{Fate, Judging};
 use super::market::{AGE_MAX, BUSY, Market};
-use super::messages::{Bid, Choice, FLEET, KEPT, MOVED, Notice, bids, choices, notices};
+use super::messages::{
+    Bid, Choice, FLEET, FREE, KEPT, MODEST, MOVED, MOVING, NAMED, NAMED_BIDDERS, Notice, bids, choices, notices,
+};
 use super::quotas::Quotas;
 use super::rules::{Mode, Rules, rank};
 use crate::layout::Side;
@@ -64,14 +67,22 @@ impl<W: Weight> Market<W> {
     }
 
     /// Sends the column up to `most` bids, and returns their loads in order. They share the judges' memory with so many `seats`.
-    pub fn bid(&mut self, most: usize, seats: usize, rules: &Rules, quotas: &Quotas, outbox: &mut Outbox) -> Vec<Slot> {
+    pub fn bid(
+        &mut self,
+        most: usize,
+        seats: usize,
+        naming: &mut Naming,
+        rules: &Rules,
+        quotas: &Quotas,
+        outbox: &mut Outbox,
+    ) -> Vec<Slot> {
         let bytes = quotas.rest(Side::Right, outbox).min(quotas.share(Side::Right, 70));
         let mut left = (quotas.choices - seats * 2 / 3).min(bytes / (Choice::<W>::BYTES + Bid::<W>::BYTES / 2));
         let queues = &self.sides[Side::Left].queues;
         // In a storm, many short bids do more than a few long ones.
         let waiting = queues.bidding.count() + queues.vacated.count();
         let length = (left / waiting.max(1) as usize).clamp(2, CHOICES_MAX);
-        let (mut loads, mut heads) = (Vec::new(), Vec::new());
+        let (mut loads, mut heads, mut names) = (Vec::new(), Vec::new(), Vec::new());
         for reason in [Reason::Waiting, Reason::Awarded, Reason::Vacated, Reason::Moving] {
             let mut lap = self.queue_of(reason).lap();
             while left >= length
@@ -81,22 +92,26 @@ impl<W: Weight> Market<W> {
                 let Some((best, outside)) = self.prepare_bid(load, reason, length, rules) else { continue };
                 best.edges.iter().for_each(|&(.., link)| outbox.broadcast(Side::Right, choices(), self.choice(link)));
                 let (choices, age) = (best.edges.len() as u8, self.sides[Side::Left].record(load).age());
-                push(
-                    &mut heads,
-                    Bid {
-                        outside: outside.into(),
-                        choices,
-                        age,
-                        is_moving: (reason == Reason::Moving).into(),
-                        is_modest: (reason == Reason::Moving && age < AGE_MAX).into(),
-                    },
-                );
+                let (id, carriers) = (self.sides[Side::Left].ids.id(load), &self.sides[Side::Right]);
+                let slots = || best.edges.iter().map(|&(.., link)| link.neighbour());
+                let has_spare = slots().any(|slot| !carriers.record(slot).is(Flag::Full));
+                let kind = match reason {
+                    Reason::Moving if age < AGE_MAX => MODEST,
+                    Reason::Moving => MOVING,
+                    _ if has_spare && naming.admits(id, slots().map(|slot| carriers.ids.id(slot))) => NAMED,
+                    _ => FREE,
+                };
+                if kind == NAMED {
+                    push(&mut names, id);
+                }
+                push(&mut heads, Bid { outside: outside.into(), choices, age, kind });
                 push(&mut loads, load);
                 // A bidder takes about as much of the judges' memory as an edge.
                 left = left.saturating_sub(best.edges.len().max(2));
             }
         }
         heads.into_iter().for_each(|head| outbox.broadcast(Side::Right, bids::<W>(), head));
+        names.into_iter().for_each(|id| outbox.broadcast(Side::Right, NAMED_BIDDERS, id));
         loads
     }
 
@@ -162,12 +177,11 @@ impl<W: Weight> Market<W> {
         }
     }
 
-    /// Judges the column's bids, as each of its cells does, and carries out what concerns this one. It has bid for `own` loads.
+    /// Carries out what the `judging` of the column's bids means for this cell. It has bid for `own` loads.
     ///
     /// If it `spares` them, the loads that an update had left free are not evicted in the next exchange, so that the next cut shows them.
-    pub fn hear_bids(&mut self, own: &[Slot], spares: bool, agenda: &mut Agenda<W>, rules: &Rules, inbox: &Inbox) {
+    pub fn hear_bids(&mut self, judging: &Judging, own: &[Slot], spares: bool, agenda: &mut Agenda<W>, rules: &Rules) {
         let here = self.here[Side::Right];
-        let judging = Judging::of::<W>(self.layout.line_len(Side::Right), rules, inbox);
         let pairs_before = self.sums.pairs.count;
         for (carrier, load, age) in judging.evicted_from(here) {
             let link = self.partner(Side::Left, load).expect("a seat stays until it has been judged");

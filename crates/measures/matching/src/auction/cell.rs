@@ -32,7 +32,7 @@ pub struct State<W> {
 pub struct AuctionCell<W> {
     state: State<W>,
     peers: Peers,
-    job: Option<Progress>,
+    job: Option<Progress<W>>,
 }
 
 impl<W: Weight> AuctionCell<W> {

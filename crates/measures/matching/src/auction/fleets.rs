@@ -3,12 +3,13 @@
 //! A fleet may have a million pairs, so no cell keeps a list of them. A bidder that finds it full waits one exchange for this.
 
 use super::calls::Demand;
+use super::early::Naming;
 use super::market::{BUSY, Market};
-use super::messages::{Seat, UNNAMED, seats, surplus};
+use super::messages::{Seat, Surplus, UNNAMED, seats, surplus};
 use super::rules::Rules;
 use crate::collector::collect;
 use crate::gauge::Shortlist;
-use crate::layout::Side;
+use crate::layout::{Position, Side};
 use crate::mail::{Inbox, Outbox};
 use crate::store::{Flag, Slot};
 use crate::weight::Weight;
@@ -54,7 +55,7 @@ impl<W: Weight> Market<W> {
     }
 
     /// Names up to `most` pairs of the fleets that have too many.
-    pub fn list_surplus(&mut self, mut most: usize, rules: &Rules, outbox: &mut Outbox) {
+    pub fn list_surplus(&mut self, mut most: usize, naming: &Naming, rules: &Rules, outbox: &mut Outbox) {
         let mut lap = self.sides[Side::Right].queues.changed.lap();
         while most > 0
             && let Some(carrier) = self.sides[Side::Right].queues.changed.next(&mut lap)
@@ -63,17 +64,27 @@ impl<W: Weight> Market<W> {
                 self.sides[Side::Right].queues.changed.clear(carrier);
                 continue;
             };
+            let [loads, carriers] = &self.sides;
+            let blank = Surplus { excess: excess as u32, ..Surplus::default() };
+            if carriers.queues.vacated.has(carrier) {
+                let seat = Seat { carrier: carriers.ids.id(carrier), limit: 0.into(), load: UNNAMED };
+                let places = 1 + carriers.usage(carrier).more_vacated();
+                outbox.broadcast(Side::Right, surplus(), Surplus { seat, places, ..blank });
+                most -= 1;
+            }
             for seat in self.weakest_seats(carrier, excess.min(most), rules) {
-                outbox.broadcast(Side::Right, surplus(), seat);
+                let (left, pair) = (loads.ids.id(seat.load), self.pair_of(seat.load));
+                let (weight, places) =
+                    (pair.map_or(0, |link| link.weight()), (!naming.is_claimed(Side::Left, left)).into());
+                outbox.broadcast(Side::Right, surplus(), Surplus { seat, left, weight, places, ..blank });
                 most -= 1;
             }
         }
     }
 
     /// Ends the weakest of those, as far as their fleets still have too many.
-    pub fn hear_surplus(&mut self, inbox: &Inbox) {
-        let mut named = collect(|| inbox.with_senders(Side::Right, surplus::<W>()));
-        named.sort_unstable_by_key(|&(sender, seat)| (seat.carrier, seat.limit.get(), sender, seat.load));
+    pub fn hear_surplus(&mut self, named: &[(Position, Surplus<W>)]) {
+        let seats = named.iter().map(|&(sender, it)| (sender, it.seat)).filter(|(_, seat)| seat.load != UNNAMED);
         let shed = |market: &mut Self, carrier, (sender, seat): (_, Seat<W>)| {
             if market.sides[Side::Right].usage(carrier).spare() < 0 {
                 market.count_places(Side::Right, carrier, -1);
@@ -83,6 +94,13 @@ impl<W: Weight> Market<W> {
                 }
             }
         };
-        self.for_each_sure(Side::Right, named.into_iter(), |(_, seat)| seat.carrier, shed);
+        self.for_each_sure(Side::Right, seats, |(_, seat)| seat.carrier, shed);
     }
+}
+
+/// What the column has named of the fleets that have too many pairs. Each fleet's vacated places come first, and then its weakest pairs.
+pub fn surplus_in<W: Weight>(inbox: &Inbox) -> Vec<(Position, Surplus<W>)> {
+    let mut named = collect(|| inbox.with_senders(Side::Right, surplus::<W>()));
+    named.sort_unstable_by_key(|&(sender, Surplus { seat, .. })| (seat.carrier, seat.limit.get(), sender, seat.load));
+    named
 }

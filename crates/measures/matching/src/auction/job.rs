@@ -234,19 +234,24 @@ impl Job {
         }
     }
 
-    /// Ends a job that has granted claims at its first cut after all, if that is good enough with these `totals`, which include them.
-    pub fn ends_with_grants<W: Weight>(&mut self, measure: &Matching, totals: &Totals, carried: &Carried) -> bool {
+    /// Whether the job can end at its first cut after all, now that these `totals` have its grants and its early changes.
+    pub fn can_end<W: Weight>(&self, measure: &Matching, totals: &Totals, carried: &Carried) -> bool {
         let is_usual = measure.method == Method::Auction
             && self.since == 0
             && !self.has_gathered
             && !self.has_rescaled
             && !self.should_gather::<W>(measure, totals, carried);
-        let ends = is_usual
-            && is_settled(totals)
-            && self.shown.is_some()
-            && self.proves(measure, totals, totals.sums.pairs.weight);
-        self.shown = if ends { Some(totals.sums.pairs) } else { self.shown };
-        ends
+        is_usual && is_settled(totals) && self.proves(measure, totals, totals.sums.pairs.weight)
+    }
+
+    /// Whether the views have just the pairs of the cut that has these `totals`.
+    pub fn shows(&self, totals: &Totals) -> bool {
+        self.shown.is_some_and(|shown| shown.digest == totals.sums.pairs.digest)
+    }
+
+    /// Notes that they have these `pairs` now.
+    pub fn show(&mut self, pairs: Sum) {
+        self.shown = Some(pairs);
     }
 
     fn enter(&mut self, phase: Phase, step: u32, order: Order) -> Order {

@@ -4,7 +4,7 @@
 //! next choice at once, so any number of the auction's phases among these edges cost one exchange.
 
 use super::calls::Demand;
-use super::messages::{FLEET, UNNAMED, bids, choices, seats};
+use super::messages::{FLEET, MODEST, MOVING, NAMED, UNNAMED, bids, choices, seats};
 use super::rules::{Mode, Rules, rank};
 use crate::layout::{Position, Side};
 use crate::mail::Inbox;
@@ -30,6 +30,7 @@ struct Lot {
     /// The age of the last bidder that won.
     age: u8,
     is_fleet: bool,
+    had_room: bool,
     /// Whether the column has named the weakest of its pairs.
     is_listed: bool,
 }
@@ -51,7 +52,8 @@ struct Holder {
     sender: Position,
     age: u8,
     turns: u8,
-    is_moving: bool,
+    /// That of its [`Bid`](super::messages::Bid).
+    kind: u8,
     standing: Standing,
 }
 
@@ -121,14 +123,13 @@ impl Judging {
     fn add_bids<W: Weight>(&mut self, sender: Position, inbox: &Inbox) {
         let mut all_choices = inbox.from(Side::Right, sender, choices::<W>());
         for bid in inbox.from(Side::Right, sender, bids::<W>()) {
-            let (outside, first, is_moving) = (bid.outside.get(), self.edges.len() as u32, bid.is_moving == 1);
             self.holders.push(Holder {
-                outside,
-                first,
+                outside: bid.outside.get(),
+                first: self.edges.len() as u32,
                 count: bid.choices,
                 age: bid.age,
-                is_moving,
-                turns: bid.is_modest * TURNS_MAX,
+                kind: bid.kind,
+                turns: if bid.kind == MODEST { TURNS_MAX } else { 0 },
                 ..Holder::of(sender)
             });
             for choice in all_choices.by_ref().take(bid.choices.into()) {
@@ -143,6 +144,7 @@ impl Judging {
                         evicted: 0,
                         age: 0,
                         is_fleet,
+                        had_room: spare > 0,
                         is_listed: false,
                     });
                     self.ids.push(choice.carrier)
@@ -167,7 +169,7 @@ impl Judging {
     fn take_turn<W: Weight>(&mut self, bidder: u32, rules: &Rules) -> Option<u32> {
         let holder = &mut self.holders[bidder as usize];
         (holder.standing, holder.turns) = (Standing::Out, holder.turns.saturating_add(1));
-        let Holder { outside, age, is_moving, turns, .. } = *holder;
+        let Holder { outside, age, kind, turns, .. } = *holder;
         let may_evict = turns <= TURNS_MAX;
         let (edges, mut best, mut second, mut unlisted) = (holder.edges(), (0, 0, NONE, 0), outside, 0);
         for &(number, weight) in &self.edges[edges.clone()] {
@@ -186,7 +188,7 @@ impl Judging {
         let (_, worth, number, weight) = best;
         // A load that an update has just left free takes whatever it can get, as someone is waiting for it.
         let is_awaited = age == 0 && rules.mode != Mode::Ascending;
-        let is_content = match is_moving {
+        let is_content = match [MOVING, MODEST].contains(&kind) {
             true => worth > outside && worth + rules.slack(weight) >= second,
             false => worth + rules.slack(weight) >= if is_awaited { unlisted } else { second },
         };
@@ -282,13 +284,26 @@ impl Judging {
         lots(true).chain(lots(false)).map(demand).filter(|demand| demand.bidders > 0)
     }
 
+    /// The carrier and the weight of a seated bidder's edge.
+    fn won_by(&self, holder: &Holder) -> (u64, u32) {
+        let edge = self.edges[holder.edges()].iter().find(|edge| edge.0 == holder.lot);
+        (self.ids.id(holder.lot), edge.expect("it has bid for its lot").1)
+    }
+
+    /// The same for each named bidder in turn, if it has won a place that nobody had.
+    pub fn spare_wins(&self) -> impl Iterator<Item = Option<(u64, u32)>> {
+        let was_spare = |lot: &Lot| lot.had_room && lot.evicted == 0;
+        self.holders.iter().filter(|it| it.kind == NAMED).map(move |it| {
+            (it.standing == Standing::Seated && was_spare(&self.lots[it.lot as usize])).then(|| self.won_by(it))
+        })
+    }
+
     /// What has become of the bids of the cell at `position`, in their order.
     pub fn fates_of(&self, position: Position) -> impl Iterator<Item = Fate> {
         let own = self.holders.iter().zip(&self.worths).filter(move |(it, _)| it.sender == position);
         own.map(|(holder, &[worth, second])| match holder.standing {
             Standing::Seated => {
-                let edge = self.edges[holder.edges()].iter().find(|edge| edge.0 == holder.lot);
-                let (carrier, weight) = (self.ids.id(holder.lot), edge.expect("it has bid for its lot").1);
+                let (carrier, weight) = self.won_by(holder);
                 Fate::Won { carrier, weight, price: second, margin: worth.saturating_sub(second) }
             }
             Standing::Waiting => Fate::Waiting,
@@ -299,7 +314,7 @@ impl Judging {
 
 impl Holder {
     fn of(sender: Position) -> Self {
-        let (bid, outside, first, count, age, turns, is_moving) = Default::default();
+        let (bid, outside, first, count, age, turns, kind) = Default::default();
         Self {
             bid,
             outside,
@@ -310,7 +325,7 @@ impl Holder {
             sender,
             age,
             turns,
-            is_moving,
+            kind,
             standing: Standing::Out,
         }
     }

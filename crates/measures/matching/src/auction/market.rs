@@ -145,7 +145,8 @@ impl Method for Auction {
                 market.sides[Side::Left].queues.wanted.set(slots[Side::Left]);
             }
         } else if Side::BOTH.into_iter().all(is_vacated) && market.can_resume(slots) {
-            market.resume(slots, weight);
+            market.pair_vacated(slots, weight);
+            market.sides[Side::Left].queues.wanted.set(slots[Side::Left]);
         } else {
             market.attend(slots, weight, true);
         }
@@ -258,7 +259,8 @@ impl<W: Weight> Market<W> {
         if is_new {
             vertices.uncounted(slots[side]).set_age(u8::from(load.is(Flag::Full) && side == Side::Left));
         }
-        match records[side.other()].is(Flag::Sure) {
+        // A free load does not wait to hear of a new carrier, as its cells can guess.
+        match records[side.other()].is(Flag::Sure) || !load.is(Flag::Full) {
             true => vertices.queues.wanted.set(slots[side]),
             false => vertices.queues.wanted_next.set(slots[side]),
         }

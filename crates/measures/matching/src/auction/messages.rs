@@ -4,6 +4,7 @@ use super::totals::Totals;
 use crate::mail::Topic;
 use crate::messages::ClaimedPair;
 use crate::money::Money;
+use crate::store::Sum;
 use crate::weight::Weight;
 use crate::word::packed;
 
@@ -39,6 +40,10 @@ pub const ROOMS: Topic<Room> = Topic::new(52);
 pub const BOOKED: Topic<ClaimedPair> = Topic::new(40);
 /// A fleet of a graph that is gathered whole.
 pub const WHOLE_FLEETS: Topic<WholeFleet> = Topic::new(41);
+/// To the column: the loads of the bids that name them, in their order.
+pub const NAMED_BIDDERS: Topic<u64> = Topic::new(60);
+/// To the row, from the sender's column.
+pub const AMENDMENTS: Topic<Amendment> = Topic::new(61);
 
 topics! {
     /// The answers to joins, in their order.
@@ -52,11 +57,13 @@ topics! {
     /// To the column: the weakest pairs of the fleets that bidders have found full.
     46 seats: Seat;
     /// The same of the fleets that have too many.
-    47 surplus: Seat;
+    47 surplus: Surplus;
     /// To a line: the new price of a vertex whose pair the sender holds.
     48 notices: Notice;
     /// To both ends' homes, for their views.
     49 changes: PairChange;
+    /// The same for the changes of an [`Amendment`].
+    62 early_pairs: PairChange;
     /// An edge of a graph that is gathered whole.
     50 whole_edges: WholeEdge;
 }
@@ -100,10 +107,11 @@ packed! {
     }
 }
 
-/// The kinds of [`Offer`]: an eviction, a spare place, or the load's present pair.
+/// The kinds of [`Offer`]: an eviction, a spare place, the load's present pair, or a carrier that is new to the cell and may be free.
 pub const TAKEN: u8 = 0;
 pub const OPEN: u8 = 1;
 pub const OWN: u8 = 2;
+pub const GUESSED: u8 = 3;
 
 packed! {
     /// A load that wants one of the column's carriers. Only its own cell needs to know which load it is.
@@ -112,11 +120,16 @@ packed! {
         outside: Amount<W>,
         choices: u8,
         age: u8,
-        /// Whether it has a pair, and whether it may take only a spare place.
-        is_moving: u8,
-        is_modest: u8,
+        kind: u8,
     }
 }
+
+/// The kinds of [`Bid`]: of a free load, of one that is among the [`NAMED_BIDDERS`], of a load that has a pair, and of one that may
+/// leave its pair only for a spare place.
+pub const FREE: u8 = 0;
+pub const NAMED: u8 = 1;
+pub const MOVING: u8 = 2;
+pub const MODEST: u8 = 3;
 
 packed! {
     /// An edge of a bid, with the carrier's state, as some cells of the column have no copy of that.
@@ -143,6 +156,25 @@ packed! {
 
 /// Stands for all the further pairs of that cell, which would pay at least as much, and cannot be evicted in this exchange.
 pub const UNNAMED: u32 = u32::MAX;
+
+packed! {
+    /// A seat of a fleet that has too many, or with an [`UNNAMED`] load the places that the sender has vacated.
+    Surplus<W> {
+        seat: Seat<W>,
+        /// How many too many.
+        excess: u32,
+        /// How many of those an early result may take off for this.
+        places: u32,
+        /// The pair's load and its weight, which is zero if there is no pair on the place.
+        left: u64,
+        weight: u32,
+    }
+}
+
+packed! {
+    /// What a column adds to the pairs of a job's first cut, and how many too many it takes off.
+    Amendment { pairs: Sum, excess: u64 }
+}
 
 packed! {
     Notice<W> { id: u64, price: Amount<W>, margin: Money, kind: u8 }

@@ -22,12 +22,14 @@
 //!
 //! ```text
 //! apply the batch: end the pairs that it breaks, and queue calls for what it frees or brings     market
+//! make new pairs among the places that those have vacated in this cell                           mend
 //! repeat:                                                                                        step
 //!     hear the exchange: take places back, judge the bids, and conclude from the offers
 //!     if the totals of two steps ago prove that cut's pairs within 2 + ε: publish them, and end  job, publish
 //!     send notices, bids, calls and offers, as far as the quotas go, and this cell's totals      quotas, totals
 //! ```
 //!
+//! The result also has what the first exchange adds to that cut, where a whole column knows of it (`early`).
 //! Claims are judged in the same two exchanges (`verdicts`). A graph that fits one cell is gathered there and solved exactly (`whole`).
 //!
 //! # What holds
@@ -47,10 +49,12 @@ mod calls;
 mod cell;
 mod claims;
 mod copies;
+mod early;
 mod fleets;
 mod job;
 mod judge;
 mod market;
+mod mend;
 mod messages;
 mod offers;
 mod places;

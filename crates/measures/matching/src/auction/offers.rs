@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use super::calls::{Agenda, Called};
 use super::market::{BUSY, Market, SWEPT};
-use super::messages::{OPEN, OWN, Offer, TAKEN, UNANSWERED, offers};
+use super::messages::{GUESSED, OPEN, OWN, Offer, TAKEN, UNANSWERED, offers};
 use super::quotas::Quotas;
 use super::rules::{Mode, Rules, rank};
 use crate::gauge::Shortlist;
@@ -94,11 +94,13 @@ impl<W: Weight> Market<W> {
         {
             return;
         }
-        let mut best = (0, 0, 0, TAKEN);
+        let (mut best, mut guess) = ((0, 0, 0, TAKEN), 0);
         loads.adjacency.links(load).for_each(|link| {
             let carrier = carriers.record(link.neighbour());
             if let Some((worth, rank)) = self.appraise(load, link, rules, best.0) {
                 best = best.max((rank, worth, link.weight(), if carrier.is(Flag::Full) { TAKEN } else { OPEN }));
+            } else if !carrier.is(Flag::Sure) {
+                guess = guess.max(link.weight());
             } else if link.is_paired() && !record.is(Flag::Reserved) {
                 // The pair counts at the price that its rivals would pay, and not at the load's own bid.
                 let at_price = rules.scale.value(link.weight()).saturating_sub(carrier.ask());
@@ -109,6 +111,8 @@ impl<W: Weight> Market<W> {
         });
         if let (rank_of_best @ 1.., worth, weight, kind) = best {
             add(worth, rank_of_best - rank(worth, 0), weight, kind);
+        } else if guess > 0 && !record.is(Flag::Full) && record.age() == 0 && rules.mode != Mode::Ascending {
+            add(rules.scale.value(guess), rules.lead(guess, true, [load, 0]), guess, GUESSED);
         }
     }
 

@@ -90,11 +90,10 @@ impl<W: Weight> Market<W> {
     }
 
     /// Makes a pair of two vacated places, which their lines still count as taken.
-    pub fn resume(&mut self, slots: [Slot; 2], weight: u32) {
+    pub fn pair_vacated(&mut self, slots: [Slot; 2], weight: u32) {
         self.take_vacated(Side::Right, slots[Side::Right]);
         self.reserve(slots);
         self.confirm(slots, weight);
-        self.sides[Side::Left].queues.wanted.set(slots[Side::Left]);
     }
 
     /// Notes that the edge of a load's pair or reservation has another weight.

@@ -12,7 +12,7 @@ use std::cmp::Reverse;
 
 use super::calls::Agenda;
 use super::market::{AGE_MAX, BUSY, Market, SWEPT};
-use super::messages::{KEPT, Notice, OPEN, OWN, Offer, TAKEN};
+use super::messages::{GUESSED, KEPT, Notice, OPEN, OWN, Offer, TAKEN};
 use super::quotas::Quotas;
 use super::rules::{FALL_STEPS, Mode, Rules};
 use crate::layout::{Position, Side};
@@ -32,13 +32,15 @@ impl<W: Weight> Market<W> {
     pub fn award(&mut self, load: Slot, offers: &Offers<W>) {
         let (best, second) = best_two(offers);
         self.set_price(Side::Left, load, second);
-        let Some((winner, _)) = best else {
+        let Some((winner, offer)) = best else {
             return self.sides[Side::Left].uncounted(load).set_age(1);
         };
         self.count_places(Side::Left, load, 1);
         self.set_margin(load, BUSY);
         if winner == self.here[Side::Left] {
-            self.sides[Side::Left].queues.bidding.set(load);
+            // After a guess the cell keeps the place only if its edge turns out as good as the second offer.
+            let queues = &mut self.sides[Side::Left].queues;
+            if offer.kind == GUESSED { &mut queues.vacated } else { &mut queues.bidding }.set(load);
         }
     }
 
@@ -183,9 +185,10 @@ impl<W: Weight> Market<W> {
     }
 }
 
-/// The best offer for a load, its own pair aside, and the most that any other is worth.
+/// The best offer for a load, its own pair aside, and the most that any other is worth. A guess counts only among guesses.
 fn best_two<W: Weight>(offers: &Offers<W>) -> (Option<(Position, Offer<W>)>, u64) {
-    let others = || offers.iter().copied().filter(|(_, offer)| offer.kind != OWN);
+    let only_guesses = offers.iter().all(|(_, offer)| offer.kind == GUESSED);
+    let others = || offers.iter().copied().filter(|(_, it)| it.kind != OWN && (it.kind != GUESSED || only_guesses));
     let best = others().max_by_key(|(_, offer)| offer.rank());
     let rest = others().filter(|&(position, _)| best.is_some_and(|best| best.0 != position));
     (best, rest.map(|(_, offer)| offer.worth.get()).max().unwrap_or(0))

@@ -42,7 +42,7 @@ impl Told {
 
 impl<W: Weight> PairChange<W> {
     /// Writes it into the view of the home of its end on `side`.
-    fn show(self, side: Side, view: &mut dyn View) {
+    pub fn show(self, side: Side, view: &mut dyn View) {
         let Self { left, right, weight, has_begun } = self;
         let (table, value) = [(Table::PairsByLeft, weight.get().into()), (Table::PairsByRight, 0)][side];
         let (old, new) = if has_begun == 1 { (None, Some(value)) } else { (Some(value), None) };
@@ -154,7 +154,12 @@ impl<W: Weight> Market<W> {
         let ids = [change.left, change.right];
         let is_home = |&side: &Side| self.layout.positions(self.layout.home(side, ids[side])) == self.here;
         Side::BOTH.into_iter().filter(is_home).for_each(|side| change.show(side, view));
-        if let Some([load, carrier]) = self.find(ids) {
+        self.note_change(change);
+    }
+
+    /// Notes a change of the published pairs, if its edge is here.
+    pub fn note_change(&mut self, change: PairChange<W>) {
+        if let Some([load, carrier]) = self.find([change.left, change.right]) {
             self.set_published(load, (change.has_begun == 1).then_some((carrier, { change.weight }.get())));
             self.sides[Side::Left].queues.changed.set(load);
         }

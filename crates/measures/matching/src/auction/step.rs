@@ -4,9 +4,12 @@ use roundhouse_rounds::{Moment, Step, View};
 
 use super::calls::Agenda;
 use super::cell::State;
+use super::early::{self, Early, Naming};
+use super::fleets;
 use super::job::{Job, Order, Phase, small_edges_max};
+use super::judge::Judging;
 use super::market::Market;
-use super::messages::{Call, Notice, Seat};
+use super::messages::{Call, Notice, Surplus};
 use super::publish::Told;
 use super::quotas::Quotas;
 use super::rules::{Mode, Rules};
@@ -22,10 +25,11 @@ use crate::weight::Weight;
 use crate::word::Word;
 
 /// What a cell keeps from one step of a job to the next.
-pub struct Progress {
+pub struct Progress<W> {
     job: Job,
     joins: [Pending; 2],
     verdicts: Verdicts,
+    early: Early<W>,
     /// The loads that it has just bid for, in order.
     bids: Vec<Slot>,
     /// The changes that it has just told the homes, unless it knows that they will be taken.
@@ -40,26 +44,28 @@ pub struct Progress {
 }
 
 struct Turn<'a, W> {
-    progress: &'a mut Progress,
+    progress: &'a mut Progress<W>,
     state: &'a mut State<W>,
     at: Moment,
     inbox: Inbox<'a>,
     outbox: Outbox<'a>,
     quotas: Quotas,
+    naming: Naming,
     /// The joins that this home has heard from each line.
     joined: [Vec<(Position, Slot)>; 2],
     /// The figures that only this step knows.
     counts: Counts,
 }
 
-impl Progress {
-    pub fn new<W: Weight>(state: &mut State<W>) -> Self {
+impl<W: Weight> Progress<W> {
+    pub fn new(state: &mut State<W>) -> Self {
         let State { measure, market, carried, applied, .. } = state;
         let may_dangle = market.has_broken_pair();
         Self {
             job: Job::new::<W>(measure, carried, applied.inserted),
             joins: Side::BOTH.map(|side| Pending::new(market.layout.line_len(side))),
             verdicts: Verdicts::default(),
+            early: Early::default(),
             bids: Vec::new(),
             told: Told::default(),
             tells_all: false,
@@ -69,7 +75,7 @@ impl Progress {
         }
     }
 
-    pub fn step<W: Weight>(&mut self, state: &mut State<W>, at: Moment, inbox: Inbox, view: &mut dyn View) -> Step {
+    pub fn step(&mut self, state: &mut State<W>, at: Moment, inbox: Inbox, view: &mut dyn View) -> Step {
         let (step, heard) = (at.round.0, Heard::from(&state.market.layout, &inbox));
         let (totals, told) = (&mut { heard.grid }, std::mem::take(&mut self.told));
         // Bids and offers are judged by the rules that they were made under.
@@ -87,18 +93,21 @@ impl Progress {
             order = self.job.advance::<W>(step, &state.measure, totals, &state.carried);
         }
         if step == 2
-            && self.job.has_grants
+            && self.job.shows(totals)
             && let Some(sums) = self.verdicts.added_to::<W>(totals.sums)
-            && self.job.ends_with_grants::<W>(&state.measure, &Totals { sums, ..*totals }, &state.carried)
+            && let amended = early::amended(Totals { sums, ..*totals }, &inbox)
+            && (order.is_none() || self.job.can_end::<W>(&state.measure, &amended, &state.carried))
         {
-            (order, totals.sums) = (None, sums);
+            std::mem::take(&mut self.early).publish(&mut state.market, &inbox, view);
+            self.job.show(amended.sums.pairs);
+            (order, *totals) = (None, amended);
         }
         let working_bytes = state.measure.budget.working_bytes(state.carried.items, self.job.inserted);
         let (quotas, outbox) = (Quotas::new(&state.market.layout, working_bytes), Outbox::new(inbox.peers));
-        let (joined, counts) = Default::default();
-        let mut turn = Turn { progress: self, state, at, inbox, outbox, quotas, joined, counts };
+        let (naming, joined, counts) = Default::default();
+        let mut turn = Turn { progress: self, state, at, inbox, outbox, quotas, naming, joined, counts };
         if step == 0 {
-            turn.state.claims.erase_refusals(view);
+            turn.begin(&last_rules, view);
         } else {
             if order.is_some() && !was_gathering && !turn.progress.job.is_gathering_alone() {
                 turn.tell();
@@ -116,7 +125,7 @@ impl Progress {
         turn.send(&heard)
     }
 
-    fn rules<W: Weight>(&self, state: &State<W>, at: Moment) -> Rules {
+    fn rules(&self, state: &State<W>, at: Moment) -> Rules {
         let coin = state.measure.job_coin(at.batch).with(at.round.0.into());
         Rules {
             mode: self.job.mode,
@@ -130,6 +139,16 @@ impl Progress {
 }
 
 impl<W: Weight> Turn<'_, W> {
+    /// What the first step does, in place of hearing an exchange.
+    fn begin(&mut self, rules: &Rules, view: &mut dyn View) {
+        let State { market, claims, .. } = &mut *self.state;
+        claims.erase_refusals(view);
+        if self.progress.job.phase == Phase::Trading {
+            market.mend(rules, &self.quotas);
+        }
+        self.naming = Naming::new::<W>(claims, &self.quotas);
+    }
+
     /// Tells the homes how the last step's cut differs from the published pairs.
     fn tell(&mut self) {
         let (progress, market) = (&mut *self.progress, &mut self.state.market);
@@ -150,8 +169,15 @@ impl<W: Weight> Turn<'_, W> {
         self.joined = Side::BOTH.map(|side| homes::hear_joins(market, side, inbox));
         market.hear_claimed(false, inbox, view);
         let calls = Side::BOTH.map(|side| market.hear_calls(side, inbox));
-        market.hear_surplus(inbox);
-        market.hear_bids(&std::mem::take(&mut progress.bids), self.at.round.0 == 1, agenda, rules, inbox);
+        let surplus = fleets::surplus_in::<W>(inbox);
+        market.hear_surplus(&surplus);
+        let (is_first, judging) =
+            (self.at.round.0 == 1, Judging::of::<W>(market.layout.line_len(Side::Right), rules, inbox));
+        market.hear_bids(&judging, &std::mem::take(&mut progress.bids), is_first, agenda, rules);
+        if is_first {
+            progress.early = Early::of(market.here[Side::Right], &judging, &surplus, inbox);
+        }
+        drop((judging, surplus));
         market.hear_announcements(inbox);
         market.hear_claimed(true, inbox, view);
         Side::BOTH.into_iter().for_each(|side| market.hear_notices(side, inbox));
@@ -229,6 +255,9 @@ impl<W: Weight> Turn<'_, W> {
         if job.phase == Phase::Gathering && step == job.since + 1 {
             whole::pass_on::<W>(&self.inbox, &mut self.outbox);
         }
+        if step == 1 {
+            self.progress.early.tell(&self.state.market, &mut self.outbox);
+        }
         let mut growth = self.send_due();
         if self.progress.job.phase == Phase::Trading {
             self.trade();
@@ -282,7 +311,7 @@ impl<W: Weight> Turn<'_, W> {
         self.counts.excess = market.send_unbooked(bytes, outbox);
         market.announce(bytes, applied.imported > 0, outbox);
         self.counts.backlog = unsent(market) + market.sides.iter().map(|side| side.queues.unasked.count()).sum::<u64>();
-        market.list_surplus(quotas.share(Side::Right, 20) / Seat::<W>::BYTES, &rules, outbox);
+        market.list_surplus(quotas.share(Side::Right, 20) / Surplus::<W>::BYTES, &self.naming, &rules, outbox);
         growth
     }
 
@@ -303,8 +332,8 @@ impl<W: Weight> Turn<'_, W> {
             market.notify(side, &mut agenda.notices[side], quotas.share(side, 40) / Notice::<W>::BYTES, outbox);
         }
         let seats = market.list_seats(&std::mem::take(&mut agenda.demands), quotas.seats, &rules, outbox);
-        self.progress.bids =
-            market.bid(quotas.notices.saturating_sub(agenda.notices[Side::Left].len()), seats, &rules, &quotas, outbox);
+        let most = quotas.notices.saturating_sub(agenda.notices[Side::Left].len());
+        self.progress.bids = market.bid(most, seats, &mut self.naming, &rules, &quotas, outbox);
         let calls = Side::BOTH.map(|side| self.give_back(side));
 
         let (State { market, agenda, applied, carried, .. }, outbox) = (&mut *self.state, &mut self.outbox);
