@@ -46,10 +46,18 @@ impl<W: Weight> Market<W> {
     pub fn appraise(&self, load: Slot, link: Link<W>, rules: &Rules, least: u64) -> Option<(u64, u64)> {
         let carrier = self.sides[Side::Right].record(link.neighbour());
         let is_open = !carrier.is(Flag::Full);
-        let worth = rules.worth(link.weight(), carrier.ask(), is_open)?;
-        let may_win = rank(worth + (rules.step(link.weight()) << u8::from(is_open)), 0) >= least;
+        let worth = rules.worth(link.weight(), self.hinted_price(load, link, rules), is_open)? + if is_open && !self.sides[Side::Left].record(load).is(Flag::Full) { rules.step(link.weight()) * crate::knob!("OD", 0) } else { 0 };
+        let worth = worth.min(rules.scale.value(link.weight()) + 8 * rules.step(link.weight()));
+        let may_win = rank(worth + (rules.step(link.weight()) * (1 + u64::from(is_open) * crate::knob!("OL", 1))), 0) >= least;
         (may_win && carrier.is_tradable() && !link.is_paired())
             .then(|| (worth, rank(worth, rules.lead(link.weight(), is_open, [load, link.neighbour()]))))
+    }
+
+    #[inline(always)]
+    fn hinted_price(&self, load: Slot, link: Link<W>, rules: &Rules) -> u64 {
+        let carrier = self.sides[Side::Right].record(link.neighbour());
+        let is_hinted = self.is_hinted(link.neighbour()) && carrier.is(Flag::Full) && !self.sides[Side::Left].record(load).is(Flag::Full);
+        carrier.ask().saturating_sub(if is_hinted { rules.step(link.weight()) * crate::knob!("HD", 4) / 2 } else { 0 })
     }
 
     fn best_edges(&self, load: Slot, most: usize, rules: &Rules) -> Best<W> {
@@ -90,7 +98,7 @@ impl<W: Weight> Market<W> {
                 && let Some(load) = self.queue_of(reason).next(&mut lap)
             {
                 let Some((best, outside)) = self.prepare_bid(load, reason, length, rules) else { continue };
-                best.edges.iter().for_each(|&(.., link)| outbox.broadcast(Side::Right, choices(), self.choice(link)));
+                best.edges.iter().for_each(|&(.., link)| outbox.broadcast(Side::Right, choices(), self.choice(load, link, rules)));
                 let (choices, age) = (best.edges.len() as u8, self.sides[Side::Left].record(load).age());
                 let (id, carriers) = (self.sides[Side::Left].ids.id(load), &self.sides[Side::Right]);
                 let slots = || best.edges.iter().map(|&(.., link)| link.neighbour());
@@ -161,11 +169,11 @@ impl<W: Weight> Market<W> {
         Some((best, outside))
     }
 
-    fn choice(&self, link: Link<W>) -> Choice<W> {
+    fn choice(&self, load: Slot, link: Link<W>, rules: &Rules) -> Choice<W> {
         let (carriers, slot) = (&self.sides[Side::Right], link.neighbour());
         let (record, spare) = (carriers.record(slot), carriers.usage(slot).spare().clamp(0, (FLEET - 1).into()) as u16);
         let spare = spare | if record.is(Flag::Fleet) { FLEET } else { 0 };
-        Choice { carrier: carriers.ids.id(slot), weight: W::new(link.weight()), price: record.ask().into(), spare }
+        Choice { carrier: carriers.ids.id(slot), weight: W::new(link.weight()), price: self.hinted_price(load, link, rules).saturating_sub(if record.is(Flag::Full) { 0 } else { rules.step(link.weight()) * crate::knob!("OD", 0) }).into(), spare }
     }
 
     fn lose_bid(&mut self, load: Slot) {
@@ -200,12 +208,14 @@ impl<W: Weight> Market<W> {
             market.set_price(Side::Right, carrier, sale.price);
             let carriers = &mut market.sides[Side::Right];
             carriers.uncounted(carrier).set_age(1);
+            carriers.queues.hinted.clear(carrier);
+            carriers.queues.hinted_before.clear(carrier);
             if spares && sale.age == 1 && !carriers.record(carrier).is(Flag::Fleet) {
                 carriers.queues.pinned.set(carrier);
             }
         };
         self.for_each_sure(Side::Right, judging.sales(), |sale| sale.carrier, sell);
-        agenda.sweep[Side::Left][0] += (pairs_before - self.sums.pairs.count) as u32 * (SWEEP << rules.heat);
+        agenda.sweep[Side::Left][0] += (pairs_before - self.sums.pairs.count) as u32 * ((crate::knob!("SWEEP", 8) as u32) << rules.heat);
         self.method.undone += pairs_before - self.sums.pairs.count;
         agenda.demands = crate::collector::collect(|| judging.demands());
         for (&load, fate) in own.iter().zip(judging.fates_of(here)) {
@@ -219,7 +229,7 @@ impl<W: Weight> Market<W> {
                     if has_place {
                         self.confirm(slots, weight);
                     } else {
-                        agenda.sweep[Side::Right][0] += SWEEP << rules.heat;
+                        agenda.sweep[Side::Right][0] += (crate::knob!("CSWEEP", 8) as u32) << rules.heat;
                         self.method.undone += 1;
                         agenda.sweep[Side::Left][0] = agenda.sweep[Side::Left][0].saturating_sub(SWEEP);
                     }

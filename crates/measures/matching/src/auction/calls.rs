@@ -28,6 +28,7 @@ packed! {
 pub struct Agenda<W> {
     pub called: [Vec<Called>; 2],
     pub notices: [Vec<Notice<W>>; 2],
+    pub hints: [Vec<u64>; 2],
     pub demands: Vec<Demand>,
     /// For each side, how many vertices with pairs are due to be called, and the slot where the search for them goes on.
     pub sweep: [[u32; 2]; 2],
@@ -48,7 +49,7 @@ impl<W: Weight> Agenda<W> {
 
     pub fn load(loader: &mut Loader) -> io::Result<Self> {
         let (called, notices) = ([loader.list()?, loader.list()?], [loader.list()?, loader.list()?]);
-        Ok(Self { called, notices, demands: loader.list()?, sweep: loader.record()? })
+        Ok(Self { called, notices, hints: Default::default(), demands: loader.list()?, sweep: loader.record()? })
     }
 }
 

@@ -46,6 +46,8 @@ queues! {
         pinned,
         /// Vertices that have a raise.
         raised,
+        hinted,
+        hinted_before,
     }
 }
 

@@ -44,6 +44,7 @@ pub const WHOLE_FLEETS: Topic<WholeFleet> = Topic::new(41);
 pub const NAMED_BIDDERS: Topic<u64> = Topic::new(60);
 /// To the row, from the sender's column.
 pub const AMENDMENTS: Topic<Amendment> = Topic::new(61);
+pub const HINTS: Topic<u64> = Topic::new(63);
 
 topics! {
     /// The answers to joins, in their order.

@@ -51,6 +51,7 @@ mod claims;
 mod copies;
 mod early;
 mod fleets;
+mod hints;
 mod job;
 mod judge;
 mod market;

@@ -142,7 +142,7 @@ impl<W: Weight> Market<W> {
     /// Prices a carrier's spare places so that just enough loads want them, and invites those.
     ///
     /// A load that has a pair is not invited at the first call, since a free one often turns up and then no pair need change.
-    pub fn advertise(&mut self, carrier: Slot, offers: &mut Offers<W>, rules: &Rules, quotas: &Quotas) {
+    pub fn advertise(&mut self, carrier: Slot, offers: &mut Offers<W>, agenda: &mut Agenda<W>, rules: &Rules, quotas: &Quotas) {
         let weakest = offers.iter().filter(|(_, offer)| offer.kind == OWN).map(|(_, offer)| offer.worth.get()).min();
         let old_price = self.sides[Side::Right].record(carrier).ask();
         let (spare, stride) = match (self.spare_places(carrier, rules), weakest) {
@@ -162,12 +162,19 @@ impl<W: Weight> Market<W> {
         let neediest = self.set_price(Side::Right, carrier, price);
         let carriers = &mut self.sides[Side::Right];
         let record = carriers.record(carrier);
-        carriers.uncounted(carrier).set_age(2);
+        carriers.uncounted(carrier).set_age((record.age() + 1).clamp(2, 6));
         if taken.is_empty() {
             return self.attend_link(Side::Right, carrier, neediest.filter(|_| rules.mode == Mode::Open));
         }
         if record.is(Flag::Home) {
             carriers.queues.wanted_next.set(carrier);
+        }
+        if crate::knob!("HK", 0) > 0 && !record.is(Flag::Fleet) {
+            for Reverse((_, pays, load, weight)) in self.suitors(carrier, crate::knob!("HK", 0) as usize, rules) {
+                if pays + crate::knob!("HS", 2) * rules.step(weight) >= price && self.sides[Side::Left].record(load).is(Flag::Full) {
+                    agenda.hints[Side::Left].push(self.sides[Side::Left].ids.id(load));
+                }
+            }
         }
         let own = taken.iter().filter(|&&(position, _)| position == self.here[Side::Right]).count() * stride;
         if own > 0 {
@@ -176,7 +183,7 @@ impl<W: Weight> Market<W> {
                 if !loads.record(load).is(Flag::Full) {
                     loads.queues.wanted.set(load);
                     loads.uncounted(load).set_age(record.age().min(1));
-                } else if record.age() >= 2 {
+                } else if u64::from(record.age()) >= crate::knob!("LURE", 2) {
                     loads.queues.moving.set(load);
                     loads.uncounted(load).set_age(1);
                 }

@@ -143,6 +143,7 @@ impl<W: Weight> Turn<'_, W> {
     fn begin(&mut self, rules: &Rules, view: &mut dyn View) {
         let State { market, claims, .. } = &mut *self.state;
         claims.erase_refusals(view);
+        if self.at.batch.0 % crate::knob!("HLIFE", 1) == 0 { market.age_hints(); }
         if self.progress.job.phase == Phase::Trading {
             market.mend(rules, &self.quotas);
         }
@@ -181,6 +182,7 @@ impl<W: Weight> Turn<'_, W> {
         market.hear_announcements(inbox);
         market.hear_claimed(true, inbox, view);
         Side::BOTH.into_iter().for_each(|side| market.hear_notices(side, inbox));
+        market.hear_hints(agenda, rules, inbox);
         if progress.job.verdicts_at == Some(self.at.round.0) {
             progress.verdicts.carry_out(market, is_last, view);
         }
@@ -331,6 +333,7 @@ impl<W: Weight> Turn<'_, W> {
         for side in Side::BOTH {
             market.notify(side, &mut agenda.notices[side], quotas.share(side, 40) / Notice::<W>::BYTES, outbox);
         }
+        market.send_hints(agenda, outbox);
         let seats = market.list_seats(&std::mem::take(&mut agenda.demands), quotas.seats, &rules, outbox);
         let most = quotas.notices.saturating_sub(agenda.notices[Side::Left].len());
         self.progress.bids = market.bid(most, seats, &mut self.naming, &rules, &quotas, outbox);
