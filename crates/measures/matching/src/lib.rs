@@ -120,3 +120,7 @@ pub use layout::Side;
 pub use measure::{Matching, Method};
 pub use summary::{Summary, digest_term};
 pub use table::Table;
+
+#[allow(missing_docs)]
+#[macro_export]
+macro_rules! knob { ($n:literal, $d:expr) => {{ static K: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |it| it.parse().unwrap())); *K }} } // KNOB

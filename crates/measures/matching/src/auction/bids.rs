@@ -47,7 +47,7 @@ impl<W: Weight> Market<W> {
         let carrier = self.sides[Side::Right].record(link.neighbour());
         let is_open = !carrier.is(Flag::Full);
         let worth = rules.worth(link.weight(), carrier.ask(), is_open)?;
-        let may_win = rank(worth + (rules.step(link.weight()) << u8::from(is_open)), 0) >= least;
+        let may_win = rank(worth + (rules.step(link.weight()) * (1 + u64::from(is_open) * crate::knob!("OL", 1))), 0) >= least;
         (may_win && carrier.is_tradable() && !link.is_paired())
             .then(|| (worth, rank(worth, rules.lead(link.weight(), is_open, [load, link.neighbour()]))))
     }
@@ -205,7 +205,7 @@ impl<W: Weight> Market<W> {
             }
         };
         self.for_each_sure(Side::Right, judging.sales(), |sale| sale.carrier, sell);
-        agenda.sweep[Side::Left][0] += (pairs_before - self.sums.pairs.count) as u32 * (SWEEP << rules.heat);
+        agenda.sweep[Side::Left][0] += (pairs_before - self.sums.pairs.count) as u32 * ((crate::knob!("SWEEP", 8) as u32) << rules.heat);
         self.method.undone += pairs_before - self.sums.pairs.count;
         agenda.demands = crate::collector::collect(|| judging.demands());
         for (&load, fate) in own.iter().zip(judging.fates_of(here)) {
@@ -219,7 +219,7 @@ impl<W: Weight> Market<W> {
                     if has_place {
                         self.confirm(slots, weight);
                     } else {
-                        agenda.sweep[Side::Right][0] += SWEEP << rules.heat;
+                        agenda.sweep[Side::Right][0] += (crate::knob!("CSWEEP", 8) as u32) << rules.heat;
                         self.method.undone += 1;
                         agenda.sweep[Side::Left][0] = agenda.sweep[Side::Left][0].saturating_sub(SWEEP);
                     }

@@ -206,7 +206,7 @@ impl<W: Weight> Market<W> {
                 Side::Right if made.iter().any(|(_, it)| it.kind == TAKEN) => {
                     market.cheapen(slot, &made, agenda, rules, quotas)
                 }
-                Side::Right => market.advertise(slot, &mut made, rules, quotas),
+                Side::Right => market.advertise(slot, &mut made, agenda, rules, quotas),
             }
             true
         });

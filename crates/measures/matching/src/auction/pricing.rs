@@ -76,7 +76,7 @@ impl<W: Weight> Market<W> {
         self.set_margin(load, kept.saturating_sub(elsewhere));
         let Some(link) = self.pair_of(load) else { return };
         let (carrier, full) = (self.sides[Side::Right].record(link.neighbour()), rules.scale.value(link.weight()));
-        let bid = (full + step).saturating_sub(elsewhere).min(full);
+        let bid = (full + step * crate::knob!("LIFT", 8) / 8).saturating_sub(elsewhere).min(full);
         let may_fall = rules.haste > 0 || self.is_narrow([load, link.neighbour()]);
         let falls = (may_fall && bid + FALL_STEPS * step < carrier.ask()) || full < carrier.ask();
         if carrier.is(Flag::Fleet) {
@@ -126,7 +126,7 @@ impl<W: Weight> Market<W> {
         }
         let (old_margin, fall) = (
             self.margin(link.neighbour()),
-            record.ask().saturating_sub(pays + FALL_STEPS * step).min(step << rules.heat),
+            record.ask().saturating_sub(pays + crate::knob!("CF", 4) * step / 2).min(step << rules.heat),
         );
         let margin = rules.scale.value(link.weight()).saturating_sub(pays + load.ask()).max(old_margin);
         if fall > 0 {
@@ -142,7 +142,7 @@ impl<W: Weight> Market<W> {
     /// Prices a carrier's spare places so that just enough loads want them, and invites those.
     ///
     /// A load that has a pair is not invited at the first call, since a free one often turns up and then no pair need change.
-    pub fn advertise(&mut self, carrier: Slot, offers: &mut Offers<W>, rules: &Rules, quotas: &Quotas) {
+    pub fn advertise(&mut self, carrier: Slot, offers: &mut Offers<W>, agenda: &mut Agenda<W>, rules: &Rules, quotas: &Quotas) {
         let weakest = offers.iter().filter(|(_, offer)| offer.kind == OWN).map(|(_, offer)| offer.worth.get()).min();
         let old_price = self.sides[Side::Right].record(carrier).ask();
         let (spare, stride) = match (self.spare_places(carrier, rules), weakest) {
@@ -159,10 +159,11 @@ impl<W: Weight> Market<W> {
         let (taken, rest) = offers.split_at(spare.div_ceil(stride).min(offers.len()));
         let pays = |(_, offer): &(Position, Offer<W>)| offer.worth.get();
         let price = rest.first().map_or(0, |next| taken.iter().map(pays).fold(pays(next), u64::min));
+        let price = price.saturating_sub(rest.first().map_or(0, |it| rules.step(it.1.weight.get())) * crate::knob!("DROP", 0));
         let neediest = self.set_price(Side::Right, carrier, price);
         let carriers = &mut self.sides[Side::Right];
         let record = carriers.record(carrier);
-        carriers.uncounted(carrier).set_age(2);
+        carriers.uncounted(carrier).set_age((record.age() + 1).clamp(2, 6));
         if taken.is_empty() {
             return self.attend_link(Side::Right, carrier, neediest.filter(|_| rules.mode == Mode::Open));
         }
@@ -171,14 +172,18 @@ impl<W: Weight> Market<W> {
         }
         let own = taken.iter().filter(|&&(position, _)| position == self.here[Side::Right]).count() * stride;
         if own > 0 {
-            for Reverse((_, _, load, _)) in self.suitors(carrier, own.min(quotas.shortlist), rules) {
+            for Reverse((_, pays, load, weight)) in self.suitors(carrier, own.min(quotas.shortlist), rules) {
+                let is_eager = (crate::knob!("NARROW", 1) == 1 && self.is_narrow([load, carrier])) || pays > price + crate::knob!("GAIN", 1000) * rules.step(weight);
                 let loads = &mut self.sides[Side::Left];
                 if !loads.record(load).is(Flag::Full) {
                     loads.queues.wanted.set(load);
                     loads.uncounted(load).set_age(record.age().min(1));
-                } else if record.age() >= 2 {
+                } else if u64::from(record.age()) >= if is_eager { 2 } else { crate::knob!("LURE", 2) } {
                     loads.queues.moving.set(load);
                     loads.uncounted(load).set_age(1);
+                } else if record.age() >= 2 {
+                    agenda.sweep[Side::Right][0] += crate::knob!("VS", 0) as u32;
+                    agenda.sweep[Side::Left][0] = agenda.sweep[Side::Left][0].saturating_sub(crate::knob!("VL", 0) as u32);
                 }
             }
         }

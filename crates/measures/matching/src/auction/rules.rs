@@ -64,8 +64,8 @@ impl Rules {
     /// What is added to an edge's worth when a load chooses: luck, so that equal loads spread, and a step for a spare place.
     #[inline]
     pub fn lead(&self, weight: u32, is_open: bool, ends: [u32; 2]) -> u64 {
-        let luck = self.coin.toss((u64::from(ends[0]) << 32) | u64::from(ends[1])) >> 56;
-        let parts = luck + if is_open { 256 } else { 0 };
+        let luck = self.coin.toss((u64::from(ends[0]) << 32) | u64::from(ends[1])) >> (56 + crate::knob!("LUCK", 0));
+        let parts = luck + if is_open { 256 * crate::knob!("OL", 1) } else { 0 };
         if self.mode == Mode::Ascending { 0 } else { self.step(weight) * parts }
     }
 

@@ -73,7 +73,7 @@ impl Scale {
     #[inline]
     pub fn step(self, weight: u32) -> u64 {
         match self.cost {
-            0 => u64::from(weight) * UNIT / 32,
+            0 => u64::from(weight) * crate::knob!("STEP", 8),
             cost => (u64::from(cost) * UNIT / 24).min(self.value(weight) / 32).max(1),
         }
     }
