@@ -14,6 +14,7 @@ import pandas as pd
 import polars as pl
 import pytest
 from conftest import ROOT, Cluster, Start, eventually
+from test_decimals import call
 
 from roundhouse import Client, Refused
 
@@ -186,3 +187,10 @@ def test_a_graph_made_without_ids_takes_names_unless_it_has_been_written_to(star
             with pytest.raises(ValueError, match="For names"):
                 client.insert(graph, nx.DiGraph([("steel", "Acme")]))
         assert other.partner("left", 1, graph="written", after=receipt).right == 2
+
+
+def test_an_id_that_is_encoded_as_latin_1_names_no_other_vertex(cluster: Cluster, client: Client) -> None:
+    client.create_graph("g", ids="text")
+    client.matching(graph="g", after=client.insert("g", [("M\ufffdller", "hub")]))
+    assert call(cluster, "GET", "/g/edges?left=M%EF%BF%BDller").json()["degree"] == 1
+    assert call(cluster, "GET", "/g/edges?left=M%FCller").status == 400

@@ -32,6 +32,12 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Params<T> {
     type Rejection = Error;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Error> {
+        // `Query` would make U+FFFD of such bytes, and so name another vertex.
+        let mut given = parts.uri.query().unwrap_or_default().split('&').filter_map(|it| it.split_once('='));
+        let is_text = |value| percent_encoding::percent_decode_str(value).decode_utf8().is_ok();
+        if given.any(|(name, value)| matches!(name, "left" | "right" | "vertex") && !is_text(value)) {
+            return Err(Error::bad_request("an id in an address is percent-encoded UTF-8"));
+        }
         let query = Query::try_from_uri(&parts.uri).map_err(|error| Error::bad_request(error.body_text()))?;
         Ok(Self(query.0))
     }
