@@ -234,11 +234,18 @@ async fn measure(args: &Args, target: &Target, source: Source) -> Result<Measure
 
     let traffic = first_counts.zip(Counts::take(&client).await).map(|(first, last)| Traffic::between(&first, &last));
     let readings = target.readings(before_load, before_stream).await?;
-    if let Some(dispatchers) = &markets.dispatchers {
-        dispatchers.note_times().await?;
-    }
+    // Offers go on running out, so further results may come while the times are fetched.
+    let record = loop {
+        if let Some(dispatchers) = &markets.dispatchers {
+            dispatchers.note_times().await?;
+        }
+        let mut record = session.record.lock();
+        if record.has_its_times() {
+            break std::mem::take(&mut *record);
+        }
+    };
     let planted = planted.map(|(found, start, changing)| PlantedRun { found, start, end: changing.lock().clone() });
-    let record = Record { planted, ..std::mem::take(&mut *session.record.lock()) };
+    let record = Record { planted, ..record };
     drop(background);
     if let Some(dispatchers) = markets.dispatchers.filter(|_| record.planted.is_some()) {
         dispatchers.release_all().await?;

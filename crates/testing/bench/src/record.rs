@@ -143,6 +143,11 @@ pub struct Record {
 }
 
 impl Record {
+    /// Whether it has the times of all its results, or needs none.
+    pub fn has_its_times(&self) -> bool {
+        self.offer_ms.is_none() || self.seen.last().is_none_or(|last| self.times_ms.contains_key(&last.matching.batch))
+    }
+
     /// Whether the best matching is simply the largest, with one pair to a vertex.
     pub fn is_plain(&self) -> bool {
         !self.is_weighted

@@ -186,3 +186,11 @@ fn a_weighted_run_with_claims_and_reads_of_edges_is_checked_and_ends_in_a_short_
     }
     assert!(!summary.contains(" 0% of the pairs held"), "{summary}");
 }
+
+#[test]
+fn a_run_that_ends_while_offers_still_run_out_is_not_called_wrong() {
+    let folder = tempfile::tempdir().unwrap();
+    let report =
+        report("dense --edges 20k --nodes 3 --rate 1k --duration 2s --claims 300 --offer-ms 700", folder.path());
+    assert_eq!(report["edges"], 20_000);
+}
