@@ -209,3 +209,29 @@ fn vertices_that_move_into_gaps_keep_their_edges_pairs_capacities_and_claims() {
         grid.rest();
     }
 }
+
+/// A grant and a bid may take a fleet's last place together, and the bid's loss then falls to the next job.
+#[test]
+fn a_batch_without_updates_loses_no_weight_after_claims_on_fleets() {
+    side_by_side(0..8u64, |seed| {
+        let mut grid = Checked::with_weights(setup(seed, (2, 2), ROOMY), true);
+        let (coin, fleets) = (Coin::new(seed), 2_000);
+        let edge = |coin: Coin, at| {
+            let [load, fleet, weight] = [(0, 2 * fleets), (1, fleets), (2, 999)].map(|(what, end)| coin.with(what).below(at, end));
+            Update::weighted(load, fleet, 1 + weight as u32)
+        };
+        let edges = Vec::from_iter((0..12_000).map(|at| edge(coin, at)));
+        grid.run(&Vec::from_iter((0..fleets).map(|id| Update::capacity(id, 2)).chain(edges.iter().copied())));
+        for batch in 0..12 {
+            let coin = coin.with(3 + batch);
+            let broken = grid.pairs.iter().filter(|pair| coin.below(pair.0, 20) == 0);
+            grid.run(&Vec::from_iter(broken.map(|&(left, right)| Update::delete(left, right))));
+            for turn in 0..3 {
+                let has_room = |it: &&Update| grid.pairs.iter().filter(|pair| pair.1 == it.dst).count() < 2;
+                let chosen = (0..100).map(|at| &edges[coin.with(9 + turn).below(at, 12_000) as usize]).filter(has_room);
+                grid.run(&Vec::from_iter(chosen.map(|it| Update::claim(it.src, it.dst, 7))));
+                grid.run(&[]);
+            }
+        }
+    });
+}

@@ -190,8 +190,7 @@ impl Job {
         let (counts, sums) = (totals.counts, totals.sums);
         assert_eq!(counts.balance, [0; 2], "the matching would be invalid: cells hold places that no line gave out");
         self.inserted = totals.inserted;
-        self.is_forced |=
-            self.has_grants || counts.forced + counts.excess > 0 || totals.graph_digest() != carried.graph_digest;
+        self.is_forced |= self.has_grants || counts.forced > 0 || totals.graph_digest() != carried.graph_digest;
         let bounds = [
             (counts.unheard == 0).then(|| {
                 Duals::bound::<W>(totals.duals, totals.scale, totals.heaviest)
@@ -208,7 +207,9 @@ impl Job {
         }
         // A part of the changes can be taken only if the rest are sure to follow.
         let is_whole = counts.untold == 0 || (self.phase == Phase::Telling && step - 2 >= self.since);
-        let has_gained = is_whole && self.shown.is_none_or(|shown| sums.pairs.weight > shown.weight);
+        // A cut with an overfull fleet is no matching, and mending it may cost more than it has gained.
+        let is_better = |shown: Sum| counts.excess == 0 && sums.pairs.weight > shown.weight;
+        let has_gained = is_whole && self.shown.is_none_or(is_better);
         let takes = (self.is_forced || has_gained) && !self.is_gathering_alone();
         if takes {
             self.shown = (counts.untold == 0).then_some(sums.pairs);
@@ -282,6 +283,11 @@ impl Job {
     /// Whether the views have just the pairs of the cut that has these `totals`.
     pub fn shows(&self, totals: &Totals) -> bool {
         self.shown.is_some_and(|shown| shown.digest == totals.sums.pairs.digest)
+    }
+
+    /// Whether they may take these `pairs` in place of those that they have.
+    pub fn may_show(&self, pairs: Sum) -> bool {
+        self.is_forced || self.shown.is_some_and(|shown| pairs.weight > shown.weight || pairs.digest == shown.digest)
     }
 
     /// Notes that they have these `pairs` now.

@@ -96,6 +96,7 @@ impl<W: Weight> Progress<W> {
             && self.job.shows(totals)
             && let Some(sums) = self.verdicts.added_to::<W>(totals.sums)
             && let amended = early::amended(Totals { sums, ..*totals }, &inbox)
+            && self.job.may_show(amended.sums.pairs)
             && (order.is_none() || self.job.can_end::<W>(&state.measure, &amended, &state.carried))
         {
             std::mem::take(&mut self.early).publish(&mut state.market, &inbox, view);
@@ -311,6 +312,7 @@ impl<W: Weight> Turn<'_, W> {
         self.counts.released = market.sides[Side::Left].queues.released.count();
         let bytes = quotas.share(Side::Left, 30).min(quotas.share(Side::Right, 30));
         self.counts.excess = market.send_unbooked(bytes, outbox);
+        self.progress.is_forced |= self.counts.excess > 0;
         market.announce(bytes, applied.imported > 0, outbox);
         self.counts.backlog = unsent(market) + market.sides.iter().map(|side| side.queues.unasked.count()).sum::<u64>();
         market.list_surplus(quotas.share(Side::Right, 20) / Surplus::<W>::BYTES, &self.naming, &rules, outbox);
