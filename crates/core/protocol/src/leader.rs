@@ -79,6 +79,7 @@ impl LogClient {
     /// Waits until a node itself answers that it leads.
     pub async fn reach_leader(&self) {
         loop {
+            let mut news = self.0.leader.subscribe();
             if let Some(node) = self.leader()
                 && let Ok(Some(heard)) = self.0.host.call(node, &WhoLeads, SEARCH_TIMEOUT).await
                 && heard.node == node
@@ -86,7 +87,7 @@ impl LogClient {
                 return;
             }
             self.0.doubt.notify_one();
-            sleep(DOUBT_AFTER).await;
+            let _ = tokio::time::timeout(DOUBT_AFTER, news.changed()).await;
         }
     }
 
