@@ -202,6 +202,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [right-vertex-taken-from-the-left-end](bugs/right-vertex-taken-from-the-left-end.md) | From-kafka deleted another vertex's edges for a `delete_right` that had both ends |
 | [slow-commit-takes-the-topic-back](bugs/slow-commit-takes-the-topic-back.md) | A to-kafka whose commit timed out took the topic back from its successor. **Fixed in part** |
 | [stand-ins-outlast-the-election](bugs/stand-ins-outlast-the-election.md) | After a missing log node had returned, a result came 0.2 s late |
+| [spreading-fills-a-neighbours-node](bugs/spreading-fills-a-neighbours-node.md) | An empty graph got 507 for good, after its neighbour had spread |
 | [standby-stops-vacuum](bugs/standby-stops-vacuum.md) | A to-postgres that stood by stopped VACUUM in the whole database, and ended when Postgres restarted |
 | [table-replaced-unnoticed](bugs/table-replaced-unnoticed.md) | A table that was swapped, made again or taken out of its publication went unnoticed |
 | [snapshot-test-outrun](bugs/snapshot-test-outrun.md) | The test of a snapshot that goes on after kills failed by chance |

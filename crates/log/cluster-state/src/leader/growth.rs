@@ -389,6 +389,9 @@ impl<'a> Layouts<'a> {
         let prospects = grids.into_iter().rev().flat_map(|grid| {
             let ((layout, policy), allowance_bytes) =
                 (self.shape(graph, grid), allowance_bytes(&free_bytes, grid, policy.copies));
+            // No insert gets a node's last 3%. So a move that nobody needs must leave those, or the node's other graphs are full.
+            let kept_bytes = if reason == Reason::Large { widest.setup.cell_bytes_max / 32 } else { 0 };
+            let allowance_bytes = allowance_bytes.saturating_sub(kept_bytes);
             // A graph that fills its nodes may not be able to afford the working memory of a larger grid as well.
             let frugal = Layout { working_quota_bytes: graph.layout.working_quota_bytes, ..layout };
             let is_less = frugal.working_quota_bytes < layout.working_quota_bytes || frugal.is_lean;

@@ -1,0 +1,12 @@
+# An empty graph got 507 for good, after its neighbour had spread
+
+**How it showed.** `roundhouse-sim --growth --from-one` broke the rule Live with seeds 3 and 21. A lone insert was refused however many edges were deleted.
+
+**Cause.** After a drain, `routes` spread to two cells because it counted as large. Each fitted the room that `compat` had left on its node, but only by taking the last 3%, which inserts never get.
+It did not move back, as a graph makes way only if it loses no capacity.
+
+**Fix.** A graph that spreads without need must leave that much.
+
+**Cost.** None. A graph that is full may still take all of it.
+
+**Test.** Those seeds, which `.ci/run` sweeps.
