@@ -20,3 +20,8 @@ and writes go on when the job is saved.
 **Cost.** A slow graph's own writes wait sooner, at a quarter of the log.
 
 **Test.** `a_long_job_holds_back_only_the_writes_of_its_own_graph` in the simulation, and `log/cluster-state/tests/cluster_state/carry.rs`.
+
+**Still open,** as seen on real processes. Nothing is carried under manual batches. And in a move, by reading:
+
+- The old layout's timings do not pass to its successor, which so does not count as slow and holds the log. All graphs got 429 for about 30 s.
+- `slow_bytes` adds up both layouts' shares, so the graph's own writes waited for minutes with the log under its allowance.

@@ -10,3 +10,6 @@ It did not move back, as a graph makes way only if it loses no capacity.
 **Cost.** None. A graph that is full may still take all of it.
 
 **Test.** Those seeds, which `.ci/run` sweeps.
+
+**Still open.** A full graph's move can do the same: it once took a node from 69% to 99.4%, and then got 507 with no edges left. That was seed 30 of `--auction --dispatchers --growth`, which now passes only by its timing.
+The same margin should serve there, restores aside, and `place_candidate` must heed it too.
