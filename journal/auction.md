@@ -181,6 +181,6 @@ has a core, as in the brief? And how much of the 0.2 s that freshness has beyond
 - It loses over 0.005 on `half`, `greedy-trap` and a long run of `dense`. On the first two, the pairs that a job's own batch breaks are about 1% by themselves, and no job of two exchanges can replace those.
   On `dense` it lacks [a search that undoes nothing](auction-churn.md).
 - A storm of every pair has a freshness over 2 s.
-- It undoes more pairs on every family.
+- It undoes more pairs on every family, and [three times as many](../BENCHMARKS.md#the-auction-at-150-ms-a-round) on one seed of `dense`. Its work does not follow the updates: on cells of the real size it changes [fifty times the bytes](increments.md#wrong-guesses) that they do.
 - On a small graph with drifting weights it has 0.985 where the sampled method, which sees most of such a graph, has 0.997.
   `quality_holds_with_drifting_weights_too` is expected to fail for that.
