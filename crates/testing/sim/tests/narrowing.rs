@@ -7,7 +7,7 @@ use roundhouse_plan::Cluster;
 use roundhouse_sim::Simulation;
 
 /// The fewest that have a grid of 16 cells.
-const NODE_COUNT: u32 = 35;
+const WIDE_SIZE: u32 = 35;
 
 /// Saves an edge every second, and returns the cells of each grid that `compat` has moved to.
 fn trickle(sim: &mut Simulation, seconds: u64) -> Vec<usize> {
@@ -20,7 +20,7 @@ fn trickle(sim: &mut Simulation, seconds: u64) -> Vec<usize> {
 
 #[test]
 fn a_small_graph_is_narrowed_in_a_trickle_and_spreads_again_when_it_is_large() {
-    let mut sim = Simulation::start(&Cluster { spread_from_bytes: Some(64 << 10), ..Cluster::of_size(NODE_COUNT) }, 1);
+    let mut sim = Simulation::start(&Cluster { spread_from_bytes: Some(64 << 10), ..Cluster::of_size(WIDE_SIZE) }, 1);
     sim.await_health();
     assert_eq!(trickle(&mut sim, 25), [0; 0]);
     assert_eq!(trickle(&mut sim, 10), [4]);
@@ -31,10 +31,10 @@ fn a_small_graph_is_narrowed_in_a_trickle_and_spreads_again_when_it_is_large() {
 
 #[test]
 fn a_narrowed_graph_spreads_again_when_its_cells_cannot_keep_up() {
-    let mut sim = Simulation::start(&Cluster::of_size(NODE_COUNT), 1);
+    let mut sim = Simulation::start(&Cluster::of_size(WIDE_SIZE), 1);
     sim.await_health();
     assert_eq!(trickle(&mut sim, 35), [4]);
-    (3..NODE_COUNT).for_each(|node| sim.machines.world.set_slowness(NodeId(node), 10));
+    (3..WIDE_SIZE).for_each(|node| sim.machines.world.set_slowness(NodeId(node), 10));
     for _ in 0..30 {
         sim.save((0..25_000).map(|id| Update::delete(id, id + 1)).collect());
         sim.run_for(Duration::from_millis(100));
