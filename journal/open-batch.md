@@ -31,7 +31,7 @@ The options were weighed on paper.
 | The ledger keeps a sketch of the vertices | It cannot see that an edge is there already, or forget a vertex. |
 | **The cells weigh what they have applied** | Chosen. They apply a batch as it arrives, so they know already. |
 
-A request that reservations keep out makes the leader commit a *weighing* (`crates/log/cluster-state/src/reclaim.rs`). It reaches the cells
+A request that reservations keep out makes the leader commit a *weighing* (`crates/log/cluster-state/src/memory/reclaim.rs`). It reaches the cells
 as a mark on a page, so all weigh the same updates, and a replay weighs them again. The leader collects their weights, the measure
 adds them up, and one more entry puts that in place of the reservations. The request is held meanwhile: none of the 12 runs saw
 a 429. A weighing reads a cell and changes nothing.

@@ -1,7 +1,7 @@
 # Room: refusing an insert before it is acknowledged
 
 An acknowledged insert can never be taken back. If it made a cell outgrow its node, it would kill the cell, then its twin, and
-then every replay. So the log decides, in `crates/log/cluster-state/src/room.rs`. The options were weighed on paper; the figures at the end
+then every replay. So the log decides, in `crates/log/cluster-state/src/memory/room.rs`. The options were weighed on paper; the figures at the end
 are measured.
 
 | option | why not |
@@ -62,7 +62,7 @@ weighed on paper.
 | 507 after a few jobs | It would call a cluster full that is only busy, and a loader gives up on 507. |
 | Stop all inserts until the request is in | The matching would stand still for a whole job of betweenness. |
 | The leader holds others back, outside the log | It judges by what is committed, so a burst can pass together and take the room again, each time. |
-| **The log names the request that has waited longest, and others leave room for it** | Chosen (`crates/log/cluster-state/src/precedence.rs`). |
+| **The log names the request that has waited longest, and others leave room for it** | Chosen (`crates/log/cluster-state/src/admission/precedence.rs`). |
 
 A request gets precedence once it has been refused for 2 s, and loses it when it is applied or has not been sent for 5 s. So a
 writer that pauses for longer between tries has no place kept. The measures on a node share equally what it would leave, and it

@@ -5,7 +5,7 @@
 **Cause.** A graph's trail names the entries that its relays must read, in runs of 24 bytes. Any request that was logged and not applied began a new run.
 The caps on runs and on jobs were for each graph, and nothing capped the sum over 256.
 
-**Fix.** Requests that were not applied are noted once for all graphs (`log/cluster-state/src/skips.rs`), in at most 800 KiB, and end no run. Trails are kept encoded, at a byte or two
+**Fix.** Requests that were not applied are noted once for all graphs (`log/cluster-state/src/retention/skips.rs`), in at most 800 KiB, and end no run. Trails are kept encoded, at a byte or two
 for a run. Once all together pass 1 MiB, runs bridge ever longer gaps, so they stop growing and no request is refused for them. The jobs that are kept for a replay have a cap for all graphs together.
 
 **Cost.** The saved ledger's format has changed. Past about 600,000 single requests to many graphs in one manual batch, relays read entries that have nothing for them.

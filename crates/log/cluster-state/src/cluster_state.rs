@@ -12,14 +12,14 @@ use roundhouse_protocol::{
 use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
-use crate::clock::Clock;
-use crate::cuts::{Cuts, Point};
-use crate::layout_state::LayoutState;
-use crate::placement_state::PlacementState;
-use crate::producers::Producers;
-use crate::quotas::Quotas;
-use crate::skips::Skips;
-use crate::tickets::Tickets;
+use crate::admission::producers::Producers;
+use crate::admission::tickets::Tickets;
+use crate::batches::clock::Clock;
+use crate::graphs::layout_state::LayoutState;
+use crate::memory::quotas::Quotas;
+use crate::placement::PlacementState;
+use crate::retention::cuts::{Cuts, Point};
+use crate::retention::skips::Skips;
 use crate::{Answer, Carriers, Command, Entry, Fences, Limits, Membership, Precedence, Stretch, Timestamp};
 
 /// Everything that the log's nodes agree on.

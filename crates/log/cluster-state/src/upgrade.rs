@@ -7,7 +7,7 @@ use roundhouse_model::{Batch, FormatVersion, LayoutId};
 use roundhouse_protocol::Conversion;
 
 use crate::ClusterState;
-use crate::needs::Depth;
+use crate::memory::needs::Depth;
 
 impl ClusterState {
     /// The format that the cluster has reached.

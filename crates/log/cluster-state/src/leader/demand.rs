@@ -6,7 +6,7 @@ use roundhouse_model::LayoutId;
 
 use super::Roll;
 use crate::ClusterState;
-use crate::layout_state::LayoutState;
+use crate::graphs::layout_state::LayoutState;
 
 /// So many updates a second take a cell about as much CPU as its messages do.
 pub(super) const UPDATES_PER_CELL: u64 = 20_000;

@@ -7,7 +7,7 @@
 //! A graph whose jobs take long is [split](splits) among its workers' cores, although that gains it no capacity.
 //! A small one with few updates is [narrowed](narrowing), to save messages.
 //!
-//! While [room is kept spare](crate::spare), a cell without a peer replica can have only what another node could take over. So a graph
+//! While [room is kept spare](crate::memory::spare), a cell without a peer replica can have only what another node could take over. So a graph
 //! that has a cell on every worker may have more capacity on a smaller grid. If it is full there too, it may become *lean*.
 //!
 //! Whether it fits a layout is for [its cells to say](super::prospects).
@@ -26,9 +26,9 @@ use roundhouse_protocol::{NodeEntry, Request};
 use roundhouse_rounds::{Definition, Kind, Kinds, Layout, Measure};
 
 use super::{Prospect, Survey};
-use crate::needs::Depth;
-use crate::placement_state::Member;
-use crate::room::{Reservations, is_restore};
+use crate::memory::needs::Depth;
+use crate::memory::room::{Reservations, is_restore};
+use crate::placement::Member;
 use crate::{Assignment, ClusterState, MigrationPlan, Resized, Task};
 
 /// A graph is large once each cell stores this much, or a sixth of a node if that is less.

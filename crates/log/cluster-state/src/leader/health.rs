@@ -11,7 +11,7 @@ use roundhouse_protocol::{CellFailure, MeasureStatus, Vitals};
 use roundhouse_rounds::Kinds;
 
 use super::Survey;
-use crate::needs::Depth;
+use crate::memory::needs::Depth;
 use crate::{Assignment, Task};
 
 /// The most problems that are spelled out. The rest are counted.

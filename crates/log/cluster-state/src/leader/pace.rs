@@ -21,9 +21,9 @@
 use roundhouse_model::{Batch, LayoutId};
 
 use super::Roll;
-use crate::layout_state::{LayoutState, Wear};
+use crate::batches::results::READABLE_MS;
+use crate::graphs::layout_state::{LayoutState, Wear};
 use crate::limits::{CHECKPOINT_EVERY_JOBS, checkpoint_every_work_ms};
-use crate::results::READABLE_MS;
 use crate::{Closing, ClusterState, DIAGONAL_UPDATES_MAX};
 
 /// The least time between two closes is this many times a job's, up to the second figure. Longer jobs follow each other at once.

@@ -17,7 +17,7 @@ use roundhouse_protocol::{CountFor, Holding};
 use roundhouse_rounds::{Definition, Forecast, Kind, Layout, Measure, Need, Setup, charges};
 
 use super::growth::{Candidate, Reason};
-use crate::needs::Depth;
+use crate::memory::needs::Depth;
 use crate::{ClusterState, MigrationPlan};
 
 /// A hash is good enough if the fullest cell needs no more than this, in hundredths of what an even spread would.

@@ -6,7 +6,7 @@ use roundhouse_model::NodeId;
 use roundhouse_protocol::{NodeEntry, Roles};
 
 use super::Survey;
-use crate::placement_state::PlacementState;
+use crate::placement::PlacementState;
 use crate::{Assignment, Task};
 
 /// With this many zones, or machines, the loss of one is promised to lose nothing.

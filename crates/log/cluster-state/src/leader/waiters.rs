@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use roundhouse_protocol::Request;
 
-use crate::precedence::{GIVEN_UP_MS, key};
+use crate::admission::precedence::{GIVEN_UP_MS, key};
 use crate::{ClusterState, Obstacle, Precedence};
 
 /// A shorter wait is a load's ordinary pace, and a request that is sent only once must keep nobody out.

@@ -13,7 +13,7 @@ use roundhouse_plan::Policy;
 use roundhouse_protocol::{Checkpoint, GraphEntry, LayoutPlacement, Positions, Provenance};
 
 use super::remains::Grade;
-use crate::needs::Depth;
+use crate::memory::needs::Depth;
 use crate::{Assignment, Base, ClusterState, Command, Fit, Remains, Task};
 
 /// On how many nodes each cell of a layout ran. It may have been `noted` while a cell was waiting for room.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::adoption::noted_copies;
 use super::remains::is_same_graph;
-use crate::layout_state::LayoutState;
+use crate::graphs::layout_state::LayoutState;
 use crate::limits::GRAPHS_MAX;
 use crate::{ClusterState, Remains};
 

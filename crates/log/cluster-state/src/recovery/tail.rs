@@ -9,7 +9,7 @@ use roundhouse_plan::Policy;
 use roundhouse_protocol::LayoutPlacement;
 
 use super::remains::is_same_graph;
-use crate::layout_state::LayoutState;
+use crate::graphs::layout_state::LayoutState;
 use crate::{ClusterState, Remains};
 
 impl ClusterState {

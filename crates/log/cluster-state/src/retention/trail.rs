@@ -11,7 +11,7 @@ use roundhouse_protocol::{FeedError, Job, LogIndex};
 use serde::{Deserialize, Serialize};
 
 use crate::Carriers;
-use crate::skips::Skips;
+use crate::retention::skips::Skips;
 
 /// The most marks in a [`Stretch`].
 const STRETCH_MARKS_MAX: usize = 128;
@@ -185,7 +185,7 @@ impl Trail {
         (trail, start)
     }
 
-    /// The trail of [`LayoutState::relaid`](crate::layout_state::LayoutState::relaid).
+    /// The trail of [`LayoutState::relaid`](crate::graphs::layout_state::LayoutState::relaid).
     pub fn relaid(&self, left: Option<(LayoutId, &Self)>, stable: Option<Batch>) -> Self {
         let (start, mut after) = (left.map_or(self.start, |(_, left)| left.start), self.start);
         let plain = |batch| Kind::Closed(Job { batch, checkpoint: None });

@@ -11,10 +11,10 @@ use std::collections::BTreeMap;
 
 use roundhouse_model::NodeId;
 
-use crate::needs::Depth;
-use crate::placement_state::Member;
-use crate::resilience::Hosts;
-use crate::room::Reservations;
+use crate::memory::needs::Depth;
+use crate::memory::room::Reservations;
+use crate::placement::Member;
+use crate::placement::resilience::Hosts;
 use crate::{Assignment, ClusterState, Command};
 
 impl ClusterState {

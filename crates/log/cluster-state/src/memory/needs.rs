@@ -41,12 +41,12 @@ pub(crate) struct Needs {
     /// The same since the newest published job that has a checkpoint.
     recent_peak_bytes: u64,
     /// The largest cell's reservations in each job in flight.
-    #[serde(deserialize_with = "crate::short_list::read")]
+    #[serde(deserialize_with = "crate::memory::short_list::read")]
     jobs_bytes: VecDeque<u64>,
     /// The same for the part of the open batch that is being weighed.
     usage_probe: Option<UsageProbe>,
     /// Each cell's reservations in the rest of the open batch.
-    #[serde(deserialize_with = "crate::short_list::read")]
+    #[serde(deserialize_with = "crate::memory::short_list::read")]
     open_bytes: Vec<u64>,
     has_open_deletes: bool,
     /// Whether `settled` also covers updates that were saved for an earlier layout, and come after the import.
@@ -129,7 +129,7 @@ impl Needs {
     pub fn reserve(&mut self, request: &Request) {
         add_sparse(&mut self.open_bytes, &request.reserve_bytes);
         // A restore is after all the room that there is, and closes the batch to get it.
-        if request.has_deletes || crate::room::is_restore(request) {
+        if request.has_deletes || crate::memory::room::is_restore(request) {
             (self.has_open_deletes, self.floor) = (true, None);
         }
     }

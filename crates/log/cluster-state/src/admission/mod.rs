@@ -2,12 +2,17 @@
 //!
 //! The producer's history is asked first, so that a repeat gets its receipt however full or far behind the cluster is.
 
+pub(crate) mod precedence;
+pub(crate) mod producers;
+pub(crate) mod sources;
+pub(crate) mod tickets;
+
 use roundhouse_model::{FormatVersion, LayoutId};
 use roundhouse_protocol::{Receipt, Refusal, Request, Ticket};
 
-use crate::layout_state::LayoutState;
+use crate::admission::precedence::key;
+use crate::graphs::layout_state::LayoutState;
 use crate::limits::{ENTRIES_MAX, MANUAL_UPDATES_MIN};
-use crate::precedence::key;
 use crate::{ClusterState, DIAGONAL_UPDATES_MAX, REQUESTS_PER_ENTRY_MAX};
 
 /// What the cluster state would do with a request.
@@ -209,7 +214,7 @@ impl ClusterState {
         if let Some(step) = &request.source {
             layout_state.sources.take(step, receipt);
         }
-        if crate::room::is_restore(request) {
+        if crate::memory::room::is_restore(request) {
             self.yield_spare_room();
         }
         if let Some(producer) = &request.producer {

@@ -15,10 +15,10 @@ use roundhouse_protocol::{
 use roundhouse_rounds::{Definition, Layout, Outcome};
 use serde::{Deserialize, Serialize};
 
-use crate::layout_state::LayoutState;
+use crate::graphs::layout_state::LayoutState;
 use crate::limits::GRAPHS_MAX;
-use crate::placement_state::Member;
-use crate::room::Reservations;
+use crate::memory::room::Reservations;
+use crate::placement::Member;
 use crate::{Assignment, Closing, ClusterState, Task};
 
 /// Under manual batches, graphs start on the widest grid until there are this many.

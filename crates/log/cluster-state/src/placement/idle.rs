@@ -7,7 +7,7 @@
 use roundhouse_model::{Batch, LayoutId};
 
 use crate::ClusterState;
-use crate::layout_state::LayoutState;
+use crate::graphs::layout_state::LayoutState;
 
 /// Longer than the gaps in a slow stream of updates, as every node is told when a graph goes idle and when it wakes.
 const IDLE_AFTER_MS: u64 = 10_000;

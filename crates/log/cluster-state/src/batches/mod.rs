@@ -1,9 +1,14 @@
 //! Closing a batch, and choosing the jobs that end in checkpoints.
 
+pub(crate) mod clock;
+pub(crate) mod deadlines;
+mod restore;
+pub(crate) mod results;
+
 use roundhouse_model::{Batch, LayoutId};
 use roundhouse_protocol::Checkpoint;
 
-use crate::layout_state::{LayoutState, Wear};
+use crate::graphs::layout_state::{LayoutState, Wear};
 use crate::limits::{
     ALL_JOBS_SINCE_STABLE_MAX, CHECKPOINT_EVERY_ENTRIES, CHECKPOINT_EVERY_JOBS, ENTRIES_MAX, JOBS_IN_FLIGHT_MAX,
     JOBS_SINCE_STABLE_MAX, MANUAL_JOBS_IN_FLIGHT_MAX, RESULTS_MAX, checkpoint_every_work_ms,

@@ -8,14 +8,14 @@ use roundhouse_protocol::{CheckpointOrder, Finished, Job, LogIndex, MeasureStatu
 use roundhouse_rounds::{Need, Outcome};
 use serde::{Deserialize, Serialize};
 
-use crate::carry::LogShare;
-use crate::cuts::Point;
-use crate::deadlines::Deadlines;
+use crate::admission::sources::Sources;
+use crate::batches::deadlines::Deadlines;
+use crate::batches::results::Results;
 use crate::limits::{CHECKPOINT_EVERY_JOBS, USUAL_JOB_MS_MAX, checkpoint_every_expired_updates};
-use crate::needs::Needs;
-use crate::results::Results;
-use crate::sources::Sources;
-use crate::trail::Trail;
+use crate::memory::needs::Needs;
+use crate::retention::carry::LogShare;
+use crate::retention::cuts::Point;
+use crate::retention::trail::Trail;
 
 /// How many of the latest jobs predict the next.
 const TIMINGS_KEPT: usize = 5;

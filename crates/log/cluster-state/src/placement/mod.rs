@@ -1,5 +1,9 @@
 //! The members, and who does which work: the placement, and the same again by node.
 
+pub(crate) mod fences;
+mod idle;
+pub(crate) mod resilience;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -11,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ClusterState;
 use crate::limits::NODES_MAX;
-use crate::room::Reservations;
+use crate::memory::room::Reservations;
 
 /// A kind of work.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -16,9 +16,9 @@ use bytes::Bytes;
 use roundhouse_model::{FormatVersion, LayoutId, Records};
 use serde::{Deserialize, Serialize};
 
-use crate::layout_state::LayoutState;
+use crate::graphs::layout_state::LayoutState;
 use crate::limits::ENTRIES_MAX;
-use crate::trail::Trail;
+use crate::retention::trail::Trail;
 use crate::{ClusterState, Command};
 
 /// A carrier takes no entry that would bring it past this size, unless that is its first. Every node can cache it.

@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use roundhouse_model::NodeId;
 use roundhouse_protocol::Placement;
 
-use crate::placement_state::Member;
-use crate::room::Reservations;
+use crate::memory::room::Reservations;
+use crate::placement::Member;
 use crate::{Assignment, ClusterState, Task};
 
 /// Only this many of the emptiest workers are tried, as every request is checked.

@@ -16,9 +16,9 @@ use std::collections::BTreeMap;
 use roundhouse_model::LayoutId;
 use roundhouse_protocol::{Durations, Migration, RESTORE_PREFIX, Request};
 
-use crate::layout_state::LayoutState;
-use crate::needs::{Depth, Needs};
-use crate::placement_state::Member;
+use crate::graphs::layout_state::LayoutState;
+use crate::memory::needs::{Depth, Needs};
+use crate::placement::Member;
 use crate::{ClusterState, Command, NewGraph, Obstacle, Precedence, Task};
 
 /// For this long after a node took in a lost node's cell, its being full is put down to the fault.

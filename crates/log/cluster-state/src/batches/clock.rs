@@ -10,7 +10,7 @@ use roundhouse_model::{Batch, FormatVersion};
 use roundhouse_protocol::BatchTime;
 use serde::{Deserialize, Serialize};
 
-use crate::results::READABLE_MS;
+use crate::batches::results::READABLE_MS;
 use crate::{ClusterState, Timestamp};
 
 /// Readings fall by less than this from the delays of a network, or from a leader whose clock runs fast. The time then only stands still.

@@ -9,8 +9,8 @@ use roundhouse_model::LayoutId;
 use roundhouse_plan::Policy;
 use roundhouse_protocol::{CreateError, Created, Request};
 
-use crate::needs::Depth;
-use crate::room::{is_restore, may_use_reserve};
+use crate::memory::needs::Depth;
+use crate::memory::room::{is_restore, may_use_reserve};
 use crate::{ClusterState, FirstPlacement, NewGraph, Obstacle};
 
 /// By a graph's id and its measure, which both outlast a move and a drop. A cluster's first two graphs share their id.

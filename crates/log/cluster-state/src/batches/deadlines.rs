@@ -8,7 +8,7 @@ use roundhouse_model::{Batch, LayoutId};
 use roundhouse_protocol::{Durations, LogIndex, Request};
 use serde::{Deserialize, Serialize};
 
-use crate::layout_state::LayoutState;
+use crate::graphs::layout_state::LayoutState;
 use crate::{ClusterState, Stretch};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

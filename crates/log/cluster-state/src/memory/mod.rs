@@ -1,0 +1,9 @@
+//! The workers' memory: what cells need, what is reserved for inserts, and the caps on both. Start with [`room`].
+
+pub(crate) mod needs;
+pub(crate) mod quotas;
+mod reclaim;
+pub(crate) mod resize;
+pub(crate) mod room;
+pub(crate) mod short_list;
+pub(crate) mod spare;

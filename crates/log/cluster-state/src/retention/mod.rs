@@ -1,0 +1,6 @@
+//! Which entries of the log a replay could still read, and so where the log can be cut.
+
+pub(crate) mod carry;
+pub(crate) mod cuts;
+pub(crate) mod skips;
+pub(crate) mod trail;
