@@ -159,7 +159,7 @@ pub struct DropGraph {
     pub name: String,
     /// Its [`GraphEntry::id`]. Without it, the request means whichever graph has the name when it reaches the log.
     pub id: Option<u64>,
-    /// Only if it has no source, and its [`GraphState::saved_updates`] is still this.
+    /// Only if it has no source, and its [`GraphInfo::saved_updates`] is still this.
     pub saved_updates: Option<u64>,
     /// Only if this [ticket](crate::Ticket) is still honoured for it, so that it is no newer than the request.
     pub ticket: Option<u64>,
@@ -180,11 +180,11 @@ pub enum DropError {
 /// Asks the leader what the log holds of the graph of this name.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetGraph(pub String);
-call!(37, GetGraph => FromLeader<Option<GraphState>>);
+call!(37, GetGraph => FromLeader<Option<GraphInfo>>);
 
 /// What the log holds of a graph, whether or not a result shows it yet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct GraphState {
+pub struct GraphInfo {
     /// See [`GraphEntry::id`].
     pub id: u64,
     /// What its creator asked for.

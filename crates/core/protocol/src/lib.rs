@@ -58,8 +58,8 @@ mod zones;
 pub use abridged::{Abridged, Roster};
 pub use admin::{Admin, AdminError, Progress};
 pub use catalogue::{
-    CreateError, CreateGraph, Created, DropError, DropGraph, GetGraph, GraphEntry, GraphState, Placing, SetQuota,
-    Watch, Watched,
+    CreateError, CreateGraph, Created, DropError, DropGraph, GetGraph, GraphEntry, GraphInfo, Placing, SetQuota, Watch,
+    Watched,
 };
 pub use changes::PackedChanges;
 pub use dropped::{DropAndKeep, DroppedGraph, ListDropped, Purge, Undrop, UndropError};

@@ -6,17 +6,16 @@ use std::sync::Arc;
 
 use roundhouse_model::{Batch, FormatVersion, LayoutId, NodeId, Since};
 use roundhouse_plan::Plan;
-use roundhouse_protocol::{
-    AdminError, FeedError, Finished, GraphEntry, LogIndex, MeasureStatus, Placement, Progress, Publishing,
-};
+use roundhouse_protocol::{AdminError, FeedError, Finished, GraphEntry, LogIndex, Placement, Progress, Publishing};
 use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
 use crate::admission::producers::Producers;
 use crate::admission::tickets::Tickets;
 use crate::batches::clock::Clock;
+use crate::graphs::States;
+use crate::graphs::graph_state::GraphState;
 use crate::graphs::layout_state::LayoutState;
-use crate::memory::quotas::Quotas;
 use crate::placement::PlacementState;
 use crate::retention::cuts::{Cuts, Point};
 use crate::retention::skips::Skips;
@@ -50,11 +49,10 @@ pub struct ClusterState {
     pub(crate) precedence: Option<Precedence>,
     /// How many hundredths full the cluster was when an insert last found no room.
     pub(crate) refused_percent: Option<u32>,
-    pub(crate) layout_states: BTreeMap<LayoutId, LayoutState>,
+    #[serde(with = "crate::graphs::first_release")]
+    pub(crate) states: States,
     pub(crate) skips: Skips,
     pub(crate) placement_state: PlacementState,
-    #[serde(with = "Since::<15>")]
-    pub(crate) quotas: Quotas,
     /// Whether inserts must leave room for the work of any one node.
     #[serde(with = "Since::<15>")]
     pub(crate) keeps_spare_room: bool,
@@ -82,7 +80,11 @@ pub enum Standing {
 impl ClusterState {
     /// The cluster state of a new cluster, whose measures have the given outcomes for the empty graph.
     pub fn new(plan: &Plan, empty: &[Outcome]) -> Self {
-        let layout_state = |(measure, empty)| (measure, LayoutState::new(plan.policy(measure), empty, Batch(0), 0));
+        let mut states = States::default();
+        for (id, empty) in (0..).map(LayoutId).zip(empty) {
+            let policy = plan.policy(id);
+            states.insert(id, GraphState::new(policy.grid, empty, Batch(0), 0), LayoutState::new(policy, empty));
+        }
         Self {
             is_founded: true,
             seed: plan.cluster().seed.unwrap_or_default(),
@@ -101,10 +103,9 @@ impl ClusterState {
             is_job_owed: false,
             precedence: None,
             refused_percent: None,
-            layout_states: (0..).map(LayoutId).zip(empty).map(layout_state).collect(),
+            states,
             skips: Skips::default(),
             placement_state: PlacementState::new(plan, empty.len()),
-            quotas: Quotas::new(),
             keeps_spare_room: false,
             clock: Clock::default(),
             carriers: Carriers::default(),
@@ -142,17 +143,13 @@ impl ClusterState {
     /// A copy to plan by, without the producers and the sources, which are large and decide nothing there.
     #[must_use]
     pub fn without_producers(&self) -> Self {
-        let lighter = |(&id, layout_state): (_, &LayoutState)| (id, layout_state.without_sources());
-        let (cuts, layout_states, placement_state) =
-            (self.cuts.clone(), self.layout_states.iter().map(lighter).collect(), self.placement_state.clone());
         Self {
-            quotas: self.quotas.clone(),
             clock: self.clock.clone(),
             carriers: self.carriers.clone(),
-            cuts,
+            cuts: self.cuts.clone(),
             fences: self.fences.clone(),
-            layout_states,
-            placement_state,
+            states: self.states.without_sources(),
+            placement_state: self.placement_state.clone(),
             skips: self.skips.clone(),
             producers: Producers::default(),
             tickets: self.tickets.clone(),
@@ -181,7 +178,7 @@ impl ClusterState {
             self.tickets.void_all();
         }
         let stamp = Timestamp { at_ms: self.now_ms, ..entry.stamp };
-        self.layout_states.values_mut().for_each(|layout_state| layout_state.results.age(stamp, index));
+        self.states.graphs.values_mut().for_each(|graph| graph.results.age(stamp, index));
 
         // Requests are judged by the log before their entry, or one larger than the log's cap could never be saved.
         let mut answer = Answer::Noted;
@@ -298,47 +295,37 @@ impl ClusterState {
 
     /// The measures that the cluster runs. The methods that take a measure take only these.
     pub fn measures(&self) -> impl Iterator<Item = LayoutId> + use<> {
-        Vec::from_iter(self.layout_states.keys().copied()).into_iter()
+        Vec::from_iter(self.states.layouts.keys().copied()).into_iter()
     }
 
     /// Whether the jobs of `measure` are short, so that a request may wait for one.
     pub fn is_urgent(&self, measure: LayoutId) -> bool {
-        self.layout_states.get(&measure).is_some_and(|layout_state| layout_state.policy.every_batch)
+        self.states.layouts.get(&measure).is_some_and(|layout_state| layout_state.policy.every_batch)
     }
 
-    /// The newest published batch of `measure`.
-    pub fn newest(&self, measure: LayoutId) -> Batch {
-        self.layout_state(measure).results.newest()
-    }
-
-    /// How each graph stands at `now_ms`.
-    pub fn measure_statuses(&self, now_ms: u64) -> BTreeMap<LayoutId, MeasureStatus> {
-        self.graphs().map(|id| (id, self.layout_state(id).status(self.name(id), now_ms))).collect()
-    }
-
-    /// The readable results of `measure` after some batch.
+    /// The readable results of the graph under `measure` after some batch.
     pub fn publishing(&self, measure: LayoutId, after: Option<Batch>) -> Publishing {
-        self.layout_state(measure).results.after(after)
+        self.graph(measure).results.after(after)
     }
 
     /// The first entries after `after` that matter to `measure`.
     pub fn stretch(&self, measure: LayoutId, after: LogIndex) -> Result<Stretch, FeedError> {
         // A cluster state that is behind may not have heard of the graph yet.
         let missing = if measure < self.placement().next_measure { FeedError::Cut } else { FeedError::Unable };
-        let LayoutState { trail, deadlines, .. } = self.layout_states.get(&measure).ok_or(missing)?;
-        let stretch = deadlines.date(trail.stretch(after, self.end.index, &self.skips)?, after);
+        let LayoutState { trail, batch_times, .. } = &**self.states.layouts.get(&measure).ok_or(missing)?;
+        let stretch = batch_times.date(trail.stretch(after, self.end.index, &self.skips)?, after);
         Ok(Stretch { carriers: self.carriers.covering(after.0 + 1, stretch.through.0), ..stretch })
     }
 
     /// How `report` stands.
     pub fn standing(&self, report: &Finished) -> Standing {
-        let Some(layout_state) = self.layout_states.get(&report.measure) else {
+        let Some(layout_state) = self.states.layouts.get(&report.measure) else {
             return if report.measure < self.placement().next_measure { Standing::Published } else { Standing::Early };
         };
         let since = self.placement().measures[&report.measure].graph.since;
-        match layout_state.results.get(report.batch) {
+        match self.graph(report.measure).results.get(report.batch) {
             _ if self.is_importing(report.measure) => {
-                match report.batch == since && layout_state.results.newest() == since {
+                match report.batch == since && self.newest(report.measure) == since {
                     true => Standing::Next,
                     false => Standing::Early,
                 }
@@ -346,7 +333,7 @@ impl ClusterState {
             // An import may come to another result than the old layout did, as nobody is shown it.
             _ if report.batch == since => Standing::Published,
             Some(result) if result.summary != report.outcome.summary => Standing::Contradicted,
-            _ if report.batch <= layout_state.results.newest() => Standing::Published,
+            _ if report.batch <= self.newest(report.measure) => Standing::Published,
             _ if layout_state.in_flight.front().is_some_and(|oldest| oldest.job.batch == report.batch) => {
                 Standing::Next
             }
@@ -370,13 +357,5 @@ impl ClusterState {
     /// The batch of the stable checkpoint of `measure`.
     pub(crate) fn stable(&self, measure: LayoutId) -> Batch {
         self.placement().measures[&measure].stable.batch
-    }
-
-    pub(crate) fn layout_state(&self, measure: LayoutId) -> &LayoutState {
-        &self.layout_states[&measure]
-    }
-
-    pub(crate) fn layout_state_mut(&mut self, measure: LayoutId) -> &mut LayoutState {
-        self.layout_states.get_mut(&measure).expect("the graph is in the catalogue")
     }
 }

@@ -37,7 +37,7 @@ impl ClusterState {
 
     /// Whether an upgrade has withdrawn all results of `measure`, and no job for another has been closed.
     pub(crate) fn lacks_readable_job(&self, measure: LayoutId) -> bool {
-        self.format() > FormatVersion::FIRST && self.layout_state(measure).results.is_withheld(self.newest_job(measure))
+        self.format() > FormatVersion::FIRST && self.graph(measure).results.is_withheld(self.newest_job(measure))
     }
 
     /// Has each graph's cells rebuilt from their files, since this program cannot compute what 0.1.0 has published.
@@ -58,22 +58,23 @@ impl ClusterState {
             self.reimport(migration.to);
         }
         self.measures().for_each(|measure| self.convert(measure));
+        self.share_graph_states();
         // Only a client may say where its updates' manual batch ends, but an empty one is nobody's.
-        self.is_job_owed |= self.is_manual && self.layout_states.values().all(|layout_state| !layout_state.has_updates);
+        self.is_job_owed |= self.is_manual && self.states.graphs.values().all(|graph| !graph.has_updates);
     }
 
     fn convert(&mut self, measure: LayoutId) {
         let (is_adopted, index) = (self.has_adopted(measure), self.end.index);
         let through = if is_adopted { self.stable(measure) } else { self.newest(measure) };
-        self.layout_state_mut(measure).results.withhold_before(through.next(), index);
+        self.graph_mut(measure).results.withhold_before(through.next(), index);
         if self.is_importing(measure) || self.placement().measures[&measure].replica_nodes.is_empty() {
             return;
         }
         let export = self.placement().migration_from(measure).and_then(|migration| migration.saved_as);
-        let layout_state = self.layout_state_mut(measure);
+        let (graph, layout_state) = self.states_mut(measure);
         layout_state.postpone_checkpoint();
         let quota_bytes = layout_state.needs.reservation_bytes(0, Depth::Past);
-        let summary = (!is_adopted).then(|| layout_state.results.newest_summary().to_vec().into());
+        let summary = (!is_adopted).then(|| graph.results.newest_summary().to_vec().into());
         self.placement_state.edit(measure).pending = export;
         if through > self.placement().measures[&measure].graph.created {
             self.placement_state.edit_whole().conversions.insert(measure, Conversion { through, summary, quota_bytes });

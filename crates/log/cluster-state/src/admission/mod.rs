@@ -11,7 +11,6 @@ use roundhouse_model::{FormatVersion, LayoutId};
 use roundhouse_protocol::{Receipt, Refusal, Request, Ticket};
 
 use crate::admission::precedence::key;
-use crate::graphs::layout_state::LayoutState;
 use crate::limits::{ENTRIES_MAX, MANUAL_UPDATES_MIN};
 use crate::{ClusterState, DIAGONAL_UPDATES_MAX, REQUESTS_PER_ENTRY_MAX};
 
@@ -114,16 +113,16 @@ impl ClusterState {
 
     /// Whether the request that has `receipt` may be missing from the checkpoint that has taken its place.
     fn may_be_dropped(&self, measure: LayoutId, receipt: Receipt) -> bool {
-        let layout_state =
-            self.layout_states.get(&measure).filter(|layout_state| receipt.batch <= layout_state.dropped_through);
-        layout_state.is_some_and(|layout_state| layout_state.is_past_dropped || self.is_lost(receipt.batch))
+        let graph =
+            self.has(measure).then(|| self.graph(measure)).filter(|graph| receipt.batch <= graph.dropped_through);
+        graph.is_some_and(|graph| graph.is_past_dropped || self.is_lost(receipt.batch))
     }
 
     /// What a client is told of `obstacle`. One that should pass may not while a graph has halted, so that is named.
     /// So is a graph whose long job keeps the log from being cut.
     pub fn refusal(&self, obstacle: Obstacle) -> Refusal {
         let halted =
-            self.layout_states.iter().find(|&(&id, layout_state)| layout_state.is_halted && !self.is_dropped(id));
+            self.states.layouts.iter().find(|&(&id, layout_state)| layout_state.is_halted && !self.is_dropped(id));
         match (obstacle.into(), halted.filter(|_| obstacle != Obstacle::Stranded)) {
             (Refusal::Behind(why), Some((&measure, _))) if self.lacks_nodes(measure) => {
                 Refusal::Behind(format!("{why}, and graph {} waits for room: see the status", self.name(measure)))
@@ -143,11 +142,12 @@ impl ClusterState {
     /// The graph that needs the oldest entry of the log, if its jobs are long.
     fn slow_graph(&self) -> Option<LayoutId> {
         let (_, measure) = self
-            .layout_states
+            .states
+            .layouts
             .iter()
             .filter_map(|(&id, layout_state)| Some((layout_state.trail.first_needed()?, id)))
             .min()?;
-        self.layout_state(measure).has_long_job(self.now_ms).then_some(measure)
+        self.has_long_job(measure).then_some(measure)
     }
 
     /// Whether `request` must go through the log whatever its verdict, to keep its producer remembered.
@@ -188,11 +188,11 @@ impl ClusterState {
     fn mark_saved(&mut self, index: u64, mut changed: Vec<LayoutId>, skipped: u64) {
         if skipped != 0 && changed.is_empty() && self.skips.is_full() {
             // Nothing is applied from now on, but refusals may keep coming. No run must bridge an entry that has no note.
-            self.layout_states.values_mut().for_each(|layout_state| layout_state.trail.end_run());
+            self.states.layouts.values_mut().for_each(|layout_state| layout_state.trail.end_run());
         } else if skipped != 0 {
             self.skips.note(index, skipped);
         }
-        let all_bytes: usize = self.layout_states.values().map(|layout_state| layout_state.trail.len_bytes()).sum();
+        let all_bytes: usize = self.states.layouts.values().map(|layout_state| layout_state.trail.len_bytes()).sum();
         let excess_bytes = all_bytes.saturating_sub(self.exact_trails_bytes_max());
         changed.dedup();
         changed.into_iter().for_each(|measure| self.layout_state_mut(measure).trail.save(index, excess_bytes));
@@ -205,14 +205,18 @@ impl ClusterState {
         let receipt = Receipt { batch: self.open_batch, position: self.position };
         // A saved state of 0.1.0's format has no such count, and all log nodes must agree on it.
         let counted_bytes = if self.format() > FormatVersion::FIRST { request.weight_bytes() } else { 0 };
-        let (end, now_ms, layout_state) = (self.end, self.now_ms, self.layout_state_mut(request.measure));
+        let (end, now_ms, (graph, layout_state)) = (self.end, self.now_ms, self.states_mut(request.measure));
         if !request.only_moves_source() {
-            layout_state.take(request, end, now_ms);
-            layout_state.log_share.add(counted_bytes);
-            layout_state.hold_if_timed(request, receipt.batch, index);
+            graph.take(request, receipt.batch, end, now_ms);
+            graph.saved.log_bytes += counted_bytes;
+            layout_state.needs.reserve(request);
+            layout_state.wear.first_update.get_or_insert(end);
+            if graph.has_deadlines() {
+                layout_state.batch_times.hold_from(index);
+            }
         }
         if let Some(step) = &request.source {
-            layout_state.sources.take(step, receipt);
+            graph.sources.take(step, receipt);
         }
         if crate::memory::room::is_restore(request) {
             self.yield_spare_room();
@@ -224,7 +228,7 @@ impl ClusterState {
     }
 
     pub(crate) fn log_bytes_max(&self) -> u64 {
-        if self.layout_states.values().any(|layout_state| layout_state.is_slow(self.now_ms)) {
+        if self.states.graphs.keys().any(|&id| self.is_slow(id)) {
             self.limits.log_bytes_max_for_long_jobs(self.state_bytes())
         } else {
             self.limits.log_bytes_max(self.state_bytes())
@@ -236,14 +240,14 @@ impl ClusterState {
         if !self.is_manual || !request.only_moves_source() {
             return 0;
         }
-        let owed =
-            MANUAL_UPDATES_MIN.saturating_sub(self.layout_states.values().map(LayoutState::unclosed_updates).sum());
+        let unclosed = self.states.graphs.iter().map(|(&id, graph)| self.layout_state(id).unclosed_updates(graph));
+        let owed = MANUAL_UPDATES_MIN.saturating_sub(unclosed.sum());
         // The leader makes entries of its own between them.
         owed + owed / 16
     }
 
     fn obstacle(&self, request: &Request, now_ms: u64) -> Option<Obstacle> {
-        let Some(layout_state) = self.layout_states.get(&request.measure).filter(|_| self.is_graph(request.measure))
+        let Some(layout_state) = self.states.layouts.get(&request.measure).filter(|_| self.is_graph(request.measure))
         else {
             return Some(Obstacle::NoGraph);
         };
@@ -256,10 +260,10 @@ impl ClusterState {
         let ahead = self.precedence(now_ms).filter(|first| first.key != key(request));
         let kept_updates = ahead.filter(|first| first.measure == request.measure).map_or(0, |it| it.diagonal_updates);
         let updates_max = DIAGONAL_UPDATES_MAX.saturating_sub(kept_updates);
-        let mut diagonals = layout_state.open_updates.iter().zip(&request.diagonal_updates);
+        let graph = self.graph(request.measure);
+        let mut diagonals = graph.open_updates.iter().zip(&request.diagonal_updates);
         let overfills = diagonals.any(|(open, more)| open.saturating_add(*more) > updates_max)
-            || (request.job_share > 0
-                && layout_state.open_share.saturating_add(request.job_share) > Request::WHOLE_JOB);
+            || (request.job_share > 0 && graph.open_share.saturating_add(request.job_share) > Request::WHOLE_JOB);
         // Under manual batches only a client can start a checkpoint, and it is promised a whole batch first.
         let can_wait = !self.is_manual || self.is_checkpointing();
         let is_long = self.log_bytes() >= self.log_bytes_max() || self.has_too_many_jobs(layout_state);
@@ -270,9 +274,9 @@ impl ClusterState {
             self.room_obstacle(request, now_ms),
             self.quota_obstacle(request),
             ahead.is_some_and(|first| self.is_in_the_way(request, first)).then_some(Obstacle::Reservations),
-            (overfills && layout_state.has_updates).then_some(Obstacle::OpenBatch),
-            (request.job_share > 0 && !self.has_place_for_claims(layout_state)).then_some(Obstacle::Jobs),
-            (can_wait && self.has_filled_its_log(layout_state)).then_some(Obstacle::LogShare),
+            (overfills && graph.has_updates).then_some(Obstacle::OpenBatch),
+            (request.job_share > 0 && !self.has_place_for_claims(request.measure)).then_some(Obstacle::Jobs),
+            (can_wait && self.has_filled_its_log(request.measure)).then_some(Obstacle::LogShare),
             ((is_long && can_wait) || is_out_of_memory).then_some(Obstacle::Log),
         ]
         .into_iter()

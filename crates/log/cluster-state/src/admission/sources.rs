@@ -17,10 +17,6 @@ pub(crate) struct Sources {
     latest: BTreeMap<String, Latest>,
     /// Where they stood at the end of the last batch that a backup may ask about.
     noted: Option<(Batch, Positions)>,
-    /// The same for the latest checkpoint. Its first cell writes them into its file, for a recovery from a log that ends before it.
-    checkpointed: Option<(Batch, Positions)>,
-    /// The fingerprint that goes with those.
-    checkpointed_fingerprint: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -58,9 +54,9 @@ impl Sources {
         self.latest.values_mut().map(|latest| &mut latest.state.receipt).for_each(change);
     }
 
-    /// Changes the batches for which positions are remembered, which may be unpublished.
+    /// Changes the batch for which positions are remembered, which may be unpublished.
     pub fn renumber_batches(&mut self, renumber: impl Fn(&mut Batch)) {
-        self.noted.iter_mut().chain(&mut self.checkpointed).for_each(|(batch, _)| renumber(batch));
+        self.noted.iter_mut().for_each(|(batch, _)| renumber(batch));
     }
 
     /// Takes the `positions` of a checkpoint that a lost history made. The generation's start gives each a new version.
@@ -82,16 +78,10 @@ impl Sources {
         self.latest.is_empty()
     }
 
-    /// Whether the latest checkpoint has much of sources that have been deleted since. No cap counts those.
-    pub fn has_much_deleted(&self) -> bool {
-        let saved = self.checkpointed.iter().flat_map(|(_, positions)| positions);
-        let deleted = saved.filter(|&(name, _)| !self.latest.contains_key(name));
+    /// Whether much of the positions that a checkpoint has `saved` is of sources that have been deleted since. No cap counts those.
+    pub fn has_deleted_much_of(&self, saved: &Positions) -> bool {
+        let deleted = saved.iter().filter(|&(name, _)| !self.latest.contains_key(name));
         deleted.map(|(name, position)| name.len() + position.len()).sum::<usize>() > DELETED_SOURCES_BYTES_MAX
-    }
-
-    /// What a layout keeps of them when its graph moves on.
-    pub fn only_checkpointed(&self) -> Self {
-        Self { latest: BTreeMap::new(), noted: None, checkpointed: self.checkpointed.clone(), ..*self }
     }
 
     pub fn positions(&self) -> Positions {
@@ -113,7 +103,8 @@ impl ClusterState {
     /// Where a graph's sources stood at the end of `batch`, if that is closed and they are still known.
     pub fn positions_at(&self, measure: LayoutId, batch: Batch) -> Option<Positions> {
         let sources = self.sources(measure).filter(|_| batch < self.open_batch)?;
-        match sources.noted.iter().chain(&sources.checkpointed).find(|(noted, _)| *noted == batch) {
+        let checkpointed = &self.layout_state(self.heir(measure)?).last_checkpoint.positions;
+        match sources.noted.iter().chain(checkpointed).find(|(noted, _)| *noted == batch) {
             Some((_, positions)) => Some(positions.clone()),
             None => sources.latest.values().all(|it| it.state.receipt.batch <= batch).then(|| sources.positions()),
         }
@@ -121,33 +112,25 @@ impl ClusterState {
 
     /// The positions that belong in the checkpoint of the layout `measure` at `batch`. They are known while that is pending.
     pub fn checkpoint_positions(&self, measure: LayoutId, batch: Batch) -> Option<Provenance> {
-        let sources = &self.layout_states.get(&measure)?.sources;
-        let (_, positions) = sources.checkpointed.as_ref().filter(|(ordered, _)| *ordered == batch)?;
-        Some(Provenance { positions: positions.clone(), fingerprint: sources.checkpointed_fingerprint })
+        let checkpoint = &self.states.layouts.get(&measure)?.last_checkpoint;
+        let (_, positions) = checkpoint.positions.as_ref().filter(|(ordered, _)| *ordered == batch)?;
+        Some(Provenance { positions: positions.clone(), fingerprint: checkpoint.fingerprint })
     }
 
     /// The positions that go with the graph as the job of `batch` has left it, if they are still known.
     pub(crate) fn positions_after_job(&self, measure: LayoutId, batch: Batch) -> Option<Positions> {
-        let layout_state = self.layout_state(measure);
+        let graph = self.graph(measure);
         // A source that has moved without updates may as well have done so before the job.
-        let is_unchanged = layout_state.newest_job() == batch && !layout_state.has_updates;
-        if is_unchanged || layout_state.sources.is_empty() {
-            return Some(layout_state.sources.positions());
+        let is_unchanged = self.newest_job(measure) == batch && !graph.has_updates;
+        if is_unchanged || graph.sources.is_empty() {
+            return Some(graph.sources.positions());
         }
         self.positions_at(measure, batch)
     }
 
-    /// Orders a checkpoint of `measure` after the job of `batch`, when its sources had these `positions`.
-    pub(crate) fn order_checkpoint(&mut self, measure: LayoutId, batch: Batch, positions: Positions) {
-        self.placement_state.edit(measure).pending = Some(batch);
-        let layout_state = self.layout_state_mut(measure);
-        layout_state.sources.checkpointed = Some((batch, positions));
-        layout_state.sources.checkpointed_fingerprint = layout_state.fingerprint_at(batch);
-    }
-
     /// What the source's history alone says of a request.
     pub(crate) fn judge_source(&self, measure: LayoutId, step: &SourceStep) -> Verdict {
-        let count = || self.measures().map(|measure| self.layout_state(measure).sources.latest.len()).sum::<usize>();
+        let count = || self.states.graphs.values().map(|graph| graph.sources.latest.len()).sum::<usize>();
         match self.sources(measure).and_then(|sources| sources.latest.get(&step.name)) {
             Some(latest) if latest.state.version() == step.version => Verdict::Accept,
             Some(latest) if latest.is_repeated_by(step) => Verdict::Repeat(latest.state.receipt),
@@ -159,6 +142,6 @@ impl ClusterState {
     }
 
     fn sources(&self, measure: LayoutId) -> Option<&Sources> {
-        self.heir(measure).map(|heir| &self.layout_state(heir).sources)
+        self.heir(measure).map(|heir| &self.graph(heir).sources)
     }
 }

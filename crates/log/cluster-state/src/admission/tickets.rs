@@ -78,7 +78,7 @@ impl ClusterState {
     /// What is wrong with the ticket of `request`, whose graph exists.
     pub(crate) fn ticket_obstacle(&self, request: &Request) -> Option<Obstacle> {
         let is_honoured = match request.ticket? {
-            Ticket::Held(ticket) => self.tickets.honours(ticket, self.layout_state(request.measure).oldest_ticket),
+            Ticket::Held(ticket) => self.tickets.honours(ticket, self.graph(request.measure).oldest_ticket),
             Ticket::Lent(ticket) => self.tickets.honours(ticket, 0),
             Ticket::Renewal => false,
         };
@@ -88,7 +88,7 @@ impl ClusterState {
     /// Voids the tickets for the graph of `request`, and returns the refusal that names a new one.
     pub(crate) fn renew(&mut self, request: &Request) -> Obstacle {
         let ticket = self.tickets.raise();
-        self.layout_state_mut(request.measure).oldest_ticket = ticket;
+        self.graph_mut(request.measure).oldest_ticket = ticket;
         Obstacle::Void { ticket }
     }
 }

@@ -117,7 +117,8 @@ impl ClusterState {
                 self.clock.close(Batch(self.open_batch.0 - 1), self.now_ms);
             }
             self.clock.closed.iter_mut().for_each(|closed| closed.time_ms = time_ms);
-            self.layout_states.values_mut().for_each(|layout_state| layout_state.date_all(time_ms));
+            self.states.graphs.values_mut().for_each(|graph| graph.results.date_all(time_ms));
+            self.states.layouts.values_mut().flat_map(|it| &mut it.in_flight).for_each(|job| job.time_ms = time_ms);
         }
     }
 
@@ -129,7 +130,7 @@ impl ClusterState {
     /// The time of `batch`, if it is of the last minute or has a readable result.
     pub fn batch_time(&self, batch: Batch) -> BatchTime {
         let closed = self.clock.closed.iter().rfind(|closed| closed.batch == batch).map(|closed| closed.time_ms);
-        match closed.or_else(|| self.layout_states.values().find_map(|it| Some(it.results.get(batch)?.time_ms))) {
+        match closed.or_else(|| self.states.graphs.values().find_map(|it| Some(it.results.get(batch)?.time_ms))) {
             _ if batch >= self.open_batch => BatchTime::Unclosed,
             Some(time_ms) => BatchTime::Known(time_ms),
             None => BatchTime::Forgotten,
@@ -138,7 +139,7 @@ impl ClusterState {
 
     /// Whether some graph has updates that are in no job yet.
     pub fn has_unclosed_updates(&self) -> bool {
-        self.graphs().any(|measure| self.layout_state(measure).has_updates)
+        self.graphs().any(|measure| self.graph(measure).has_updates)
     }
 }
 

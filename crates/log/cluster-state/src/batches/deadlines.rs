@@ -4,32 +4,33 @@
 //! no relay is fed them until their batch has ended, and then its time comes first. A job may cover several batches, each with its time.
 //! Other graphs are fed as their updates are saved, and are never told the time.
 
-use roundhouse_model::{Batch, LayoutId};
-use roundhouse_protocol::{Durations, LogIndex, Request};
+use roundhouse_model::LayoutId;
+use roundhouse_protocol::LogIndex;
 use serde::{Deserialize, Serialize};
 
-use crate::graphs::layout_state::LayoutState;
 use crate::{ClusterState, Stretch};
 
+/// The times that one layout's cells are fed.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Deadlines {
-    /// What the cells said with their newest result.
-    pub next_ms: Option<u64>,
-    /// The last batch that has a request with a duration.
-    pub last_given: Batch,
+pub(crate) struct BatchTimes {
     /// The first entry whose updates wait for their batch's time.
     held_from: Option<u64>,
     /// Since the stable checkpoint: the entries before which the cells are told a time, and that time.
     told: Vec<(u64, u64)>,
 }
 
-impl Deadlines {
+impl BatchTimes {
     pub fn is_holding(&self) -> bool {
         self.held_from.is_some()
     }
 
     pub fn told_count(&self) -> usize {
         self.told.len()
+    }
+
+    /// Holds the updates from the entry `index` on, until their batch has its time.
+    pub fn hold_from(&mut self, index: u64) {
+        self.held_from.get_or_insert(index);
     }
 
     /// Lets the held updates go, as their batch has the time `time_ms`.
@@ -61,41 +62,11 @@ impl Deadlines {
     }
 }
 
-impl LayoutState {
-    /// Whether its cells may have anything that runs out.
-    fn has_deadlines(&self) -> bool {
-        self.deadlines.next_ms.is_some() || self.deadlines.last_given > self.results.newest()
-    }
-
-    /// Holds a `request` of `batch` that the entry `index` applies, if it must wait for that batch's time.
-    pub fn hold_if_timed(&mut self, request: &Request, batch: Batch, index: u64) {
-        if request.durations != Durations::None {
-            self.deadlines.last_given = batch;
-        }
-        if self.has_deadlines() {
-            self.deadlines.held_from.get_or_insert(index);
-        }
-    }
-
-    /// Has the job that the entry `index` closes come after its batch's time.
-    pub fn date_job(&mut self, index: u64, time_ms: u64) {
-        if self.has_deadlines() {
-            self.deadlines.held_from.get_or_insert(index);
-            self.deadlines.release(time_ms);
-        }
-    }
-
-    /// The batch time at which it needs another job for something to run out.
-    pub fn unmet_deadline_ms(&self) -> Option<u64> {
-        self.deadlines.next_ms.filter(|&due_ms| self.in_flight.back().is_none_or(|newest| newest.time_ms < due_ms))
-    }
-}
-
 impl ClusterState {
     /// The time that the cells of the graph under `measure` are told before the entry `index`, or would be if its batch ended now.
     pub fn time_before(&self, measure: LayoutId, index: u64) -> Option<u64> {
         [measure, self.oldest_layout(measure)].into_iter().find_map(|layout| {
-            let Deadlines { told, held_from, .. } = &self.layout_state(layout).deadlines;
+            let BatchTimes { told, held_from, .. } = &self.layout_state(layout).batch_times;
             let found = told.binary_search_by_key(&index, |it| it.0).ok().map(|at| told[at].1);
             found.or((*held_from == Some(index)).then(|| self.clock.open_ms()))
         })

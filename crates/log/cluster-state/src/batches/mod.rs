@@ -6,9 +6,10 @@ mod restore;
 pub(crate) mod results;
 
 use roundhouse_model::{Batch, LayoutId};
-use roundhouse_protocol::Checkpoint;
+use roundhouse_protocol::{Checkpoint, Positions};
 
-use crate::graphs::layout_state::{LayoutState, Wear};
+use crate::graphs::graph_state::Tally;
+use crate::graphs::layout_state::{LayoutState, OrderedCheckpoint, Wear};
 use crate::limits::{
     ALL_JOBS_SINCE_STABLE_MAX, CHECKPOINT_EVERY_ENTRIES, CHECKPOINT_EVERY_JOBS, ENTRIES_MAX, JOBS_IN_FLIGHT_MAX,
     JOBS_SINCE_STABLE_MAX, MANUAL_JOBS_IN_FLIGHT_MAX, RESULTS_MAX, checkpoint_every_work_ms,
@@ -48,36 +49,31 @@ impl ClusterState {
         let layout_state = self.layout_state(measure);
         let is_long = self.has_too_many_jobs(layout_state);
         // Saved updates always get their job. Requests are refused by now, so there are no more after those.
-        if is_long && !layout_state.has_updates && self.pending(measure).is_some() {
+        if is_long && !self.graph(measure).has_updates && self.pending(measure).is_some() {
             Some(Obstacle::Log)
-        } else if layout_state.results.count() + layout_state.in_flight.len() >= RESULTS_MAX {
+        } else if self.result_count(measure) >= RESULTS_MAX {
             Some(Obstacle::Results)
         } else {
             (layout_state.in_flight.len() >= self.jobs_in_flight_max()).then_some(Obstacle::Jobs)
         }
     }
 
-    /// Whether `layout_state` may be given claims. Their job cannot wait, as any graph may end their batch at any time.
+    /// Whether `measure` may be given claims. Their job cannot wait, as any graph may end their batch at any time.
     /// So they are taken only while the caps on jobs and results have a place for it.
-    pub(crate) fn has_place_for_claims(&self, layout_state: &LayoutState) -> bool {
-        let job_count = layout_state.in_flight.len();
-        job_count < self.jobs_in_flight_max() && layout_state.results.count() + job_count < RESULTS_MAX
+    pub(crate) fn has_place_for_claims(&self, measure: LayoutId) -> bool {
+        self.layout_state(measure).in_flight.len() < self.jobs_in_flight_max()
+            && self.result_count(measure) < RESULTS_MAX
     }
 
     fn jobs_in_flight_max(&self) -> usize {
         if self.is_manual { MANUAL_JOBS_IN_FLIGHT_MAX } else { JOBS_IN_FLIGHT_MAX }
     }
 
-    /// The batch of the newest job of `measure`, published or not.
-    pub fn newest_job(&self, measure: LayoutId) -> Batch {
-        self.layout_state(measure).newest_job()
-    }
-
     /// Whether `layout_state` must wait for a checkpoint, because of the jobs that the cluster state keeps for a replay.
     pub(crate) fn has_too_many_jobs(&self, layout_state: &LayoutState) -> bool {
         let (count, all_count) =
-            (layout_state.trail.job_count(), || self.layout_states.values().map(|it| it.trail.job_count()));
-        count.max(layout_state.deadlines.told_count()) >= JOBS_SINCE_STABLE_MAX
+            (layout_state.trail.job_count(), || self.states.layouts.values().map(|it| it.trail.job_count()));
+        count.max(layout_state.batch_times.told_count()) >= JOBS_SINCE_STABLE_MAX
             || (count >= 2 * CHECKPOINT_EVERY_JOBS as usize && all_count().sum::<usize>() >= ALL_JOBS_SINCE_STABLE_MAX)
     }
 
@@ -92,19 +88,19 @@ impl ClusterState {
     /// Opens the next batch, and returns the one that has ended. Those measures get a job for it that are `bound` to or
     /// have claims, and if they can take one, those that are joining.
     pub(crate) fn end_batch(&mut self, bound: &[LayoutId], closing: &Closing) -> Batch {
-        let (batch, index, now_ms) = (self.open_batch, self.end.index, self.now_ms);
+        let batch = self.open_batch;
         self.open_batch = batch.next();
-        let time_ms = self.clock.close(batch, now_ms);
+        let time_ms = self.clock.close(batch, self.now_ms);
         for measure in self.graphs() {
             if closing.is_for_backup || self.is_manual {
-                self.layout_state_mut(measure).sources.note(batch);
+                self.graph_mut(measure).sources.note(batch);
             }
-            let layout_state = self.layout_state(measure);
+            let graph = self.graph(measure);
             let is_joining = closing.joining.contains(&measure) && self.job_obstacle(measure).is_none();
-            if !bound.contains(&measure) && !layout_state.has_claims() && !is_joining {
+            if !bound.contains(&measure) && !graph.has_claims() && !is_joining {
                 continue;
             }
-            let expected_ms = if layout_state.has_updates { layout_state.typical(|timing| timing.ran_ms) } else { 0 };
+            let expected_ms = if graph.has_updates { graph.typical(|timing| timing.ran_ms) } else { 0 };
             let checkpoint = if closing.saving.contains(&measure) {
                 closing.is_for_backup && self.pending(measure).is_none()
             } else {
@@ -112,19 +108,25 @@ impl ClusterState {
                     || (closing.early.contains(&measure) && self.pending(measure).is_none())
                     || (closing.frees_room && self.can_free_room(measure))
             };
-            self.layout_state_mut(measure).close(batch, time_ms, checkpoint, index, now_ms);
-            if checkpoint {
-                self.order_checkpoint(measure, batch, self.layout_state(measure).sources.positions());
-                self.cuts.lay(self.end);
-            }
+            self.add_job(measure, batch, time_ms, checkpoint);
         }
-        self.layout_states.values_mut().for_each(|layout_state| layout_state.deadlines.release(time_ms));
+        self.states.layouts.values_mut().for_each(|layout_state| layout_state.batch_times.release(time_ms));
         self.is_job_owed = self.is_manual && self.graphs().any(|measure| self.lacks_job(measure));
         batch
     }
 
+    /// Gives `measure` a job for `batch`, whose time is `time_ms`, in the entry that has just been counted.
+    pub(crate) fn add_job(&mut self, measure: LayoutId, batch: Batch, time_ms: u64, checkpoint: bool) {
+        let (index, now_ms, (graph, layout_state)) = (self.end.index, self.now_ms, self.states_mut(measure));
+        layout_state.close(graph, batch, time_ms, checkpoint, index, now_ms);
+        if checkpoint {
+            self.order_checkpoint(measure, batch, self.graph(measure).sources.positions());
+            self.cuts.lay(self.end);
+        }
+    }
+
     fn lacks_job(&self, measure: LayoutId) -> bool {
-        self.layout_state(measure).has_updates || self.is_outdated(measure)
+        self.graph(measure).has_updates || self.is_outdated(measure)
     }
 
     /// Gives a graph that runs again a job for the manual batches that closed while it had halted, and each graph its first
@@ -155,7 +157,16 @@ impl ClusterState {
         });
         let work_ms_max = checkpoint_every_work_ms(layout_state.needs.settled_bytes(), layout_state.policy);
         let is_worn = wear.jobs >= CHECKPOINT_EVERY_JOBS || wear.work_ms + expected_ms >= work_ms_max;
-        self.pending(measure).is_none() && (pins_log || is_worn || layout_state.has_much_to_forget())
+        self.pending(measure).is_none() && (pins_log || is_worn || layout_state.has_much_to_forget(self.graph(measure)))
+    }
+
+    /// Orders a checkpoint of `measure` after the job of `batch`, when its sources had these `positions`.
+    pub(crate) fn order_checkpoint(&mut self, measure: LayoutId, batch: Batch, positions: Positions) {
+        self.placement_state.edit(measure).pending = Some(batch);
+        let (graph, layout_state) = self.states_mut(measure);
+        let Tally { fingerprint, log_bytes, .. } = layout_state.saved_through(graph, batch);
+        layout_state.last_checkpoint =
+            OrderedCheckpoint { positions: Some((batch, positions)), fingerprint, log_bytes };
     }
 
     /// Whether a checkpoint of `measure` could start now, and would free some room.
@@ -171,7 +182,8 @@ impl ClusterState {
         if self.placement().migration_from(measure).is_some_and(|migration| migration.saved_as.is_some()) {
             return self.stop_old_cells(measure, batch);
         }
-        let closed_at = self.layout_state_mut(measure).stabilize(batch);
+        let (graph, layout_state) = self.states_mut(measure);
+        let closed_at = layout_state.stabilize(graph, batch);
         let placement = self.placement_state.edit(measure);
         (placement.stable, placement.pending) = (Checkpoint { batch, closed_at }, None);
         if let Some(migration) = self.placement().migration_to(measure) {
@@ -186,7 +198,7 @@ impl ClusterState {
         let mut first_needed = self.first_needed();
         self.carriers.drop_before(first_needed);
         if !self.carriers.is_empty() {
-            let firsts = self.layout_states.values().filter_map(|layout_state| self.first_read(&layout_state.trail));
+            let firsts = self.states.layouts.values().filter_map(|layout_state| self.first_read(&layout_state.trail));
             first_needed = firsts.min().unwrap_or(u64::MAX);
         }
         self.cuts.advance(first_needed);
@@ -212,7 +224,7 @@ impl ClusterState {
     /// Whether entries are piling up behind a checkpoint or a long job, so that batches and entries had better be few and large.
     pub fn is_short_of_entries(&self) -> bool {
         let is_long = |layout_state: &LayoutState| layout_state.trail.job_count() >= JOBS_SINCE_STABLE_MAX / 4;
-        let is_waiting = self.log_entries() >= ENTRIES_MAX / 4 || self.layout_states.values().any(is_long);
+        let is_waiting = self.log_entries() >= ENTRIES_MAX / 4 || self.states.layouts.values().any(|it| is_long(it));
         // A job that began without a checkpoint keeps the next one from even being ordered.
         (self.is_checkpointing() && is_waiting) || (!self.is_manual && self.log_entries() >= ENTRIES_MAX / 2)
     }
@@ -223,14 +235,19 @@ impl ClusterState {
             || self.result_counts().sum::<usize>() >= self.all_results_max() / 4 * 3
     }
 
-    /// For each graph, its readable results and those that are on their way.
+    /// For each layout, its [result count](Self::result_count).
     pub(crate) fn result_counts(&self) -> impl Iterator<Item = usize> {
-        self.layout_states.values().map(|layout_state| layout_state.results.count() + layout_state.in_flight.len())
+        self.states.layouts.keys().map(|&measure| self.result_count(measure))
+    }
+
+    /// How many results of `measure` are readable or on their way. A gateway keeps them for each layout of a graph.
+    fn result_count(&self, measure: LayoutId) -> usize {
+        self.graph(measure).results.count() + self.layout_state(measure).in_flight.len()
     }
 
     /// About what one copy of every cell takes.
     pub(crate) fn state_bytes(&self) -> u64 {
-        let parts = self.placement().measures.values().zip(self.layout_states.values());
+        let parts = self.placement().measures.values().zip(self.states.layouts.values());
         parts.filter(|(part, _)| !part.graph.is_dropped()).map(|(_, layout_state)| layout_state.state_bytes()).sum()
     }
 }

@@ -32,7 +32,7 @@ impl ClusterState {
         // Receipts may name the open batch, so it ends under its present number.
         if !self.is_manual {
             self.end_batch(&[], &Closing::default());
-        } else if self.graphs().any(|measure| self.layout_state(measure).has_updates) {
+        } else if self.graphs().any(|measure| self.graph(measure).has_updates) {
             self.close(&Closing::default())?;
         }
         // Results depend on their batches' numbers, and manual batches are for runs that must agree.

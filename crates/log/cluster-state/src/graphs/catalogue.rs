@@ -9,12 +9,13 @@ use std::sync::Arc;
 use roundhouse_model::{Batch, Grid, LayoutId, NodeId};
 use roundhouse_plan::{Plan, Policy};
 use roundhouse_protocol::{
-    Checkpoint, CreateError, Created, DropError, DropGraph, GraphEntry, GraphState, LayoutPlacement, LogIndex, Placing,
+    Checkpoint, CreateError, Created, DropError, DropGraph, GraphEntry, GraphInfo, LayoutPlacement, LogIndex, Placing,
     Watch, Watched,
 };
 use roundhouse_rounds::{Definition, Layout, Outcome};
 use serde::{Deserialize, Serialize};
 
+use crate::graphs::graph_state::GraphState;
 use crate::graphs::layout_state::LayoutState;
 use crate::limits::GRAPHS_MAX;
 use crate::memory::room::Reservations;
@@ -67,7 +68,7 @@ impl ClusterState {
 
     /// Whether `measure` is in the catalogue.
     pub fn has(&self, measure: LayoutId) -> bool {
-        self.layout_states.contains_key(&measure)
+        self.states.layouts.contains_key(&measure)
     }
 
     /// The name of the graph under `measure`.
@@ -76,17 +77,17 @@ impl ClusterState {
     }
 
     /// What the log holds of the graph called `name`.
-    pub fn graph_state(&self, name: &str) -> Option<GraphState> {
+    pub fn graph_state(&self, name: &str) -> Option<GraphInfo> {
         let measure = self.find(name)?;
-        let (graph, layout_state) = (&self.placement().measures[&measure].graph, self.layout_state(measure));
-        Some(GraphState {
-            id: graph.id,
-            definition: graph.definition.clone(),
-            max_bytes: self.max_bytes(measure),
-            saved_updates: layout_state.saved_updates,
-            unpublished_updates: layout_state.unpublished_updates(),
+        let (entry, graph) = (&self.placement().measures[&measure].graph, self.graph(measure));
+        Some(GraphInfo {
+            id: entry.id,
+            definition: entry.definition.clone(),
+            max_bytes: graph.max_bytes,
+            saved_updates: graph.saved.updates,
+            unpublished_updates: graph.unpublished_updates(),
             sources: self.source_names(measure).len() as u32,
-            claims_through: if layout_state.has_claims() { self.open_batch } else { layout_state.newest_job() },
+            claims_through: if graph.has_claims() { self.open_batch } else { self.newest_job(measure) },
         })
     }
 
@@ -151,12 +152,12 @@ impl ClusterState {
         let created = Batch(self.open_batch.0 - 1);
         let graph = Arc::new(GraphEntry { id: measure.0.into(), ..GraphEntry::new(name, definition, layout, created) });
         let part = LayoutPlacement::unplaced(graph, Checkpoint { batch: created, closed_at: LogIndex(index) });
-        self.layout_states.insert(measure, LayoutState::new(policy, &empty, created, index));
-        let time_ms = self.clock.closed_ms();
-        self.layout_state_mut(measure).date_all(time_ms);
-        self.layout_state_mut(measure).needs.promised_bytes = new.promised_bytes();
-        self.layout_state_mut(measure).created_ms = Some(self.now_ms);
-        self.layout_state_mut(measure).oldest_ticket = self.tickets.raise();
+        let (mut graph, mut layout_state) =
+            (GraphState::new(policy.grid, &empty, created, index), LayoutState::new(policy, &empty));
+        graph.results.date_all(self.clock.closed_ms());
+        (graph.created_ms, graph.oldest_ticket) = (Some(self.now_ms), self.tickets.raise());
+        layout_state.needs.promised_bytes = new.promised_bytes();
+        self.states.insert(measure, graph, layout_state);
         self.placement_state.add_graph(measure, part, assignments);
         self.yield_spare_room();
         Ok(Created { batch: created, is_new: true })
@@ -186,7 +187,7 @@ impl ClusterState {
         if call.saved_updates.is_some_and(|count| count != state.saved_updates || state.sources > 0) {
             return Err(DropError::Changed);
         }
-        if call.ticket.is_some_and(|ticket| !self.tickets.honours(ticket, self.layout_state(measure).oldest_ticket)) {
+        if call.ticket.is_some_and(|ticket| !self.tickets.honours(ticket, self.graph(measure).oldest_ticket)) {
             return Err(DropError::Void(self.tickets.newest));
         }
         self.tickets.note_drop(&call.name);
@@ -195,23 +196,22 @@ impl ClusterState {
 
     /// Takes a graph out of the catalogue, with any layout that it is leaving.
     pub(crate) fn remove_graph(&mut self, measure: LayoutId) {
-        self.quotas.remove(&self.quota_key(measure));
         let old_layout = self.placement().migration_to(measure).map(|migration| migration.from);
         old_layout.into_iter().chain([measure]).for_each(|layout| self.remove_layout_state(layout));
     }
 
     /// Whether a gateway that asks `call` lacks a result, or the catalogue.
     pub fn has_news(&self, call: &Watch) -> bool {
-        let is_news = |layout_state: &LayoutState| Some(LogIndex(layout_state.results.newest_index())) > call.after;
-        call.version != self.placement().members_version || self.layout_states.values().any(is_news)
+        let is_news = |graph: &GraphState| Some(LogIndex(graph.results.newest_index())) > call.after;
+        call.version != self.placement().members_version || self.states.graphs.values().any(|graph| is_news(graph))
     }
 
     /// All that it lacks.
     pub fn news(&self, call: &Watch) -> Watched {
         let version = self.placement().members_version;
-        let results = self.graphs().filter_map(|id| Some((id, self.layout_state(id).results.since(call.after)?)));
+        let results = self.graphs().filter_map(|id| Some((id, self.graph(id).results.since(call.after)?)));
         let graphs = (call.version != version).then(|| self.readable_layouts());
-        let quota = |id| Some((self.name(id).to_owned(), self.max_bytes(id)?));
+        let quota = |id| Some((self.name(id).to_owned(), self.graph(id).max_bytes?));
         Watched {
             through: LogIndex(self.end.index),
             version,

@@ -39,7 +39,7 @@ impl ClusterState {
     fn dropped(&self) -> Vec<LayoutId> {
         let is_newest = |&id: &LayoutId| self.is_dropped(id) && self.placement().migration_from(id).is_none();
         let mut dropped = Vec::from_iter(self.measures().filter(is_newest));
-        dropped.sort_by_key(|&id| std::cmp::Reverse((self.layout_state(id).created_ms, id)));
+        dropped.sort_by_key(|&id| std::cmp::Reverse((self.graph(id).created_ms, id)));
         dropped
     }
 
@@ -61,7 +61,7 @@ impl ClusterState {
                 name: graph.former_name().into(),
                 id: graph.id,
                 definition: graph.definition.clone(),
-                saved_updates: self.layout_state(measure).saved_updates,
+                saved_updates: self.graph(measure).saved.updates,
                 age_ms: self.dropped_for_ms(measure, now_ms),
             }
         };
@@ -69,7 +69,7 @@ impl ClusterState {
     }
 
     fn dropped_for_ms(&self, measure: LayoutId, now_ms: u64) -> u64 {
-        now_ms.saturating_sub(self.layout_state(measure).created_ms.unwrap_or(0))
+        now_ms.saturating_sub(self.graph(measure).created_ms.unwrap_or(0))
     }
 
     /// Whether the cells of `measure` have nodes.
@@ -97,12 +97,12 @@ impl ClusterState {
     /// Drops the graph that `call` means, and keeps it unless it has never been written to.
     pub(crate) fn drop_and_keep(&mut self, call: &DropGraph) -> Result<(), DropError> {
         let (measure, now_ms) = (self.admit_drop(call)?, self.now_ms);
-        let layout_state = self.layout_state_mut(measure);
-        if layout_state.saved_updates == 0 && layout_state.sources.is_empty() {
+        let (graph, layout_state) = self.states_mut(measure);
+        if graph.saved.updates == 0 && graph.sources.is_empty() {
             self.remove_graph(measure);
             return Ok(());
         }
-        (layout_state.created_ms, layout_state.needs.promised_bytes) = (Some(now_ms), 0);
+        (graph.created_ms, layout_state.needs.promised_bytes) = (Some(now_ms), 0);
         self.precedence.take_if(|first| first.measure == measure);
         self.rename(measure, &self.placement().measures[&measure].graph.dropped_name());
         self.wind_down(measure);
@@ -154,7 +154,8 @@ impl ClusterState {
         let is_half_full = self.log_bytes() >= self.log_bytes_max() / 2 || self.log_entries() >= ENTRIES_MAX / 2;
         (is_half_full || self.skips.is_full())
             && self
-                .layout_states
+                .states
+                .layouts
                 .values()
                 .filter_map(|layout_state| layout_state.trail.first_needed())
                 .all(|other| first <= other)
@@ -166,26 +167,23 @@ impl ClusterState {
             return None;
         }
         let layout_state = self.layout_state(measure);
-        let is_saved = !layout_state.has_updates && self.stable(measure) == layout_state.newest_job();
+        let is_saved = !self.graph(measure).has_updates && self.stable(measure) == self.newest_job(measure);
         if is_saved || layout_state.is_halted || self.dropped_for_ms(measure, now_ms) >= SAVING_MS_MAX {
             return Some(Step::Stop);
         }
-        (self.pending(measure).is_none() && layout_state.newest_job() < self.open_batch).then_some(Step::Save)
+        (self.pending(measure).is_none() && self.newest_job(measure) < self.open_batch).then_some(Step::Save)
     }
 
     /// Has the cells of a dropped graph take their next step, in the entry that has just been counted.
     pub(crate) fn wind_down(&mut self, measure: LayoutId) {
-        let (batch, index, now_ms) = (self.open_batch, self.end.index, self.now_ms);
-        match self.next_step(measure, now_ms) {
+        match self.next_step(measure, self.now_ms) {
             Some(Step::Save) => {
-                let time_ms = self.clock.open_ms();
+                let (batch, time_ms) = (self.open_batch, self.clock.open_ms());
                 // Only a client may end a manual batch, so that ends for this graph alone.
                 if !self.is_manual {
                     self.end_batch(&[], &Closing::default());
                 }
-                self.layout_state_mut(measure).close(batch, time_ms, true, index, now_ms);
-                self.order_checkpoint(measure, batch, self.layout_state(measure).sources.positions());
-                self.cuts.lay(self.end);
+                self.add_job(measure, batch, time_ms, true);
             }
             Some(Step::Stop) => self.placement_state.keep_only_checkpoints(measure, &self.reservations()),
             None => {}
@@ -241,9 +239,9 @@ impl ClusterState {
         bound.push(measure);
         let (batch, index, ticket) =
             (self.end_batch(&bound, &Closing::default()), self.end.index, self.tickets.raise());
-        let layout_state = self.layout_state_mut(measure);
-        layout_state.results.withhold_before(batch, index);
-        layout_state.oldest_ticket = ticket;
+        let graph = self.graph_mut(measure);
+        graph.results.withhold_before(batch, index);
+        graph.oldest_ticket = ticket;
         Ok(batch)
     }
 
@@ -271,10 +269,10 @@ impl ClusterState {
                 && self.placement().migration_to(measure).is_none()
                 && self.first_read(&layout_state.trail).is_none_or(|first| first > cut)
                 && (!part.has_checkpoint() || remains.is_whole(measure, part, part.stable.batch))
-                && part.stable.batch <= layout_state.newest_job()
+                && part.stable.batch <= self.newest_job(measure)
                 && remains
                     .noted_checkpoints()
-                    .all(|(batch, layout, _)| layout != measure || batch <= layout_state.newest_job())
+                    .all(|(batch, layout, _)| layout != measure || batch <= self.newest_job(measure))
         };
         self.dropped().into_iter().filter(|&measure| !is_intact(measure)).map(Command::Purge).collect()
     }

@@ -65,6 +65,11 @@ impl ClusterState {
         parts.find(|&(&id, part)| id == measure || part.graph.former_ids.contains(&measure)).map(|(&id, _)| id)
     }
 
+    /// The layout that the graph under `measure` is leaving, or else `measure` itself.
+    pub(crate) fn oldest_layout(&self, measure: LayoutId) -> LayoutId {
+        self.placement().migration_to(measure).map_or(measure, |migration| migration.from)
+    }
+
     /// Whether the cells of a graph will come to the end of its newest job, where they export. If not, a move would never
     /// end, and no other could begin. Those that have adopted a later checkpoint in a forced recovery are past it,
     /// and only their next result says how much they hold. Until then nobody knows where another graph would fit.
@@ -92,26 +97,34 @@ impl ClusterState {
             return false;
         }
         // Old cells that have begun on the open batch must replay before they can export. A close spares them that.
-        if self.layout_state(from).has_updates && !self.is_manual {
+        if self.graph(from).has_updates && !self.is_manual {
             let _or_inherited = self.close(&Closing { joining: vec![from], ..Closing::default() });
         }
 
         let (old, index, now_ms) = (self.placement().measures[&from].graph.clone(), self.end.index, self.now_ms);
-        let since = self.layout_state(from).newest_job();
+        let since = self.newest_job(from);
         let has_import = since > old.created;
         // They are unknown only if that close had to wait, and then the leader tries again.
         let positions = if has_import { self.positions_after_job(from, since) } else { Some(Positions::new()) };
         let Some(positions) = positions else { return false };
-        // The old cells may still have a checkpoint to make.
-        let left = self.pending(from).map(|_| self.layout_state(from).sources.only_checkpointed());
-        let (layout_state, closed_at) =
-            self.layout_state_mut(from).successor(migration_plan.policy, need, has_import, (from, index), now_ms);
-        self.layout_state_mut(from).sources = left.unwrap_or_default();
+        let (layout_state, closed_at) = self.layout_state(from).successor(
+            self.graph(from),
+            migration_plan.policy,
+            need,
+            has_import,
+            (from, index),
+            now_ms,
+        );
+        // The old cells need those positions only if they still have a checkpoint to make.
+        if self.pending(from).is_none() {
+            self.layout_state_mut(from).last_checkpoint = Default::default();
+        }
         let former_ids = [&old.former_ids[..], &[from]].concat();
         let graph =
             Arc::new(GraphEntry { layout: migration_plan.layout, since, former_ids, ..GraphEntry::clone(&old) });
         let part = LayoutPlacement::unplaced(graph, Checkpoint { batch: old.created, closed_at });
-        self.layout_states.insert(to, layout_state);
+        self.add_layout(from, to, layout_state);
+        self.copy_graph_as_first_release(from, to);
         self.placement_state.add_graph(to, part, assignments);
         if has_import {
             self.order_checkpoint(to, since, positions);
@@ -131,8 +144,7 @@ impl ClusterState {
 
     /// The most that a new cell of `migration_plan` needs for all updates so far.
     pub(crate) fn need_by_now(&self, migration_plan: &MigrationPlan) -> Need {
-        let later_updates =
-            self.layout_state(migration_plan.from).saved_updates.saturating_sub(migration_plan.saved_updates);
+        let later_updates = self.graph(migration_plan.from).saved.updates.saturating_sub(migration_plan.saved_updates);
         migration_plan.need.after(later_updates.saturating_mul(migration_plan.update_bytes))
     }
 
@@ -178,8 +190,8 @@ impl ClusterState {
         if let Some(conversion) = self.placement().conversions.get(&old).cloned() {
             self.placement_state.edit_whole().conversions.insert(to, conversion);
         }
+        self.add_layout(old, to, layout_state);
         self.remove_layout_state(old);
-        self.layout_states.insert(to, layout_state);
         self.placement_state.add_graph(to, part, assignments.into_iter());
         self.placement_state
             .edit_migrations()
@@ -191,7 +203,7 @@ impl ClusterState {
     /// The summary of the old layout's last result, if `report` is that of the import which must come to the same graph.
     pub fn imported_summary(&self, report: &Finished) -> Option<&[u8]> {
         let is_import = self.is_importing(report.measure) && self.standing(report) == Standing::Next;
-        is_import.then(|| self.layout_state(report.measure).results.newest_summary())
+        is_import.then(|| self.graph(report.measure).results.newest_summary())
     }
 
     /// Has the two layouts of a migration take turns in their nodes' memory from now on, and makes `moves` into that room.
@@ -226,19 +238,15 @@ impl ClusterState {
     /// Publishes the oldest job in flight, if that is the one reported. An import is only noted.
     pub(crate) fn publish(&mut self, report: &Finished) {
         let (measure, index, now_ms) = (report.measure, self.end.index, self.now_ms);
-        if self.is_importing(measure) {
-            if self.layout_state_mut(measure).end_import(report) {
+        let (is_importing, (graph, layout_state)) = (self.is_importing(measure), self.states_mut(measure));
+        if is_importing {
+            if layout_state.end_import(graph, report) {
                 let migration =
                     self.placement_state.edit_migrations().iter_mut().find(|migration| migration.to == measure);
                 migration.expect("it is importing").is_imported = true;
             }
-        } else if let Some(result) = self.layout_state_mut(measure).publish(report, index, now_ms)
-            && let Some(Migration { to, .. }) = self.placement().migration_from(measure)
-        {
-            let successor = self.layout_state_mut(to);
-            successor.results.push(result, index, now_ms);
-            successor.is_unfinished = report.outcome.unfinished;
-            successor.deadlines.next_ms = report.outcome.deadline_ms;
+        } else if let Some(result) = layout_state.publish(graph, report, index, now_ms) {
+            self.copy_result_as_first_release(measure, result);
         }
     }
 
@@ -250,7 +258,7 @@ impl ClusterState {
             (self.layout_state(measure), self.placement().migration_from(measure).and_then(|it| it.saved_as));
         let is_reported = |&batch: &Batch| match export {
             Some(_) => layout_state.in_flight.is_empty(),
-            None => batch <= layout_state.results.newest() && !self.is_importing(measure),
+            None => batch <= self.newest(measure) && !self.is_importing(measure),
         };
         self.pending(measure).filter(is_reported)
     }
@@ -265,7 +273,8 @@ impl ClusterState {
     /// Takes one layout out of the catalogue, with any migration that it is the old one of.
     pub(crate) fn remove_layout_state(&mut self, measure: LayoutId) {
         self.placement_state.remove_graph(measure, &self.reservations());
-        self.layout_states.remove(&measure);
+        self.states.layouts.remove(&measure);
+        self.states.graphs.remove(&measure);
         self.precedence.take_if(|first| first.measure == measure);
     }
 

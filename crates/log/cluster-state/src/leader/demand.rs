@@ -6,7 +6,6 @@ use roundhouse_model::LayoutId;
 
 use super::Roll;
 use crate::ClusterState;
-use crate::graphs::layout_state::LayoutState;
 
 /// So many updates a second take a cell about as much CPU as its messages do.
 pub(super) const UPDATES_PER_CELL: u64 = 20_000;
@@ -35,25 +34,26 @@ struct Demand {
 }
 
 impl Demand {
-    fn new(layout_state: &LayoutState, now_ms: u64) -> Self {
+    fn new(cluster_state: &ClusterState, id: LayoutId, now_ms: u64) -> Self {
         Self {
             seen_ms: now_ms,
-            saved_updates: layout_state.saved_updates,
+            saved_updates: cluster_state.graph(id).saved.updates,
             light_since_ms: now_ms,
-            first_bytes: layout_state.needs.settled_bytes(),
+            first_bytes: cluster_state.layout_state(id).needs.settled_bytes(),
             peak_rate: 0,
             heavy_since_ms: now_ms,
         }
     }
 
-    fn next(self, layout_state: &LayoutState, now_ms: u64) -> Self {
-        let updates = layout_state.saved_updates.saturating_sub(self.saved_updates);
+    fn next(self, cluster_state: &ClusterState, id: LayoutId, now_ms: u64) -> Self {
+        let (graph, layout_state) = (cluster_state.graph(id), cluster_state.layout_state(id));
+        let updates = graph.saved.updates.saturating_sub(self.saved_updates);
         let rate = updates * 1_000 / now_ms.saturating_sub(self.seen_ms).max(1);
         let suitable_rate = UPDATES_PER_CELL * layout_state.policy.grid.cell_count() as u64;
-        let mut next = Self::new(layout_state, now_ms);
+        let mut next = Self::new(cluster_state, id, now_ms);
         // A graph that is being loaded slowly would only have to move back.
         let is_growing = next.first_bytes > self.first_bytes + self.first_bytes / 4;
-        let is_flowing = layout_state.closed_updates_ms.is_some_and(|closed_ms| now_ms < closed_ms + LULL_MS);
+        let is_flowing = graph.closed_updates_ms.is_some_and(|closed_ms| now_ms < closed_ms + LULL_MS);
         if is_flowing && !is_growing && rate <= suitable_rate / NARROWING_MIN {
             (next.light_since_ms, next.first_bytes) = (self.light_since_ms, self.first_bytes);
             next.peak_rate = self.peak_rate.max(rate);
@@ -79,9 +79,9 @@ impl Demands {
 impl Roll {
     /// Takes note of the graphs' rates. It is called about twice a second.
     pub fn review_demands(&mut self, cluster_state: &ClusterState, now_ms: u64) {
-        let review = |graph| {
-            let (layout_state, known) = (cluster_state.layout_state(graph), self.demands.0.get(&graph));
-            (graph, known.map_or_else(|| Demand::new(layout_state, now_ms), |it| it.next(layout_state, now_ms)))
+        let review = |id| {
+            let known = self.demands.0.get(&id);
+            (id, known.map_or_else(|| Demand::new(cluster_state, id, now_ms), |it| it.next(cluster_state, id, now_ms)))
         };
         self.demands.0 = cluster_state.graphs().map(review).collect();
     }

@@ -273,7 +273,8 @@ impl<'a> Layouts<'a> {
         let (layout_state, part) = (cluster_state.layout_state(id), &cluster_state.placement().measures[&id]);
         let (shape, free_bytes) = (self.shape(&graph, graph.layout.setup.grid), self.free_bytes(id, Reason::Unlucky));
         let count = shape.1.grid.cell_count() * shape.1.copies;
-        let &(best_bytes, _) = free_bytes.get(count - 1).filter(|_| layout_state.touched > part.graph.since)?;
+        let &(best_bytes, _) =
+            free_bytes.get(count - 1).filter(|_| cluster_state.graph(id).touched > part.graph.since)?;
         let is_replica_node = |node| part.replica_nodes.iter().flatten().any(|&replica_node| replica_node == node);
         let &(present_bytes, _) = free_bytes.iter().rfind(|&&(_, node)| is_replica_node(node))?;
         let allowance_bytes = match 100 * best_bytes >= Reason::Unlucky.gain_percent_min() * present_bytes {
@@ -451,8 +452,8 @@ impl<'a> Layouts<'a> {
     fn prospect(&self, graph: &Subject, reason: Reason, shape: (Layout, Policy), allowance_bytes: u64) -> Prospect {
         let ((layout, policy), kind, definition) = (shape, graph.kind.clone(), graph.definition.clone());
         let (from, layout_state) = (graph.id, self.survey.cluster_state.layout_state(graph.id));
-        let marks =
-            [layout_state.saved_updates, layout_state.unpublished_updates(), layout_state.needs.settled_bytes()];
+        let state = self.survey.cluster_state.graph(from);
+        let marks = [state.saved.updates, state.unpublished_updates(), layout_state.needs.settled_bytes()];
         let quota_bytes = self.survey.cluster_state.cell_quota_bytes(from, policy);
         let allowance_bytes = allowance_bytes.min(quota_bytes.filter(|_| !reason.is_pressing()).unwrap_or(u64::MAX));
         Prospect { from, reason, kind, definition, layout, policy, allowance_bytes, budgets: Vec::new(), marks }

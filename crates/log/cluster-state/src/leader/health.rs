@@ -27,9 +27,14 @@ impl Survey<'_> {
         let stalls =
             self.cluster_state.measures().filter(|&id| !self.cluster_state.is_dropped(id)).filter_map(|measure| {
                 let layout_state = self.cluster_state.layout_state(measure);
-                let (batch, ran_ms) =
-                    (layout_state.in_flight.front()?.job.batch, self.now_ms - layout_state.running_since_ms()?);
-                let limit_ms = layout_state.policy.overdue_ms.max(4 * layout_state.typical(|timing| timing.ran_ms));
+                let (batch, ran_ms) = (
+                    layout_state.in_flight.front()?.job.batch,
+                    self.now_ms - self.cluster_state.running_since_ms(measure)?,
+                );
+                let limit_ms = layout_state
+                    .policy
+                    .overdue_ms
+                    .max(4 * self.cluster_state.graph(measure).typical(|timing| timing.ran_ms));
                 (ran_ms > limit_ms).then(|| {
                     format!("{} has worked on batch {batch} for {} s", self.cluster_state.name(measure), ran_ms / 1000)
                 })
@@ -192,7 +197,7 @@ impl Survey<'_> {
     /// Whether the nodes cannot have said yet that they do `assignment`. Until its first checkpoint, the log has all of a graph.
     fn is_new(&self, assignment: Assignment) -> bool {
         self.cluster_state
-            .layout_state(assignment.measure)
+            .graph(assignment.measure)
             .created_ms
             .is_some_and(|created_ms| self.now_ms < created_ms + NEW_FOR_MS)
             && !self.cluster_state.placement().measures[&assignment.measure].has_checkpoint()

@@ -22,7 +22,8 @@ use roundhouse_model::{Batch, LayoutId};
 
 use super::Roll;
 use crate::batches::results::READABLE_MS;
-use crate::graphs::layout_state::{LayoutState, Wear};
+use crate::graphs::graph_state::GraphState;
+use crate::graphs::layout_state::Wear;
 use crate::limits::{CHECKPOINT_EVERY_JOBS, checkpoint_every_work_ms};
 use crate::{Closing, ClusterState, DIAGONAL_UPDATES_MAX};
 
@@ -99,36 +100,21 @@ impl Pace<'_> {
         };
         let awaits =
             |&measure: &LayoutId| bound.contains(&measure) || (is_asked(measure) && !cluster_state.is_dropped(measure));
-        let reached = |(id, layout_state): (_, &LayoutState)| {
-            if bound.contains(id) && layout_state.closed_ms.is_some() {
-                layout_state.newest_job()
-            } else {
-                layout_state.touched
-            }
+        let reached = |id| match cluster_state.graph(id) {
+            graph if bound.contains(&id) && graph.closed_ms.is_some() => cluster_state.newest_job(id),
+            graph => graph.touched,
         };
-        let awaited = cluster_state
-            .layout_states
-            .iter()
-            .filter(|(id, _)| !cluster_state.is_dropped(**id))
-            .map(reached)
-            .max()
-            .unwrap_or_default();
+        let awaited = cluster_state.graphs().map(reached).max().unwrap_or_default();
         let wants = cluster_state.graphs().filter_map(|id| {
             let for_expiry = self.expiry_ms(cluster_state, id, pause_ms, now_ms);
             Some((id, self.wants_job_ms(cluster_state, id, pause_ms, awaited).into_iter().chain(for_expiry).min()?))
         });
         let wants = Vec::from_iter(wants);
-        let free = cluster_state
-            .measures()
-            .filter(awaits)
-            .map(|measure| self.free_ms(cluster_state.layout_state(measure), pause_ms));
+        let free =
+            cluster_state.measures().filter(awaits).map(|measure| self.free_ms(cluster_state, measure, pause_ms));
         // Graphs that are ready at about the same time share a close, and from then on keep in step.
-        let last_close_ms = cluster_state
-            .layout_states
-            .values()
-            .filter_map(|layout_state| layout_state.closed_ms)
-            .max()
-            .filter(|_| bound.is_empty());
+        let last_close_ms =
+            cluster_state.states.graphs.values().filter_map(|graph| graph.closed_ms).max().filter(|_| bound.is_empty());
         let paced_ms = last_close_ms.map(|closed_ms| {
             self.claims_free_ms(cluster_state, pause_ms)
                 .min(closed_ms + CLAIMS_PAUSE_MS_MAX)
@@ -155,23 +141,28 @@ impl Pace<'_> {
     /// not all fit.
     fn pause_ms(self, cluster_state: &ClusterState) -> u64 {
         let least_ms = if cluster_state.is_short_of_entries() { SPARING_PAUSE_MS } else { CLOSE_PAUSE_MS_MIN };
-        let is_busy = |layout_state: &&LayoutState| {
-            layout_state.closed_ms.is_some_and(|at_ms| cluster_state.now_ms < at_ms + BUSY_FOR_MS)
-        };
-        let busy_count = cluster_state.layout_states.values().filter(is_busy).count() as u64;
+        let is_busy =
+            |graph: &GraphState| graph.closed_ms.is_some_and(|at_ms| cluster_state.now_ms < at_ms + BUSY_FOR_MS);
+        let busy_count = cluster_state.states.graphs.values().filter(|graph| is_busy(graph)).count() as u64;
         let sharing_ms = busy_count * READABLE_MS / (cluster_state.all_results_max() as u64 / 8 * 7);
         self.pause_ms.unwrap_or(0).clamp(least_ms, CLOSE_PAUSE_MS_MAX).max(sharing_ms)
     }
 
-    /// From when another job would find the cells of the urgent `layout_state` free by the time it reached them.
-    fn free_ms(self, layout_state: &LayoutState, pause_ms: u64) -> u64 {
-        let slack_ms = if self.wants_slack { 2 * layout_state.typical(|timing| timing.busy_ms) } else { 0 };
-        free_ms(layout_state, self.own_pause_ms(layout_state, pause_ms).max(slack_ms.min(SLACK_PAUSE_MS_MAX)))
+    /// From when another job would find the cells of the urgent `measure` free by the time it reached them.
+    fn free_ms(self, cluster_state: &ClusterState, measure: LayoutId, pause_ms: u64) -> u64 {
+        let graph = cluster_state.graph(measure);
+        let slack_ms = if self.wants_slack { 2 * graph.typical(|timing| timing.busy_ms) } else { 0 };
+        free_ms(
+            cluster_state,
+            measure,
+            self.own_pause_ms(cluster_state, measure, pause_ms).max(slack_ms.min(SLACK_PAUSE_MS_MAX)),
+        )
     }
 
-    /// The least time between two jobs of `layout_state`, if that of any graph is `pause_ms`.
-    fn own_pause_ms(self, layout_state: &LayoutState, pause_ms: u64) -> u64 {
-        let earned_ms = (PAUSE_PER_JOB * layout_state.typical(|timing| timing.busy_ms)).min(CLOSE_PAUSE_MS);
+    /// The least time between two jobs of `measure`, if that of any graph is `pause_ms`.
+    fn own_pause_ms(self, cluster_state: &ClusterState, measure: LayoutId, pause_ms: u64) -> u64 {
+        let (graph, layout_state) = (cluster_state.graph(measure), cluster_state.layout_state(measure));
+        let earned_ms = (PAUSE_PER_JOB * graph.typical(|timing| timing.busy_ms)).min(CLOSE_PAUSE_MS);
         let replica_count = (layout_state.policy.grid.cell_count() * layout_state.policy.copies) as u64;
         if self.pause_ms.is_some() { pause_ms } else { pause_ms.max(earned_ms).max(replica_count.min(WIDE_PAUSE_MS)) }
     }
@@ -179,14 +170,15 @@ impl Pace<'_> {
     /// Whether a checkpoint is due only because the jobs of `measure` are so many. It would hold up results, and a replay of
     /// many small jobs takes hardly longer than one of a few large ones.
     fn puts_checkpoint_off(self, cluster_state: &ClusterState, measure: LayoutId, pause_ms: u64) -> bool {
-        let layout_state = cluster_state.layout_state(measure);
-        let (Wear { jobs, work_ms, .. }, pause_ms) = (layout_state.wear, self.own_pause_ms(layout_state, pause_ms));
+        let (graph, layout_state) = (cluster_state.graph(measure), cluster_state.layout_state(measure));
+        let (Wear { jobs, work_ms, .. }, pause_ms) =
+            (layout_state.wear, self.own_pause_ms(cluster_state, measure, pause_ms));
         let excess = u64::from(jobs) * CLOSE_PAUSE_MS.saturating_sub(pause_ms) / CLOSE_PAUSE_MS;
-        let work_ms = work_ms.saturating_sub(excess * layout_state.travel_ms);
+        let work_ms = work_ms.saturating_sub(excess * graph.travel_ms);
         let (wear, expected_ms) =
-            (Wear { jobs: jobs - excess as u32, work_ms, ..layout_state.wear }, layout_state.typical(|it| it.ran_ms));
+            (Wear { jobs: jobs - excess as u32, work_ms, ..layout_state.wear }, graph.typical(|it| it.ran_ms));
         layout_state.policy.every_batch
-            && (layout_state.has_updates || layout_state.is_unfinished)
+            && (graph.has_updates || graph.is_unfinished)
             && !self.wants_room
             && cluster_state.is_checkpoint_due(measure, expected_ms)
             && !cluster_state.is_checkpoint_due_after(wear, measure, expected_ms)
@@ -212,27 +204,29 @@ impl Pace<'_> {
     fn claims_free_ms(self, cluster_state: &ClusterState, pause_ms: u64) -> u64 {
         let joining = cluster_state
             .graphs()
-            .filter(|&id| cluster_state.layout_state(id).has_claims() && cluster_state.job_obstacle(id).is_none());
-        joining.map(|measure| self.free_ms(cluster_state.layout_state(measure), pause_ms)).max().unwrap_or(0)
+            .filter(|&id| cluster_state.graph(id).has_claims() && cluster_state.job_obstacle(id).is_none());
+        joining.map(|measure| self.free_ms(cluster_state, measure, pause_ms)).max().unwrap_or(0)
     }
 
     /// How long after its last close `measure` may put the next off, to save work.
     fn rest_ms(self, cluster_state: &ClusterState, measure: LayoutId) -> u64 {
-        let layout_state = cluster_state.layout_state(measure);
-        let is_awaited = self.roll.and_then(|roll| roll.awaited.get(&measure)) > Some(&layout_state.newest_job());
+        let (graph, layout_state) = (cluster_state.graph(measure), cluster_state.layout_state(measure));
+        let is_awaited =
+            self.roll.and_then(|roll| roll.awaited.get(&measure)) > Some(&cluster_state.newest_job(measure));
         if layout_state.policy.every_batch || is_awaited || self.is_asked || self.has_held_writes {
             return 0;
         }
         let refresh_ms = cluster_state.placement().measures[&measure].graph.definition.refresh_ms;
-        refresh_ms.min(JOBS_PER_REFRESH * layout_state.typical(|timing| timing.busy_ms))
+        refresh_ms.min(JOBS_PER_REFRESH * graph.typical(|timing| timing.busy_ms))
     }
 
     /// From when `measure` would like a job because something runs out, as it seems at `now_ms`.
     fn expiry_ms(self, cluster_state: &ClusterState, measure: LayoutId, pause_ms: u64, now_ms: u64) -> Option<u64> {
-        let layout_state = cluster_state.layout_state(measure);
-        let deadline_ms = layout_state.unmet_deadline_ms().filter(|_| cluster_state.job_obstacle(measure).is_none())?;
+        let (graph, layout_state) = (cluster_state.graph(measure), cluster_state.layout_state(measure));
+        let deadline_ms =
+            layout_state.unmet_deadline_ms(graph).filter(|_| cluster_state.job_obstacle(measure).is_none())?;
         let left_ms = deadline_ms.saturating_sub(cluster_state.clock.time_at(now_ms, self.wall_ms));
-        Some((now_ms + left_ms.min(CLOCK_LOOK_MS)).max(self.free_ms(layout_state, pause_ms)))
+        Some((now_ms + left_ms.min(CLOCK_LOOK_MS)).max(self.free_ms(cluster_state, measure, pause_ms)))
     }
 
     /// From when `measure` would like a job, if it has a use for one. Some reader may be waiting for the batch `awaited`.
@@ -243,11 +237,11 @@ impl Pace<'_> {
         pause_ms: u64,
         awaited: Batch,
     ) -> Option<u64> {
-        let layout_state = cluster_state.layout_state(measure);
+        let (graph, layout_state) = (cluster_state.graph(measure), cluster_state.layout_state(measure));
         // Slow empty jobs alone call for no checkpoint, or the job that makes one could lead to the next for ever.
         let has_changed = layout_state.wear.first_update.is_some()
             || layout_state.wear.jobs >= CHECKPOINT_EVERY_JOBS
-            || layout_state.has_much_to_forget();
+            || layout_state.has_much_to_forget(graph);
         let wants_checkpoint = (has_changed && cluster_state.is_checkpoint_due(measure, 0))
             || (self.wants_room && cluster_state.can_free_room(measure));
         // One job seldom finishes what the last left. So the next need not wait for its result, which on a slow network
@@ -255,25 +249,26 @@ impl Pace<'_> {
         let is_asked = self.is_asked && layout_state.policy.every_batch;
         // After a forced recovery, clients may have seen later batches than any of the old generation that is left.
         let is_outdated = cluster_state.is_outdated(measure);
-        let has_work =
-            layout_state.has_updates || layout_state.is_unfinished || wants_checkpoint || is_asked || is_outdated;
+        let has_work = graph.has_updates || graph.is_unfinished || wants_checkpoint || is_asked || is_outdated;
         // A client of the first two graphs may wait, in either, for a batch that any receipt named.
-        let is_behind = layout_state.newest_job() < awaited
+        let is_behind = cluster_state.newest_job(measure) < awaited
             && cluster_state.placement().measures[&measure].graph.created == Batch(0);
-        let since_ms = if layout_state.has_updates { layout_state.closed_updates_ms } else { layout_state.closed_ms };
+        let since_ms = if graph.has_updates { graph.closed_updates_ms } else { graph.closed_ms };
         match since_ms {
             _ if cluster_state.job_obstacle(measure).is_some() => None,
-            _ if is_filling(layout_state) => Some(0),
-            _ if layout_state.policy.every_batch && has_work => Some(self.free_ms(layout_state, pause_ms)),
+            _ if is_filling(graph) => Some(0),
+            _ if layout_state.policy.every_batch && has_work => Some(self.free_ms(cluster_state, measure, pause_ms)),
             _ if !layout_state.in_flight.is_empty() || !(has_work || is_behind) => None,
             since_ms => {
-                let is_pressing = layout_state.is_unfinished || wants_checkpoint || is_outdated;
+                let is_pressing = graph.is_unfinished || wants_checkpoint || is_outdated;
                 let rest_ms = if is_pressing { 0 } else { self.rest_ms(cluster_state, measure) };
                 let paced_ms = since_ms.map_or(0, |since_ms| since_ms + SKIPPING_PAUSE_MS.max(pause_ms).max(rest_ms));
                 let redone_ms = self.roll.map_or(0, |roll| roll.redone_ms(measure));
                 Some(
                     paced_ms.max(
-                        cluster_state.pending(measure).map_or(0, |_| checkpoint_awaited_ms(layout_state, redone_ms)),
+                        cluster_state
+                            .pending(measure)
+                            .map_or(0, |_| checkpoint_awaited_ms(cluster_state, measure, redone_ms)),
                     ),
                 )
             }
@@ -301,39 +296,38 @@ impl Roll {
 /// At the cap nothing closes until the oldest have expired. A pause for each graph cannot prevent that by itself, as it may be
 /// longer than a graph counts as busy. Beside a minute's results, each graph has an older one, and one of the newest close.
 fn paid_ms(cluster_state: &ClusterState) -> Option<u64> {
-    let (closes, count_max) = (
-        || cluster_state.layout_states.values().filter_map(|layout_state| layout_state.closed_ms),
-        cluster_state.all_results_max(),
-    );
+    let (closes, count_max) =
+        (|| cluster_state.states.graphs.values().filter_map(|graph| graph.closed_ms), cluster_state.all_results_max());
     let last_ms = closes().max().filter(|_| cluster_state.result_counts().sum::<usize>() >= count_max / 2)?;
     let job_count = closes().filter(|&closed_ms| closed_ms == last_ms).count() as u64;
     Some(last_ms + job_count * READABLE_MS / (count_max - 2 * cluster_state.graphs().count()) as u64)
 }
 
-/// From when another job would find the cells of `layout_state` free by the time it reached them.
-fn free_ms(layout_state: &LayoutState, pause_ms: u64) -> u64 {
-    let paced_ms = layout_state.closed_ms.map_or(0, |closed_ms| closed_ms + pause_ms);
+/// From when another job would find the cells of `measure` free by the time it reached them.
+fn free_ms(cluster_state: &ClusterState, measure: LayoutId, pause_ms: u64) -> u64 {
+    let (graph, layout_state) = (cluster_state.graph(measure), cluster_state.layout_state(measure));
+    let paced_ms = graph.closed_ms.map_or(0, |closed_ms| closed_ms + pause_ms);
     match (layout_state.in_flight.front(), layout_state.in_flight.len()) {
-        _ if is_filling(layout_state) => 0,
+        _ if is_filling(graph) => 0,
         (None, _) => paced_ms,
-        (Some(running), 1) if !layout_state.timings.is_empty() => {
-            let unhindered_ms =
-                running.closed_ms.max(layout_state.results.newest_ms().saturating_sub(layout_state.travel_ms));
-            (unhindered_ms + layout_state.typical(|timing| timing.busy_ms)).max(paced_ms)
+        (Some(running), 1) if !graph.timings.is_empty() => {
+            let unhindered_ms = running.closed_ms.max(graph.results.newest_ms().saturating_sub(graph.travel_ms));
+            (unhindered_ms + graph.typical(|timing| timing.busy_ms)).max(paced_ms)
         }
         _ => u64::MAX,
     }
 }
 
-/// Until when the next job of `layout_state` waits for the checkpoint of the last one.
+/// Until when the next job of `measure` waits for the checkpoint of the last one.
 ///
 /// A job gets no checkpoint while another is pending. Were long jobs run back to back, only every second one would have
 /// one, and a cell that is lost would have to do two again. Nodes that fail faster than that would hold up every round.
 ///
 /// If the last job had to be done again, the wait counts from `redone_ms`, as the next could not have begun before. It
 /// still ends when updates become overdue, in case that replay never does.
-fn checkpoint_awaited_ms(layout_state: &LayoutState, redone_ms: u64) -> u64 {
-    let (ran_ms, published_ms) = (layout_state.typical(|timing| timing.ran_ms), layout_state.results.newest_ms());
+fn checkpoint_awaited_ms(cluster_state: &ClusterState, measure: LayoutId, redone_ms: u64) -> u64 {
+    let (graph, layout_state) = (cluster_state.graph(measure), cluster_state.layout_state(measure));
+    let (ran_ms, published_ms) = (graph.typical(|timing| timing.ran_ms), graph.results.newest_ms());
     let ended_ms = redone_ms.clamp(published_ms, published_ms + layout_state.policy.overdue_ms);
     let is_long = ran_ms >= checkpoint_every_work_ms(layout_state.needs.settled_bytes(), layout_state.policy);
     if is_long { ended_ms + ran_ms.min(CHECKPOINT_WAIT_MS_MAX) } else { 0 }
@@ -343,6 +337,6 @@ fn checkpoint_awaited_ms(layout_state: &LayoutState, redone_ms: u64) -> u64 {
 ///
 /// Claims do not count. A job can judge only so many, and takes no less time for having fewer updates, so closing early would
 /// judge no more of them and make every update wait behind the queue.
-pub(super) fn is_filling(layout_state: &LayoutState) -> bool {
-    layout_state.open_updates.iter().any(|&updates| updates >= DIAGONAL_UPDATES_MAX / 8 * 7)
+pub(super) fn is_filling(graph: &GraphState) -> bool {
+    graph.open_updates.iter().any(|&updates| updates >= DIAGONAL_UPDATES_MAX / 8 * 7)
 }

@@ -82,8 +82,9 @@ impl Prospect {
 
     /// The same with a need that fits, if that is known without a count.
     pub fn without_count(&self, cluster_state: &ClusterState) -> Option<Candidate> {
-        let (layout_state, successor) = (cluster_state.layout_states.get(&self.from)?, self.measure(&self.layout));
-        let need = match layout_state.saved_updates {
+        let (layout_state, successor) = (cluster_state.states.layouts.get(&self.from)?, self.measure(&self.layout));
+        let graph = cluster_state.graph(self.from);
+        let need = match graph.saved.updates {
             0 => successor.empty().need(),
             // There the next seed follows from the last, so whoever knows that could choose ids for it.
             _ if cluster_state.is_manual => return None,
@@ -91,17 +92,18 @@ impl Prospect {
             _ if !self.budgets.is_empty() => return None,
             _ => {
                 let present = self.measure(&cluster_state.placement().measures[&self.from].graph.layout);
-                let edges = self.published_edges(cluster_state) + layout_state.unpublished_updates();
+                let edges = self.published_edges(cluster_state) + graph.unpublished_updates();
                 successor.need_by_chance(&*present, layout_state.needs.need(Depth::Reserved), edges)?
             }
         };
-        self.fits(need).then(|| self.candidate(self.layout, need, layout_state.saved_updates))
+        self.fits(need).then(|| self.candidate(self.layout, need, graph.saved.updates))
     }
 
     /// What to ask about the hash of number `attempt`, unless the graph has gone.
     pub fn question(&self, cluster_state: &ClusterState, attempt: u64) -> Option<Question> {
-        let layout_state = cluster_state.layout_states.get(&self.from)?;
-        let after = Holding { measure: self.from, cell: CellId(0), batch: layout_state.results.newest() };
+        let layout_state = cluster_state.states.layouts.get(&self.from)?;
+        let graph = cluster_state.graph(self.from);
+        let after = Holding { measure: self.from, cell: CellId(0), batch: cluster_state.newest(self.from) };
         let layout = self.with_seed(Coin::new(self.layout.setup.seed).toss(attempt));
         // Jobs may follow each other without a pause. No other graph moves meanwhile, so only a need is worth the wait.
         let wait_ms = if self.reason.is_pressing() { JOB_WAIT_MS.end() } else { JOB_WAIT_MS.start() };
@@ -110,15 +112,15 @@ impl Prospect {
             replica_nodes: cluster_state.placement().measures[&self.from].replica_nodes.clone(),
             cell_bytes: layout_state.needs.need(Depth::Reserved).reservation_bytes(0),
             published_edges: self.published_edges(cluster_state),
-            unpublished_updates: layout_state.unpublished_updates(),
-            saved_updates: layout_state.saved_updates,
+            unpublished_updates: graph.unpublished_updates(),
+            saved_updates: graph.saved.updates,
             is_flowing: self.waiting_since_ms(cluster_state).is_some(),
         })
     }
 
     /// Since when the oldest of the graph's updates has waited that will be published without a client's help.
     pub fn waiting_since_ms(&self, cluster_state: &ClusterState) -> Option<u64> {
-        cluster_state.layout_states.get(&self.from)?.waiting_since_ms(cluster_state.is_manual)
+        cluster_state.has(self.from).then(|| cluster_state.waiting_since_ms(self.from))?
     }
 
     /// Judges the `forecast` of all cells, which counted after jobs among `jobs`.
@@ -163,9 +165,7 @@ impl Prospect {
     }
 
     fn published_edges(&self, cluster_state: &ClusterState) -> u64 {
-        self.kind
-            .figures(cluster_state.layout_state(self.from).results.newest_summary())
-            .map_or(0, |figures| figures.edges)
+        self.kind.figures(cluster_state.graph(self.from).results.newest_summary()).map_or(0, |figures| figures.edges)
     }
 
     fn with_seed(&self, seed: u64) -> Layout {

@@ -176,7 +176,8 @@ impl Roll {
         let news = PlacementNews::of(cluster_state.placement(), call.placement_version);
         if news.is_some()
             || cluster_state
-                .layout_states
+                .states
+                .layouts
                 .iter()
                 .any(|(&id, layout_state)| !layout_state.in_flight.is_empty() && cluster_state.runs(id))
         {

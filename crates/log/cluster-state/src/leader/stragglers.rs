@@ -193,13 +193,17 @@ impl Survey<'_> {
         let level = |node| self.roll.heard(node).filter(|_| self.is_live(node)).map(|heard| heard.heartbeat.starvation);
         let holds_up = |node: NodeId, assignment: Assignment| {
             let layout_state = self.cluster_state.layout_state(assignment.measure);
-            let running_ms = layout_state.running_since_ms().map_or(0, |since_ms| self.now_ms.saturating_sub(since_ms));
+            let running_ms = self
+                .cluster_state
+                .running_since_ms(assignment.measure)
+                .map_or(0, |since_ms| self.now_ms.saturating_sub(since_ms));
             let replica_nodes =
                 self.cluster_state.placement().measures[&assignment.measure].replica_nodes.iter().flatten();
             let (sound, others): (BTreeSet<_>, BTreeSet<NodeId>) =
                 replica_nodes.filter(|&&peer| peer != node).partition(|&&peer| level(peer) == Some(Starvation::Little));
             layout_state.policy.every_batch
-                && running_ms.max(layout_state.typical(|timing| timing.ran_ms)) >= SLOW_JOB_MS
+                && running_ms.max(self.cluster_state.graph(assignment.measure).typical(|timing| timing.ran_ms))
+                    >= SLOW_JOB_MS
                 && self.muster(assignment).0.iter().all(|&doing| doing == node)
                 && 2 * others.len() <= sound.len()
         };
@@ -218,7 +222,7 @@ impl Survey<'_> {
     pub(super) fn redoing(&self) -> BTreeSet<LayoutId> {
         let is_redone = |&assignment: &Assignment| {
             let Some(batch) = self.cluster_state.reported_checkpoint(assignment.measure) else { return false };
-            let published_ms = self.cluster_state.layout_state(assignment.measure).results.newest_ms();
+            let published_ms = self.cluster_state.graph(assignment.measure).results.newest_ms();
             let is_restless = |node| self.roll.heard(node).is_some_and(|it| it.restarted_ms[0] > Some(published_ms));
             let is_on_its_way = |&node: &NodeId| self.reached(node, assignment) < Some(batch) && !is_restless(node);
             self.cluster_state.placement_state.holders(assignment).iter().all(is_on_its_way)

@@ -73,9 +73,8 @@ impl<'a> Survey<'a> {
     pub fn chore(&self, limits: Limits) -> Option<Command> {
         let cluster_state = self.cluster_state;
         let is_tick_wanted = || {
-            let is_ageing =
-                cluster_state.layout_states.values().any(|layout_state| layout_state.results.wants_tick(self.now_ms))
-                    || !cluster_state.idle_changes(self.now_ms).is_empty();
+            let is_ageing = cluster_state.states.graphs.values().any(|graph| graph.results.wants_tick(self.now_ms))
+                || !cluster_state.idle_changes(self.now_ms).is_empty();
             cluster_state.now_ms + TICK_PAUSE_MS <= self.now_ms
                 && (is_ageing || cluster_state.producers.wants_sweep(self.now_ms))
         };
@@ -271,11 +270,12 @@ impl<'a> Survey<'a> {
         // A layout that is being placed has no layout state yet.
         let layout_state = self
             .cluster_state
-            .layout_states
+            .states
+            .layouts
             .get(&assignment.measure)
             .filter(|it| assignment.task == Task::Run && it.policy.copies == 1);
         layout_state
-            .and_then(|layout_state| layout_state.running_since_ms())
+            .and_then(|_| self.cluster_state.running_since_ms(assignment.measure))
             .is_some_and(|since_ms| earlier_ms > Some(since_ms))
             && !self.is_halted_beside_a_drain(assignment)
     }
@@ -313,8 +313,7 @@ impl<'a> Survey<'a> {
                     .any(|&other| other != node && self.roll.is_stopping(other));
                 let lag_ms_max = if is_successor { TAKEOVER_LAG_MS_MAX } else { LAG_MS_MAX };
                 let due_ms = heard.at_ms.saturating_sub(lag_ms_max).max(heard.steady_since_ms);
-                self.reached(node, assignment)
-                    >= Some(self.cluster_state.layout_state(assignment.measure).results.newest_at(due_ms))
+                self.reached(node, assignment) >= Some(self.cluster_state.newest_at(assignment.measure, due_ms))
             }
         }
     }

@@ -38,10 +38,7 @@ impl Waits {
 
     /// How long the oldest unpublished update of `measure` has waited at `own_ms`, less the error of sampling.
     pub fn waited_ms(&self, cluster_state: &ClusterState, measure: LayoutId, own_ms: u64) -> u64 {
-        let before = cluster_state
-            .layout_state(measure)
-            .waiting_since_ms(cluster_state.is_manual)
-            .and_then(|it| self.last_before(it));
+        let before = cluster_state.waiting_since_ms(measure).and_then(|it| self.last_before(it));
         before.map_or(0, |sample| (own_ms - sample.own_ms).saturating_sub(2 * SAMPLE_PAUSE_MS))
     }
 
@@ -53,7 +50,7 @@ impl Waits {
     pub fn problems(&self, cluster_state: &ClusterState, own_ms: u64) -> Vec<String> {
         let problem = |measure| {
             let (layout_state, name) = (cluster_state.layout_state(measure), cluster_state.name(measure));
-            let since_ms = layout_state.waiting_since_ms(cluster_state.is_manual)?;
+            let since_ms = cluster_state.waiting_since_ms(measure)?;
             let Some(before) = self.last_before(since_ms) else {
                 return Some(format!("an update has waited for {name} for longer than the log's leader remembers"));
             };
@@ -61,6 +58,6 @@ impl Waits {
             (waited_ms + STATUS_AGE_MS_MAX > layout_state.policy.wait_ms_max)
                 .then(|| format!("an update has waited {} s for {name}", waited_ms / 1000))
         };
-        cluster_state.measures().filter(|&id| !cluster_state.is_dropped(id)).filter_map(problem).collect()
+        cluster_state.graphs().filter_map(problem).collect()
     }
 }

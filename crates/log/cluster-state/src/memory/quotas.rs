@@ -3,8 +3,6 @@
 //! A quota only keeps inserts out, and moves that the graph does not need. It sets no room aside. A restore may pass it, since
 //! the same graph can need more on another grid.
 
-use std::collections::BTreeMap;
-
 use roundhouse_model::LayoutId;
 use roundhouse_plan::Policy;
 use roundhouse_protocol::{CreateError, Created, Request};
@@ -13,33 +11,16 @@ use crate::memory::needs::Depth;
 use crate::memory::room::{is_restore, may_use_reserve};
 use crate::{ClusterState, FirstPlacement, NewGraph, Obstacle};
 
-/// By a graph's id and its measure, which both outlast a move and a drop. A cluster's first two graphs share their id.
-pub(crate) type Quotas = BTreeMap<(u64, String), u64>;
-
 impl ClusterState {
-    pub(crate) fn quota_key(&self, measure: LayoutId) -> (u64, String) {
-        let graph = &self.placement().measures[&measure].graph;
-        (graph.id, graph.definition.measure.clone())
-    }
-
-    /// The quota of the graph under `measure`.
-    pub(crate) fn max_bytes(&self, measure: LayoutId) -> Option<u64> {
-        Some(&self.quotas).filter(|all| !all.is_empty())?.get(&self.quota_key(measure)).copied()
-    }
-
-    /// What that leaves to each copy of a cell, if the graph is run by `policy`.
+    /// What the quota of the graph under `measure` leaves to each copy of a cell, if it is run by `policy`.
     pub(crate) fn cell_quota_bytes(&self, measure: LayoutId, policy: Policy) -> Option<u64> {
-        Some(self.max_bytes(measure)? / (policy.grid.cell_count() * policy.copies) as u64)
+        Some(self.graph(measure).max_bytes? / (policy.grid.cell_count() * policy.copies) as u64)
     }
 
     /// Sets or lifts the quota of the graph called `name`, and says whether there is one.
     pub(crate) fn set_quota(&mut self, name: &str, max_bytes: Option<u64>) -> bool {
-        let Some(key) = self.find(name).map(|measure| self.quota_key(measure)) else { return false };
-        let before = match max_bytes {
-            Some(bytes) => self.quotas.insert(key, bytes),
-            None => self.quotas.remove(&key),
-        };
-        if before != max_bytes {
+        let Some(measure) = self.find(name) else { return false };
+        if std::mem::replace(&mut self.graph_mut(measure).max_bytes, max_bytes) != max_bytes {
             // Gateways get the quotas with the catalogue.
             self.placement_state.edit_catalogue();
         }
@@ -48,7 +29,8 @@ impl ClusterState {
 
     /// As [`ClusterState::forestall`], for a graph that is to have `max_bytes`.
     pub fn forestall_within(&self, new: &NewGraph, max_bytes: Option<u64>) -> Option<Result<Created, CreateError>> {
-        let other = self.find(&new.name).map(|measure| self.max_bytes(measure)).filter(|&bytes| bytes != max_bytes);
+        let other =
+            self.find(&new.name).map(|measure| self.graph(measure).max_bytes).filter(|&bytes| bytes != max_bytes);
         Some(self.forestall(new)?.and_then(|created| other.map_or(Ok(created), |_| Err(CreateError::OtherQuota))))
     }
 
@@ -66,7 +48,8 @@ impl ClusterState {
 
     /// What its graph's quota has against the inserts of `request`.
     pub(crate) fn quota_obstacle(&self, request: &Request) -> Option<Obstacle> {
-        let (max_bytes, layout_state) = (self.max_bytes(request.measure)?, self.layout_state(request.measure));
+        let (graph, layout_state) = (self.graph(request.measure), self.layout_state(request.measure));
+        let max_bytes = graph.max_bytes?;
         let cell_bytes_max = self.cell_quota_bytes(request.measure, layout_state.policy)?;
         // A graph that is at its quota takes offers and retirements, as a full cluster does.
         let cell_bytes_max = cell_bytes_max + if may_use_reserve(request) { cell_bytes_max / 16 } else { 0 };
@@ -78,7 +61,7 @@ impl ClusterState {
         };
         match passes(Depth::Settled) {
             _ if request.reserve_bytes.is_empty() || is_restore(request) => None,
-            true if !self.is_manual && layout_state.is_freeing() => Some(Obstacle::Freeing),
+            true if !self.is_manual && graph.is_freeing() => Some(Obstacle::Freeing),
             true => Some(Obstacle::Quota { max_bytes }),
             false => passes(Depth::Reserved).then_some(Obstacle::Reservations),
         }

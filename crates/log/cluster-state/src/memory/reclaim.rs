@@ -31,16 +31,16 @@ impl ClusterState {
 
     /// The entry that asked the cells of `measure` for weights which the cluster state is still waiting for.
     pub fn usage_probe(&self, measure: LayoutId) -> Option<LogIndex> {
-        self.layout_states.get(&measure).filter(|_| !self.is_dropped(measure))?.needs.usage_probe().map(LogIndex)
+        self.states.layouts.get(&measure).filter(|_| !self.is_dropped(measure))?.needs.usage_probe().map(LogIndex)
     }
 
     /// Begins a usage probe in the entry that has just been counted, if there is still a use for one.
     pub(crate) fn weigh(&mut self, measure: LayoutId) {
-        let (index, layout_state) = (self.end.index, self.layout_states.get_mut(&measure).expect("it is a measure"));
+        let (index, layout_state) = (self.end.index, self.states.layouts.get_mut(&measure).expect("it is a measure"));
         if layout_state.needs.can_weigh() {
             // The cells cannot apply the open batch without its time, so it gets that now.
-            if layout_state.deadlines.is_holding() {
-                layout_state.deadlines.release(self.clock.fix_open());
+            if layout_state.batch_times.is_holding() {
+                layout_state.batch_times.release(self.clock.fix_open());
             }
             layout_state.needs.begin_usage_probe(index);
             layout_state.trail.weigh(index);

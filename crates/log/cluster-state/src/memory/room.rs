@@ -85,7 +85,7 @@ impl ClusterState {
                 && after_bytes > before_bytes
         };
         // Cells give back the room of deletes in their next jobs, and under manual batches there may be none.
-        let is_freeing = !self.is_manual && self.layout_state(request.measure).is_freeing();
+        let is_freeing = !self.is_manual && self.graph(request.measure).is_freeing();
         // Another client may always have just dropped something, and that must not hide for ever that this graph is full.
         let fits_after_drops = |member: &Member| {
             let mut rid = self.once_wound_down(member);
@@ -144,7 +144,7 @@ impl ClusterState {
         let is_awaited = |layout_state: &LayoutState| {
             layout_state.needs.is_guess && !layout_state.is_halted && !layout_state.is_stranded
         };
-        self.layout_states.iter().filter(move |(_, layout_state)| is_awaited(layout_state)).map(|(&id, _)| id)
+        self.states.layouts.iter().filter(move |(_, layout_state)| is_awaited(layout_state)).map(|(&id, _)| id)
     }
 
     /// Whether it is not known yet how much room the nodes of `measure` have left.
@@ -180,14 +180,14 @@ impl ClusterState {
             is_in_the_way |= more_bytes.saturating_mul(cells(member, request.measure)) > left_bytes / shares;
         }
         let all_shares_bytes =
-            more_bytes.saturating_mul(self.layout_states.len() as u64).saturating_add(least.of(request.measure));
+            more_bytes.saturating_mul(self.states.layouts.len() as u64).saturating_add(least.of(request.measure));
         !self.takes_spare_room(&least)
             && (is_in_the_way || self.takes_spare_room(&least.with(request.measure, all_shares_bytes)))
     }
 
     /// Whether room is being kept for graphs that are restored. Work then moves only if it must, as it would take up the slack.
     pub(crate) fn has_promises(&self) -> bool {
-        self.layout_states.values().any(|layout_state| layout_state.needs.promised_bytes > 0)
+        self.states.layouts.values().any(|layout_state| layout_state.needs.promised_bytes > 0)
     }
 
     /// Ends the promises that an accepted `request` shows to be of no more use.
@@ -198,7 +198,8 @@ impl ClusterState {
     }
 
     pub(crate) fn end_promises_to(&mut self, is_over: impl Fn(LayoutId) -> bool) {
-        self.layout_states
+        self.states
+            .layouts
             .iter_mut()
             .filter(|(id, _)| is_over(**id))
             .for_each(|(_, layout_state)| layout_state.needs.promised_bytes = 0);

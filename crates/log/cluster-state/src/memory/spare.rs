@@ -61,7 +61,7 @@ impl ClusterState {
     ) -> Option<NodeId> {
         let hosts = Hosts::new(self, members, reservations, |_| true);
         // A graph that is being created has no layout state yet.
-        let is_alone = |assignment: &Assignment| match self.layout_states.get(&assignment.measure) {
+        let is_alone = |assignment: &Assignment| match self.states.layouts.get(&assignment.measure) {
             Some(layout_state) => layout_state.policy.copies == 1,
             None => members.values().filter(|member| member.assignments.contains(assignment)).count() == 1,
         };

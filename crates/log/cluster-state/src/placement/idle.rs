@@ -7,7 +7,6 @@
 use roundhouse_model::{Batch, LayoutId};
 
 use crate::ClusterState;
-use crate::graphs::layout_state::LayoutState;
 
 /// Longer than the gaps in a slow stream of updates, as every node is told when a graph goes idle and when it wakes.
 const IDLE_AFTER_MS: u64 = 10_000;
@@ -15,19 +14,18 @@ const IDLE_AFTER_MS: u64 = 10_000;
 impl ClusterState {
     /// The graphs of which the placement should say otherwise at `now_ms`, with what it should say.
     pub(crate) fn idle_changes(&self, now_ms: u64) -> Vec<(LayoutId, Option<Batch>)> {
-        let parts = self.placement().measures.iter().zip(self.layout_states.values());
+        let parts = self.placement().measures.iter();
         // The first two graphs follow the batches of all the others.
-        let created = parts.filter(|((_, part), _)| part.graph.created > Batch(0));
+        let created = parts.filter(|(_, part)| part.graph.created > Batch(0));
         let is_moving =
             |measure| self.placement().migration_from(measure).or(self.placement().migration_to(measure)).is_some();
         // It must be awake before anything runs out, as waking takes a heartbeat.
         let soon_ms = self.clock.time_at(now_ms, None) + IDLE_AFTER_MS;
-        let is_due_soon = |layout_state: &LayoutState| layout_state.deadlines.next_ms.is_some_and(|ms| ms < soon_ms);
-        let state = |measure, layout_state| {
-            idle_after(layout_state, now_ms).filter(|_| !is_moving(measure) && !is_due_soon(layout_state))
+        let state = |measure| {
+            let is_due_soon = self.graph(measure).deadline_ms.is_some_and(|ms| ms < soon_ms);
+            self.idle_after(measure, now_ms).filter(|_| !is_moving(measure) && !is_due_soon)
         };
-        let states =
-            created.map(|((&measure, part), layout_state)| (measure, part.idle_after, state(measure, layout_state)));
+        let states = created.map(|(&measure, part)| (measure, part.idle_after, state(measure)));
         states.filter(|(_, said, state)| said != state).map(|(measure, _, state)| (measure, state)).collect()
     }
 
@@ -37,10 +35,11 @@ impl ClusterState {
             self.placement_state.edit(measure).idle_after = state;
         }
     }
-}
 
-fn idle_after(layout_state: &LayoutState, now_ms: u64) -> Option<Batch> {
-    let since_ms = layout_state.results.newest_ms().max(layout_state.created_ms.unwrap_or(0));
-    let is_idle = !layout_state.has_updates && layout_state.in_flight.is_empty() && since_ms + IDLE_AFTER_MS <= now_ms;
-    is_idle.then(|| layout_state.results.newest())
+    fn idle_after(&self, measure: LayoutId, now_ms: u64) -> Option<Batch> {
+        let graph = self.graph(measure);
+        let since_ms = graph.results.newest_ms().max(graph.created_ms.unwrap_or(0));
+        let is_quiet = !graph.has_updates && since_ms + IDLE_AFTER_MS <= now_ms;
+        (is_quiet && self.layout_state(measure).in_flight.is_empty()).then(|| graph.results.newest())
+    }
 }

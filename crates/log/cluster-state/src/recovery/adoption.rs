@@ -87,7 +87,7 @@ impl ClusterState {
 
     /// Whether `batch` is published, or is that of a job in flight on either layout of the graph under `measure`.
     fn has_job(&self, measure: LayoutId, batch: Batch) -> bool {
-        [measure, self.oldest_layout(measure)].into_iter().any(|id| self.layout_state(id).has_job(batch))
+        [measure, self.oldest_layout(measure)].into_iter().any(|id| self.has_job_of(id, batch, None))
     }
 
     /// Whether no other graph than that under `measure` has the number `layout`.
@@ -137,28 +137,28 @@ impl ClusterState {
         if let Some(migration) = self.placement().migration_to(measure) {
             self.remove_layout_state(migration.from);
         }
-        let is_known = self.layout_state(measure).has_job_of(batch, provenance);
+        let is_known = self.has_job_of(measure, batch, provenance);
         self.adopt_positions(measure, batch, is_known, provenance.map(|saved| &saved.positions));
         let (open_batch, index, now_ms) = (self.open_batch, self.end.index, self.now_ms);
         let (time_ms, may_have_deadlines) = (self.clock.open_ms(), self.knows_time() && self.is_urgent(measure));
-        let layout_state = self.layout_state_mut(measure);
+        let (graph, layout_state) = self.states_mut(measure);
         // Only its cells can say whether the checkpoint has any.
-        layout_state.deadlines.next_ms = may_have_deadlines.then_some(0);
+        graph.deadline_ms = may_have_deadlines.then_some(0);
         // Otherwise it was made after all that this log has, or has rightly.
         let through = if is_known { batch } else { open_batch };
         if !is_known {
             // How many updates it has is lost. With none at all, a move would take it for empty.
-            layout_state.saved_updates = layout_state.saved_updates.max(1);
-            layout_state.close(through, time_ms, false, index, now_ms);
-            layout_state.dropped_through = through;
-            layout_state.is_past_dropped |= batch.generation() > open_batch.generation();
+            graph.saved.updates = graph.saved.updates.max(1);
+            layout_state.close(graph, through, time_ms, false, index, now_ms);
+            graph.dropped_through = through;
+            graph.is_past_dropped |= batch.generation() > open_batch.generation();
         }
-        layout_state.skip_jobs_through(through);
-        layout_state.needs.is_guess |= batch > layout_state.results.newest();
+        layout_state.skip_jobs_through(graph, through);
+        layout_state.needs.is_guess |= batch > graph.results.newest();
         (layout_state.is_stranded, layout_state.is_halted) = (false, false);
         // An earlier recovery may have gone on from a shorter log than this. Its cells never had this one's last results.
         if batch.generation() > open_batch.generation() {
-            layout_state.results.withhold_before(batch, index);
+            graph.results.withhold_before(batch, index);
         }
         let closed_at = layout_state.trail.drop_through(through);
         let part = self.placement_state.edit_catalogue().get_mut(&measure).expect("the graph is in the catalogue");
@@ -185,17 +185,22 @@ impl ClusterState {
         let policy = Policy { grid: noted.graph.layout.setup.grid, copies: noted_copies(noted), ..layout_state.policy };
         // The first job says what the new cells really need.
         let need = layout_state.needs.need(Depth::Settled);
-        let has_import = layout_state.newest_job() > old.created;
+        let has_import = self.newest_job(from) > old.created;
         let layout_state = match is_after_all_jobs {
-            true => self.layout_state_mut(from).successor(policy, need, has_import, (from, index), now_ms).0,
+            true => layout_state.successor(self.graph(from), policy, need, has_import, (from, index), now_ms).0,
             false => self.whole_layout_state(from, policy),
         };
+        let mut graph_state = self.graph(from).clone();
+        graph_state.spread_open_updates(policy.grid);
+        if let Some(left) = self.unfinished_layout(from).filter(|_| !is_after_all_jobs) {
+            graph_state.published = self.graph(left).published;
+        }
         let former_ids = old.former_ids.iter().copied().chain([from]).filter(|&former| former < to).collect();
         let graph = Arc::new(GraphEntry { layout: noted.graph.layout, former_ids, ..GraphEntry::clone(&old) });
         let assignments = self.assignments_as_noted(to, noted);
         let older = self.placement().migration_to(from).map(|migration| migration.from);
         older.into_iter().chain([from]).for_each(|layout| self.remove_layout_state(layout));
-        self.layout_states.insert(to, layout_state);
+        self.states.insert(to, graph_state, layout_state);
         let part = LayoutPlacement::unplaced(graph, Checkpoint { batch: old.created, ..Checkpoint::default() });
         let next_measure = self.placement().next_measure;
         self.placement_state.add_graph(to, part, assignments.into_iter());
@@ -215,7 +220,7 @@ impl ClusterState {
         let logged = ordered.or_else(|| self.positions_at(measure, batch));
         let is_alike = has_job && logged.as_ref() == Some(saved);
         if batch > self.newest(measure) && !is_alike {
-            self.layout_state_mut(measure).sources.adopt(saved, has_job.then_some(batch), open_batch);
+            self.graph_mut(measure).sources.adopt(saved, has_job.then_some(batch), open_batch);
         }
     }
 

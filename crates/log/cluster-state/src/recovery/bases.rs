@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use roundhouse_model::{Batch, LayoutId};
-use roundhouse_protocol::{GraphEntry, LayoutPlacement};
+use roundhouse_protocol::{GraphEntry, LayoutPlacement, Provenance};
 
 use super::remains::{Grade, is_same_graph};
 use crate::{ClusterState, Remains};
@@ -75,7 +75,7 @@ impl ClusterState {
         };
         let base = |(batch, layout, part), grade| {
             let saved = remains.provenances.get(&(layout, batch));
-            let has_job = [measure, oldest].into_iter().any(|id| self.layout_state(id).has_job_of(batch, saved));
+            let has_job = [measure, oldest].into_iter().any(|id| self.has_job_of(id, batch, saved));
             let fit = match batch > stable_batch {
                 true if self.is_lost(batch) => Fit::Behind,
                 true if !has_job => Fit::Ahead,
@@ -99,9 +99,15 @@ impl ClusterState {
         bases
     }
 
-    /// The layout that the graph under `measure` is leaving, or else that one.
-    pub(crate) fn oldest_layout(&self, measure: LayoutId) -> LayoutId {
-        self.placement().migration_to(measure).map_or(measure, |migration| migration.from)
+    /// Whether the layout `measure` has published `batch`, or has its job in flight with the requests that a checkpoint has `saved`.
+    ///
+    /// If its job has others, that close was never committed. Nor was anything after it, which the next leader may have taken
+    /// again and put into the checkpoint.
+    pub(crate) fn has_job_of(&self, measure: LayoutId, batch: Batch, saved: Option<&Provenance>) -> bool {
+        let layout_state = self.layout_state(measure);
+        let fingerprint = layout_state.saved_through(self.graph(measure), batch).fingerprint;
+        let is_in_flight = layout_state.in_flight.iter().any(|it| it.job.batch == batch);
+        batch <= self.newest(measure) || (is_in_flight && saved.is_none_or(|saved| saved.fingerprint == fingerprint))
     }
 
     /// Whether the graph under `measure` has updates after `batch` that are in the entry `cut` or an earlier one.

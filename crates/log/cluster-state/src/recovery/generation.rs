@@ -95,17 +95,17 @@ impl ClusterState {
                     renumber(batch);
                 }
             };
-            let (layout_state, position) =
-                (self.layout_states.get_mut(&measure).expect("it is a measure"), &mut self.position);
-            layout_state.renumber(renumber);
-            layout_state.sources.renumber_batches(renumber);
-            // The lost history may have given the position of an uncommitted request to another of the same source.
-            layout_state.sources.renumber(|receipt| {
-                if receipt.batch > proved {
-                    *position += 1;
-                    *receipt = Receipt { batch: receipt.batch.in_generation(generation), position: *position };
-                }
-            });
+            self.layout_state_mut(measure).renumber(renumber);
+            if let Some(graph) = self.states.graphs.get_mut(&measure) {
+                graph.renumber(renumber);
+                // The lost history may have given the position of an uncommitted request to another of the same source.
+                graph.sources.renumber(|receipt| {
+                    if receipt.batch > proved {
+                        self.position += 1;
+                        *receipt = Receipt { batch: receipt.batch.in_generation(generation), position: self.position };
+                    }
+                });
+            }
             let part = self.placement_state.edit_catalogue().get_mut(&measure).expect("the graph is in the catalogue");
             let GraphEntry { created, since, .. } = Arc::make_mut(&mut part.graph);
             part.pending.iter_mut().chain([created, since]).for_each(renumber);
@@ -131,6 +131,6 @@ impl ClusterState {
         self.placement_state.members.values_mut().for_each(|member| member.dropped.clear());
         // Plain reads wait for a result of this generation. The leader sees to that, unless batches are manual. Then only a
         // client may say where its updates' batch ends, but an empty one is nobody's.
-        self.is_job_owed |= self.is_manual && self.graphs().all(|measure| !self.layout_state(measure).has_updates);
+        self.is_job_owed |= self.is_manual && self.graphs().all(|measure| !self.graph(measure).has_updates);
     }
 }

@@ -24,6 +24,7 @@ mod revival;
 mod salvage;
 mod tail;
 
+use std::collections::BTreeMap;
 use std::mem::take;
 
 use roundhouse_model::{FormatVersion, LayoutId};
@@ -34,6 +35,7 @@ pub use self::bases::{Base, Fit, Form};
 pub use self::remains::Remains;
 pub use self::revival::Revival;
 pub use self::salvage::Salvageable;
+use crate::graphs::States;
 use crate::{ClusterState, Command};
 
 /// A leader's copy of the cluster state, on which it takes the steps of a forced recovery.
@@ -47,7 +49,8 @@ pub struct Draft {
 pub struct Recovery {
     number: u16,
     cluster_state: ClusterState,
-    unchanged: Vec<LayoutId>,
+    unchanged_graphs: Vec<LayoutId>,
+    unchanged_layouts: Vec<LayoutId>,
 }
 
 impl Draft {
@@ -72,14 +75,20 @@ impl Draft {
 
     /// The entry that puts all steps in force, and begins the generation `number`.
     pub fn finish(self, number: u16) -> Command {
-        let (before, mut cluster_state) = (self.before.layout_states, self.after);
-        let bytes = |layout_state| FormatVersion::NEWEST.encode(layout_state);
-        let unchanged =
-            before.iter().filter(|(id, old)| cluster_state.layout_states.get(id).map(bytes) == Some(bytes(old)));
-        let unchanged = Vec::from_iter(unchanged.map(|(&id, _)| id));
-        cluster_state.layout_states.retain(|id, _| !unchanged.contains(id));
-        Command::Recover(Box::new(Recovery { number, cluster_state, unchanged }))
+        let (before, mut cluster_state) = (self.before.states, self.after);
+        let unchanged_graphs = remove_unchanged(&mut cluster_state.states.graphs, &before.graphs);
+        let unchanged_layouts = remove_unchanged(&mut cluster_state.states.layouts, &before.layouts);
+        Command::Recover(Box::new(Recovery { number, cluster_state, unchanged_graphs, unchanged_layouts }))
     }
+}
+
+/// Takes out of `states` those that are as they were `before`, and returns their numbers.
+fn remove_unchanged<T: Serialize>(states: &mut BTreeMap<LayoutId, T>, before: &BTreeMap<LayoutId, T>) -> Vec<LayoutId> {
+    let bytes = |state: &T| FormatVersion::NEWEST.encode(state);
+    let mut unchanged = Vec::from_iter(states.keys().copied());
+    unchanged.retain(|id| states.get(id).map(bytes) == before.get(id).map(bytes));
+    states.retain(|id, _| !unchanged.contains(id));
+    unchanged
 }
 
 impl ClusterState {
@@ -88,7 +97,9 @@ impl ClusterState {
         let is_due = recovery.cluster_state.end.index == last_index;
         if is_due {
             let mut next = recovery.cluster_state.clone();
-            next.layout_states.extend(recovery.unchanged.iter().filter_map(|id| self.layout_states.remove_entry(id)));
+            let States { graphs, layouts } = &mut self.states;
+            next.states.graphs.extend(recovery.unchanged_graphs.iter().filter_map(|id| graphs.remove_entry(id)));
+            next.states.layouts.extend(recovery.unchanged_layouts.iter().filter_map(|id| layouts.remove_entry(id)));
             (next.end, next.producers, next.skips) = (self.end, take(&mut self.producers), take(&mut self.skips));
             *self = next;
             self.begin(recovery.number);

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::adoption::noted_copies;
 use super::remains::is_same_graph;
+use crate::graphs::graph_state::GraphState;
 use crate::graphs::layout_state::LayoutState;
 use crate::limits::GRAPHS_MAX;
 use crate::{ClusterState, Remains};
@@ -95,9 +96,9 @@ impl ClusterState {
         // Other graphs may have the numbers of its former layouts here.
         let graph = Arc::new(GraphEntry { former_ids: Vec::new(), ..GraphEntry::clone(&part.graph) });
         let assignments = self.assignments_as_noted(*measure, part);
-        self.layout_states.insert(*measure, LayoutState::new(policy, empty, created, index));
-        let time_ms = self.clock.closed_ms();
-        self.layout_state_mut(*measure).date_all(time_ms);
+        let mut graph_state = GraphState::new(policy.grid, empty, created, index);
+        graph_state.results.date_all(self.clock.closed_ms());
+        self.states.insert(*measure, graph_state, LayoutState::new(policy, empty));
         let unplaced = LayoutPlacement::unplaced(graph, Checkpoint { batch: created, closed_at: LogIndex(index) });
         self.placement_state.add_graph(*measure, unplaced, assignments.into_iter());
         self.placement_state.skip_to(next_measure);

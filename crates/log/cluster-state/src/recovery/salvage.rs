@@ -31,7 +31,7 @@ impl Remains {
                 let base = sound.max_by_key(|base| (base.fit, base.batch));
                 let positions = match &base {
                     Some(base) if base.fit != Fit::Joined => saved_positions(base),
-                    _ => cluster_state.layout_state(measure).sources.positions(),
+                    _ => cluster_state.graph(measure).sources.positions(),
                 };
                 found.insert(
                     cluster_state.name(measure).to_owned(),
@@ -82,9 +82,8 @@ impl ClusterState {
 
     /// The summary of the newest result of `measure`, if that has all of the graph.
     pub fn final_summary(&self, measure: LayoutId) -> Option<&[u8]> {
-        let layout_state = self.layout_state(measure);
-        let is_final =
-            layout_state.unpublished_updates() == 0 && !layout_state.has_updates && !self.has_adopted(measure);
-        is_final.then(|| layout_state.results.newest_summary())
+        let graph = self.graph(measure);
+        let is_final = graph.unpublished_updates() == 0 && !graph.has_updates && !self.has_adopted(measure);
+        is_final.then(|| graph.results.newest_summary())
     }
 }

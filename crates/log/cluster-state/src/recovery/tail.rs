@@ -58,7 +58,7 @@ impl ClusterState {
     }
 
     /// The layout that the graph under `measure` is leaving, if its cells are still to run.
-    fn unfinished_layout(&self, measure: LayoutId) -> Option<LayoutId> {
+    pub(crate) fn unfinished_layout(&self, measure: LayoutId) -> Option<LayoutId> {
         let migration = self.placement().migration_to(measure)?;
         (!migration.is_imported && self.placement().runs_old_cells(migration)).then_some(migration.from)
     }

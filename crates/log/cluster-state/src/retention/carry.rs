@@ -16,7 +16,6 @@ use bytes::Bytes;
 use roundhouse_model::{FormatVersion, LayoutId, Records};
 use serde::{Deserialize, Serialize};
 
-use crate::graphs::layout_state::LayoutState;
 use crate::limits::ENTRIES_MAX;
 use crate::retention::trail::Trail;
 use crate::{ClusterState, Command};
@@ -64,28 +63,6 @@ pub struct Carriers(BTreeMap<u64, Carried>);
 struct Carried {
     holder: u64,
     len_bytes: u64,
-}
-
-/// About how much of the log a layout's requests take since its stable checkpoint.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct LogShare {
-    /// Up to the job that was last given a checkpoint, and after it.
-    saving_bytes: u64,
-    later_bytes: u64,
-}
-
-impl LogShare {
-    pub fn add(&mut self, bytes: u64) {
-        self.later_bytes += bytes;
-    }
-
-    pub fn begin_checkpoint(&mut self) {
-        self.saving_bytes += std::mem::take(&mut self.later_bytes);
-    }
-
-    pub fn end_checkpoint(&mut self) {
-        self.saving_bytes = 0;
-    }
 }
 
 impl Carrier {
@@ -187,8 +164,9 @@ impl ClusterState {
         {
             return None;
         }
-        let others = self.layout_states.values().filter(|it| !it.is_slow(self.now_ms));
-        let others_first = others.filter_map(|it| self.first_read(&it.trail)).min();
+        let is_slow = |id| self.is_slow(self.placement().migration_from(id).map_or(id, |migration| migration.to));
+        let others = self.states.layouts.iter().filter(|&(&id, _)| !is_slow(id));
+        let others_first = others.filter_map(|(_, it)| self.first_read(&it.trail)).min();
         let goal = self.cuts.newest_before(others_first.unwrap_or(u64::MAX))?;
         // Carriers go first, as the entries after their ranges have to stay until then anyway.
         let old_carrier = self.carriers.0.iter().find(|(_, carried)| carried.holder <= goal);
@@ -202,7 +180,7 @@ impl ClusterState {
 
     fn plan_range(&self, after: u64, mut through: u64) -> CarryPlan {
         let mut wanted = BTreeMap::<u64, Vec<LayoutId>>::new();
-        for (&id, layout_state) in &self.layout_states {
+        for (&id, layout_state) in &self.states.layouts {
             for (index, former) in layout_state.trail.saved_after(after) {
                 if index > through {
                     break;
@@ -232,13 +210,13 @@ impl ClusterState {
         self.carriers.0.retain(|&last, _| last <= after || last > through);
         self.carriers.0.insert(through, Carried { holder: self.end.index, len_bytes: carrier.weight_bytes() });
         // A run that went on would bridge entries which may be cut from now on.
-        self.layout_states.values_mut().for_each(|layout_state| layout_state.trail.end_run());
+        self.states.layouts.values_mut().for_each(|layout_state| layout_state.trail.end_run());
         true
     }
 
     /// The oldest entry that has saved an update which a replay would need. It may have been carried, and cut.
     pub(crate) fn first_needed(&self) -> u64 {
-        self.layout_states.values().filter_map(|it| it.trail.first_needed()).min().unwrap_or(u64::MAX)
+        self.states.layouts.values().filter_map(|it| it.trail.first_needed()).min().unwrap_or(u64::MAX)
     }
 
     /// The oldest entry that a replay of `trail` would read.
@@ -246,18 +224,18 @@ impl ClusterState {
         trail.first_needed().map(|first| self.carriers.first_read(trail, first))
     }
 
-    /// Whether `layout_state` is in a long job, and the slow graphs have used up their part of the log.
-    pub(crate) fn has_filled_its_log(&self, layout_state: &LayoutState) -> bool {
+    /// Whether `measure` is in a long job, and the slow graphs have used up their part of the log.
+    pub(crate) fn has_filled_its_log(&self, measure: LayoutId) -> bool {
         // Between jobs nothing would be sure to end the wait.
-        layout_state.is_slow(self.now_ms)
-            && !layout_state.in_flight.is_empty()
+        self.is_slow(measure)
+            && !self.layout_state(measure).in_flight.is_empty()
             && self.slow_bytes() >= Some(self.log_bytes_max() / 4)
     }
 
     /// How much of the log the slow graphs' requests take, if there are any such graphs.
     fn slow_bytes(&self) -> Option<u64> {
-        let slow = self.layout_states.values().filter(|it| it.is_slow(self.now_ms));
-        let bytes = slow.map(|it| it.log_share.saving_bytes + it.log_share.later_bytes).reduce(|sum, more| sum + more);
+        let slow = self.states.graphs.iter().filter(|&(&id, _)| self.is_slow(id));
+        let bytes = slow.map(|(_, graph)| graph.log_bytes()).reduce(|sum, more| sum + more);
         bytes.filter(|_| self.format() > FormatVersion::FIRST)
     }
 }

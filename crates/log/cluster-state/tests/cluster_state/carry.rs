@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use proptest::prelude::*;
-use roundhouse_cluster_state::{Answer, Closing, Command, Mark};
-use roundhouse_model::{Batch, Records};
+use roundhouse_cluster_state::{Answer, Closing, Command, Mark, MigrationPlan};
+use roundhouse_model::{Batch, Grid, LayoutId, Records};
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 use roundhouse_protocol::{LogIndex, Request};
 
@@ -17,12 +17,18 @@ struct Stuck {
     bench: Bench,
     log: BTreeMap<u64, Command>,
     saved: Vec<Records>,
+    /// The newest layout of betweenness.
+    slow: LayoutId,
 }
 
 impl Stuck {
     fn new() -> Self {
-        let bench = Bench::new(Cluster { log_bytes_max: Some(LOG_BYTES_MAX), ..Cluster::of_size(3) });
-        let mut stuck = Self { bench, log: BTreeMap::new(), saved: Vec::new() };
+        Self::within(Cluster::of_size(3))
+    }
+
+    fn within(cluster: Cluster) -> Self {
+        let bench = Bench::new(Cluster { log_bytes_max: Some(LOG_BYTES_MAX), ..cluster });
+        let mut stuck = Self { bench, log: BTreeMap::new(), saved: Vec::new(), slow: BETWEENNESS };
         assert!(stuck.write(10, 10));
         stuck.run_matching(vec![BETWEENNESS]);
         stuck.bench.pass_ms(31_000);
@@ -40,7 +46,7 @@ impl Stuck {
     fn write(&mut self, slow_bytes: usize, matching_bytes: usize) -> bool {
         let seq = self.saved.len() as u64 + 1;
         let records = |len| Records::from(bytes::Bytes::from_iter(seq.to_le_bytes().into_iter().cycle().take(len)));
-        let slow = from("p", seq, 0, Request { records: records(slow_bytes), ..delete(BETWEENNESS) });
+        let slow = from("p", seq, 0, Request { records: records(slow_bytes), ..delete(self.slow) });
         let mut requests = vec![Request { records: records(matching_bytes), ..delete(MATCHING) }];
         requests.extend(std::iter::repeat_n(slow, if slow_bytes > 0 { 2 } else { 0 }));
         let Answer::Saved(fates) = self.commit(Command::Save(requests)) else { panic!() };
@@ -50,7 +56,7 @@ impl Stuck {
         is_taken
     }
 
-    fn run_matching(&mut self, joining: Vec<roundhouse_model::LayoutId>) -> Batch {
+    fn run_matching(&mut self, joining: Vec<LayoutId>) -> Batch {
         let Answer::Closed(Ok(batch)) = self.commit(Command::Close(Closing { joining, ..Closing::default() })) else {
             panic!()
         };
@@ -58,6 +64,25 @@ impl Stuck {
         self.commit(Command::Stabilize(MATCHING, batch));
         self.bench.pass_ms(1_000);
         batch
+    }
+
+    fn begin_move(&mut self) {
+        let ((layout, policy), (placement, need)) = (self.bench.plan.shape(false, Grid::new(1, 1)), Default::default());
+        let plan =
+            MigrationPlan { from: self.slow, layout, policy, placement, need, saved_updates: 0, update_bytes: 0 };
+        assert_eq!(self.commit(Command::MigrationPlan(Box::new(plan))), Answer::Noted);
+        self.slow = self.bench.cluster_state.heir(self.slow).unwrap();
+    }
+
+    /// Writes twice the log's limit to the matching within 20 s, and a little to betweenness. Nothing may be refused.
+    fn flood_matching(&mut self) {
+        for _ in 0..20 {
+            assert!(self.write(10, LOG_BYTES_MAX as usize / 10));
+            self.run_matching(Vec::new());
+            while let Some(carrier) = self.next_carrier() {
+                assert_eq!(self.commit(carrier), Answer::Noted);
+            }
+        }
     }
 
     fn next_carrier(&self) -> Option<Command> {
@@ -119,4 +144,29 @@ fn only_the_slow_graph_waits_once_it_has_filled_a_quarter_of_the_log() {
     assert_eq!(taken_count, LOG_BYTES_MAX / 4 / (32 << 10));
     stuck.commit(Command::Publish(report(BETWEENNESS, Batch(1), 0)));
     assert!(stuck.write(10, 0));
+}
+
+#[test]
+fn a_slow_graph_is_carried_under_manual_batches() {
+    let mut stuck = Stuck::within(Cluster { manual_batches: true, ..Cluster::of_size(3) });
+    stuck.flood_matching();
+    assert!(stuck.replay() == stuck.saved);
+}
+
+#[test]
+fn a_graph_is_still_carried_after_its_old_layout_has_ended_the_long_job() {
+    let mut stuck = Stuck::new();
+    stuck.begin_move();
+    stuck.commit(Command::Publish(report(BETWEENNESS, Batch(1), 0)));
+    stuck.flood_matching();
+}
+
+#[test]
+fn a_slow_graph_that_is_moving_may_fill_a_whole_quarter_of_the_log() {
+    let mut stuck = Stuck::new();
+    assert!((0..6).all(|_| stuck.write(32 << 10, 0)));
+    stuck.begin_move();
+    stuck.bench.pass_ms(31_000);
+    let taken_count = (0..100).take_while(|_| stuck.write(32 << 10, 0)).count() as u64;
+    assert_eq!(6 + taken_count, LOG_BYTES_MAX / 4 / (32 << 10));
 }

@@ -9,7 +9,7 @@ use axum::response::IntoResponse;
 use axum::{Extension, Json};
 use roundhouse_keys::Grant;
 use roundhouse_protocol::{
-    CreateError, CreateGraph, DropAndKeep, DropError, DropGraph, GetGraph, GraphEntry, GraphState, Placing, Refusal,
+    CreateError, CreateGraph, DropAndKeep, DropError, DropGraph, GetGraph, GraphEntry, GraphInfo, Placing, Refusal,
     Ticket,
 };
 use roundhouse_rounds::{Costs, Kinds};
@@ -366,7 +366,7 @@ pub(super) async fn graph_state(State(gateway): Shared, Segment(name): Segment) 
         return Err(Error::no_graph(&name));
     }
     let state = gateway.log.ask(&GetGraph(name.clone()), LOG_TIMEOUT).await?.ok_or_else(|| Error::no_graph(&name))?;
-    let GraphState { id, definition, max_bytes, saved_updates, unpublished_updates, sources, claims_through } = state;
+    let GraphInfo { id, definition, max_bytes, saved_updates, unpublished_updates, sources, claims_through } = state;
     let (definition, claims_through) = (Described::new(&definition, &gateway.graphs.kinds), claims_through.0);
     Ok(Json(Held { id, definition, max_bytes, saved_updates, unpublished_updates, sources, claims_through }))
 }

@@ -35,7 +35,7 @@ impl Layouts<'_> {
         let grid = self.plan.grids(true).into_iter().filter(suits).min_by_key(|grid| grid.cell_count())?;
         let shape = self.shape(graph, grid);
         let is_brief = all_bytes <= LARGE_CELLS_MAX * large_bytes
-            && self.survey.cluster_state.layout_state(graph.id).travel_ms <= TRAVEL_MS_MAX
+            && self.survey.cluster_state.graph(graph.id).travel_ms <= TRAVEL_MS_MAX
             && self.plan.cluster().round_delay_ms <= TRAVEL_MS_MAX / 2;
         (is_brief && cell_count <= widest_count)
             .then(|| self.prospect(graph, Reason::Light, shape, self.share_bytes(graph, shape, FULLNESS_PERCENT_MAX)))
@@ -45,7 +45,7 @@ impl Layouts<'_> {
     pub(super) fn is_strained(&self, graph: &Subject) -> bool {
         self.survey.roll.demands.is_heavy(graph.id)
             && self.follows_demand(graph)
-            && self.survey.cluster_state.layout_state(graph.id).typical(|timing| timing.busy_ms) >= STRAINED_JOB_MS
+            && self.survey.cluster_state.graph(graph.id).typical(|timing| timing.busy_ms) >= STRAINED_JOB_MS
     }
 
     /// Time must not decide anything under manual batches, and a grid that is configured stays.

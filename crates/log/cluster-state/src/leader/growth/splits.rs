@@ -24,7 +24,7 @@ const ROOMIER_PERCENT_MAX: u64 = 90;
 impl ClusterState {
     /// The graphs that have a job under way, and enough updates in the open batch for another that is as large as jobs get.
     pub fn flooded_graphs(&self) -> impl Iterator<Item = LayoutId> {
-        self.graphs().filter(|&id| !self.layout_state(id).in_flight.is_empty() && is_filling(self.layout_state(id)))
+        self.graphs().filter(|&id| !self.layout_state(id).in_flight.is_empty() && is_filling(self.graph(id)))
     }
 }
 
@@ -77,17 +77,16 @@ impl Layouts<'_> {
 
     /// Time must not decide anything under manual batches, and on a slow network it is not the cores that jobs wait for.
     fn is_busy(&self, graph: &Subject) -> bool {
-        let (cluster_state, layout_state) =
-            (self.survey.cluster_state, self.survey.cluster_state.layout_state(graph.id));
+        let (cluster_state, state) = (self.survey.cluster_state, self.survey.cluster_state.graph(graph.id));
         let running_ms =
-            layout_state.running_since_ms().map_or(0, |since_ms| self.survey.now_ms.saturating_sub(since_ms));
-        let waiting_count = layout_state.unpublished_updates();
+            cluster_state.running_since_ms(graph.id).map_or(0, |since_ms| self.survey.now_ms.saturating_sub(since_ms));
+        let waiting_count = state.unpublished_updates();
         let patience_ms = if waiting_count >= DIAGONAL_UPDATES_MAX.into() { BUSY_JOB_MS } else { 10 * BUSY_JOB_MS };
         let is_swamped = running_ms >= patience_ms && waiting_count * UPDATE_BYTES >= self.large_bytes(graph);
         !cluster_state.is_manual
             && self.plan.cluster().round_delay_ms < BUSY_JOB_MS
-            && layout_state.saved_updates * UPDATE_BYTES >= self.large_bytes(graph)
-            && (layout_state.typical(|timing| timing.busy_ms) >= BUSY_JOB_MS || is_swamped)
+            && state.saved.updates * UPDATE_BYTES >= self.large_bytes(graph)
+            && (state.typical(|timing| timing.busy_ms) >= BUSY_JOB_MS || is_swamped)
     }
 
     /// So many `percent` of what each cell of `shape` could have, or less if the spare room calls for that.
