@@ -47,6 +47,7 @@ from ._tables import (
     Capacities,
     Edges,
     Graph,
+    Ignored,
     NameAmongNumbers,
     Rows,
     Updates,
@@ -222,6 +223,7 @@ class Client:
         dst: str | None = None,
         weight: str | Literal[False] | None = None,
         repeats: Repeats | None = None,
+        ignore: Ignored = False,
         create: str | None = None,
     ) -> Receipt:
         """Adds edges, or sets their weights, and returns once they are saved.
@@ -233,15 +235,17 @@ class Client:
             graph: Which graph to change.
             edges: For a matching, a NetworkX graph's nodes have `bipartite` 0 (left) or 1 (right), or else its edges
                 point from left to right.
-            src: The column of left vertices, or of a route's one end. By default `src`, or the first of just two.
+            src: The column of left vertices, or of a route's one end. By default one with a name like `src`.
             dst: The column of the other ends.
             weight: The column or edge attribute of the weights. By default `weight`, or the only other numbers if their
                 name is like `price` or `minutes`. With False, every weight is 1.
             repeats: Which weight counts if several rows have one edge. By default they must agree.
+            ignore: Columns that do not matter, or True for all that have no other use. Any other with an unknown name
+                raises, since it may mark rows as deleted.
             create: A measure, with which the graph is created if there is none of its name. It gets the ids, weights
                 and decimals that the edges need, and standard error is told which.
         """
-        rows = read_edges("insert", edges, src, dst, weight, repeats)
+        rows = read_edges("insert", edges, src, dst, weight, repeats, ignore)
         if create is not None and graph not in self.graphs():
             chosen = fitting_definition(rows, create)
             self.create_graph(graph, create, **chosen)

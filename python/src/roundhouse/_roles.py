@@ -28,6 +28,18 @@ OPS = INSERTS | DELETES | FIELDS.keys()
 _FILLERS = {"id", "node", "vertex", "stop", "station", "location", "edge"}
 """Words that add nothing to a name: `FromNodeId` is `from`."""
 
+_VERTICES = (
+    "(.* )?(id|node|vertex|stop|station|location|airport|city|zone|start|end|head|tail|row|col|column"
+    "|truck|vehicle|driver|rider|shipment|order|job|task|worker|user|item)"
+)
+"""Names that stand for one vertex. A count of them would be in the plural."""
+
+_DETAILS = (
+    "(.* )?(name|city|country|currency|lat|lon|lng|latitude|longitude|geometry)"
+    "|id|time|timestamp|date|datetime|day|year|created at|updated at|remarks?"
+)
+"""Names that describe an edge or its ends, and cannot say whether it exists, as `end_date` or `status_id` could."""
+
 _PATTERNS: dict[Role, str] = {
     "src": "src|source|from|left|origin|load|pu",
     "dst": "dst|target|to|right|dest|destination|carrier|do",
@@ -46,10 +58,25 @@ _PATTERNS: dict[Role, str] = {
 
 def role_of(name: str) -> Role:
     """What a column's name says that it holds."""
-    words = [word.lower() for word in re.findall(r"[A-Z]+(?![a-z])\d*|[A-Z]?[^\W_A-Z]+", name)]
+    words = _words(name)
     text = " ".join(word for word in words if word not in _FILLERS)
     for role, pattern in _PATTERNS.items():
         # `operation_id` may well be a vertex.
         if re.fullmatch(pattern, text) and (words[-1] != "id" or role in ("src", "dst", "owner")):
             return role
     return "other" if words else "index"
+
+
+def are_vertices(*names: str) -> bool:
+    """Whether two names say that both columns have vertices. So do `u, v` and `person1, person2`: two of a kind."""
+    stems = {" ".join(word for word in _words(re.sub("[0-9]", "", name)) if len(word.encode()) > 1) for name in names}
+    return len(stems) == 1 or all(role_of(stem) in ("src", "dst") or re.fullmatch(_VERTICES, stem) for stem in stems)
+
+
+def is_detail(name: str) -> bool:
+    """Whether a name that has no role is known to say nothing of whether its row counts."""
+    return bool(re.fullmatch(_DETAILS, " ".join(_words(name))))
+
+
+def _words(name: str) -> list[str]:
+    return [word.lower() for word in re.findall(r"[A-Z]+(?![a-z])\d*|[A-Z]?[^\W_A-Z]+", name)]

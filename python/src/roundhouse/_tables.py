@@ -19,7 +19,7 @@ import pyarrow.compute as pc
 from ._ids import Vertex, text_of
 from ._mixed import columns_of_lines
 from ._results import Definition
-from ._roles import DELETES, INSERTS, OP_LETTERS, OPS, SURE_ENDS, Role, role_of
+from ._roles import DELETES, INSERTS, OP_LETTERS, OPS, SURE_ENDS, Role, are_vertices, is_detail, role_of
 from ._weights import Repeats, Weights, one_weight_each
 
 if TYPE_CHECKING:
@@ -45,6 +45,9 @@ Updates: TypeAlias = "ArrowStream | pandas.DataFrame | Mapping[str, Any] | Itera
 Capacities: TypeAlias = "Mapping[Any, int] | pandas.Series[int] | Edges"
 """A dict or a series by right vertex, two columns or tuples of (vertex, capacity), or a NetworkX graph's nodes."""
 
+Ignored: TypeAlias = str | Iterable[str] | bool
+"""The columns that do not matter, or True for all that have no other use."""
+
 _EXACT_BITS = {pa.float16(): 11, pa.float32(): 24, pa.float64(): 53}
 
 _TEXTS = {pa.string(), pa.large_string(), pa.string_view(), pa.binary(), pa.large_binary(), pa.binary_view()}
@@ -60,7 +63,6 @@ _NO_END = {"op", "weight", "capacity", "owner"}
 
 
 _MISSING_TEXTS = {"", "-", "na", "n/a", "#n/a", "<na>", "nan", "null", "none", "\\n"}
-_UNSET_FLAGS = _MISSING_TEXTS | {"false", "f", "no", "n", "0", "0.0", "nat"}
 
 
 class _Triples(dict[str, Any]):
@@ -93,6 +95,7 @@ def read_edges(
     dst: str | None,
     weight: str | Literal[False] | None = False,
     repeats: Repeats | None = None,
+    ignore: Ignored = False,
 ) -> Rows:
     """The same `op` for every edge."""
     if repeats not in (None, *get_args(Repeats)):
@@ -109,6 +112,10 @@ def read_edges(
         with_zeros = read_edges(op, _columns_of_matrix(matrix.copy()), src, dst, weight, repeats)
         return replace(read_edges(op, nonzero, src, dst, weight, repeats), with_zeros=with_zeros)
     columns = _columns(edges, ends=(src, dst))
+    for name in [] if isinstance(ignore, bool) else [ignore] if isinstance(ignore, str) else ignore:
+        if name not in columns or name in (src, dst, weight):
+            raise ValueError(f"there is no spare column {name!r} to ignore among {list(columns)}")
+        del columns[name]
     if (src is None) != (dst is None):
         raise ValueError("give both src and dst, or neither")
     if src is None or dst is None:
@@ -117,14 +124,16 @@ def read_edges(
     if "capacity" in (role_of(src), role_of(dst)):
         raise ValueError("a capacity is no end of an edge: give the table to `set_capacities`")
     spare = {name: values for name, values in columns.items() if name not in (src, dst)}
-    for name in spare:
-        if name != weight and _has_other_ops(spare, name, INSERTS if op == "insert" else DELETES):
+    unused = {} if ignore is True else {name: values for name, values in spare.items() if name != weight}
+    for name in [name for name in spare if name in unused or role_of(name) == "op"]:
+        if _has_other_ops(spare, name, INSERTS if op == "insert" else DELETES):
             raise ValueError(
                 f"the column {name!r} says that not all rows are {op}s: give the table to `apply`, "
                 "with 'insert' or 'delete' in a column 'op', or else leave that column out"
             )
-        if op == "insert" and role_of(name) == "deleted" and _texts(_sequence(spare, name)) - _UNSET_FLAGS:
-            raise ValueError(f"the column {name!r} marks rows as deleted: leave those out, or else that column")
+    # What a graph has is an edge, whatever its attributes are.
+    if op == "insert" and not _is_a(edges, "networkx.classes.reportviews", "OutEdgeView"):
+        _ensure_harmless(unused)
     table = partial(
         _for_ids, pa.table({"src": _ends(columns, src), "dst": _ends(columns, dst)}), {"src": src, "dst": dst}
     )
@@ -252,11 +261,11 @@ def _named(names: Iterable[str], role: Role) -> str | None:
 def _guess_ends(columns: Mapping[str, Any]) -> tuple[str, str]:
     names = list(columns)
     if len(names) == 3 and role_of(names[2]) in ("weight", "gain", "length") and not _belie_their_order(*names):
-        return names[0], names[1]
+        return _as_ends(*names[:2])
     if len(names) == 2 and [name.lower() for name in names] != ["dst", "src"]:
         if _belie_their_order(*names):
             raise ValueError(f"choose src and dst: the columns {names} do not seem to be those, in that order")
-        return names[0], names[1]
+        return _as_ends(*names)
     # Going by their places could load a table's index as its vertices.
     if (src := _named(names, "src")) is None or (dst := _named(names, "dst")) is None:
         raise ValueError(f"choose src and dst among the columns {names}")
@@ -265,6 +274,33 @@ def _guess_ends(columns: Mapping[str, Any]) -> tuple[str, str]:
     if not are_sure and any(role_of(name) == "other" and _may_be_weights(name, columns[name]) for name in names):
         raise ValueError(f"choose src and dst among the columns {names}")
     return src, dst
+
+
+def _as_ends(src: str, dst: str) -> tuple[str, str]:
+    if not are_vertices(src, dst):
+        raise ValueError(
+            f"the names {src!r} and {dst!r} do not say that both are vertices. If the rows are edges, add "
+            f"src={src!r}, dst={dst!r}. If they are capacities, give them to `set_capacities`"
+        )
+    return src, dst
+
+
+def _ensure_harmless(unused: Mapping[str, Any]) -> None:
+    """Raises unless each column's name says what it holds. No list of words could know all marks like `active`."""
+
+    def is_harmless(name: str, values: Any) -> bool:
+        if (role := role_of(name)) in ("weight", "gain", "length", "capacity"):
+            first = _first(values)
+            return not isinstance(first, bool | str) or _has_digits(str(first)) or str(first).lower() in _MISSING_TEXTS
+        # A named tuple's third field is there twice, as it is also the weight.
+        return role in ("src", "dst", "owner", "note", "index") or is_detail(name) or values is unused.get("weight")
+
+    if unknown := [name for name, values in unused.items() if role_of(name) != "op" and not is_harmless(name, values)]:
+        raise ValueError(
+            f"{' or '.join(map(repr, unknown))} may mark rows as deleted, or hold the weights, which weight= chooses. "
+            f"If every row counts as it is, add ignore={unknown}, or ignore=True. If not, leave such rows out, "
+            "or give the table to `apply`, with 'insert' or 'delete' in a column 'op'"
+        )
 
 
 def _has_weight_and_cost(spare: Mapping[str, Any]) -> bool:

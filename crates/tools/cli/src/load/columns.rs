@@ -2,6 +2,9 @@
 //!
 //! Columns are chosen for the user only where one reading is possible. A table's index, loaded as `src`, would be a
 //! valid graph, and an acknowledged insert cannot be taken back.
+//!
+//! So a name that is not known is never taken for an end, and never passed over. That is decided by the header and not by the values,
+//! so that it is known before the first row of a pipe, and tomorrow's file is read as today's is.
 
 use anyhow::{Context, Result, bail, ensure};
 use roundhouse_client::{Definition, Op};
@@ -9,8 +12,7 @@ use roundhouse_model::{Rules, Shape};
 
 use super::input::{Heading, Table};
 use super::layout::Layout;
-use super::names::{Role, are_surely_ends, may_be_number, op_spelt};
-use super::watch::Watched;
+use super::names::{Role, are_surely_ends, are_vertices, is_detail, may_be_number, op_spelt};
 
 /// The user's choice. A column is given by its name, or by its position from 1.
 #[derive(Clone, clap::Args)]
@@ -37,9 +39,14 @@ pub struct Choice {
     /// Deletes the file's edges, instead of inserting them.
     #[arg(long, conflicts_with_all = ["op", "weight"])]
     delete: bool,
-    /// Columns that are neither weights nor ops, though they look so.
+    /// Columns that do not matter: they hold no weights, and mark no row as deleted.
     #[arg(long, value_name = "COLUMN,..", value_delimiter = ',')]
     ignore: Vec<String>,
+    /// The same for all columns that have no other use.
+    // A wide table then needs no list of columns. It is off because a column such as `status` may mark rows as deleted. Turn it on
+    // if every row counts. There is no gain to measure. See journal/reading-users-files.md.
+    #[arg(long)]
+    ignore_rest: bool,
 }
 
 /// The columns that have no use yet, with what their names say.
@@ -60,7 +67,19 @@ impl Choice {
     }
 
     pub fn layout(&self, table: &dyn Table, definition: &Definition) -> Result<Layout> {
-        let (heading, mut spare) = (table.heading(), Spare::of(table));
+        let mut spare = Spare::of(table);
+        let mut layout = self.take_columns(&mut spare, definition)?;
+        spare.columns.retain(|&(column, _)| layout.columns().all(|taken| taken != column));
+        let lacks_weights = layout.weight.is_none() && layout.shape != Shape::Bipartite && layout.usual_op == Op::Insert;
+        if !self.delete && !self.ignore_rest && (layout.op.is_none() || lacks_weights) {
+            spare.ensure_harmless(lacks_weights)?;
+            layout.padding = spare.columns.iter().map(|it| it.0).filter(|&at| spare.is_padding(at)).collect();
+        }
+        Ok(layout)
+    }
+
+    fn take_columns(&self, spare: &mut Spare, definition: &Definition) -> Result<Layout> {
+        let heading = spare.table.heading();
         let mut chosen =
             |flag: Option<&String>| flag.map(|name| find(heading, name).map(|at| spare.take(at))).transpose();
         let [src, dst, capacity, owner, weight, op] =
@@ -81,10 +100,10 @@ impl Choice {
             ttl_ms: None,
             weight: weight?,
             op: op?,
-            watched: Vec::new(),
+            padding: Vec::new(),
         };
         if self.src.is_none() {
-            self.guess_ends(&mut layout, &mut spare)?;
+            self.guess_ends(&mut layout, spare)?;
         }
         let Some(dst) = layout.dst else {
             ensure!(Some(layout.src) != layout.capacity, "--src and --capacity are the same column");
@@ -122,11 +141,6 @@ impl Choice {
                 "the graph has costs, so choose their column with --weight: {}",
                 offer(heading)
             );
-        }
-        if !self.delete {
-            let lacks_weights = layout.weight.is_none() && layout.shape != Shape::Bipartite;
-            let watch = |&(column, role): &_| Watched::of(column, role, layout.op.is_none(), lacks_weights);
-            layout.watched = spare.columns.iter().filter_map(watch).collect();
         }
         Ok(layout)
     }
@@ -170,7 +184,18 @@ impl Choice {
                 _,
                 &[(src, Src | Other), (dst, Dst | Other)]
                 | &[(src, Src | Other), (dst, Dst | Other), (_, Weight | Gain | Length)],
-            ) => Some((src, dst)),
+            ) => {
+                let names = [src, dst].map(|end| heading.name(end));
+                ensure!(
+                    are_vertices(&names),
+                    "the names {} do not say that both are vertices. If the rows are edges, add --src {src} --dst {dst}. \
+                     If they are capacities, choose with --src and --capacity",
+                    names.join(" and "),
+                    src = src + 1,
+                    dst = dst + 1
+                );
+                Some((src, dst))
+            }
             // Either the order or the names of `carrier,load` may be meant.
             (Heading::Names(names), &[(dst, Dst), (src, Src)])
                 if !layout.is_undirected()
@@ -219,6 +244,30 @@ impl<'a> Spare<'a> {
     fn is_padding(&self, column: usize) -> bool {
         let has_name = matches!(self.table.heading(), Heading::Names(names) if !names[column].is_empty());
         !has_name && self.table.sample(column).is_none_or(|sample| sample.is_empty())
+    }
+
+    /// Fails unless each column's name says what it holds. No list of words could know `active` = 0, `phase` = void and all their like.
+    fn ensure_harmless(&self, lacks_weights: bool) -> Result<()> {
+        let heading = self.table.heading();
+        let is_harmless = |column, role| match role {
+            Role::Src | Role::Dst | Role::Owner | Role::Note => true,
+            Role::Weight | Role::Gain | Role::Length | Role::Capacity => {
+                self.table.sample(column).is_none_or(|sample| may_be_number(&sample))
+            }
+            Role::Index if column == 0 || heading.name(column) != "``" => true,
+            Role::Other if is_detail(&heading.name(column)) => true,
+            _ => self.is_padding(column),
+        };
+        let unknown = || self.columns.iter().filter(|&&(column, role)| !is_harmless(column, role)).map(|it| it.0);
+        ensure!(
+            unknown().count() == 0,
+            "{} may mark rows as deleted{}. If every row counts as it is, add --ignore {}, or --ignore-rest. \
+             If not, leave such rows out, or mark them `delete` in a column `op`",
+            Vec::from_iter(unknown().map(|column| heading.name(column))).join(" or "),
+            if lacks_weights { ", or hold the weights, which --weight chooses" } else { "" },
+            Vec::from_iter(unknown().map(|column| (column + 1).to_string())).join(",")
+        );
+        Ok(())
     }
 
     /// Whether a column may have ids, and has a name that says nothing of them.

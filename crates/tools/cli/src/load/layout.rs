@@ -8,7 +8,6 @@ use super::ids::{is_word, name};
 use super::input::{Field, Heading, Table};
 use super::names::op_spelt;
 use super::numbers::{DecimalMark, Padding, weight, whole};
-use super::watch::Watched;
 
 /// The positions of the chosen columns, from 0.
 pub struct Layout {
@@ -26,7 +25,8 @@ pub struct Layout {
     pub capacity: Option<usize>,
     pub owner: Option<usize>,
     pub ttl_ms: Option<usize>,
-    pub watched: Vec<Watched>,
+    /// Columns without a name or a first value, as a delimiter at the end of each line makes.
+    pub padding: Vec<usize>,
 }
 
 impl Layout {
@@ -75,7 +75,7 @@ impl Layout {
             words += &format!(" Ignoring {}.", ignored.join(", "));
             if self.weight.is_none() && self.usual_op == Op::Insert {
                 words += match self.shape {
-                    Shape::Bipartite => " For weights, choose another --graph.",
+                    Shape::Bipartite => " For weights, create a graph with --weighted.",
                     _ => " Every weight is 1, unless --weight names a column.",
                 };
             }
@@ -95,6 +95,9 @@ impl Layout {
         sides: &mut [Padding; 2],
     ) -> Result<Option<NamedUpdate>> {
         table.check_width()?;
+        if let Some(column) = self.padding.iter().find(|&&at| !matches!(table.field(at), None | Some(Field::Missing))) {
+            bail!("column {at} is not empty, as in the first row: if it does not matter, add --ignore {at}", at = column + 1);
+        }
         let op = match self.op.map(|column| table.field(column).unwrap_or(Field::Missing)) {
             None => self.usual_op,
             Some(Field::Text(name)) => op_spelt(name).map_err(|fault| anyhow!(fault))?,

@@ -20,9 +20,9 @@ mod record;
 mod repeats;
 mod report;
 mod rows;
+mod second_header;
 mod send;
 mod source;
-mod watch;
 
 use std::io::Write;
 
@@ -129,6 +129,9 @@ async fn prepare(client: &Client, source: &Source) -> Result<Definition> {
                 None => definition.decimals = choose_decimals(source.clone(), definition.clone()).await?,
             }
         }
+        // A file that is refused has shown neither its ids nor its weights, so its graph might not suit the next attempt.
+        let new = definition.clone();
+        source.clone().work_out(move |source| source.ensure_readable(&new)).await?;
         return Ok(client.create_graph(graph, &definition).await.map(|_| definition)?);
     }
     let advice = || format!("there is no graph {graph}: add --create matching or --create betweenness to make it");

@@ -7,6 +7,16 @@ use roundhouse_model::op_named;
 /// Words that add nothing to a name: `FromNodeId` is `from`.
 const FILLERS: &[&str] = &["id", "node", "vertex", "stop", "station", "location", "edge"];
 
+/// Last words of names that stand for one vertex. A count of them would be in the plural.
+const VERTICES: &str = "id node vertex stop station location airport city zone start end head tail row col column \
+                        truck vehicle driver rider shipment order job task worker user item";
+
+/// Last words of names that describe an edge or its ends, and cannot say whether it exists.
+const DETAILS: &str = "name city country currency lat lon lng latitude longitude geometry";
+
+/// The same for whole names. After another word, as in `end_date` or `status_id`, these could say so.
+const WHOLE_DETAILS: &str = "id time timestamp date datetime day year created_at updated_at remark remarks";
+
 /// The rest of a longer name says nothing more, and its words could take many times its size.
 const NAME_BYTES_MAX: usize = 1024;
 
@@ -34,7 +44,7 @@ pub enum Role {
 
 impl Role {
     pub fn of(name: &str) -> Self {
-        let name = name[..name.floor_char_boundary(NAME_BYTES_MAX)].to_snake_case();
+        let name = in_snake_case(name);
         let words = Vec::from_iter(name.split_terminator('_').filter(|word| !FILLERS.contains(word)));
         match words[..] {
             ["src" | "source" | "from" | "left" | "origin" | "load" | "pu"] => Self::Src,
@@ -56,6 +66,30 @@ impl Role {
             _ => Self::Other,
         }
     }
+}
+
+fn in_snake_case(name: &str) -> String {
+    name[..name.floor_char_boundary(NAME_BYTES_MAX)].to_snake_case()
+}
+
+fn ends_in(name: &str, words: &str) -> bool {
+    words.split(' ').any(|word| name.rsplit('_').next() == Some(word))
+}
+
+/// Whether two names say that both columns have vertices. So do `u,v` and `person1,person2`, which name two of a kind.
+pub fn are_vertices(names: &[String; 2]) -> bool {
+    let stems = names.each_ref().map(|name| {
+        let name = in_snake_case(name).replace(|c: char| c.is_ascii_digit(), "");
+        Vec::from_iter(name.split('_').filter(|word| word.len() > 1)).join("_")
+    });
+    let is_vertex = |stem: &String| matches!(Role::of(stem), Role::Src | Role::Dst) || ends_in(stem, VERTICES);
+    stems[0] == stems[1] || stems.iter().all(is_vertex)
+}
+
+/// Whether a name that has no [`Role`] is known to say nothing of whether its row counts.
+pub fn is_detail(name: &str) -> bool {
+    let name = in_snake_case(name);
+    ends_in(&name, DETAILS) || WHOLE_DETAILS.split(' ').any(|whole| whole == name)
 }
 
 /// Whether two columns that are named like ends are this graph's, whatever others there are.

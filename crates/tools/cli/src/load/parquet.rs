@@ -116,9 +116,6 @@ impl Column {
             None => Value::Text(bytes),
         };
         self.slice = match &mut self.reader {
-            Some(ColumnReader::BoolColumnReader(reader)) => {
-                read_values(reader, rows, |flag| Value::Other(Field::Integer(flag.into())))
-            }
             Some(ColumnReader::Int32ColumnReader(reader)) => {
                 read_values(reader, rows, |bits| integer(bits.into(), bits.cast_unsigned().into()))
             }
@@ -184,17 +181,6 @@ impl Table for ParquetTable {
             // A narrow float may be what is left of an id.
             ensure!(descriptor.physical_type() != Physical::FLOAT || layout.weight == Some(position), refusal());
             self.columns.insert(position, Column::of(&descriptor).with_context(refusal)?);
-        }
-        for watched in &layout.watched {
-            let descriptor = self.file.metadata().file_metadata().schema_descr().column(watched.column);
-            let can_tell = match descriptor.physical_type() {
-                Physical::INT96 => false,
-                Physical::BYTE_ARRAY => Column::of(&descriptor).is_some_and(|column| column.places.is_none()),
-                _ => watched.is_flag && is_flat(&descriptor),
-            };
-            if can_tell {
-                self.columns.insert(watched.column, Column::default());
-            }
         }
         Ok(())
     }

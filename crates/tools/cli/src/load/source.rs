@@ -10,11 +10,11 @@ use tokio::sync::mpsc;
 
 use super::columns::Choice;
 use super::csv::Dialect;
-use super::input::{self, Heading, Table};
+use super::input::{self, Table};
 use super::layout::Layout;
 use super::repeats::{Repeats, Rule};
 use super::rows::Rows;
-use super::watch::ensure_same_order;
+use super::second_header::ensure_same_order;
 use crate::graphs::Settings;
 
 /// Further bad rows are only counted.
@@ -109,13 +109,7 @@ impl Source {
 
     /// The file, for a look before it is loaded.
     fn preview(&self, definition: &Definition) -> Option<(Box<dyn Table>, Layout)> {
-        if !self.can_be_read_twice() {
-            return None;
-        }
-        let mut table = input::open(&self.file, &self.dialect, &ProgressBar::hidden()).ok()?;
-        let layout = self.choice.layout(&*table, definition).ok()?;
-        table.select(&layout).ok()?;
-        Some((table, layout))
+        self.can_be_read_twice().then(|| self.open(definition, &ProgressBar::hidden()).ok()?)?
     }
 
     /// Reads the rows as they come. Those of a pipe are handed over singly, as it may fall silent.
@@ -184,40 +178,33 @@ impl Source {
         say: impl FnOnce(String),
         take: impl FnMut(Row) -> bool,
     ) -> Result<()> {
+        let Some((mut table, layout)) = self.open(definition, progress)? else { return Ok(()) };
+        say(layout.describe(table.heading(), self.graph));
+        self.read_rows(&mut *table, &layout, progress, take)
+    }
+
+    /// Fails if the file would be refused before its first row. A pipe cannot be asked.
+    pub fn ensure_readable(&self, definition: &Definition) -> Result<()> {
+        if self.can_be_read_twice() { self.open(definition, &ProgressBar::hidden()).map(drop) } else { Ok(()) }
+    }
+
+    /// The file and how to take its columns, unless it is empty.
+    fn open(&self, definition: &Definition, progress: &ProgressBar) -> Result<Option<(Box<dyn Table>, Layout)>> {
         let mut table = input::open(&self.file, &self.dialect, progress)?;
         if table.heading().is_empty() && self.skip == 0 {
-            return Ok(());
+            return Ok(None);
         }
-        let layout = self.choice.layout(&*table, definition)?;
+        let layout = self.choice.layout(&*table, definition);
         ensure!(
-            !layout.has_text_ids
+            layout.as_ref().is_ok_and(|layout| !layout.has_text_ids)
                 || self.dialect.header.is_some()
                 || !table.may_lack_header()
                 || self.choice.has_names(),
             "its first line may be an edge as well as the names of its columns: add --header true or --header false"
         );
+        let layout = layout?;
         table.select(&layout)?;
-        self.ensure_no_late_weights(&layout, table.heading())?;
-        say(layout.describe(table.heading(), self.graph));
-        self.read_rows(&mut *table, &layout, progress, take)
-    }
-
-    /// Fails if an ignored column has weights after some text such as `TBD`. The rows before those would be saved with 1.
-    fn ensure_no_late_weights(&self, layout: &Layout, heading: &Heading) -> Result<()> {
-        let watched = Vec::from_iter(layout.watched.iter().filter(|it| it.may_be_weights));
-        let Some(at) = watched.first().map(|it| it.column + 1) else { return Ok(()) };
-        ensure!(
-            self.can_be_read_twice(),
-            "{} may hold weights in later rows: add --weight {at}, or make every weight 1 with --ignore {at}",
-            heading.name(at - 1)
-        );
-        let mut table = input::open(&self.file, &self.dialect, &ProgressBar::hidden())?;
-        table.select(layout)?;
-        // Damage is left for the load itself to name.
-        while table.advance().unwrap_or(false) {
-            watched.iter().try_for_each(|column| column.check_weights(&*table))?;
-        }
-        Ok(())
+        Ok(Some((table, layout)))
     }
 
     fn can_be_read_twice(&self) -> bool {
@@ -240,10 +227,9 @@ impl Source {
                 drop(repeats.settle(&mut insert));
             }
         }
-        let (mut count, mut bad_count, mut watched) = (0, 0, layout.watched.clone());
+        let (mut count, mut bad_count) = (0, 0);
         while table.advance()? {
             count += 1;
-            watched.iter_mut().try_for_each(|column| column.check(table))?;
             let outcome = update(table).with_context(|| table.place());
             if outcome.is_err() {
                 ensure_same_order(table, layout)?;

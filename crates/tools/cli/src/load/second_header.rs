@@ -1,0 +1,33 @@
+//! A header among the rows. If its order is another, it ends a load even with `--skip-bad-rows`, since later rows would be misread.
+
+use anyhow::{Result, ensure};
+
+use super::input::{Field, Heading, Table};
+use super::layout::Layout;
+use super::names::Role;
+use super::preamble::is_numeric;
+
+/// Fails if the current row, which is bad, is the header of a further file whose columns are in another order.
+pub fn ensure_same_order(table: &dyn Table, layout: &Layout) -> Result<()> {
+    let names = if let Heading::Names(names) = table.heading() { &names[..] } else { &[] };
+    let word = |column| match table.field(column)? {
+        Field::Text(text) => str::from_utf8(text).ok().filter(|text| !is_numeric(text)),
+        _ => None,
+    };
+    let is_moved = |column: usize| {
+        let word = word(column).unwrap_or_default().trim_start_matches('\u{feff}');
+        let is_it = |name: &String| name.eq_ignore_ascii_case(word);
+        let is_other_end = match Role::of(word) {
+            Role::Src => Some(column) == layout.dst,
+            Role::Dst => column == layout.src && layout.dst.is_some(),
+            _ => false,
+        };
+        !names.get(column).is_some_and(is_it) && (is_other_end || names.iter().any(is_it))
+    };
+    ensure!(
+        !(layout.columns().all(|column| word(column).is_some()) && layout.columns().any(is_moved)),
+        "{}: a second header has the columns in another order: load the rows from there on as a file of their own",
+        table.place()
+    );
+    Ok(())
+}
