@@ -108,9 +108,9 @@ def test_no_client_shows_another_result_under_a_number_once_all_disks_are_put_ba
     with pytest.raises(HistoryChanged, match="gone back"):
         early.matching()
     for read, client in zip(reads, late, strict=True):
-        with pytest.raises(HistoryChanged, match="another result"):
+        with pytest.raises(HistoryChanged, match="gone back"):
             read(client)
-    with pytest.raises(HistoryChanged, match="another result"):
+    with pytest.raises(HistoryChanged, match="gone back"):
         next(stream)
     assert sorted(cluster.client().pairs()) == [(1, 1), (3, 3), (4, 4)]
 
@@ -129,7 +129,7 @@ def test_a_dispatcher_is_not_granted_a_load_again_once_all_disks_are_put_back(st
     for load in 1, 2:
         with pytest.raises(HistoryChanged, match="gone back"):
             dispatcher.claim(load, load, 8)
-    assert (2, 2, 8) not in list(cluster.client().claims())
+    assert not list(cluster.client().claims())
 
 
 def test_claims_and_writes_raise_too_once_all_disks_are_put_back(start: Start, tmp_path: Path) -> None:
@@ -151,11 +151,37 @@ def test_claims_and_writes_raise_too_once_all_disks_are_put_back(start: Start, t
 
     with pytest.raises(HistoryChanged, match="gone back"):
         claimant.claim(3, 3, 9)
-    for edge, saved_rows in [((5, 5), 1), ((6, 6), 0)]:
+    for edge in (5, 5), (6, 6):
         with pytest.raises(HistoryChanged, match="gone back") as caught:
             writer.insert("compat", [edge])
-        assert caught.value.saved_rows == saved_rows
-    assert sorted(cluster.client().pairs(min_batch=advance(0))) == [(1, 1), (2, 2), (5, 5)]
+        assert caught.value.saved_rows == 0
+    assert sorted(cluster.client().pairs(min_batch=advance(0))) == [(1, 1), (2, 2)]
+
+
+@pytest.mark.parametrize("has_new_writes", [False, True])
+def test_a_client_that_was_idle_until_the_old_disks_had_passed_its_batch_raises(
+    start: Start, tmp_path: Path, has_new_writes: bool
+) -> None:
+    cluster = start(3, "--manual-batches")
+    publish(cluster, 1)
+    unharmed, reader, writer = (cluster.client() for _ in range(3))
+    unharmed.matching()
+    cluster.snapshot(tmp_path / "snapshot")
+    receipt = writer.insert("compat", [(2, 2)])
+    assert reader.matching(min_batch=reader.close_batch()).size == 2
+    cluster.put_back(tmp_path / "snapshot")
+    cluster.run("up")
+    other = cluster.client()
+    if has_new_writes:
+        publish(cluster, 3, 4, 5)
+    while other.matching(min_batch=other.close_batch()).batch <= receipt.batch:
+        pass
+
+    with pytest.raises(HistoryChanged, match="gone back"):
+        reader.matching()
+    with pytest.raises(HistoryChanged, match="gone back"):
+        writer.matching(after=receipt)
+    assert unharmed.matching() == other.matching()
 
 
 def test_the_answers_to_writes_and_claims_name_their_history_as_reads_do(start: Start) -> None:

@@ -42,7 +42,6 @@ from ._results import (
     Score,
     Status,
 )
-from ._seen import Seen
 from ._tables import (
     Capacities,
     Edges,
@@ -114,7 +113,7 @@ class Client:
         addresses = gateways.split(",") if isinstance(gateways, str) else gateways
         token, ca_file = token or os.getenv("ROUNDHOUSE_TOKEN"), ca_file or os.getenv("ROUNDHOUSE_CA_FILE")
         self._gateways = Gateways(addresses, token, ca_file, patience_s)
-        self._seen = Seen()
+        self._seen = self._gateways.seen
         self._created_without_ids: dict[Graph, dict[str, Any]] = {}
         self._producer = Producer(self._gateways, self._seen, producer, next_seq)
 
@@ -497,6 +496,7 @@ class Client:
                 stream = self._gateways.call(
                     f"{graph_path(graph)}/matching/subscribe?{query}".rstrip("?"),
                     lambda response: response,
+                    shows_bookmark=True,
                     timeout_s=_SILENCE_MAX_S,
                 )
             except Refused as refusal:
@@ -617,6 +617,7 @@ class Client:
             f"{graph_path(graph)}/{route}?{urlencode(query)}".rstrip("?"),
             lambda response: (response.headers, response.data),
             headers={"Accept": accept},
+            shows_bookmark=True,
         )
         batch = self._seen.check(graph, headers, floor, int(query["from"]) if "from" in query else None)
         return batch, body, id_type(headers)

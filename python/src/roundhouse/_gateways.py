@@ -22,6 +22,7 @@ from urllib3 import BaseHTTPResponse
 from urllib3.exceptions import ConnectTimeoutError, HTTPError, ReadTimeoutError
 
 from ._errors import Forgotten, Refused, Unavailable, Unreachable
+from ._seen import Seen
 
 ARROW = "application/vnd.apache.arrow.stream"
 FIRST_TIMEOUT_S = 2.0
@@ -37,6 +38,7 @@ _CODES = {
     "no_source",
     "method_not_allowed",
     "conflict",
+    "history_changed",
     "gone",
     "void_ticket",
     "too_large",
@@ -77,6 +79,7 @@ class Gateways:
         self._pools: dict[int, urllib3.PoolManager] = {}
         self.patience_s = _PATIENCE_S if patience_s is None else patience_s
         self._gives_up_early = patience_s is None
+        self.seen = Seen()
         self._ticket = "0"
         self._taken_over: set[str | None] = {None}
 
@@ -116,6 +119,7 @@ class Gateways:
         numbered: tuple[int, float] | None = None,
         writes_to: str | None = None,
         is_repeatable: bool = True,
+        shows_bookmark: bool = False,
         timeout_s: float = FIRST_TIMEOUT_S,
     ) -> T:
         """Makes attempts until one succeeds, and `finish` has read what it needs of it. By default a `body` is posted.
@@ -123,6 +127,7 @@ class Gateways:
         `in_doubt` says that an earlier call has sent the same request, with an unknown outcome.
         A producer's request is `numbered`, with its `seq` and the time at which it was first sent.
         The first that `writes_to` a graph voids all that is on its way there, since that may be a killed run's.
+        One that `shows_bookmark` fails if the cluster has lost what this client has seen.
         """
         deadline, failures, last_word = time.monotonic() + self.patience_s, 0, "silence"
         early_deadline = time.monotonic() + _FIRST_CONTACT_PATIENCE_S
@@ -130,6 +135,7 @@ class Gateways:
         # The client's ticket may be from after an overdue request was forgotten, and have it applied again.
         if writes_to not in self._taken_over or _is_overdue(numbered):
             ticket[_TICKET] = "renew"
+        bookmark = {"Roundhouse-Bookmark": self.seen.bookmark} if shows_bookmark and self.seen.bookmark else {}
         crowd_factors = _crowd_factors(len(self._urls))
         while (left_s := deadline - time.monotonic()) > 0:
             pause_s = min(_BACKOFF_STEP_S * failures, _BACKOFF_MAX_S)
@@ -139,7 +145,7 @@ class Gateways:
                     method or ("GET" if body is None else "POST"),
                     self._urls[self._turn % len(self._urls)] + target,
                     body=body,
-                    headers={**self._headers, **ticket, **(headers or {})},
+                    headers={**self._headers, **ticket, **bookmark, **(headers or {})},
                     timeout=min(timeout_s, left_s) if is_repeatable else left_s,
                     preload_content=False,
                 )
@@ -159,6 +165,7 @@ class Gateways:
                 timeout_s *= 2 if _has_run_out(error) else 1
                 self.move_on()
             else:
+                self.seen.check_refusal(refusal)
                 last_word = str(refusal)
                 if in_doubt and _may_be_forgotten(numbered, refusal.status):
                     raise Forgotten("after over an hour the cluster cannot say whether the request was applied")

@@ -271,8 +271,9 @@ class Producer:
                 in_doubt=in_doubt,
                 numbered=(place.next_seq, place.sent_at),
                 writes_to=claim.graph,
+                shows_bookmark=True,
             )
-        except (Refused, Unreachable, Forgotten):
+        except (Refused, Unreachable, Forgotten, HistoryChanged):
             self.place = replace(place, unanswered=None)
             raise
         except BaseException as error:
@@ -295,6 +296,7 @@ class Producer:
             if isinstance(error, Unreachable):
                 self.place = replace(self.place, unsaved=None)
             elif isinstance(error, HistoryChanged):
+                self.place = replace(self.place, unsaved=None)
                 error.add_note(f"The cluster has acknowledged the first {saved_rows} rows, and no others were sent.")
             elif isinstance(error, Forgotten):
                 self.place = replace(self.place, unsaved=None)
@@ -319,6 +321,7 @@ class Producer:
             in_doubt=in_doubt,
             numbered=(place.next_seq, place.sent_at),
             writes_to=place.graph,
+            shows_bookmark=True,
         )
         self.place = replace(
             place,

@@ -5,7 +5,7 @@ import threading
 from collections import defaultdict
 from collections.abc import Mapping
 
-from ._errors import HistoryChanged
+from ._errors import HistoryChanged, Refused
 
 _RESULTS_MAX = 4096
 """How many of a graph's results are remembered. A cluster keeps no more readable."""
@@ -15,6 +15,8 @@ class Seen:
     """A contradiction is kept, or a caller that tried again would get through once the cluster had caught up."""
 
     def __init__(self) -> None:
+        self.bookmark = ""
+        """The latest that an answer has had. It goes back with requests, and the cluster says if it has lost that."""
         self._history: str | None = None
         self._newest: defaultdict[str, int] = defaultdict(int)
         self._results: defaultdict[str, dict[int, int]] = defaultdict(dict)
@@ -54,11 +56,18 @@ class Seen:
         with self._lock:
             self._compare(graph, said["batch"], None if is_empty_snapshot else fingerprint)
 
+    def check_refusal(self, refusal: Refused) -> None:
+        """The same for a refusal, which may be that of the bookmark."""
+        if refusal.code == "history_changed":
+            with self._lock:
+                self._require(False, str(refusal))
+
     def _compare_place(self, graph: str, batch: int, headers: Mapping[str, str], floor: int) -> None:
         history = headers.get("Roundhouse-History")
         self._history = self._history or history
         self._require(history in (None, self._history), "another cluster answers at these addresses")
         self._require(batch >= floor, f"{graph} has gone back from batch {floor} to {batch}")
+        self.bookmark = max(self.bookmark, headers.get("Roundhouse-Bookmark", ""))
 
     def _compare(self, graph: str, batch: int, fingerprint: str | None) -> None:
         results = self._results[graph]

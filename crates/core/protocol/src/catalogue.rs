@@ -237,4 +237,8 @@ pub struct Watched {
     pub results: Vec<(LayoutId, Publishing)>,
     /// The numbers that each forced recovery has given up. The last ends where this generation begins.
     pub lost_batches: Vec<std::ops::Range<Batch>>,
+    /// Stands for all requests up to that entry.
+    pub bookmark: crate::Bookmark,
+    /// The mark of the leader that answers, if one does.
+    pub leaders_mark: Option<u32>,
 }

@@ -33,6 +33,7 @@ macro_rules! call {
 
 mod abridged;
 mod admin;
+mod bookmarks;
 mod catalogue;
 mod changes;
 mod dropped;
@@ -57,6 +58,7 @@ mod zones;
 
 pub use abridged::{Abridged, Roster};
 pub use admin::{Admin, AdminError, Progress};
+pub use bookmarks::{Bookmark, HasLost};
 pub use catalogue::{
     CreateError, CreateGraph, Created, DropError, DropGraph, GetGraph, GraphEntry, GraphInfo, Placing, SetQuota, Watch,
     Watched,

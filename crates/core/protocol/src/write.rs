@@ -5,10 +5,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{FromLeader, SourceStep};
 
-/// Asks the leader to save a request. A receipt means that it is on the disks of a majority.
+/// Asks the leader to save a request. A receipt means that it is on the disks of a majority, and the bookmark includes it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Submit(pub Request);
-call!(20, Submit => FromLeader<Result<Receipt, Refusal>>);
+call!(20, Submit => FromLeader<Result<(Receipt, crate::Bookmark), Refusal>>);
 
 /// One client's updates, which are applied together or not at all.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

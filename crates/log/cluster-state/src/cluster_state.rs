@@ -10,6 +10,7 @@ use roundhouse_protocol::{AdminError, FeedError, Finished, GraphEntry, LogIndex,
 use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
+use crate::admission::lineage::Lineage;
 use crate::admission::producers::Producers;
 use crate::admission::tickets::Tickets;
 use crate::batches::clock::Clock;
@@ -58,6 +59,8 @@ pub struct ClusterState {
     pub(crate) keeps_spare_room: bool,
     #[serde(with = "Since::<15>")]
     pub(crate) clock: Clock,
+    #[serde(with = "Since::<15>")]
+    pub(crate) lineage: Lineage,
     #[serde(with = "Since::<15>")]
     pub(crate) carriers: Carriers,
     #[cfg(feature = "planted-bugs")]
@@ -108,6 +111,7 @@ impl ClusterState {
             placement_state: PlacementState::new(plan, empty.len()),
             keeps_spare_room: false,
             clock: Clock::default(),
+            lineage: Lineage::default(),
             carriers: Carriers::default(),
             #[cfg(feature = "planted-bugs")]
             applies_retries_twice: false,
@@ -145,6 +149,7 @@ impl ClusterState {
     pub fn without_producers(&self) -> Self {
         Self {
             clock: self.clock.clone(),
+            lineage: Lineage::default(),
             carriers: self.carriers.clone(),
             cuts: self.cuts.clone(),
             fences: self.fences.clone(),
@@ -183,6 +188,7 @@ impl ClusterState {
         // Requests are judged by the log before their entry, or one larger than the log's cap could never be saved.
         let mut answer = Answer::Noted;
         if let Command::Save(requests) = &entry.command {
+            self.lineage.note(self.position + 1, stamp.mark);
             answer = Answer::Saved(self.save(requests, index));
         } else {
             self.read_clock(stamp);
@@ -261,7 +267,7 @@ impl ClusterState {
 
     /// The time of the latest entry, and its index.
     pub fn stamp(&self) -> Timestamp {
-        Timestamp { at_ms: self.now_ms, committed: self.end.index, wall_ms: None }
+        Timestamp { at_ms: self.now_ms, committed: self.end.index, wall_ms: None, mark: 0 }
     }
 
     /// The newest entry after which the log may some day be cut.

@@ -171,5 +171,8 @@ async fn watch(log_node: Arc<LogNode>, call: Watch) -> FromLeader<Watched> {
     log_node.lead_until(deadline, |cluster_state, _| cluster_state.has_news(&call)).await?;
     log_node.vouch().await?;
     // Not a plain read: a node whose disk has just failed steps down, and its cluster state goes back to the cut.
-    log_node.lead(|cluster_state, _| cluster_state.news(&call))
+    log_node.lead(|cluster_state, tenure| Watched {
+        leaders_mark: Some(log_node.mark(tenure)),
+        ..cluster_state.news(&call)
+    })
 }

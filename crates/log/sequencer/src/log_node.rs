@@ -9,7 +9,7 @@ use roundhouse_cluster_state::leader::{Roll, Waiters, Waits};
 use roundhouse_cluster_state::{Answer, ClusterState, Command, Entry, Obstacle, Timestamp};
 use roundhouse_consensus::{Failure, Log, StateMachine, Status};
 use roundhouse_environment::{Call, Host};
-use roundhouse_model::{Batch, FormatVersion, LayoutId, NodeId};
+use roundhouse_model::{Batch, FormatVersion, LayoutId, NodeId, mix};
 use roundhouse_plan::Plan;
 use roundhouse_protocol::{FromLeader, MeasureStatus, NotServed};
 use roundhouse_rounds::Kinds;
@@ -237,10 +237,21 @@ impl LogNode {
         self.has_begun(cluster_state) && cluster_state.format() >= FormatVersion::OLDEST
     }
 
+    /// A random number for [bookmarks](roundhouse_protocol::Bookmark). A leader of the same term on a copy of this disk has another.
+    pub fn mark(&self, tenure: &Tenure) -> u32 {
+        (mix(mix(self.host.incarnation()) ^ tenure.term) as u32).max(1)
+    }
+
     /// Stamps a command and commits it.
     pub async fn propose(&self, command: Command) -> FromLeader<Answer> {
-        let wall_ms = if matches!(command, Command::Save(_)) { None } else { Box::pin(self.await_wall_ms()).await };
-        let stamp = self.lead(|it, tenure| Timestamp { at_ms: tenure.now_ms(), wall_ms, ..it.stamp() })?;
+        let is_save = matches!(command, Command::Save(_));
+        let wall_ms = if is_save { None } else { Box::pin(self.await_wall_ms()).await };
+        let stamp = self.lead(|it, tenure| Timestamp {
+            at_ms: tenure.now_ms(),
+            wall_ms,
+            mark: if is_save { self.mark(tenure) } else { 0 },
+            ..it.stamp()
+        })?;
         self.log.propose(Entry { stamp, command }).await.map_err(not_served)
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use roundhouse_cluster_state::leader::Refused;
 use roundhouse_cluster_state::{ClusterState, Command, Obstacle, Verdict, retry_key};
 use roundhouse_model::Records;
-use roundhouse_protocol::{FromLeader, Refusal, Request, Submit, Ticket};
+use roundhouse_protocol::{Bookmark, FromLeader, Receipt, Refusal, Request, Submit, Ticket};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
@@ -50,7 +50,11 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
 }
 
 impl Writes {
-    async fn submit(self: Arc<Self>, request: Request, memory: Option<OwnedSemaphorePermit>) -> Saved {
+    async fn submit(
+        self: Arc<Self>,
+        request: Request,
+        memory: Option<OwnedSemaphorePermit>,
+    ) -> FromLeader<Result<(Receipt, Bookmark), Refusal>> {
         let (ticket, key, refused) = (request.ticket, retry_key(&request), Refused::from(&request));
         if ticket == Some(Ticket::Renewal) {
             self.calm.await_turn().await;
@@ -74,7 +78,7 @@ impl Writes {
                 }
                 Ok(Err(Refusal::Full))
             }
-            fate => Ok(fate),
+            fate => Ok(fate.map(|receipt| (receipt, self.log_node.read(ClusterState::bookmark)))),
         }
     }
 

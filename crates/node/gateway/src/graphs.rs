@@ -16,6 +16,7 @@ use roundhouse_rounds::{Kind, Kinds, Measure, Named};
 use tokio::time::{Instant, sleep};
 
 use crate::Limits;
+use crate::bookmarks::Bookmarks;
 use crate::error::Error;
 use crate::lender::Lender;
 use crate::places::Places;
@@ -92,6 +93,7 @@ impl Graph {
 pub(crate) struct Graphs {
     pub kinds: Kinds,
     pub lender: Arc<Lender>,
+    pub bookmarks: Bookmarks,
     /// The one turn for creating a graph whose definition is long.
     pub long_definition: tokio::sync::Semaphore,
     gateway: NodeId,
@@ -132,6 +134,7 @@ impl Graphs {
             Self {
                 kinds,
                 lender: Lender::start(),
+                bookmarks: Bookmarks::new(log.clone()),
                 long_definition: tokio::sync::Semaphore::new(1),
                 gateway,
                 log,
@@ -256,13 +259,15 @@ impl Graphs {
     }
 
     /// Answers may overlap and come in any order, but each begins no later than where those before it ended.
-    fn learn(&self, Watched { through, version, ticket, graphs, quotas, results, lost_batches }: Watched) {
+    fn learn(&self, news: Watched) {
+        let Watched { through, version, ticket, graphs, quotas, results, lost_batches, bookmark, leaders_mark } = news;
         let mut heard = self.heard.lock();
         if Some(through) < heard.through {
             return;
         }
         (heard.through, heard.version) = (Some(through), version);
         self.lender.learn(ticket);
+        self.bookmarks.learn(bookmark, leaders_mark);
         if let Some(entries) = graphs {
             heard.quotas = quotas;
             let mut old = std::mem::take(&mut heard.by_id);

@@ -21,6 +21,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod arrow;
+mod bookmarks;
 mod coalesce;
 mod error;
 mod gateway;

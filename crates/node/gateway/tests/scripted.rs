@@ -60,7 +60,10 @@ fn published(batch: u64) -> Published {
 fn play_leader(host: &roundhouse_environment::Host, graph: Arc<GraphEntry>, script: Arc<Mutex<Script>>) {
     host.serve(|_, WhoLeads| async { Some(Leadership { term: 1, node: LEADER }) });
     let verdicts = script.clone();
-    host.serve(move |_, Submit(_)| std::future::ready(verdicts.lock().verdicts.pop_front().expect("one too many")));
+    host.serve(move |_, Submit(_)| {
+        let verdict = verdicts.lock().verdicts.pop_front().expect("one too many");
+        std::future::ready(verdict.map(|fate| fate.map(|receipt| (receipt, Default::default()))))
+    });
     host.serve(move |_, Watch { after, version, wait_ms, .. }| {
         let mut script = script.lock();
         script.confirmations += usize::from(wait_ms == 0);
@@ -75,6 +78,8 @@ fn play_leader(host: &roundhouse_environment::Host, graph: Arc<GraphEntry>, scri
             quotas: Default::default(),
             results: vec![(MATCHING, results)],
             lost_batches: Vec::new(),
+            bookmark: Default::default(),
+            leaders_mark: Some(1),
         };
         // The answer is fixed now and comes later, so it can be out of date on arrival.
         async move {

@@ -21,6 +21,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout_at};
 
 use crate::error::with_causes;
+use crate::seen::BOOKMARK;
 use crate::{Client, Error, VertexId};
 
 /// To start one more, the oldest is dropped, and its outcome stays unknown.
@@ -45,6 +46,7 @@ const CODES: &[&str] = &[
     "no_source",
     "method_not_allowed",
     "conflict",
+    "history_changed",
     "gone",
     "void_ticket",
     "too_large",
@@ -79,15 +81,22 @@ pub struct Call {
     pub repeat: Repeat,
     /// If it is a producer's request: its `seq`, and when it was first sent.
     pub numbered: Option<(u64, SystemTime)>,
+    /// Whether it is to fail if the cluster has lost what this client has seen.
+    pub shows_bookmark: bool,
 }
 
 impl Call {
     pub fn get(target: String) -> Self {
-        Self { method: Method::GET, target, body: None, repeat: Repeat::Safe, numbered: None }
+        Self { method: Method::GET, target, body: None, repeat: Repeat::Safe, numbered: None, shows_bookmark: false }
+    }
+
+    /// A read of a result.
+    pub fn read(target: String) -> Self {
+        Self { shows_bookmark: true, ..Self::get(target) }
     }
 
     pub fn post(target: String, body: Bytes, repeat: Repeat) -> Self {
-        Self { method: Method::POST, target, body: Some(body), repeat, numbered: None }
+        Self { method: Method::POST, target, body: Some(body), repeat, numbered: None, shows_bookmark: false }
     }
 
     fn slow_upload_time(&self) -> Duration {
@@ -310,6 +319,11 @@ impl<I: VertexId> Client<I> {
         if let Some(ticket) = ticket {
             request = request.header(TICKET, ticket);
         }
+        if call.shows_bookmark
+            && let Some(bookmark) = self.shared.seen.lock().bookmark.clone()
+        {
+            request = request.header(BOOKMARK, bookmark);
+        }
         let response = request.send().await?;
         let status = response.status();
         if status.is_success() {
@@ -321,6 +335,11 @@ impl<I: VertexId> Client<I> {
         }
         let wait_s = number("retry-after");
         let error = refusal(status, &response.bytes().await?);
+        if let Error::Refused { code, message, .. } = &error
+            && code == "history_changed"
+        {
+            return Err(Setback::Refused(self.shared.seen.lock().contradict(message)));
+        }
         let is_foreign = matches!(&error, Error::Refused { code, .. } if code == FOREIGN);
         let is_write = call.method != Method::GET;
         Err(match status {

@@ -23,7 +23,7 @@ pub enum Error {
     #[error("after over an hour the cluster cannot say whether the request was applied; it is not sent again")]
     Forgotten,
     /// The cluster contradicts what it has shown this client and its clones, whose reads and writes all fail from now on.
-    /// The write whose answer first shows that has been applied.
+    /// A write that first meets this may have been applied.
     #[error(
         "the cluster's history has changed, as after a restore: {0}. Discard what was read before, and start afresh"
     )]

@@ -97,7 +97,7 @@ impl<I: VertexId> Follower<I> {
     async fn open(&self, graph: Graph) -> Result<Stream<I>, Error> {
         let asked = self.client.asked(graph, None, self.last.map_or(At::Latest, At::Exactly));
         let from = self.last.map(|batch| format!("&from={batch}")).unwrap_or_default();
-        let call = Call::get(format!("/v1/graphs/{graph}/{}{from}", self.route));
+        let call = Call::read(format!("/v1/graphs/{graph}/{}{from}", self.route));
         let response = self.client.call(&call, futures::future::ok).await?;
         let rows = Rows::new(self.client.checked_label(asked, response.headers())?, response, SILENCE_MAX);
         Ok(Stream { rows, lines: VecDeque::new(), event: String::new(), changes: Default::default() })

@@ -263,7 +263,7 @@ impl Producer {
         let mut client = self.client.clone();
         client.options.hedge_after *= if is_slow { 2 } else { 1 };
         let numbered = Some((self.next_seq, *self.sent_at.get_or_insert_with(SystemTime::now)));
-        let call = Call { numbered, ..Call::post(target, body, repeat) };
+        let call = Call { numbered, shows_bookmark: true, ..Call::post(target, body, repeat) };
         let read = |mut response: reqwest::Response| async move {
             Ok((std::mem::take(response.headers_mut()), response.bytes().await?))
         };
@@ -272,7 +272,10 @@ impl Producer {
             let Placed { batch } = serde_json::from_slice(&body).map_err(bad)?;
             Ok((serde_json::from_slice(&body).map_err(bad)?, batch, headers))
         });
-        if matches!(outcome, Ok(_) | Err(Error::Refused { .. } | Error::Unreachable(_) | Error::Forgotten)) {
+        if matches!(
+            outcome,
+            Ok(_) | Err(Error::Refused { .. } | Error::Unreachable(_) | Error::Forgotten | Error::HistoryChanged(_))
+        ) {
             (self.unsettled, self.sent_at) = (None, None);
             self.next_seq += u64::from(outcome.is_ok());
         }

@@ -173,7 +173,7 @@ impl<I: VertexId> Client<I> {
                 format!("min_batch={batch}&wait_ms={wait_ms}")
             }
         };
-        Call::get(format!("/v1/graphs/{}/{route}{query}", graph.name()).trim_end_matches(['?', '&']).to_owned())
+        Call::read(format!("/v1/graphs/{}/{route}{query}", graph.name()).trim_end_matches(['?', '&']).to_owned())
     }
 }
 

@@ -10,11 +10,14 @@ use crate::{Error, Graph, Matching};
 
 /// How many of a graph's results are remembered. A cluster keeps no more readable.
 const RESULTS_MAX: usize = 4_096;
+pub(crate) const BOOKMARK: &str = "roundhouse-bookmark";
 
 #[derive(Default)]
 pub(crate) struct Seen {
     /// Which founding of a cluster has answered.
     history: Option<HeaderValue>,
+    /// The latest that an answer has had. It goes back with each request, and the cluster says if it has lost that.
+    pub bookmark: Option<HeaderValue>,
     newest: BTreeMap<Graph, Batch>,
     /// The hashes of the newest results' fingerprints.
     results: BTreeMap<Graph, BTreeMap<Batch, u64>>,
@@ -61,6 +64,11 @@ impl Seen {
         self.ensure_same()
     }
 
+    /// Notes that the cluster has refused the bookmark.
+    pub fn contradict(&mut self, why: &str) -> Error {
+        Error::HistoryChanged(self.contradiction.get_or_insert_with(|| why.into()).clone())
+    }
+
     /// Fails if any answer has contradicted those before it.
     pub fn ensure_same(&self) -> Result<(), Error> {
         self.contradiction.clone().map_or(Ok(()), |what| Err(Error::HistoryChanged(what)))
@@ -86,6 +94,10 @@ impl Seen {
         }
         if batch < floor {
             return Err(format!("{graph} has gone back from batch {floor} to {batch}"));
+        }
+        if let Some(later) = headers.get(BOOKMARK).filter(|&it| Some(it) > self.bookmark.as_ref()) {
+            // A clone would keep the answer's whole buffer.
+            self.bookmark = HeaderValue::from_bytes(later.as_bytes()).ok();
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 //!
 //! The producer's history is asked first, so that a repeat gets its receipt however full or far behind the cluster is.
 
+pub(crate) mod lineage;
 pub(crate) mod precedence;
 pub(crate) mod producers;
 pub(crate) mod sources;

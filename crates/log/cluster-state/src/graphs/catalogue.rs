@@ -220,6 +220,8 @@ impl ClusterState {
             graphs,
             results: results.collect(),
             lost_batches: self.lost_batches.clone(),
+            bookmark: self.bookmark(),
+            leaders_mark: None,
         }
     }
 }

@@ -125,7 +125,7 @@ impl Writer {
     }
 
     async fn receipt_of(&self, producer: Option<Producer>) -> Result<Option<Receipt>, Error> {
-        Ok(self.log.ask(&Submit(Request::of_producer(producer)), LOG_TIMEOUT).await?.ok())
+        Ok(self.log.ask(&Submit(Request::of_producer(producer)), LOG_TIMEOUT).await?.ok().map(|(receipt, _)| receipt))
     }
 
     /// Has the log save a request that is packed already.
@@ -148,7 +148,10 @@ impl Writer {
                 continue;
             }
             match answer {
-                Ok(Ok(receipt)) => return Ok(receipt),
+                Ok(Ok((receipt, bookmark))) => {
+                    self.graphs.bookmarks.learn(bookmark, None);
+                    return Ok(receipt);
+                }
                 Ok(Err(Refusal::Void { .. })) if borrows => return Err(outdated()),
                 Ok(Err(Refusal::Busy)) if Instant::now() < patient_until => {}
                 // A refusal promises that nothing was applied, but the earlier copy may still be on its way.

@@ -70,7 +70,8 @@ impl Choice {
         let mut spare = Spare::of(table);
         let mut layout = self.take_columns(&mut spare, definition)?;
         spare.columns.retain(|&(column, _)| layout.columns().all(|taken| taken != column));
-        let lacks_weights = layout.weight.is_none() && layout.shape != Shape::Bipartite && layout.usual_op == Op::Insert;
+        let lacks_weights =
+            layout.weight.is_none() && layout.shape != Shape::Bipartite && layout.usual_op == Op::Insert;
         if !self.delete && !self.ignore_rest && (layout.op.is_none() || lacks_weights) {
             spare.ensure_harmless(lacks_weights)?;
             layout.padding = spare.columns.iter().map(|it| it.0).filter(|&at| spare.is_padding(at)).collect();

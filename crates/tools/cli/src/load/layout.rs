@@ -96,7 +96,10 @@ impl Layout {
     ) -> Result<Option<NamedUpdate>> {
         table.check_width()?;
         if let Some(column) = self.padding.iter().find(|&&at| !matches!(table.field(at), None | Some(Field::Missing))) {
-            bail!("column {at} is not empty, as in the first row: if it does not matter, add --ignore {at}", at = column + 1);
+            bail!(
+                "column {at} is not empty, as in the first row: if it does not matter, add --ignore {at}",
+                at = column + 1
+            );
         }
         let op = match self.op.map(|column| table.field(column).unwrap_or(Field::Missing)) {
             None => self.usual_op,

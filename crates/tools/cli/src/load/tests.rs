@@ -356,15 +356,6 @@ fn an_edge_with_two_weights_needs_a_rule() {
 }
 
 #[test]
-fn a_delete_in_a_later_row_of_an_ignored_column_is_not_saved_as_an_insert() {
-    let text = "src,dst,kind\n1,2,upsert\n1,3,DELETED\n";
-    check(&[
-        ("", text, "insert,1,2 ! line 3: `kind` seems to hold ops: add --op 3, or --ignore 3"),
-        ("--ignore kind", text, "insert,1,2 insert,1,3"),
-    ]);
-}
-
-#[test]
 fn a_new_graph_gets_the_decimals_that_its_file_needs() {
     let new = "--graph g --create betweenness";
     let two = &*format!("{new} --decimals 2");
@@ -403,28 +394,59 @@ fn graph_formats_that_are_not_read_are_named() {
 }
 
 #[test]
-fn a_delete_that_is_a_flag_a_letter_or_a_sign_is_not_saved_as_an_insert() {
+fn a_column_that_may_mark_deleted_rows_is_refused_before_any_row() {
+    for (name, first, second) in [
+        ("kind", "upsert", "DELETED"),
+        ("deleted", "false", "true"),
+        ("__deleted", "0", "1"),
+        ("deleted_at", "NULL", "2024-05-01"),
+        ("change", "I", "D"),
+        ("sign", "+", "-"),
+        ("active", "true", "false"),
+        ("status", "open", "cancelled"),
+        ("Zustand", "offen", "storniert"),
+        ("status_id", "10", "90"),
+        ("end_date", "9999-12-31", "2024-05-01"),
+        ("price_valid", "yes", "no"),
+    ] {
+        let text = &format!("src,dst,{name}\n1,2,{first}\n1,3,{second}\n");
+        for flags in ["", "--skip-bad-rows", "--src src --dst dst"] {
+            check_starts(&[(flags, text, &format!("! `{name}` may mark rows as deleted"))]);
+        }
+        check_starts(&[(BIDS, text, "! ")]);
+        for flags in ["--ignore 3", &format!("--ignore {name}"), "--ignore-rest"] {
+            check(&[(flags, text, "insert,1,2 insert,1,3")]);
+        }
+    }
     check_starts(&[
-        ("", "src,dst,deleted\n1,2,false\n1,3,true\n", "insert,1,2 ! line 3: `deleted` marks the row as deleted"),
-        (BIDS, "src,dst,__deleted\n1,2,0\n1,3,1\n", "insert,1,2 ! line 3: `__deleted` marks"),
-        ("", "src,dst,deleted_at\n1,2,NULL\n1,3,2024-05-01\n", "insert,1,2 ! line 3: `deleted_at` marks"),
-        ("--skip-bad-rows", "src,dst,change\n1,2,I\n1,2,D\n", "insert,1,2 ! line 3: `change` seems to hold ops"),
-        ("--src 2 --dst 3", "-,1,2\n", "! line 1: column 1 seems to hold ops"),
-        ("", "src,dst,sign\n1,2,+\n1,2,-\n", "insert,1,2 ! line 3: `sign` seems to hold ops"),
+        ("--src 2 --dst 3", "-,1,2\n", "! column 1 may mark"),
+        ("--src 1 --capacity 2", "truck,slots,retired\n40,2,yes\n", "! `retired` may mark"),
+        ("--src 1 --dst 2 --owner 3", "a,b,c,released\n1,2,3,yes\n", "! `released` may mark"),
+        ("", "1,2,\n1,3,x\n", "insert,1,2 ! line 2: column 3 is not empty"),
     ]);
-    check(&[
-        ("", "src,dst,zone,dock\n1,2,B,-\n1,3,D,-\n", "insert,1,2 insert,1,3"),
-        ("--ignore 3", "src,dst,deleted\n1,3,true\n", "insert,1,3"),
-    ]);
+    check(&[("", "id,load,carrier,Carrier Name,km,created_at\n9,1,2,Acme,30,2024-05-01\n", "insert,1,2")]);
+}
+
+#[test]
+fn two_columns_are_taken_for_the_ends_only_if_both_are_named_like_vertices() {
+    for header in ["truck,slots", "Lkw,Plätze", "load,tonnes", "slots,carrier", "driver_id,loads"] {
+        let text = &format!("{header}\n40,2\n");
+        check_starts(&[("", text, "! the names "), (ROUTES, text, "! the names ")]);
+        check(&[("--src 1 --dst 2", text, "insert,40,2"), ("--src 1 --capacity 2", text, "capacity,40,2")]);
+    }
+    check_starts(&[(BIDS, "truck,slots,price\n40,2,900\n", "! the names ")]);
+    for header in ["shipment,truck", "userId,movieId", "person_a,person_b", "protein1,protein2", "i,j"] {
+        check(&[("", &format!("{header}\n1,2\n"), "insert,1,2")]);
+    }
 }
 
 #[test]
 fn weights_that_begin_with_text_are_not_passed_over() {
     let text = "src,dst,rate\n1,2,TBD\n1,3,900\n";
-    check_starts(&[(BIDS, text, "! line 3: `rate` seems to hold weights: add --weight 3")]);
+    check_starts(&[(BIDS, text, "! `rate` may mark rows as deleted, or hold the weights, which --weight")]);
     check(&[
         (&format!("{BIDS} --weight 3 --skip-bad-rows"), text, "insert,1,3,900"),
-        ("", text, "insert,1,2 insert,1,3"),
+        ("--ignore rate", text, "insert,1,2 insert,1,3"),
         (BIDS, "src,dst,day\n1,2,TBD\n1,3,2024-05-01\n", "insert,1,2 insert,1,3"),
     ]);
 }
@@ -489,11 +511,11 @@ fn a_small_matrix_is_not_taken_for_a_list_of_edges() {
 fn a_first_row_without_numbers_is_not_taken_for_the_header() {
     for row in ["TBD,TBD", "A1,B2", "L17,L23", "n/a,Acme"] {
         check_starts(&[("", &format!("{row}\n1,2\n"), "! line 1 has no numbers")]);
-        check(&[("--header true", &format!("{row}\n1,2\n"), "insert,1,2")]);
+        check(&[("--header true --src 1 --dst 2", &format!("{row}\n1,2\n"), "insert,1,2")]);
     }
     for header in ["V1,V2", "node1,node2", "src,dst,unknown"] {
         let row = if header.ends_with('2') { "1,2" } else { "1,2,x" };
-        check(&[("", &format!("{header}\n{row}\n"), "insert,1,2")]);
+        check(&[("--ignore-rest", &format!("{header}\n{row}\n"), "insert,1,2")]);
     }
 }
 

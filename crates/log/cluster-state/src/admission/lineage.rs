@@ -1,0 +1,48 @@
+//! Which leader has saved which requests, so that a client's [`Bookmark`] can be held against this history.
+
+use std::collections::BTreeMap;
+
+use roundhouse_protocol::Bookmark;
+use serde::{Deserialize, Serialize};
+
+use crate::ClusterState;
+
+/// Of a bookmark from before so many leaders, nothing can be said.
+const LEADERS_MAX: usize = 256;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Lineage {
+    /// Each leader's mark, by the position of the first request that it saved.
+    marks: BTreeMap<u64, u32>,
+}
+
+impl Lineage {
+    pub fn note(&mut self, position: u64, mark: u32) {
+        // Release 0.1.0 has no marks, and its snapshots have no room for any.
+        if self.mark_at(position).unwrap_or_default() != mark {
+            self.marks.insert(position, mark);
+        }
+        if self.marks.len() > LEADERS_MAX {
+            self.marks.pop_first();
+        }
+    }
+
+    fn mark_at(&self, position: u64) -> Option<u32> {
+        self.marks.range(..=position).next_back().map(|(_, &mark)| mark)
+    }
+}
+
+impl ClusterState {
+    /// Stands for all requests so far.
+    pub fn bookmark(&self) -> Bookmark {
+        let mark = self.lineage.mark_at(self.position).unwrap_or_default();
+        Bookmark { recoveries: self.lost_batches.len() as u16, position: self.position, mark }
+    }
+
+    /// Whether this history lacks requests that `seen` stands for. What an operator has given up does not count.
+    pub fn has_lost(&self, seen: Bookmark) -> bool {
+        let newest = self.bookmark();
+        let is_of_another_leader = self.lineage.mark_at(seen.position).is_some_and(|mark| mark != seen.mark);
+        seen > newest || seen.recoveries == newest.recoveries && is_of_another_leader
+    }
+}
