@@ -15,5 +15,5 @@ rm -rf dist
 mkdir dist
 # The symbols stay, for backtraces.
 strip --strip-debug -o dist/roundhouse "${CARGO_TARGET_DIR:-target}/$triple/$profile/roundhouse"
-ROUNDHOUSE_PACKAGED_PROGRAM=$PWD/dist/roundhouse python3 -m pip wheel --quiet --no-deps --wheel-dir dist ./python
+ROUNDHOUSE_PACKAGED_PROGRAM=$PWD/dist/roundhouse python3 -m pip wheel --quiet --no-deps --wheel-dir dist .
 ls dist/*

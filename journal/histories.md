@@ -26,9 +26,17 @@ Results depend on batch numbers, so under manual batches the offset is a hash of
 | option | |
 |---|---|
 | Only refuse a batch below the last seen | Misses a cluster that has caught up again |
-| A random mark for each leader's term, kept in the ledger | Also tells a client that slept until the cluster had passed it. But the list grows, and changes the stored format |
-| **Headers with the cluster's id and the result's digests, which clients remember** | No state in the cluster; about 110 bytes an answer |
+| **Headers with the cluster's id and the result's digests, which clients remember** | No state in the cluster; about 110 bytes an answer. Built first. It misses a client that sleeps until the cluster has passed its batch, and results that differ only in their claims' owners |
+| Random numbers for batches after each election | Receipts name the open batch, and P6 needs the numbers to repeat |
+| A random mark for each leader, by the log's index | A receipt has no index, and every idle leader would take a place in the list |
+| **A random mark for each leader, by the position of its first request** | Added later, as *bookmarks*. 5 bytes in an entry of requests, 3 KiB of state, and 51 bytes a request and answer |
 
-Two results that differ only in who holds which claim have the same digests, and are not told apart.
+A leader's mark is a hash of its process's random number and its term, so the same election on old disks gives another. A client sends back the greatest position and mark
+that it has been given. If that position now has another leader's mark, or has not been reached, the request is refused before it is applied.
+
+- A gateway knows the present leader's mark, and passes such bookmarks by itself. So only a client's first request after an election asks the leader.
+- The first plan sent the whole list to gateways, and let them judge. But their news is only vouched for, so it may lack a write that a newer leader has acknowledged, and a false alarm ends a client for good. The leader judges after a round with its quorum.
+- A read asks for that verdict before and after its work, unless the leader has been silent for 1.5 s. A fixed 0.2 s would never have done for a distant gateway. Without one it is answered, as P5 allows, but with no bookmark, so the client keeps the one that is still to be judged.
+- A snapshot of the leader's memory too, as of a running virtual machine, keeps its mark. Only the digests can show that.
 
 **Tests.** `python/tests/test_histories.py`, and `restore` among the ledger's.

@@ -18,6 +18,22 @@ by its first value. Where two readings remain, it stops and names the flag for e
 The first version took any pair of usual names for the ends. That would have loaded `origin,destination` of a table of shipments and trucks into a matching.
 Such names now count only if no other column could be an end.
 
+## Unknown names
+
+Two misreads outlived all that: `truck,slots` became edges, and a row with `active` = false or `status` = cancelled became an insert. Each round of testers had
+added words to a list of marks (`deleted`, `D`, `-`), and the next round found another.
+
+| option | outcome |
+|---|---|
+| More words that mean a delete | Wrong for every word that is missing, in any language |
+| Suspect a column by its values: flags, few distinct words, gaps | Misses `valid_to` = 9999-12-31. A pipe shows its values too late, and a small frame would raise where a large one of the same form does not |
+| Take two unknown columns for ends if both repeat | A log of changes to capacities does that too |
+| Trust a user who has given `--src` and `--dst` | Our own advice leads there, and says nothing of the other columns |
+| **Lists of harmless names, and a refusal for any other** | A missing word costs one flag, and never a wrong graph. The header decides, so nothing is saved first. The watch over later rows and a second pass over the file are gone |
+
+The price is that most wide tables now need `--ignore-rest`. NetworkX's attributes need nothing, as what a graph has is an edge.
+`--create` used to make its graph before such a refusal, with numbers for ids, so the corrected command failed too. It now reads the header first.
+
 ## What it costs
 
 `load --check` of ten million distinct weighted edges, on four busy cores, two runs each. The old program is a release build, and the new one has the dev profile.
@@ -49,5 +65,4 @@ Its profile is flat: the table of repeats takes about a seventh, splitting field
 
 ## What cannot be told
 
-pandas' default header `0,1` is also the commonest first edge, so it stays an edge unless `--header true` is given. A matrix of three columns without a
-header is a list of weighted edges. A spare column is judged by its first value alone.
+Two columns without a header are edges, whatever they were meant to be, and a tall matrix of three is a list of weighted edges. A `note` that says "cancelled" is only a note.

@@ -8,7 +8,7 @@ So a dispatcher that only claims could book a load again.
 **Fix.** A claim or a write lands no earlier than any batch that was shown before it was first sent, so an earlier one is an error.
 That exempts a named producer, whose earlier run may have sent it. The answers also name the history, and a claim's has its result's fingerprint.
 
-**What stays.** The first such request is applied, since the client learns from its answer. To refuse it, the log would have to be told the client's batch.
+**Later.** The first such request was still applied, since the client learned from its answer. [Bookmarks](../histories.md) now have it refused.
 
 **Tests.** `a_claim_that_is_judged_before_a_batch_already_seen_fails_unless_it_may_be_a_repeat` and `test_a_dispatcher_is_not_granted_a_load_again_once_all_disks_are_put_back`.
 For writes, `a_write_or_claim_that_lands_before_a_batch_…` and `test_claims_and_writes_raise_too_…`.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use roundhouse_cluster_state::leader::Refused;
 use roundhouse_cluster_state::{ClusterState, Command, Obstacle, Verdict, retry_key};
 use roundhouse_model::Records;
-use roundhouse_protocol::{Bookmark, FromLeader, Receipt, Refusal, Request, Submit, Ticket};
+use roundhouse_protocol::{Bookmark, FromLeader, HasLost, Receipt, Refusal, Request, Submit, Ticket};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
@@ -46,6 +46,15 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
             request.records = Records::default();
         }
         writes.clone().submit(request, memory)
+    });
+    let server = log_node.clone();
+    log_node.serve(ask_again, move |HasLost(seen)| {
+        let server = server.clone();
+        async move {
+            // A deposed leader lacks what its successor has saved.
+            server.confirm().await?;
+            server.lead(|cluster_state, _| cluster_state.has_lost(seen))
+        }
     });
 }
 

@@ -5,13 +5,24 @@ use std::time::Duration;
 use axum::http::StatusCode;
 use parking_lot::Mutex;
 use roundhouse_protocol::{Bookmark, HasLost, LogClient};
+use tokio::time::Instant;
 
 use crate::error::Error;
 
+const WRITE_PATIENCE: Duration = Duration::from_secs(5);
+/// A read may be a stale one, so it waits only until the leader has been silent this long.
+const SILENCE_MAX: Duration = Duration::from_millis(1_500);
+
 pub(crate) struct Bookmarks {
     log: LogClient,
-    /// The newest that this gateway has heard of, and the mark of the last leader that has answered it.
-    heard: Mutex<(Bookmark, Option<u32>)>,
+    heard: Mutex<Heard>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Heard {
+    newest: Bookmark,
+    /// The mark of the last leader that has sent news, and when it did.
+    leader: Option<(u32, Instant)>,
 }
 
 impl Bookmarks {
@@ -21,25 +32,35 @@ impl Bookmarks {
 
     pub fn learn(&self, bookmark: Bookmark, leaders_mark: Option<u32>) {
         let mut heard = self.heard.lock();
-        *heard = (bookmark.max(heard.0), leaders_mark.or(heard.1));
+        heard.newest = heard.newest.max(bookmark);
+        heard.leader = leaders_mark.map(|mark| (mark, Instant::now())).or(heard.leader);
     }
 
     /// Stands for all that this gateway has shown or acknowledged.
     pub fn newest(&self) -> Bookmark {
-        self.heard.lock().0
+        self.heard.lock().newest
     }
 
-    /// Fails with 409 if the history has lost what a client has `seen`, and with 503 if no leader says so in time.
+    /// Fails if the history has lost what a client has `seen`. If no leader can say, a write fails too, and a read gets `false`.
     ///
     /// The leader is asked only about a bookmark of an earlier one.
-    pub async fn verify(&self, seen: Bookmark, patience: Duration) -> Result<(), Error> {
-        let (newest, leaders_mark) = *self.heard.lock();
-        let is_known = Some(seen.mark) == leaders_mark || seen.mark == newest.mark && seen <= newest;
-        if is_known || !Box::pin(self.log.ask(&HasLost(seen), patience)).await? {
-            return Ok(());
+    pub async fn verify(&self, seen: Bookmark, is_read: bool) -> Result<bool, Error> {
+        let Heard { newest, leader } = *self.heard.lock();
+        if leader.is_some_and(|(mark, _)| mark == seen.mark) || seen.mark == newest.mark && seen <= newest {
+            return Ok(true);
         }
+        let silence = leader.map_or(SILENCE_MAX, |(_, heard_at)| heard_at.elapsed());
+        if is_read && silence >= SILENCE_MAX {
+            return Ok(false);
+        }
+        let patience = if is_read { SILENCE_MAX - silence } else { WRITE_PATIENCE };
         let why =
             "the cluster has gone back and lost updates that this client has seen, or another cluster answers here";
-        Err(Error::new(StatusCode::CONFLICT, "history_changed", why))
+        match Box::pin(self.log.ask(&HasLost(seen), patience)).await {
+            Ok(false) => Ok(true),
+            Ok(true) => Err(Error::new(StatusCode::CONFLICT, "history_changed", why)),
+            Err(_) if is_read => Ok(false),
+            Err(error) => Err(error.into()),
+        }
     }
 }

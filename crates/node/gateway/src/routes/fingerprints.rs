@@ -3,12 +3,10 @@
 //! If every disk is put back from a snapshot, no node can tell, and numbers are used again. Only a client that remembers what
 //! it was shown can.
 
-use std::time::Duration;
-
 use axum::extract::{Request, State};
-use axum::http::{HeaderValue, Method, StatusCode};
+use axum::http::{HeaderValue, Method};
 use axum::middleware::Next;
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use roundhouse_model::Batch;
 use roundhouse_protocol::Bookmark;
 
@@ -24,32 +22,30 @@ use crate::write::decimal;
 const NAME_BYTES_MAX: usize = 128;
 const TIME: &str = "roundhouse-time";
 const BOOKMARK: &str = "roundhouse-bookmark";
-/// How long the leader has to judge a bookmark. A read then goes on without, as it may be a stale one.
-const READ_PATIENCE: Duration = Duration::from_millis(200);
-const WRITE_PATIENCE: Duration = Duration::from_secs(5);
 
 /// Says of every read and write which cluster has answered, and what that has published as the answer's batch and as its `from`.
-pub(super) async fn identify(State(gateway): Shared, request: Request, next: Next) -> Response {
+pub(super) async fn identify(State(gateway): Shared, request: Request, next: Next) -> Result<Response, Error> {
     let name = request.uri().path().strip_prefix("/v1/graphs/").and_then(|rest| rest.split('/').next());
     let name = name
         .filter(|name| matches!(*request.method(), Method::GET | Method::POST) && name.len() <= NAME_BYTES_MAX)
         .map(str::to_owned);
     let from = request.uri().query().and_then(|query| query.split('&').find_map(|it| it.strip_prefix("from=")));
     let from = from.and_then(|from| decimal(from.as_bytes()));
-    let seen = request.headers().get(BOOKMARK).map(|text| text.to_str().ok().and_then(Bookmark::parse));
-    let unjudged = match judge(&gateway, seen, request.method() == Method::GET).await {
-        Ok(unjudged) => unjudged,
-        Err(error) => return error.into_response(),
+    let malformed = || Error::bad_request("Roundhouse-Bookmark must be that of an earlier answer");
+    let parse = |text: &HeaderValue| text.to_str().ok().and_then(Bookmark::parse).ok_or_else(malformed);
+    let unverified = match request.headers().get(BOOKMARK).map(parse).transpose()? {
+        Some(seen) if gateway.graphs.bookmarks.verify(seen, request.method() == Method::GET).await? => None,
+        seen => seen,
     };
     let mut response = next.run(request).await;
     if let Some(graph) = name.filter(|_| response.status().is_success()).and_then(|name| gateway.graphs.known(&name)) {
         stamp(&gateway, &graph, from, &mut response);
     }
     // A leader may have come while the read waited. If not, the client must keep its bookmark until one has judged it.
-    match judge(&gateway, unjudged.filter(|_| response.status().is_success()).map(Some), true).await {
-        Ok(None) => {}
-        Ok(Some(_)) => drop(response.headers_mut().remove(BOOKMARK)),
-        Err(error) => return error.into_response(),
+    if let Some(seen) = unverified.filter(|_| response.status().is_success())
+        && !gateway.graphs.bookmarks.verify(seen, true).await?
+    {
+        response.headers_mut().remove(BOOKMARK);
     }
     // The result has just expired, or its graph has been dropped.
     if let Some(batch) = label(&response).filter(|_| !response.headers().contains_key(TIME))
@@ -57,17 +53,7 @@ pub(super) async fn identify(State(gateway): Shared, request: Request, next: Nex
     {
         response.headers_mut().insert(TIME, time_ms.into());
     }
-    response
-}
-
-/// Fails if a request has a bookmark that is malformed or lost. Returns that of a read, if no leader was there to judge it.
-async fn judge(gateway: &Gateway, seen: Option<Option<Bookmark>>, is_read: bool) -> Result<Option<Bookmark>, Error> {
-    let Some(seen) = seen else { return Ok(None) };
-    let seen = seen.ok_or_else(|| Error::bad_request("Roundhouse-Bookmark must be that of an earlier answer"))?;
-    match gateway.graphs.bookmarks.verify(seen, if is_read { READ_PATIENCE } else { WRITE_PATIENCE }).await {
-        Err(error) if is_read && error.status() != StatusCode::CONFLICT => Ok(Some(seen)),
-        verdict => verdict.map(|()| None),
-    }
+    Ok(response)
 }
 
 fn label(response: &Response) -> Option<u64> {
