@@ -268,7 +268,7 @@ def test_a_level_that_is_named_by_a_number_is_not_taken_for_the_one_in_that_plac
     frame = pd.DataFrame({0: [30], 1: [40], "src": [1], "dst": [2]})
     cases: list[Any] = [["src", 0], [1, "src"], ["src", "dst", 1]]
     for levels in cases:
-        receipt = client.insert("routes", frame.set_index(levels), weight=False)
+        receipt = client.insert("routes", frame.set_index(levels), weight=False, ignore=True)
         assert list(client.edges("routes", 1, after=receipt)) == [(1, 2, 1)]
         client.delete("routes", [(1, 2)])
 
@@ -294,7 +294,7 @@ def test_weights_are_found_under_their_usual_names_and_in_every_kind_of_input(cl
 
 def test_a_frame_that_would_be_misread_is_refused_with_its_cause(client: Client) -> None:
     cases: list[tuple[Any, str]] = [
-        (FRAME.assign(eur=[5, 900]), "may be in 'eur'"),
+        (FRAME.assign(eur=[5, 900]), "'eur' may .* hold the weights"),
         (FRAME.assign(km=1, minutes=2), "may be in 'km' or 'minutes'"),
         (nx.Graph([(1, 2, {"weight": 5}), (2, 3, {})]), "'weight' is missing"),
         (FRAME.assign(action=["add", "remove"]), "not all rows are inserts"),
@@ -310,7 +310,9 @@ def test_a_frame_that_would_be_misread_is_refused_with_its_cause(client: Client)
     with pytest.raises(ValueError, match="missing at position 1"):
         client.apply("routes", FRAME.assign(op="insert", weight=pd.Series([5, None])))
     assert client.next_seq == 1
-    assert list(client.edges("routes", 17, after=client.insert("routes", cases[0][0], weight=False))) == [(17, 44, 1)]
+    assert list(client.edges("routes", 17, after=client.insert("routes", cases[0][0], weight=False, ignore=True))) == [
+        (17, 44, 1)
+    ]
 
 
 def test_an_edge_with_two_weights_needs_a_rule(client: Client) -> None:
@@ -352,12 +354,16 @@ def test_deletes_weights_and_matrices_in_other_forms_are_not_saved_as_plain_edge
     square = np.array([[1, 2, 3], [2, 5, 6], [7, 8, 9]])
     bids = pd.DataFrame({"load": [5, 5], "carrier": [0, 1], "price": [3, 7]})
     cases: list[tuple[Any, str]] = [
-        (pd.DataFrame({**ends, "deleted": [False, True]}), "marks rows as deleted"),
-        (pa.table({**ends, "deleted_at": [None, "2024-05-01"]}), "marks rows as deleted"),
+        (pd.DataFrame({**ends, "deleted": [False, True]}), "may mark rows as deleted"),
+        (pd.DataFrame({**ends, "active": [True, False]}), "may mark rows as deleted"),
+        (pl.DataFrame({**ends, "status": ["cancelled"] * 2}), "may mark rows as deleted"),
+        ({**ends, "price_valid": [True, False]}, "may mark rows as deleted"),
+        ({"truck": [40], "slots": [2]}, "do not say that both are vertices"),
+        (pa.table({**ends, "deleted_at": [None, "2024-05-01"]}), "may mark rows as deleted"),
         (pl.DataFrame({**ends, "change": ["I", "D"]}), "not all rows are inserts"),
         ({**ends, "sign": ["+", "-"]}, "not all rows are inserts"),
-        ({**ends, "rate": ["TBD", 900]}, "may be in 'rate'"),
-        (pd.DataFrame({**ends, "travel": pd.to_timedelta([5, 6], unit="m")}), "may be in 'travel'"),
+        ({**ends, "rate": ["TBD", 900]}, "'rate' may .* hold the weights"),
+        (pd.DataFrame({**ends, "travel": pd.to_timedelta([5, 6], unit="m")}), "'travel' may .* hold the weights"),
         (square, "may be a matrix"),
         (square[:2], "may be a matrix"),
         (pd.DataFrame({40: [1, 2], 41: [3, 7]}, index=[12, 13]), "may be a matrix"),
@@ -372,14 +378,14 @@ def test_deletes_weights_and_matrices_in_other_forms_are_not_saved_as_plain_edge
     assert client.next_seq == 1
 
     client.insert("routes", square, src="src", dst="dst")
-    client.insert("routes", pd.DataFrame({**ends, "deleted": [0, 0], "zone": ["B", "D"]}))
+    client.insert("routes", pd.DataFrame({**ends, "deleted": [0, 0], "zone": ["B", "D"]}), ignore=["deleted", "zone"])
     client.insert("compat", pd.DataFrame([(0, 1), (2, 3)], index=[4, 9]))
     assert set(client.pairs(after=client.insert("compat", [("007", "7")]))) == {(0, 1), (2, 3), (7, 7)}
 
 
-def test_load_notices_deletes_in_later_rows_of_parquet(cluster: Cluster, tmp_path: Path) -> None:
+def test_load_refuses_parquet_with_a_column_that_may_mark_deletes(cluster: Cluster, tmp_path: Path) -> None:
     marks: dict[str, Any] = {"deleted": [False, True], "change": ["I", "D"], "deleted_at": [None, pd.Timestamp(10**18)]}
     for name, values in marks.items():
         pd.DataFrame({"src": [1, 1], "dst": [2, 3], name: values}).to_parquet(tmp_path / "edges")
         done = subprocess.run(cluster.words("load", tmp_path / "edges", "--check"), capture_output=True, check=False)
-        assert done.returncode == 1 and f"row 2: `{name}`" in done.stderr.decode()
+        assert done.returncode == 1 and f"`{name}` may mark rows" in done.stderr.decode()

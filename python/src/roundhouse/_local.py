@@ -111,4 +111,6 @@ def _program() -> str:
                 return str(file.locate())
     if found := shutil.which("roundhouse"):
         return found
-    raise RoundhouseError("this install has only the client: install the wheel or the repository's root, or put `roundhouse` on the path")
+    raise RoundhouseError(
+        "this install has only the client: install the wheel or the repository's root, or put `roundhouse` on the path"
+    )
