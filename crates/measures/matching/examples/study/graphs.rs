@@ -4,10 +4,20 @@
 
 use anyhow::Result;
 use roundhouse_model::Coin;
+use roundhouse_workload::planted::Planted;
 use roundhouse_workload::{Edge, Workload, adversarial, parse_weighted_edges};
 
+use crate::source::Source;
+
 /// The graph of this `name` with about so many `edges`, or else the one in the CSV file of that name.
-pub fn workload(name: &str, edges: usize, seed: u64) -> Result<Workload> {
+pub fn source(name: &str, edges: usize, seed: u64) -> Result<Source> {
+    match name {
+        "planted" | "weighted-planted" => Ok(Source::Planted(Planted::new(edges, name != "planted", seed), 0)),
+        _ => workload(name, edges, seed).map(Source::Market),
+    }
+}
+
+fn workload(name: &str, edges: usize, seed: u64) -> Result<Workload> {
     if let Some(workload) = Workload::named(name, edges, seed) {
         return Ok(workload);
     }

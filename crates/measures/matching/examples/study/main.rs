@@ -7,6 +7,7 @@
 
 mod graphs;
 mod grid;
+mod source;
 mod waits;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,13 +19,13 @@ use grid::{Job, TimedGrid};
 use roundhouse_matching::{Matching, Method, Summary};
 use roundhouse_model::{Grid, Op, Update};
 use roundhouse_rounds::{Change, Setup};
-use roundhouse_workload::Workload;
 use roundhouse_workload::reference::{Graph, Indexed, Pairs};
+use source::Source;
 use waits::Waits;
 
 #[derive(Parser)]
 struct Flags {
-    /// A family of the benchmark; stars, scattered, couples, squares, popular or coast; or a CSV file of edges.
+    /// A family of the benchmark; planted, weighted-planted, stars, scattered, couples, squares, popular or coast; or a CSV file of edges.
     graph: String,
     #[arg(long, default_value_t = 5_000_000)]
     edges: usize,
@@ -89,7 +90,7 @@ struct Row {
 
 struct Study {
     flags: Flags,
-    workload: Workload,
+    workload: Source,
     grid: TimedGrid,
     graph: Graph,
     pairs: Pairs,
@@ -126,14 +127,14 @@ impl Study {
                 undone[usize::from(self.graph.contains(left, right))] += 1;
                 freed.extend((!self.graph.contains(left, right)).then_some(left));
                 self.pairs.remove((left, right))?;
-                self.workload.unpaired(left, right);
+                self.workload.note(left, right, false);
             }
         }
         for (&(left, right), _) in net.iter().filter(|&(_, &is_pair)| is_pair) {
             if self.pairs.right_of(left) != Some(right) {
                 ensure!(self.graph.contains(left, right), "a pair is no edge");
                 self.pairs.add_within((left, right), self.graph.capacity(right))?;
-                self.workload.paired(left, right);
+                self.workload.note(left, right, true);
             }
         }
         Ok((undone, freed))
@@ -274,7 +275,7 @@ fn main() -> Result<()> {
     let (rows, columns) = flags.grid.split_once('x').context("a grid is written like 7x7")?;
     let grid = Grid::new(rows.parse()?, columns.parse()?);
     let setup = Setup { seed: flags.seed, grid, cell_bytes_max: flags.cell_mib << 20, epsilon_thousandths: 100 };
-    let workload = graphs::workload(&flags.graph, flags.edges, flags.seed)?;
+    let workload = graphs::source(&flags.graph, flags.edges, flags.seed)?;
     let method = if flags.auction { Method::Auction } else { Method::Sampled };
     let grid = TimedGrid::new(
         Matching::new(setup)
