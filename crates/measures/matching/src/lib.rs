@@ -80,9 +80,6 @@
 //! - A solver cuts a search short when it has used its share of the work.
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
-macro_rules! knob { ($n:literal, $d:expr) => {{ static K: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |it| it.parse().unwrap())); *K }} } // KNOB
-#[allow(missing_docs)] pub static STAT: [std::sync::atomic::AtomicU64; 64] = [const { std::sync::atomic::AtomicU64::new(0) }; 64]; // KNOB
-macro_rules! stat { ($n:expr) => { crate::STAT[$n as usize].fetch_add(1, std::sync::atomic::Ordering::Relaxed) } } // KNOB
 mod applied;
 mod auction;
 mod audit;

@@ -5,7 +5,6 @@
 //! It loads a graph, lets the grid come to rest, streams updates, and lets it rest again. After each part the matching
 //! is checked edge by edge, and compared with an exact matcher's.
 
-mod dbg;
 mod graphs;
 mod grid;
 mod source;
@@ -250,7 +249,6 @@ impl Study {
             print!("  cost {:.3} of the best's, with {} fewer pairs", mean((size, weight)) / mean(best), best.0 - size);
             print!("; greedy's {:.3}, with {}", mean(greedy) / mean(best), best.0 - greedy.0);
         }
-        if std::env::var("DBG").is_ok() { dbg::show(&self.graph, &self.pairs, sum(|row| row.undone[0] as f64)); }
         print!("  waiting {}", self.waiting_count());
         print!("  wait for 3, 4, 5 results {:.1?}%", self.waits.take_percents([3, 4, 5]));
         print!("  exchanges {}/{}", exchanges[rows.len() / 2], exchanges[rows.len() - 1]);

@@ -110,7 +110,6 @@ impl<W: Weight> Market<W> {
                 }
                 push(&mut heads, Bid { outside: outside.into(), choices, age, kind });
                 push(&mut loads, load);
-                stat!(2); // KNOB
                 // A bidder takes about as much of the judges' memory as an edge.
                 left = left.saturating_sub(best.edges.len().max(2));
             }
@@ -143,8 +142,7 @@ impl<W: Weight> Market<W> {
         if record.is(Flag::Booked) || record.is(Flag::Reserved) {
             return None;
         }
-        let is_tired = reason != Reason::Moving && rules.tires(record.age());
-        let best = self.best_edges(load, length, &Rules { mode: if is_tired { Mode::Closing } else { rules.mode }, ..*rules });
+        let best = self.best_edges(load, length, rules);
         let (mut outside, first) = (record.ask(), best.edges.first());
         match reason {
             Reason::Waiting | Reason::Awarded if first.is_none() => {
@@ -212,18 +210,8 @@ impl<W: Weight> Market<W> {
         };
         let reach = |market: &Self, slot, sale: &Sale| market.reach_of_pricing(Side::Right, slot, sale.price);
         self.walk_sure(Side::Right, judging.sales(), |sale| sale.carrier, reach, sell);
-        agenda.sweep[Side::Left][0] += (pairs_before - self.sums.pairs.count) as u32 * ((if rules.ration.is_some() { knob!("SW", 8) } else { knob!("SF", 8) } as u32) << rules.heat);
+        agenda.sweep[Side::Left][0] += (pairs_before - self.sums.pairs.count) as u32 * (SWEEP << rules.heat);
         self.method.undone += pairs_before - self.sums.pairs.count;
-        for _ in 0..pairs_before - self.sums.pairs.count { stat!(0); } // KNOB
-        if knob!("TS", 0) > 0 && rules.mode == Mode::Open {
-            let doubt = |market: &mut Self, carrier, _| {
-                if let Some(link) = market.partner(Side::Right, carrier) {
-                    market.sides[Side::Left].queues.wanted.set(link.neighbour());
-                    market.sides[Side::Left].uncounted(link.neighbour()).set_age(1);
-                }
-            };
-            self.for_each_sure(Side::Right, judging.passed_over(), |&id| id, doubt);
-        }
         agenda.demands = crate::collector::collect(|| judging.demands());
         for (&load, fate) in own.iter().zip(judging.fates_of(here)) {
             self.sides[Side::Left].queues.moving.clear(load);
@@ -236,9 +224,8 @@ impl<W: Weight> Market<W> {
                     if has_place {
                         self.confirm(slots, weight);
                     } else {
-                        agenda.sweep[Side::Right][0] += (knob!("SC", 8) as u32) << rules.heat;
+                        agenda.sweep[Side::Right][0] += SWEEP << rules.heat;
                         self.method.undone += 1;
-                        stat!(1); // KNOB
                         agenda.sweep[Side::Left][0] = agenda.sweep[Side::Left][0].saturating_sub(SWEEP);
                     }
                     self.set_margin(load, BUSY);

@@ -94,8 +94,6 @@ impl<W: Weight> Market<W> {
         vertices.queues.wanted.clear(slot);
         let age = vertices.record(slot).age();
         counts.work += 1;
-        stat!(3 + 3 * side as usize + if is_vacated { 0 } else { 1 + vertices.record(slot).is(Flag::Full) as usize }); // KNOB
-        if side == Side::Right && age == SWEPT { stat!(16 + (vertices.record(slot).ask() / 8).min(32)); } // KNOB
         counts.first_chances += u64::from(age == 0 && (is_vacated || !vertices.record(slot).is(Flag::Full)));
         Call { id: vertices.ids.id(slot), age }
     }
@@ -139,21 +137,6 @@ impl<W: Weight> Market<W> {
             is_first
         });
         heard.iter().map(|&(slot, number)| Called { id: vertices.ids.id(slot), number }).collect()
-    }
-
-    pub fn wake(&mut self, side: Side, rules: &super::rules::Rules) {
-        let luck = rules.coin.below(u64::from(self.here[Side::Left]) << 40 | u64::from(self.here[Side::Right]) << 20 | side as u64, 1 << 16);
-        let (vertices, mut left) = (&mut self.sides[side], rules.ration.map_or(u64::MAX, |it| (it * if side == Side::Right { knob!("CW", 4) } else { 4 } / 4 + luck) >> 16));
-        let mut lap = vertices.queues.resting.lap();
-        while left > 0 && let Some(slot) = vertices.queues.resting.next(&mut lap) {
-            vertices.queues.resting.clear(slot);
-            if !vertices.record(slot).is(Flag::Full) {
-                stat!(9 + side as usize); // KNOB
-                vertices.queues.wanted.set(slot);
-                vertices.uncounted(slot).set_age([1, 6][side]);
-                left -= 1;
-            }
-        }
     }
 
     /// Queues a call for every vertex whose home this is.

@@ -60,20 +60,12 @@ pub struct Carried {
     /// The gap between the bound and the weight at that time.
     gap: u64,
     pub heat: Heat,
-    updates: u64,
-    undone: u64,
 }
 
 impl Carried {
     /// Whether the last job had no updates.
     pub fn is_quiet(&self) -> bool {
         self.quiet_jobs > 0
-    }
-
-    pub fn ration(&self, cells: usize) -> Option<u64> {
-        let (n, g) = (self.pairs.count as f64, (self.bound - self.pairs.weight) as f64 / self.pairs.weight as f64);
-        let allowed = n * (knob!("G", 40) as f64 * g * g).max(knob!("U", 125) as f64 / 100.0 * self.updates as f64 / self.items as f64);
-        (g < 0.04 && knob!("G", 40) < 9999).then(|| (65536.0 * (allowed - self.undone as f64) / knob!("D", 8) as f64 / cells as f64) as u64)
     }
 
     /// Whether the graph should be solved whole before the grid rests.
@@ -477,8 +469,6 @@ impl Job {
             bound: self.bound,
             unsolved: if self.has_gathered || counts.imported > 0 { 0 } else { carried.unsolved + counts.updates },
             idle_jobs,
-            updates: counts.updates,
-            undone: 2 * counts.undone,
             quiet_jobs,
             heat: carried.heat.after(totals),
             gap: if has_progress { gap } else { carried.gap },

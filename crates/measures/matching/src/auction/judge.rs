@@ -170,7 +170,7 @@ impl Judging {
         let holder = &mut self.holders[bidder as usize];
         (holder.standing, holder.turns) = (Standing::Out, holder.turns.saturating_add(1));
         let Holder { outside, age, kind, turns, .. } = *holder;
-        let may_evict = turns <= TURNS_MAX && (kind == MOVING || !rules.tires(age));
+        let may_evict = turns <= TURNS_MAX;
         let (edges, mut best, mut second, mut unlisted) = (holder.edges(), (0, 0, NONE, 0), outside, 0);
         for &(number, weight) in &self.edges[edges.clone()] {
             let lot = &self.lots[number as usize];
@@ -187,10 +187,10 @@ impl Judging {
         }
         let (_, worth, number, weight) = best;
         // A load that an update has just left free takes whatever it can get, as someone is waiting for it.
-        let is_awaited = (age == 0 || rules.tires(age)) && rules.mode != Mode::Ascending;
+        let is_awaited = age == 0 && rules.mode != Mode::Ascending;
         let is_content = match [MOVING, MODEST].contains(&kind) {
             true => worth > outside && worth + rules.slack(weight) >= second,
-            false => worth + rules.slack(weight) + if number != NONE && self.lots[number as usize].spare > 0 { rules.slack(weight) * knob!("SL", 2) / 2 } else { 0 } >= if is_awaited { unlisted } else { second },
+            false => worth + rules.slack(weight) >= if is_awaited { unlisted } else { second },
         };
         if number != NONE && is_content {
             return self.buy(bidder, number, weight, [worth, second], rules);
@@ -272,10 +272,6 @@ impl Judging {
     pub fn sales(&self) -> impl Iterator<Item = Sale> {
         let touched = (0..).zip(&self.lots).filter(|(_, lot)| lot.weakest != NONE);
         touched.map(|(at, lot)| Sale { carrier: self.ids.id(at), price: lot.price, places: lot.sold, age: lot.age })
-    }
-
-    pub fn passed_over(&self) -> impl Iterator<Item = u64> {
-        (0..).zip(&self.lots).filter(|(_, lot)| lot.weakest == NONE && !lot.had_room && !lot.is_fleet).map(|(at, _)| self.ids.id(at))
     }
 
     /// The fleets whose weakest pairs should be named, beginning with those that bidders are waiting for.

@@ -44,8 +44,6 @@ queues! {
         /// Until a job's claims are judged: the ends of fleets' pairs that are being claimed, whose place the cell keeps, and the
         /// ordinary carriers whose new loads are spared.
         pinned,
-        /// Free vertices whose searches wait for their turn. See `ration`.
-        resting,
         /// Vertices that have a raise.
         raised,
     }
@@ -263,11 +261,11 @@ impl<W: Weight> Market<W> {
             true => return,
         };
         let vertices = &mut self.sides[side];
-        if is_new && !(!W::IS_STORED && !load.is(Flag::Full) && u64::from(load.age()) >= knob!("P", 7)) {
+        if is_new {
             vertices.uncounted(slots[side]).set_age(u8::from(load.is(Flag::Full) && side == Side::Left));
         }
         // A free load does not wait to hear of a new carrier, as its cells can guess.
-        match records[side.other()].is(Flag::Sure) || (!load.is(Flag::Full) && (W::IS_STORED || u64::from(load.age()) < knob!("P", 7))) {
+        match records[side.other()].is(Flag::Sure) || !load.is(Flag::Full) {
             true => vertices.queues.wanted.set(slots[side]),
             false => vertices.queues.wanted_next.set(slots[side]),
         }

@@ -112,8 +112,6 @@ pub const TAKEN: u8 = 0;
 pub const OPEN: u8 = 1;
 pub const OWN: u8 = 2;
 pub const GUESSED: u8 = 3;
-/// The carrier is taken, and the load must rest before it evicts again.
-pub const TIRING: u8 = 4;
 
 packed! {
     /// A load that wants one of the column's carriers. Only its own cell needs to know which load it is.

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 
 use super::calls::{Agenda, Called};
 use super::market::{BUSY, Market, SWEPT};
-use super::messages::{GUESSED, OPEN, OWN, Offer, TAKEN, TIRING, UNANSWERED, offers};
+use super::messages::{GUESSED, OPEN, OWN, Offer, TAKEN, UNANSWERED, offers};
 use super::quotas::Quotas;
 use super::rules::{Mode, Rules, rank};
 use super::walks::Reach;
@@ -76,13 +76,10 @@ impl<W: Weight> Market<W> {
             return;
         }
         let (mut best, mut guess) = ((0, 0, 0, TAKEN), 0);
-        let is_tired = !record.is(Flag::Full) && rules.tires(record.age());
-        let rules = &Rules { spare_lead: if is_tired { knob!("TL", 64) } else { rules.spare_lead }, ..*rules };
-        let taken = if is_tired { TIRING } else { TAKEN };
         loads.adjacency.links(load).for_each(|link| {
             let carrier = carriers.record(link.neighbour());
             if let Some((worth, rank)) = self.appraise(load, link, rules, best.0) {
-                best = best.max((rank, worth, link.weight(), if carrier.is(Flag::Full) { taken } else { OPEN }));
+                best = best.max((rank, worth, link.weight(), if carrier.is(Flag::Full) { TAKEN } else { OPEN }));
             } else if !carrier.is(Flag::Sure) {
                 guess = guess.max(link.weight());
             } else if link.is_paired() && !record.is(Flag::Reserved) {
@@ -95,7 +92,7 @@ impl<W: Weight> Market<W> {
         });
         if let (rank_of_best @ 1.., worth, weight, kind) = best {
             add(worth, rank_of_best - rank(worth, 0), weight, kind);
-        } else if guess > 0 && !record.is(Flag::Full) && (record.age() == 0 || is_tired) && rules.mode != Mode::Ascending {
+        } else if guess > 0 && !record.is(Flag::Full) && record.age() == 0 && rules.mode != Mode::Ascending {
             add(rules.scale.value(guess), rules.lead(guess, true, [load, 0]), guess, GUESSED);
         }
     }
@@ -151,7 +148,7 @@ impl<W: Weight> Market<W> {
             };
             if pays > 0 {
                 keenest.offer(Reverse((
-                    rank(pays + if !W::IS_STORED && !load.is(Flag::Full) { knob!("FL", 0) } else { 0 }, rules.lead(weight, !load.is(Flag::Full), [slot, carrier])),
+                    rank(pays, rules.lead(weight, !load.is(Flag::Full), [slot, carrier])),
                     pays,
                     slot,
                     weight,

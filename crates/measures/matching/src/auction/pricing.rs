@@ -12,7 +12,7 @@ use std::cmp::Reverse;
 
 use super::calls::Agenda;
 use super::market::{AGE_MAX, BUSY, Market, SWEPT};
-use super::messages::{GUESSED, KEPT, Notice, OPEN, OWN, Offer, TAKEN, TIRING};
+use super::messages::{GUESSED, KEPT, Notice, OPEN, OWN, Offer, TAKEN};
 use super::quotas::Quotas;
 use super::rules::{FALL_STEPS, Mode, Rules};
 use crate::layout::{Position, Side};
@@ -33,13 +33,6 @@ impl<W: Weight> Market<W> {
     /// Gives a free load's place to the cell with the best offer.
     pub fn award(&mut self, load: Slot, offers: &Offers<W>) {
         let (best, second) = best_two(offers);
-        if let Some((winner, offer)) = best.filter(|(_, offer)| offer.kind == TIRING) {
-            self.set_price(Side::Left, load, offer.worth.get().max(second));
-            if winner == self.here[Side::Left] {
-                self.sides[Side::Left].queues.resting.set(load);
-            }
-            return;
-        }
         self.set_price(Side::Left, load, second);
         let Some((winner, offer)) = best else {
             return self.sides[Side::Left].uncounted(load).set_age(1);
@@ -95,7 +88,7 @@ impl<W: Weight> Market<W> {
                 carriers.queues.wanted.set(link.neighbour());
                 carriers.uncounted(link.neighbour()).set_age(if falls && full >= carrier.ask() { SWEPT } else { 1 });
             }
-        } else if falls || (bid > carrier.ask() && !(knob!("NL", 0) > 0 && best.is_some_and(|it| it.1.kind == OPEN))) {
+        } else if falls || bid > carrier.ask() {
             self.give_notice(Side::Right, link.neighbour(), [bid, 0], agenda, quotas.notices);
         }
     }
@@ -176,9 +169,8 @@ impl<W: Weight> Market<W> {
         if taken.is_empty() {
             return self.attend_link(Side::Right, carrier, neediest.filter(|_| rules.mode == Mode::Open));
         }
-        let rests = rules.ration.is_some() && !record.is(Flag::Fleet) && u64::from(record.age()) == knob!("CR", 2);
         if record.is(Flag::Home) {
-            if rests { &mut carriers.queues.resting } else { &mut carriers.queues.wanted_next }.set(carrier);
+            carriers.queues.wanted_next.set(carrier);
         }
         let own = taken.iter().filter(|&&(position, _)| position == self.here[Side::Right]).count() * stride;
         if own > 0 {
@@ -188,10 +180,8 @@ impl<W: Weight> Market<W> {
                 let loads = &mut self.sides[Side::Left];
                 if !loads.record(load).is(Flag::Full) {
                     loads.queues.wanted.set(load);
-                    if !rules.tires(loads.record(load).age()) {
-                        loads.uncounted(load).set_age(record.age().min(1));
-                    }
-                } else if record.age() >= if may_wait { knob!("PA", 6) as u8 } else { 2 } && !rests {
+                    loads.uncounted(load).set_age(record.age().min(1));
+                } else if record.age() >= if may_wait { PATIENT_AGE } else { 2 } {
                     loads.queues.moving.set(load);
                     loads.uncounted(load).set_age(1);
                 }

@@ -32,20 +32,12 @@ pub struct Rules {
     pub switch_cost: u32,
     /// Whether updates keep coming that may bring a free carrier its load, so that it need not undo a pair to get one.
     pub is_patient: bool,
-    /// How many resting searches each cell may wake, in 65,536ths, unless none need rest.
-    pub ration: Option<u64>,
     /// By how many steps a spare place leads.
     pub spare_lead: u64,
     pub coin: Coin,
 }
 
 impl Rules {
-    /// Whether a free load of this `age` may take only spare places.
-    #[inline]
-    pub fn tires(&self, age: u8) -> bool {
-        self.ration.is_some() && u64::from(age) >= knob!("P", 7)
-    }
-
     #[inline]
     pub fn step(&self, weight: u32) -> u64 {
         self.scale.step(weight) << self.haste.max(self.heat)

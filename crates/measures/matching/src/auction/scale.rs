@@ -80,8 +80,8 @@ impl Scale {
     pub fn step(self, weight: u32) -> u64 {
         match self.cost {
             // Among equal weights, prices are all that tells a search where to go, so they have more levels.
-            0 if weight == 1 => UNIT / knob!("ST", 48),
-            0 => u64::from(weight) * UNIT / knob!("SV", 32),
+            0 if weight == 1 => UNIT / 48,
+            0 => u64::from(weight) * UNIT / 32,
             cost => (u64::from(cost) * UNIT / 24).min(self.value(weight) / 32).max(1),
         }
     }

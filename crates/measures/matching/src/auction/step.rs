@@ -128,16 +128,14 @@ impl<W: Weight> Progress<W> {
 
     fn rules(&self, state: &State<W>, at: Moment) -> Rules {
         let coin = state.measure.job_coin(at.batch).with(at.round.0.into());
-        let is_patient = state.measure.method == Method::Auction && !state.carried.is_quiet() && self.job.haste == 0;
         Rules {
             mode: self.job.mode,
             scale: state.market.method.scale,
             haste: self.job.haste,
             heat: if self.job.mode == Mode::Ascending { 0 } else { state.carried.heat.doublings() },
             switch_cost: if self.job.haste == 0 { state.measure.switch_cost } else { 0 },
-            is_patient,
-            ration: state.carried.ration(state.measure.setup.grid.cell_count()).filter(|_| !W::IS_STORED && is_patient && self.job.mode == Mode::Open),
-            spare_lead: if W::IS_STORED { 2 } else { knob!("LEAD", 3) },
+            is_patient: state.measure.method == Method::Auction && !state.carried.is_quiet() && self.job.haste == 0,
+            spare_lead: if W::IS_STORED { 2 } else { 3 },
             coin,
         }
     }
@@ -344,7 +342,7 @@ impl<W: Weight> Turn<'_, W> {
 
         let (State { market, agenda, applied, carried, .. }, outbox) = (&mut *self.state, &mut self.outbox);
         if rules.mode != Mode::Closing {
-            let (share, least) = if carried.is_quiet() { (8, 4096) } else { (knob!("RV", 256), 256) };
+            let (share, least) = if carried.is_quiet() { (8, 4096) } else { (256, 256) };
             let edges = applied.updates.max(market.sums.edges.count / share) + least;
             market.review_raises(if self.progress.job.lacks_proof { usize::MAX } else { edges as usize });
         }
@@ -356,7 +354,6 @@ impl<W: Weight> Turn<'_, W> {
             }
         }
         for side in Side::BOTH {
-            market.wake(side, &rules);
             market.call(side, calls[side], &mut self.counts, outbox);
             market.offer(side, &agenda.called[side], &rules, &quotas, outbox);
         }
@@ -379,7 +376,7 @@ impl<W: Weight> Turn<'_, W> {
         let [loads, carriers] = &market.sides;
         let sum = |count: fn(&super::market::AuctionQueues) -> u64| count(&loads.queues) + count(&carriers.queues);
         let loose = sum(|it| it.vacated.count() + it.bidding.count()) + loads.account().reserved as u64;
-        let queued = sum(|it| it.wanted.count() + it.wanted_next.count() + it.moving.count() + it.resting.count());
+        let queued = sum(|it| it.wanted.count() + it.wanted_next.count() + it.moving.count());
         let first_chances = if measure.method == Method::ManualAuction { market.first_chances(agenda) } else { 0 };
         let counts = Counts {
             updates: applied.updates,
