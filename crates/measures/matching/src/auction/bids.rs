@@ -142,7 +142,8 @@ impl<W: Weight> Market<W> {
         if record.is(Flag::Booked) || record.is(Flag::Reserved) {
             return None;
         }
-        let best = self.best_edges(load, length, rules);
+        let mode = if reason != Reason::Moving && rules.is_tired(record.age()) { Mode::Closing } else { rules.mode };
+        let best = self.best_edges(load, length, &Rules { mode, ..*rules });
         let (mut outside, first) = (record.ask(), best.edges.first());
         match reason {
             Reason::Waiting | Reason::Awarded if first.is_none() => {

@@ -97,6 +97,7 @@ impl<W: Weight> Market<W> {
         // A higher one would not fit its 40 bits, and covers nothing more.
         let (old, price) = (self.sides[side].record(slot), price.min(u64::from(u32::MAX) * UNIT));
         match old.is(Flag::Home) || old.raise() > 0 {
+            _ if price == old.ask() => {}
             true => self.sides[side].edit(slot, |record| record.set_ask(price)),
             false => self.sides[side].uncounted(slot).set_ask(price),
         }
@@ -123,7 +124,7 @@ impl<W: Weight> Market<W> {
                 (most, neediest) = (raise, Some(link));
             }
         });
-        if most > 0 || record.raise() > 0 {
+        if Money::at_least(most) != record.local_dual() {
             near.edit(slot, |record| record.local_dual = Money::at_least(most));
         }
         neediest.inspect(|_| near.queues.raised.set(slot))

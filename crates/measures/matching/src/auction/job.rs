@@ -7,6 +7,7 @@ use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
 use super::bound::Duals;
+use super::ration::Ration;
 use super::rules::Mode;
 use super::scale::{Heat, Scale};
 use super::totals::Totals;
@@ -21,6 +22,8 @@ const SMALL_EDGES_MAX: u64 = 8192;
 const SOLVING_CELLS_MAX: usize = 16;
 /// How often a graph that does not change is solved on a selection of its edges, if each time gains weight.
 const PASSES_MAX: u32 = 12;
+/// After so many jobs without an update, no search rests.
+const RATIONED_JOBS: u32 = 4;
 /// So many jobs without an update are no mere gap in a stream.
 const REST_JOBS: u32 = 16;
 /// After so many jobs with no update and no progress, evictions stop so that the grid can rest.
@@ -60,6 +63,7 @@ pub struct Carried {
     /// The gap between the bound and the weight at that time.
     gap: u64,
     pub heat: Heat,
+    pub ration: Option<Ration>,
 }
 
 impl Carried {
@@ -460,7 +464,9 @@ impl Job {
             _ => carried.passes_left,
         };
         let is_rough = (self.selection.is_some() && passes_left > 0) || matches!(self.purpose, Purpose::Trading(_));
+        let is_rationed = !W::IS_STORED && measure.method == Method::Auction && quiet_jobs < RATIONED_JOBS;
         *carried = Carried {
+            ration: is_rationed.then(|| Ration::after(totals, self.bound, measure.setup.grid.cell_count())).flatten(),
             is_rough: if self.has_gathered { is_rough } else { carried.is_rough || (counts.imported > 0 && has_costs) },
             passes_left,
             items,

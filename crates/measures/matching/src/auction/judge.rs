@@ -170,7 +170,8 @@ impl Judging {
         let holder = &mut self.holders[bidder as usize];
         (holder.standing, holder.turns) = (Standing::Out, holder.turns.saturating_add(1));
         let Holder { outside, age, kind, turns, .. } = *holder;
-        let may_evict = turns <= TURNS_MAX;
+        let is_tired = kind != MOVING && rules.is_tired(age);
+        let may_evict = turns <= TURNS_MAX && !is_tired;
         let (edges, mut best, mut second, mut unlisted) = (holder.edges(), (0, 0, NONE, 0), outside, 0);
         for &(number, weight) in &self.edges[edges.clone()] {
             let lot = &self.lots[number as usize];
@@ -188,9 +189,12 @@ impl Judging {
         let (_, worth, number, weight) = best;
         // A load that an update has just left free takes whatever it can get, as someone is waiting for it.
         let is_awaited = age == 0 && rules.mode != Mode::Ascending;
+        // The lead that brought it here must not keep it from the place, or it would come back in vain.
+        let has_spare = self.lots.get(number as usize).is_some_and(|lot| lot.spare > 0);
+        let slack = rules.slack(weight) << u32::from(has_spare && !W::IS_STORED);
         let is_content = match [MOVING, MODEST].contains(&kind) {
             true => worth > outside && worth + rules.slack(weight) >= second,
-            false => worth + rules.slack(weight) >= if is_awaited { unlisted } else { second },
+            false => worth + slack >= if is_awaited || is_tired { unlisted } else { second },
         };
         if number != NONE && is_content {
             return self.buy(bidder, number, weight, [worth, second], rules);

@@ -19,6 +19,10 @@ pub const BUSY: u64 = 1 << 41;
 pub const AGE_MAX: u8 = 7;
 /// The age with which a sweep calls a carrier.
 pub const SWEPT: u8 = AGE_MAX;
+/// The age from which even a patient carrier invites loads that have pairs.
+pub const PATIENT_AGE: u8 = SWEPT - 1;
+/// While searches are rationed, a free load rests from this age on.
+pub const TIRED_AGE: u8 = 5;
 const AGE_SHIFT: u32 = 7;
 /// See [`Market::is_narrow`].
 const NARROW_DEGREES: usize = 20;
@@ -44,6 +48,8 @@ queues! {
         /// Until a job's claims are judged: the ends of fleets' pairs that are being claimed, whose place the cell keeps, and the
         /// ordinary carriers whose new loads are spared.
         pinned,
+        /// Free vertices whose searches wait for their turn. See `ration`.
+        resting,
         /// Vertices that have a raise.
         raised,
     }
@@ -70,6 +76,8 @@ pub struct Auction {
     pub heaviest: u32,
     /// Whether the coming job has lowered a capacity.
     pub has_cut_capacity: bool,
+    /// Whether searches were rationed in the last exchange.
+    pub is_rationed: bool,
 }
 
 impl<W: Weight> Record<W> {
@@ -260,12 +268,13 @@ impl<W: Weight> Market<W> {
             true if gain > FALL_STEPS * step && self.is_narrow(slots) => Side::Left,
             true => return,
         };
+        let is_tired = self.method.is_rationed && !load.is(Flag::Full) && load.age() >= TIRED_AGE;
         let vertices = &mut self.sides[side];
-        if is_new {
+        if is_new && !is_tired {
             vertices.uncounted(slots[side]).set_age(u8::from(load.is(Flag::Full) && side == Side::Left));
         }
-        // A free load does not wait to hear of a new carrier, as its cells can guess.
-        match records[side.other()].is(Flag::Sure) || !load.is(Flag::Full) {
+        // A searching load does not wait to hear of a new carrier, as its cells can guess.
+        match records[side.other()].is(Flag::Sure) || !(load.is(Flag::Full) || is_tired) {
             true => vertices.queues.wanted.set(slots[side]),
             false => vertices.queues.wanted_next.set(slots[side]),
         }

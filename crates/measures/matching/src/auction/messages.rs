@@ -112,6 +112,8 @@ pub const TAKEN: u8 = 0;
 pub const OPEN: u8 = 1;
 pub const OWN: u8 = 2;
 pub const GUESSED: u8 = 3;
+/// An eviction that the load is too tired for.
+pub const DEFERRED: u8 = 4;
 
 packed! {
     /// A load that wants one of the column's carriers. Only its own cell needs to know which load it is.

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 
 use super::calls::{Agenda, Called};
 use super::market::{BUSY, Market, SWEPT};
-use super::messages::{GUESSED, OPEN, OWN, Offer, TAKEN, UNANSWERED, offers};
+use super::messages::{DEFERRED, GUESSED, OPEN, OWN, Offer, TAKEN, UNANSWERED, offers};
 use super::quotas::Quotas;
 use super::rules::{Mode, Rules, rank};
 use super::walks::Reach;
@@ -75,11 +75,16 @@ impl<W: Weight> Market<W> {
         {
             return;
         }
-        let (mut best, mut guess) = ((0, 0, 0, TAKEN), 0);
+        let (rules, taken) = match !record.is(Flag::Full) && rules.is_tired(record.age()) {
+            // Any spare place comes first.
+            true => (&Rules { spare_lead: 64, ..*rules }, DEFERRED),
+            false => (rules, TAKEN),
+        };
+        let (mut best, mut guess) = ((0, 0, 0, taken), 0);
         loads.adjacency.links(load).for_each(|link| {
             let carrier = carriers.record(link.neighbour());
             if let Some((worth, rank)) = self.appraise(load, link, rules, best.0) {
-                best = best.max((rank, worth, link.weight(), if carrier.is(Flag::Full) { TAKEN } else { OPEN }));
+                best = best.max((rank, worth, link.weight(), if carrier.is(Flag::Full) { taken } else { OPEN }));
             } else if !carrier.is(Flag::Sure) {
                 guess = guess.max(link.weight());
             } else if link.is_paired() && !record.is(Flag::Reserved) {

@@ -11,8 +11,8 @@
 use std::cmp::Reverse;
 
 use super::calls::Agenda;
-use super::market::{AGE_MAX, BUSY, Market, SWEPT};
-use super::messages::{GUESSED, KEPT, Notice, OPEN, OWN, Offer, TAKEN};
+use super::market::{AGE_MAX, BUSY, Market, PATIENT_AGE, SWEPT};
+use super::messages::{DEFERRED, GUESSED, KEPT, Notice, OPEN, OWN, Offer, TAKEN};
 use super::quotas::Quotas;
 use super::rules::{FALL_STEPS, Mode, Rules};
 use crate::layout::{Position, Side};
@@ -23,16 +23,23 @@ use crate::weight::Weight;
 
 /// How many steps a load that has a pair must gain, to undo another's as well as its own.
 const EVICTING_MOVE_STEPS: u64 = 3;
-/// The age from which even a patient carrier invites loads that have pairs.
-const PATIENT_AGE: u8 = SWEPT - 1;
+/// The age from which a carrier invites loads that have pairs, unless it is patient. While searches are rationed, it rests then.
+const LURING_AGE: u8 = 2;
 
 /// Each cell's offers for one vertex.
 type Offers<W> = [(Position, Offer<W>)];
 
 impl<W: Weight> Market<W> {
-    /// Gives a free load's place to the cell with the best offer.
+    /// Gives a free load's place to the cell with the best offer. A tired load may rest there instead.
     pub fn award(&mut self, load: Slot, offers: &Offers<W>) {
         let (best, second) = best_two(offers);
+        if let Some((winner, offer)) = best.filter(|(_, offer)| offer.kind == DEFERRED) {
+            self.set_price(Side::Left, load, offer.worth.get().max(second));
+            if winner == self.here[Side::Left] {
+                self.sides[Side::Left].queues.resting.set(load);
+            }
+            return;
+        }
         self.set_price(Side::Left, load, second);
         let Some((winner, offer)) = best else {
             return self.sides[Side::Left].uncounted(load).set_age(1);
@@ -165,12 +172,13 @@ impl<W: Weight> Market<W> {
         let neediest = self.set_price(Side::Right, carrier, price);
         let carriers = &mut self.sides[Side::Right];
         let record = carriers.record(carrier);
-        carriers.uncounted(carrier).set_age((record.age() + 1).clamp(2, PATIENT_AGE));
+        carriers.uncounted(carrier).set_age((record.age() + 1).clamp(LURING_AGE, PATIENT_AGE));
         if taken.is_empty() {
             return self.attend_link(Side::Right, carrier, neediest.filter(|_| rules.mode == Mode::Open));
         }
+        let rests = rules.ration.is_some() && !record.is(Flag::Fleet) && record.age() == LURING_AGE;
         if record.is(Flag::Home) {
-            carriers.queues.wanted_next.set(carrier);
+            if rests { &mut carriers.queues.resting } else { &mut carriers.queues.wanted_next }.set(carrier);
         }
         let own = taken.iter().filter(|&&(position, _)| position == self.here[Side::Right]).count() * stride;
         if own > 0 {
@@ -180,8 +188,10 @@ impl<W: Weight> Market<W> {
                 let loads = &mut self.sides[Side::Left];
                 if !loads.record(load).is(Flag::Full) {
                     loads.queues.wanted.set(load);
-                    loads.uncounted(load).set_age(record.age().min(1));
-                } else if record.age() >= if may_wait { PATIENT_AGE } else { 2 } {
+                    if !rules.is_tired(loads.record(load).age()) {
+                        loads.uncounted(load).set_age(record.age().min(1));
+                    }
+                } else if !rests && record.age() >= if may_wait { PATIENT_AGE } else { LURING_AGE } {
                     loads.queues.moving.set(load);
                     loads.uncounted(load).set_age(1);
                 }

@@ -2,6 +2,8 @@
 
 use roundhouse_model::Coin;
 
+use super::market::TIRED_AGE;
+use super::ration::Ration;
 use super::scale::Scale;
 
 /// Prices are counted in so many parts of one unit of weight.
@@ -32,12 +34,20 @@ pub struct Rules {
     pub switch_cost: u32,
     /// Whether updates keep coming that may bring a free carrier its load, so that it need not undo a pair to get one.
     pub is_patient: bool,
+    /// Without one, no search rests.
+    pub ration: Option<Ration>,
     /// By how many steps a spare place leads.
     pub spare_lead: u64,
     pub coin: Coin,
 }
 
 impl Rules {
+    /// Whether a free load of this `age` takes only a spare place.
+    #[inline]
+    pub fn is_tired(&self, age: u8) -> bool {
+        self.ration.is_some() && age >= TIRED_AGE
+    }
+
     #[inline]
     pub fn step(&self, weight: u32) -> u64 {
         self.scale.step(weight) << self.haste.max(self.heat)

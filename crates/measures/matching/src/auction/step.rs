@@ -135,6 +135,7 @@ impl<W: Weight> Progress<W> {
             heat: if self.job.mode == Mode::Ascending { 0 } else { state.carried.heat.doublings() },
             switch_cost: if self.job.haste == 0 { state.measure.switch_cost } else { 0 },
             is_patient: state.measure.method == Method::Auction && !state.carried.is_quiet() && self.job.haste == 0,
+            ration: state.carried.ration.filter(|_| self.job.haste == 0 && self.job.mode == Mode::Open),
             spare_lead: if W::IS_STORED { 2 } else { 3 },
             coin,
         }
@@ -353,7 +354,10 @@ impl<W: Weight> Turn<'_, W> {
                 market.sweep(side, &mut agenda.sweep[side], calls[side].saturating_sub(spared));
             }
         }
+        market.method.is_rationed = rules.ration.is_some();
+        let luck = rules.coin.with(market.here[Side::Left].into()).toss(market.here[Side::Right].into());
         for side in Side::BOTH {
+            market.wake(side, rules.ration.map_or(u64::MAX, |ration| ration.searches(luck)));
             market.call(side, calls[side], &mut self.counts, outbox);
             market.offer(side, &agenda.called[side], &rules, &quotas, outbox);
         }
@@ -376,7 +380,7 @@ impl<W: Weight> Turn<'_, W> {
         let [loads, carriers] = &market.sides;
         let sum = |count: fn(&super::market::AuctionQueues) -> u64| count(&loads.queues) + count(&carriers.queues);
         let loose = sum(|it| it.vacated.count() + it.bidding.count()) + loads.account().reserved as u64;
-        let queued = sum(|it| it.wanted.count() + it.wanted_next.count() + it.moving.count());
+        let queued = sum(|it| it.wanted.count() + it.wanted_next.count() + it.moving.count() + it.resting.count());
         let first_chances = if measure.method == Method::ManualAuction { market.first_chances(agenda) } else { 0 };
         let counts = Counts {
             updates: applied.updates,

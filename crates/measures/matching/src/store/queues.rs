@@ -2,7 +2,7 @@
 
 use super::Marks;
 
-/// A method's queues for one side. A record is charged for thirteen.
+/// A method's queues for one side. A record is charged for fourteen.
 pub trait Queues: Default {
     /// New copies whose homes have not been asked for their state.
     fn unasked(&mut self) -> &mut Marks;

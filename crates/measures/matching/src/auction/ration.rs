@@ -1,0 +1,63 @@
+//! How hard the auction searches during a stream, so that its work follows the updates.
+//!
+//! Without weights, only the last step of a search gains a pair, and every other step undoes one. The last free loads of a large graph are
+//! far from any free carrier, and some have none to find. So a search *rests* once it is tired, and meanwhile takes only a spare place.
+//! Resting searches are woken in turn, as far as the updates or the gap to the bound pay for them. When updates stop, all are.
+
+use serde::{Deserialize, Serialize};
+
+use super::market::{Market, PATIENT_AGE};
+use super::totals::Totals;
+use crate::layout::Side;
+use crate::store::Flag;
+use crate::weight::Weight;
+
+/// Shares of all pairs or edges, and a cell's searches, are counted in so many parts.
+const ONE: u64 = 1 << 20;
+/// With a wider gap, no search rests.
+const GAP_MAX: u64 = ONE / 25;
+/// A job may undo as large a share of the pairs as this many times the square of the gap.
+const GAP_FACTOR: u64 = 100;
+/// One more search in each exchange undoes about so many pairs in each job.
+const UNDONE_PER_SEARCH: u64 = 8;
+
+/// How many searches of each side a cell wakes in one exchange.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Ration(u64);
+
+impl Ration {
+    /// The ration after a job that ended with these `totals` and this `bound`, on so many `cells`. Without one, no search rests.
+    pub fn after(totals: &Totals, bound: u64, cells: usize) -> Option<Self> {
+        let (pairs, counts) = (totals.sums.pairs.count, totals.counts);
+        let gap = (bound.saturating_sub(pairs) * ONE).checked_div(pairs).filter(|&gap| gap < GAP_MAX)?;
+        let changed = (counts.updates * ONE / totals.items()).min(ONE);
+        // That part of the gap is made of the last batches' loads, which are still on their way.
+        let lasting = gap.saturating_sub(changed * 5 / 2);
+        let allowed = pairs * (GAP_FACTOR * lasting * lasting / ONE).max(changed * 5 / 4);
+        // The totals have what one of the job's two exchanges undid.
+        Some(Self(allowed.saturating_sub(2 * counts.undone * ONE) / UNDONE_PER_SEARCH / cells as u64))
+    }
+
+    /// It as a whole number, rounded up or down by `luck`.
+    pub fn searches(self, luck: u64) -> u64 {
+        (self.0 + luck % ONE) / ONE
+    }
+}
+
+impl<W: Weight> Market<W> {
+    /// Queues calls for up to `most` of the vertices that rest here. A load's search begins afresh, and a carrier lures a load at once.
+    pub fn wake(&mut self, side: Side, mut most: u64) {
+        let vertices = &mut self.sides[side];
+        let mut lap = vertices.queues.resting.lap();
+        while most > 0
+            && let Some(slot) = vertices.queues.resting.next(&mut lap)
+        {
+            vertices.queues.resting.clear(slot);
+            if !vertices.record(slot).is(Flag::Full) {
+                vertices.queues.wanted.set(slot);
+                vertices.uncounted(slot).set_age([1, PATIENT_AGE][side]);
+                most -= 1;
+            }
+        }
+    }
+}
