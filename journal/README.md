@@ -98,6 +98,7 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 | [recovery-rule](recovery-rule.md) | how a log node regains its vote, and how a voter leaves |
 | [forced-recovery](forced-recovery.md) | going on without lost log nodes |
 | [salvage](salvage.md) | a backup from a stopped cluster's folders, and a forced recovery in one entry |
+| [members-in-a-recovery](members-in-a-recovery.md) | a forced recovery takes its members from the configuration, and why that must still list them |
 | [dead-log-node](dead-log-node.md) | standbys, stale reads without a leader, and why four of five log nodes may not start |
 
 | clients and operators | |
@@ -380,7 +381,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [old-log-adopts-a-converted-checkpoint](bugs/old-log-adopts-a-converted-checkpoint.md) | A log of 0.1.0 could not go on from checkpoints that were made after the upgrade |
 | [slow-leader-waits-for-a-mended-follower](bugs/slow-leader-waits-for-a-mended-follower.md) | A leader with a slow disk kept leading, because a follower's had been slow a little earlier |
 | [stale-reads-lack-the-last-checkpoint](bugs/stale-reads-lack-the-last-checkpoint.md) | Stale reads failed if the log's last entry had made a checkpoint stable |
-| [old-log-counts-a-replaced-node](bugs/old-log-counts-a-replaced-node.md) | A forced recovery waits for a node that is gone for good, although a majority runs. **Open** |
+| [old-log-counts-a-replaced-node](bugs/old-log-counts-a-replaced-node.md) | A forced recovery waited for a node that was gone for good, although a majority ran |
 | [old-majority-goes-back](bugs/old-majority-goes-back.md) | With most of the log's disks put back from old copies, the cluster went back and used batch numbers again. **Fixed in part** |
 | [once-lost-node-is-not-waited-for](bugs/once-lost-node-is-not-waited-for.md) | Long after a forced recovery, two emptied disks began a new cluster without the third |
 | [owed-job-hides-behind-an-adoption](bugs/owed-job-hides-behind-an-adoption.md) | Under manual batches, a graph could adopt a checkpoint and never publish again |

@@ -78,7 +78,7 @@ It was off for two reasons.
 
 - **Room.** From 16 nodes up to 47 the standby was the smallest worker, with 43 MiB for 49, which sets every cell's room. Now its cells keep the log's share until it first takes a vote. If they have used that, it cannot, and the status says so.
 - **`roles`.** The contract says that it has `log` on a node that holds the log. Whoever reads that, and wipes one log node and one worker while a vote is lent, may take two of three copies. The log then waits for an operator.
-  Listing the standby would mislead every program that counts log nodes, all the time. So the patience is 45 s, as long as the promised minute allows, and the status is unhealthy and names the standby for as long as it votes.
+  Listing the standby would mislead every program that counts log nodes, all the time. So the patience is 45 s, as long as the promised minute allows. Only while the standby votes does the leader list it, and the status is then unhealthy.
 
 The checker's story `dead-log-node` passed under load with claims, on 5 nodes and on 18 in three zones, with two deaths each. So did 120 new seeds of `--standbys` with the auction.
 

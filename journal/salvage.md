@@ -41,8 +41,15 @@ The plan was to force a recovery only where the log's own checkpoints are whole,
 That ends every state in which a recovery is half done, and the numbering that was kept for those. An entry that comes late meets one test, of its index, where each step had its own. A later release may also
 merge otherwise, and still replay this one's log. The entry leaves out the producers and each graph that no step has changed, as the whole cluster state can be larger than a frame.
 
-**It deletes little.** A folder of 0.1.0 may have `Adopt`, `AdoptMoved`, `Revive` and `Vacate` after its cut, and later requests must get their old verdicts. So those entries are still applied while a log has that release's format,
-by the same functions, and their guards stay.
+**Then one way to adopt.** The steps were still commands, of which the leader made a list, and four tests said which checkpoint each could take. A fifth case was a fallback.
+Now the draft merges in one pass. Every adoption puts the graph on the checkpoint's layout and skips to it, and one test is left: a job that may have been published must run where it did.
+A salvage and a recovery find the graphs that the log lacks by the same function.
 
-Membership is also still in the configuration as well as in the log. After a whole restart with old disks, only the file's `left` keeps [a past group of voters](dead-log-node.md) from passing for the present one.
-And the documented `force-recovery` is given nothing but that file. We did not try to change it.
+| to drop that test too | outcome |
+|---|---|
+| Withhold the results of such jobs, and run them anywhere | Not built. Their reports would contradict the published ones, so the check for that would need an exception |
+
+**What cannot be deleted.** A folder of 0.1.0 may have `Adopt`, `AdoptMoved`, `Revive` and `Vacate` after its cut, and later requests must get their old verdicts. One module of 60 lines replays them with the draft's functions,
+and only on a log of that release's format. So those functions would have to stay even if a recovery were always a salvage and a restore.
+
+[The members](members-in-a-recovery.md) have an entry of their own.

@@ -12,9 +12,8 @@ interruption leaves a marked node with a vote.
 **What no fix can reach.** The same happens with the file from before the first `add`. That file and that disk are what the node had as a cluster
 of one, which must come up by itself, and it hears nothing from the others. No other file on its machine helps, as a snapshot puts back that too.
 
-**Cost.** With `--config`, a first node whose file lists a node that never started waits for it again, until the operator marks it. From that file
-and its disk, it cannot tell this from the case above, and a wait loses nothing. Asking for five seconds first was tried, and is what failed.
+**Cost.** At first, with `--config`, a first node whose file listed a node that never started waited for it after a restart. Now a lone node makes the new one a learner as soon as it is asked,
+and does without it if its log has that entry and its file does not call the addition finished. An old file or an old disk alone still waits. Both together now do harm if they are from any time before the second node's vote.
 
-**Test.** `a_file_that_is_to_be_copied_calls_no_node_unstarted` in `roundhouse`, and `a_first_node_that_is_cut_off_on_its_old_disk_starts_no_second_log`
-in the simulation. `a_first_node_with_its_file_from_before_the_cluster_grew_starts_no_second_log` and `a_node_that_never_started_does_not_hold_up_a_lone_one_whose_file_is_copied_around` show what is
-left, and are expected to fail.
+**Test.** `a_file_that_is_to_be_copied_calls_no_node_unstarted` in `roundhouse`. In the simulation, `a_first_node_that_is_cut_off_on_its_old_disk_starts_no_second_log`, `a_first_node_starts_no_second_log_if_only_…`
+and `a_node_that_never_started_does_not_hold_up_a_lone_one_whose_file_is_copied_around`. `a_first_node_with_its_file_from_before_the_cluster_grew_starts_no_second_log` shows what is left, and is expected to fail.

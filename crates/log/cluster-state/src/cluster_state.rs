@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, FormatVersion, LayoutId, NodeId, Since};
+use roundhouse_model::{Batch, LayoutId, NodeId, Since};
 use roundhouse_plan::Plan;
 use roundhouse_protocol::{AdminError, FeedError, Finished, GraphEntry, LogIndex, Placement, Progress, Publishing};
 use roundhouse_rounds::Outcome;
@@ -240,11 +240,10 @@ impl ClusterState {
             Command::Recover(recovery) => {
                 answer = if self.recover(recovery, last_index) { Answer::Noted } else { Answer::Declined }
             }
-            step @ (Command::Strand(_) | Command::FitAdopted(..)) => self.take_step(step),
+            Command::Strand(measure) => self.layout_state_mut(*measure).is_stranded = true,
+            Command::FitAdopted(generation, found) => self.fit_adopted(*generation, found),
             step @ (Command::Adopt(..) | Command::AdoptMoved(..) | Command::Revive(_) | Command::Vacate(..)) => {
-                if self.format() == FormatVersion::FIRST {
-                    self.take_step(step);
-                }
+                self.replay_recovery_step(step)
             }
             Command::Upgrade(format) => self.upgrade(*format),
             Command::Begin(generation) => self.begin(*generation),

@@ -58,13 +58,11 @@ pub enum Command {
     Tick,
     /// Begins the generation of this number, as [`Command::Recover`] does if it has no steps.
     Begin(u16),
-    /// A step of a [`Draft`](crate::Draft): has a graph go on from a checkpoint of the lost history. Only 0.1.0 made it an entry.
-    ///
-    /// With it comes what that checkpoint says of its requests. The leader takes no step that lacks this.
+    /// Only in logs of 0.1.0: has a graph go on from a checkpoint of the lost history.
     Adopt(LayoutId, Batch, Option<Provenance>),
     /// The same for a checkpoint of the second layout, to which the lost history has moved the graph from the first.
     AdoptMoved(LayoutId, LayoutId, Box<LayoutPlacement>, Batch, Option<Provenance>),
-    /// Or has it take no updates until it has published again, because no checkpoint of it has been found.
+    /// Has a graph take no updates until it has published again, because no checkpoint of it has been found.
     Strand(LayoutId),
     /// Has others leave room for a request that keeps being refused, unless one has waited longer.
     Precede(Precedence),
@@ -92,9 +90,9 @@ pub enum Command {
     Reimport(LayoutId),
     /// Notes that an insert has been refused for want of room, so that every later leader warns of it too.
     NoteFull,
-    /// A step like [`Command::Adopt`]: brings back a graph that the lost history has created.
+    /// Only in logs of 0.1.0: brings back a graph that the lost history has created.
     Revive(Box<Revival>),
-    /// A step before all others: gives a layout the second number, as the lost history has given its own to another graph.
+    /// Only in logs of 0.1.0: gives a layout the second number, as the lost history has given its own to another graph.
     Vacate(LayoutId, LayoutId),
     /// Notes what adopted checkpoints need, as a leader in this generation has found, and takes them from nodes without the room.
     FitAdopted(u16, Vec<AdoptedNeed>),

@@ -31,8 +31,8 @@ const HELP_WAIT: Duration = Duration::from_secs(5);
 
 /// Why a life ends.
 pub(crate) enum Ending {
-    /// Damage has been mended, which takes effect when the disk is opened again.
-    Mended,
+    /// The disk must be opened again, as it must for the mending of damage to take effect.
+    Reopen,
     /// The log was of another history, and is gone.
     GivenUp,
     Failed(io::Error),

@@ -56,6 +56,8 @@ pub struct Listing {
     pub left: Vec<NodeId>,
     /// The present nodes that had not been seen to run, and so had not been offered a place in the group.
     pub unstarted: Vec<NodeId>,
+    /// The present nodes whose `add` or `replace` has not ended.
+    pub joining: Vec<NodeId>,
     /// The replacements that are under way, each as the old node and the new. Both are present.
     pub replacements: Vec<[NodeId; 2]>,
     /// The nodes that run the log only to take a dead voter's place. A node that starts asks them too.

@@ -32,7 +32,7 @@ pub(crate) struct Node {
     pub acquaintances: Mutex<BTreeSet<NodeId>>,
     /// The later nodes that must answer before this one believes a disk which says that it is alone.
     pub awaited: Mutex<BTreeSet<NodeId>>,
-    /// The nodes that the configuration calls unstarted, until they answer.
+    /// The nodes that may never have started, until they answer.
     pub unstarted: Mutex<BTreeSet<NodeId>>,
     /// Whether it has asked all that a forced recovery waits for, and none had what damage has taken from its log.
     pub is_beyond_mending: Mutex<bool>,

@@ -58,11 +58,14 @@ impl Replacer<'_> {
 
     /// The same for a node that takes no other's place. Returns the number of voters.
     pub async fn add_voter(&self, new: NodeId, is_wanted: impl Fn() -> bool) -> Result<usize, Failure> {
+        self.invite(new, &is_wanted).await?;
         self.teach(new, || !self.voters().contains(&new.0) && is_wanted()).await?;
         let _alone = self.node.changing_members.lock().await;
         let mut voters = self.voters();
         if voters.insert(new.0) {
             self.check_taught(new, is_wanted)?;
+            // Only a lone node restarts without those that it has invited.
+            self.remove_learners(|learner| learner != new && voters.len() == 2).await?;
         }
         let count = voters.len();
         self.change(voters.into()).await.map(|()| count)
@@ -96,6 +99,15 @@ impl Replacer<'_> {
         }
     }
 
+    /// Has a lone node make `new` a learner at once. After a restart, its log then shows that it is no older than the addition.
+    async fn invite(&self, new: NodeId, is_wanted: impl Fn() -> bool) -> Result<(), Failure> {
+        let _alone = self.node.changing_members.lock().await;
+        if self.members().voter_ids().count() == 1 && !self.is_member(new) && is_wanted() {
+            self.raft.add_learner(new.0, (), false).await.map_err(|_| Failure::Unsure)?;
+        }
+        Ok(())
+    }
+
     /// Makes a node a learner, and waits until it has recovered, or until that is no longer due.
     ///
     /// Its floor lies after all that was committed when it started, so by then it has nearly caught up.
@@ -111,7 +123,7 @@ impl Replacer<'_> {
             }
             self.raft.add_learner(learner.0, (), false).await.map_err(|_| Failure::Unsure)?;
         }
-        while is_due() && !self.node.contacts.lock().is_recovered(learner) {
+        while is_due() && self.is_member(learner) && !self.node.contacts.lock().is_recovered(learner) {
             self.pause().await?;
         }
         Ok(())

@@ -2,12 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use roundhouse_cluster_state::leader::Survey;
 use roundhouse_cluster_state::{Answer, ClusterState, Command, Membership};
 use roundhouse_model::NodeId;
-use roundhouse_plan::{Cluster, Pending, REPLICAS};
+use roundhouse_plan::REPLICAS;
 use roundhouse_protocol::{
     Admin, AdminError, FromLeader, GetLogObstacle, GetStatus, GetVitals, Leadership, LogObstacle, NodeEntry, Progress,
     Status, WhoLeads,
@@ -16,16 +15,9 @@ use roundhouse_protocol::{
 use crate::log_node::{LogNode, ask_again, not_served};
 use crate::{growth, standby};
 
-const REDO_PAUSE: Duration = Duration::from_secs(1);
-
 type Changed<T> = FromLeader<Result<T, AdminError>>;
 
 pub(crate) fn serve(log_node: &Arc<LogNode>) {
-    if !log_node.plan.cluster().generation.is_first() {
-        tokio::spawn(redo_replacements(log_node.clone()));
-        tokio::spawn(redo_additions(log_node.clone()));
-        tokio::spawn(redo_drains(log_node.clone()));
-    }
     let log_status = log_node.status.clone();
     log_node.host.serve(move |_, WhoLeads| {
         let status = log_status.borrow();
@@ -94,7 +86,7 @@ async fn status(log_node: Arc<LogNode>) -> FromLeader<Status> {
 async fn change(log_node: Arc<LogNode>, call: Admin) -> Changed<Progress> {
     log_node.confirm().await?;
     match call {
-        Admin::Add(new) if new.roles.log => add_voter(&log_node, new, None).await,
+        Admin::Add(new) if new.roles.log => add_voter(&log_node, new).await,
         Admin::Add(new) => Ok(join(&log_node, new).await?.map(|()| Progress::Done)),
         Admin::Withdraw(node) => withdraw(&log_node, node).await,
         Admin::Resize(nodes) => growth::resize(&log_node, &nodes).await,
@@ -110,9 +102,7 @@ async fn join(log_node: &LogNode, new: NodeEntry) -> Changed<()> {
 }
 
 /// Gives the log of a cluster that began with one node another copy, and then its checkpoints too.
-///
-/// If it is to stand in for the node `old`, only one of the two may get a vote.
-async fn add_voter(log_node: &LogNode, new: NodeEntry, old: Option<NodeId>) -> Changed<Progress> {
+async fn add_voter(log_node: &LogNode, new: NodeEntry) -> Changed<Progress> {
     let (id, address, voters) = (new.id, new.address.clone(), log_node.log.voters().map_err(not_served)?);
     if voters.len() >= REPLICAS && !voters.contains(&id) {
         return Ok(Err(AdminError::Roles));
@@ -123,9 +113,8 @@ async fn add_voter(log_node: &LogNode, new: NodeEntry, old: Option<NodeId>) -> C
     log_node.host.net().learn(id, &address);
     // Others may get votes while this one is waited for.
     let is_wanted = || {
-        let mut rivals = successors(log_node.plan.cluster(), id).chain(old);
-        let has_place = |voters: Vec<_>| voters.len() < REPLICAS && !rivals.any(|rival| voters.contains(&rival));
-        log_node.log.voters().is_ok_and(has_place) && log_node.read(|cluster_state| holds_log(cluster_state, id))
+        log_node.log.voters().is_ok_and(|voters| voters.len() < REPLICAS)
+            && log_node.read(|cluster_state| holds_log(cluster_state, id))
     };
     let added = log_node.log.add_voter(id, is_wanted).await;
     if is_called_off(log_node, id)? {
@@ -205,15 +194,6 @@ async fn call_off_drain(log_node: &LogNode, node: NodeId) -> Changed<Progress> {
 async fn replace(log_node: &LogNode, old: NodeId, new: NodeEntry) -> Changed<Progress> {
     let holds_log = |id| log_node.read(|cluster_state| holds_log(cluster_state, id));
     let new_id = new.id;
-    // The log that a forced recovery has kept may be from before `old` had a vote to hand on.
-    if old != new_id
-        && log_node.plan.cluster().generation.lost.contains(&old)
-        && log_node.read(ClusterState::replicas) < REPLICAS
-        && !log_node.log.voters().map_err(not_served)?.contains(&old)
-        && let Err(error) = add_voter(log_node, new.clone(), Some(old)).await?
-    {
-        return Ok(Err(error));
-    }
     if !holds_log(old) {
         // Another node may have taken the place while `new` was listed for it.
         let holder = vote_holder(log_node, new_id, old)?;
@@ -277,95 +257,5 @@ async fn enrol(log_node: &LogNode, change: Membership) -> Changed<()> {
     match log_node.propose(Command::Enrol(change)).await? {
         Answer::Enrolled(enrolled) => Ok(enrolled),
         answer => unreachable!("a change of members was answered with {answer:?}"),
-    }
-}
-
-/// Makes again the replacements that a forced recovery has lost. The configuration has the old nodes as left, so no
-/// operator could ask for that.
-async fn redo_replacements(log_node: Arc<LogNode>) {
-    let cluster = log_node.plan.cluster();
-    loop {
-        tokio::time::sleep(REDO_PAUSE).await;
-        let due = log_node.lead(|cluster_state, _| {
-            let log_nodes = || cluster_state.placement().nodes.iter().filter(|node| node.roles.log).map(|node| node.id);
-            let old = log_nodes().find(|&node| cluster.node(node).is_some_and(|node| node.left))?;
-            let voters = log_node.status.borrow().voters.clone();
-            // If the old node no longer votes, any voter will do as the new one, but one that the placement lacks comes first.
-            // So it will if the log ends in the middle of the change, where the old and the new all vote.
-            let contacts = log_node.plan.log_contacts();
-            let is_halfway = contacts.iter().all(|it| voters.contains(it));
-            let fitting = contacts.into_iter().filter(|it| is_halfway || voters.contains(it) != voters.contains(&old));
-            // One that is still joining is meant for another's place.
-            let is_joining = |new| cluster.node(new).is_some_and(|node| node.pending.is_some());
-            // One that is being replaced may have lost its vote since this node read the configuration, and been stopped.
-            let is_leaving = |new| !voters.contains(&new) && successors(cluster, new).next().is_some();
-            let is_unfit = |new| is_joining(new) || is_leaving(new);
-            let mut best = Vec::from_iter(fitting);
-            if !best.iter().all(|&new| is_unfit(new)) {
-                best.retain(|&new| !is_unfit(new));
-            }
-            best.sort_by_key(|&new| log_nodes().any(|listed| listed == new));
-            Some((old, best))
-        });
-        let Ok(Some((old, best))) = due else { continue };
-        for new in best.into_iter().filter_map(|new| log_node.plan.entry(new)) {
-            // One that has yet to get a vote and is gone would hold up the others.
-            let is_voter = log_node.status.borrow().voters.contains(&new.id);
-            if is_voter || log_node.host.call(new.id, &WhoLeads, REDO_PAUSE).await.is_ok() {
-                let _tried_again_anyway = change(log_node.clone(), Admin::ReplaceLogNode { old, new }).await;
-                break;
-            }
-        }
-    }
-}
-
-/// The nodes that the configuration lists as about to replace `old`.
-fn successors(cluster: &Cluster, old: NodeId) -> impl Iterator<Item = NodeId> {
-    cluster.present().filter(move |node| node.pending == Some(Pending::Replace(old))).map(|node| node.id)
-}
-
-/// Makes lost drains again. A worker that has left would otherwise be silent for ever, and count when grids are chosen.
-async fn redo_drains(log_node: Arc<LogNode>) {
-    let left = Vec::from_iter(log_node.plan.cluster().nodes.iter().filter(|node| node.left).map(|node| node.id));
-    for &node in left.iter().cycle() {
-        tokio::time::sleep(REDO_PAUSE).await;
-        let is_due = |cluster_state: &ClusterState| {
-            cluster_state.draining(node).is_none()
-                && cluster_state.placement().nodes.iter().any(|it| it.id == node && !it.roles.log)
-        };
-        if log_node.lead(|cluster_state, _| is_due(cluster_state)) == Ok(true) {
-            let _tried_again_anyway = enrol(&log_node, Membership::Drain(node)).await;
-        }
-    }
-}
-
-/// Gives their votes back to the nodes that were added to a cluster of one, if a forced recovery has lost that. The
-/// configuration has them as log nodes already, so a later `add` would make only workers.
-async fn redo_additions(log_node: Arc<LogNode>) {
-    let plan = &log_node.plan;
-    let settled = plan.cluster().present().filter(|it| plan.roles(it.id).log && it.pending.is_none() && !it.unstarted);
-    let settled = Vec::from_iter(settled.filter_map(|node| plan.entry(node.id)));
-    // With any other log node on the placement, a replacement comes first, or this node's configuration is out of date.
-    let is_due = |cluster_state: &ClusterState, node: NodeId| {
-        let log_nodes =
-            Vec::from_iter(cluster_state.placement().nodes.iter().filter(|it| it.roles.log).map(|it| it.id));
-        // The operator may have finished a replacement since this node read the configuration.
-        let now = |old| {
-            let new = successors(plan.cluster(), old).find(|new| log_nodes.contains(new) && !log_nodes.contains(&old));
-            new.unwrap_or(old)
-        };
-        // Or an addition.
-        let added = plan.cluster().present().filter(|it| it.pending == Some(Pending::Add)).map(|it| it.id);
-        let added = added.filter(|it| log_node.status.borrow().voters.contains(it));
-        let due = Vec::from_iter(settled.iter().map(|own| now(own.id)).chain(added));
-        cluster_state.replicas() < due.len().min(REPLICAS) && log_nodes.iter().chain([&node]).all(|it| due.contains(it))
-    };
-    for node in settled.iter().cycle() {
-        tokio::time::sleep(REDO_PAUSE).await;
-        let is_due = || log_node.lead(|cluster_state, _| is_due(cluster_state, node.id)).is_ok_and(|is_due| is_due);
-        // One that is gone would hold up the others.
-        if is_due() && log_node.host.call(node.id, &WhoLeads, REDO_PAUSE).await.is_ok() && is_due() {
-            let _tried_again_anyway = change(log_node.clone(), Admin::Add(node.clone())).await;
-        }
     }
 }

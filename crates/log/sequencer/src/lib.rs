@@ -25,6 +25,7 @@ mod counts;
 mod drops;
 mod entries;
 mod feed;
+mod forced;
 mod founding;
 mod growth;
 mod leader;
@@ -46,6 +47,7 @@ use std::time::Duration;
 use roundhouse_cluster_state::ClusterState;
 use roundhouse_consensus::{Listing, Log, Settings};
 use roundhouse_environment::Host;
+use roundhouse_model::NodeId;
 use roundhouse_plan::{NodeConfig, Pending, Plan};
 use roundhouse_rounds::Kinds;
 
@@ -123,6 +125,16 @@ impl Sequencer {
         self.0.log.retire().await;
     }
 
+    /// Waits until it leads the log with other voters than those `known`, and returns them. It returns none once it no longer leads.
+    pub async fn next_voters(&self, known: Option<&[NodeId]>) -> Option<Vec<NodeId>> {
+        let mut status = self.0.status.clone();
+        let Ok(now) = status.wait_for(|it| it.is_leading.then_some(&it.voters[..]) != known).await.map(|it| it.clone())
+        else {
+            return std::future::pending().await;
+        };
+        now.is_leading.then_some(now.voters)
+    }
+
     /// Whether it is the log's only voter, and so needs no other node to commit.
     pub fn votes_alone(&self) -> bool {
         self.0.log.voters().is_ok_and(|voters| voters == [self.0.host.id()])
@@ -143,6 +155,7 @@ fn listing(plan: &Plan) -> Listing {
         present: plan.log_contacts(),
         left,
         unstarted,
+        joining: plan.cluster().present().filter(|node| node.pending.is_some()).map(|node| node.id).collect(),
         replacements,
         standbys: plan.log_standbys().to_vec(),
         witnesses,

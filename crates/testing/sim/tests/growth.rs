@@ -11,9 +11,10 @@ use roundhouse_cluster_state::ClusterState;
 use roundhouse_cluster_state::leader::{Roll, Survey};
 use roundhouse_model::{Grid, NodeId, Update};
 use roundhouse_node::kinds;
-use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING, Plan};
+use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING, Pending, Plan};
 use roundhouse_protocol::{LogClient, Placement};
 use roundhouse_sim::{Answer, Change, Simulation};
+use roundhouse_sim_machine::DiskCopy;
 use roundhouse_worker::{Parts, Worker};
 use serde_json::Value;
 use tokio::sync::watch;
@@ -325,17 +326,45 @@ fn a_node_that_was_to_join_a_lone_one_and_never_started_does_not_hold_up_a_resta
     restart_without_the_new_node(1, Change::AddWorker);
 }
 
-/// `add --config` marks no node as unstarted. Expected to fail: see the README's known issues.
-#[test]
-#[should_panic = "the updates are never saved"]
-fn a_node_that_never_started_does_not_hold_up_a_lone_one_whose_file_is_copied_around() {
+/// A cluster of one, in which `add --config` is waiting for the second node to start.
+fn waiting_for_a_second_node() -> (Simulation, DiskCopy) {
     let mut sim = Simulation::start(&Cluster::of_size(1), 1);
     sim.save(lone_edges(0..10));
+    let disk_before = sim.machines.world.disk(NodeId(0)).copy();
     sim.begin(Change::AddWorker);
+    sim.machines.world.kill(NodeId(1));
+    mark_second_node(&mut sim, Some(Pending::Add));
+    sim.run_for(SECOND);
+    (sim, disk_before)
+}
+
+fn mark_second_node(sim: &mut Simulation, pending: Option<Pending>) {
+    let mut cluster = sim.machines.plan.cluster().clone();
+    (cluster.nodes[1].unstarted, cluster.nodes[1].pending) = (false, pending);
+    sim.machines.plan = Arc::new(Plan::new(&cluster).unwrap());
+}
+
+#[test]
+fn a_first_node_starts_no_second_log_if_only_its_disk_or_only_its_file_is_from_the_middle_of_an_addition() {
+    for is_file_old in [false, true] {
+        let ((mut sim, disk_before), first) = (waiting_for_a_second_node(), NodeId(0));
+        let old_disk = if is_file_old { disk_before } else { sim.machines.world.disk(first).copy() };
+        sim.machines.start_all();
+        sim.run_for(20 * SECOND);
+        assert!(!sim.is_operating());
+        mark_second_node(&mut sim, is_file_old.then_some(Pending::Add));
+        (0..2).for_each(|id| sim.machines.world.cut_power(NodeId(id)));
+        sim.machines.world.disk(first).restore(&old_disk);
+        sim.machines.start(first);
+        sim.run_for(30 * SECOND);
+        assert_eq!(ask(&mut sim, Method::POST, "graphs/compat/updates", "insert,99,99").0, 503);
+    }
+}
+
+#[test]
+fn a_node_that_never_started_does_not_hold_up_a_lone_one_whose_file_is_copied_around() {
+    let (mut sim, _) = waiting_for_a_second_node();
     sim.machines.destroy(NodeId(1));
-    let mut unmarked = sim.machines.plan.cluster().clone();
-    unmarked.nodes[1].unstarted = false;
-    sim.machines.plan = Arc::new(Plan::new(&unmarked).unwrap());
     sim.machines.world.cut_power(NodeId(0));
     sim.machines.start(NodeId(0));
     sim.save(lone_edges(10..20));

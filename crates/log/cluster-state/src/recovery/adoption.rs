@@ -1,139 +1,134 @@
-//! Going on from the lost history's checkpoints, after a forced recovery.
+//! Going on from another checkpoint than the log names.
 //!
-//! The workers may have checkpoints that the surviving log has never heard of. They have then dropped the one that it names, as
-//! they do when a graph has moved or been dropped. Each graph *adopts* its newest checkpoint that is whole, on whichever layout,
-//! unless the log can make that again. If it has none and needs one, it is *stranded*, and takes no updates, as it could never
-//! publish them.
+//! The workers may have checkpoints that the surviving log has never heard of, and have then dropped the one that it names. A graph
+//! *adopts* one in two steps, both on a [`Draft`](super::Draft). It is put on that checkpoint's layout, with all its jobs and
+//! requests. Then it skips those that are in the checkpoint. No entry is taken back, as nobody can tell which were committed.
 
-use std::borrow::Cow;
 use std::sync::Arc;
 
 use roundhouse_model::{Batch, LayoutId, NodeId};
 use roundhouse_plan::Policy;
-use roundhouse_protocol::{Checkpoint, GraphEntry, LayoutPlacement, Positions, Provenance};
+use roundhouse_protocol::{Checkpoint, GraphEntry, LayoutPlacement, NotedLayout, Positions, Provenance};
 
 use super::remains::Grade;
-use crate::memory::needs::Depth;
-use crate::{Assignment, Base, ClusterState, Command, Fit, Remains, Task};
+use crate::graphs::graph_state::GraphState;
+use crate::graphs::layout_state::LayoutState;
+use crate::{Assignment, Base, ClusterState, Fit, Remains, Task};
 
-/// On how many nodes each cell of a layout ran. It may have been `noted` while a cell was waiting for room.
-pub(crate) fn noted_copies(noted: &LayoutPlacement) -> usize {
-    if noted.replica_nodes[0].is_empty() { noted.relays[0].len() } else { noted.replica_nodes[0].len() }
+/// `policy` on the grid of `part`, which may have been noted while a cell was waiting for room.
+pub(super) fn policy_on(part: &LayoutPlacement, policy: Policy) -> Policy {
+    let copies = if part.replica_nodes[0].is_empty() { part.relays[0].len() } else { part.replica_nodes[0].len() };
+    Policy { grid: part.graph.layout.setup.grid, copies, ..policy }
 }
 
 impl ClusterState {
-    /// The steps that each graph needs whose stable checkpoint is not whole among the `remains`, or is damaged while another
-    /// is not, or which has a sound one there with more than this log has.
-    ///
-    /// Those come first that free the numbers which the lost history has given to other graphs.
-    pub fn adoptions(&self, remains: &Remains) -> Vec<Command> {
-        self.adoptions_after_cut(remains, self.cut())
-    }
-
-    /// The same for a log that is cut at the entry `cut`. If it has lost its end, that may be later than this cluster state allows.
-    pub fn adoptions_after_cut(&self, remains: &Remains, cut: u64) -> Vec<Command> {
-        let (vacancies, mut cluster_state) = (self.vacancies(remains), Cow::Borrowed(self));
-        vacancies.iter().for_each(|&(measure, to)| cluster_state.to_mut().vacate(measure, to));
-        let vacate = |(measure, to)| Command::Vacate(measure, to);
-        vacancies.into_iter().map(vacate).chain(cluster_state.adoptions_as_numbered(remains, cut)).collect()
-    }
-
-    fn adoptions_as_numbered(&self, remains: &Remains, cut: u64) -> Vec<Command> {
-        let mut choices = Vec::from_iter(self.graphs().map(|measure| (self.best_base(measure, remains, cut), measure)));
-        choices.retain(|(best, _)| best.as_ref().is_none_or(|base| !base.is_stable));
-        // Layouts enter the catalogue in the order of their numbers.
-        choices.sort_by_key(|(best, _)| best.as_ref().map(|base| base.layout));
-        let command = |(best, measure)| {
-            let Some(Base { batch, layout, .. }) = best else {
-                return self.late_stabilize(measure, remains, cut).unwrap_or(Command::Strand(measure));
-            };
-            let (part, provenance) = (self.noted_part(layout, remains), remains.provenance(layout, batch));
-            match self.is_present_layout(measure, layout, part) && self.may_adopt(measure, batch) {
-                true => Command::Adopt(measure, batch, provenance),
-                false => Command::AdoptMoved(measure, layout, Box::new(part.clone()), batch, provenance),
-            }
-        };
-        choices.into_iter().map(command).collect()
-    }
-
     /// What the graph under `measure` goes on from. Only a better grade, or more requests in sound files, displace its stable checkpoint.
-    fn best_base(&self, measure: LayoutId, remains: &Remains, cut: u64) -> Option<Base> {
-        let is_adoptable = |&Base { batch, layout, .. }: &Base| {
-            let part = self.noted_part(layout, remains);
-            let may_adopt = match self.is_present_layout(measure, layout, part) {
-                true => self.may_adopt(measure, batch),
-                false => self.may_adopt_moved(measure, layout, batch),
-            };
-            !part.replica_nodes.is_empty() && (may_adopt || self.may_replay_on(measure, layout, part, batch))
-        };
+    pub(super) fn best_base(&self, measure: LayoutId, remains: &Remains, cut: u64) -> Option<Base> {
         let mut bases = self.bases(measure, remains, cut);
-        bases.retain(|base| base.fit != Fit::Behind && (base.is_stable || is_adoptable(base)));
+        bases.retain(|base| base.fit != Fit::Behind && (base.is_stable || self.can_adopt(measure, base)));
         let has_more = |base: &Base| (base.fit, base.grade) == (Fit::Ahead, Grade::Sound);
-        bases.into_iter().max_by_key(|base| (base.grade, has_more(base), base.is_stable, base.batch, base.layout))
+        bases.into_iter().max_by_key(|it| (it.grade, has_more(it), it.is_stable, it.batch, it.noted.measure))
     }
 
-    /// The layout of a base, by the workers' notes or else by this log.
-    fn noted_part<'a>(&'a self, layout: LayoutId, remains: &'a Remains) -> &'a LayoutPlacement {
-        remains.layouts.get(&layout).unwrap_or_else(|| &self.placement().measures[&layout])
+    fn can_adopt(&self, measure: LayoutId, Base { noted, batch, .. }: &Base) -> bool {
+        !noted.part.replica_nodes.is_empty()
+            && (self.is_left_pending(measure, noted, *batch) || self.can_run_on(measure, noted, *batch))
     }
 
-    /// The entry that makes stable what the layout that a graph is leaving has pending, if that is whole. A lost history that
-    /// never made the move has dropped the checkpoint before it.
-    fn late_stabilize(&self, measure: LayoutId, remains: &Remains, cut: u64) -> Option<Command> {
-        let from = self.placement().migration_to(measure).filter(|migration| migration.saved_as.is_none())?.from;
-        let batch = self.reported_checkpoint(from).filter(|&batch| !self.replays_through(cut, measure, batch))?;
-        remains.is_whole(from, &self.placement().measures[&from], batch).then_some(Command::Stabilize(from, batch))
+    /// Whether this is the pending checkpoint of the layout that a graph is leaving. It need only become stable, and the move goes on.
+    pub(super) fn is_left_pending(&self, measure: LayoutId, noted: &NotedLayout, batch: Batch) -> bool {
+        let migration = self.placement().migration_to(measure).filter(|migration| migration.saved_as.is_none());
+        migration.is_some_and(|it| self.is_layout(it.from, noted) && self.reported_checkpoint(it.from) == Some(batch))
     }
 
-    /// Whether `batch` is published, or is that of a job in flight on either layout of the graph under `measure`.
-    fn has_job(&self, measure: LayoutId, batch: Batch) -> bool {
-        [measure, self.oldest_layout(measure)].into_iter().any(|id| self.has_job_of(id, batch, None))
+    /// Whether the graph under `measure` can run its jobs after `batch` on the `noted` layout.
+    ///
+    /// A job that may have been published must run where it did, as other cells would find other pairs. Any later one gets a new number.
+    pub(super) fn can_run_on(&self, measure: LayoutId, noted: &NotedLayout, batch: Batch) -> bool {
+        let (first, proved) = (self.unfinished_layout(measure).unwrap_or(measure), self.last_proved());
+        let has_proved_job = |id| {
+            let after = if id == first { batch } else { batch.max(self.newest_job(first)) };
+            let mut jobs = self.layout_state(id).in_flight.iter().map(|it| it.job.batch).chain([self.newest(id)]);
+            jobs.any(|job| after < job && job <= proved)
+        };
+        let is_at_stable = self.placement().measures[&first].has_checkpoint() && self.stable(first) <= batch;
+        let is_in_reach = match self.has_job_of(first, batch, None) {
+            true => is_at_stable || self.layout_state(first).trail.reaches_back_to(batch),
+            false => batch > self.stable(first),
+        };
+        is_in_reach
+            && (!self.has(noted.measure) || [measure, self.oldest_layout(measure)].contains(&noted.measure))
+            && [first, measure].into_iter().all(|id| self.is_layout(id, noted) || !has_proved_job(id))
     }
 
-    /// Whether no other graph than that under `measure` has the number `layout`.
-    pub(crate) fn is_free_for(&self, measure: LayoutId, layout: LayoutId) -> bool {
-        !self.has(layout) || [measure, self.oldest_layout(measure)].contains(&layout)
+    /// Whether the log's layout `measure` is the `noted` one. A move that was never committed may share its number with another.
+    pub(super) fn is_layout(&self, measure: LayoutId, noted: &NotedLayout) -> bool {
+        noted.measure == measure && noted.part.graph.layout == self.placement().measures[&measure].graph.layout
     }
 
-    pub(crate) fn is_present_layout(&self, measure: LayoutId, layout: LayoutId, part: &LayoutPlacement) -> bool {
-        layout == measure && part.graph.layout == self.placement().measures[&measure].graph.layout
+    /// The layout that the graph under `measure` is leaving, if its cells are still to run.
+    fn unfinished_layout(&self, measure: LayoutId) -> Option<LayoutId> {
+        let migration = self.placement().migration_to(measure)?;
+        (!migration.is_imported && self.placement().runs_old_cells(migration)).then_some(migration.from)
     }
 
-    /// The test for a lost batch also turns an entry away that comes late, after the generation has begun.
-    fn may_adopt(&self, measure: LayoutId, batch: Batch) -> bool {
-        self.is_graph(measure) && !self.is_lost(batch) && self.may_go_on(measure, batch)
+    /// The states for the layout `part`, with all the jobs and requests of the graph under `measure` since its stable checkpoint.
+    pub(super) fn whole_states(&self, measure: LayoutId, part: &LayoutPlacement) -> (GraphState, LayoutState) {
+        let (left, own) = (self.unfinished_layout(measure), self.layout_state(measure));
+        let mut graph = self.graph(measure).clone();
+        graph.published = self.graph(left.unwrap_or(measure)).published;
+        let first = &self.placement().measures[&left.unwrap_or(measure)];
+        let (left, stable) =
+            (left.map(|id| (id, self.layout_state(id))), first.has_checkpoint().then_some(first.stable.batch));
+        let mut layout_state = own.relaid(left, policy_on(part, own.policy), stable);
+        layout_state.trail.inherit((measure, self.end.index));
+        // Its pending checkpoint is given up, so another is due as soon as it holds the log.
+        layout_state.wear.first_update = layout_state.trail.first_needed().map(|_| self.cuts.cut);
+        (graph, layout_state)
     }
 
-    /// The lost history may have made this log's last move at an earlier batch, and the jobs after that are not this layout's.
-    pub(crate) fn may_go_on(&self, measure: LayoutId, batch: Batch) -> bool {
-        batch > self.stable(measure)
-            && (!self.has_job(measure, batch) || self.layout_state(measure).trail.reaches_back_to(batch))
+    /// Puts the `noted` layout, with its `states`, in the place of all that the graph under `measure` has.
+    pub(super) fn replace_layouts(
+        &mut self,
+        measure: LayoutId,
+        noted: &NotedLayout,
+        states: (GraphState, LayoutState),
+    ) {
+        let old = &self.placement().measures[&measure].graph;
+        let former_ids = old.former_ids.iter().copied().chain([measure]).filter(|&it| it < noted.measure).collect();
+        let graph = GraphEntry { layout: noted.part.graph.layout, former_ids, ..GraphEntry::clone(old) };
+        let older = self.placement().migration_to(measure).map(|migration| migration.from);
+        older.into_iter().chain([measure]).for_each(|layout| self.remove_layout_state(layout));
+        self.add_noted(noted, graph, states);
     }
 
-    fn may_adopt_moved(&self, from: LayoutId, to: LayoutId, batch: Batch) -> bool {
-        if !self.is_graph(from) || self.is_lost(batch) {
-            return false;
-        }
-        let reached = self.stable(from).max(self.newest_job(from));
-        match to >= self.placement().next_measure {
-            // A later layout begins where the jobs of this one end.
-            true => batch >= reached,
-            // The lost history has never made this log's last move.
-            false => batch > reached && self.is_free_for(from, to),
-        }
+    /// Adds `graph` to the catalogue, with the number and the nodes of `noted`. Its first job will say what its cells need.
+    pub(super) fn add_noted(
+        &mut self,
+        noted: &NotedLayout,
+        graph: GraphEntry,
+        (mut graph_state, mut layout_state): (GraphState, LayoutState),
+    ) {
+        let (start, next_measure) =
+            (Checkpoint { batch: graph.created, ..Checkpoint::default() }, self.placement().next_measure);
+        let assignments = self.assignments_as_noted(noted.measure, &noted.part).into_iter();
+        layout_state.needs.is_guess = true;
+        graph_state.spread_open_updates(layout_state.policy.grid);
+        self.states.insert(noted.measure, graph_state, layout_state);
+        self.placement_state.add_graph(noted.measure, LayoutPlacement::unplaced(Arc::new(graph), start), assignments);
+        self.placement_state.skip_to(next_measure);
     }
 
-    pub(crate) fn is_lost(&self, batch: Batch) -> bool {
-        self.lost_batches.iter().any(|lost| lost.contains(&batch))
+    /// Whether the layout `measure` can [skip to](Self::skip_to_checkpoint) a checkpoint at `batch` as it is.
+    pub(super) fn can_skip_to(&self, measure: LayoutId, batch: Batch) -> bool {
+        let has_job = [measure, self.oldest_layout(measure)].into_iter().any(|id| self.has_job_of(id, batch, None));
+        batch > self.stable(measure) && (!has_job || self.layout_state(measure).trail.reaches_back_to(batch))
     }
 
     /// Makes the checkpoint at `batch` the stable one, in place of the jobs and updates that are in it.
     ///
     /// If the graph is moving, the move ends here.
-    pub(crate) fn adopt(&mut self, measure: LayoutId, batch: Batch, provenance: Option<&Provenance>) {
-        if !self.may_adopt(measure, batch) {
-            return;
-        }
+    pub(super) fn skip_to_checkpoint(&mut self, measure: LayoutId, batch: Batch, provenance: Option<&Provenance>) {
         if let Some(migration) = self.placement().migration_to(measure) {
             self.remove_layout_state(migration.from);
         }
@@ -167,48 +162,6 @@ impl ClusterState {
         Arc::make_mut(&mut part.graph).since = part.graph.created;
     }
 
-    /// The same for a checkpoint of the layout `to`, to which the lost history has moved the graph. It has the nodes of `noted`.
-    pub(crate) fn adopt_moved(
-        &mut self,
-        from: LayoutId,
-        to: LayoutId,
-        noted: &LayoutPlacement,
-        batch: Batch,
-        provenance: Option<&Provenance>,
-    ) {
-        let is_after_all_jobs = self.may_adopt_moved(from, to, batch);
-        if !is_after_all_jobs && !self.may_replay_on(from, to, noted, batch) {
-            return;
-        }
-        let (index, now_ms, old) = (self.end.index, self.now_ms, self.placement().measures[&from].graph.clone());
-        let layout_state = self.layout_state(from);
-        let policy = Policy { grid: noted.graph.layout.setup.grid, copies: noted_copies(noted), ..layout_state.policy };
-        // The first job says what the new cells really need.
-        let need = layout_state.needs.need(Depth::Settled);
-        let has_import = self.newest_job(from) > old.created;
-        let layout_state = match is_after_all_jobs {
-            true => layout_state.successor(self.graph(from), policy, need, has_import, (from, index), now_ms).0,
-            false => self.whole_layout_state(from, policy),
-        };
-        let mut graph_state = self.graph(from).clone();
-        graph_state.spread_open_updates(policy.grid);
-        if let Some(left) = self.unfinished_layout(from).filter(|_| !is_after_all_jobs) {
-            graph_state.published = self.graph(left).published;
-        }
-        let former_ids = old.former_ids.iter().copied().chain([from]).filter(|&former| former < to).collect();
-        let graph = Arc::new(GraphEntry { layout: noted.graph.layout, former_ids, ..GraphEntry::clone(&old) });
-        let assignments = self.assignments_as_noted(to, noted);
-        let older = self.placement().migration_to(from).map(|migration| migration.from);
-        older.into_iter().chain([from]).for_each(|layout| self.remove_layout_state(layout));
-        self.states.insert(to, graph_state, layout_state);
-        let part = LayoutPlacement::unplaced(graph, Checkpoint { batch: old.created, ..Checkpoint::default() });
-        let next_measure = self.placement().next_measure;
-        self.placement_state.add_graph(to, part, assignments.into_iter());
-        self.placement_state.skip_to(next_measure);
-        self.adopt(to, batch, provenance);
-        self.layout_state_mut(to).needs.is_guess = true;
-    }
-
     /// Takes the positions that are `saved` in the checkpoint at `batch`, unless this log leads up to just that.
     ///
     /// A position that is behind its graph repeats records, but one that is ahead loses them.
@@ -225,7 +178,7 @@ impl ClusterState {
     }
 
     /// The assignments that `noted` gives out. Those whose nodes have all left go round the workers, and the leader moves them on.
-    pub(crate) fn assignments_as_noted(&self, measure: LayoutId, noted: &LayoutPlacement) -> Vec<(NodeId, Assignment)> {
+    fn assignments_as_noted(&self, measure: LayoutId, noted: &LayoutPlacement) -> Vec<(NodeId, Assignment)> {
         let is_worker = |node: &NodeId| self.placement_state.is_worker(*node);
         let (mut stand_ins, mut assignments) =
             (self.placement_state.members.keys().copied().filter(is_worker).cycle(), Vec::new());

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use roundhouse_model::{Batch, LayoutId};
-use roundhouse_protocol::{GraphEntry, LayoutPlacement, Provenance};
+use roundhouse_protocol::{GraphEntry, LayoutPlacement, NotedLayout, Provenance};
 
 use super::remains::{Grade, is_same_graph};
 use crate::{ClusterState, Remains};
@@ -29,10 +29,8 @@ pub struct Base {
     pub fit: Fit,
     /// The graph's last job in them.
     pub batch: Batch,
-    /// The number of their layout.
-    pub layout: LayoutId,
-    /// The graph as it was on that.
-    pub graph: Arc<GraphEntry>,
+    /// Their layout, and the graph as it was on that.
+    pub noted: NotedLayout,
     /// What they are.
     pub form: Form,
     pub(crate) grade: Grade,
@@ -53,9 +51,14 @@ pub enum Form {
 
 impl Base {
     /// A sound checkpoint that the log knows nothing of.
-    pub(crate) fn unheard((batch, layout, part): (Batch, LayoutId, &LayoutPlacement)) -> Self {
-        let (graph, form) = (part.graph.clone(), Form::Checkpoint);
-        Self { fit: Fit::Ahead, batch, layout, graph, form, grade: Grade::Sound, is_stable: false }
+    pub(crate) fn unheard((batch, measure, part): (Batch, LayoutId, &LayoutPlacement)) -> Self {
+        let (noted, form) = (NotedLayout { measure, part: part.clone() }, Form::Checkpoint);
+        Self { fit: Fit::Ahead, batch, noted, form, grade: Grade::Sound, is_stable: false }
+    }
+
+    /// Their graph.
+    pub fn graph(&self) -> &Arc<GraphEntry> {
+        &self.noted.part.graph
     }
 }
 

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use roundhouse_model::{Batch, LayoutId};
 use roundhouse_protocol::{GraphEntry, Receipt};
 
-use crate::ClusterState;
+use super::remains::is_same_graph;
+use crate::{ClusterState, Remains};
 
 /// The numbers of layouts would not last for all generations at this rate, so the later ones get fewer.
 const LAYOUTS_PER_EARLY_GENERATION: u32 = 10_000_000;
@@ -27,6 +28,29 @@ impl ClusterState {
     /// The generation of its batches' numbers. Every forced recovery raises it, and so does a restore.
     pub fn generation(&self) -> u16 {
         self.open_batch.generation()
+    }
+
+    /// Whether a forced recovery has given up the number `batch`.
+    pub(crate) fn is_lost(&self, batch: Batch) -> bool {
+        self.lost_batches.iter().any(|lost| lost.contains(&batch))
+    }
+
+    /// Gives other numbers to the layouts whose own the lost history has given to other graphs.
+    pub(super) fn vacate_contested(&mut self, remains: &Remains) {
+        for measure in self.graphs() {
+            let graph = &self.placement().measures[&measure].graph;
+            if remains.layouts.get(&measure).is_some_and(|noted| !is_same_graph(&noted.graph, graph)) {
+                self.vacate(measure, remains.first_unused().max(self.placement().next_measure));
+            }
+        }
+    }
+
+    /// Gives a layout the unused number `to`, unless it has a checkpoint, whose files are named by its own.
+    pub(super) fn vacate(&mut self, measure: LayoutId, to: LayoutId) {
+        let part = &self.placement().measures[&measure];
+        if !part.has_checkpoint() {
+            self.renumber_layout(measure, to, part.graph.clone());
+        }
     }
 
     /// Whether `measure` has had no job since the last forced recovery or restore, or since an upgrade withdrew its results.

@@ -7,27 +7,28 @@
 //! |---|---|
 //! | [`remains`] | which sets of files are whole? |
 //! | [`bases`] | how does each stand to the log? A [`salvage`] needs no more |
-//! | [`adoption`], [`tail`] | how does a graph go on from a later one than the log names? |
+//! | [`adoption`] | how does a graph go on from a later one than the log names? |
 //! | [`revival`] | how does a graph come back that the log has never heard of? |
 //! | [`adopted_room`] | do they fit their nodes? |
 //! | [`generation`] | which numbers must never be used again? |
-//!
-//! Release 0.1.0 committed each step as an entry of its own. Its logs must replay with their old verdicts, so what a step does to a
-//! cluster state of that format must not change. Those entries could come late, which is why each step checks that it is still due.
+//! | [`first_release`] | how does a log replay in which 0.1.0 has recovered? |
 
 mod adopted_room;
 mod adoption;
 mod bases;
+mod first_release;
 mod generation;
 mod remains;
 mod revival;
 mod salvage;
-mod tail;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 
-use roundhouse_model::{FormatVersion, LayoutId};
+use roundhouse_model::{Batch, FormatVersion, LayoutId};
+use roundhouse_plan::Policy;
+use roundhouse_protocol::{GraphEntry, NotedLayout, Provenance};
+use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
 pub use self::adopted_room::AdoptedNeed;
@@ -38,13 +39,17 @@ pub use self::salvage::Salvageable;
 use crate::graphs::States;
 use crate::{ClusterState, Command};
 
-/// A leader's copy of the cluster state, on which it takes the steps of a forced recovery.
+/// A leader's copy of the cluster state, on which it works out a forced recovery.
 pub struct Draft {
     before: ClusterState,
     after: ClusterState,
+    /// Whether some graph has found no checkpoint to go on from.
+    pub strands_a_graph: bool,
+    /// A checkpoint that a graph goes on from, although it is unknown which of its sources' records that has.
+    pub unread: Option<(LayoutId, Batch)>,
 }
 
-/// The outcome of a [`Draft`], without what no step has changed. That could make it larger than an entry may be.
+/// The outcome of a [`Draft`], without what that has not changed. That could make it larger than an entry may be.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Recovery {
     number: u16,
@@ -54,26 +59,64 @@ pub struct Recovery {
 }
 
 impl Draft {
-    /// Begins with `cluster_state`, whose last entry must be a [`Command::Tick`]. The steps count as part of that.
+    /// Begins with `cluster_state`. The changes count as part of its last entry, so to be committed they must follow a [`Command::Tick`].
     pub fn of(cluster_state: &ClusterState) -> Self {
         let mut before = cluster_state.clone();
         (before.producers, before.skips) = Default::default();
-        Self { after: before.clone(), before }
+        Self { after: before.clone(), before, strands_a_graph: false, unread: None }
     }
 
-    /// The cluster state after the steps so far.
+    /// The cluster state after the changes so far.
     pub fn cluster_state(&self) -> &ClusterState {
         &self.after
     }
 
-    /// Takes one step: one of [`ClusterState::adoptions`], a [`Command::Revive`] or a [`Command::FitAdopted`].
-    pub fn take(&mut self, step: &Command) {
-        if step.measure().is_none_or(|measure| self.after.has(measure)) {
-            self.after.take_step(step);
+    /// Has each graph go on from the best of the `remains`, and brings back those that the log lacks.
+    ///
+    /// The log is cut at the entry `cut`. `blank` says how a graph is run, and what its measure makes of no edges. A graph
+    /// without a checkpoint is *stranded*: it takes no updates, as it could never publish them.
+    pub fn merge(&mut self, remains: &Remains, cut: u64, blank: impl Fn(&GraphEntry) -> Option<(Policy, Outcome)>) {
+        self.after.vacate_contested(remains);
+        for measure in self.after.graphs() {
+            match self.after.best_base(measure, remains, cut) {
+                Some(Base { is_stable: true, .. }) => {}
+                Some(Base { noted, batch, .. }) => {
+                    self.adopt(measure, &noted, batch, remains.provenance(noted.measure, batch))
+                }
+                None => (self.after.layout_state_mut(measure).is_stranded, self.strands_a_graph) = (true, true),
+            }
+        }
+        let mut revived = BTreeSet::new();
+        for Base { noted, batch, .. } in remains.unheard_of(Some(&self.before)).into_iter().rev() {
+            let (layout, graph) = (noted.measure, noted.part.graph.clone());
+            let Some((policy, empty)) = blank(&graph).filter(|_| !revived.contains(&graph.name)) else { continue };
+            let revival = Revival { noted, batch, provenance: remains.provenance(layout, batch), policy, empty };
+            if self.after.revive(&revival) {
+                revived.insert(graph.name.clone());
+                self.unread = self.unread.or(revival.provenance.is_none().then_some((layout, batch)));
+            }
         }
     }
 
-    /// The entry that puts all steps in force, and begins the generation `number`.
+    /// Has the graph under `measure` go on from the checkpoint of the `noted` layout at `batch`.
+    pub fn adopt(&mut self, measure: LayoutId, noted: &NotedLayout, batch: Batch, provenance: Option<Provenance>) {
+        let after = &mut self.after;
+        if after.is_left_pending(measure, noted, batch) {
+            return after.stabilize(noted.measure, batch);
+        }
+        if !(after.is_layout(measure, noted) && after.can_skip_to(measure, batch)) {
+            after.replace_layouts(measure, noted, after.whole_states(measure, &noted.part));
+        }
+        after.skip_to_checkpoint(noted.measure, batch, provenance.as_ref());
+        self.unread = self.unread.or(provenance.is_none().then_some((noted.measure, batch)));
+    }
+
+    /// Notes what the adopted checkpoints were `found` to need in the recovery `number`.
+    pub fn fit(&mut self, number: u16, found: &[AdoptedNeed]) {
+        self.after.fit_adopted(number, found);
+    }
+
+    /// The entry that puts all changes in force, and begins the generation `number`.
     pub fn finish(self, number: u16) -> Command {
         let (before, mut cluster_state) = (self.before.states, self.after);
         let unchanged_graphs = remove_unchanged(&mut cluster_state.states.graphs, &before.graphs);
@@ -105,20 +148,5 @@ impl ClusterState {
             self.begin(recovery.number);
         }
         is_due
-    }
-
-    pub(crate) fn take_step(&mut self, step: &Command) {
-        match step {
-            Command::Vacate(measure, to) => self.vacate(*measure, *to),
-            Command::Adopt(measure, batch, provenance) => self.adopt(*measure, *batch, provenance.as_ref()),
-            Command::AdoptMoved(from, to, noted, batch, provenance) => {
-                self.adopt_moved(*from, *to, noted, *batch, provenance.as_ref())
-            }
-            Command::Revive(revival) => self.revive(revival),
-            Command::Stabilize(measure, batch) => self.stabilize(*measure, *batch),
-            Command::Strand(measure) => self.layout_state_mut(*measure).is_stranded = true,
-            Command::FitAdopted(generation, found) => self.fit_adopted(*generation, found),
-            _ => unreachable!("{step:?} is no step of a recovery"),
-        }
     }
 }

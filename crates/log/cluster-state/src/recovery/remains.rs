@@ -71,11 +71,6 @@ impl Remains {
         batches.filter_map(move |batch| Some((batch, self.grade(id, part, batch)?)))
     }
 
-    /// The graph that has the layout `measure`, by the notes.
-    pub(crate) fn noted_graph(&self, measure: LayoutId) -> Option<&GraphEntry> {
-        self.layouts.get(&measure).map(|part| &*part.graph)
-    }
-
     /// The number after those of all layouts that have left a trace.
     pub(crate) fn first_unused(&self) -> LayoutId {
         let used = self.files.keys().map(|it| it.measure).chain(self.layouts.keys().copied());

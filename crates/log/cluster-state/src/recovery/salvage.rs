@@ -22,7 +22,8 @@ pub struct Salvageable {
 impl Remains {
     /// What is left of each graph, by its name. With the cluster state comes the entry through which its log is cut.
     pub fn salvageable(&self, log: Option<(&ClusterState, u64)>) -> BTreeMap<String, Salvageable> {
-        let saved_positions = |base: &Base| self.provenance(base.layout, base.batch).unwrap_or_default().positions;
+        let saved_positions =
+            |base: &Base| self.provenance(base.noted.measure, base.batch).unwrap_or_default().positions;
         let mut found = BTreeMap::new();
         if let Some((cluster_state, cut)) = log {
             for measure in cluster_state.graphs() {
@@ -42,16 +43,8 @@ impl Remains {
             let nothing = Salvageable { measure: None, base: None, positions: Positions::new() };
             found.extend(self.layouts.values().map(|part| (part.graph.name.clone(), nothing.clone())));
         }
-        let mut unheard = Vec::from_iter(self.noted_checkpoints().map(Base::unheard));
-        if let Some((cluster_state, _)) = log {
-            // A node may have stopped before it took a dropped graph out of its notes.
-            let is_dropped =
-                |it: &Base| cluster_state.is_dropped(it.layout) && it.batch <= cluster_state.newest_job(it.layout);
-            unheard.retain(|base| cluster_state.has_missed(&base.graph, base.batch) && !is_dropped(base));
-        }
-        unheard.sort_by_key(|base| (base.graph.id, base.batch));
-        for base in unheard {
-            let (name, positions) = (base.graph.name.clone(), saved_positions(&base));
+        for base in self.unheard_of(log.map(|(cluster_state, _)| cluster_state)) {
+            let (name, positions) = (base.graph().name.clone(), saved_positions(&base));
             found.insert(name, Salvageable { measure: None, base: Some(base), positions });
         }
         found

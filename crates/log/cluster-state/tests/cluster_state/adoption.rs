@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use roundhouse_cluster_state::{Answer, Assignment, Closing, Command, Mark, Move, Obstacle, Remains, Task};
+use roundhouse_cluster_state::{
+    AdoptedNeed, Answer, Assignment, Closing, Command, Mark, Move, Obstacle, Remains, Task,
+};
 use roundhouse_model::{Batch, CellId, LayoutId, NodeId};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
@@ -16,14 +18,15 @@ use crate::tail::create;
 
 pub const LOST_BATCH: Batch = Batch(5);
 
-/// What a recovery does for both graphs, if the workers have only the files of `noted`.
-fn adoptions(crew: &Crew, noted: NotedLayout, are_exports: bool) -> Vec<Command> {
+/// Recovers from only the files of `noted`, and says what becomes of a write to each graph.
+fn statuses_after(crew: &mut Crew, noted: NotedLayout, are_exports: bool) -> [u16; 2] {
     let cells = (0..).map(CellId).take(noted.part.checkpoint_replicas.len());
     let checkpoints = Vec::from_iter(cells.map(|cell| Holding { measure: noted.measure, cell, batch: LOST_BATCH }));
     let exports = if are_exports { checkpoints.clone() } else { Vec::new() };
     let mut remains = Remains::default();
     remains.add(Inventory { checkpoints, exports, layouts: Some(vec![noted]), ..Inventory::default() });
-    crew.bench.cluster_state.adoptions(&remains)
+    crew.bench.recover(&remains, 1);
+    ["compat", "routes"].map(|name| crew.bench.status(delete(crew.bench.cluster_state.find(name).unwrap())))
 }
 
 fn part(crew: &Crew) -> LayoutPlacement {
@@ -32,10 +35,12 @@ fn part(crew: &Crew) -> LayoutPlacement {
 
 #[test]
 fn an_export_is_not_taken_for_a_checkpoint() {
-    let crew = Crew::new(Cluster::of_size(3), 0);
-    let with = |are_exports| adoptions(&crew, NotedLayout { measure: MATCHING, part: part(&crew) }, are_exports);
-    assert!(matches!(with(false)[..], [Command::Strand(BETWEENNESS), Command::Adopt(MATCHING, LOST_BATCH, None)]));
-    assert!(matches!(with(true)[..], [Command::Strand(MATCHING), Command::Strand(BETWEENNESS)]));
+    for (are_exports, statuses) in [(false, [200, 429]), (true, [429, 429])] {
+        let mut crew = Crew::new(Cluster::of_size(3), 0);
+        let noted = NotedLayout { measure: MATCHING, part: part(&crew) };
+        assert_eq!(statuses_after(&mut crew, noted, are_exports), statuses);
+        assert_eq!(part(&crew).stable.batch == LOST_BATCH, !are_exports);
+    }
 }
 
 #[test]
@@ -45,9 +50,7 @@ fn a_new_layout_goes_to_its_own_graph_and_finds_nodes_although_its_own_have_left
     Arc::make_mut(&mut part.graph).former_ids = vec![MATCHING];
     let places = part.replica_nodes.iter_mut().chain(&mut part.checkpoint_replicas).chain(&mut part.relays);
     places.for_each(|nodes| *nodes = vec![NodeId(9)]);
-    let commands = adoptions(&crew, NotedLayout { measure, part }, false);
-    assert!(matches!(commands[..], [Command::Strand(BETWEENNESS), Command::AdoptMoved(MATCHING, ..)]));
-    crew.bench.recover(&commands, 1);
+    assert_eq!(statuses_after(&mut crew, NotedLayout { measure, part }, false), [200, 429]);
     crew.run_ms(10_000);
     let part = &crew.bench.cluster_state.placement().measures[&measure];
     assert!(
@@ -86,8 +89,7 @@ fn remains_at(measure: LayoutId, part: LayoutPlacement, batch: Batch) -> Remains
 
 /// Recovers from the checkpoints of one layout, and returns the matching's number and stable batch after that.
 pub fn recover(bench: &mut Bench, measure: LayoutId, part: LayoutPlacement) -> (LayoutId, Batch) {
-    let commands = bench.cluster_state.adoptions(&remains_of(measure, part));
-    bench.recover(&commands, 1);
+    bench.recover(&remains_of(measure, part), 1);
     let measure = bench.cluster_state.find("compat").unwrap();
     (measure, bench.cluster_state.placement().measures[&measure].stable.batch)
 }
@@ -141,11 +143,13 @@ fn an_uncommitted_move_does_not_hide_a_checkpoint_whose_result_the_log_has_misse
 
 #[test]
 fn an_uncommitted_move_does_not_hide_a_new_graph_that_was_given_its_number() {
-    let bench = ending_in_a_move();
-    let mut others = bench.cluster_state.placement().measures[&NEW].clone();
-    Arc::make_mut(&mut others.graph).name = "other".into();
-    assert_eq!(bench.cluster_state.lost_graphs(&remains_of(NEW.next(), others.clone())).len(), 1);
-    assert_eq!(bench.cluster_state.lost_graphs(&remains_of(NEW, others)).len(), 1, "it does not come back");
+    for number in [NEW.next(), NEW] {
+        let mut bench = ending_in_a_move();
+        let mut others = bench.cluster_state.placement().measures[&NEW].clone();
+        Arc::make_mut(&mut others.graph).name = "other".into();
+        bench.recover(&remains_of(number, others), 1);
+        assert_eq!(bench.cluster_state.find("other"), Some(number), "it does not come back");
+    }
 }
 
 /// The first recovery keeps a log whose `end` gives a number to the graph "other". The second keeps the log that the first has
@@ -155,14 +159,15 @@ fn recover_twice(end: impl Fn(&mut Bench)) {
     end(&mut kept);
     let number = kept.cluster_state.find("other").unwrap();
     (NEW.0..number.0).for_each(|refused| drop(given_up.commit(Command::Reimport(LayoutId(refused)))));
-    let given_up = given_up.draft(&[Command::Adopt(number, LOST_BATCH, None)]);
-    assert!(given_up.cluster_state().placement().measures[&number].has_checkpoint());
+    given_up.cluster_state = given_up.adopting(number, LOST_BATCH, None).cluster_state().clone();
+    assert!(given_up.cluster_state.placement().measures[&number].has_checkpoint());
 
     kept.commit(Command::Begin(1));
     let other = kept.cluster_state.find("other").unwrap();
     let remains =
         remains_at(other, kept.cluster_state.placement().measures[&other].clone(), kept.cluster_state.open_batch());
-    assert_eq!(given_up.cluster_state().lost_graphs(&remains).len(), 1, "it does not come back");
+    given_up.recover(&remains, 2);
+    assert_eq!(given_up.cluster_state.find("other"), Some(other), "it does not come back");
 }
 
 #[test]
@@ -213,7 +218,7 @@ fn a_layout_keeps_a_number_that_the_result_of_another_graph_proves() {
 fn insert_after_an_adoption(measure: LayoutId) {
     for manual_batches in [false, true] {
         let mut bench = Bench::new(Cluster { manual_batches, quota_bytes_max: Some(4 * MIB), ..Cluster::of_size(1) });
-        bench.recover(&[Command::Adopt(MATCHING, LOST_BATCH, None)], 1);
+        bench.adopt(LOST_BATCH, None, 1);
         (!manual_batches).then(|| bench.try_close(false));
         bench.status(insert(measure, 3 * MIB));
         bench.commit(Command::Publish(report(MATCHING, bench.cluster_state.newest_job(MATCHING), 3 * MIB)));
@@ -235,7 +240,7 @@ fn no_other_graph_gets_room_that_an_adopted_checkpoint_has_taken() {
 fn in_an_open_manual_batch_the_cells_are_asked_what_it_has_taken() {
     let mut bench = Bench::new(Cluster { manual_batches: true, quota_bytes_max: Some(4 * MIB), ..Cluster::of_size(1) });
     bench.save(delete(BETWEENNESS)).unwrap();
-    bench.recover(&[Command::Adopt(MATCHING, LOST_BATCH, None)], 1);
+    bench.adopt(LOST_BATCH, None, 1);
     assert_eq!([MATCHING, BETWEENNESS].map(|measure| bench.status(insert(measure, 3 * MIB))), [429, 429]);
     bench.cluster_state.remedies(Obstacle::Unweighed).into_iter().for_each(|remedy| drop(bench.commit(remedy)));
     let need = Need { cell_bytes: 3 * MIB, ..Need::default() };
@@ -248,16 +253,16 @@ fn adopt_beside_a_large_graph(need_bytes: Option<u64>) -> Bench {
     let mut bench = Bench::new(Cluster { quota_bytes_max: Some(4 * MIB), ..Cluster::of_size(1) });
     bench.save(insert(BETWEENNESS, 3 * MIB)).unwrap();
     bench.run(false, [0, 3 * MIB]);
-    let mut draft = bench.draft(&[Command::Adopt(MATCHING, LOST_BATCH, None)]);
+    let mut draft = bench.adopting(MATCHING, LOST_BATCH, None);
     assert_eq!(draft.cluster_state().unmeasured_adoptions(1), [MATCHING]);
-    draft.take(&measured(need_bytes));
+    draft.fit(1, &measured(need_bytes));
     bench.commit(draft.finish(1));
     bench
 }
 
-fn measured(need_bytes: Option<u64>) -> Command {
+fn measured(need_bytes: Option<u64>) -> Vec<AdoptedNeed> {
     let need = need_bytes.map(|cell_bytes| Need { cell_bytes, ..Need::default() });
-    Command::FitAdopted(1, vec![(MATCHING, LOST_BATCH, need)])
+    vec![(MATCHING, LOST_BATCH, need)]
 }
 
 /// Offers the matching's cell to the node, and says whether that runs it then.
@@ -280,9 +285,9 @@ fn an_adopted_checkpoint_is_run_only_by_a_node_that_has_room_for_it() {
 fn an_adopted_checkpoint_that_could_not_be_measured_is_not_run_until_it_has_been() {
     let mut bench = adopt_beside_a_large_graph(None);
     assert!(!is_run_once_offered(&mut bench));
-    bench.commit(measured(Some(MIB / 2)));
+    bench.commit(Command::FitAdopted(1, measured(Some(MIB / 2))));
     assert!(is_run_once_offered(&mut bench));
-    bench.commit(measured(None));
+    bench.commit(Command::FitAdopted(1, measured(None)));
     assert!(is_run_once_offered(&mut bench), "a late entry has taken a running cell away");
 }
 
@@ -301,10 +306,9 @@ fn a_graph_that_had_halted_gets_manual_batches_again_once_it_has_adopted_a_check
 fn a_halted_graphs_relays_are_fed_the_job_that_it_was_owed_once_it_adopts_a_checkpoint() {
     let mut bench = checkpointed(true);
     bench.try_close(false).unwrap();
-    let adoption = Command::Adopt(MATCHING, LOST_BATCH.in_generation(1), None);
     bench.commit(Command::Halt(MATCHING));
-    bench.recover(&[], 1);
-    bench.recover(&[adoption], 2);
+    bench.commit(Command::Begin(1));
+    bench.adopt(LOST_BATCH.in_generation(1), None, 2);
     let after = bench.cluster_state.placement().measures[&MATCHING].stable.closed_at;
     for (_, mark) in bench.cluster_state.stretch(MATCHING, after).unwrap().marks {
         let Mark::Closed(job) = mark else { continue };
@@ -342,15 +346,15 @@ fn a_checkpoint_that_was_pending_at_the_cut_is_not_taken_without_the_updates_aft
     let pending = bench.run(false, [MIB, 0]);
     bench.commit(Command::Checkpoint(MATCHING));
     let update = bench.save(delete(MATCHING)).unwrap();
+    let cell_count = bench.cluster_state.placement().measures[&MATCHING].checkpoint_replicas.len();
     let inventory = |batch| {
-        let cells =
-            (0..).map(CellId).take(bench.cluster_state.placement().measures[&MATCHING].checkpoint_replicas.len());
+        let cells = (0..).map(CellId).take(cell_count);
         let checkpoints = Vec::from_iter(cells.map(|cell| Holding { measure: MATCHING, cell, batch }));
         Inventory { checkpoints, layouts: Some(Vec::new()), ..Inventory::default() }
     };
-    let adopted = |remains: &Remains, cut| {
-        let commands = bench.cluster_state.adoptions_after_cut(remains, cut);
-        commands.iter().find_map(|it| if let Command::Adopt(MATCHING, batch, _) = it { Some(*batch) } else { None })
+    let mut adopted = |remains: &Remains, cut| {
+        let stable = bench.merging(remains, cut).cluster_state().placement().measures[&MATCHING].stable.batch;
+        Some(stable).filter(|&stable| stable >= pending)
     };
     let mut remains = Remains::default();
     remains.add(inventory(pending));
@@ -367,7 +371,7 @@ fn a_repeat_is_applied_if_an_adopted_checkpoint_may_lack_the_request_and_only_th
     bench.run(false, [MIB, 0]);
     let [dropped, kept] =
         [request("dropped", MATCHING), request("kept", BETWEENNESS)].map(|it| bench.save(it).unwrap());
-    bench.recover(&[Command::Adopt(MATCHING, LOST_BATCH, None)], 1);
+    bench.adopt(LOST_BATCH, None, 1);
     assert_eq!(
         [request("proved", MATCHING), request("kept", BETWEENNESS)].map(|it| bench.save(it)),
         [Ok(proved), Ok(kept)]
@@ -383,16 +387,16 @@ fn one_of_a_later_generation_may_lack_even_a_request_that_was_published() {
     let request = || from("p", 1, 0, delete(MATCHING));
     let first = bench.save(request()).unwrap();
     bench.run(false, [MIB, 0]);
-    bench.recover(&[Command::Adopt(MATCHING, LOST_BATCH.in_generation(1), None)], 2);
+    bench.adopt(LOST_BATCH.in_generation(1), None, 2);
     // A further recovery does not end the doubt.
-    bench.recover(&[Command::Adopt(MATCHING, Batch(LOST_BATCH.0 + 9).in_generation(2), None)], 3);
+    bench.adopt(Batch(LOST_BATCH.0 + 9).in_generation(2), None, 3);
     assert_ne!(bench.save(request()).unwrap(), first, "it is acknowledged, and in no result");
 }
 
 #[test]
 fn a_recovery_is_declined_if_an_entry_has_come_since_its_draft_and_a_step_alone_does_nothing() {
     let (mut bench, adoption) = (checkpointed(false), Command::Adopt(MATCHING, LOST_BATCH, None));
-    let recovery = bench.draft(std::slice::from_ref(&adoption)).finish(1);
+    let recovery = bench.adopting(MATCHING, LOST_BATCH, None).finish(1);
     let placement = bench.cluster_state.placement().clone();
     assert_eq!([adoption, recovery].map(|it| bench.commit(it)), [Answer::Noted, Answer::Declined]);
     assert_eq!((bench.cluster_state.placement(), bench.cluster_state.recovery_number()), (&placement, 0));

@@ -336,14 +336,18 @@ impl Story {
             let layouts = Some(vec![NotedLayout { measure, part: part.clone() }]);
             remains.add(Inventory { checkpoints, layouts, ..Inventory::default() });
         }
-        let commands = self.cluster_state().adoptions(&remains);
-        let adopted_count = commands.iter().filter(|it| !matches!(it, Command::Strand(_))).count();
-        self.has_adopted |= adopted_count > 0;
         self.commit(Command::Tick);
         let mut draft = Draft::of(self.cluster_state());
-        commands.iter().for_each(|step| draft.take(step));
-        let recovery = draft.finish(self.cluster_state().generation() + 1);
-        self.past.extend(commands.into_iter().chain([recovery.clone()]));
+        draft.merge(&remains, self.cluster_state().cut(), |_| None);
+        let stables = draft.cluster_state().placement().measures.iter().map(|(&id, part)| (id, part.stable.batch));
+        let adopted = Vec::from_iter(stables.filter(|&(id, batch)| {
+            draft.cluster_state().placement().measures[&id].has_checkpoint()
+                && placement.measures.get(&id).is_none_or(|old| old.stable.batch != batch)
+        }));
+        let (adopted_count, recovery) = (adopted.len(), draft.finish(self.cluster_state().generation() + 1));
+        self.has_adopted |= adopted_count > 0;
+        self.past.extend(adopted.into_iter().map(|(id, batch)| Command::Adopt(id, batch, None)));
+        self.past.push(recovery.clone());
         assert_eq!(self.commit(recovery), Answer::Noted);
         adopted_count
     }

@@ -1,9 +1,9 @@
 //! A cluster state with a clock and a log of its own.
 
-use roundhouse_cluster_state::{Answer, Closing, ClusterState, Command, Draft, Entry, Limits, Timestamp};
-use roundhouse_model::{Batch, CellId, LayoutId, Records};
+use roundhouse_cluster_state::{Answer, Closing, ClusterState, Command, Draft, Entry, Limits, Remains, Timestamp};
+use roundhouse_model::{Batch, CellId, Grid, LayoutId, Records};
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING, Plan};
-use roundhouse_protocol::{Finished, Producer, Receipt, Refusal, Request};
+use roundhouse_protocol::{Finished, NotedLayout, Producer, Provenance, Receipt, Refusal, Request};
 use roundhouse_rounds::Outcome;
 
 pub struct Bench {
@@ -25,17 +25,35 @@ impl Bench {
         self.cluster_state.apply(stamp.committed + 1, &Entry { stamp, command })
     }
 
-    /// The draft of a forced recovery, after `steps`.
-    pub fn draft(&mut self, steps: &[Command]) -> Draft {
+    /// The draft of a forced recovery that has changed nothing yet.
+    pub fn draft(&mut self) -> Draft {
         self.commit(Command::Tick);
-        let mut draft = Draft::of(&self.cluster_state);
-        steps.iter().for_each(|step| draft.take(step));
+        Draft::of(&self.cluster_state)
+    }
+
+    /// One in which `measure` has adopted a checkpoint of its present layout.
+    pub fn adopting(&mut self, measure: LayoutId, batch: Batch, provenance: Option<Provenance>) -> Draft {
+        let (mut draft, part) = (self.draft(), self.cluster_state.placement().measures[&measure].clone());
+        draft.adopt(measure, &NotedLayout { measure, part }, batch, provenance);
         draft
     }
 
-    /// Commits the forced recovery `number`, and returns its entry.
-    pub fn recover(&mut self, steps: &[Command], number: u16) -> Command {
-        let recovery = self.draft(steps).finish(number);
+    /// One in which all graphs go on from the `remains`, if the log is cut at the entry `cut`.
+    pub fn merging(&mut self, remains: &Remains, cut: u64) -> Draft {
+        let (mut draft, (_, policy)) = (self.draft(), self.plan.shape(true, Grid::new(1, 1)));
+        draft.merge(remains, cut, |_| Some((policy, outcome(0))));
+        draft
+    }
+
+    /// Commits the forced recovery `number`, in which the matching adopts a checkpoint.
+    pub fn adopt(&mut self, batch: Batch, provenance: Option<Provenance>, number: u16) {
+        let recovery = self.adopting(MATCHING, batch, provenance).finish(number);
+        assert_eq!(self.commit(recovery), Answer::Noted);
+    }
+
+    /// Commits the forced recovery `number` from the `remains`, and returns its entry.
+    pub fn recover(&mut self, remains: &Remains, number: u16) -> Command {
+        let recovery = self.merging(remains, self.cluster_state.cut()).finish(number);
         assert_eq!(self.commit(recovery.clone()), Answer::Noted);
         recovery
     }

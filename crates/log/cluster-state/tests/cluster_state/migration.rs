@@ -272,7 +272,7 @@ fn a_graph_whose_cells_have_adopted_a_later_checkpoint_moves_only_after_their_ne
     bench.commit(Command::Stabilize(MATCHING, first));
     // An update keeps the new generation from closing a batch by itself.
     bench.save(delete(BETWEENNESS)).unwrap();
-    bench.recover(&[Command::Adopt(MATCHING, Batch(9), None)], 1);
+    bench.adopt(Batch(9), None, 1);
     assert_eq!(bench.cluster_state.placement().measures[&MATCHING].stable.batch, Batch(9));
     assert_eq!(
         migration_plan(&mut bench, MIB),

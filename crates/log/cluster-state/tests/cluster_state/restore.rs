@@ -48,6 +48,6 @@ fn the_first_forced_recovery_of_a_restored_cluster_goes_on_above_all_its_batches
 fn a_forced_recovery_whose_log_lacks_the_restore_goes_on_above_the_adopted_checkpoint() {
     let restored = skip(&mut Bench::new(Cluster::of_size(3)), Batch(40), 1);
     let mut bench = Bench::new(Cluster::of_size(3));
-    bench.recover(&[Command::Adopt(MATCHING, restored, Some(Default::default()))], 1);
+    bench.adopt(restored, Some(Default::default()), 1);
     assert_eq!(bench.cluster_state.generation(), restored.generation() + 1);
 }

@@ -4,7 +4,7 @@ use roundhouse_cluster_state::{Answer, Closing, Command, Remains};
 use roundhouse_model::{Batch, CellId, LayoutId};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
-use roundhouse_protocol::{Holding, Inventory, Provenance, Refusal, Request, SourceStep};
+use roundhouse_protocol::{Holding, Inventory, NotedLayout, Provenance, Refusal, Request, SourceStep};
 
 use crate::bench::{Bench, delete, insert, report};
 use crate::migration::{NEW, bench, migration_plan};
@@ -147,7 +147,7 @@ fn a_position_that_was_never_committed_does_not_get_ahead_of_an_adopted_checkpoi
         // Only the receipt of a committed request lets its client send the next.
         (noted == "2").then(|| advance(&mut bench, "3"));
         let saved = lost_checkpoint(&["1", "2"][..noted.parse().unwrap()]);
-        bench.recover(&[Command::Adopt(MATCHING, batch, Some(saved))], 1);
+        bench.adopt(batch, Some(saved), 1);
         assert_eq!(position(&bench, MATCHING), Some(expected));
     }
 }
@@ -158,7 +158,7 @@ fn a_position_that_an_adopted_checkpoints_history_never_had_does_not_get_ahead_o
     let mut bench = bench(MIB, false);
     advance(&mut bench, "1");
     let batch = bench.run(false, [MIB, 0]);
-    bench.recover(&[Command::Adopt(MATCHING, batch.in_generation(1), None)], 2);
+    bench.adopt(batch.in_generation(1), None, 2);
     assert_eq!(position(&bench, MATCHING), None);
 }
 
@@ -197,7 +197,7 @@ fn adopt_before_a_request(is_ordered: bool, saved: &[&str]) -> Bench {
     advance(&mut bench, "2");
     let mut saved = lost_checkpoint(saved);
     saved.positions.insert("other".into(), "7".into());
-    bench.recover(&[Command::Adopt(MATCHING, batch, Some(saved))], 1);
+    bench.adopt(batch, Some(saved), 1);
     bench
 }
 
@@ -240,12 +240,9 @@ fn an_acknowledged_request_is_replayed_however_late_the_adopted_checkpoint_was_o
             false => (MATCHING, lost.commit(Command::Checkpoint(MATCHING))),
         };
         let saved = lost.cluster_state.checkpoint_positions(layout, batch).unwrap();
-        let part = Box::new(lost.cluster_state.placement().measures[&layout].clone());
-        let adoption = match is_move {
-            true => Command::AdoptMoved(MATCHING, NEW, part, batch, Some(saved)),
-            false => Command::Adopt(MATCHING, batch, Some(saved)),
-        };
-        kept.recover(&[adoption], 1);
+        let (mut draft, part) = (kept.draft(), lost.cluster_state.placement().measures[&layout].clone());
+        draft.adopt(MATCHING, &NotedLayout { measure: layout, part }, batch, Some(saved));
+        kept.commit(draft.finish(1));
         assert_eq!(kept.cluster_state.placement().measures[&layout].stable.batch, batch);
         assert_eq!((position(&kept, layout), unpublished(&kept)), (Some("2"), 1));
     }
@@ -284,7 +281,7 @@ fn a_checkpoint_that_has_more_than_the_logs_job_of_its_batch_is_adopted() {
         let provenances = vec![(checkpoints[0], lost_checkpoint(saved))];
         let mut remains = Remains::default();
         remains.add(Inventory { checkpoints, provenances, layouts: Some(Vec::new()), ..Inventory::default() });
-        let commands = bench.cluster_state.adoptions(&remains);
-        assert_eq!(commands.iter().any(|it| matches!(it, Command::Adopt(MATCHING, ..))), is_adopted);
+        bench.recover(&remains, 1);
+        assert_eq!(bench.cluster_state.placement().measures[&MATCHING].stable.batch == batch, is_adopted);
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use roundhouse_cluster_state::{Answer, Closing, Command, Mark, NewGraph, Revival, Task};
+use roundhouse_cluster_state::{Answer, Closing, Command, Mark, NewGraph, Task};
 use roundhouse_model::{Batch, Grid, LayoutId, NodeId};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{BETWEENNESS, MATCHING};
@@ -110,8 +110,11 @@ fn a_graph_that_was_never_created_gives_way_to_one_that_has_moved_to_its_number(
     let (part, _) = (moved(&bench), bench.try_close(false));
     assert_eq!(create(&mut bench, "late"), NEW);
     let all = [MATCHING, NEW, MATCHING].map(|measure| save(&mut bench, measure));
-    let mut commands = bench.cluster_state.adoptions(&remains_of(NEW, part.clone()));
-    commands.push(bench.draft(&commands).finish(1));
+    let commands = [
+        Command::Vacate(NEW, NEW.next()),
+        Command::AdoptMoved(MATCHING, NEW, Box::new(part.clone()), LOST_BATCH, None),
+        bench.merging(&remains_of(NEW, part.clone()), 0).finish(1),
+    ];
     assert_eq!(recover(&mut bench, NEW, part), (NEW, LOST_BATCH));
     let late = bench.cluster_state.find("late").unwrap();
     assert_eq!((feed(&bench, NEW, &all).0, feed(&bench, late, &all).0), (vec![all[0], all[2]], vec![all[1]]));
@@ -132,13 +135,7 @@ fn a_graph_that_was_never_created_gives_way_to_one_created_in_its_place_whatever
         }
         let mut part = bench.cluster_state.placement().measures[&numbers[0]].clone();
         part.graph = Arc::new(GraphEntry { name: "lost".into(), ..GraphEntry::clone(&part.graph) });
-        let (remains, (_, policy)) = (remains_of(NEW, part), bench.plan.shape(true, Grid::new(1, 1)));
-        let revive = |(noted, batch)| {
-            Command::Revive(Box::new(Revival { noted, batch, provenance: None, policy, empty: outcome(0) }))
-        };
-        let mut commands = bench.cluster_state.adoptions(&remains);
-        commands.extend(bench.cluster_state.lost_graphs(&remains).into_iter().map(revive));
-        bench.recover(&commands, 1);
+        bench.recover(&remains_of(NEW, part), 1);
         assert_eq!(
             (bench.cluster_state.find("lost"), bench.cluster_state.placement().measures[&NEW].stable.batch),
             (Some(NEW), LOST_BATCH)
@@ -157,7 +154,7 @@ fn a_lost_graph_comes_back_although_a_leader_has_failed_halfway_through_its_draf
     let mut part = bench.cluster_state.placement().measures[&NEW].clone();
     Arc::make_mut(&mut part.graph).name = "lost".into();
     let remains = remains_of(NEW, part);
-    assert_eq!(bench.cluster_state.lost_graphs(&remains).len(), 1);
-    bench.draft(&bench.cluster_state.adoptions(&remains)[..1]);
-    assert_eq!(bench.cluster_state.lost_graphs(&remains).len(), 1, "it does not come back");
+    assert_eq!(bench.merging(&remains, 0).cluster_state().find("lost"), Some(NEW));
+    bench.recover(&remains, 1);
+    assert_eq!(bench.cluster_state.find("lost"), Some(NEW), "it does not come back");
 }

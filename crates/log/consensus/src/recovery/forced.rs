@@ -1,19 +1,17 @@
-//! What a node does with its log when a forced recovery has given it up for lost, or its voters have left.
+//! What a node does with its log when a forced recovery has given it up for lost, and whom that recovery waits for.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
 use roundhouse_model::{Generation, NodeId};
-use tokio::sync::oneshot;
 
 use super::rule::{Floor, History, Report, first_term, generation_of};
 use crate::copy::LocalCopy;
 use crate::life::Ending;
 use crate::node::Node;
 use crate::store::Unread;
-use crate::types::{Entry, EntryId, Members, ORIGIN, Payload, Term};
+use crate::types::ORIGIN;
 
 /// Opens the node's copy of the log, or an empty one in its place if it holds the lost history.
 ///
@@ -96,16 +94,12 @@ pub(crate) fn awaited(node: &Node, reports: &BTreeMap<NodeId, Report>) -> Vec<No
     if !is_due(generation, reports) {
         return Vec::new();
     }
-    let silent =
-        Vec::from_iter(listing.present.iter().chain(&listing.standbys).copied().filter(|it| !reports.contains_key(it)));
-    let is_excused = |it: &NodeId| excused(generation, reports).contains(it) || listing.unstarted.contains(it);
-    let awaited = match listing.present.iter().find(|it| reports.get(it).is_some_and(|own| needs_a_vote(own, reports)))
-    {
-        Some(&survivor) if silent.is_empty() => vec![survivor],
-        // It takes its vote as soon as enough of them run, so these are the ones to start.
-        Some(_) => silent,
-        None => silent.into_iter().filter(|it| !is_excused(it)).collect(),
-    };
+    let longest = reports.values().max_by_key(|report| report.holds.entry);
+    let logged = longest.into_iter().flat_map(|log| &log.members).filter(|it| !generation.lost.contains(it));
+    let known = listing.present.iter().chain(&listing.standbys).chain(logged);
+    let needless = [excused(generation, reports), &listing.unstarted, &listing.left].concat();
+    let silent = known.copied().filter(|it| !reports.contains_key(it) && !needless.contains(it));
+    let awaited = Vec::from_iter(BTreeSet::from_iter(silent));
     if awaited.is_empty() { [menders(generation, reports), remnants(generation, reports)].concat() } else { awaited }
 }
 
@@ -132,7 +126,7 @@ fn menders(generation: &Generation, reports: &BTreeMap<NodeId, Report>) -> Vec<N
 
 /// Whether a recovery has been forced, and no log in `reports` shows that its generation has begun.
 pub(crate) fn is_due(generation: &Generation, reports: &BTreeMap<NodeId, Report>) -> bool {
-    !generation.is_first() && !is_begun(generation, reports)
+    !generation.is_first() && reports.values().all(|report| report.holds.entry.leader_id < first_term(generation))
 }
 
 /// Whether every log node has answered that may have kept its log.
@@ -140,65 +134,4 @@ pub(crate) fn has_all_logs(node: &Node, reports: &BTreeMap<NodeId, Report>) -> b
     let (generation, listing) = (&node.settings.generation, &node.settings.listing);
     let has_none = |it| generation.lost.contains(it) || listing.unstarted.contains(it);
     listing.present.iter().all(|it| reports.contains_key(it) || has_none(it))
-}
-
-fn is_begun(generation: &Generation, reports: &BTreeMap<NodeId, Report>) -> bool {
-    reports.values().any(|report| report.holds.entry.leader_id >= first_term(generation))
-}
-
-/// Whether `own` is the longest log, and longer than all that could be elected, as its node has no vote in it.
-fn needs_a_vote(own: &Report, reports: &BTreeMap<NodeId, Report>) -> bool {
-    let is_longest = reports.values().all(|it| it.holds.entry <= own.holds.entry);
-    is_longest && own.holds.entry > Floor::of_whoever_answered(reports.values()).entry
-}
-
-/// `reports`, and an empty disk's for each node that had left when the recovery was forced, once its generation has begun.
-///
-/// The log names such a node until its replacement is made again, but it has had no part in this generation. One that has left
-/// since is still waited for: a log that names it is an old copy.
-pub(crate) fn with_those_that_left(node: &Node, mut reports: BTreeMap<NodeId, Report>) -> BTreeMap<NodeId, Report> {
-    let (generation, listing) = (&node.settings.generation, &node.settings.listing);
-    // Whoever has taken its place may have a longer log.
-    if is_begun(generation, &reports) && listing.present.iter().all(|it| reports.contains_key(it)) {
-        let gone = listing.left.iter().filter(|it| generation.lost.contains(it));
-        reports.extend(gone.map(|&it| (it, Report::default())));
-    }
-    reports
-}
-
-/// Makes the configuration's log nodes the voters, if this node has the log to go on from, and could not be elected with it:
-/// too many of its voters have left, or it is not yet one of them.
-///
-/// No majority could ever commit that change, so the entry is simply appended. Its term comes after all that the lost history
-/// used, and before the generation's first: the operator's word still holds until a leader has begun that.
-pub(crate) async fn replace_voters_that_left(
-    node: &Node,
-    copy: &Arc<LocalCopy>,
-    reports: &BTreeMap<NodeId, Report>,
-) -> io::Result<()> {
-    let (own_id, generation, listing) = (node.host.id(), &node.settings.generation, &node.settings.listing);
-    let rank = |&(id, report): &(&NodeId, &Report)| (report.holds.entry, !generation.lost.contains(id), Reverse(*id));
-    let Some((_, own)) = reports.iter().max_by_key(rank).filter(|&(&id, _)| id == own_id) else { return Ok(()) };
-    let is_gone = |set: &BTreeSet<NodeId>| 2 * set.iter().filter(|it| listing.left.contains(it)).count() >= set.len();
-    let silent = Vec::from_iter(listing.present.iter().filter(|it| !reports.contains_key(it)));
-    let is_heard =
-        2 * silent.len() < listing.present.len() && silent.iter().all(|it| excused(generation, reports).contains(it));
-    let is_unbegun =
-        !generation.is_first() && own.holds.entry.leader_id < first_term(generation) && !may_hide(copy, generation);
-    let is_stuck = own.voters.iter().chain([&own.members]).any(is_gone) || needs_a_vote(own, reports);
-    if !(is_unbegun && is_heard && is_stuck && menders(generation, reports).is_empty()) {
-        return Ok(());
-    }
-    // If both nodes of a replacement had votes, it could never be finished.
-    let is_spare =
-        |it: &NodeId| listing.replacements.iter().any(|&[old, new]| *it == if new == own_id { old } else { new });
-    let voters = BTreeSet::from_iter(listing.present.iter().filter(|it| !is_spare(it)).map(|voter| voter.0));
-    tracing::warn!(?voters, "this log's voters cannot elect this node, so the configured ones take their places");
-    let term = Term { term: first_term(generation).term - 1, node_id: own_id.0 }.max(own.holds.entry.leader_id);
-    copy.settle(term).await?;
-    let voters = Members::new_with_defaults(vec![voters], []);
-    let entry = Entry { log_id: EntryId::new(term, own.holds.entry.index + 1), payload: Payload::Membership(voters) };
-    let (done, synced) = oneshot::channel();
-    copy.append([entry], Box::new(|| done.send(()).unwrap_or(())));
-    synced.await.map_err(io::Error::other)
 }

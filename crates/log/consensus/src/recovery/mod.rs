@@ -2,6 +2,7 @@
 //!
 //! Only answers to this life's own calls are used: the host drops those that were meant for an earlier one.
 
+mod appointment;
 pub(crate) mod forced;
 pub(crate) mod history;
 mod mend;
@@ -18,6 +19,7 @@ use roundhouse_model::NodeId;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
+use self::appointment::Appointment;
 use self::rule::{EntryId, Floor, History, Report, Sweep, Term, generation_of};
 use crate::copy::LocalCopy;
 use crate::life::Ending;
@@ -45,7 +47,8 @@ pub(crate) fn report(node: &Node, copy: &LocalCopy) -> Report {
         copy.outline(|outline| (outline.last(), outline.members().nodes().map(|(&id, ())| NodeId(id)).collect()));
     let (vote, own_id) = (copy.vote(), node.host.id());
     // An empty or old disk of a node that was once alone says that it still is. It would ask nobody, and start a second log.
-    if members.iter().eq([&own_id]) {
+    if is_alone(node, copy) {
+        members.retain(|&member| member <= own_id);
         members.extend(node.awaited.lock().iter());
     }
     let leads = vote.committed && vote.leader_id.node_id == own_id.0;
@@ -76,6 +79,24 @@ pub(crate) fn report(node: &Node, copy: &LocalCopy) -> Report {
     }
 }
 
+/// Whether this node is the only voter in its log.
+fn is_alone(node: &Node, copy: &LocalCopy) -> bool {
+    copy.outline(|outline| outline.members().voter_ids().eq([node.host.id().0]))
+}
+
+/// Takes the nodes that a lone one has invited for unstarted, unless the configuration says that they have joined.
+///
+/// Neither the log nor the configuration will do alone, as one of them may be an old copy.
+fn note_invited(node: &Node, copy: &LocalCopy) {
+    let (listing, members) = (&node.settings.listing, copy.outline(|outline| outline.members().clone()));
+    for invited in members.nodes().map(|(&id, ())| NodeId(id)).filter(|&id| id > node.host.id()) {
+        node.awaited.lock().insert(invited);
+        if listing.joining.contains(&invited) || !listing.present.contains(&invited) {
+            node.unstarted.lock().insert(invited);
+        }
+    }
+}
+
 /// One life's recovery.
 pub(crate) struct Recovery<'a> {
     node: &'a Node,
@@ -93,6 +114,9 @@ impl<'a> Recovery<'a> {
             );
             tracing::error!("{error}");
             node.status.send_modify(|status| status.disk_error = Some(error));
+        }
+        if is_alone(node, copy) {
+            note_invited(node, copy);
         }
         Self { node, copy, may_show_stale: Notify::new() }
     }
@@ -160,17 +184,19 @@ impl<'a> Recovery<'a> {
     }
 
     async fn sweep_twice(&self) -> Result<Floor, Ending> {
-        let (first, history) = self.sweep(None).await?;
+        let (first, history) = self.sweep(None, false).await?;
         // What the witnesses know was committed before the second sweep begins, so that must find it.
         let witnessed = match history.number() {
             Some(history) => witness::furthest(self.node, history).await,
             None => None,
         };
-        Ok(Floor::of_sweeps(first, self.sweep(witnessed).await?.0))
+        Ok(Floor::of_sweeps(first, self.sweep(witnessed, true).await?.0))
     }
 
     /// Asks until all members answer in one round, and one of them has the entry that some node has `witnessed`.
-    async fn sweep(&self, witnessed: Option<(EntryId, NodeId)>) -> Result<(Sweep, History), Ending> {
+    ///
+    /// A forced recovery writes nothing until the witnesses have been heard, so only the sweep that `is_last` appoints its voters.
+    async fn sweep(&self, witnessed: Option<(EntryId, NodeId)>, is_last: bool) -> Result<(Sweep, History), Ending> {
         let [began_at, mut warned_at] = [Instant::now(); 2];
         let objection = |sweep: Sweep| witnessed.filter(|&(entry, _)| !sweep.covers(entry));
         loop {
@@ -183,16 +209,20 @@ impl<'a> Recovery<'a> {
                 // Once it has a floor, openraft alone may append.
                 if self.node.life().raft.is_none() {
                     forced::set_aside_if_useless(self.node, self.copy, vetted).await?;
-                    forced::replace_voters_that_left(self.node, self.copy, vetted).await?;
                 }
             }
-            let vetted = vetted.and_then(|vetted| self.if_complete(vetted));
-            let vetted = vetted.map(|vetted| forced::with_those_that_left(self.node, vetted));
+            let (mut vetted, settings) = (vetted.and_then(|vetted| self.if_complete(vetted)), &self.node.settings);
+            let appointment = vetted.as_mut().ok().and_then(|vetted| {
+                let due = Appointment::due(&settings.listing, &settings.generation, vetted)?;
+                vetted.values_mut().for_each(|report| report.members.clone_from(&due.voters));
+                Some(due)
+            });
             let swept = vetted.and_then(|vetted| Sweep::in_generation(&vetted, &self.node.generation()));
-            let (missing, objection) = match swept {
-                Ok(sweep) if objection(sweep).is_some() => (Vec::new(), witnessed),
-                Ok(sweep) => return Ok((sweep, history::of_group(&reports).unwrap_or_default())),
-                Err(missing) => (missing, None),
+            let (missing, objection) = match (swept, appointment.filter(|_| is_last)) {
+                (Ok(sweep), _) if objection(sweep).is_some() => (Vec::new(), witnessed),
+                (Ok(_), Some(due)) => due.make(self.node, self.copy).await.map(|()| (vec![due.keeper], None))?,
+                (Ok(sweep), None) => return Ok((sweep, history::of_group(&reports).unwrap_or_default())),
+                (Err(missing), _) => (missing, None),
             };
             self.explain(self.obstacle(&reports, &missing, objection), &mut warned_at);
             let is_held_up = !missing.is_empty() && began_at.elapsed() >= STALE_AFTER;
@@ -297,7 +327,7 @@ impl<'a> Recovery<'a> {
         let peers = BTreeSet::from_iter(sources.map(|(&peer, _)| peer).filter(|&peer| peer != self.node.host.id()));
         let mut answering = peers.clone();
         if mend::mend(&self.node.host, self.copy, &mut answering).await? {
-            return Err(Ending::Mended);
+            return Err(Ending::Reopen);
         }
         if self.copy.damage().is_some() && answering == peers && forced::has_all_logs(self.node, reports) {
             *self.node.is_beyond_mending.lock() = true;

@@ -69,9 +69,7 @@ fn a_survivor_that_joined_a_cluster_of_one_is_waited_for() {
     recover(grown_from_one(), &[0, 1], 2);
 }
 
-/// Expected to fail: see the README's known issues.
 #[test]
-#[should_panic = "the updates are never saved"]
 fn a_majority_of_the_configured_log_nodes_is_enough_whatever_the_log_has_missed() {
     let (mut sim, _) = start(Cluster::of_size(3));
     let old_disk = sim.machines.world.disk(NodeId(1)).copy();

@@ -29,10 +29,10 @@ impl Salvage {
         kinds: &Kinds,
         scratch: &Arc<dyn Disk>,
     ) -> Result<Contents> {
-        let kind = kinds.get(&base.graph.definition.measure).context("this program lacks its measure")?;
+        let kind = kinds.get(&base.graph().definition.measure).context("this program lacks its measure")?;
         let log = self.cluster_state.as_ref().zip(found.measure).filter(|_| base.fit == Fit::Joined);
-        let last_graph = log.map_or(&base.graph, |(cluster_state, id)| &cluster_state.placement().measures[&id].graph);
-        let [measure, last_measure] = [&base.graph, last_graph].map(|it| kind.build(&it.definition, &it.layout));
+        let last_graph = log.map_or(base.graph(), |(cluster_state, id)| &cluster_state.placement().measures[&id].graph);
+        let [measure, last_measure] = [base.graph(), last_graph].map(|it| kind.build(&it.definition, &it.layout));
 
         // The updates may have been tagged for another layout than that of the checkpoint.
         let tagged = |updates: &mut dyn Iterator<Item = Update>| {
@@ -41,7 +41,7 @@ impl Salvage {
             records.finish()
         };
         let (mut checkpoints, mut updates, mut job_ends) = (Vec::new(), Runs::new(&**scratch)?, Vec::new());
-        let has_text_ids = base.graph.definition.has_text_ids;
+        let has_text_ids = base.graph().definition.has_text_ids;
         match base.form {
             Form::Empty => {}
             Form::Checkpoint => checkpoints = self.files(base, base.batch)?,
@@ -82,8 +82,8 @@ impl Salvage {
         }
         job_ends.push(updates.places.len());
 
-        let is_undirected = !kind.is_bipartite() && !base.graph.definition.is_directed;
-        let is_weighted = base.graph.definition.is_weighted;
+        let is_undirected = !kind.is_bipartite() && !base.graph().definition.is_directed;
+        let is_weighted = base.graph().definition.is_weighted;
         let makings = Makings { measure: &*measure, is_weighted, is_undirected, checkpoints, updates };
         let bookings = match kind.claims(&measure.empty().summary) {
             Some(_) => bookings::replay(
@@ -94,8 +94,8 @@ impl Salvage {
             )?,
             None => Bookings::default(),
         };
-        let max_bytes = log.and_then(|(cluster_state, _)| cluster_state.graph_state(&base.graph.name)?.max_bytes);
-        let mut contents = Contents::of(&base.graph, max_bytes)?;
+        let max_bytes = log.and_then(|(cluster_state, _)| cluster_state.graph_state(&base.graph().name)?.max_bytes);
+        let mut contents = Contents::of(base.graph(), max_bytes)?;
         let (claims, bookings) = (bookings.claims(), makings.is_timed()?.then_some(bookings));
         makings.store(draft, &mut contents, (claims, bookings), found.positions.clone(), scratch).await?;
         (contents.edges, contents.graph_digest) = tally(&draft.archive, &contents, is_undirected).await?;
@@ -106,7 +106,8 @@ impl Salvage {
 
     /// The files of all cells of `base`, which have `batch` in their names.
     fn files(&self, base: &Base, batch: Batch) -> Result<Vec<Copied>> {
-        let files = base.graph.layout.setup.grid.cells().map(|cell| Holding { measure: base.layout, cell, batch });
+        let files =
+            base.graph().layout.setup.grid.cells().map(|cell| Holding { measure: base.noted.measure, cell, batch });
         files.map(|which| Ok((which, inventory::open(&*self.holders[&which], self.history, which)?))).collect()
     }
 }

@@ -111,11 +111,11 @@ impl Salvage {
 
     async fn store_parts(&self, draft: &Draft, kinds: &Kinds, scratch: &Arc<dyn Disk>) -> Result<Vec<Contents>> {
         let mut kept = Vec::from_iter(self.graphs.values().filter_map(|found| Some((found, found.base.as_ref()?))));
-        kept.sort_by_key(|(_, base)| base.graph.id);
+        kept.sort_by_key(|(_, base)| base.graph().id);
         let mut graphs = Vec::new();
         for (found, base) in &kept {
             let stored = self.store_graph(found, base, draft, kinds, scratch).await;
-            graphs.push(stored.with_context(|| format!("cannot salvage {}", base.graph.name))?);
+            graphs.push(stored.with_context(|| format!("cannot salvage {}", base.graph().name))?);
         }
         // The log knows how large the graphs are only if they end where it does.
         let joined = kept.iter().map(|(found, base)| found.measure.filter(|_| base.fit == Fit::Joined));

@@ -1,16 +1,35 @@
 //! `cluster.json`: how other programs find, kill and restart the nodes.
 
-use std::path::Path;
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
-use roundhouse_client::NodeEntry;
+use roundhouse_client::{ClusterFile, NodeEntry};
+use roundhouse_environment::Host;
+use roundhouse_model::NodeId;
+use roundhouse_node::Sequencer;
 use roundhouse_plan::{NodeConfig, Plan};
+use roundhouse_protocol::Roles;
 
 use crate::node;
 
-/// The entry of a node that has no process yet.
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+fn path(dir: &Path) -> PathBuf {
+    dir.join("cluster.json")
+}
+
+fn names(roles: Roles) -> Vec<String> {
+    roles.names().into_iter().map(String::from).collect()
+}
+
+/// The entry of a node that has no process yet. A standby keeps the roles that the log's leader has given it.
 pub(super) fn entry(dir: &Path, plan: &Plan, node: &NodeConfig) -> Result<NodeEntry> {
     let roles = plan.roles(node.id);
+    let old = plan.log_standbys().contains(&node.id).then(|| ClusterFile::read(&path(dir)).ok()).flatten();
+    let listed = old.and_then(|old| old.nodes.into_iter().find(|it| it.id == node.id));
     let mut command = vec![std::env::current_exe()?.display().to_string()];
     command.extend(node::arguments(&super::config_path(dir), dir, node.id));
     command.extend(["--output".into(), super::output_path(dir, node.id).display().to_string()]);
@@ -21,7 +40,39 @@ pub(super) fn entry(dir: &Path, plan: &Plan, node: &NodeConfig) -> Result<NodeEn
         http: roles.gateway.then(|| node.http_address()),
         zone: plan.cluster().zones().iter().position(|&zone| Some(zone) == node.zone.as_deref()),
         data_dir: node::data_dir(dir, node.id),
-        roles: roles.names().into_iter().map(String::from).collect(),
+        roles: listed.map_or_else(|| names(roles), |listed| listed.roles),
         command,
     })
+}
+
+/// Gives a standby the role `log` for as long as it votes, while this node leads. A standby may be down when it loses its vote.
+pub async fn follow_votes(host: Host, sequencer: Sequencer, plan: Arc<Plan>, dir: PathBuf) {
+    let (mut voters, mut is_listed) = (None, true);
+    loop {
+        tokio::select! {
+            next = sequencer.next_voters(voters.as_deref()) => voters = next,
+            () = tokio::time::sleep(RETRY_PAUSE), if !is_listed => {}
+        }
+        let (voters, plan, dir) = (voters.clone(), plan.clone(), dir.clone());
+        is_listed = host.blocking(move || voters.is_none_or(|voters| list_votes(&dir, &plan, &voters).is_ok())).await;
+    }
+}
+
+fn list_votes(dir: &Path, plan: &Plan, voters: &[NodeId]) -> Result<()> {
+    let amended = || {
+        let (mut manifest, mut has_changed) = (ClusterFile::read(&path(dir)).ok()?, false);
+        for standby in manifest.nodes.iter_mut().filter(|node| plan.log_standbys().contains(&node.id)) {
+            let roles = names(Roles { log: voters.contains(&standby.id), ..plan.roles(standby.id) });
+            has_changed |= standby.roles != roles;
+            standby.roles = roles;
+        }
+        has_changed.then_some(manifest)
+    };
+    if amended().is_some() {
+        // It must not wait, as `down` holds this lock until the node has ended.
+        let lock = File::open(dir)?;
+        lock.try_lock()?;
+        amended().map(|manifest| super::write_json(&path(dir), &manifest)).transpose()?;
+    }
+    Ok(())
 }

@@ -10,7 +10,7 @@
 mod addresses;
 pub mod copies;
 mod down;
-mod manifest;
+pub mod manifest;
 pub mod members;
 mod memory;
 mod processes;

@@ -24,7 +24,7 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use self::handover::insist;
 use self::http_port::HttpPort;
 use crate::security::Security;
-use crate::{config, system};
+use crate::{config, local, system};
 
 /// The flags of `roundhouse node`.
 #[derive(clap::Args)]
@@ -148,8 +148,12 @@ impl Run {
         let (memory_bytes, cores) = (plan.cluster().memory_bytes_of(id), plan.cluster().cores_of(config));
         let plan = Arc::new(plan);
         tokio::spawn(priority::lower_if_local_worker(plan.clone(), id));
-        let Started { routes, is_at_rest, sighting, departure, .. } = Node { host: host.clone(), plan, kinds }.start();
+        let Started { routes, is_at_rest, sighting, departure, sequencer, .. } =
+            Node { host: host.clone(), plan: plan.clone(), kinds }.start();
         started.get_or_init(|| departure);
+        if let Some(sequencer) = sequencer.filter(|_| !plan.log_standbys().is_empty()) {
+            tokio::spawn(local::manifest::follow_votes(host.clone(), sequencer, plan, self.dir.clone()));
+        }
         if roles.log {
             old_copy::keep_note(&host, &path, sighting);
         }

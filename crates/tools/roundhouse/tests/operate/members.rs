@@ -5,7 +5,7 @@ use std::io::{BufRead, BufReader};
 use std::net::TcpListener;
 use std::process::{Command, Stdio};
 
-use roundhouse_client::{At, Client, Graph, Update};
+use roundhouse_client::{At, Client, ClusterFile, Graph, Update};
 use serde_json::Value;
 
 use super::{Dir, kill};
@@ -179,4 +179,29 @@ async fn the_workers_of_an_interrupted_add_join_with_those_of_the_next() {
     }
     succeeds(&dir, "down");
     running.into_iter().for_each(|mut node| drop(node.wait()));
+}
+
+/// Waits until `cluster.json` gives just these nodes the role `log`.
+fn await_log_roles(dir: &Dir, ids: &[u32]) {
+    let began = std::time::Instant::now();
+    let nodes = || ClusterFile::read(&dir.0.path().join("cluster.json")).unwrap().nodes.into_iter();
+    while !nodes().filter(|node| node.has_role("log")).map(|node| node.id.0).eq(ids.iter().copied()) {
+        assert!(began.elapsed().as_secs() < 60, "the log nodes are never {ids:?}");
+        std::thread::sleep(std::time::Duration::from_millis(20));
+    }
+}
+
+#[test]
+fn a_standby_is_listed_as_holding_the_log_for_as_long_as_it_votes() {
+    let dir = Dir::new();
+    dir.up("--nodes 4");
+    succeeds(&dir, "down");
+    let path = dir.0.path().join("config.json");
+    let mut config: Value = serde_json::from_slice(&fs::read(&path).unwrap()).unwrap();
+    config["log_standby_after_ms"] = 1_000.into();
+    fs::write(path, config.to_string()).unwrap();
+    kill(&up(&dir)[0]);
+    await_log_roles(&dir, &[0, 1, 2, 3]);
+    up(&dir);
+    await_log_roles(&dir, &[0, 1, 2]);
 }
