@@ -237,3 +237,11 @@ fn no_worker_loses_its_cell_if_all_are_slow() {
     work(&mut sim, 40 * SECOND);
     assert_eq!((replica_nodes(&sim), status(&mut sim).warnings), (before, Vec::new()));
 }
+
+/// In these, the leader has one replica of a cell, and fails together with the other.
+#[test]
+fn an_election_and_the_replay_of_a_small_cell_together_take_under_two_seconds() {
+    for seed in [116, 335] {
+        roundhouse_sim::run_with_gap_limit(seed, true).unwrap();
+    }
+}

@@ -19,6 +19,7 @@
 //! A graph that is not urgent rests between long jobs, for as long as its `refresh_ms` allows and nobody is waiting for it.
 
 use roundhouse_model::{Batch, LayoutId};
+use roundhouse_plan::budget::MIB;
 
 use super::Roll;
 use crate::batches::results::READABLE_MS;
@@ -52,6 +53,8 @@ const EARLY_CELL_BYTES_MIN: u64 = 32 << 20;
 const EARLY_WORK_MS: u64 = 500;
 /// That is unless its changes would add up to over so many times its size in the usual time between two checkpoints.
 const EARLY_CHANGE_MAX: u64 = 4;
+/// A small cell's whole checkpoint is cheap after this many jobs, and a second of work for each mebibyte. See journal/stalls.md.
+const EARLY_JOBS_MIN: u32 = 64;
 /// A measure counts as busy for this long after a close.
 const BUSY_FOR_MS: u64 = 3_000;
 /// The calendar may jump, so a distant deadline is looked at again after this long.
@@ -186,16 +189,21 @@ impl Pace<'_> {
 
     /// Whether the next job of `measure` should end in a checkpoint just to keep a replay short.
     ///
-    /// That is for large cells, and only while they change slowly enough. A replica that is
+    /// That is for very small cells with replicas, whose checkpoints are otherwise rare, and
+    /// for large ones that change slowly enough. A replica that is
     /// catching up must start again whenever a checkpoint overtakes it, so it is left the time.
     fn checkpoints_early(self, cluster_state: &ClusterState, measure: LayoutId) -> bool {
         let layout_state = cluster_state.layout_state(measure);
         let (Wear { work_ms, cell_per_change, .. }, cell_bytes) =
             (layout_state.wear, layout_state.needs.settled_bytes());
-        cell_bytes >= EARLY_CELL_BYTES_MIN
-            && work_ms >= EARLY_WORK_MS
+        let has_changed_little = cell_bytes >= EARLY_CELL_BYTES_MIN
             && EARLY_CHANGE_MAX * work_ms * u64::from(cell_per_change)
-                >= checkpoint_every_work_ms(cell_bytes, layout_state.policy)
+                >= checkpoint_every_work_ms(cell_bytes, layout_state.policy);
+        let is_small = layout_state.policy.copies > 1
+            && layout_state.wear.jobs >= EARLY_JOBS_MIN
+            && cell_bytes <= work_ms * MIB / 1_000;
+        work_ms >= EARLY_WORK_MS
+            && (has_changed_little || is_small)
             && cluster_state.pending(measure).is_none()
             && !self.roll.is_some_and(|roll| roll.stragglers.is_catching_up(measure))
     }
