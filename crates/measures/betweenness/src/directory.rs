@@ -42,7 +42,7 @@ struct DegreeChange {
 /// A vertex that is new in this job, and one of its neighbours.
 #[derive(Clone, Copy)]
 pub(crate) struct Newcomer {
-    vertex: u64,
+    pub vertex: u64,
     neighbour: u64,
 }
 

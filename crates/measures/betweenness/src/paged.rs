@@ -259,6 +259,20 @@ impl<T: Pod> Sequence<T> {
         Ok(())
     }
 
+    pub fn get_mut(&mut self, at: usize) -> Result<&mut T> {
+        self.records.get_mut(at)
+    }
+
+    pub fn retain(&mut self, mut keep: impl FnMut(&T) -> Result<bool>) -> Result<()> {
+        for at in 0..std::mem::take(&mut self.len) {
+            let record = *self.records.get(at)?;
+            if keep(&record)? {
+                self.push(record)?;
+            }
+        }
+        Ok(())
+    }
+
     pub fn into_records(mut self) -> impl Iterator<Item = Result<T>> {
         (0..self.len).map(move |at| self.records.get(at).copied())
     }

@@ -7,12 +7,13 @@ use roundhouse_rounds::{Format, Loader, Saver};
 use crate::Summary;
 use crate::directory::Directory;
 use crate::layout::Layout;
+use crate::plain::Retained;
 use crate::ranking::Ranked;
 use crate::regions::Regions;
 use crate::room::Shape;
 use crate::store::Store;
 
-const FORMAT: Format = *b"routes/3";
+const FORMAT: Format = *b"routes/4";
 
 pub(crate) struct Share {
     pub layout: Layout,
@@ -20,50 +21,69 @@ pub(crate) struct Share {
     pub directory: Directory,
     /// A cache: any job may drop them.
     pub regions: Option<Regions>,
+    /// Another, for a graph that has no regions.
+    pub retained: Option<Retained>,
     /// The last result. Only one cell has its ranking.
     pub summary: Summary,
     pub shape: Shape,
     pub ranking: Vec<Ranked>,
     /// After the graph failed to contract, how many more changes to wait for before trying again.
     pub patience: u64,
+    /// How many jobs since the last revision were small enough for one, and yet drew new pairs.
+    pub setbacks: u64,
 }
 
 impl Share {
     pub fn new(layout: Layout) -> Self {
         let (store, directory) = (Store::new(layout), Directory::new(layout));
         let (summary, shape, ranking) = Default::default();
-        Self { layout, store, directory, regions: None, summary, shape, ranking, patience: 0 }
+        Self {
+            layout,
+            store,
+            directory,
+            regions: None,
+            retained: None,
+            summary,
+            shape,
+            ranking,
+            patience: 0,
+            setbacks: 0,
+        }
     }
 
-    /// What it takes without its regions.
+    /// What it takes without its caches.
     pub fn vital_bytes(&self) -> usize {
         self.store.table().bytes() + self.directory.table().bytes() + size_of_val(&self.ranking[..])
     }
 
     pub fn held_bytes(&self) -> usize {
-        self.vital_bytes() + self.regions.as_ref().map_or(0, Regions::bytes)
+        self.vital_bytes()
+            + self.regions.as_ref().map_or(0, Regions::bytes)
+            + self.retained.as_ref().map_or(0, Retained::bytes)
     }
 
     pub fn save(&self, out: &mut dyn Write) -> io::Result<()> {
         let mut saver = Saver::new(out, FORMAT)?;
         saver.record(self.summary)?;
         saver.record(self.shape)?;
-        saver.record([self.patience, u64::from(self.regions.is_some())])?;
+        saver.record([self.patience, self.setbacks, self.regions.is_some().into(), self.retained.is_some().into()])?;
         saver.list(&self.ranking)?;
         self.store.save(&mut saver)?;
         self.directory.save(&mut saver)?;
         self.regions.iter().try_for_each(|regions| regions.save(&mut saver))?;
+        self.retained.iter().try_for_each(|retained| retained.save(&mut saver))?;
         saver.finish()
     }
 
     pub fn load(layout: Layout, saved: &mut dyn Read) -> io::Result<Self> {
         let mut loader = Loader::new(saved, FORMAT)?;
         let (summary, shape) = (loader.record()?, loader.record()?);
-        let [patience, has_regions]: [u64; 2] = loader.record()?;
+        let [patience, setbacks, has_regions, has_retained]: [u64; 4] = loader.record()?;
         let (ranking, store) = (loader.list()?, Store::load(layout, &mut loader)?);
         let directory = Directory::load(layout, &mut loader)?;
         let regions = if has_regions == 1 { Some(Regions::load(layout, &mut loader)?) } else { None };
+        let retained = if has_retained == 1 { Some(Retained::load(&mut loader)?) } else { None };
         loader.finish()?;
-        Ok(Self { layout, store, directory, regions, summary, shape, ranking, patience })
+        Ok(Self { layout, store, directory, regions, retained, summary, shape, ranking, patience, setbacks })
     }
 }

@@ -3,13 +3,14 @@
 //! It tries the ways of searching from the fastest to the most general:
 //!
 //! 1. a [`small`] graph, which every cell is sent at once;
-//! 2. the regions of the last job, brought up to date;
+//! 2. the regions of the last job, or its [pairs](revised), brought up to date;
 //! 3. new regions, on a new order, if their core is small and ranks well;
 //! 4. the graph as it is: see [`crate::plain`].
 
 mod changes;
 mod contracted;
 mod opening;
+mod revised;
 mod small;
 
 use std::sync::Arc;
@@ -90,16 +91,20 @@ impl Job<'_> {
     /// Takes the first way that works. `roads` came with the `openings`.
     async fn estimate(&mut self, openings: &Openings, roads: Vec<Road>) -> Result<Estimate> {
         if roads.len() as u64 == self.total.edges {
+            self.share.retained = None;
             return self.search_alone(roads);
         }
         drop(roads);
-        match self.window_for_all_edges(openings) {
-            Some(window_bytes) => {
-                if let Some(estimate) = self.search_together(window_bytes).await? {
-                    return Ok(estimate);
-                }
-            }
-            None => self.pass_on_changes(openings).await,
+        let estimate = if let Some((retained, window_bytes)) = self.take_retained(openings) {
+            self.revise(retained, window_bytes).await?
+        } else if let Some(window_bytes) = self.window_for_all_edges(openings) {
+            self.search_together(window_bytes).await?
+        } else {
+            self.pass_on_changes(openings).await;
+            None
+        };
+        if let Some(estimate) = estimate {
+            return Ok(estimate);
         }
         if let Some(cut) = self.share.regions.as_ref().map(|regions| regions.cut)
             && let Some(estimate) = self.search_again(cut).await
@@ -133,6 +138,8 @@ impl Job<'_> {
         let coin = layout.coin(Purpose::Source).with(0);
         let allowance = left_of(self.allowance, bare);
         let plain = Plain::new(self.share, bare, self.total.lightest as u32, coin);
-        plain.search(self.link, allowance, self.scratch.clone(), pairs_min).await
+        let (estimate, retained) = plain.search(self.link, allowance, self.scratch.clone(), pairs_min).await?.unzip();
+        self.share.retained = retained.flatten();
+        Ok(estimate)
     }
 }

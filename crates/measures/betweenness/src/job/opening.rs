@@ -12,7 +12,7 @@ use crate::store::Tally;
 #[repr(C)]
 pub(super) struct Opening {
     pub tally: Tally,
-    /// What it holds, without its regions and with them.
+    /// What it holds, without its caches and with them.
     pub vital_bytes: u64,
     pub held_bytes: u64,
     /// What it held with all the updates applied, of which some may have undone others.

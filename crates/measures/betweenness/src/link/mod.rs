@@ -11,6 +11,7 @@ mod boxes;
 
 use std::future::poll_fn;
 use std::iter::Peekable;
+use std::ops::Range;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::Poll;
@@ -121,6 +122,16 @@ impl Link {
     pub fn broadcast<'a, T: Record>(
         &'a mut self,
         records: impl Iterator<Item = T> + Send + 'a,
+        receive: impl FnMut(usize, T) + Send + 'a,
+    ) -> Rounds<'a, ()> {
+        self.multicast(0..self.cells, records, receive)
+    }
+
+    /// The same to some cells only.
+    pub fn multicast<'a, T: Record>(
+        &'a mut self,
+        receivers: Range<usize>,
+        records: impl Iterator<Item = T> + Send + 'a,
         mut receive: impl FnMut(usize, T) + Send + 'a,
     ) -> Rounds<'a, ()> {
         let mut records = std::iter::repeat(0).zip(records).peekable();
@@ -129,7 +140,9 @@ impl Link {
                 let mut outbox = self.outbox();
                 outbox.fill(&mut records, None, |_, _| {});
                 let message = self.seal(outbox.messages.swap_remove(0), outbox.more);
-                if !self.swap(vec![message; self.cells]).await.deliver(&mut receive) {
+                let mut messages = vec![self.seal(Vec::new(), outbox.more); self.cells];
+                messages[receivers.clone()].fill(message);
+                if !self.swap(messages).await.deliver(&mut receive) {
                     return;
                 }
             }

@@ -54,6 +54,18 @@ impl Lists {
         self.places(vertex, way).and_then(|places| self.hops.for_each(places, visit))
     }
 
+    /// Where one `hop` of a vertex is, which has this `via`.
+    pub fn place_of(&mut self, vertex: u32, way: Way, hop: Hop, via: u32) -> Result<usize> {
+        let mut places = self.places(vertex, way)?;
+        while places.len() > 1 {
+            let middle = places.start.midpoint(places.end);
+            let Hop { weight, to } = *self.hops.get(middle)?;
+            let is_beyond = (weight, to, *self.vias.get(middle)?) > (hop.weight, hop.to, via);
+            places = if is_beyond { places.start..middle } else { middle..places.end };
+        }
+        Ok(places.start)
+    }
+
     /// Copies the hops of a vertex into `buffer`, unless it has too many.
     #[inline(always)]
     pub fn short<'a>(&mut self, vertex: u32, way: Way, buffer: &'a mut [Hop]) -> Result<Option<&'a [Hop]>> {

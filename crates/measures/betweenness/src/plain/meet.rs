@@ -18,7 +18,7 @@ use crate::paged::{Lease, Memory, Result};
 use crate::way::Way;
 
 /// Longer than any path, and less than half the key of a side that has run out.
-const UNREACHED: u64 = 1 << 60;
+pub(super) const UNREACHED: u64 = 1 << 60;
 const EXHAUSTED: u64 = 1 << 62;
 const NONE: u32 = u32::MAX;
 /// In an event, in place of a hop: the vertex's list is to be looked up.
@@ -129,6 +129,11 @@ impl Meeting {
             self.step(&mut graph.kept, side)?;
         }
         Ok(true)
+    }
+
+    /// The length of the paths that the last run found, or [`UNREACHED`].
+    pub fn distance(&self) -> u64 {
+        self.best
     }
 
     fn begin(&mut self, graph: &mut Reduced, ends: [u32; 2]) -> Result<()> {

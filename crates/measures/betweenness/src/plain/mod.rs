@@ -5,7 +5,7 @@
 //!
 //! A sample is a random pair, searched from both ends ([`meet`]), or a source with all its targets ([`sources`]). A pair
 //! costs about the root of what a source does in a small world, and nearly as much in a grid. No statistic of the
-//! degrees tells the two apart, so some pairs are simply tried.
+//! degrees tells the two apart, so some pairs are simply tried. Pairs are [`retained`], and a job of few changes is a [`revision`] of them.
 
 mod edges;
 mod exact;
@@ -17,22 +17,28 @@ mod moments;
 mod numbering;
 mod outgrown;
 mod reduced;
+mod retained;
+mod revision;
 mod sources;
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use roundhouse_model::Coin;
 use roundhouse_rounds::Scratch;
 
-use self::edges::{EdgeShares, HopSums};
+use self::edges::HopSums;
 pub(crate) use self::exact::Exact;
 use self::lineup::Lineup;
-use self::lists::{EDGE, Lists, Sorter};
+use self::lists::{Lists, Sorter};
 use self::meet::Meeting;
-use self::moments::{Drawn, Moments, Shares};
+use self::moments::{Drawn, Shares, Sums};
 use self::numbering::Numbering;
 use self::outgrown::{Budget, Outgrown};
 use self::reduced::Reduced;
+pub(crate) use self::retained::Retained;
+use self::retained::{Pair, StandIns};
+pub(crate) use self::revision::CHANGE_BYTES;
 use self::sources::{Scaling, Search};
 use crate::allowance::Allowance;
 use crate::census::Censuses;
@@ -41,7 +47,8 @@ use crate::effort::Whole;
 use crate::estimate::{EXACT_VERTICES_MAX, Estimate, UNSEEN_SAMPLES};
 use crate::layout::Layout;
 use crate::link::Link;
-use crate::paged::{Access, Memory, Paged, Result, VISITS_PER_TRANSFER};
+use crate::paged::{Access, Memory, Paged, Result, Sequence, Spill, VISITS_PER_TRANSFER};
+use crate::scores::Found;
 use crate::share::Share;
 use crate::store::Store;
 use crate::way::{Way, Ways};
@@ -57,6 +64,15 @@ const OUTGROWN_PERCENT: u64 = 25;
 const PAIRS_PER_SOURCE: u64 = 24;
 /// Work is counted in visits, and a step of a pair's search costs this many.
 const VISITS_PER_STEP: u64 = 3;
+/// Pairs are retained if that takes no more of what is free. A revision needs the rest.
+const RETAINED_PERCENT_MAX: usize = 45;
+
+/// What one cell's searches came to.
+struct Searched {
+    shares: Shares,
+    drawn: Drawn,
+    pairs: Option<(Sequence<Pair>, StandIns)>,
+}
 
 /// A graph that has an edge, and what all its searches need to know.
 pub(crate) struct Plain<'a> {
@@ -86,15 +102,17 @@ impl<'a> Plain<'a> {
         allowance: Allowance,
         scratch: Arc<dyn Scratch>,
         pairs_min: u64,
-    ) -> Result<Option<Estimate>> {
-        let memory = Memory::new(scratch, allowance.free_bytes());
+    ) -> Result<Option<(Estimate, Option<Retained>)>> {
+        let memory = Memory::new(scratch.clone(), allowance.free_bytes());
         let mut hashes = self.gather_hashes(link, allowance, &memory).await?;
-        let mut graph = Reduced::unchanged(self.gather(link, allowance, &memory).await?, &memory)?;
+        let ends = self.number_ends(link, allowance).await;
+        let graph = self.gather(link, allowance, &memory, ends, 0..link.cells, Vec::new()).await?;
+        let mut graph = Reduced::unchanged(graph, &memory)?;
         let (mut numbers, mut pairs, mut lineup) = (None, 0, None);
         if self.vertices as u64 > EXACT_VERTICES_MAX {
             // Only sources gain from tiles. But setting the fringe aside makes pairs cheaper, so they get a second trial.
             let is_tiled = self.affordable_pairs(&mut graph, &memory)? == 0;
-            let (reduced, old_numbers) = Reduced::new(graph.kept, is_tiled, &memory)?;
+            let (reduced, old_numbers) = Reduced::new(graph.kept, is_tiled, [], &memory)?;
             graph = reduced;
             let numbers = numbers.insert(old_numbers);
             pairs = self.affordable_pairs(&mut graph, &memory)?;
@@ -104,12 +122,43 @@ impl<'a> Plain<'a> {
                 lineup = Some(Lineup::new(&mut graph, hash_of, &memory)?);
             }
         }
-        let shares = match lineup {
+        let Searched { shares, drawn, mut pairs } = match lineup {
             Some(lineup) => self.search_pairs(graph, lineup, &memory)?,
             None if pairs < pairs_min => return Ok(None),
             None => self.search_sources(link, graph, &memory).await?,
         };
-        moments::conclude(self, link, allowance, &memory, shares, numbers).await.map(Some)
+        if let Some(((pairs, _), numbers)) = pairs.as_mut().zip(numbers.as_mut()) {
+            renumber(pairs, numbers)?;
+        }
+        let mut sums = Sums::default();
+        link.post(drawn);
+        sums.add(self, link, allowance, &memory, shares, numbers).await?;
+        let drawn: Vec<Drawn> = link.notices();
+        let estimate =
+            sums.rank(self, link, allowance.less(Sums::bytes_max(self)), scratch, Drawn::sum(&drawn)).await?;
+        let pairs = pairs.filter(|_| self.has_room_to_retain(&drawn, allowance));
+        let retained = pairs.map(|pairs| Retained::new(pairs, Drawn::sum(&drawn), sums, self.store));
+        Ok(Some((estimate, retained.transpose()?)))
+    }
+
+    /// Whether every cell has, after it has `drawn` its pairs.
+    fn has_room_to_retain(&self, drawn: &[Drawn], allowance: Allowance) -> bool {
+        let pairs = drawn.iter().map(|cell| cell.samples() as usize).max().unwrap_or(0);
+        let (vertices, edges) =
+            (self.censuses.max(|cell| cell.stored.vertices), self.censuses.max(|cell| cell.stored.edges));
+        let free_bytes = allowance.less(Found::details_bytes(self.censuses.shape())).free_bytes();
+        Retained::bytes_for(pairs, vertices, edges) <= free_bytes / 100 * RETAINED_PERCENT_MAX
+    }
+
+    /// The result of `retained` pairs, which leave `allowance` free.
+    pub async fn rank(
+        &self,
+        link: &mut Link,
+        allowance: Allowance,
+        scratch: Arc<dyn Scratch>,
+        retained: &Retained,
+    ) -> Result<Estimate> {
+        retained.sums.rank(self, link, allowance, scratch, retained.drawn).await
     }
 
     /// Sends a hash of every vertex's id to every cell, if a [`Lineup`] may need them.
@@ -133,36 +182,50 @@ impl<'a> Plain<'a> {
         outcome.map(|()| Some(hashes))
     }
 
-    /// Asks the homes for the numbers of the ends, and sends every edge to every cell.
-    async fn gather(&self, link: &mut Link, allowance: Allowance, memory: &Memory) -> Result<Lists> {
+    /// Asks the homes for the numbers of the ends of this cell's edges.
+    async fn number_ends(&self, link: &mut Link, allowance: Allowance) -> Ends<u32> {
         let stored_max = self.censuses.max(|cell| cell.stored.edges);
         link.set_window(allowance.window_beside_vital(stored_max * Ends::<u32>::EDGE_BYTES));
-        let ends = self.numbering.look_up(link, self.store).await;
-        let ends_lease = memory.lease(Ends::<u32>::bytes(self.vertices.min(2 * stored_max)), 100);
+        self.numbering.look_up(link, self.store).await
+    }
 
+    /// Sends every edge to the `receivers`, which add some `more`: ends, weights and numbers. Other cells get an empty graph.
+    async fn gather(
+        &self,
+        link: &mut Link,
+        allowance: Allowance,
+        memory: &Memory,
+        ends: Ends<u32>,
+        receivers: Range<usize>,
+        more: Vec<([u32; 2], u32, u32)>,
+    ) -> Result<Lists> {
+        let (vertices, edges, more) = if receivers.contains(&link.me) {
+            (self.vertices, self.edges + more.len(), more)
+        } else {
+            Default::default()
+        };
+        let stored_max = self.censuses.max(|cell| cell.stored.edges);
+        let ends_lease = memory.lease(Ends::<u32>::bytes(self.vertices.min(2 * stored_max)), 100);
         let window_bytes = allowance.window_beside_vital(allowance.free_bytes() - memory.part_bytes(60));
         let window_lease = memory.lease(window_bytes + 2 * window_bytes / link.cells, 100);
-        let (mut sorter, mut outcome) = (Sorter::new(2 * self.edges, self.layout.ways, memory, 100)?, Ok(()));
+        let mut sorter = Sorter::new(2 * edges, self.layout.ways, memory, 100)?;
+        let mut outcome = more.into_iter().try_for_each(|(ends, weight, edge)| sorter.join(ends, weight, edge));
         let edges = self.store.table().iter().map(|edge| {
             let [a, b] = ends.of(edge);
             [a, b, edge.weight]
         });
         link.set_window(window_bytes);
         let mut next_edges = self.numbering.first_edges().to_vec();
-        link.broadcast(edges, |store, [a, b, weight]| {
-            outcome = outcome.and_then(|()| sorter.join([a, b], weight, next_edges[store]));
+        link.multicast(receivers, edges, |store, [a, b, weight]| {
+            // One that was deleted only holds its number.
+            if weight > 0 {
+                outcome = outcome.and_then(|()| sorter.join([a, b], weight, next_edges[store]));
+            }
             next_edges[store] += 1;
         })
         .await;
         drop((ends, ends_lease, window_lease));
-        outcome.and_then(|()| sorter.into_lists(self.vertices, Access::Random, memory))
-    }
-
-    /// Two different vertices, each such pair being as likely. `drawer` and `at` name the draw.
-    fn pair(&self, drawer: usize, at: u64) -> [u32; 2] {
-        let (coin, vertices) = (self.coin.with(drawer as u64), self.vertices as u64);
-        let first = coin.below(2 * at, vertices);
-        [first, (first + 1 + coin.below(2 * at + 1, vertices - 1)) % vertices].map(|vertex| vertex as u32)
+        outcome.and_then(|()| sorter.into_lists(vertices, Access::Random, memory))
     }
 
     fn whole(&self, graph: &Reduced) -> Whole {
@@ -186,7 +249,7 @@ impl<'a> Plain<'a> {
             (Meeting::new(memory, self.lightest), TRIAL_PAIRS * source_visits / PAIRS_PER_SOURCE);
         let mut outgrown = 0;
         for at in 0..TRIAL_PAIRS {
-            outgrown += u64::from(!meeting.run(graph, self.pair(cells, at))?);
+            outgrown += u64::from(!meeting.run(graph, random_pair(self.coin.with(cells as u64), at, self.vertices))?);
             if outgrown > TRIAL_OUTGROWN_MAX || meeting.steps * VISITS_PER_STEP > visits_max {
                 return Ok(0);
             }
@@ -196,14 +259,15 @@ impl<'a> Plain<'a> {
     }
 
     /// Searches between this cell's pairs.
-    fn search_pairs(&self, mut graph: Reduced, mut lineup: Lineup, memory: &Memory) -> Result<Shares> {
+    fn search_pairs(&self, mut graph: Reduced, mut lineup: Lineup, memory: &Memory) -> Result<Searched> {
         let Layout { me, cells, effort, .. } = self.layout;
-        let mut edges = EdgeShares::new(memory)?;
+        let (mut count, count_max) = (0, effort.pairs_max.div_ceil(cells as u64));
+        let mut pairs = Sequence::new(count_max.max(TRIAL_PAIRS) as usize, memory, 0)?;
+        let _file_buffers = memory.lease(Spill::BYTES, 100);
         let mut meeting = Meeting::new(memory, self.lightest);
         graph.fringe.refit(0)?;
         graph.kept.refit(95)?;
-        let mut moments = Paged::<Moments>::new(self.vertices, Access::Random, memory, 100)?;
-        let (mut count, count_max) = (0, effort.pairs_max.div_ceil(cells as u64));
+        let mut shares = Shares::new(self.vertices, memory, 100)?;
         let mut outgrown = Outgrown::new(count_max.max(TRIAL_PAIRS), memory)?;
         let spent = |meeting: &Meeting| meeting.steps * VISITS_PER_STEP + memory.transfers() * VISITS_PER_TRANSFER;
         let visits = effort.visits_on_pairs(self.whole(&graph), cells as u64);
@@ -212,10 +276,8 @@ impl<'a> Plain<'a> {
             memory.ensure_wanted()?;
             let ends = lineup.pair(self.coin, count * cells as u64 + me as u64)?;
             if meeting.run(&mut graph, ends)? {
-                meeting.credit(&mut graph, |number, share| match number {
-                    EDGE.. => edges.push(number, share),
-                    _ => moments.get_mut(number as usize).map(|moments| moments.note(share)),
-                })?;
+                pairs.push(Pair { ends, distance: meeting.distance() })?;
+                meeting.credit(&mut graph, |number, share| shares.note(number, share))?;
             } else {
                 outgrown.push(ends)?;
             }
@@ -224,14 +286,14 @@ impl<'a> Plain<'a> {
         drop(meeting);
         let finished_min = effort.sources_min.div_ceil(cells as u64).max(2);
         let budget = Budget { visits_max: visits * OUTGROWN_PERCENT / 100, finished_min };
-        let (moments, weight) = outgrown.finish(graph, moments, &mut edges, budget, memory)?;
+        let (shares, stand_ins) = outgrown.finish(graph, shares, &mut pairs, budget, memory)?;
         // Where one pair stands for many, as many times more can hide. Summed over the cells, this has their mean weight.
-        let unseen = (UNSEEN_SAMPLES * (weight - 1.0) / cells as f64).ceil() as u64;
-        Ok(Shares { moments, edges, drawn: Drawn::of_pairs(count, unseen), searches: 1 })
+        let unseen = (UNSEEN_SAMPLES * (stand_ins.weight - 1.0) / cells as f64).ceil() as u64;
+        Ok(Searched { shares, drawn: Drawn::of_pairs(count, unseen), pairs: Some((pairs, stand_ins)) })
     }
 
     /// Searches from this cell's sources.
-    async fn search_sources(&self, link: &mut Link, graph: Reduced, memory: &Memory) -> Result<Shares> {
+    async fn search_sources(&self, link: &mut Link, graph: Reduced, memory: &Memory) -> Result<Searched> {
         let (Layout { me, cells, effort, .. }, vertices) = (self.layout, self.vertices as u64);
         // A far hop waits for main memory, which takes as long as a whole visit does on a map.
         let far_visits = if self.whole(&graph).pays_for_far_hops() { graph.far_hops } else { 0 };
@@ -258,8 +320,25 @@ impl<'a> Plain<'a> {
         sources.take_while(|&(at, _)| at < count as usize).try_for_each(run)?;
         let ((graph, moments), own_count) = (search.end(), count.saturating_sub(me as u64).div_ceil(cells as u64));
         let edges = hop_sums.into_shares(graph, memory)?;
-        Ok(Shares { moments, edges, drawn: Drawn::of_sources(own_count), searches })
+        Ok(Searched { shares: Shares { moments, edges }, drawn: Drawn::of_sources(own_count, searches), pairs: None })
     }
+}
+
+/// Gives the ends of `pairs` the `numbers` that they had before the graph was reduced.
+fn renumber(pairs: &mut Sequence<Pair>, numbers: &mut Paged<u32>) -> Result<()> {
+    numbers.refit(90)?;
+    for at in 0..pairs.len() {
+        for end in &mut pairs.get_mut(at)?.ends {
+            *end = *numbers.get(*end as usize)?;
+        }
+    }
+    numbers.refit(10)
+}
+
+/// Two different ones of so many `vertices`, each such pair being as likely. `at` names the draw.
+fn random_pair(coin: Coin, at: u64, vertices: usize) -> [u32; 2] {
+    let (vertices, first) = (vertices as u64, coin.below(2 * at, vertices as u64));
+    [first, (first + 1 + coin.below(2 * at + 1, vertices - 1)) % vertices].map(|vertex| vertex as u32)
 }
 
 /// Every number below `count` once. Each is as likely at each place, and any first few are spread evenly.

@@ -61,10 +61,13 @@ impl<'a> Numbering<'a> {
 
     /// Asks the homes for the numbers of all ends in `store`.
     pub fn look_up<'l>(&'l self, link: &'l mut Link, store: &Store) -> Rounds<'l, Ends<u32>> {
-        self.directory.look_up(link, store.table().iter(), move |id| {
-            let (table, shelf) = (self.directory.table(), self.layout.shelf(id));
-            let at = table.position(shelf, id).expect("a vertex is known at its home");
-            self.shelf_starts[shelf] + at as u32
-        })
+        self.directory.look_up(link, store.table().iter(), move |id| self.number(id))
+    }
+
+    /// The number of one of this cell's own vertices.
+    pub fn number(&self, id: u64) -> u32 {
+        let shelf = self.layout.shelf(id);
+        self.shelf_starts[shelf]
+            + self.directory.table().position(shelf, id).expect("a vertex is known at its home") as u32
     }
 }

@@ -6,12 +6,13 @@
 //! A search from one end has no such limit, since it overflows to the disk. It costs as much as hundreds of pairs, though. So
 //! if there are many, the first few are finished and stand for all. Every pair is as likely at each draw, so that adds no bias.
 
-use super::edges::EdgeShares;
 use super::lists::EDGE;
-use super::moments::Moments;
+use super::meet::UNREACHED;
+use super::moments::Shares;
 use super::reduced::Reduced;
+use super::retained::{Pair, StandIns};
 use super::sources::{Scaling, Search};
-use crate::paged::{Access, Memory, Paged, Result, VISITS_PER_TRANSFER};
+use crate::paged::{Access, Memory, Paged, Result, Sequence, VISITS_PER_TRANSFER};
 use crate::way::Way;
 
 pub(super) struct Outgrown {
@@ -37,17 +38,18 @@ impl Outgrown {
         Ok(())
     }
 
-    /// Adds their shares to `moments` and `edges`. Also returns the most pairs that any one has stood for.
+    /// Adds their shares, and lists those that it has finished as `searched`.
     pub fn finish(
         mut self,
         graph: Reduced,
-        mut moments: Paged<Moments>,
-        edges: &mut EdgeShares,
+        Shares { mut moments, mut edges }: Shares,
+        searched: &mut Sequence<Pair>,
         budget: Budget,
         memory: &Memory,
-    ) -> Result<(Paged<Moments>, f64)> {
+    ) -> Result<(Shares, StandIns)> {
+        let first = searched.len() as u64 + 1;
         if self.count == 0 {
-            return Ok((moments, 1.0));
+            return Ok((Shares { moments, edges }, StandIns { first, weight: 1.0 }));
         }
         moments.refit(0)?;
         let source_visits = graph.source_visits();
@@ -56,6 +58,8 @@ impl Outgrown {
             let [source, target] = *self.pairs.get(at)?;
             let scaling = Scaling::Only { target, weight };
             search.run(source, Way::Forward, scaling)?;
+            let distance = search.distance(target, Way::Forward)?.unwrap_or(UNREACHED);
+            searched.push(Pair { ends: [source, target], distance })?;
             search.credit_hops(source, Way::Forward, scaling, |graph, hop, share| match graph.via(hop)? {
                 edge @ EDGE.. => edges.push(edge, share),
                 _ => Ok(()),
@@ -68,6 +72,6 @@ impl Outgrown {
         let finished = self.count.min((budget.visits_max / visits).max(budget.finished_min) as usize);
         let weight = if finished == self.count { 1.0 } else { (self.count - 1) as f64 / (finished - 1) as f64 };
         (1..finished).try_for_each(|at| finish(at, weight))?;
-        Ok((search.moments, weight))
+        Ok((Shares { moments: search.moments, edges }, StandIns { first, weight }))
     }
 }

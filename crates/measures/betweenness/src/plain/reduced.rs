@@ -49,9 +49,17 @@ impl Reduced {
     }
 
     /// Also returns the old number for each new one. Making tiles takes a look at each list, in no order.
-    pub fn new(mut graph: Lists, is_tiled: bool, memory: &Memory) -> Result<(Self, Paged<u32>)> {
+    ///
+    /// The `pinned` vertices are kept whatever their degree.
+    pub fn new(
+        mut graph: Lists,
+        is_tiled: bool,
+        pinned: impl IntoIterator<Item = u32>,
+        memory: &Memory,
+    ) -> Result<(Self, Paged<u32>)> {
         graph.refit(50)?;
         let mut marks = Paged::new(graph.count(), Access::Random, memory, 90)?;
+        pinned.into_iter().try_for_each(|vertex| marks.get_mut(vertex as usize).map(|mark| *mark = KEPT))?;
         let Fringe { count, leaves, hops, bypasses } = Fringe::choose(&mut graph, &mut marks)?;
         let kept_count = graph.count() - count;
         let old_numbers = Paged::new(graph.count(), Access::Sequential, memory, 10)?;

@@ -240,6 +240,16 @@ impl Search {
         Ok(())
     }
 
+    /// After a run, the distance of a `target` other than its source, if that was reached.
+    pub fn distance(&mut self, target: u32, way: Way) -> Result<Option<u64>> {
+        let Some(of_fringe) = target.checked_sub(self.graph.kept.count() as u32) else {
+            return Ok(self.reaches.get(target as usize)?.checked_sub(1));
+        };
+        let mut buffer = [Hop::zeroed(); FRINGE_DEGREE_MAX];
+        let hops = self.graph.fringe.short(of_fringe, way.opposite(), &mut buffer)?.expect("its degree is low");
+        Ok(label_between(hops, &mut self.reaches, &mut self.labels)?.map(|(_, reach)| reach - 1))
+    }
+
     /// Frees all but the graph and the moments.
     pub fn end(self) -> (Reduced, Paged<Moments>) {
         (self.graph, self.moments)

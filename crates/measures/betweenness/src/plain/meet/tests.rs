@@ -9,9 +9,9 @@ use roundhouse_workload::reference::Arcs;
 use roundhouse_workload::routes;
 
 use super::*;
-use crate::paged::{Access, Paged};
-use crate::plain::edges::EdgeShares;
+use crate::paged::{Access, Sequence};
 use crate::plain::lists::Sorter;
+use crate::plain::moments::Shares;
 use crate::plain::outgrown::{Budget, Outgrown};
 use crate::way::Ways;
 
@@ -38,7 +38,7 @@ fn check(routes: &[routes::Route], ways: Ways) -> Result<()> {
     let mut sorter = Sorter::new(2 * routes.len(), ways, &memory, 0)?;
     (EDGE..).zip(&routes).try_for_each(|(edge, &(a, b, weight))| sorter.join([a as u32, b as u32], weight, edge))?;
     let graph = sorter.into_lists(VERTICES as usize, Access::Random, &memory)?;
-    let (mut graph, mut numbers) = Reduced::new(graph, true, &memory)?;
+    let (mut graph, mut numbers) = Reduced::new(graph, true, [], &memory)?;
 
     let (mut meeting, [mut from_both, mut from_one]) = (Meeting::new(&memory, 2), [(); 2].map(|()| BTreeMap::new()));
     let mut outgrown = Outgrown::new((VERTICES * VERTICES).into(), &memory)?;
@@ -50,10 +50,10 @@ fn check(routes: &[routes::Route], ways: Ways) -> Result<()> {
             Ok(())
         })?;
     }
-    let (moments, mut edges) =
-        (Paged::new(VERTICES as usize, Access::Random, &memory, 100)?, EdgeShares::new(&memory)?);
+    let (shares, mut searched) =
+        (Shares::new(VERTICES as usize, &memory, 100)?, Sequence::new(PAIRS as usize, &memory, 0)?);
     let budget = Budget { visits_max: u64::MAX, finished_min: 2 };
-    let (mut moments, _) = outgrown.finish(graph, moments, &mut edges, budget, &memory)?;
+    let (Shares { mut moments, edges }, _) = outgrown.finish(graph, shares, &mut searched, budget, &memory)?;
     for share in edges.add_up(&memory)?.into_records() {
         from_one.insert(share?.edge, share?.share / PAIRS);
     }
