@@ -10,11 +10,10 @@ use axum::body::{Body, HttpBody};
 use axum::http::StatusCode;
 use axum::response::Response;
 use bytes::Bytes;
-use tokio::io::ReadBuf;
-use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::head::Manners;
+use super::lazy::Socket;
 use super::socket::Client;
 use super::{Server, send};
 use crate::error::Error;
@@ -52,7 +51,7 @@ impl FollowerSlots {
 /// Sends `response`, and then closes the connection.
 pub(super) fn start(
     server: Arc<Server>,
-    socket: TcpStream,
+    socket: Socket,
     response: Response,
     manners: Manners,
     slot: OwnedSemaphorePermit,
@@ -85,15 +84,15 @@ fn chunk(data: &[u8]) -> Bytes {
 }
 
 /// A follower whose socket is full counts as any slow reader, of whom there may be only a few.
-async fn send_slowly(server: &Server, socket: &TcpStream, bytes: Bytes) -> io::Result<()> {
+async fn send_slowly(server: &Server, socket: &Socket, bytes: Bytes) -> io::Result<()> {
     send::send(&mut Client::new(socket, Trust::Trusted, &server.downloads), &server.spooler, bytes).await
 }
 
 /// It fails as soon as the client has closed its end, so that its slot is free for the next.
-fn next_data(socket: &TcpStream, body: &mut Body) -> impl Future<Output = io::Result<Option<Bytes>>> {
-    poll_fn(move |context| match socket.poll_peek(context, &mut ReadBuf::new(&mut [0])) {
-        Poll::Ready(Ok(0) | Err(_)) => Poll::Ready(Err(io::ErrorKind::ConnectionReset.into())),
-        _ => Pin::new(&mut *body).poll_frame(context).map(|frame| {
+fn next_data(socket: &Socket, body: &mut Body) -> impl Future<Output = io::Result<Option<Bytes>>> {
+    poll_fn(move |context| match socket.has_closed(context) {
+        true => Poll::Ready(Err(io::ErrorKind::ConnectionReset.into())),
+        false => Pin::new(&mut *body).poll_frame(context).map(|frame| {
             let frame = frame.transpose().map_err(io::Error::other)?;
             Ok(frame.map(|frame| frame.into_data().unwrap_or_default()))
         }),

@@ -9,6 +9,7 @@
 mod chunks;
 mod followers;
 mod head;
+mod lazy;
 mod lobby;
 mod presence;
 mod receive;
@@ -29,7 +30,7 @@ use axum::http::Method;
 use axum::response::{IntoResponse, Response};
 use roundhouse_environment::Disk;
 use roundhouse_keys::Tokens;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpListener;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::yield_now;
 use tokio::time::Instant;
@@ -37,6 +38,7 @@ use tower::ServiceExt;
 
 use self::followers::FollowerSlots;
 use self::head::{Framing, Manners};
+use self::lazy::Socket;
 use self::lobby::{Arrival, Lobby};
 use self::presence::{Door, Newcomers};
 use self::receive::{Failure, Received, Start};
@@ -190,14 +192,14 @@ impl Server {
 
     /// Answers a request, and sends its connection back to the lobby if it can take another.
     async fn attend(self: Arc<Self>, socket: IdleSocket, trust: Trust, mut stage: Stage) -> io::Result<()> {
-        let socket = TcpStream::from_std(socket)?;
+        let socket = Socket::from(socket);
         loop {
             let (mut response, manners, is_refused) = match stage {
                 Stage::Asking(start, arrival) => self.route(&socket, trust, start, arrival).await?,
                 Stage::Answered(response, manners) => (*response, manners, false),
             };
             if let Some(later) = Later::take_from(&mut response) {
-                self.await_answer(socket.into_std()?, trust, later, manners);
+                self.await_answer(socket.into_std(), trust, later, manners);
                 return Ok(());
             }
             match self.followers.admit(&response, manners) {
@@ -224,14 +226,14 @@ impl Server {
             let Some(start) = Start::left_over(&socket) else { break };
             stage = Stage::Asking(start, Instant::now());
         }
-        let _ = self.to_lobby.send((socket.into_std()?, trust));
+        let _ = self.to_lobby.send((socket.into_std(), trust));
         Ok(())
     }
 
     /// The response to the request that begins with `start`, and whether it was refused before it was all read.
     async fn route(
         &self,
-        socket: &TcpStream,
+        socket: &Socket,
         trust: Trust,
         start: Start,
         arrival: Instant,

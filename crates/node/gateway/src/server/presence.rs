@@ -8,7 +8,7 @@
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
-use std::os::fd::{AsRawFd, RawFd};
+use std::os::fd::{AsFd, AsRawFd, RawFd};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -17,6 +17,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::head::Manners;
+use super::lazy::Socket;
 use super::socket::try_peek;
 use crate::lender::{BACKLOG_TIME, STALL, TICK};
 
@@ -59,13 +60,13 @@ impl Door {
 }
 
 impl Newcomers {
-    fn contains(&self, socket: &TcpStream) -> bool {
-        self.0.lock().iter().any(|&(descriptor, at)| descriptor == socket.as_raw_fd() && at.elapsed() < STALL)
+    fn contains(&self, socket: &Socket) -> bool {
+        self.0.lock().iter().any(|&(descriptor, at)| descriptor == socket.as_fd().as_raw_fd() && at.elapsed() < STALL)
     }
 }
 
 /// Fails if the client has hung up, and may have moved on. If it takes the answer's first byte to find out, that is noted in `manners`.
-pub(super) async fn ensure(socket: &TcpStream, newcomers: &Newcomers, manners: &mut Manners) -> io::Result<()> {
+pub(super) async fn ensure(socket: &Socket, newcomers: &Newcomers, manners: &mut Manners) -> io::Result<()> {
     if !has_finished_sending(socket)? || newcomers.contains(socket) {
         return Ok(());
     }
@@ -83,7 +84,7 @@ pub(super) async fn ensure(socket: &TcpStream, newcomers: &Newcomers, manners: &
 }
 
 /// Fails if the connection has been reset.
-fn has_finished_sending(socket: &TcpStream) -> io::Result<bool> {
+fn has_finished_sending(socket: &Socket) -> io::Result<bool> {
     let mut sockets = [PollFd::new(socket, PollFlags::RDHUP)];
     rustix::io::retry_on_intr(|| poll(&mut sockets, Some(&Timespec::default())))?;
     match sockets[0].revents() {

@@ -6,10 +6,10 @@ use axum::body::Body;
 use axum::http::Request;
 use httparse::Status;
 use roundhouse_keys::Right;
-use tokio::net::TcpStream;
 
 use super::chunks::{self, Parsed};
 use super::head::{self, Framing, Malformed, Manners};
+use super::lazy::Socket;
 use super::socket::{self, Client, PEEK_BYTES};
 use super::spool::Spool;
 use super::turns::Turn;
@@ -72,7 +72,7 @@ pub(super) enum Start {
 
 impl Start {
     /// What a client has sent behind a request that has been answered, if the lobby must not wait for the rest.
-    pub fn left_over(socket: &TcpStream) -> Option<Self> {
+    pub fn left_over(socket: &Socket) -> Option<Self> {
         let is_fragment = |bytes: &[u8]| Some(!bytes.is_empty() && head::frame_small(bytes).is_none());
         socket::try_peek(socket, is_fragment).unwrap_or(false).then_some(Self::Fragment)
     }
@@ -80,7 +80,7 @@ impl Start {
 
 impl Server {
     /// Takes the request that begins with `start`.
-    pub(super) async fn receive(&self, socket: &TcpStream, trust: Trust, start: Start) -> Result<Received, Failure> {
+    pub(super) async fn receive(&self, socket: &Socket, trust: Trust, start: Start) -> Result<Received, Failure> {
         let (framing, taken) = match start {
             Start::Whole(framing, turn) => {
                 let head_bytes = framing.head_bytes as usize;

@@ -1,6 +1,6 @@
 //! Putting an answer on a socket.
 
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Write};
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
@@ -9,6 +9,7 @@ use axum::http::response::Parts;
 use axum::response::Response;
 use bytes::{Buf, Bytes};
 use http_body_util::BodyExt;
+use tokio::io::Interest;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::coop::consume_budget;
 
@@ -19,6 +20,7 @@ use super::streams::Kind;
 
 /// An answer that is collected takes one of a few turns once it is larger than this, so that such files cannot fill the disk.
 const FREELY_COLLECTED_BYTES_MAX: usize = 1 << 20;
+const USUAL_HEAD_BYTES: usize = 320;
 
 /// The same answer with a length, for a client that knows no chunks and speaks TLS. Some libraries take even a reset for
 /// the end of such a connection, so nothing else tells them that a stream was cut off.
@@ -90,7 +92,8 @@ pub(super) async fn respond(
 }
 
 pub(super) fn head(mut parts: Parts, body_bytes: Option<u64>, manners: Manners) -> Vec<u8> {
-    let mut head = format!("HTTP/1.1 {}\r\n", parts.status).into_bytes();
+    let mut head = Vec::with_capacity(USUAL_HEAD_BYTES);
+    write!(head, "HTTP/1.1 {}\r\n", parts.status).expect("writing to memory cannot fail");
     head.drain(..usize::from(manners.is_answer_begun));
     match body_bytes {
         // The router has emptied the body of an answer to HEAD, so its length is not the one to report.
@@ -132,7 +135,7 @@ pub(super) async fn send(client: &mut Client<'_>, spooler: &Spooler, mut bytes: 
         consume_budget().await;
         client.writable().await?;
         let piece = spool.peek(usize::MAX)?;
-        match client.socket.try_write(&piece) {
+        match client.socket.try_io(Interest::WRITABLE, || Ok(rustix::io::write(client.socket, &piece)?)) {
             Ok(count) => spool.advance(count),
             Err(error) if error.kind() == ErrorKind::WouldBlock => continue,
             Err(error) => return Err(error),

@@ -13,12 +13,12 @@ use bytes::Buf;
 use futures::future::poll_immediate;
 use rustix::io::Errno;
 use rustix::net::{RecvFlags, Shutdown, recv, shutdown};
-use tokio::io::{Interest, ReadBuf};
-use tokio::net::TcpStream;
+use tokio::io::{Interest, Ready};
 use tokio::task::coop::consume_budget;
 use tokio::time::timeout;
 
 use super::head::{HEAD_BYTES_MAX, SMALL_BODY_BYTES_MAX};
+use super::lazy::Socket;
 use super::streams::{Kind, Slot, Streams};
 use crate::places::{Place, Places, Trust};
 
@@ -41,7 +41,7 @@ pub(super) fn try_peek<T>(socket: impl AsFd, parse: impl FnOnce(&[u8]) -> Option
 }
 
 /// Waits until [`try_peek`] has an outcome.
-pub(super) async fn peek<T>(socket: &TcpStream, parse: impl Fn(&[u8]) -> Option<T>) -> io::Result<T> {
+pub(super) async fn peek<T>(socket: &Socket, parse: impl Fn(&[u8]) -> Option<T>) -> io::Result<T> {
     loop {
         // A closed socket stays ready for ever, though the rest of the message will never come.
         let is_closed = socket.ready(Interest::READABLE).await?.is_read_closed();
@@ -54,7 +54,7 @@ pub(super) async fn peek<T>(socket: &TcpStream, parse: impl Fn(&[u8]) -> Option<
 
 /// A client in the middle of a message. Every wait ends in [`ErrorKind::TimedOut`] if it loses its place.
 pub(super) struct Client<'a> {
-    pub socket: &'a TcpStream,
+    pub socket: &'a Socket,
     pub trust: Trust,
     places: &'a Places,
     /// Taken at the first wait, so that a client who never holds anything up displaces nobody.
@@ -65,7 +65,7 @@ pub(super) struct Client<'a> {
 }
 
 impl<'a> Client<'a> {
-    pub fn new(socket: &'a TcpStream, trust: Trust, places: &'a Places) -> Self {
+    pub fn new(socket: &'a Socket, trust: Trust, places: &'a Places) -> Self {
         Self { socket, trust, places, place: None, slot: None, has_closed: false }
     }
 
@@ -85,9 +85,9 @@ impl<'a> Client<'a> {
     }
 
     /// Waits until the client has made room in its socket.
-    pub fn writable(&mut self) -> impl Future<Output = io::Result<()>> {
+    pub fn writable(&mut self) -> impl Future<Output = io::Result<Ready>> {
         self.slot.iter().for_each(Slot::note_blocked);
-        self.wait(self.socket.writable())
+        self.wait(self.socket.ready(Interest::WRITABLE))
     }
 
     /// Waits for something that the message needs.
@@ -111,9 +111,7 @@ impl<'a> Client<'a> {
         };
         // On a quiet graph, a subscriber that has gone would otherwise keep others out until a write fails, 20 s later.
         // One that has closed only its sending half gets its standing back with the next bytes that it is sent.
-        if !self.has_closed
-            && matches!(self.socket.poll_peek(context, &mut ReadBuf::new(&mut [0])), Poll::Ready(Ok(0) | Err(_)))
-        {
+        if !self.has_closed && self.socket.has_closed(context) {
             self.has_closed = true;
             slot.note_closed();
         }
@@ -134,7 +132,9 @@ impl<'a> Client<'a> {
                     self.renew();
                     consume_budget().await;
                 }
-                Err(error) if error.kind() == ErrorKind::WouldBlock => self.wait(self.socket.readable()).await?,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    _ = self.wait(self.socket.ready(Interest::READABLE)).await?
+                }
                 Err(error) => return Err(error.into()),
             }
         }

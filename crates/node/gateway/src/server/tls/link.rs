@@ -20,13 +20,14 @@ use super::Front;
 use super::session::{Opened, Session};
 use crate::guard::trust_after;
 use crate::places::{Place, Trust};
+use crate::server::lazy::Socket;
 use crate::server::send::send;
 use crate::server::socket::{self, Client};
 
 struct Link {
     front: Arc<Front>,
-    client: TcpStream,
-    server: TcpStream,
+    client: Socket,
+    server: Socket,
     session: Session,
     trust: Arc<Mutex<Trust>>,
     /// Held while the session has the first part of a record.
@@ -42,6 +43,7 @@ pub(super) async fn carry(front: Arc<Front>, client: TcpStream, trust: Arc<Mutex
     set_socket_linger(&client, Some(Duration::ZERO))?;
     // A reset is also how the server learns that the client has gone.
     set_socket_linger(&server, Some(Duration::ZERO))?;
+    let (client, server) = (client.into_std()?.into(), server.into_std()?.into());
     let mut link = Link { session: Session::new(front.tls.clone())?, front, client, server, trust, stalled: None };
     loop {
         consume_budget().await;
@@ -106,16 +108,16 @@ impl Link {
         self.send(&self.client, records).await.map(|()| flow)
     }
 
-    async fn send(&self, socket: &TcpStream, bytes: Vec<u8>) -> io::Result<()> {
+    async fn send(&self, socket: &Socket, bytes: Vec<u8>) -> io::Result<()> {
         send(&mut self.party(socket), &self.front.spooler, Bytes::from(bytes)).await
     }
 
-    fn party<'a>(&'a self, socket: &'a TcpStream) -> Client<'a> {
+    fn party<'a>(&'a self, socket: &'a Socket) -> Client<'a> {
         Client::new(socket, *self.trust.lock(), &self.front.stalled)
     }
 }
 
-fn read<T>(socket: &TcpStream, sink: impl FnOnce(&[u8]) -> io::Result<T>) -> io::Result<T> {
+fn read<T>(socket: &Socket, sink: impl FnOnce(&[u8]) -> io::Result<T>) -> io::Result<T> {
     socket.try_io(Interest::READABLE, || socket::try_read(socket, usize::MAX, sink))?
 }
 
