@@ -91,7 +91,8 @@ pub use status::{
 };
 pub use time::{BatchTime, GetBatchTime, ReadClock};
 pub use write::{
-    CloseBatch, CloseForAll, Durations, Producer, RESTORE_PREFIX, Receipt, Refusal, Request, SkipPast, Submit, Ticket,
+    CloseBatch, CloseForAll, Durations, Fate, Producer, RESTORE_PREFIX, Receipt, Refusal, Request, SkipPast, Submit,
+    SubmitEach, Ticket,
 };
 pub use zones::zones_in_turn;
 

@@ -8,7 +8,20 @@ use crate::{FromLeader, SourceStep};
 /// Asks the leader to save a request. A receipt means that it is on the disks of a majority, and the bookmark includes it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Submit(pub Request);
-call!(20, Submit => FromLeader<Result<(Receipt, crate::Bookmark), Refusal>>);
+call!(20, Submit => Fate);
+
+/// What became of a request.
+pub type Fate = FromLeader<Result<(Receipt, crate::Bookmark), Refusal>>;
+
+/// Does as a [`Submit`] of each of up to [`SubmitEach::COUNT_MAX`] small requests would. The answer has their fates, in order.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SubmitEach(pub Vec<Request>);
+call!(203, SubmitEach => FromLeader<Vec<Fate>>);
+
+impl SubmitEach {
+    /// The most requests in one.
+    pub const COUNT_MAX: usize = 16;
+}
 
 /// One client's updates, which are applied together or not at all.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

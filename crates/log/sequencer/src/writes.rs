@@ -1,12 +1,14 @@
 //! Clients' writes: held while they are about to fit, refused early where that is safe, and otherwise passed to the log.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures::future::join_all;
 use roundhouse_cluster_state::leader::Refused;
 use roundhouse_cluster_state::{ClusterState, Command, Obstacle, Verdict, retry_key};
 use roundhouse_model::Records;
-use roundhouse_protocol::{Bookmark, FromLeader, HasLost, Receipt, Refusal, Request, Submit, Ticket};
+use roundhouse_protocol::{Fate, FromLeader, HasLost, Refusal, Request, Submit, SubmitEach, Ticket};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
@@ -19,6 +21,8 @@ use crate::log_node::{LogNode, Tenure, ask_again};
 const HOLD: Duration = Duration::from_millis(700);
 /// The most bytes of requests in hand, however much memory there is. With four followers each byte is held several times.
 const IN_FLIGHT_BYTES_MAX: u64 = 8 << 20;
+/// The most requests in hand that came several to a call.
+const POOLED_MAX: usize = 512;
 
 struct Writes {
     log_node: Arc<LogNode>,
@@ -35,17 +39,17 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
     let memory = Arc::new(Semaphore::new(memory_bytes as usize));
     let bundler = Bundler::start(log_node.clone());
     let writes = Arc::new(Writes { log_node: log_node.clone(), memory, memory_bytes, bundler, calm: Calm::new() });
-    log_node.serve(ask_again, move |Submit(mut request)| {
-        if request.ticket == Some(Ticket::Renewal) {
-            request.records = Records::default();
+    let served = writes.clone();
+    log_node.serve(ask_again, move |Submit(request)| served.take(request));
+    // The calls that are served at once must not have many times as many requests.
+    let places = Arc::new(Semaphore::new(POOLED_MAX));
+    log_node.serve(ask_again, move |SubmitEach(requests)| {
+        let places = places.clone().try_acquire_many_owned(requests.len() as u32);
+        let work = places.map(|places| (places, join_all(requests.into_iter().map(|request| writes.take(request)))));
+        async move {
+            let Ok((_places, fates)) = work else { return ask_again() };
+            Ok(fates.await)
         }
-        // Taken before the call's task runs, or a burst of bodies would all be in memory by then.
-        let weight_bytes = request.weight_bytes().min(writes.memory_bytes);
-        let memory = writes.memory.clone().try_acquire_many_owned(weight_bytes as u32).ok();
-        if memory.is_none() {
-            request.records = Records::default();
-        }
-        writes.clone().submit(request, memory)
     });
     let server = log_node.clone();
     log_node.serve(ask_again, move |HasLost(seen)| {
@@ -59,11 +63,20 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
 }
 
 impl Writes {
-    async fn submit(
-        self: Arc<Self>,
-        request: Request,
-        memory: Option<OwnedSemaphorePermit>,
-    ) -> FromLeader<Result<(Receipt, Bookmark), Refusal>> {
+    fn take(self: &Arc<Self>, mut request: Request) -> impl Future<Output = Fate> + use<> {
+        if request.ticket == Some(Ticket::Renewal) {
+            request.records = Records::default();
+        }
+        // Taken before the call's task runs, or a burst of bodies would all be in memory by then.
+        let weight_bytes = request.weight_bytes().min(self.memory_bytes);
+        let memory = self.memory.clone().try_acquire_many_owned(weight_bytes as u32).ok();
+        if memory.is_none() {
+            request.records = Records::default();
+        }
+        self.clone().submit(request, memory)
+    }
+
+    async fn submit(self: Arc<Self>, request: Request, memory: Option<OwnedSemaphorePermit>) -> Fate {
         let (ticket, key, refused) = (request.ticket, retry_key(&request), Refused::from(&request));
         if ticket == Some(Ticket::Renewal) {
             self.calm.await_turn().await;
@@ -112,16 +125,17 @@ impl Writes {
 
 /// Whether `request` is worth an entry, after waiting out an obstacle that is about to pass.
 async fn is_for_the_log(log_node: &LogNode, request: &Request, deadline: Instant) -> FromLeader<bool> {
+    let is_wanted = AtomicBool::new(false);
     let has_passed = |cluster_state: &ClusterState, tenure: &mut Tenure| {
-        !is_passing(cluster_state, request, judge(log_node, cluster_state, tenure, request))
+        let verdict = judge(log_node, cluster_state, tenure, request);
+        let needs_entry = verdict == Verdict::Accept
+            || is_renewal(request, verdict)
+            || cluster_state.needs_refresh(request, tenure.now_ms());
+        is_wanted.store(needs_entry, Ordering::Relaxed);
+        !is_passing(cluster_state, request, verdict)
     };
     log_node.lead_until(deadline, has_passed).await?;
-    log_node.lead(|cluster_state, tenure| {
-        let verdict = judge(log_node, cluster_state, tenure, request);
-        verdict == Verdict::Accept
-            || is_renewal(request, verdict)
-            || cluster_state.needs_refresh(request, tenure.now_ms())
-    })
+    Ok(is_wanted.into_inner())
 }
 
 /// Whether `request` is to void the earlier tickets, which takes an entry.

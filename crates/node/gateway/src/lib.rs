@@ -33,6 +33,7 @@ mod lender;
 mod limits;
 mod origin;
 mod places;
+mod pool;
 mod read;
 mod routes;
 #[cfg_attr(not(test), expect(clippy::disallowed_types, reason = "it has the real sockets, and is not simulated"))]

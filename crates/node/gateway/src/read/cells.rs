@@ -10,10 +10,12 @@ use parking_lot::Mutex;
 use roundhouse_environment::{Call, Host};
 use roundhouse_model::NodeId;
 use roundhouse_protocol::{Holding, LayoutPlacement, Lookup, Placement, ReadError, ScanPage};
+use roundhouse_rounds::Key;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::error::Error;
+use crate::pool::{Pool, each};
 
 /// How long a copy has a lookup to itself before the next one is asked too.
 const HEDGE_AFTER: Duration = Duration::from_millis(10);
@@ -23,7 +25,7 @@ const CALL_TIMEOUT: Duration = Duration::from_millis(1500);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
 
 /// How long to keep trying.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Patience(pub(super) Duration);
 
 impl Patience {
@@ -40,11 +42,13 @@ pub(crate) struct Cells {
     host: Host,
     placement: watch::Receiver<Option<Arc<Placement>>>,
     shunned_until: Mutex<BTreeMap<NodeId, Instant>>,
+    first_entries: Pool<(Holding, Patience), Key, Result<ScanPage, Error>>,
 }
 
 impl Cells {
     pub fn new(host: Host, placement: watch::Receiver<Option<Arc<Placement>>>) -> Self {
-        Self { host, placement, shunned_until: Mutex::default() }
+        let first_entries = Pool::new(Lookup::STARTS_MAX, Duration::ZERO);
+        Self { host, placement, shunned_until: Mutex::default(), first_entries }
     }
 
     /// The newest placement that this node has.
@@ -63,6 +67,31 @@ impl Cells {
         let (pages, ..) = self.ask(lookup.view, None, lookup, HEDGE_AFTER, patience).await?;
         let is_whole = pages.len() == lookup.starts.len();
         is_whole.then_some(pages).ok_or_else(|| Error::unavailable("a cell answered only part of a lookup"))
+    }
+
+    /// The first entry from `start` on that has its table and its id, as (second id, value).
+    ///
+    /// Those who ask one view at the same moment share a call, as all the claims of a result do.
+    pub async fn first_entry(
+        self: &Arc<Self>,
+        view: Holding,
+        mut start: Key,
+        patience: Patience,
+    ) -> Result<Option<(u64, u64)>, Error> {
+        loop {
+            let cells = self.clone();
+            let call = move |starts| {
+                let (cells, lookup) = (cells.clone(), Lookup { view, starts, entries_max: 1 });
+                async move { each(cells.look_up(&lookup, patience).await, lookup.starts.len()) }
+            };
+            let page = self.first_entries.ask((view, patience), start, call).await;
+            let page = page.map_err(|_| Error::unavailable("this node is stopping"))??;
+            match (page.changes.iter().find_map(|it| Some((it.key.second, it.new?))), page.next) {
+                // A page may end among the entries of other batches, before it has found any of this one.
+                (None, Some(next)) => start = next,
+                (entry, _) => return Ok(entry),
+            }
+        }
     }
 
     /// The answer to `call` from some copy of `view`'s cell, how long that copy took, and its node.

@@ -24,7 +24,7 @@ use utoipa::ToSchema;
 
 use super::extract::{GraphName, OfMeasure, Params, Segment, Shown};
 use super::fingerprints::stamp;
-use super::partners::first_entries;
+use super::partners::first_entry;
 use super::updates::{Declared, Receipt, Sender, explain};
 use super::{Shared, labelled};
 use crate::error::{Error, ErrorBody};
@@ -51,7 +51,7 @@ pub(crate) struct WaitingClaims {
 
 impl WaitingClaims {
     pub fn within(Limits { claims_max, .. }: Limits) -> Self {
-        Self { places: Arc::new(Semaphore::new(claims_max)), lookups: Semaphore::new(claims_max.div_ceil(16)) }
+        Self { places: Arc::new(Semaphore::new(claims_max)), lookups: Semaphore::new(claims_max.div_ceil(8)) }
     }
 }
 
@@ -308,14 +308,15 @@ async fn outcome(
         let reason = Some(if is_first_answer && claim.op != Op::Renew { Reason::NoEdge } else { Reason::NotHeld });
         return Ok(Outcome { batch: result.batch.0, granted: false, reason });
     };
-    let starts = [Key::first(Table::Claims as u8, left), Key { table: Table::Refusals as u8, id: left, second: right }];
-    let [held, refusal] = first_entries(gateway, graph, result.batch, Side::Left, starts, Patience::LONG).await?;
-    let reason = match (held, refusal) {
-        (Some(held), _) if held == (right, owner) => None,
+    let first = |start| first_entry(gateway, graph, result.batch, start, Patience::LONG);
+    let reason = match first(Key::first(Table::Claims as u8, left)).await? {
+        Some(held) if held == (right, owner) => None,
         _ if !is_first_answer || claim.op == Op::Renew => Some(Reason::NotHeld),
-        (Some(_), _) => Some(Reason::LeftTaken),
-        (None, Some((refused, code))) if refused == right && code < 4 => Some(JUDGED_REASONS[code as usize]),
-        (None, _) => Some(Reason::NotHeld),
+        Some(_) => Some(Reason::LeftTaken),
+        None => match first(Key { table: Table::Refusals as u8, id: left, second: right }).await? {
+            Some((refused, code)) if refused == right && code < 4 => Some(JUDGED_REASONS[code as usize]),
+            _ => Some(Reason::NotHeld),
+        },
     };
     Ok(Outcome { batch: result.batch.0, granted: reason.is_none(), reason })
 }

@@ -11,7 +11,7 @@ use roundhouse_rounds::{Key, Neighbour};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::partners::{first_entries, pair_in};
+use super::partners::{first_entry, pair_and_claim, pair_in};
 use super::weight::Weight;
 use crate::Gateway;
 use crate::error::Error;
@@ -102,8 +102,7 @@ pub(super) async fn explained(
 }
 
 async fn pair_of_left(gateway: &Gateway, graph: &Graph, batch: Batch, left: u64) -> Result<Option<Holder>, Error> {
-    let starts = [Table::PairsByLeft, Table::Claims].map(|table| Key::first(table as u8, left));
-    let [pair, claim] = first_entries(gateway, graph, batch, Side::Left, starts, Patience::USUAL).await?;
+    let [pair, claim] = pair_and_claim(gateway, graph, batch, left, Patience::USUAL).await?;
     let (Some((right, _)), names) = (pair, gateway.names.at(graph, batch, Patience::USUAL)) else { return Ok(None) };
     let (left, right) = (names.id(Side::Left, left).await?, names.id(Side::Right, right).await?);
     Ok(Some(Holder { left, right, claimed: claim.is_some(), owner: claim.map(|(_, owner)| owner) }))
@@ -119,8 +118,7 @@ async fn pairs_of_right(
     let (mut holders, mut next_left) = (Vec::new(), Some(0));
     while let Some(second) = next_left {
         let start = Key { table: Table::PairsByRight as u8, id: right, second };
-        let [Some((left, _))] = first_entries(gateway, graph, batch, Side::Right, [start], Patience::USUAL).await?
-        else {
+        let Some((left, _)) = first_entry(gateway, graph, batch, start, Patience::USUAL).await? else {
             break;
         };
         if holders.len() == HOLDERS_MAX {

@@ -15,7 +15,7 @@ use roundhouse_rounds::{Change, Key, NAME_TABLES, may_hide_a_change};
 use tokio::time::Instant;
 
 use super::diff::{Only, Row, Subject};
-use super::partners::first_entries;
+use super::partners::first_entry;
 use crate::Gateway;
 use crate::error::Error;
 use crate::graphs::Graph;
@@ -183,8 +183,7 @@ impl Naming {
         else {
             return Ok(false);
         };
-        let starts = [Key::first(self.span.table, left)];
-        let [found] = first_entries(&self.gateway, &self.graph, batch, Side::Left, starts, patience).await?;
+        let found = first_entry(&self.gateway, &self.graph, batch, Key::first(self.span.table, left), patience).await?;
         Ok(found.is_some_and(|(partner, value)| partner == right && owner.is_none_or(|owner| owner == value)))
     }
 }

@@ -7,6 +7,7 @@ use axum::Json;
 use axum::body::Body;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::Response;
+use futures::future::try_join;
 use futures::{StreamExt, stream};
 use roundhouse_matching::{Side, Table};
 use roundhouse_model::Batch;
@@ -72,8 +73,8 @@ pub(super) async fn pair_in(
     if side == Side::Right {
         return right_vertex(gateway, graph, batch, (id.clone(), number), patience).await;
     }
-    let [pair, claim] = match number.map(|id| [Table::PairsByLeft, Table::Claims].map(|it| Key::first(it as u8, id))) {
-        Some(starts) => first_entries(gateway, graph, batch, side, starts, patience).await?,
+    let [pair, claim] = match number {
+        Some(id) => pair_and_claim(gateway, graph, batch, id, patience).await?,
         None => [None; 2],
     };
     let ((right, weight), owner) = (pair.unzip(), claim.map(|(_, owner)| owner));
@@ -82,33 +83,30 @@ pub(super) async fn pair_in(
     Ok(labelled(batch, Json(LeftVertex { batch: batch.0, left: id.clone(), right, weight, owner })))
 }
 
-/// For each of `starts`, which name one vertex, its first entry from there on as (second id, value).
-pub(super) async fn first_entries<const N: usize>(
+/// The pair of the vertex `left` as (right, weight), and its claim as (right, owner).
+pub(super) async fn pair_and_claim(
     gateway: &Gateway,
     graph: &Graph,
     batch: Batch,
-    side: Side,
-    starts: [Key; N],
+    left: u64,
     patience: Patience,
-) -> Result<[Option<(u64, u64)>; N], Error> {
+) -> Result<[Option<(u64, u64)>; 2], Error> {
+    let first = |table: Table| first_entry(gateway, graph, batch, Key::first(table as u8, left), patience);
+    Ok(try_join(first(Table::PairsByLeft), first(Table::Claims)).await?.into())
+}
+
+/// The first entry of a vertex from `start` on, as (second id, value).
+pub(super) async fn first_entry(
+    gateway: &Gateway,
+    graph: &Graph,
+    batch: Batch,
+    start: Key,
+    patience: Patience,
+) -> Result<Option<(u64, u64)>, Error> {
     let layout = graph.readable();
-    let view = Holding { measure: layout.id, cell: layout.matching()?.home(side, starts[0].id), batch };
-    let mut lookup = Lookup { view, starts: starts.to_vec(), entries_max: 1 };
-    loop {
-        let pages = gateway.cells.look_up(&lookup, patience).await?;
-        let entries =
-            std::array::from_fn(|place| pages[place].changes.iter().find_map(|it| Some((it.key.second, it.new?))));
-        // A page may end among the entries of other batches, before it has found any of this one.
-        let mut is_complete = true;
-        for ((start, page), entry) in lookup.starts.iter_mut().zip(&pages).zip(&entries) {
-            if let (None, Some(next)) = (entry, page.next) {
-                (*start, is_complete) = (next, false);
-            }
-        }
-        if is_complete {
-            return Ok(entries);
-        }
-    }
+    let side = if start.table == Table::PairsByRight as u8 { Side::Right } else { Side::Left };
+    let view = Holding { measure: layout.id, cell: layout.matching()?.home(side, start.id), batch };
+    gateway.cells.first_entry(view, start, patience).await
 }
 
 /// `number` is that of the vertex, if it may have a pair.

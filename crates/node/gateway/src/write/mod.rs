@@ -13,14 +13,18 @@ use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use http_body_util::BodyExt;
 use roundhouse_environment::Host;
-use roundhouse_protocol::{LogClient, Producer, Receipt, Refusal, Request, SourceStep, Submit, Ticket};
+use roundhouse_model::LayoutId;
+use roundhouse_protocol::{
+    Fate, LogClient, NotServed, Producer, Receipt, Refusal, Request, SourceStep, Submit, SubmitEach, Ticket,
+};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::BODY_BYTES_MAX;
 use crate::error::Error;
 use crate::graphs::Graphs;
 use crate::lender::outdated;
+use crate::pool::Pool;
 
 pub(crate) use json::Number;
 pub(crate) use pack::{Packer, claim_lines};
@@ -36,6 +40,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const BUSY_PATIENCE: Duration = Duration::from_millis(700);
 /// A smaller body is packed in less time than it takes to hand it to another thread.
 const INLINE_BYTES_MAX: usize = 32 << 10;
+/// How long a claim waits for others to share its call, while they keep coming. It is answered only after its job anyway.
+const CLAIMS_PAUSE: Duration = Duration::from_millis(8);
 
 /// What a client may give to make the repeats of its request safe.
 pub(crate) struct Marks {
@@ -53,11 +59,13 @@ pub(crate) struct Writer {
     graphs: Arc<Graphs>,
     memory: Semaphore,
     memory_bytes: usize,
+    claims: Pool<LayoutId, Request, Fate>,
 }
 
 impl Writer {
     pub fn new(host: Host, log: LogClient, graphs: Arc<Graphs>, memory_bytes: usize) -> Self {
-        Self { host, log, graphs, memory: Semaphore::new(memory_bytes), memory_bytes }
+        let claims = Pool::new(SubmitEach::COUNT_MAX, CLAIMS_PAUSE);
+        Self { host, log, graphs, memory: Semaphore::new(memory_bytes), memory_bytes, claims }
     }
 
     /// Has the log save `body`.
@@ -128,6 +136,27 @@ impl Writer {
         Ok(self.log.ask(&Submit(Request::of_producer(producer)), LOG_TIMEOUT).await?.ok().map(|(receipt, _)| receipt))
     }
 
+    /// Has the leader serve `submit` at most once.
+    async fn offer(&self, submit: &Submit, deadline: Instant) -> Fate {
+        let Submit(request) = submit;
+        if request.job_share > 0 && request.update_count == 1 {
+            let log = self.log.clone();
+            let call = move |requests: Vec<Request>| {
+                let (log, count) = (log.clone(), requests.len());
+                async move {
+                    log.ask_once(&SubmitEach(requests), LOG_TIMEOUT).await.unwrap_or_else(|why| vec![Err(why); count])
+                }
+            };
+            let pooled = timeout_at(deadline, self.claims.ask(request.measure, request.clone(), call)).await;
+            match pooled.ok().and_then(Result::ok).unwrap_or(Err(NotServed::Unsure)) {
+                // The node has stopped leading in the middle of the call.
+                Err(NotServed::NotLeader(_)) => {}
+                fate => return fate,
+            }
+        }
+        self.log.ask_once(submit, deadline - Instant::now()).await
+    }
+
     /// Has the log save a request that is packed already.
     pub async fn submit(&self, request: Request) -> Result<Receipt, Error> {
         let is_safe_to_repeat = request.producer.is_some() || request.source.is_some();
@@ -140,7 +169,7 @@ impl Writer {
             if borrows && submit.0.ticket.is_none() {
                 submit.0.ticket = self.graphs.lender.before_pause().map(Ticket::Lent);
             }
-            let answer = self.log.ask_once(&submit, deadline - Instant::now()).await;
+            let answer = self.offer(&submit, deadline).await;
             if answer == Ok(Err(Refusal::NoGraph))
                 && let Some(heir) = self.graphs.heir(submit.0.measure).await
             {

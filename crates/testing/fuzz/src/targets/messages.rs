@@ -42,7 +42,7 @@ pub(super) fn all() -> Target {
         ($($call:ty),*) => { [$(both_ways::<$call>()),*].concat() };
     }
     let plain = [
-        calls![Submit, CloseBatch, Follow, Finished, Heartbeats, Holders, MayStop, Newest, GetStatus],
+        calls![Submit, SubmitEach, CloseBatch, Follow, Finished, Heartbeats, Holders, MayStop, Newest, GetStatus],
         calls![AskWitness, GetLogObstacle, ListCheckpoints, GetStalePlacement, WatchStale, WeighCheckpoint, Recheck],
         calls![WhoLeads, Admin, Lookup, Scan, Resend, FetchPiece, Forward<Resend>, Forward<FetchPiece>],
         calls![CreateGraph, DropGraph, GetGraph, Watch, ReadEdges, Probe, FetchExport, CountFor],

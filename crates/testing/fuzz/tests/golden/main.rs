@@ -46,7 +46,7 @@ fn messages_have_their_golden_numbers_and_schema() {
     }
     calls![Submit, CloseBatch, CloseForAll, Follow, Finished, Weigh, Heartbeats, Holders, Newest, GetStatus, GetVitals];
     calls![MayStop];
-    calls![ReadClock, GetBatchTime, HasLost];
+    calls![ReadClock, GetBatchTime, HasLost, SubmitEach];
     calls![AskWitness, ListCheckpoints, Recheck, WhoLeads, Admin, Lookup, Scan, Resend, FetchPiece, FetchExport];
     calls![Forward<Resend>, Forward<FetchPiece>, Forward<FetchExport>, CreateGraph, DropGraph, GetGraph, Watch];
     calls![ReadEdges, ReadNames, FindName, Probe, CountFor, GetPlacement, Lease, HoldLog];

@@ -12,7 +12,7 @@ use crate::error::Error;
 use crate::read::Patience;
 use crate::routes::diff::Only;
 use crate::routes::matching::figures;
-use crate::routes::partners::first_entries;
+use crate::routes::partners::first_entry;
 
 const PAIRS_PER_PAGE: u16 = 64;
 const CLAIMS_PER_PAGE: u16 = 256;
@@ -79,8 +79,8 @@ impl Cursor {
         }));
         if *wants_claims && since.is_none() && summary.claimed > 0 {
             for Row { fields: [left, right, _], .. } in rows.clone() {
-                let starts = [Key::first(Table::Claims as u8, left)];
-                let [claim] = first_entries(gateway, graph, batch, Side::Left, starts, Patience::LONG).await?;
+                let start = Key::first(Table::Claims as u8, left);
+                let claim = first_entry(gateway, graph, batch, start, Patience::LONG).await?;
                 rows.extend(claim.map(|(_, owner)| Row::new(Only::Newer, &[left, right, owner])));
             }
         }
