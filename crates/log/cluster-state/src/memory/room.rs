@@ -11,6 +11,7 @@
 //! Whether many graphs fit depends on which of them share a node. So a restore may have each put where it was, with a
 //! *promise* of the room that it had there. Promises keep out only the restore's own requests: any other ends them.
 
+use std::cell::OnceCell;
 use std::collections::BTreeMap;
 
 use roundhouse_model::LayoutId;
@@ -66,19 +67,21 @@ impl ClusterState {
         if request.reserve_bytes.is_empty() {
             return None;
         }
-        let depths = [Depth::Settled, Depth::Reserved, Depth::Past];
-        let reservations_at =
-            |depth| [Some(request), None].map(|it| self.reservations_bytes(depth, it, is_restore(request)));
-        let reservations = depths.map(reservations_at);
+        // A request that fits is judged at one depth only.
+        let known: [OnceCell<_>; 3] = Default::default();
+        let reservations = |depth: Depth| {
+            let with = |added| self.reservations_bytes(depth, added, is_restore(request));
+            known[depth as usize].get_or_init(|| [Some(request), None].map(with))
+        };
         // A node may have been given more memory than the graph's layout was made for.
         let cell_bytes_max = self.placement().measures[&request.measure].graph.layout.setup.cell_bytes_max;
         let outgrows_layout = |depth: Depth| {
-            let [after_bytes, before_bytes] = reservations[depth as usize].each_ref().map(|it| it.of(request.measure));
+            let [after_bytes, before_bytes] = reservations(depth).each_ref().map(|it| it.of(request.measure));
             after_bytes > (cell_bytes_max - self.reserve_of(cell_bytes_max, request)).max(before_bytes)
         };
         let overflows = |member: &Member, depth: Depth| {
             let [after_bytes, before_bytes] =
-                reservations[depth as usize].each_ref().map(|reservations| reservations.on(member));
+                reservations(depth).each_ref().map(|reservations| reservations.on(member));
             (after_bytes > member.quota_bytes() - self.reserve_of(member.quota_bytes(), request)
                 || is_kept_from(request, member, before_bytes)
                 || outgrows_layout(depth))
@@ -105,7 +108,7 @@ impl ClusterState {
             _ => Obstacle::Past,
         };
         let takes_spare_room = |depth: Depth| {
-            let [after, before] = &reservations[depth as usize];
+            let [after, before] = reservations(depth);
             let cell_bytes = after.of(request.measure);
             let with_reserve =
                 || after.clone().with(request.measure, cell_bytes + self.reserve_of(cell_bytes, request));
