@@ -14,6 +14,8 @@ const USEFUL_BYTES_MAX: u64 = 32 * MIB;
 /// What a follower of one vertex takes, and what its TLS adds.
 const FOLLOWER_BYTES: u64 = 1_472;
 const TLS_BYTES: u64 = 5 << 10;
+/// The contract's figure for a gateway of 512 MiB, and some more for those who have just gone.
+const PROMISED_FOLLOWERS: usize = 10_200;
 
 /// The caps of one gateway. The figures in brackets are for a share of 8 MiB.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,25 +77,32 @@ impl Limits {
         let spare_bytes = budget.gateway_bytes.saturating_sub(share_count * USEFUL_BYTES_MAX) + budget.work_bytes / 32;
         let more_count = (spare_bytes / (FOLLOWER_BYTES + (share_count - 1) * TLS_BYTES)) as usize;
         (limits.followers_max, limits.tls_max) = (limits.followers_max + more_count, limits.tls_max + more_count);
-        let limits =
-            plan.cluster().open_files_max.map_or(limits, |count| limits.within_files(count as usize, share_count > 1));
-        // A client has three files with TLS.
-        let followers_max = limits.followers_max.min(limits.waiting_max / 8 * 7 / (2 * share_count as usize - 1));
-        Self { followers_max, ..limits }
+        limits.within_files(plan.cluster().open_files_max.map_or(usize::MAX, |count| count as usize), share_count > 1)
+    }
+
+    /// The files of the clients that are neither idle nor followers.
+    fn busy_files(self) -> usize {
+        2 * (self.uploads_max + self.writes_max + self.downloads_max)
+            + 5 * self.streams_max
+            + self.reads_max
+            + self.claims_max
     }
 
     /// The same, cut down until clients cannot take the last quarter of so many files. The node needs those for its peers and its disk.
     fn within_files(self, open_files_max: usize, has_tokens: bool) -> Self {
         // The anonymous have their share on top, both in the lobby and in their queue, and so do bodies that may not be written.
         let files = if has_tokens { open_files_max / (ANONYMOUS_SHARE + 2) * ANONYMOUS_SHARE } else { open_files_max };
-        let busy = 2 * (self.uploads_max + self.writes_max + self.downloads_max)
-            + 5 * self.streams_max
-            + self.reads_max
-            + self.claims_max;
-        let affordable = busy.min(files / 2);
+        let (busy, for_clients) = (self.busy_files(), files - files / 4);
+        // More memory raises the other caps, and that must not cost the followers who have been promised.
+        let beside_followers = for_clients.saturating_sub(self.followers_max.min(PROMISED_FOLLOWERS).div_ceil(15) * 16);
+        let can_spare = !has_tokens && beside_followers >= Self::within(8 * MIB).busy_files();
+        let affordable = busy.min(files / 2).min(if can_spare { beside_followers } else { busy });
+        let waiting_max = self.waiting_max.min(for_clients - affordable);
         let scaled = |count: usize| (count * affordable / busy).max(1);
         Self {
-            waiting_max: self.waiting_max.min(files - files / 4 - affordable),
+            waiting_max,
+            // A client has three files with TLS.
+            followers_max: self.followers_max.min(waiting_max / 16 * 15 / if has_tokens { 3 } else { 1 }),
             uploads_max: scaled(self.uploads_max),
             downloads_max: scaled(self.downloads_max),
             streams_max: scaled(self.streams_max).max(2),
@@ -128,6 +137,27 @@ impl Limits {
             names_bytes: scaled(MIB / 2),
             backlog_bytes: scaled(MIB / 4),
             tls_max: scaled(1_024),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use roundhouse_plan::Cluster;
+
+    use super::*;
+
+    #[test]
+    fn any_gateway_of_512_mib_or_more_holds_ten_thousand_followers_within_20_000_files() {
+        for (node_count, memory_mib) in [(1, 512), (3, 512), (9, 512), (64, 512), (3, 8192)] {
+            let cluster = Cluster {
+                memory_bytes: memory_mib * MIB,
+                open_files_max: Some(20_000),
+                ..Cluster::of_size(node_count)
+            };
+            let limits = Limits::of(&Plan::new(&cluster).unwrap(), NodeId(0));
+            assert!(limits.followers_max >= 10_000, "{node_count} of {memory_mib} MiB: {limits:?}");
+            assert!(limits.waiting_max + limits.busy_files() <= 15_000);
         }
     }
 }
