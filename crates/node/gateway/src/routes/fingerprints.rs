@@ -3,7 +3,7 @@
 //! If every disk is put back from a snapshot, no node can tell, and numbers are used again. Only a client that remembers what
 //! it was shown can.
 
-use axum::extract::{Request, State};
+use axum::extract::Request;
 use axum::http::{HeaderValue, Method};
 use axum::middleware::Next;
 use axum::response::Response;
@@ -11,8 +11,8 @@ use roundhouse_model::Batch;
 use roundhouse_protocol::Bookmark;
 
 use super::batches::time_of;
+use super::hex;
 use super::matching::figures;
-use super::{Shared, hex};
 use crate::Gateway;
 use crate::error::Error;
 use crate::graphs::Graph;
@@ -24,7 +24,7 @@ const TIME: &str = "roundhouse-time";
 const BOOKMARK: &str = "roundhouse-bookmark";
 
 /// Says of every read and write which cluster has answered, and what that has published as the answer's batch and as its `from`.
-pub(super) async fn identify(State(gateway): Shared, request: Request, next: Next) -> Result<Response, Error> {
+pub(super) async fn identify(gateway: &Gateway, request: Request, next: Next) -> Result<Response, Error> {
     let name = request.uri().path().strip_prefix("/v1/graphs/").and_then(|rest| rest.split('/').next());
     let name = name
         .filter(|name| matches!(*request.method(), Method::GET | Method::POST) && name.len() <= NAME_BYTES_MAX)
@@ -39,7 +39,7 @@ pub(super) async fn identify(State(gateway): Shared, request: Request, next: Nex
     };
     let mut response = next.run(request).await;
     if let Some(graph) = name.filter(|_| response.status().is_success()).and_then(|name| gateway.graphs.known(&name)) {
-        stamp(&gateway, &graph, from, &mut response);
+        stamp(gateway, &graph, from, &mut response);
     }
     // A leader may have come while the read waited. If not, the client must keep its bookmark until one has judged it.
     if let Some(seen) = unverified.filter(|_| response.status().is_success())
@@ -49,7 +49,7 @@ pub(super) async fn identify(State(gateway): Shared, request: Request, next: Nex
     }
     // The result has just expired, or its graph has been dropped.
     if let Some(batch) = label(&response).filter(|_| !response.headers().contains_key(TIME))
-        && let Ok(time_ms) = Box::pin(time_of(&gateway, Batch(batch))).await
+        && let Ok(time_ms) = Box::pin(time_of(gateway, Batch(batch))).await
     {
         response.headers_mut().insert(TIME, time_ms.into());
     }

@@ -1,11 +1,11 @@
 //! Prometheus metrics: this gateway's requests, and the whole cluster as the log's leader sees it.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
-use axum::extract::{MatchedPath, Request, State};
+use axum::extract::{MatchedPath, State};
 use axum::http::header::CONTENT_TYPE;
-use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use futures::FutureExt;
 use prometheus_client::encoding::prometheus_text;
@@ -42,9 +42,7 @@ impl Default for Traffic {
 }
 
 /// Counts and times a request to a known route.
-pub(super) async fn observe(State(gateway): Shared, path: MatchedPath, request: Request, next: Next) -> Response {
-    let began = Instant::now();
-    let mut response = next.run(request).await;
+pub(super) fn observe(gateway: Arc<Gateway>, path: MatchedPath, began: Instant, mut response: Response) -> Response {
     let note = move |response: Response| {
         let (route, status) = (("route", path.as_str().to_owned()), ("status", response.status().as_str().to_owned()));
         gateway.traffic.durations.get_or_create(std::array::from_ref(&route)).observe(began.elapsed().as_secs_f64());

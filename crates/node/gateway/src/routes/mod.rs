@@ -31,13 +31,15 @@ mod weight;
 use std::sync::Arc;
 
 use axum::Router;
+use axum::extract::{MatchedPath, Request, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::http::{HeaderName, Method, StatusCode, Uri};
-use axum::middleware::{from_fn_with_state, map_request_with_state};
+use axum::middleware::{Next, from_fn_with_state, map_request_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use bytes::Bytes;
 use roundhouse_model::Batch;
+use tokio::time::Instant;
 use utoipa::OpenApi;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -50,7 +52,7 @@ pub(crate) use self::follow::Followers;
 pub(crate) use claims::WaitingClaims;
 pub(crate) use metrics::Traffic;
 
-type Shared = axum::extract::State<Arc<Gateway>>;
+type Shared = State<Arc<Gateway>>;
 
 #[derive(OpenApi)]
 #[openapi(
@@ -95,19 +97,31 @@ pub(crate) fn all(gateway: Arc<Gateway>) -> Router {
         .routes(routes!(operate::status))
         .split_for_parts();
     let document = Bytes::from(api.to_json().expect("the description is plain data"));
-    let known = KnownParameters::described_in(&api).with_page(console::PAGE);
-    let check_parameters = map_request_with_state(Arc::new(known), refuse_unknown);
+    let known = Arc::new(KnownParameters::described_in(&api).with_page(console::PAGE));
     let files = console::files().route("/openapi.json", get(([(CONTENT_TYPE, "application/json")], document)));
     router
-        .route_layer(check_parameters.clone())
-        .route_layer(from_fn_with_state(gateway.clone(), fingerprints::identify))
-        .route_layer(from_fn_with_state(gateway.clone(), metrics::observe))
-        .merge(files.route_layer(check_parameters))
+        .route_layer(from_fn_with_state((gateway.clone(), known.clone()), around))
+        .merge(files.route_layer(map_request_with_state(known, refuse_unknown)))
         .fallback(|uri: Uri| async move { Error::not_found(format!("there is no route {}", uri.path())) })
         .method_not_allowed_fallback(|method: Method| async move {
             Error::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", format!("this route takes no {method}"))
         })
         .with_state(gateway)
+}
+
+/// What is done for every route. It is one layer, as each layer copies all those within it for each request.
+async fn around(
+    State((gateway, known)): State<(Arc<Gateway>, Arc<KnownParameters>)>,
+    path: MatchedPath,
+    request: Request,
+    next: Next,
+) -> Response {
+    let began = Instant::now();
+    let response = match refuse_unknown(State(known), path.clone(), request).await {
+        Ok(request) => fingerprints::identify(&gateway, request, next).await.into_response(),
+        Err(error) => error.into_response(),
+    };
+    metrics::observe(gateway, path, began, response)
 }
 
 /// An answer with the label of the batch that it reflects.
