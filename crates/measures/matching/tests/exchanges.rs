@@ -101,6 +101,20 @@ fn a_claim_displaces_both_pairs_in_its_way_and_ends_again_in_jobs_of_two_exchang
     assert_eq!(Vec::from_iter(grid.claims), [((u64::MAX, other), 8)]);
 }
 
+#[test]
+fn jobs_take_two_exchanges_while_each_grants_and_ends_claims_on_a_twentieth_of_the_pairs() {
+    let mut grid = at_rest((2, 2), ROOMY, &mut Workload::dense(200_000, 1));
+    let (pairs, mut releases) = (Vec::from_iter(grid.pairs.iter().copied()), Vec::new());
+    for offered in pairs.chunks(pairs.len() / 20).take(4) {
+        let claims = offered.iter().map(|&(left, right)| Update::claim(left, right, 7));
+        assert_eq!(grid.run(&Vec::from_iter(releases.drain(..).chain(claims))).exchanges, 2);
+        assert_eq!(grid.claims.len(), offered.len());
+        releases.extend(offered.iter().map(|&(left, right)| Update::release(left, right, 7)));
+    }
+    let is_tight = |it: &Checked| it.summary.upper_bound <= it.summary.size + it.summary.size / 50;
+    assert!(grid.unfinished && exchanges_until(&mut grid, &[], is_tight) == 2);
+}
+
 /// While the contract stands, the bids are too little to matter to the bound.
 #[test]
 fn deleting_one_pair_that_has_outweighed_a_flood_of_bids_takes_under_thirty_rounds() {

@@ -281,7 +281,7 @@ impl Job {
             && !self.has_gathered
             && !self.has_rescaled
             && !self.should_gather::<W>(measure, totals, carried);
-        is_usual && is_settled(totals) && self.proves(measure, totals, totals.sums.pairs.weight)
+        is_usual && is_settled(measure, totals) && self.proves(measure, totals, totals.sums.pairs.weight)
     }
 
     /// Whether the views have just the pairs of the cut that has these `totals`.
@@ -328,7 +328,7 @@ impl Job {
             (self.has_rescaled, self.first_cut) = (true, step);
             return Some(Order::Rescale(scale));
         }
-        if !is_settled(totals) || cut < self.first_cut {
+        if !is_settled(measure, totals) || cut < self.first_cut {
             self.nearest.1 = step;
             return Some(Order::None);
         }
@@ -500,9 +500,13 @@ impl Job {
 }
 
 /// Whether the cut that has these `totals` is a matching that has taken in all of the batch, with a bound that is worth publishing.
-fn is_settled(totals: &Totals) -> bool {
-    let counts = totals.counts;
-    counts.backlog + counts.unheard + counts.excess == 0 && totals.uncovered_weight() <= totals.sums.pairs.weight / 32
+///
+/// Claims that have just ended loosen the bound. In a stream the next result mends that. A job that waited for it would take twice
+/// as long, so the next would have twice as many of them.
+fn is_settled(measure: &Matching, totals: &Totals) -> bool {
+    let (counts, share) = (totals.counts, if measure.method == Method::ManualAuction { 32 } else { 3 });
+    counts.backlog + counts.unheard + counts.excess == 0
+        && totals.uncovered_weight() <= totals.sums.pairs.weight / share
 }
 
 /// The most edges of a graph that is gathered as its job begins. Joins travel beside them, so they are copied for every peer.
