@@ -74,7 +74,7 @@ pub use heartbeat::{
 pub use leader::{Leadership, LogClient, Probe, WhoLeads};
 pub use messages::{Message, Page, Post, Posted, Resend, Resent, Route, Sender, Stage, Stamp};
 pub use migration::{CountFor, Migration};
-pub use names::{FindName, ReadNames};
+pub use names::{FindNames, ReadNames};
 pub use news::{Amendment, PlacementNews};
 pub use pieces::{ExportPart, FetchExport, FetchPiece, HoldLog, Lease, PartStart, Piece, Recheck};
 pub use placement::{Checkpoint, Conversion, GetPlacement, Holding, LayoutPlacement, NodeEntry, Placement, Roles};

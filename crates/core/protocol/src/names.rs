@@ -24,14 +24,14 @@ impl ReadNames {
     pub const IDS_MAX: usize = 512;
 }
 
-/// Asks for the id of a name. It is `None` if that was no vertex.
+/// Asks for the id of each of `texts`. It is `None` for one that was no vertex.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct FindName {
+pub struct FindNames {
     /// Which cell, as of which batch.
     pub view: Holding,
-    /// Whose name it is.
+    /// Whose names they are.
     pub side: Side,
-    /// The name.
-    pub text: Box<str>,
+    /// Up to [`ReadNames::IDS_MAX`].
+    pub texts: Vec<Box<str>>,
 }
-call!(142, FindName => Result<Option<u64>, ReadError>);
+call!(142, FindNames => Result<Vec<Option<u64>>, ReadError>);

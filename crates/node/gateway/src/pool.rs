@@ -6,8 +6,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
+
+use crate::error::Error;
 
 type Askers<Q, A> = Vec<(Q, oneshot::Sender<A>)>;
 
@@ -61,17 +64,27 @@ impl<K: Copy + Ord + Send + 'static, Q: Send + 'static, A: Send + 'static> Pool<
     }
 }
 
+impl<K: Copy + Ord + Send + 'static, Q: Send + 'static, A: Send + 'static> Pool<K, Q, Result<A, Error>> {
+    /// The same for a `call` that can fail as a whole.
+    pub async fn try_ask<C, F>(&self, key: K, question: Q, call: C) -> Result<A, Error>
+    where
+        C: Fn(Vec<Q>) -> F + Send + 'static,
+        F: Future<Output = Result<Vec<A>, Error>> + Send + 'static,
+    {
+        let answer = self.ask(key, question, move |questions| {
+            let count = questions.len();
+            call(questions).map(move |answers| match answers {
+                Ok(answers) => answers.into_iter().map(Ok).collect(),
+                Err(error) => (0..count).map(|_| Err(error.clone())).collect(),
+            })
+        });
+        answer.await.unwrap_or_else(|_| Err(Error::unavailable("a node answered only part of a call")))
+    }
+}
+
 fn take_or_close<K: Ord, T>(open: &Mutex<BTreeMap<K, Vec<T>>>, key: K) -> Option<Vec<T>> {
     let mut open = open.lock();
     open.remove(&key).filter(|askers| !askers.is_empty()).inspect(|_| drop(open.insert(key, Vec::new())))
-}
-
-/// The answers of a call that has `count` questions, and may have failed as a whole.
-pub(crate) fn each<T, E: Clone>(answers: Result<Vec<T>, E>, count: usize) -> Vec<Result<T, E>> {
-    match answers {
-        Ok(answers) => answers.into_iter().map(Ok).collect(),
-        Err(error) => (0..count).map(|_| Err(error.clone())).collect(),
-    }
 }
 
 #[cfg(test)]

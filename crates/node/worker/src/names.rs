@@ -1,7 +1,7 @@
 //! Serves a graph's text ids as of a published batch: from the cell's own table, or else from its view, which is slower.
 
 use roundhouse_model::Batch;
-use roundhouse_protocol::{FindName, ReadEdges, ReadError, ReadNames};
+use roundhouse_protocol::{FindNames, ReadEdges, ReadError, ReadNames};
 use roundhouse_rounds::{LiveNames, NameTables, Neighbour, Side};
 use roundhouse_store::Results;
 
@@ -27,11 +27,12 @@ impl Names {
         Ok(texts)
     }
 
-    pub(crate) fn id(&self, FindName { view, side, text }: FindName) -> Result<Option<u64>, Failure> {
-        match self.live.as_ref().and_then(|live| live.read().id(side, text.as_bytes(), view.batch)) {
-            None => self.view()?.id_of(view.batch, side, text.as_bytes()).map_err(Failure::Disk),
+    pub(crate) fn ids(&self, FindNames { view, side, texts }: FindNames) -> Result<Vec<Option<u64>>, Failure> {
+        let id = |text: &[u8]| match self.live.as_ref().and_then(|live| live.read().id(side, text, view.batch)) {
+            None => self.view()?.id_of(view.batch, side, text).map_err(Failure::Disk),
             found => Ok(found),
-        }
+        };
+        texts.iter().map(|text| id(text.as_bytes())).collect()
     }
 
     fn view(&self) -> Result<&Results, Failure> {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use roundhouse_model::{Batch, NodeId};
 use roundhouse_protocol::{
-    CellEdges, CountFor, ExportPart, FetchExport, FetchPiece, FindName, Holding, Lease, Lookup, Piece, Post, Posted,
+    CellEdges, CountFor, ExportPart, FetchExport, FetchPiece, FindNames, Holding, Lease, Lookup, Piece, Post, Posted,
     ReadEdges, ReadError, ReadNames, Recheck, Resend, Resent, Scan, ScanPage, Sender, Weigh,
 };
 use roundhouse_rounds::{EdgeSource, Forecast, Named};
@@ -65,7 +65,7 @@ pub(crate) fn register(shared: &Arc<Shared>) {
     shared.host.serve(with(&server, Server::scan));
     shared.host.serve(with(&server, Server::edges));
     shared.host.serve(with(&server, Server::texts));
-    shared.host.serve(with(&server, Server::id));
+    shared.host.serve(with(&server, Server::ids));
 }
 
 /// Makes a handler of one of the server's methods.
@@ -221,8 +221,11 @@ impl Server {
         self.read_names(call.view, call.pins, |names| names.texts(call)).await
     }
 
-    async fn id(self: Arc<Self>, call: FindName) -> Result<Option<u64>, ReadError> {
-        self.read_names(call.view, false, |names| names.id(call)).await
+    async fn ids(self: Arc<Self>, call: FindNames) -> Result<Vec<Option<u64>>, ReadError> {
+        if call.texts.len() > ReadNames::IDS_MAX {
+            return Err(ReadError::Unable);
+        }
+        self.read_names(call.view, false, |names| names.ids(call)).await
     }
 
     async fn read_names<T: Send + 'static>(

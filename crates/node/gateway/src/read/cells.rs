@@ -15,7 +15,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::error::Error;
-use crate::pool::{Pool, each};
+use crate::pool::Pool;
 
 /// How long a copy has a lookup to itself before the next one is asked too.
 const HEDGE_AFTER: Duration = Duration::from_millis(10);
@@ -82,10 +82,9 @@ impl Cells {
             let cells = self.clone();
             let call = move |starts| {
                 let (cells, lookup) = (cells.clone(), Lookup { view, starts, entries_max: 1 });
-                async move { each(cells.look_up(&lookup, patience).await, lookup.starts.len()) }
+                async move { cells.look_up(&lookup, patience).await }
             };
-            let page = self.first_entries.ask((view, patience), start, call).await;
-            let page = page.map_err(|_| Error::unavailable("this node is stopping"))??;
+            let page = self.first_entries.try_ask((view, patience), start, call).await?;
             match (page.changes.iter().find_map(|it| Some((it.key.second, it.new?))), page.next) {
                 // A page may end among the entries of other batches, before it has found any of this one.
                 (None, Some(next)) => start = next,

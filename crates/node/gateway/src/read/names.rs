@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use roundhouse_environment::Call;
 use roundhouse_model::{Batch, CellId, NAME_BYTES_MAX, fnv};
-use roundhouse_protocol::{FindName, Holding, ReadNames};
+use roundhouse_protocol::{FindNames, Holding, ReadError, ReadNames};
 use roundhouse_rounds::{Named, Side};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::timeout;
@@ -15,9 +17,13 @@ use super::{Cells, Patience};
 use crate::error::Error;
 use crate::graphs::Graph;
 use crate::id::Id;
+use crate::pool::Pool;
 
 /// A name on the wire, unpacked, and in an answer.
 const NAME_BYTES: usize = 4 * NAME_BYTES_MAX;
+/// Up to so many names, as of a claim or a follower, share a call with others. That has up to the second figure.
+const FEW_NAMES_MAX: usize = 4;
+const POOLED_NAMES_MAX: usize = 64;
 const CALLS_AT_ONCE: usize = 16;
 const HEDGE_AFTER: Duration = Duration::from_millis(25);
 const TURN_TIMEOUT: Duration = Duration::from_secs(10);
@@ -36,12 +42,17 @@ pub(crate) struct Names {
     cells: Arc<Cells>,
     memory: [Semaphore; 2],
     memory_bytes: usize,
+    /// By view and side.
+    numbers: Pool<(Holding, u8, Patience), Box<str>, Found<u64>>,
+    texts: Pool<(Holding, u8, Patience), u64, Found<Box<str>>>,
 }
+
+type Found<T> = Result<Option<T>, Error>;
 
 /// The names of one result.
 #[derive(Clone, Copy)]
 pub(crate) struct NamesAt<'a> {
-    cells: &'a Cells,
+    names: &'a Names,
     graph: &'a Graph,
     batch: Batch,
     patience: Patience,
@@ -50,7 +61,13 @@ pub(crate) struct NamesAt<'a> {
 
 impl Names {
     pub fn new(cells: Arc<Cells>, memory_bytes: usize) -> Self {
-        Self { cells, memory: [(); 2].map(|()| Semaphore::new(memory_bytes)), memory_bytes }
+        Self {
+            cells,
+            memory: [(); 2].map(|()| Semaphore::new(memory_bytes)),
+            memory_bytes,
+            numbers: Pool::new(POOLED_NAMES_MAX, Duration::ZERO),
+            texts: Pool::new(POOLED_NAMES_MAX, Duration::ZERO),
+        }
     }
 
     /// Waits until there is memory for `count` names.
@@ -61,7 +78,7 @@ impl Names {
     }
 
     pub fn at<'a>(&'a self, graph: &'a Graph, batch: Batch, patience: Patience) -> NamesAt<'a> {
-        NamesAt { cells: &self.cells, graph, batch, patience, pins: false }
+        NamesAt { names: self, graph, batch, patience, pins: false }
     }
 }
 
@@ -81,8 +98,8 @@ impl NamesAt<'_> {
                 let side = named.side(end.into());
                 let view =
                     Holding { measure: layout.id, cell: named.home(side, fnv(text.as_bytes())), batch: self.batch };
-                let call = FindName { view, side, text: text.clone() };
-                Ok(Box::pin(self.cells.ask(view, None, &call, HEDGE_AFTER, self.patience)).await?.0)
+                let call = move |texts| FindNames { view, side, texts };
+                self.ask_with_others(&self.names.numbers, (view, side), text.clone(), call).await
             }
             (Id::Text(_), _) => Ok(None),
         }
@@ -103,12 +120,53 @@ impl NamesAt<'_> {
     }
 
     async fn texts(self, layout: &Graph, named: &Named, side: Side, numbers: &[u64]) -> Result<Vec<Id>, Error> {
+        let texts = if numbers.len() <= FEW_NAMES_MAX && !self.pins {
+            let ask = |&number: &u64| {
+                let view = Holding { measure: layout.id, cell: named.home(side, number), batch: self.batch };
+                self.ask_with_others(&self.names.texts, (view, side), number, move |ids| ReadNames {
+                    view,
+                    side,
+                    ids,
+                    pins: false,
+                })
+            };
+            try_join_all(numbers.iter().map(ask)).await?
+        } else {
+            Box::pin(self.many_texts(layout, named, side, numbers)).await?
+        };
+        texts.into_iter().map(|text| text.map(Id::Text)).collect::<Option<_>>().ok_or_else(|| {
+            tracing::error!(graph = layout.entry.name, batch = %self.batch, "a vertex of a result has no name");
+            Error::unavailable("a vertex of this result has no name within reach")
+        })
+    }
+
+    fn ask_with_others<Q: Send + 'static, A: Send + 'static, C: Call<Reply = Result<Vec<Option<A>>, ReadError>>>(
+        self,
+        pool: &Pool<(Holding, u8, Patience), Q, Found<A>>,
+        (view, side): (Holding, Side),
+        question: Q,
+        call: impl Fn(Vec<Q>) -> C + Send + 'static,
+    ) -> impl Future<Output = Found<A>> {
+        let (cells, patience) = (self.names.cells.clone(), self.patience);
+        pool.try_ask((view, side as u8, patience), question, move |questions| {
+            let (cells, call) = (cells.clone(), call(questions));
+            async move { Ok(cells.ask(view, None, &call, HEDGE_AFTER, patience).await?.0) }
+        })
+    }
+
+    async fn many_texts(
+        self,
+        layout: &Graph,
+        named: &Named,
+        side: Side,
+        numbers: &[u64],
+    ) -> Result<Vec<Option<Box<str>>>, Error> {
         let mut by_home = BTreeMap::<CellId, Vec<usize>>::new();
         (0..numbers.len()).for_each(|place| by_home.entry(named.home(side, numbers[place])).or_default().push(place));
         let ask = |cell, places: Vec<usize>| async move {
             let view = Holding { measure: layout.id, cell, batch: self.batch };
             let call = ReadNames { view, side, ids: places.iter().map(|&at| numbers[at]).collect(), pins: self.pins };
-            self.cells.ask(view, None, &call, HEDGE_AFTER, self.patience).await.map(|(texts, ..)| (places, texts))
+            self.names.cells.ask(view, None, &call, HEDGE_AFTER, self.patience).await.map(|(texts, ..)| (places, texts))
         };
         let mut calls = Vec::new();
         for (cell, places) in by_home {
@@ -117,11 +175,8 @@ impl NamesAt<'_> {
         let mut answers = stream::iter(calls).map(|(cell, places)| ask(cell, places)).buffer_unordered(CALLS_AT_ONCE);
         let mut ids = vec![None; numbers.len()];
         while let Some((places, texts)) = answers.try_next().await? {
-            places.into_iter().zip(texts).for_each(|(place, text)| ids[place] = text.map(Id::Text));
+            places.into_iter().zip(texts).for_each(|(place, text)| ids[place] = text);
         }
-        ids.into_iter().collect::<Option<_>>().ok_or_else(|| {
-            tracing::error!(graph = layout.entry.name, batch = %self.batch, "a vertex of a result has no name");
-            Error::unavailable("a vertex of this result has no name within reach")
-        })
+        Ok(ids)
     }
 }

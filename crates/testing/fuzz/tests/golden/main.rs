@@ -49,7 +49,7 @@ fn messages_have_their_golden_numbers_and_schema() {
     calls![ReadClock, GetBatchTime, HasLost, SubmitEach];
     calls![AskWitness, ListCheckpoints, Recheck, WhoLeads, Admin, Lookup, Scan, Resend, FetchPiece, FetchExport];
     calls![Forward<Resend>, Forward<FetchPiece>, Forward<FetchExport>, CreateGraph, DropGraph, GetGraph, Watch];
-    calls![ReadEdges, ReadNames, FindName, Probe, CountFor, GetPlacement, Lease, HoldLog];
+    calls![ReadEdges, ReadNames, FindNames, Probe, CountFor, GetPlacement, Lease, HoldLog];
     calls![SkipPast, DropAndKeep, ListDropped, Undrop, Purge, SetQuota];
     calls![GetStalePlacement, WatchStale];
     calls![GetSource, ListSources, PositionsAt, CheckpointPositions, GetLogObstacle, WeighCheckpoint];

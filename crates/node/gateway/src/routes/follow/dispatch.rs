@@ -51,6 +51,8 @@ pub(super) enum Item {
 pub(crate) struct Followers {
     state: Mutex<State>,
     someone_is_behind: Notify,
+    /// The `batch` event that was made last. It is the same for all.
+    pub(super) last_conclusion: Mutex<Option<(Batch, Vec<u8>)>>,
 }
 
 #[derive(Default)]

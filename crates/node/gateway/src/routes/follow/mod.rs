@@ -142,9 +142,15 @@ impl Follower {
         text
     }
 
-    fn conclude(&mut self, events: Vec<u8>, batch: Batch) -> Result<Vec<u8>, Error> {
+    fn conclude(&mut self, mut events: Vec<u8>, batch: Batch) -> Result<Vec<u8>, Error> {
         self.concluded = batch;
-        let summary = MatchingSummary::of(&self.interest.graph, &self.interest.result(batch)?)?;
-        Ok([events, event("batch", Some(batch), &summary)].concat())
+        let (graph, result) = (&self.interest.graph, self.interest.result(batch)?);
+        let mut last = graph.followers.last_conclusion.lock();
+        let (_, text) = match &mut *last {
+            Some(last) if last.0 == batch => last,
+            last => last.insert((batch, event("batch", Some(batch), &MatchingSummary::of(graph, &result)?))),
+        };
+        events.extend_from_slice(text);
+        Ok(events)
     }
 }
