@@ -9,7 +9,7 @@ from urllib.parse import quote
 
 import pytest
 import urllib3
-from conftest import PATIENCE_S, Cluster, Start
+from conftest import PATIENCE_S, Cluster, Start, eventually
 from playwright.sync_api import Browser, Dialog, Locator, Page, expect, sync_playwright
 
 from roundhouse import Client
@@ -208,6 +208,23 @@ def test_a_booking_by_keyboard_and_a_slow_click_on_release_outlast_refreshes(pag
     await_refresh(page)
     page.mouse.up()
     expect(page.locator("#outcome")).to_have_text("Released load 1 on carrier 42.")
+
+
+def test_an_offer_runs_out_unless_it_is_confirmed(page: Page, client: Client) -> None:
+    aim_at_booking_carrier_41(page, client)
+    outcome = page.locator("#outcome")
+    page.get_by_label("For how many seconds").fill("1")
+    press_where_the_pointer_is(page)
+    expect(outcome).to_contain_text("Offered load 1 to carrier 41 for 1 s.")
+    eventually("its end", lambda: client.matching(graph="bids").claimed == 0)
+    outcome.get_by_role("button", name="Confirm").click()
+    expect(outcome).to_have_text("Refused: the claim has run out.")
+
+    page.get_by_label("For how many seconds").fill("600")
+    option(page, 42).get_by_role("button", name="Book").click()
+    outcome.get_by_role("button", name="Confirm").click()
+    expect(outcome).to_have_text("Booked load 1 on carrier 42.")
+    assert list(client.claims(graph="bids")) == [(1, 42, 7)]
 
 
 def test_the_filter_of_graphs_a_selection_and_the_nodes_tiles_outlast_a_refresh(page: Page) -> None:

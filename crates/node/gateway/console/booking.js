@@ -1,7 +1,7 @@
 // Booking and releasing a pair, and saying what came of it.
 
 import { getWithIds } from "/api.js";
-import { $ } from "/page.js";
+import { $, element } from "/page.js";
 
 const TIMEOUT_MS = 35000;
 const REASONS = {
@@ -17,9 +17,20 @@ const form = $("#booking");
 /** Claiming what one holds is granted again, so after an unknown outcome it is safe to press once more. */
 export async function book(graph, left, right) {
   if (!form.reportValidity()) return;
-  const claim = JSON.stringify({ left, right, owner: form.owner.value.trim() });
-  const outcome = await post(`/v1/graphs/${graph}/matching/claims`, "application/json", claim);
-  if (outcome) say(outcome.granted ? `Booked load ${left} on carrier ${right}.` : `Refused: ${REASONS[outcome.reason] ?? outcome.reason}.`);
+  const [pair, seconds] = [{ left, right, owner: form.owner.value.trim() }, form.seconds.valueAsNumber];
+  const booked = `Booked load ${left} on carrier ${right}.`;
+  if (!(await claim(graph, { ...pair, ...(seconds && { ttl_ms: 1000 * seconds }) }))) return;
+  if (!seconds) return say(booked);
+  const onclick = async () => (await claim(graph, { ...pair, renew: true }, button)) && say(booked);
+  const button = Object.assign(element("button", "", "Confirm"), { onclick });
+  say(`Offered load ${left} to carrier ${right} for ${seconds} s. `, button);
+}
+
+/** Whether it was granted. If not, the reason has been shown. */
+async function claim(graph, fields, again) {
+  const outcome = await post(`/v1/graphs/${graph}/matching/claims`, JSON.stringify(fields), again);
+  if (outcome?.granted === false) say(`Refused: ${REASONS[outcome.reason] ?? outcome.reason}.`);
+  return outcome?.granted;
 }
 
 /** A release is saved whether or not it ends a claim, so its receipt says nothing. The pair is read before and after. */
@@ -33,17 +44,17 @@ export async function release(graph, left, right, owner) {
   if (before.error) return say(`The release was not sent: ${before.error.message}.`);
   if (!isHeld(before)) return say(`Nothing was released: owner ${owner} no longer holds ${pair}.`);
   const body = JSON.stringify({ updates: [{ op: "release", src: left, dst: right, owner }] });
-  const receipt = await post(`/v1/graphs/${graph}/updates`, "application/json", body);
+  const receipt = await post(`/v1/graphs/${graph}/updates`, body);
   if (!receipt) return;
   const after = await read(`?min_batch=${receipt.batch}&wait_ms=30000`);
   if (after.error) return say(`The release is saved, but its outcome is unknown: ${after.error.message}.`);
   say(isHeld(after) ? `Owner ${owner} has booked ${pair} again.` : `Released ${pair}.`);
 }
 
-/** The answer, or nothing once the reason has been shown. The browser's own password may only read. */
-async function post(path, type, body) {
+/** The answer, or nothing once the reason has been shown with the button to try `again`. The browser's own password may only read. */
+async function post(path, body, again = "") {
   const token = form.token.value.trim();
-  const headers = { "Content-Type": type, ...(token && { Authorization: `Bearer ${token}` }) };
+  const headers = { "Content-Type": "application/json", ...(token && { Authorization: `Bearer ${token}` }) };
   say("Waiting…");
   try {
     const response = await fetch(path, { method: "POST", headers, body, signal: AbortSignal.timeout(TIMEOUT_MS) });
@@ -51,16 +62,16 @@ async function post(path, type, body) {
     if (response.ok) return answer;
     if (response.status !== 503) {
       form.token.hidden &&= ![401, 403].includes(response.status);
-      return say(answer.error.message);
+      return say(`${answer.error.message} `, again);
     }
   } catch {
     // It may have been saved, as after a 503.
   }
-  say("The outcome is unknown. Press again to find out.");
+  say("The outcome is unknown. Press again to find out. ", again);
 }
 
-export function say(text) {
-  $("#outcome").textContent = text;
+export function say(...parts) {
+  $("#outcome").replaceChildren(...parts);
 }
 
 form.addEventListener("submit", (event) => event.preventDefault());

@@ -214,7 +214,7 @@ async function lookUp() {
       `${side === "left" ? describeLoad(found) : describeCarrier(found)} at batch ${count(batch)}.`,
       side === "left" && found.right === null && options.length > 0 && whyUnmatched(found),
       owner && `Owner ${owner} has booked it.`,
-      degree > options.length && `The options are the ${options.length} heaviest of its ${count(degree)} edges.`,
+      degree > options.length && `The options are the ${options.length} ${samples.at(-1).cost === undefined ? "heaviest" : "cheapest"} of its ${count(degree)} edges.`,
     ].filter(Boolean).join(" "));
   }
   notePlace();
