@@ -14,7 +14,7 @@ use roundhouse_protocol::{FromLeader, GetLogObstacle, GetStatus, GetVitals, LogC
 use crate::coalesce::Coalesced;
 use crate::graphs::Graphs;
 use crate::read::{Backlogs, Cells, EdgeReader, Names};
-use crate::routes::{Traffic, WaitingClaims};
+use crate::routes::{TURNS_PER_FETCH, Traffic, WaitingClaims};
 use crate::write::Writer;
 use crate::{Limits, Parts};
 
@@ -37,7 +37,7 @@ pub(crate) struct Gateway {
     pub backlogs: Backlogs,
     pub writer: Writer,
     pub claims: WaitingClaims,
-    /// For the followers of one vertex that fetch its rows themselves.
+    /// For the followers of one vertex that fetch its rows or their names themselves.
     pub follower_turns: tokio::sync::Semaphore,
     /// `None` while the leader is out of reach, as is `vitals`.
     pub status: Coalesced<Option<Arc<Status>>>,
@@ -64,7 +64,7 @@ impl Gateway {
             writer: Writer::new(host.clone(), log.clone(), graphs.clone(), limits.packing_bytes),
             graphs,
             claims: WaitingClaims::within(limits),
-            follower_turns: tokio::sync::Semaphore::new(limits.reads_max.div_ceil(8)),
+            follower_turns: tokio::sync::Semaphore::new(limits.reads_max.div_ceil(8) * TURNS_PER_FETCH as usize),
             traffic: Traffic::default(),
             host,
             plan,

@@ -155,7 +155,8 @@ mod tests {
                 open_files_max: Some(20_000),
                 ..Cluster::of_size(node_count)
             };
-            let limits = Limits::of(&Plan::new(&cluster).unwrap(), NodeId(0));
+            let plan = Plan::new(&cluster).unwrap();
+            let limits = Limits::of(&plan, (0..node_count).map(NodeId).find(|&id| plan.roles(id).gateway).unwrap());
             assert!(limits.followers_max >= 10_000, "{node_count} of {memory_mib} MiB: {limits:?}");
             assert!(limits.waiting_max + limits.busy_files() <= 15_000);
         }

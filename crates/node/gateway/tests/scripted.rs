@@ -60,10 +60,13 @@ fn published(batch: u64) -> Published {
 fn play_leader(host: &roundhouse_environment::Host, graph: Arc<GraphEntry>, script: Arc<Mutex<Script>>) {
     host.serve(|_, WhoLeads| async { Some(Leadership { term: 1, node: LEADER }) });
     let verdicts = script.clone();
-    host.serve(move |_, Submit(_)| {
+    let next_verdict = move || {
         let verdict = verdicts.lock().verdicts.pop_front().expect("one too many");
-        std::future::ready(verdict.map(|fate| fate.map(|receipt| (receipt, Default::default()))))
-    });
+        verdict.map(|fate| fate.map(|receipt| (receipt, Default::default())))
+    };
+    let each = next_verdict.clone();
+    host.serve(move |_, Submit(_)| std::future::ready(next_verdict()));
+    host.serve(move |_, SubmitEach(all)| std::future::ready(Ok(all.iter().map(|_| each()).collect())));
     host.serve(move |_, Watch { after, version, wait_ms, .. }| {
         let mut script = script.lock();
         script.confirmations += usize::from(wait_ms == 0);

@@ -48,7 +48,7 @@ use self::parameters::{KnownParameters, refuse_unknown};
 use crate::Gateway;
 use crate::error::{Error, ErrorBody};
 
-pub(crate) use self::follow::Followers;
+pub(crate) use self::follow::{Followers, TURNS_PER_FETCH};
 pub(crate) use claims::WaitingClaims;
 pub(crate) use metrics::Traffic;
 

@@ -28,6 +28,9 @@ use crate::graphs::Graph;
 use crate::id::Id;
 use crate::read::Patience;
 
+/// A page of rows takes so many turns. The names of a few take one, so that more followers can share a call.
+pub(crate) const TURNS_PER_FETCH: u32 = 4;
+
 /// Whose rows a follower is handed. A name's number may change, so it gets those of all that share its placing bits.
 type Vertex = (Side, u64);
 
@@ -102,7 +105,7 @@ impl Follower {
             ));
         }
         if let Some(cursor) = self.cursor.take() {
-            let turn = Box::pin(self.interest.gateway.follower_turns.acquire()).await;
+            let turn = Box::pin(self.interest.gateway.follower_turns.acquire_many(TURNS_PER_FETCH)).await;
             let (rows, rest) = Box::pin(cursor.fetch(&self.interest)).await?;
             let text = Box::pin(self.interest.events(&rows, cursor.batches())).await?;
             drop(turn);
