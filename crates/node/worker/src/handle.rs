@@ -69,7 +69,7 @@ impl CopyHandle {
             sender,
             receivers,
             outbox: Outbox::new(shared.host.disk().clone()),
-            inbox: Inbox::new(Stamp { after: start, stage }, shared.early_bytes.clone()),
+            inbox: Inbox::new(Stamp { after: start, stage }, shared.early_bytes.clone(), shared.host.disk().clone()),
             peer_replica: PeerReplica::default(),
             subscribers: Subscribers::default(),
             results: watch::Sender::new(None),

@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use roundhouse_environment::Hushed;
+use roundhouse_environment::{Disk, Hushed};
 use roundhouse_model::CellId;
 use roundhouse_protocol::{LayoutPlacement, Message, Resend, Resent, Route, Sender, Stage, Stamp};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
-use super::mailbox::{EarlyBytes, Mailbox};
+use super::mailbox::{EarlyBytes, Mailbox, Waiting};
+use super::overflow::Overflow;
 use super::plane::Plane;
 use super::post::GRACE;
 use super::prefetch::Prefetches;
@@ -30,6 +31,7 @@ const RESEND_TIMEOUT: Duration = Duration::from_secs(3);
 /// The messages that have reached one copy of a cell.
 pub(crate) struct Inbox {
     mailbox: Mutex<Mailbox>,
+    overflow: Mutex<Overflow>,
     /// The last missing message has come, or one has turned out to be lost.
     news: Notify,
     /// Whether the network awaits the missing messages. Then any of them is news, as it must not be awaited again.
@@ -38,9 +40,10 @@ pub(crate) struct Inbox {
 }
 
 impl Inbox {
-    pub(crate) fn new(first: Stamp, node_early_bytes: EarlyBytes) -> Self {
+    pub(crate) fn new(first: Stamp, node_early_bytes: EarlyBytes, disk: Arc<dyn Disk>) -> Self {
         Self {
             mailbox: Mutex::new(Mailbox::new(first, node_early_bytes)),
+            overflow: Mutex::new(Overflow::new(disk)),
             news: Notify::new(),
             is_hushing: AtomicBool::default(),
             round_trip: Mutex::default(),
@@ -58,11 +61,23 @@ impl Inbox {
         let mut mailbox = self.mailbox.lock();
         let missed_count = mailbox.missing().len();
         newest.inspect(|&stamp| mailbox.hear(from, stamp));
-        messages.into_iter().for_each(|message| mailbox.put(from, message, ready_at));
+        let wanted = mailbox.wanted();
+        for (from, evicted) in messages.into_iter().flat_map(|message| mailbox.put(from, message, ready_at)) {
+            self.overflow.lock().keep(wanted, from, evicted);
+        }
         let missing_count = mailbox.missing().len();
         let is_awaited = missing_count == 0 || self.is_hushing.load(Ordering::Relaxed);
         if (missing_count < missed_count && is_awaited) || mailbox.has_lost(from) {
             self.news.notify_one();
+        }
+    }
+
+    /// Begins to wait for the messages that `senders` sent at `stamp`.
+    fn want(&self, stamp: Stamp, senders: &[Sender]) {
+        let mut mailbox = self.mailbox.lock();
+        mailbox.want(stamp, senders);
+        for (from, Waiting { message, ready_at }) in self.overflow.lock().take(stamp) {
+            mailbox.put(from, message, ready_at);
         }
     }
 
@@ -107,7 +122,7 @@ impl<'a> Collector<'a> {
     /// The bodies of the messages that `senders` sent at `stamp`, however long that takes.
     pub(crate) async fn receive(&mut self, stamp: Stamp, senders: &[Sender]) -> Vec<Bytes> {
         let inbox = &self.handle.inbox;
-        inbox.mailbox.lock().want(stamp, senders);
+        inbox.want(stamp, senders);
         self.retransmit.begin(Instant::now());
         self.prefetches.tidy();
         self.plane.refresh(self.shared, self.handle);
@@ -230,4 +245,29 @@ pub(super) async fn ask_copy(shared: &Shared, handle: &CopyHandle, to: CellId, a
         (message.body, resent.has_more) = ([&message.body[..], &part.body].concat().into(), more.has_more);
     }
     Some(resent)
+}
+
+#[cfg(test)]
+mod tests {
+    use roundhouse_sim_machine::SimDisk;
+
+    use super::super::mailbox::EARLY_BYTES_MAX;
+    use super::super::mailbox::tests::{PEERS, stamp};
+    use super::*;
+
+    #[test]
+    fn a_round_that_comes_early_and_is_larger_than_the_mailbox_need_not_be_asked_for() {
+        let inbox = Inbox::new(stamp(0), EarlyBytes::default(), SimDisk::new(0).mount());
+        let bodies = [1, 2].map(|byte| Bytes::from(vec![byte; EARLY_BYTES_MAX * 3 / 4]));
+        for (from, body) in PEERS.into_iter().zip(bodies.clone()).cycle().take(4) {
+            inbox.put(
+                from,
+                None,
+                [Message { stamp: stamp(1), checksum: crc32fast::hash(&body), body }],
+                Instant::now(),
+            );
+        }
+        inbox.want(stamp(1), &PEERS);
+        assert!(inbox.mailbox.lock().take().is_some_and(|(taken, _)| taken == bodies));
+    }
 }

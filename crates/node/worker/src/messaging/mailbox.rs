@@ -8,7 +8,7 @@ use bytes::Bytes;
 use roundhouse_protocol::{Message, Sender, Stamp};
 use tokio::time::Instant;
 
-/// The room for messages that are not wanted yet. At the cap the latest are dropped, to be asked for in their turn.
+/// The room for messages that are not wanted yet. At the cap the latest are handed to the `overflow`.
 ///
 /// The wanted ones do not count: they are the cell's inbox, which the log has reserved room for.
 pub(super) const EARLY_BYTES_MAX: usize = 3 << 19;
@@ -49,9 +49,9 @@ pub(super) struct Mailbox {
     opened: VecDeque<(Stamp, Sender, u32)>,
 }
 
-struct Waiting {
-    message: Message,
-    ready_at: Instant,
+pub(super) struct Waiting {
+    pub(super) message: Message,
+    pub(super) ready_at: Instant,
 }
 
 impl Mailbox {
@@ -101,11 +101,11 @@ impl Mailbox {
         self.heard.get(&from).copied()
     }
 
-    /// Keeps the first copy of a message.
+    /// Keeps the first copy of a message. Returns those that it then has no room for.
     ///
     /// # Panics
     /// If two copies differ. A cell is then not deterministic, and going on could mix two computations.
-    pub(super) fn put(&mut self, from: Sender, message: Message, ready_at: Instant) {
+    pub(super) fn put(&mut self, from: Sender, message: Message, ready_at: Instant) -> Vec<(Sender, Waiting)> {
         let stamp = message.stamp;
         self.hear(from, stamp);
         let is_opened = stamp < self.wanted || (stamp == self.wanted && self.is_taken);
@@ -117,8 +117,9 @@ impl Mailbox {
             first_checksum.is_none_or(|first| first == message.checksum),
             "copies of {from:?} disagree at {stamp:?}"
         );
+        let mut evicted = Vec::new();
         if is_opened || first_checksum.is_some() {
-            return;
+            return evicted;
         }
         if stamp > self.wanted {
             self.early_bytes += cost(&message);
@@ -128,9 +129,11 @@ impl Mailbox {
         }
         self.messages.insert((stamp, from), Waiting { message, ready_at });
         while self.early_bytes > self.early_bytes_max() {
-            let (_, latest) = self.messages.pop_last().expect("early bytes belong to letters");
+            let ((_, from), latest) = self.messages.pop_last().expect("early bytes belong to messages");
             self.release(cost(&latest.message));
+            evicted.push((from, latest));
         }
+        evicted
     }
 
     /// The room for its early messages, beside those of the node's other cells.

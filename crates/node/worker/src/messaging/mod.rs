@@ -2,6 +2,7 @@
 
 mod collect;
 mod mailbox;
+mod overflow;
 mod plane;
 mod post;
 mod prefetch;

@@ -136,7 +136,8 @@ mod tests {
     /// The fetching began at job 1, posted messages have since taken the copy to job 5, and the sender has dropped the rest.
     #[tokio::test(start_paused = true)]
     async fn a_replay_that_overtakes_its_own_fetching_gets_the_messages_that_it_wants_now() {
-        let (prefetch, inbox) = (Outbox::new(SimDisk::new(0).mount()), Inbox::new(stamp(5), Default::default()));
+        let (prefetch, inbox) =
+            (Outbox::new(SimDisk::new(0).mount()), Inbox::new(stamp(5), Default::default(), SimDisk::new(0).mount()));
         inbox.put(PEERS[0], Some(stamp(9)), [], Instant::now());
         let sender = |ask: Ask, _| async move {
             let message = |after| Message { stamp: stamp(after), checksum: 0, body: Bytes::new() };
