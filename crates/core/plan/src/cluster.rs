@@ -290,6 +290,11 @@ impl Cluster {
         self.present().filter(|other| other.shares_computer_with(node)).count().max(1)
     }
 
+    /// Whether it has several nodes, of which no two share a computer.
+    pub fn has_computer_for_each_node(&self) -> bool {
+        self.present().count() > 1 && self.present().all(|node| self.neighbour_count(node) == 1)
+    }
+
     /// How many cores `node` may use. Every computer is taken to have as many as this one.
     pub fn cores_of(&self, node: &NodeConfig) -> usize {
         let share = || self.computer_cores.map_or(1, |cores| (cores.get() / self.neighbour_count(node)).max(1));

@@ -71,7 +71,7 @@ fn hold_log(log_node: &LogNode, HoldLog(measures): HoldLog) -> FromLeader<()> {
 }
 
 async fn close_batches(log_node: Arc<LogNode>) {
-    let mut news = log_node.news();
+    let (mut news, has_own_cores) = (log_node.news(), log_node.plan.cluster().has_computer_for_each_node());
     loop {
         let wall_ms = log_node.wall_ms();
         let turn = log_node.lead(|cluster_state, tenure| {
@@ -84,6 +84,7 @@ async fn close_batches(log_node: Arc<LogNode>) {
                 wants_room,
                 has_held_writes,
                 pause_ms,
+                has_own_cores,
                 wants_slack,
                 is_asked,
                 roll: Some(&tenure.roll),

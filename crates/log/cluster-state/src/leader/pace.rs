@@ -33,6 +33,8 @@ const PAUSE_PER_JOB: u64 = 3;
 const CLOSE_PAUSE_MS: u64 = 100;
 /// It is also a millisecond for each replica of a cell, up to this. That is about what a job's messages cost each, so they take one core.
 const WIDE_PAUSE_MS: u64 = 50;
+/// On cores of their own, cells rest only for this part of a job, so that one which was held up can catch up.
+const OWN_CORES_WORK_PER_REST: u64 = 8;
 /// What it can be, also if an operator sets it. A minute's results must fit their cap, and a second leaves time for a fault.
 const CLOSE_PAUSE_MS_MIN: u64 = 20;
 const CLOSE_PAUSE_MS_MAX: u64 = 1_000;
@@ -69,6 +71,8 @@ pub struct Pace<'a> {
     pub has_held_writes: bool,
     /// The least time between two closes, if the operator has set it.
     pub pause_ms: Option<u64>,
+    /// Whether each of several nodes has a computer to itself. A resting cell then leaves its core to nobody.
+    pub has_own_cores: bool,
     /// Whether a copy needs the others to rest, if it is to catch up with them.
     pub wants_slack: bool,
     /// Whether a client has asked for the open batch to be closed. It closes no sooner than an update would make it.
@@ -165,9 +169,14 @@ impl Pace<'_> {
     /// The least time between two jobs of `measure`, if that of any graph is `pause_ms`.
     fn own_pause_ms(self, cluster_state: &ClusterState, measure: LayoutId, pause_ms: u64) -> u64 {
         let (graph, layout_state) = (cluster_state.graph(measure), cluster_state.layout_state(measure));
-        let earned_ms = (PAUSE_PER_JOB * graph.typical(|timing| timing.busy_ms)).min(CLOSE_PAUSE_MS);
+        let busy_ms = graph.typical(|timing| timing.busy_ms);
         let replica_count = (layout_state.policy.grid.cell_count() * layout_state.policy.copies) as u64;
-        if self.pause_ms.is_some() { pause_ms } else { pause_ms.max(earned_ms).max(replica_count.min(WIDE_PAUSE_MS)) }
+        let earned_ms = match self.has_own_cores {
+            _ if self.pause_ms.is_some() => 0,
+            true => busy_ms + busy_ms / OWN_CORES_WORK_PER_REST,
+            false => (PAUSE_PER_JOB * busy_ms).max(replica_count.min(WIDE_PAUSE_MS)),
+        };
+        pause_ms.max(earned_ms.min(CLOSE_PAUSE_MS))
     }
 
     /// Whether a checkpoint is due only because the jobs of `measure` are so many. It would hold up results, and a replay of
@@ -320,10 +329,17 @@ fn free_ms(cluster_state: &ClusterState, measure: LayoutId, pause_ms: u64) -> u6
         (None, _) => paced_ms,
         (Some(running), 1) if !graph.timings.is_empty() => {
             let unhindered_ms = running.closed_ms.max(graph.results.newest_ms().saturating_sub(graph.travel_ms));
-            (unhindered_ms + graph.typical(|timing| timing.busy_ms)).max(paced_ms)
+            (unhindered_ms + expected_busy_ms(graph)).max(paced_ms)
         }
         _ => u64::MAX,
     }
+}
+
+/// How long the running job of `graph` will take. A storm begins and ends within a job, which the median would show only after three.
+fn expected_busy_ms(graph: &GraphState) -> u64 {
+    let typical_ms = graph.typical(|timing| timing.busy_ms);
+    let last_ms = graph.timings.front().map(|timing| timing.busy_ms);
+    last_ms.filter(|last_ms| last_ms.abs_diff(typical_ms) > typical_ms / 4).unwrap_or(typical_ms)
 }
 
 /// Until when the next job of `measure` waits for the checkpoint of the last one.
