@@ -295,6 +295,11 @@ impl Cluster {
         self.present().count() > 1 && self.present().all(|node| self.neighbour_count(node) == 1)
     }
 
+    /// Whether the computer of `node` has more nodes than cores.
+    pub fn is_crowded(&self, node: &NodeConfig) -> bool {
+        self.computer_cores.is_some_and(|cores| self.neighbour_count(node) > cores.get())
+    }
+
     /// How many cores `node` may use. Every computer is taken to have as many as this one.
     pub fn cores_of(&self, node: &NodeConfig) -> usize {
         let share = || self.computer_cores.map_or(1, |cores| (cores.get() / self.neighbour_count(node)).max(1));

@@ -99,6 +99,7 @@ impl Node {
                 round_delay: Duration::from_millis(cluster.round_delay_ms),
                 mail_bytes: mail_bytes(cluster.memory_bytes_of(host.id())) as usize,
                 neighbour_count: cluster.node(host.id()).map_or(1, |node| cluster.neighbour_count(node)),
+                is_crowded: cluster.node(host.id()).is_some_and(|node| cluster.is_crowded(node)),
             })
         });
 

@@ -21,8 +21,8 @@
 //! let (_rests, is_at_rest) = tokio::sync::watch::channel(false);
 //! let worker = world.start(NodeId(1), |host| {
 //!     let log = LogClient::start(host.clone(), vec![NodeId(0)]);
-//!     let (kinds, round_delay, mail_bytes) = Default::default();
-//!     Worker::start(Parts { host, log, placement, is_at_rest, kinds, round_delay, mail_bytes, neighbour_count: 1 })
+//!     let (kinds, round_delay, mail_bytes, is_crowded) = Default::default();
+//!     Worker::start(Parts { host, log, placement, is_at_rest, kinds, round_delay, mail_bytes, neighbour_count: 1, is_crowded })
 //! });
 //! world.run_for(Duration::from_secs(1));
 //! assert!(worker.heartbeat().running.is_empty(), "it runs nothing until it has a board");
@@ -78,6 +78,8 @@ pub struct Parts {
     pub mail_bytes: usize,
     /// How many nodes run on its computer, itself included.
     pub neighbour_count: usize,
+    /// Whether those are more than the computer has cores.
+    pub is_crowded: bool,
 }
 
 /// A running worker.

@@ -33,6 +33,7 @@ pub(crate) struct Shared {
     is_at_rest: watch::Receiver<bool>,
     pub(crate) kinds: Kinds,
     pub(crate) neighbour_count: usize,
+    pub(crate) is_crowded: bool,
     pub(crate) round_delay: Duration,
     pub(crate) checkpoint_files: Arc<CheckpointFiles>,
     pub(crate) fetch_turns: FetchTurns,
@@ -60,7 +61,7 @@ pub(crate) struct Shared {
 
 impl Shared {
     pub(crate) fn new(
-        Parts { host, log, placement, is_at_rest, kinds, round_delay, mail_bytes, neighbour_count }: Parts,
+        Parts { host, log, placement, is_at_rest, kinds, round_delay, mail_bytes, neighbour_count, is_crowded }: Parts,
     ) -> Self {
         Self {
             checkpoint_files: Arc::new(CheckpointFiles::new(host.disk().clone())),
@@ -75,6 +76,7 @@ impl Shared {
             panicked: Mutex::default(),
             detours: Detours::default(),
             neighbour_count,
+            is_crowded,
             early_bytes: EarlyBytes::with_further(mail_bytes),
             large_fetch: Default::default(),
             degradation: Degradation::default(),

@@ -218,6 +218,7 @@ fn a_node_that_has_missed_a_drop_applies_no_update_that_was_given_the_room() {
             round_delay: Duration::ZERO,
             mail_bytes: 0,
             neighbour_count: 1,
+            is_crowded: false,
         })
     });
     let has_applied = |sim: &mut Simulation, batch| {

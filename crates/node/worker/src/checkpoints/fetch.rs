@@ -194,6 +194,7 @@ mod tests {
                 round_delay: Duration::ZERO,
                 mail_bytes: 0,
                 neighbour_count: 1,
+                is_crowded: false,
             });
             shared.checkpoint_files.find_existing(1).unwrap();
             let which = |number| Holding { measure: LayoutId(number), cell: CellId(0), batch: Batch(1) };

@@ -27,6 +27,8 @@ use crate::shared::Shared;
 
 /// An answer is still taken this late, although another copy has long been asked.
 const RESEND_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a replica that gives way waits before a job on a fast network. It is within the time that the first waits for its word.
+const JOB_LAG: Duration = Duration::from_millis(15);
 
 /// The messages that have reached one copy of a cell.
 pub(crate) struct Inbox {
@@ -111,12 +113,14 @@ pub(crate) struct Collector<'a> {
     prefetches: Prefetches,
     plane: Plane,
     hushed: Vec<Hushed>,
+    /// Whether a peer replica had sent its part of the last round when that ended here.
+    has_leading_replica: bool,
 }
 
 impl<'a> Collector<'a> {
     pub(crate) fn new(shared: &'a Arc<Shared>, handle: &'a Arc<CopyHandle>, cell: CellId) -> Self {
-        let (retransmit, prefetches, plane, hushed) = Default::default();
-        Self { shared, handle, cell, retransmit, prefetches, plane, hushed }
+        let (retransmit, prefetches, plane, hushed, has_leading_replica) = Default::default();
+        Self { shared, handle, cell, retransmit, prefetches, plane, hushed, has_leading_replica }
     }
 
     /// The bodies of the messages that `senders` sent at `stamp`, however long that takes.
@@ -148,13 +152,32 @@ impl<'a> Collector<'a> {
                 () = overdue => {}
             }
         };
-        if let Some(ready_at) = ready_at.filter(|&at| at > Instant::now()) {
+        let lag = self.lag(stamp);
+        if let Some(ready_at) = ready_at.map(|at| at + lag).filter(|&at| at > Instant::now()) {
             self.hush(false);
             sleep_until(ready_at).await;
         }
         // No message is of use during the step that follows.
         self.hush(true);
         bodies
+    }
+
+    /// How long to leave the messages of `stamp` unopened.
+    ///
+    /// A result needs only one replica of each cell. If all work at once on too few cores, each takes twice as long. So the others work
+    /// while the first ones wait: for the next batch or, if messages are held, for those. The time counts from a message's arrival, so
+    /// a replica that is behind does not wait.
+    fn lag(&mut self, stamp: Stamp) -> Duration {
+        if let Stage::Round(_) = stamp.stage {
+            self.has_leading_replica = self.handle.peer_replica.is_just_past(stamp);
+        }
+        match stamp.stage {
+            _ if !self.plane.gives_way || !self.has_leading_replica => Duration::ZERO,
+            _ if !self.plane.is_paired => self.shared.round_delay / 2,
+            Stage::Page(_) => JOB_LAG,
+            // These come from replicas that have waited too.
+            _ => Duration::ZERO,
+        }
     }
 
     /// Returns once the placement has other copies for one of `senders`.

@@ -18,6 +18,8 @@ pub(super) struct Plane {
     pub(super) twins: Vec<NodeId>,
     /// Whether it shares the posting with them.
     pub(super) is_paired: bool,
+    /// Whether it competes for cores with the first of them, and should let that go ahead.
+    pub(super) gives_way: bool,
     /// One for each of the copy's receivers.
     pub(super) ways: Vec<Way>,
     /// The nodes that send this one next to nothing but a round's messages, each with the cell that it runs.
@@ -63,7 +65,8 @@ impl Plane {
             partners.filter(|&(_, cell)| cell != handle.sender).chain(twins.iter().map(|&it| (it, handle.sender)));
         let may_doze = is_first_cell(placement, here, handle.measure);
         let quiet = nodes.filter(|&(node, _)| may_doze && is_only_worker(placement, node)).collect();
-        Self { placement: Arc::downgrade(placement), twins, is_paired: place.is_some(), ways, quiet }
+        let gives_way = shared.is_crowded && copies.first() != Some(&here);
+        Self { placement: Arc::downgrade(placement), twins, is_paired: place.is_some(), gives_way, ways, quiet }
     }
 }
 

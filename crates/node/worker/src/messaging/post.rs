@@ -44,6 +44,11 @@ impl PeerReplica {
         self.posted.send_modify(|last| _ = last.insert(peer_replica, posted.stamp));
     }
 
+    /// Whether one has posted at `stamp`, and is not so far past it that this copy is replaying.
+    pub(super) fn is_just_past(&self, stamp: Stamp) -> bool {
+        self.furthest().is_some_and(|furthest| furthest >= stamp && furthest.after <= stamp.after.next())
+    }
+
     fn furthest(&self) -> Option<Stamp> {
         self.posted.borrow().values().max().copied()
     }
