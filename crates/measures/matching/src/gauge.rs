@@ -120,6 +120,12 @@ impl<T: Ord + Copy> Shortlist<T> {
         self.items.drain()
     }
 
+    /// The item that another must be less than, once it is full.
+    #[inline]
+    pub fn threshold(&self) -> Option<T> {
+        self.items.peek().copied().filter(|_| self.items.len() == self.most)
+    }
+
     pub fn into_sorted(self) -> Vec<T> {
         let mut items = self.items.into_vec();
         items.sort_unstable();

@@ -56,7 +56,8 @@ impl<W: Weight> Market<W> {
     fn best_edges(&self, load: Slot, most: usize, rules: &Rules) -> Best<W> {
         let (mut best, carriers) = (Best { edges: SmallVec::new(), rest: 0 }, &self.sides[Side::Right]);
         let is_spared = |carrier| carriers.queues.pinned.has(carrier) && !carriers.record(carrier).is(Flag::Fleet);
-        self.sides[Side::Left].adjacency.links(load).for_each(|link| {
+        let fetch = |carrier| carriers.prefetch_record(carrier);
+        self.sides[Side::Left].adjacency.links(load).walk(fetch, |link| {
             if let Some((worth, rank)) = self.appraise(load, link, rules, 0)
                 && !is_spared(link.neighbour())
             {

@@ -3,6 +3,8 @@
 //! A vertex's dual value in a cell is its price and that cell's *raise*. A cell that finds an edge uncovered raises one end by itself,
 //! and adds the raise to its share of the sum. So the bound is true after every exchange, however stale the prices are.
 
+use std::hint::select_unpredictable;
+
 use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
 
@@ -109,25 +111,34 @@ impl<W: Weight> Market<W> {
     /// A fleet's raise would count for every place, so its loads are raised instead.
     pub fn cover_edges(&mut self, side: Side, slot: Slot) -> Option<Link<W>> {
         let (near, far) = side.split(&mut self.sides);
-        let (record, mut most, mut neediest) = (near.record(slot), 0, None);
+        let (record, mut most, mut neediest) = (near.record(slot), 0, Link::default());
         near.queues.raised.clear(slot);
         if record.is(Flag::Booked) {
             return None;
         }
-        near.adjacency.links(slot).for_each(|link| {
-            let other = far.record(link.neighbour());
-            let raise = uncovered(link.weight(), other, self.method.scale).saturating_sub(record.ask());
-            if raise > 0 && record.is(Flag::Fleet) {
-                far.edit(link.neighbour(), |load| load.local_dual = Money::at_least(other.raise() + raise));
-                far.queues.raised.set(link.neighbour());
-            } else if raise > most {
-                (most, neediest) = (raise, Some(link));
-            }
-        });
+        let (links, scale) = (near.adjacency.links(slot), self.method.scale);
+        let lack = |link: Link<W>, other| uncovered(link.weight(), other, scale).saturating_sub(record.ask());
+        if record.is(Flag::Fleet) {
+            links.for_each(|link| {
+                let other = far.record(link.neighbour());
+                if let raise @ 1.. = lack(link, other) {
+                    far.edit(link.neighbour(), |load| load.local_dual = Money::at_least(other.raise() + raise));
+                    far.queues.raised.set(link.neighbour());
+                }
+            });
+        } else {
+            let fetch = |neighbour| far.prefetch_record(neighbour);
+            links.walk(fetch, |link| {
+                // With no branch on a record, the processor waits for many at once.
+                let raise = lack(link, far.record(link.neighbour()));
+                neediest = select_unpredictable(raise > most, link, neediest);
+                most = most.max(raise);
+            });
+        }
         if Money::at_least(most) != record.local_dual() {
             near.edit(slot, |record| record.local_dual = Money::at_least(most));
         }
-        neediest.inspect(|_| near.queues.raised.set(slot))
+        (most > 0).then_some(neediest).inspect(|_| near.queues.raised.set(slot))
     }
 
     /// Follows up an edge that [`Market::cover_edges`] has named.

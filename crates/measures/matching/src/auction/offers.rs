@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::cmp::Reverse;
+use std::hint::select_unpredictable;
 
 use super::calls::{Agenda, Called};
 use super::market::{BUSY, Market, SWEPT};
@@ -39,7 +40,7 @@ impl<W: Weight> Market<W> {
             side,
             calls,
             |it| it.id,
-            |_, _, _| Reach::Neighbours,
+            |_, _, _| [Reach::Neighbours, Reach::Suitors][side],
             |market, slot, &Called { number: call, .. }| {
                 if is_full.get() {
                     return;
@@ -81,7 +82,8 @@ impl<W: Weight> Market<W> {
             false => (rules, TAKEN),
         };
         let (mut best, mut guess) = ((0, 0, 0, taken), 0);
-        loads.adjacency.links(load).for_each(|link| {
+        let fetch = |carrier| carriers.prefetch_record(carrier);
+        loads.adjacency.links(load).walk(fetch, |link| {
             let carrier = carriers.record(link.neighbour());
             if let Some((worth, rank)) = self.appraise(load, link, rules, best.0) {
                 best = best.max((rank, worth, link.weight(), if carrier.is(Flag::Full) { taken } else { OPEN }));
@@ -141,23 +143,19 @@ impl<W: Weight> Market<W> {
     /// Up to `most` loads of this cell that would pay most for a place of `carrier`, the keenest first.
     pub fn suitors(&self, carrier: Slot, most: usize, rules: &Rules) -> Vec<Suitor> {
         let ([loads, carriers], mut keenest) = (&self.sides, Shortlist::new(most));
-        carriers.adjacency.links(carrier).for_each(|link| {
+        let (fetch, rules, mut least) = (|load| self.fetch_suitor(load), *rules, 1);
+        carriers.adjacency.links(carrier).walk(fetch, |link| {
             let (slot, weight, load) = (link.neighbour(), link.weight(), loads.record(link.neighbour()));
             // It must gain something by coming, or among equal loads none would.
             let pays = rules.scale.value(weight).saturating_sub(load.ask() + rules.step(weight) / 2);
-            let pays = match load.is(Flag::Full) {
-                _ if link.is_paired() || !load.is_tradable() => 0,
-                false => pays.max(1),
-                true if pays == 0 || rules.mode != Mode::Open => 0,
-                true => pays.saturating_sub(self.margin(slot) + rules.toll(weight)),
-            };
-            if pays > 0 {
-                keenest.offer(Reverse((
-                    rank(pays, rules.lead(weight, !load.is(Flag::Full), [slot, carrier])),
-                    pays,
-                    slot,
-                    weight,
-                )));
+            let for_move = pays.saturating_sub(self.margin(slot) + rules.toll(weight));
+            let is_free = !load.is(Flag::Full);
+            let pays = if is_free { pays.max(1) } else { for_move * u64::from(rules.mode == Mode::Open) };
+            // Only this last test is a branch that the processor cannot foresee, and most loads fail it.
+            let rank = select_unpredictable(pays > 0, rank(pays, rules.lead(weight, is_free, [slot, carrier])), 0);
+            if rank >= least && !link.is_paired() && load.is_tradable() {
+                keenest.offer(Reverse((rank, pays, slot, weight)));
+                least = keenest.threshold().map_or(least, |Reverse((rank, ..))| rank);
             }
         });
         keenest.into_sorted()

@@ -18,6 +18,8 @@ pub enum Reach {
     Record,
     Links,
     Neighbours,
+    /// A carrier's neighbours with their margins.
+    Suitors,
 }
 
 /// How far ahead the marked vertices have been fetched, in a lap of a queue.
@@ -29,9 +31,21 @@ impl<W: Weight> Market<W> {
     #[inline]
     fn fetch(&self, side: Side, slots: impl Iterator<Item = (Slot, Reach)> + Clone) {
         let (near, far) = (&self.sides[side], &self.sides[side.other()]);
-        let within = |least| slots.clone().filter(move |&(_, reach)| reach >= least).map(|(slot, _)| slot);
-        within(Reach::Links).for_each(|slot| near.adjacency.prefetch_links(slot, 0));
-        within(Reach::Neighbours).for_each(|slot| far.prefetch_records(near.adjacency.links(slot)));
+        let with_links = slots.clone().filter(|&(_, reach)| reach >= Reach::Links);
+        with_links.for_each(|(slot, _)| near.adjacency.prefetch_links(slot, 0));
+        for (slot, reach) in slots {
+            match reach {
+                Reach::Record | Reach::Links => {}
+                Reach::Neighbours => far.prefetch_records(near.adjacency.links(slot)),
+                Reach::Suitors => near.adjacency.links(slot).fetch_first(|load| self.fetch_suitor(load)),
+            }
+        }
+    }
+
+    #[inline]
+    pub fn fetch_suitor(&self, load: Slot) {
+        self.sides[Side::Left].prefetch_record(load);
+        self.mates.prefetch(load);
     }
 
     /// Fetches the next few vertices of a `queue` from `slot` on, unless that has been `fetched`.

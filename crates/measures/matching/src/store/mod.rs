@@ -25,7 +25,7 @@ use roundhouse_model::{CellId, Update};
 use roundhouse_rounds::Neighbour;
 use serde::{Deserialize, Serialize};
 
-pub use adjacency::{Adjacency, Link};
+pub use adjacency::{Adjacency, Link, Links};
 pub use apply::COUNTED_CAPACITY;
 use changes::Tracked;
 pub use expiry::{Expiry, deadline_count, deadline_ms, side_of};

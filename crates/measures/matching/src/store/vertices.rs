@@ -10,7 +10,7 @@ use super::changes::{Edit, Striped, Tracked};
 use super::fleets::Fleets;
 use super::marks::{Gaps, Marks};
 use super::queues::Queues;
-use super::{Adjacency, BUNCH, Flag, GROUPS, Ids, Link, Method, Record, Sampled, Slot, Usage};
+use super::{Adjacency, BUNCH, Flag, GROUPS, Ids, Link, Links, Method, Record, Sampled, Slot, Usage};
 use crate::weight::Weight;
 
 /// The marks grow by this many slots at a time.
@@ -166,10 +166,15 @@ impl<W: Weight, M: Method> Vertices<W, M> {
         self.adjacency.prefetch_head(slot);
     }
 
-    /// Starts fetching the records of a vertex's neighbours, which are these vertices.
     #[inline]
-    pub fn prefetch_records(&self, links: impl Iterator<Item = Link<W>>) {
-        links.take(2 * BUNCH).for_each(|link| self.records.prefetch(link.neighbour()));
+    pub fn prefetch_record(&self, slot: Slot) {
+        self.records.prefetch(slot);
+    }
+
+    /// Starts fetching the records of a vertex's first neighbours, which are these vertices.
+    #[inline]
+    pub fn prefetch_records(&self, links: Links<W>) {
+        links.fetch_first(|slot| self.records.prefetch(slot));
     }
 
     /// Removes a link. If it was the last, the record may no longer be needed.

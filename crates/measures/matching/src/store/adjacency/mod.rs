@@ -33,6 +33,8 @@ use crate::weight::Weight;
 /// A smaller hub becomes a list again. The gap up to the longest list keeps a vertex from changing at every update.
 const HUB_LEN_MIN: usize = 192;
 const CACHE_LINE_BYTES: usize = 64;
+/// How many links ahead a walk fetches what it needs of the neighbours.
+const WALK_LEAD: usize = 32;
 
 /// What a head says. Its top byte is a list's length, and the rest is a list's or a hub's number.
 #[derive(Clone, Copy)]
@@ -67,6 +69,36 @@ impl Place {
 pub struct Links<'a, W> {
     run: slice::Iter<'a, Link<W>>,
     leaves: Leaves<'a, W>,
+}
+
+impl<W: Weight> Links<'_, W> {
+    /// Calls `fetch` for the first few neighbours, for which [`Links::walk`] would be too late.
+    #[inline(always)]
+    pub fn fetch_first(&self, fetch: impl Fn(Slot)) {
+        self.run.clone().take(WALK_LEAD).for_each(|link| fetch(link.neighbour()));
+    }
+
+    /// Visits them all, and calls `fetch` for each of the further neighbours some time before its visit.
+    #[inline(always)]
+    pub fn walk(mut self, fetch: impl Fn(Slot), mut visit: impl FnMut(Link<W>)) {
+        loop {
+            let run = self.run.as_slice();
+            for (at, &link) in run.iter().enumerate() {
+                run.get(at + WALK_LEAD).inspect(|later| fetch(later.neighbour()));
+                visit(link);
+            }
+            let Some(leaf) = self.leaves.next() else { return };
+            self.run = leaf.iter();
+            prefetch_all(leaf);
+            self.fetch_first(&fetch);
+        }
+    }
+}
+
+#[inline]
+fn prefetch_all<W>(links: &[Link<W>]) {
+    (0..links.len()).step_by(CACHE_LINE_BYTES / size_of::<Link<W>>()).for_each(|at| prefetch_index(links, at));
+    prefetch_index(links, links.len());
 }
 
 impl<W: Weight> Iterator for Links<'_, W> {
@@ -367,8 +399,7 @@ impl<W: Weight> Adjacency<W> {
             Place::List { len, at } => self.slabs[slab_for(len)].links(at, len),
             Place::Hub { at } => self.hubs.leaf_links(at, neighbour),
         };
-        (0..links.len()).step_by(CACHE_LINE_BYTES / size_of::<Link<W>>()).for_each(|at| prefetch_index(links, at));
-        prefetch_index(links, links.len());
+        prefetch_all(links);
     }
 
     /// The same for only the place where a link to `neighbour` would be added.
