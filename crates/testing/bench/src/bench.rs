@@ -212,7 +212,7 @@ async fn measure(args: &Args, target: &Target, source: Source) -> Result<Measure
     let (before_stream, client) = (target.usage().await?, session.client(false)?);
     let first_counts = Counts::take(&client).await;
     let (storm_every, storm_pairs) = (args.graph.storm_period(), args.graph.storm_pairs);
-    let pace = Pace { storm_every, storm_pairs, ..Pace::steady(args.rate, args.duration) };
+    let pace = Pace { storm_every, storm_pairs, ..Pace::steady(args.rate, args.duration).with_lead(args.lead) };
     let claims = async {
         let Some(dispatchers) = &markets.dispatchers else { return Ok(()) };
         dispatchers.book(&args.claims, pace).await

@@ -25,6 +25,11 @@ pub struct Args {
     /// The longest to wait between the load and the stream, for the matching to stop growing.
     #[arg(long, default_value = "30s", value_parser = parse_duration)]
     pub settle: Duration,
+    /// Generates updates this far ahead [default: 250ms]. With several times the duration, a high rate has all cores.
+    // The generator then cannot limit the rate. It is off because such a stream knows only the pairs from before it began, and
+    // withdraws vertices that it would have booked. Turn it on for over 5M updates a second. See journal/update-cost.md.
+    #[arg(long, value_parser = parse_duration)]
+    pub lead: Option<Duration>,
     /// How many requests may be in flight.
     #[arg(long, default_value = "32", value_parser = parse_count)]
     pub producers: usize,

@@ -15,7 +15,7 @@ use crate::record::Record;
 
 /// The time between requests, unless the rate is too high for that.
 const TICK: Duration = Duration::from_millis(10);
-/// How far ahead requests are generated. More hides longer hiccups, but books pairs that are less surely still there.
+/// The usual [`Pace::lead`]. More hides longer hiccups, but books pairs that are less surely still there.
 const LEAD: Duration = Duration::from_millis(250);
 /// How many changes are learned between two looks at the clock.
 const CHANGES_PER_SLICE: usize = 2_000;
@@ -24,6 +24,8 @@ const CHANGES_PER_SLICE: usize = 2_000;
 #[derive(Clone, Copy)]
 pub struct Pace {
     pub start: Instant,
+    /// How far ahead requests are generated.
+    pub lead: Duration,
     pub duration: Duration,
     pub updates_per_s: f64,
     pub storm_every: Option<Duration>,
@@ -34,7 +36,12 @@ impl Pace {
     /// A steady stream, which starts as soon as the generators can have their lead.
     pub fn steady(updates_per_s: usize, duration: Duration) -> Self {
         let start = Instant::now() + LEAD;
-        Self { start, duration, updates_per_s: updates_per_s as f64, storm_every: None, storm_pairs: None }
+        Self { start, lead: LEAD, duration, updates_per_s: updates_per_s as f64, storm_every: None, storm_pairs: None }
+    }
+
+    /// The same with another `lead`, if there is one.
+    pub fn with_lead(self, lead: Option<Duration>) -> Self {
+        lead.map_or(self, |lead| Self { start: self.start - self.lead + lead, lead, ..self })
     }
 
     pub(super) fn shared_by(self, markets: usize) -> Self {
@@ -121,7 +128,7 @@ impl Generator {
             if offset >= pace.duration || record.lock().gave_up {
                 return self.workload.finish().into_iter().for_each(|request| _ = ahead.send((due, request)));
             }
-            self.listen_until(due - LEAD);
+            self.listen_until(due - pace.lead);
             let requests = if storm.is_some() {
                 next_storm = pace.storm_every.map(|period| offset + period);
                 self.workload.storm(pace.storm_pairs)

@@ -109,7 +109,7 @@ impl Stream {
         }
         if self.generator_lag_max_ms > GENERATOR_LAG_OK_MS {
             let lag = format!("up to {:.0} ms late", self.generator_lag_max_ms);
-            line(f, "WARNING", format_args!("the generator itself was {lag}: see --markets and --nice"))?;
+            line(f, "WARNING", format_args!("the generator itself was {lag}: see --markets, --nice and --lead"))?;
         }
         let (rate, updates) = (HumanCount(self.saved_per_s as u64), HumanCount(self.updates as u64));
         line(f, "rate", format_args!("{rate} updates/s saved, {updates} in all"))?;
