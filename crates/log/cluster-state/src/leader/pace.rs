@@ -7,9 +7,9 @@
 //! for both. The next batch therefore closes one job's working time after the last one could start, if no report has
 //! come by then. Both times are measured, so the one rule serves a fast network, a slow one and busy cells.
 //!
-//! Every job costs each cell a few rounds of messages, however small it is. So between short jobs the cells rest twice as long as
+//! Every job costs each cell a few rounds of messages, however small it is. So between short jobs the cells rest as long as
 //! they work. On idle cores that gives fifty results a second, and on busy ones it falls to ten by itself. That cost also grows with the
-//! cells, and idle cores do not show it, so a wide grid has no more than twenty.
+//! cells, and idle cores do not show it, so a wide grid has no more than twenty-five. If every node has a computer to itself, cells hardly rest.
 //!
 //! Where several graphs are urgent, a batch closes when the first of them is ready, and goes to all that are. The others
 //! skip it. So a large graph's long jobs hold up no small one, and a graph without updates has no jobs.
@@ -29,10 +29,10 @@ use crate::limits::{CHECKPOINT_EVERY_JOBS, checkpoint_every_work_ms};
 use crate::{Closing, ClusterState, DIAGONAL_UPDATES_MAX};
 
 /// The least time between two closes is this many times a job's, up to the second figure. Longer jobs follow each other at once.
-const PAUSE_PER_JOB: u64 = 3;
+const PAUSE_PER_JOB: u64 = 2;
 const CLOSE_PAUSE_MS: u64 = 100;
 /// It is also a millisecond for each replica of a cell, up to this. That is about what a job's messages cost each, so they take one core.
-const WIDE_PAUSE_MS: u64 = 50;
+const WIDE_PAUSE_MS: u64 = 40;
 /// On cores of their own, cells rest only for this part of a job, so that one which was held up can catch up.
 const OWN_CORES_WORK_PER_REST: u64 = 8;
 /// What it can be, also if an operator sets it. A minute's results must fit their cap, and a second leaves time for a fault.
@@ -329,17 +329,10 @@ fn free_ms(cluster_state: &ClusterState, measure: LayoutId, pause_ms: u64) -> u6
         (None, _) => paced_ms,
         (Some(running), 1) if !graph.timings.is_empty() => {
             let unhindered_ms = running.closed_ms.max(graph.results.newest_ms().saturating_sub(graph.travel_ms));
-            (unhindered_ms + expected_busy_ms(graph)).max(paced_ms)
+            (unhindered_ms + graph.typical(|timing| timing.busy_ms)).max(paced_ms)
         }
         _ => u64::MAX,
     }
-}
-
-/// How long the running job of `graph` will take. A storm begins and ends within a job, which the median would show only after three.
-fn expected_busy_ms(graph: &GraphState) -> u64 {
-    let typical_ms = graph.typical(|timing| timing.busy_ms);
-    let last_ms = graph.timings.front().map(|timing| timing.busy_ms);
-    last_ms.filter(|last_ms| last_ms.abs_diff(typical_ms) > typical_ms / 4).unwrap_or(typical_ms)
 }
 
 /// Until when the next job of `measure` waits for the checkpoint of the last one.

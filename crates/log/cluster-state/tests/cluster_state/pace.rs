@@ -23,11 +23,18 @@ struct Cells {
     busy_ms: fn(usize, u64) -> u64,
     updates_per_request: u32,
     has_straggler: bool,
+    has_own_cores: bool,
     node_count: u32,
 }
 
-const FAST: Cells =
-    Cells { travel_ms: [1, 0], busy_ms: |_, _| 4, updates_per_request: 1, has_straggler: false, node_count: 1 };
+const FAST: Cells = Cells {
+    travel_ms: [1, 0],
+    busy_ms: |_, _| 4,
+    updates_per_request: 1,
+    has_straggler: false,
+    has_own_cores: false,
+    node_count: 1,
+};
 const FAR: Cells = Cells { travel_ms: [225, 75], busy_ms: |_, _| 600, ..FAST };
 
 /// Writes to both graphs every 10 ms for 20 s, and runs for 60 s. Returns the matching's jobs, each with the times at
@@ -36,7 +43,7 @@ fn run(cells: Cells, betweenness_ms: u64) -> (Vec<(u64, u64)>, Vec<Batch>) {
     let mut bench = Bench::new(Cluster::of_size(cells.node_count));
     let (mut jobs, mut skipping, mut due) = (Vec::new(), Vec::new(), <[VecDeque<(u64, Finished)>; 2]>::default());
     let (mut free_ms, mut open_updates) = (0, 0);
-    let pace = Pace { wants_slack: cells.has_straggler, ..Pace::default() };
+    let pace = Pace { wants_slack: cells.has_straggler, has_own_cores: cells.has_own_cores, ..Pace::default() };
     for now_ms in 0..60_000 {
         bench.now_ms = now_ms;
         if now_ms < 20_000 && now_ms % 10 == 0 {
@@ -89,9 +96,9 @@ fn fast_jobs_run_fifty_times_a_second_whatever_betweenness_takes() {
 }
 
 #[test]
-fn cells_rest_twice_as_long_as_they_work_but_have_ten_jobs_a_second() {
+fn on_shared_cores_cells_rest_as_long_as_they_work_but_have_ten_jobs_a_second() {
     let taking = |busy_ms| Cells { busy_ms, ..FAST };
-    for (cells, pause_ms) in [(taking(|_, _| 15), 45), (taking(|_, _| 60), 100)] {
+    for (cells, pause_ms) in [(taking(|_, _| 15), 30), (taking(|_, _| 60), 100)] {
         assert!(run(cells, 10).0[..200].iter().zip((0..).step_by(pause_ms)).all(|(job, at_ms)| job.0 == at_ms));
     }
 }
@@ -122,9 +129,17 @@ fn a_large_cell_has_a_checkpoint_after_half_a_second_of_work_while_that_is_cheap
 
 #[test]
 fn a_wide_grid_has_fewer_jobs_however_fast_they_are() {
-    for (node_count, pause_ms) in [(12, 20), (35, 32), (128, 50)] {
+    for (node_count, pause_ms) in [(12, 20), (35, 32), (128, 40)] {
         let (jobs, _) = run(Cells { node_count, ..FAST }, 10);
         assert!(jobs[..200].iter().zip((0..).step_by(pause_ms)).all(|(job, at_ms)| job.0 == at_ms), "{node_count}");
+    }
+}
+
+#[test]
+fn on_cores_of_their_own_cells_hardly_rest_however_many_they_are() {
+    let taking = |busy_ms| Cells { busy_ms, has_own_cores: true, node_count: 35, ..FAST };
+    for (cells, pause_ms) in [(taking(|_, _| 15), 20), (taking(|_, _| 40), 45)] {
+        assert!(run(cells, 10).0[..200].iter().zip((0..).step_by(pause_ms)).all(|(job, at_ms)| job.0 == at_ms));
     }
 }
 
