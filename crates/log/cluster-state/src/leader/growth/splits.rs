@@ -11,7 +11,7 @@ use super::{Layouts, Prospect, Reason, Subject};
 use crate::leader::pace::is_filling;
 use crate::{ClusterState, DIAGONAL_UPDATES_MAX};
 
-/// A graph is busy if its usual job takes this long, or if many updates wait for one that has taken ten times as long.
+/// A graph is busy if each of its last few jobs took this long, or if many updates wait for one that has taken ten times as long.
 /// If they could fill a job, that one need only have taken as long.
 const BUSY_JOB_MS: u64 = 25;
 /// It must also have taken as many updates as make a cell large, at this size. Slow jobs without those are a busy computer's.
@@ -86,7 +86,7 @@ impl Layouts<'_> {
         !cluster_state.is_manual
             && self.plan.cluster().round_delay_ms < BUSY_JOB_MS
             && state.saved.updates * UPDATE_BYTES >= self.large_bytes(graph)
-            && (state.typical(|timing| timing.busy_ms) >= BUSY_JOB_MS || is_swamped)
+            && (state.timings.iter().map(|timing| timing.busy_ms).min() >= Some(BUSY_JOB_MS) || is_swamped)
     }
 
     /// So many `percent` of what each cell of `shape` could have, or less if the spare room calls for that.
