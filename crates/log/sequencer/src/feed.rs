@@ -26,8 +26,10 @@ const READ_TIME: Duration = Duration::from_millis(20);
 const READS_MAX: usize = 2;
 /// A large worker reads one more at once for each of these that it has for the log, up to its cores.
 const LOG_BYTES_PER_READ: u64 = 4 << 20;
-/// Where there are several cores, another thread sifts a larger entry, as all of the node's messages would wait for it.
+/// Where there are several cores, another thread sifts more than this, as all of the node's messages would wait for it.
 const INLINE_BYTES_MAX: u64 = 96 << 10;
+/// A large worker sifts so much at once. In a flood, each way to another thread and back takes longer than sifting an entry does.
+const LARGE_SIFT_BYTES: u64 = 1 << 20;
 /// How long a few updates wait for more before they are sent without a close. No job waits for that: a close ends it.
 const GATHER: Duration = Duration::from_millis(40);
 /// How long a call waits while the log moves with nothing for it. The answer shows the relay that this node is alive.
@@ -41,6 +43,19 @@ struct Feeder {
     pipes: Pipes,
     reads: Semaphore,
     cores: usize,
+    /// How much of the entries is gathered before it is sifted.
+    sift_bytes: u64,
+}
+
+/// Adds some records to a feed.
+type Pick = Box<dyn FnOnce(&mut RecordsBuilder) + Send>;
+
+/// A feed's records, and those that are still to be picked out of entries.
+#[derive(Default)]
+struct Picking {
+    picked: RecordsBuilder,
+    waiting: Vec<Pick>,
+    waiting_bytes: u64,
 }
 
 /// What goes with the updates and the jobs of a stretch. It is read from the same cluster state, which may go back after a disk error.
@@ -55,7 +70,9 @@ pub(crate) fn serve(log_node: &Arc<LogNode>) {
     let read_count = cores.min((log_node.plan.budget(id).log_bytes / LOG_BYTES_PER_READ) as usize);
     let read_count = if log_node.plan.roles(id).worker { read_count.max(READS_MAX) } else { READS_MAX };
     let (entries, reads) = (Entries::new(log_node), Semaphore::new(read_count));
-    let feeder = Arc::new(Feeder { log_node: log_node.clone(), entries, pipes: Pipes::default(), reads, cores });
+    let sift_bytes = if read_count > READS_MAX { LARGE_SIFT_BYTES } else { 0 };
+    let feeder =
+        Arc::new(Feeder { log_node: log_node.clone(), entries, pipes: Pipes::default(), reads, cores, sift_bytes });
     log_node.serve(|| Err(FeedError::Unable), move |call| feeder.clone().follow(call));
 }
 
@@ -111,7 +128,7 @@ impl Feeder {
             return Ok((Vec::new(), stretch.through));
         }
         let _turn = self.reads.acquire().await;
-        let (began, mut picked) = (Instant::now(), RecordsBuilder::default());
+        let (began, mut picking) = (Instant::now(), Picking::default());
         let (mut through, mut end) = (stretch.through, None);
         let inherited = self.inherited(call, stretch)?;
         let fence = terms.fences.at(stretch.marks[0].0);
@@ -121,18 +138,22 @@ impl Feeder {
                 break;
             }
             if let Some(time_ms) = stretch.time_before(index) {
-                picked.push(Lane::ALL_CELLS, Update::time(time_ms));
+                picking.waiting.push(Box::new(move |picked| picked.push(Lane::ALL_CELLS, Update::time(time_ms))));
             }
             match mark {
                 Mark::Closed(job) => end = Some(FeedItem::Close(job, terms.placement.format_at(job.batch))),
                 Mark::Weighed => end = Some(FeedItem::Weigh(index)),
-                Mark::Saved { skipped } => self.pick(call, stretch, &inherited, index, skipped, &mut picked).await?,
+                Mark::Saved { skipped } => self.pick(call, stretch, &inherited, index, skipped, &mut picking).await?,
             }
-            if end.is_some() || picked.len_bytes() >= FEED_BYTES || began.elapsed() >= READ_TIME {
+            if picking.waiting_bytes >= self.sift_bytes {
+                picking.picked = self.sift(std::mem::take(&mut picking)).await;
+            }
+            if end.is_some() || picking.picked.len_bytes() >= FEED_BYTES || began.elapsed() >= READ_TIME {
                 through = index;
                 break;
             }
         }
+        let picked = self.sift(picking).await;
         let updates = (picked.len_bytes() > 0).then(|| FeedItem::Updates(picked.finish(), fence));
         Ok((updates.into_iter().chain(end).collect(), through))
     }
@@ -149,7 +170,7 @@ impl Feeder {
         Ok(Some(measure))
     }
 
-    /// Adds to `picked` the records that `call` wants from the applied requests of one entry.
+    /// Adds to `picking` the records that `call` wants from the applied requests of one entry.
     async fn pick(
         &self,
         call: &Follow,
@@ -157,7 +178,7 @@ impl Feeder {
         inherited: &Option<Arc<dyn Measure>>,
         index: LogIndex,
         skipped: u64,
-        picked: &mut RecordsBuilder,
+        picking: &mut Picking,
     ) -> Result<(), FeedError> {
         let holder = stretch.carriers.holder(index.0);
         // They may have been carried on since the stretch was read, and the next call will find them.
@@ -166,9 +187,9 @@ impl Feeder {
         let entry = entry.map_err(|error| if has_moved() { FeedError::Unable } else { error })?;
         let Some(entry) = entry else { return Ok(()) };
         let former = stretch.former_at(index).zip(inherited.clone());
-        let is_large = self.cores > 1 && entry.command.weight_bytes() > INLINE_BYTES_MAX;
-        let (call, mut sifted) = (call.clone(), std::mem::take(picked));
-        let sift = move || {
+        let call = call.clone();
+        picking.waiting_bytes += entry.command.weight_bytes();
+        picking.waiting.push(Box::new(move |sifted| {
             for (layout, records) in entry.command.applied(index.0, skipped) {
                 if former.is_none() && layout == call.measure {
                     sifted.copy_for(&call.lanes, records);
@@ -177,9 +198,20 @@ impl Feeder {
                     tagged.filter(|&(lane, _)| call.lanes.contains(lane)).for_each(|(lane, it)| sifted.push(lane, it));
                 }
             }
-            sifted
-        };
-        *picked = if is_large { self.log_node.host.blocking(sift).await } else { sift() };
+        }));
         Ok(())
+    }
+
+    /// All of the records of `picking`.
+    async fn sift(&self, Picking { mut picked, waiting, waiting_bytes }: Picking) -> RecordsBuilder {
+        let sift = move || {
+            waiting.into_iter().for_each(|pick| pick(&mut picked));
+            picked
+        };
+        if self.cores > 1 && waiting_bytes > INLINE_BYTES_MAX {
+            self.log_node.host.blocking(sift).await
+        } else {
+            sift()
+        }
     }
 }
