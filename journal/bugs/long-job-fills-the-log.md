@@ -21,7 +21,10 @@ and writes go on when the job is saved.
 
 **Test.** `a_long_job_holds_back_only_the_writes_of_its_own_graph` in the simulation, and `log/cluster-state/tests/cluster_state/carry.rs`.
 
-**Still open,** as seen on real processes. Nothing is carried under manual batches. And in a move, by reading:
+**Three holes in the first fix.** Each has a test in that file, which failed before.
 
-- The old layout's timings do not pass to its successor, which so does not count as slow and holds the log. All graphs got 429 for about 30 s.
-- `slow_bytes` adds up both layouts' shares, so the graph's own writes waited for minutes with the log under its allowance.
+| what happened | cause | fix |
+|---|---|---|
+| Nothing was carried under manual batches. | "Slow" was taken to mean that a graph skips batches, and there none does. | It now means that the contract allows its results over 30 s. |
+| In a move, all graphs got 429 for about 30 s. | The old layout ended the long job, and passed on its result but not its timing. So the new one did not count as slow. | Both layouts [share one state of the graph](../graphs-and-layouts.md). |
+| In a move, the graph's own writes waited for minutes with the log under its allowance. | Both layouts had a copy of its share of the log, and the two were added up. | The same. |

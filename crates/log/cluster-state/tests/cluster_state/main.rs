@@ -9,6 +9,7 @@ mod crew;
 mod deadlines;
 mod dropped;
 mod feed;
+mod growth;
 mod health;
 mod log;
 mod migration;
