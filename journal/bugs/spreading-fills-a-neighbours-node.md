@@ -5,11 +5,11 @@
 **Cause.** After a drain, `routes` spread to two cells because it counted as large. Each fitted the room that `compat` had left on its node, but only by taking the last 3%, which inserts never get.
 It did not move back, as a graph makes way only if it loses no capacity.
 
-**Fix.** A graph that spreads without need must leave that much.
+The first fix only covered a graph that spreads without need. A full graph's move then took a node from 69% to 99.4%, and it got 507 with no edges left (seed 30 of `--auction --dispatchers --growth`).
 
-**Cost.** None. A graph that is full may still take all of it.
+**Fix.** The leader counts that margin as taken, both when it sizes a new layout and when it finds nodes for it. Only a restore may use it, or a move that a drain or less memory calls for.
+The first fix took 3% of the largest worker from every cell. The margin is now each node's own, and is taken once.
 
-**Test.** Those seeds, which `.ci/run` sweeps.
+**Cost.** A full graph no longer makes a move after which it could take no insert.
 
-**Still open.** A full graph's move can do the same: it once took a node from 69% to 99.4%, and then got 507 with no edges left. That was seed 30 of `--auction --dispatchers --growth`, which now passes only by its timing.
-The same margin should serve there, restores aside, and `place_candidate` must heed it too.
+**Test.** Those seeds, which `.ci/run` sweeps, and both tests in `log/cluster-state/tests/cluster_state/growth.rs`. Without the fix they get 507 after the move.

@@ -100,10 +100,18 @@ impl Reason {
     }
 
     /// The reservations by which the new cells are placed. A graph that they make way for reserves what it is to gain.
-    fn reservations(self, cluster_state: &ClusterState) -> Reservations {
-        match self {
+    ///
+    /// They leave each node its margin. A layout that took a node to 99% would get 507 for good, as even its empty cells may need that much.
+    /// Only a restore can use the margin, and an operator who takes nodes or memory away may need it.
+    fn reservations(self, cluster_state: &ClusterState, is_for_restore: bool) -> Reservations {
+        let reservations = match self {
             Self::MakesWayFor(full, bytes) => cluster_state.reservations().with(full, bytes),
             _ => cluster_state.reservations(),
+        };
+        if self == Self::Oversized || (is_for_restore && self.is_pressing()) {
+            reservations
+        } else {
+            reservations.with_margin()
         }
     }
 }
@@ -118,6 +126,8 @@ pub struct Layouts<'a> {
     fresh_seed: u64,
     is_drain_stuck: bool,
     keeps_spare_room: bool,
+    /// Whether it is a restore that has had an insert refused.
+    is_for_restore: bool,
 }
 
 /// A layout that a graph is known to fit, and that has no nodes yet.
@@ -125,6 +135,7 @@ pub struct Layouts<'a> {
 pub struct Candidate {
     pub(super) migration_plan: MigrationPlan,
     pub(super) reason: Reason,
+    pub(super) is_for_restore: bool,
     /// The memory that each of its cells could come to have.
     pub(super) allowance_bytes: u64,
     /// What workers are about to have in place of their present memory.
@@ -159,12 +170,13 @@ impl<'a> Layouts<'a> {
         let is_drain_stuck = draining.any(|(&node, _)| survey.is_drain_stuck(node));
         let (plan, keeps_spare_room) =
             (plan.for_members(survey.cluster_state.staying_members()), survey.cluster_state.keeps_spare_room);
-        Self { survey, plan, kinds, fresh_seed, is_drain_stuck, keeps_spare_room }
+        Self { survey, plan, kinds, fresh_seed, is_drain_stuck, keeps_spare_room, is_for_restore: false }
     }
 
     /// The changes of layout to try once the cluster [is settled](Survey::is_settled), each graph's best first.
     pub fn prospects(mut self, refused: Option<Refused>) -> Vec<Prospect> {
-        self.keeps_spare_room &= !refused.is_some_and(|it| it.is_restore);
+        self.is_for_restore = refused.is_some_and(|it| it.is_restore);
+        self.keeps_spare_room &= !self.is_for_restore;
         let full = refused.map(|it| it.measure);
         let subjects = self.survey.cluster_state.graphs().filter_map(|id| self.subject(id));
         let due = subjects.filter_map(|graph| Some(self.worthwhile(&graph, self.reason(&graph, full)?)));
@@ -390,9 +402,6 @@ impl<'a> Layouts<'a> {
         let prospects = grids.into_iter().rev().flat_map(|grid| {
             let ((layout, policy), allowance_bytes) =
                 (self.shape(graph, grid), allowance_bytes(&free_bytes, grid, policy.copies));
-            // No insert gets a node's last 3%. So a move that nobody needs must leave those, or the node's other graphs are full.
-            let kept_bytes = if reason == Reason::Large { widest.setup.cell_bytes_max / 32 } else { 0 };
-            let allowance_bytes = allowance_bytes.saturating_sub(kept_bytes);
             // A graph that fills its nodes may not be able to afford the working memory of a larger grid as well.
             let frugal = Layout { working_quota_bytes: graph.layout.working_quota_bytes, ..layout };
             let is_less = frugal.working_quota_bytes < layout.working_quota_bytes || frugal.is_lean;
@@ -415,7 +424,8 @@ impl<'a> Layouts<'a> {
 
     /// What each worker could give one cell of a graph, were it rid of the present ones. The most comes first.
     fn free_bytes(&self, id: LayoutId, reason: Reason) -> Vec<(u64, NodeId)> {
-        let (survey, reservations) = (self.survey, reason.reservations(self.survey.cluster_state).with(id, 0));
+        let (survey, reservations) =
+            (self.survey, reason.reservations(self.survey.cluster_state, self.is_for_restore).with(id, 0));
         let free = |mut member: Member| {
             member.forget(id);
             member.dropped.clear();
@@ -456,7 +466,8 @@ impl<'a> Layouts<'a> {
         let marks = [state.saved.updates, state.unpublished_updates(), layout_state.needs.settled_bytes()];
         let quota_bytes = self.survey.cluster_state.cell_quota_bytes(from, policy);
         let allowance_bytes = allowance_bytes.min(quota_bytes.filter(|_| !reason.is_pressing()).unwrap_or(u64::MAX));
-        Prospect { from, reason, kind, definition, layout, policy, allowance_bytes, budgets: Vec::new(), marks }
+        let (is_for_restore, budgets) = (self.is_for_restore, Vec::new());
+        Prospect { from, reason, is_for_restore, kind, definition, layout, policy, allowance_bytes, budgets, marks }
     }
 }
 
@@ -478,7 +489,11 @@ impl Survey<'_> {
         let need_bytes = cluster_state.need_by_now(&candidate.migration_plan).reservation_bytes(0);
         let wanted_bytes = need_bytes.max(candidate.allowance_bytes / 5 * 4);
         let place = |members: &BTreeMap<NodeId, Member>, old_bytes, new_bytes| {
-            let reservations = candidate.reason.reservations(cluster_state).with(from, old_bytes).with(to, new_bytes);
+            let reservations = candidate
+                .reason
+                .reservations(cluster_state, candidate.is_for_restore)
+                .with(from, old_bytes)
+                .with(to, new_bytes);
             self.place_among(members.clone(), reservations, candidate.migration_plan.policy, None)
         };
         let without_old = cluster_state.members_without(from);

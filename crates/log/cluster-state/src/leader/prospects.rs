@@ -33,6 +33,7 @@ pub struct Prospect {
     pub from: LayoutId,
     /// Why it would move.
     pub reason: Reason,
+    pub(super) is_for_restore: bool,
     pub(super) kind: Arc<dyn Kind>,
     pub(super) definition: Definition,
     /// The seeds that are tried follow from this one's.
@@ -161,7 +162,13 @@ impl Prospect {
             MigrationPlan { from, layout, policy, placement: Vec::new(), need, saved_updates, update_bytes };
         // Nodes that are about to shrink have nothing to spare.
         let allowance_bytes = if self.budgets.is_empty() { self.allowance_bytes } else { 0 };
-        Candidate { migration_plan, reason: self.reason, allowance_bytes, budgets: self.budgets.clone() }
+        Candidate {
+            migration_plan,
+            reason: self.reason,
+            is_for_restore: self.is_for_restore,
+            allowance_bytes,
+            budgets: self.budgets.clone(),
+        }
     }
 
     fn published_edges(&self, cluster_state: &ClusterState) -> u64 {

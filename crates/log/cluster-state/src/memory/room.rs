@@ -27,6 +27,9 @@ const CROWDING_EXCUSE_MS: u64 = 60_000;
 /// After a move for the sake of balance, the excuse ends with the moves. This is time enough for the next to begin.
 const BALANCE_EXCUSE_MS: u64 = 5_000;
 
+/// A node's last 3%, which is one part in so many, is its *margin*. Inserts stop once that is reached, unless they are a restore's.
+const MARGIN_PARTS: u64 = 32;
+
 /// Whether the producer of `request` is restoring a backup.
 pub(crate) fn is_restore(request: &Request) -> bool {
     request.producer.as_ref().is_some_and(|producer| producer.name.starts_with(RESTORE_PREFIX))
@@ -41,7 +44,7 @@ fn is_kept_from(request: &Request, member: &Member, taken_bytes: u64) -> bool {
     let quota_bytes = member.quota_bytes();
     !is_restore(request)
         && !may_use_reserve(request)
-        && taken_bytes > quota_bytes - (quota_bytes - (quota_bytes / 2).min(4 << 20)) / 32
+        && taken_bytes > quota_bytes - (quota_bytes - (quota_bytes / 2).min(4 << 20)) / MARGIN_PARTS
 }
 
 /// Whether a full cluster should take `request`, although it needs room.
@@ -261,6 +264,7 @@ impl ClusterState {
         Reservations {
             cell_bytes: self.measures().map(|measure| (measure, reservation(measure))).collect(),
             exclusive: exclusive.map(|migration| [migration.from, migration.to]).collect(),
+            has_margin: false,
         }
     }
 }
@@ -271,6 +275,8 @@ pub(crate) struct Reservations {
     cell_bytes: BTreeMap<LayoutId, u64>,
     /// Old and new layouts that a node never runs at the same time.
     exclusive: Vec<[LayoutId; 2]>,
+    /// Whether each node's margin counts as taken.
+    has_margin: bool,
 }
 
 impl Reservations {
@@ -290,11 +296,18 @@ impl Reservations {
         self
     }
 
+    /// The same with each node's [margin](MARGIN_PARTS) taken, so that whatever fits beside them can still take inserts.
+    pub fn with_margin(self) -> Self {
+        Self { has_margin: true, ..self }
+    }
+
     /// The sum of the reservations on `member`.
     pub fn on(&self, member: &Member) -> u64 {
         let cells = || member.tenants(Task::Run).map(|assignment| assignment.measure);
         let sum = |measure| self.of(measure).saturating_mul(cells().filter(|&id| id == measure).count() as u64);
         let spared_bytes: u64 = self.exclusive.iter().map(|&[old, new]| sum(old).min(sum(new))).sum();
-        cells().map(|measure| self.of(measure)).fold(member.dropped_bytes(), u64::saturating_add) - spared_bytes
+        let margin_bytes = if self.has_margin { member.quota_bytes() / MARGIN_PARTS } else { 0 };
+        cells().map(|measure| self.of(measure)).fold(member.dropped_bytes() + margin_bytes, u64::saturating_add)
+            - spared_bytes
     }
 }
