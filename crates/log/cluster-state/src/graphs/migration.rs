@@ -12,7 +12,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use roundhouse_model::{Batch, LayoutId, NodeId};
+use roundhouse_model::{Batch, FormatVersion, LayoutId, NodeId};
 use roundhouse_plan::Policy;
 use roundhouse_protocol::{Checkpoint, Finished, GraphEntry, LayoutPlacement, Migration, Positions};
 use roundhouse_rounds::{Layout, Need};
@@ -101,10 +101,17 @@ impl ClusterState {
             let _or_inherited = self.close(&Closing { joining: vec![from], ..Closing::default() });
         }
 
+        // The import's checkpoint must say where the sources stood after the last job, and later requests have overwritten that.
+        // So those get a job too, although it is one past the cap. A busy connector would otherwise keep its graph from ever moving.
+        let lacks_positions = self.positions_after_job(from, self.newest_job(from)).is_none();
+        if lacks_positions && !self.is_manual && self.format() > FormatVersion::FIRST {
+            self.end_batch(&[from], &Closing::default());
+        }
+
         let (old, index, now_ms) = (self.placement().measures[&from].graph.clone(), self.end.index, self.now_ms);
         let since = self.newest_job(from);
         let has_import = since > old.created;
-        // They are unknown only if that close had to wait, and then the leader tries again.
+        // Under manual batches they may be unknown until a client's next close, and the leader then tries again.
         let positions = if has_import { self.positions_after_job(from, since) } else { Some(Positions::new()) };
         let Some(positions) = positions else { return false };
         let (layout_state, closed_at) = self.layout_state(from).successor(

@@ -250,9 +250,7 @@ fn an_acknowledged_request_is_replayed_however_late_the_adopted_checkpoint_was_o
 
 /// The leader closes a full batch as soon as a result makes room, so under overload it always finds the cluster state like this.
 ///
-/// Expected to fail: see the README's known issues.
 #[test]
-#[should_panic = "the move waits, with a source: true"]
 fn a_graph_with_a_source_can_move_while_its_jobs_queue() {
     for has_source in [false, true] {
         let mut bench = bench(MIB, false);
@@ -265,6 +263,10 @@ fn a_graph_with_a_source_can_move_while_its_jobs_queue() {
             is_closed = matches!(bench.commit(Command::Close(Closing::default())), Answer::Closed(Ok(_)));
         }
         assert_eq!(migration_plan(&mut bench, MIB), Answer::Noted, "the move waits, with a source: {has_source}");
+        let import = bench.cluster_state.newest_job(NEW);
+        let saved = bench.cluster_state.checkpoint_positions(NEW, import).unwrap().positions;
+        let source = saved.keys().find_map(|name| bench.cluster_state.source(NEW, name));
+        assert_eq!(source.map(|it| it.receipt.batch), has_source.then_some(import), "the import has the last request");
     }
 }
 
