@@ -42,6 +42,8 @@ const PROSPECTS_MAX: usize = 6;
 const REHASHED_PERCENT_MAX: u64 = 99;
 /// A lean layout is worth a move if the fullest cell then needs at most this share of what it does.
 const LEAN_PERCENT_MAX: u64 = 90;
+/// A graph is *nearly full* if it could not grow by one part in so many.
+const HEADROOM_PARTS: u64 = 8;
 /// Every worker must have been up for this long. Workers are added in groups, and each may change the best grid.
 const STEADY_MS: u64 = 1_500;
 /// That does not go for those that have been up since the cluster was this young, as no further founders can come.
@@ -89,8 +91,7 @@ impl Reason {
         match self {
             Self::Large => 150,
             Self::Full | Self::Unlucky => 105,
-            Self::MakesWayFor(..) => 100,
-            Self::Oversized | Self::Busy | Self::Light => 0,
+            Self::Oversized | Self::Busy | Self::Light | Self::MakesWayFor(..) => 0,
         }
     }
 
@@ -106,6 +107,8 @@ impl Reason {
     fn reservations(self, cluster_state: &ClusterState, is_for_restore: bool) -> Reservations {
         let reservations = match self {
             Self::MakesWayFor(full, bytes) => cluster_state.reservations().with(full, bytes),
+            // It leaves no neighbour nearly full. So it does not come back to the nodes that it has left to one.
+            Self::Large => cluster_state.reservations().grown_by_one_in(HEADROOM_PARTS),
             _ => cluster_state.reservations(),
         };
         if self == Self::Oversized || (is_for_restore && self.is_pressing()) {
@@ -223,13 +226,14 @@ impl<'a> Layouts<'a> {
 
     /// The smaller grids on which another graph would leave the tightest nodes of `full`, if that gives `full` more room.
     ///
-    /// The other must lose no capacity by it. So it gains none by coming back, and graphs cannot take turns for ever.
+    /// The other loses capacity by it only if `full` is nearly full. Were one large request enough, the other would spread again
+    /// before that was retried, and so move to and fro for ever.
     fn making_way_for(&self, full: LayoutId) -> Vec<Prospect> {
         let cluster_state = self.survey.cluster_state;
         if !cluster_state.is_graph(full) || cluster_state.has_promises() {
             return Vec::new();
         }
-        let (reservations, setup) = (cluster_state.reservations().with(full, 0), |id| {
+        let (reservations, setup) = (cluster_state.reservations().with(full, 0).with_margin(), |id| {
             cluster_state.placement().measures[&id].graph.layout.setup
         });
         let allowance_bytes = |members: &_| self.tightest_bytes(full, &reservations, members);
@@ -240,6 +244,12 @@ impl<'a> Layouts<'a> {
         let others =
             cluster_state.graphs().filter(|&id| id != full && setup(id).grid.cell_count() > 1 && is_in_the_way(id));
         others.filter_map(|id| self.subject(id)).flat_map(|graph| self.worthwhile(&graph, reason)).collect()
+    }
+
+    /// Whether the graph `id` is [nearly full](HEADROOM_PARTS) although each cell could have `allowance_bytes`.
+    fn is_nearly_full(&self, id: LayoutId, allowance_bytes: u64) -> bool {
+        let settled_bytes = self.survey.cluster_state.layout_state(id).needs.settled_bytes();
+        settled_bytes + settled_bytes / HEADROOM_PARTS >= allowance_bytes
     }
 
     /// What the tightest cell of `id` could have among `members`, beside the others' `reservations`.
@@ -383,11 +393,17 @@ impl<'a> Layouts<'a> {
         };
         // Fewer cells seem to have more room whenever a worker is missing, which is no reason to pause a graph's results.
         let cells_min = if reason == Reason::Large { setup.grid.cell_count() + 1 } else { 1 };
-        let capacity = |grid: Grid| grid.cell_count() as u64 * allowance_bytes(&free_bytes, grid, policy.copies);
+        let compared_bytes = if reason == Reason::Large { &here_bytes } else { &free_bytes };
+        let capacity = |grid: Grid| grid.cell_count() as u64 * allowance_bytes(compared_bytes, grid, policy.copies);
+        let may_lose_capacity = match reason {
+            Reason::Large => false,
+            Reason::MakesWayFor(full, bytes) => self.is_nearly_full(full, bytes),
+            _ => true,
+        };
         // A graph that is not full yet also spreads for the sake of the cores, if it loses no capacity by that.
         let (worth, present_worth): (&dyn Fn(Grid) -> u64, _) = match reason {
             Reason::Large => {
-                (&|grid| grid.cell_count() as u64 * share_bytes(&free_bytes, grid, policy.copies), present_memory)
+                (&|grid| grid.cell_count() as u64 * share_bytes(compared_bytes, grid, policy.copies), present_memory)
             }
             _ => (&capacity, present),
         };
@@ -395,13 +411,17 @@ impl<'a> Layouts<'a> {
         grids.retain(|&grid| {
             (cells_min..=cells_max).contains(&grid.cell_count())
                 && (capacity(grid) > 0 || !matches!(reason, Reason::MakesWayFor(..)))
-                && (capacity(grid) >= present || reason != Reason::Large)
+                && (capacity(grid) >= present || may_lose_capacity)
                 && 100 * worth(grid) >= reason.gain_percent_min() * present_worth
         });
         grids.sort_by_key(|&grid| worth(grid));
         let prospects = grids.into_iter().rev().flat_map(|grid| {
             let ((layout, policy), allowance_bytes) =
                 (self.shape(graph, grid), allowance_bytes(&free_bytes, grid, policy.copies));
+            // A graph that gives up capacity for another must not become nearly full itself.
+            let gives_up_capacity = matches!(reason, Reason::MakesWayFor(..)) && capacity(grid) < present;
+            let allowance_bytes =
+                allowance_bytes - if gives_up_capacity { allowance_bytes / HEADROOM_PARTS } else { 0 };
             // A graph that fills its nodes may not be able to afford the working memory of a larger grid as well.
             let frugal = Layout { working_quota_bytes: graph.layout.working_quota_bytes, ..layout };
             let is_less = frugal.working_quota_bytes < layout.working_quota_bytes || frugal.is_lean;

@@ -290,6 +290,12 @@ impl Reservations {
         self
     }
 
+    /// The same with every cell's larger by one part in so many.
+    pub fn grown_by_one_in(mut self, parts: u64) -> Self {
+        self.cell_bytes.values_mut().for_each(|bytes| *bytes += *bytes / parts);
+        self
+    }
+
     /// The same if no node ever ran both layouts of `migration` at once.
     pub fn in_turns(mut self, migration: Migration) -> Self {
         self.exclusive.push([migration.from, migration.to]);

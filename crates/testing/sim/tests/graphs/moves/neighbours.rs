@@ -35,10 +35,7 @@ fn a_graph_on_every_node_is_not_full_while_its_neighbour_can_leave_the_tightest(
 }
 
 /// The small graph spreads over four of the five nodes if it is written first, and would lose room by going back to one.
-///
-/// Expected to fail: see the README's known issues.
 #[test]
-#[should_panic = "the order of the writes decides what fits"]
 fn two_graphs_fit_whichever_is_written_first() {
     let fit = |counts| {
         let cluster =
