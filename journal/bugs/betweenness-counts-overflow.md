@@ -6,16 +6,14 @@
 31 bits and takes one for each vertex and two for each edge: from 537 million edges at worst. Next are the mark on a search's tape, from 2^31 vertices, and
 the starts of the lists, from 2^32 hops. The job would have panicked on every replay, or given wrong scores.
 
-**Fix.** Each edge beyond 250 million now counts for one 250-millionth of what the graph's cells can be given. So the log finds the graph full, and answers 507, before
-it has more edges than that. Reservations, weighings and moves all go by the same figure. At that size the other counts fit too: a distance is under 2^61,
+**Fix.** Each result tells the log how many edges are left of 500 million, and it answers 507 beyond those. At that size the other counts fit too: a distance is under 2^61,
 a stratum's mass under 2^31, and a temporary file has under 2^32 pages. Degree counts in 64 bits.
 
 At first every edge counted for one 500-millionth. But cells are made for the largest worker, so that filled smaller ones too soon. One worker of 64 GiB
-beside others of 1 GiB would have cut a graph of twelve cells from 62 million edges to 8 million.
+beside others of 1 GiB would have cut a graph of twelve cells from 62 million edges to 8 million. Charging only the edges beyond 250 million
+[kept large requests out](large-worker-refuses-large-inserts.md).
 
-**Cost.** None while the largest worker's memory, times the graph's cells, is under 34 GB. Above that, an insert that waits for its job may reserve more than it
-needs: 17 bytes on each cell for every 4 GiB of the largest worker. And beyond 250 million edges, a graph claims 1% of the largest worker on each of its nodes for every 2.5 million.
-Beside far smaller workers, that reservation [can keep a large request out](large-worker-refuses-large-inserts.md).
+**Cost.** None.
 
 **Test.** `no_memory_lets_a_graph_have_more_edges_than_its_counts_hold` (`measures/betweenness/src/room.rs`), for nodes of 64 MiB to 8 TiB, and
 `a_large_worker_takes_no_room_from_a_graph_on_small_ones` beside it.

@@ -222,6 +222,9 @@ pub struct Outcome {
     /// [`Op::Time`](roundhouse_model::Op::Time), and so does each job.
     #[serde(with = "Since::<15>")]
     pub deadline_ms: Option<u64>,
+    /// How many more edges the graph may get, if something else than memory limits that. The log refuses inserts beyond it.
+    #[serde(with = "Since::<15>")]
+    pub edges_left: Option<u64>,
 }
 
 impl Outcome {

@@ -32,8 +32,6 @@ use crate::Summary;
 /// one for each vertex and two for each edge. Its lists have three hops for an edge at most.
 const EDGES_MAX: u64 = 500_000_000;
 const _: () = assert!(4 * EDGES_MAX < 1 << 31);
-/// The edges beyond so many count for enough to fill the cells by then. If all did, they would fill the smaller workers too soon.
-const CHEAP_EDGES_MAX: u64 = EDGES_MAX / 2;
 /// What a cell needs for an edge and for a vertex.
 const NEEDED_EDGE_BYTES: u64 = 100;
 const NEEDED_VERTEX_BYTES: u64 = 54;
@@ -104,8 +102,6 @@ pub(crate) struct Room {
     /// What is comfortable: at first, and for an edge over all cells.
     base_bytes: u64,
     edge_bytes: u64,
-    /// What an edge beyond [`CHEAP_EDGES_MAX`] counts for over all cells, so that [`EDGES_MAX`] fill them however large they are.
-    late_edge_bytes: u64,
     /// All that a node has to give, and whether no other cell wants any of it.
     node_bytes: u64,
     is_alone: bool,
@@ -123,7 +119,6 @@ impl Room {
             2..16 => FEW_CELLS_SPREAD_BYTES.max(cells * FEW_CELLS_GATHERED_BYTES),
             16.. => EDGE_BYTES + cells.saturating_sub(20) * CORE_BYTES,
         };
-        let late_edge_bytes = setup.cell_bytes_max.saturating_mul(cells).div_ceil(EDGES_MAX - CHEAP_EDGES_MAX);
         let empty_bytes = (EMPTY_BYTES_MIN + (cells - 1) * EMPTY_BYTES_PER_CELL).min(EMPTY_BYTES_MAX);
         let base_bytes = ((cells - 1) * START_BYTES_PER_CELL).min(setup.cell_bytes_max / 8).max(empty_bytes);
         Self {
@@ -131,7 +126,6 @@ impl Room {
             empty_bytes,
             base_bytes,
             edge_bytes,
-            late_edge_bytes,
             node_bytes: setup.cell_bytes_max,
             is_alone: false,
             others_bytes: 0,
@@ -159,7 +153,7 @@ impl Room {
 
     /// How much more room every cell may need after `inserts`, apart from the ramp.
     pub fn growth_bytes(&self, inserts: u64) -> u64 {
-        (inserts * self.edge_bytes.max(self.late_edge_bytes)).div_ceil(self.cells)
+        (inserts * self.edge_bytes).div_ceil(self.cells)
     }
 
     /// How many inserts, spread evenly, would bring each cell `load_bytes`.
@@ -199,8 +193,7 @@ impl Room {
     fn needed_bytes(&self, shape: Shape) -> u64 {
         let load_bytes = shape.load_bytes_max.saturating_mul(self.load_percent) / 100;
         let load_bytes = load_bytes.min(shape.edges * self.needed_edge_bytes());
-        let late_bytes = shape.edges.saturating_sub(CHEAP_EDGES_MAX) * self.late_edge_bytes / self.cells;
-        self.empty_bytes + load_bytes.max(late_bytes)
+        self.empty_bytes + load_bytes
     }
 
     pub fn bytes(&self, shape: Shape) -> usize {
@@ -217,7 +210,7 @@ impl Room {
         // On a lone cell, the need grows faster than this until the graph has vertices enough.
         let shape = if self.cells == 1 { Shape { load_bytes_max: u64::MAX, ..shape } } else { shape };
         [
-            slope(self.needed_bytes(shape), self.needed_edge_bytes().max(self.late_edge_bytes).div_ceil(self.cells)),
+            slope(self.needed_bytes(shape), self.needed_edge_bytes().div_ceil(self.cells)),
             slope(self.comfortable_bytes_max(), STORED_CHARGE_BYTES.div_ceil(self.cells)),
         ]
     }
@@ -240,7 +233,8 @@ impl Room {
         let top_bytes = top_bytes.max(self.steep_bytes_max());
         let ceiling = (!self.is_alone).then(|| self.ceiling(shape));
         let ramp = Ramp { steepness: STEEPNESS, bytes_max: top_bytes.saturating_sub(cell_bytes), ceiling };
-        Outcome { summary: summary.encode(), cell_bytes, ramp, ..Outcome::default() }
+        let edges_left = Some(EDGES_MAX.saturating_sub(shape.edges));
+        Outcome { summary: summary.encode(), cell_bytes, ramp, edges_left, ..Outcome::default() }
     }
 }
 
@@ -290,7 +284,7 @@ mod tests {
         }
     }
 
-    /// The log refuses an insert that would take a claim past the size that the cells were made for.
+    /// The log refuses an insert beyond the edges that are left.
     #[test]
     fn no_memory_lets_a_graph_have_more_edges_than_its_counts_hold() {
         let grids = [(1, 1), (1, 3), (4, 5), (7, 7), (20, 20)];
@@ -303,10 +297,8 @@ mod tests {
                     room.outcome(&Summary::default(), dense(edges)).need().reservation_bytes(room.growth_bytes(inserts))
                 };
                 for edges in [0, 1_000, EDGES_MAX / 2, EDGES_MAX, EDGES_MAX + 1] {
-                    assert!(
-                        reservation_bytes(edges, EDGES_MAX + 1 - edges) > node_bytes,
-                        "{room:?} with {edges} edges"
-                    );
+                    let edges_left = room.outcome(&Summary::default(), dense(edges)).edges_left;
+                    assert_eq!(edges_left.map(|left| edges + left), Some(EDGES_MAX.max(edges)), "{room:?}");
                     let inserts = EDGES_MAX / 100;
                     let (after_bytes, reservation_bytes) =
                         (room.bytes(dense(edges + inserts)), reservation_bytes(edges, inserts));
@@ -333,9 +325,7 @@ mod tests {
         }
     }
 
-    /// Expected to fail: see the README's known issues.
     #[test]
-    #[should_panic = "an empty graph refuses the request"]
     fn a_large_worker_keeps_no_large_request_out_of_a_graph_on_small_ones() {
         let (small_bytes, inserts) = (48 << 20, 50_000);
         let [equal_bytes, mixed_bytes] = [small_bytes, 256 << 30].map(|cell_bytes_max| {

@@ -213,6 +213,7 @@ impl Job {
             ramp: budget.ramp(items),
             unfinished: self.bound > sums.pairs.weight && (is_searching || is_audit_owed || totals.dirty > 0),
             deadline_ms: crate::store::deadline_ms(totals.urgency),
+            edges_left: None,
         }
     }
 }

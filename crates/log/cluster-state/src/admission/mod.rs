@@ -247,6 +247,18 @@ impl ClusterState {
         owed + owed / 16
     }
 
+    /// What keeps `request` out, if its graph's measure can count only so many edges. Every update is taken for a new edge until
+    /// its result is published.
+    fn edge_count_obstacle(&self, request: &Request) -> Option<Obstacle> {
+        let graph = self.graph(request.measure);
+        let edges_left = graph.edges_left.filter(|_| !request.reserve_bytes.is_empty())?;
+        let fits_after = |updates: u64| updates + u64::from(request.update_count) <= edges_left;
+        // Waiting does not publish an open manual batch.
+        let lasting = if self.is_manual { self.layout_state(request.measure).unclosed_updates(graph) } else { 0 };
+        (!fits_after(graph.unpublished_updates()))
+            .then(|| if fits_after(lasting) { Obstacle::Reservations } else { Obstacle::Full })
+    }
+
     fn obstacle(&self, request: &Request, now_ms: u64) -> Option<Obstacle> {
         let Some(layout_state) = self.states.layouts.get(&request.measure).filter(|_| self.is_graph(request.measure))
         else {
@@ -274,6 +286,7 @@ impl ClusterState {
             (!request.reserve_bytes.is_empty() && self.is_room_unknown(request.measure)).then_some(Obstacle::Unweighed),
             self.room_obstacle(request, now_ms),
             self.quota_obstacle(request),
+            self.edge_count_obstacle(request),
             ahead.is_some_and(|first| self.is_in_the_way(request, first)).then_some(Obstacle::Reservations),
             (overfills && graph.has_updates).then_some(Obstacle::OpenBatch),
             (request.job_share > 0 && !self.has_place_for_claims(request.measure)).then_some(Obstacle::Jobs),

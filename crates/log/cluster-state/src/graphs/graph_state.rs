@@ -58,6 +58,8 @@ pub(crate) struct GraphState {
     pub is_unfinished: bool,
     /// When something in the cells runs out next, as of the newest result.
     pub deadline_ms: Option<u64>,
+    /// The newest result's [`Outcome::edges_left`].
+    pub edges_left: Option<u64>,
     /// How long the oldest update of the last result that had any has waited for it.
     pub freshness_ms: u64,
     /// The latest jobs, the newest first.
@@ -116,6 +118,7 @@ impl GraphState {
             touched: Batch(0),
             is_unfinished: false,
             deadline_ms: None,
+            edges_left: empty.edges_left,
             freshness_ms: 0,
             timings: VecDeque::new(),
             travel_ms: 0,

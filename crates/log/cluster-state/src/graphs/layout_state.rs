@@ -175,6 +175,7 @@ impl LayoutState {
 
     fn take_reported(&mut self, graph: &mut GraphState, report: &Finished) -> Option<InFlight> {
         graph.published = self.in_flight.front().filter(|oldest| oldest.job.batch == report.batch)?.saved;
+        graph.edges_left = report.outcome.edges_left;
         (self.is_halted, self.is_stranded) = (false, false);
         self.in_flight.pop_front()
     }

@@ -130,3 +130,22 @@ fn the_smallest_nodes_keep_room_for_a_restore_too() {
     assert_eq!(bench.status(insert(MATCHING, 1)), 507);
     assert_eq!(bench.status(from("restore.it", 1, 0, insert(MATCHING, 1))), 200);
 }
+
+#[test]
+fn a_graph_takes_no_more_edges_than_its_measure_can_count_whatever_room_there_is() {
+    for (manual_batches, status) in [(false, 429), (true, 507)] {
+        let mut bench = Bench::new(Cluster { manual_batches, ..Cluster::of_size(3) });
+        let publish = |bench: &mut Bench, edges_left| {
+            let mut report = crate::bench::report(BETWEENNESS, bench.try_close(false).unwrap(), 0);
+            report.outcome.edges_left = Some(edges_left);
+            bench.commit(Command::Publish(report));
+        };
+        let inserts = |update_count| Request { update_count, ..insert(BETWEENNESS, 1) };
+        publish(&mut bench, 10);
+        assert_eq!([11, 6, 5, 4, 1].map(|count| bench.status(inserts(count))), [507, 200, status, 200, status]);
+        publish(&mut bench, 0);
+        assert_eq!([inserts(1), delete(BETWEENNESS)].map(|request| bench.status(request)), [507, 200]);
+        publish(&mut bench, 1);
+        assert_eq!(bench.status(inserts(1)), 200);
+    }
+}

@@ -494,6 +494,7 @@ impl Job {
             peak_bytes,
             ramp: budget.ramp(items),
             deadline_ms: crate::store::deadline_ms(totals.urgency),
+            edges_left: None,
             unfinished: is_busy || (gap > 0 && idle_jobs < IDLE_JOBS_MAX) || carried.is_solve_due::<W>(measure),
         }
     }
