@@ -52,6 +52,7 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 | [betweenness-bands](betweenness-bands.md) | large grids, many hops a round, since replaced; and how long a job may hold the log |
 | [betweenness-regions](betweenness-regions.md) | cutting regions without coordinates, and redoing few of them |
 | [betweenness-routes](betweenness-routes.md) | directions, every vertex's score, the ranking of edges, and resting between jobs |
+| [graphs-and-layouts](graphs-and-layouts.md) | one state for a graph, which its layouts share during a move |
 | [carried-updates](carried-updates.md) | cutting the log past the updates that a long job still needs |
 | [betweenness-even-pairs](betweenness-even-pairs.md) | pairs that are spread evenly, and nearly the same in every job |
 | [betweenness-bound](betweenness-bound.md) | an error bound from the sample itself |
@@ -298,7 +299,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [halted-graph-and-moves](bugs/halted-graph-and-moves.md) | A graph whose job kept failing kept all others from spreading |
 | [halted-graph-has-no-backup](bugs/halted-graph-has-no-backup.md) | No backup can be taken that includes a graph whose job keeps failing. **Open** |
 | [halted-move-holds-up-a-drain](bugs/halted-move-holds-up-a-drain.md) | A drain never ended while a graph on that node had a move that kept failing |
-| [large-worker-refuses-large-inserts](bugs/large-worker-refuses-large-inserts.md) | Beside a far larger worker, a graph of betweenness answered large requests with 507 though it was empty. **Open** |
+| [large-worker-refuses-large-inserts](bugs/large-worker-refuses-large-inserts.md) | Beside a far larger worker, a graph of betweenness answered large requests with 507 though it was empty |
 | [log-node-that-never-started-stops-restart](bugs/log-node-that-never-started-stops-restart.md) | After a `replace` whose new node could not start, the next restart never came up |
 | [long-job-fills-the-log](bugs/long-job-fills-the-log.md) | While a job of betweenness runs for many minutes, other graphs' writes get 429 |
 | [mended-graph-waits-for-a-close](bugs/mended-graph-waits-for-a-close.md) | Under manual batches, a graph that had halted never published the batches that closed meanwhile |
@@ -452,7 +453,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [lone-cell-never-catches-up](bugs/lone-cell-never-catches-up.md) | On a slow network, a graph of one cell never caught up after a restart |
 | [lost-twin-unreported](bugs/lost-twin-unreported.md) | A cell that had lost a replica for good showed in neither `healthy` nor `warnings` |
 | [more-memory-kills-the-cluster](bugs/more-memory-kills-the-cluster.md) | Giving a full cluster more memory made its nodes panic at every start |
-| [move-with-a-source-waits-for-a-close](bugs/move-with-a-source-waits-for-a-close.md) | A graph that a connector overloads does not move to another grid until the load eases. **Open** |
+| [move-with-a-source-waits-for-a-close](bugs/move-with-a-source-waits-for-a-close.md) | A graph that a connector overloaded did not move to another grid until the load eased |
 | [one-copy-after-growing-from-one-node](bugs/one-copy-after-growing-from-one-node.md) | A cluster that had grown from one node said `healthy`, and lost everything with one disk |
 | [refused-memory-moves-graphs](bugs/refused-memory-moves-graphs.md) | An `up --memory` that failed left graphs on other layouts |
 | [replace-after-replace-refused](bugs/replace-after-replace-refused.md) | `replace` of a node that had just come by `replace` was refused: "does not hold the log" |

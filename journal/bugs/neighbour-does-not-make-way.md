@@ -11,17 +11,27 @@ The first fix kept the other graph off all nodes of the refused one. That left i
 
 - Without the other graph, the tightest cell of the refused one has a twentieth more room.
 - The new grid has fewer cells, and is placed as if every cell of the refused graph claimed that twentieth already. So the gain is real, and the same move is not offered twice.
-- The other graph loses no capacity. Moving back would have to gain it a twentieth, so it stays.
+- The other graph loses no capacity, or may do so by the rule below. Moving back would have to gain it a twentieth, so it stays.
 - No restore is under way, as that puts graphs where they were.
 
 The move is counted, placed and admitted like any other, so no node gets more than its room. If the count shows that it does not fit, or shows nothing, the insert gets 507.
 
-**What is left.** The leader looks one move ahead. It finds no room that takes two moves, or that the other graph would lose by. Nor does it hold up the other graph's writers
-to count it, so under a heavy load on that graph the 507 may still come early. Letting a graph lose room for another was not tried: it would gain by moving back, and the two
-could take turns for ever. So a small graph that has spread keeps its nodes, and what fits can depend on which graph is written first.
-`two_graphs_fit_whichever_is_written_first` (`sim/tests/moves/neighbours.rs`) shows that, and is expected to fail.
+**Giving capacity up.** At first no graph lost capacity for another, lest the two take turns for ever. So a small graph that had spread kept its nodes, and what fitted
+depended on which graph was written first. Now a graph that has moved before gives way to one that is *nearly full*, which means within an eighth of the room that it asks for.
+Three rules keep the two from taking turns:
+
+- One large request is no reason. The other graph would spread again before it was retried.
+- The other graph must fit its smaller grid with an eighth to spare.
+- A graph that spreads without need leaves each neighbour room to grow by an eighth.
+
+The first try let any graph give capacity up. Then a graph that filled the cluster changed the layouts of the empty ones that it began with,
+which `a_drop_gives_back_all_the_room_of_a_full_cluster` caught.
+
+**What is left.** The leader looks one move ahead, and finds no room that takes two. A graph on its first layout gives up no capacity. Nor does the leader hold up the other graph's writers
+to count it, so under a heavy load on that graph the 507 may still come early.
 
 **Cost.** A graph's results may pause for a count and a move because another graph is full. The refused insert gets 429 for that long. No format has changed.
 
 **Test.** `a_graph_is_not_full_while_its_neighbour_can_make_way` (`tools/roundhouse/tests/contract/growth.rs`). Without the fix `compat` keeps its four cells.
-`a_graph_on_every_node_is_not_full_while_its_neighbour_can_leave_the_tightest` (`sim/tests/moves/neighbours.rs`) is the case of eight nodes.
+`a_graph_on_every_node_is_not_full_while_its_neighbour_can_leave_the_tightest` (`sim/tests/graphs/moves/neighbours.rs`) is the case of eight nodes,
+and `two_graphs_fit_whichever_is_written_first` beside it that of a graph which gives capacity up.

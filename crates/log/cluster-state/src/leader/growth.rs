@@ -395,9 +395,11 @@ impl<'a> Layouts<'a> {
         let cells_min = if reason == Reason::Large { setup.grid.cell_count() + 1 } else { 1 };
         let compared_bytes = if reason == Reason::Large { &here_bytes } else { &free_bytes };
         let capacity = |grid: Grid| grid.cell_count() as u64 * allowance_bytes(compared_bytes, grid, policy.copies);
+        // A graph gives back only what it has gained by moving. Its first layout may have been chosen by an operator.
+        let has_moved = !self.survey.cluster_state.placement().measures[&graph.id].graph.former_ids.is_empty();
         let may_lose_capacity = match reason {
             Reason::Large => false,
-            Reason::MakesWayFor(full, bytes) => self.is_nearly_full(full, bytes),
+            Reason::MakesWayFor(full, bytes) => has_moved && self.is_nearly_full(full, bytes),
             _ => true,
         };
         // A graph that is not full yet also spreads for the sake of the cores, if it loses no capacity by that.
