@@ -102,6 +102,11 @@ impl Request {
         self.source.is_some() && self.update_count == 0
     }
 
+    /// Whether its producer is restoring a backup.
+    pub fn is_restore(&self) -> bool {
+        self.producer.as_ref().is_some_and(|producer| producer.name.starts_with(RESTORE_PREFIX))
+    }
+
     /// At least what it takes in memory or in the log.
     pub fn weight_bytes(&self) -> u64 {
         let position_bytes = self.source.as_ref().and_then(|step| step.position.as_ref()).map_or(0, String::len);

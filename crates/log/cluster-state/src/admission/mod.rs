@@ -219,7 +219,7 @@ impl ClusterState {
         if let Some(step) = &request.source {
             graph.sources.take(step, receipt);
         }
-        if crate::memory::room::is_restore(request) {
+        if request.is_restore() {
             self.yield_spare_room();
         }
         if let Some(producer) = &request.producer {

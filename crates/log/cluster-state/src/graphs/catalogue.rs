@@ -18,8 +18,8 @@ use serde::{Deserialize, Serialize};
 use crate::graphs::graph_state::GraphState;
 use crate::graphs::layout_state::LayoutState;
 use crate::limits::GRAPHS_MAX;
-use crate::memory::room::Reservations;
-use crate::placement::Member;
+use crate::memory::reservations::Reservations;
+use crate::placement::member::Member;
 use crate::{Assignment, Closing, ClusterState, Task};
 
 /// Under manual batches, graphs start on the widest grid until there are this many.

@@ -13,7 +13,7 @@ use roundhouse_model::{Batch, LayoutId};
 use roundhouse_protocol::{CreateError, DropError, DropGraph, DroppedGraph, LayoutPlacement, Undrop, UndropError};
 
 use crate::limits::{ENTRIES_MAX, GRAPHS_MAX};
-use crate::placement::Member;
+use crate::placement::member::Member;
 use crate::{Assignment, Closing, ClusterState, Command, FirstPlacement, Remains, Task};
 
 /// By the log's clock, which never runs fast.

@@ -18,7 +18,7 @@ use roundhouse_protocol::{Checkpoint, Finished, GraphEntry, LayoutPlacement, Mig
 use roundhouse_rounds::{Layout, Need};
 use serde::{Deserialize, Serialize};
 
-use crate::placement::Member;
+use crate::placement::member::Member;
 use crate::{Assignment, Closing, ClusterState, FirstPlacement, Move, Standing};
 
 /// A graph whose import has been refused this often has halted, although it goes on trying.

@@ -27,8 +27,8 @@ use roundhouse_rounds::{Definition, Kind, Kinds, Layout, Measure};
 
 use super::{Prospect, Survey};
 use crate::memory::needs::Depth;
-use crate::memory::room::{Reservations, is_restore};
-use crate::placement::Member;
+use crate::memory::reservations::Reservations;
+use crate::placement::member::Member;
 use crate::{Assignment, ClusterState, MigrationPlan, Resized, Task};
 
 /// A graph is large once each cell stores this much, or a sixth of a node if that is less.
@@ -62,7 +62,7 @@ pub struct Refused {
 
 impl From<&Request> for Refused {
     fn from(request: &Request) -> Self {
-        Self { measure: request.measure, is_restore: is_restore(request) }
+        Self { measure: request.measure, is_restore: request.is_restore() }
     }
 }
 

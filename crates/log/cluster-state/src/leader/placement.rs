@@ -14,8 +14,8 @@ use roundhouse_plan::Policy;
 use roundhouse_protocol::{Migration, NodeEntry, Placing};
 
 use super::Survey;
-use crate::memory::room::Reservations;
-use crate::placement::Member;
+use crate::memory::reservations::Reservations;
+use crate::placement::member::Member;
 use crate::{Assignment, Command, FirstPlacement, Move, NewGraph, Task};
 
 /// The most moves in one entry, which also bounds how many rebuilds start at once.

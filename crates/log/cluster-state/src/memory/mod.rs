@@ -3,6 +3,7 @@
 pub(crate) mod needs;
 pub(crate) mod quotas;
 mod reclaim;
+pub(crate) mod reservations;
 pub(crate) mod resize;
 pub(crate) mod room;
 pub(crate) mod short_list;

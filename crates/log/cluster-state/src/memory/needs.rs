@@ -129,7 +129,7 @@ impl Needs {
     pub fn reserve(&mut self, request: &Request) {
         add_sparse(&mut self.open_bytes, &request.reserve_bytes);
         // A restore is after all the room that there is, and closes the batch to get it.
-        if request.has_deletes || crate::memory::room::is_restore(request) {
+        if request.has_deletes || request.is_restore() {
             (self.has_open_deletes, self.floor) = (true, None);
         }
     }

@@ -8,7 +8,7 @@ use roundhouse_plan::Policy;
 use roundhouse_protocol::{CreateError, Created, Request};
 
 use crate::memory::needs::Depth;
-use crate::memory::room::{is_restore, may_use_reserve};
+use crate::memory::room::may_use_reserve;
 use crate::{ClusterState, FirstPlacement, NewGraph, Obstacle};
 
 impl ClusterState {
@@ -60,7 +60,7 @@ impl ClusterState {
                 > cell_bytes_max
         };
         match passes(Depth::Settled) {
-            _ if request.reserve_bytes.is_empty() || is_restore(request) => None,
+            _ if request.reserve_bytes.is_empty() || request.is_restore() => None,
             true if !self.is_manual && graph.is_freeing() => Some(Obstacle::Freeing),
             true => Some(Obstacle::Quota { max_bytes }),
             false => passes(Depth::Reserved).then_some(Obstacle::Reservations),

@@ -5,7 +5,7 @@ use roundhouse_plan::budget::Budget;
 use roundhouse_protocol::{NodeEntry, Roles};
 
 use crate::ClusterState;
-use crate::memory::room::Reservations;
+use crate::memory::reservations::Reservations;
 
 /// A node, its new cap in bytes, and how it divides that.
 pub type Resized = (NodeId, u64, Budget);

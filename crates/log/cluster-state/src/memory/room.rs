@@ -12,28 +12,20 @@
 //! *promise* of the room that it had there. Promises keep out only the restore's own requests: any other ends them.
 
 use std::cell::OnceCell;
-use std::collections::BTreeMap;
 
 use roundhouse_model::LayoutId;
-use roundhouse_protocol::{Durations, Migration, RESTORE_PREFIX, Request};
+use roundhouse_protocol::{Durations, Request};
 
 use crate::graphs::layout_state::LayoutState;
 use crate::memory::needs::{Depth, Needs};
-use crate::placement::Member;
+use crate::memory::reservations::{MARGIN_PARTS, Reservations};
+use crate::placement::member::Member;
 use crate::{ClusterState, Command, NewGraph, Obstacle, Precedence, Task};
 
 /// For this long after a node took in a lost node's cell, its being full is put down to the fault.
 const CROWDING_EXCUSE_MS: u64 = 60_000;
 /// After a move for the sake of balance, the excuse ends with the moves. This is time enough for the next to begin.
 const BALANCE_EXCUSE_MS: u64 = 5_000;
-
-/// A node's last 3%, which is one part in so many, is its *margin*. Inserts stop once that is reached, unless they are a restore's.
-const MARGIN_PARTS: u64 = 32;
-
-/// Whether the producer of `request` is restoring a backup.
-pub(crate) fn is_restore(request: &Request) -> bool {
-    request.producer.as_ref().is_some_and(|producer| producer.name.starts_with(RESTORE_PREFIX))
-}
 
 /// Whether `request` must be refused, however small it is, once `member` has given out `taken_bytes`.
 ///
@@ -42,7 +34,7 @@ pub(crate) fn is_restore(request: &Request) -> bool {
 /// but the smallest nodes have little more than those, so they count for half of the room at most.
 fn is_kept_from(request: &Request, member: &Member, taken_bytes: u64) -> bool {
     let quota_bytes = member.quota_bytes();
-    !is_restore(request)
+    !request.is_restore()
         && !may_use_reserve(request)
         && taken_bytes > quota_bytes - (quota_bytes - (quota_bytes / 2).min(4 << 20)) / MARGIN_PARTS
 }
@@ -58,7 +50,7 @@ impl ClusterState {
     /// Nothing can run out in a cluster that keeps no time yet, and an older log must replay with its old verdicts.
     fn reserve_of(&self, bytes: u64, request: &Request) -> u64 {
         match request.durations {
-            _ if is_restore(request) || !self.knows_time() => 0,
+            _ if request.is_restore() || !self.knows_time() => 0,
             Durations::Claims => 0,
             Durations::Retirements => bytes / 256,
             Durations::None | Durations::Others => bytes / 64,
@@ -73,7 +65,7 @@ impl ClusterState {
         // A request that fits is judged at one depth only.
         let known: [OnceCell<_>; 3] = Default::default();
         let reservations = |depth: Depth| {
-            let with = |added| self.reservations_bytes(depth, added, is_restore(request));
+            let with = |added| self.reservations_bytes(depth, added, request.is_restore());
             known[depth as usize].get_or_init(|| [Some(request), None].map(with))
         };
         // A node may have been given more memory than the graph's layout was made for.
@@ -117,7 +109,7 @@ impl ClusterState {
                 || after.clone().with(request.measure, cell_bytes + self.reserve_of(cell_bytes, request));
             cell_bytes > before.of(request.measure) && self.takes_spare_room(&with_reserve())
         };
-        let spare_room_obstacle = (!is_restore(request) && takes_spare_room(Depth::Past)).then(|| match () {
+        let spare_room_obstacle = (!request.is_restore() && takes_spare_room(Depth::Past)).then(|| match () {
             () if !takes_spare_room(Depth::Reserved) => Obstacle::Past,
             () if !takes_spare_room(Depth::Settled) => Obstacle::Reservations,
             () if self.is_moving() || self.is_cell_in_transit() => Obstacle::Moving,
@@ -200,7 +192,7 @@ impl ClusterState {
     ///
     /// A restore ends each graph with a delete. And no other writer comes before it is over, or has been given up.
     pub(crate) fn end_promises(&mut self, request: &Request) {
-        self.end_promises_to(|measure| !is_restore(request) || (request.has_deletes && request.measure == measure));
+        self.end_promises_to(|measure| !request.is_restore() || (request.has_deletes && request.measure == measure));
     }
 
     pub(crate) fn end_promises_to(&mut self, is_over: impl Fn(LayoutId) -> bool) {
@@ -260,60 +252,8 @@ impl ClusterState {
     }
 
     fn reservations_by(&self, reservation: impl Fn(LayoutId) -> u64) -> Reservations {
-        let exclusive = self.placement().migrations.iter().filter(|migration| migration.saved_as.is_some());
-        Reservations {
-            cell_bytes: self.measures().map(|measure| (measure, reservation(measure))).collect(),
-            exclusive: exclusive.map(|migration| [migration.from, migration.to]).collect(),
-            has_margin: false,
-        }
-    }
-}
-
-/// For each measure, the reservation of one of its cells.
-#[derive(Clone)]
-pub(crate) struct Reservations {
-    cell_bytes: BTreeMap<LayoutId, u64>,
-    /// Old and new layouts that a node never runs at the same time.
-    exclusive: Vec<[LayoutId; 2]>,
-    /// Whether each node's margin counts as taken.
-    has_margin: bool,
-}
-
-impl Reservations {
-    pub fn of(&self, measure: LayoutId) -> u64 {
-        self.cell_bytes[&measure]
-    }
-
-    /// The same with another reservation for `measure`, which need not exist yet.
-    pub fn with(mut self, measure: LayoutId, cell_bytes: u64) -> Self {
-        self.cell_bytes.insert(measure, cell_bytes);
-        self
-    }
-
-    /// The same with every cell's larger by one part in so many.
-    pub fn grown_by_one_in(mut self, parts: u64) -> Self {
-        self.cell_bytes.values_mut().for_each(|bytes| *bytes += *bytes / parts);
-        self
-    }
-
-    /// The same if no node ever ran both layouts of `migration` at once.
-    pub fn in_turns(mut self, migration: Migration) -> Self {
-        self.exclusive.push([migration.from, migration.to]);
-        self
-    }
-
-    /// The same with each node's [margin](MARGIN_PARTS) taken, so that whatever fits beside them can still take inserts.
-    pub fn with_margin(self) -> Self {
-        Self { has_margin: true, ..self }
-    }
-
-    /// The sum of the reservations on `member`.
-    pub fn on(&self, member: &Member) -> u64 {
-        let cells = || member.tenants(Task::Run).map(|assignment| assignment.measure);
-        let sum = |measure| self.of(measure).saturating_mul(cells().filter(|&id| id == measure).count() as u64);
-        let spared_bytes: u64 = self.exclusive.iter().map(|&[old, new]| sum(old).min(sum(new))).sum();
-        let margin_bytes = if self.has_margin { member.quota_bytes() / MARGIN_PARTS } else { 0 };
-        cells().map(|measure| self.of(measure)).fold(member.dropped_bytes() + margin_bytes, u64::saturating_add)
-            - spared_bytes
+        let reservations = Reservations::new(self.measures().map(|measure| (measure, reservation(measure))).collect());
+        let by_disk = self.placement().migrations.iter().filter(|migration| migration.saved_as.is_some());
+        by_disk.copied().fold(reservations, Reservations::in_turns)
     }
 }

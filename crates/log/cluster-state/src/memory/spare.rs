@@ -12,8 +12,8 @@ use std::collections::BTreeMap;
 use roundhouse_model::NodeId;
 
 use crate::memory::needs::Depth;
-use crate::memory::room::Reservations;
-use crate::placement::Member;
+use crate::memory::reservations::Reservations;
+use crate::placement::member::Member;
 use crate::placement::resilience::Hosts;
 use crate::{Assignment, ClusterState, Command};
 

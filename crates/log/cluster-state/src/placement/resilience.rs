@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use roundhouse_model::NodeId;
 use roundhouse_protocol::Placement;
 
-use crate::memory::room::Reservations;
-use crate::placement::Member;
+use crate::memory::reservations::Reservations;
+use crate::placement::member::Member;
 use crate::{Assignment, ClusterState, Task};
 
 /// Only this many of the emptiest workers are tried, as every request is checked.
