@@ -3,7 +3,6 @@
 //! The leader's own clock may be wrong, so it keeps asking the other voters for theirs. It takes the latest time that a majority
 //! have reached. That is right if a majority's clocks are, and is never ahead unless a majority's clocks are.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +12,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::closes::await_close;
 use crate::log_node::{LogNode, ask_again};
+use crate::volatile::Readings;
 
 const POLL_PAUSE: Duration = Duration::from_millis(450);
 /// The leader's own clock carries a reading forward, and may run at any rate. In this time it cannot gain a second.
@@ -22,15 +22,6 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 const READINGS_WAIT: Duration = Duration::from_millis(300);
 const AGREEMENT_MS: u64 = 500;
 const CLOSE_WAIT: Duration = Duration::from_secs(6);
-
-/// What the other voters' clocks have shown.
-#[derive(Default)]
-pub(crate) struct Readings {
-    /// When this node began to lead.
-    since: Option<Instant>,
-    /// Each with the moment at which it arrived.
-    latest: BTreeMap<NodeId, (u64, Instant)>,
-}
 
 pub(crate) fn start(log_node: &Arc<LogNode>) {
     let host = log_node.host.clone();

@@ -14,6 +14,7 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::log_node::{LogNode, Tenure, ask_again};
+use crate::volatile::Order;
 
 /// How long a close may wait for the jobs before it.
 const HOLD: Duration = Duration::from_secs(8);
@@ -21,15 +22,6 @@ const HOLD: Duration = Duration::from_secs(8);
 const SPARING_PAUSE: Duration = Duration::from_millis(100);
 
 type Closed = FromLeader<Result<Batch, Refusal>>;
-
-/// A backup's order for checkpoints at one batch. Busy graphs nearly always have one pending, so until then they begin none.
-pub(crate) struct Order {
-    graphs: Vec<LayoutId>,
-    /// Whether the next close is to be that batch's.
-    is_ripe: bool,
-    /// It lapses by itself, as the backup may be gone.
-    until: Instant,
-}
 
 /// `closing`, with what a backup has ordered.
 pub(crate) fn heed_order(tenure: &Tenure, closing: Closing) -> Closing {

@@ -31,14 +31,6 @@ const RETRY_PAUSE: Duration = Duration::from_secs(5);
 const TELL_PAUSE: Duration = Duration::from_millis(100);
 const LONE_TELL_PAUSE: Duration = Duration::from_millis(5);
 
-/// How a leader's asking stands.
-#[derive(Default)]
-pub(crate) struct Inquiry {
-    began_at: Option<Instant>,
-    /// What it is waiting for, in words for an operator.
-    pub obstacle: Option<String>,
-}
-
 /// Has this node, whatever its roles, note that it serves in `generation` once it has a placement, and say so when asked.
 pub fn serve_as_witness(host: &Host, generation: u16, mut placement: watch::Receiver<Option<Arc<Placement>>>) {
     let (asked, host) = (host.clone(), host.clone());

@@ -2,18 +2,18 @@
 //!
 //! One loop does all of it, as a choice can take as long as the cells take to count. Requests only leave it their wishes.
 
-use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use roundhouse_cluster_state::leader::{Hindrance, Layouts, Prospect, Reason, Refused, Setbacks, Survey};
-use roundhouse_cluster_state::{Answer, Closing, ClusterState, Command, MigrationPlan, Resized};
-use roundhouse_model::{LayoutId, mix};
+use roundhouse_cluster_state::leader::{Hindrance, Layouts, Prospect, Reason, Refused, Survey};
+use roundhouse_cluster_state::{Answer, ClusterState, Command, MigrationPlan, Resized};
+use roundhouse_model::mix;
 use roundhouse_protocol::{AdminError, FromLeader, NodeEntry, PlacementNews, Progress};
 use tokio::time::{Instant, timeout};
 
 use crate::counts;
 use crate::log_node::{LogNode, Tenure};
+use crate::volatile::Resizing;
 
 const LOOK_PAUSE: Duration = Duration::from_millis(500);
 /// How long a refused insert waits to learn whether its graph will move.
@@ -22,37 +22,6 @@ const VERDICT_WAIT: Duration = Duration::from_millis(500);
 const RESIZING_MS: u64 = 2_000;
 /// A new leader has not heard of all the workers for this long.
 const NEW_LEADER_MS: u64 = 1_000;
-
-/// What a leader knows of graphs that should move.
-#[derive(Default)]
-pub(crate) struct Growth {
-    /// The graphs that have had an insert refused as full since the last look.
-    refused: BTreeSet<Refused>,
-    setbacks: Setbacks,
-    /// A graph whose updates get 429 just now, so that its cells catch up and can count them all.
-    pub held: Option<LayoutId>,
-    resizing: Option<Resizing>,
-    /// A graph that is being counted for a split.
-    splitting: Option<LayoutId>,
-}
-
-impl Growth {
-    /// Whether `closing` would only queue another job for cells that are about to be replaced by many more.
-    ///
-    /// The open batch goes to the new cells. But the old ones must first do every job that they were given, and export its edges.
-    pub fn puts_off(&self, cluster_state: &ClusterState, closing: &Closing) -> bool {
-        self.splitting.is_some_and(|id| closing.joining == [id] && cluster_state.flooded_graphs().any(|it| it == id))
-    }
-}
-
-/// A change of memory that needs graphs to move first.
-struct Resizing {
-    nodes: Vec<NodeEntry>,
-    asked_ms: u64,
-    /// The moves that are left to make. They are all planned before the first is made, so that a refusal changes nothing.
-    moves: VecDeque<MigrationPlan>,
-    is_refused: bool,
-}
 
 pub(crate) fn start(log_node: &Arc<LogNode>) {
     let log_node = log_node.clone();

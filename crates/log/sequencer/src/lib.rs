@@ -39,6 +39,7 @@ mod results;
 mod sources;
 mod stale;
 mod standby;
+mod volatile;
 mod writes;
 
 use std::sync::Arc;

@@ -17,10 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::{Instant, timeout_at};
 
-use crate::clocks::Readings;
-use crate::closes::Order;
-use crate::founding::Inquiry;
-use crate::growth::Growth;
+use crate::volatile::{Growth, Inquiry, Order, Readings};
 
 /// The most that the cluster state's clock moves between two looks at it, which the leader's loop takes ten times a second.
 ///

@@ -10,7 +10,6 @@ use crate::placement::member::{Member, Task};
 /// A node's last 3%, which is one part in so many, is its *margin*. Inserts stop once that is reached, unless they are a restore's.
 pub(super) const MARGIN_PARTS: u64 = 32;
 
-
 /// For each measure, the reservation of one of its cells.
 #[derive(Clone)]
 pub(crate) struct Reservations {
@@ -22,7 +21,9 @@ pub(crate) struct Reservations {
 }
 
 impl Reservations {
-pub fn new(cell_bytes: BTreeMap<LayoutId, u64>) -> Self { Self { cell_bytes, exclusive: Vec::new(), has_margin: false } }
+    pub fn new(cell_bytes: BTreeMap<LayoutId, u64>) -> Self {
+        Self { cell_bytes, exclusive: Vec::new(), has_margin: false }
+    }
 
     pub fn of(&self, measure: LayoutId) -> u64 {
         self.cell_bytes[&measure]
@@ -61,4 +62,3 @@ pub fn new(cell_bytes: BTreeMap<LayoutId, u64>) -> Self { Self { cell_bytes, exc
             - spared_bytes
     }
 }
-
