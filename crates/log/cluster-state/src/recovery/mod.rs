@@ -22,7 +22,7 @@ mod remains;
 mod revival;
 mod salvage;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::mem::take;
 
 use roundhouse_model::{Batch, FormatVersion, LayoutId};
@@ -54,8 +54,7 @@ pub struct Draft {
 pub struct Recovery {
     number: u16,
     cluster_state: ClusterState,
-    unchanged_graphs: Vec<LayoutId>,
-    unchanged_layouts: Vec<LayoutId>,
+    unchanged: Vec<LayoutId>,
 }
 
 impl Draft {
@@ -119,19 +118,16 @@ impl Draft {
     /// The entry that puts all changes in force, and begins the generation `number`.
     pub fn finish(self, number: u16) -> Command {
         let (before, mut cluster_state) = (self.before.states, self.after);
-        let unchanged_graphs = remove_unchanged(&mut cluster_state.states.graphs, &before.graphs);
-        let unchanged_layouts = remove_unchanged(&mut cluster_state.states.layouts, &before.layouts);
-        Command::Recover(Box::new(Recovery { number, cluster_state, unchanged_graphs, unchanged_layouts }))
+        // A graph's state goes only together with its layout's, as the format of release 0.1.0 has the two in one record.
+        let bytes = |states: &States, id: &LayoutId| {
+            FormatVersion::NEWEST.encode(&(states.graphs.get(id), states.layouts.get(id)))
+        };
+        let mut unchanged = Vec::from_iter(cluster_state.measures());
+        unchanged.retain(|id| bytes(&cluster_state.states, id) == bytes(&before, id));
+        cluster_state.states.graphs.retain(|id, _| !unchanged.contains(id));
+        cluster_state.states.layouts.retain(|id, _| !unchanged.contains(id));
+        Command::Recover(Box::new(Recovery { number, cluster_state, unchanged }))
     }
-}
-
-/// Takes out of `states` those that are as they were `before`, and returns their numbers.
-fn remove_unchanged<T: Serialize>(states: &mut BTreeMap<LayoutId, T>, before: &BTreeMap<LayoutId, T>) -> Vec<LayoutId> {
-    let bytes = |state: &T| FormatVersion::NEWEST.encode(state);
-    let mut unchanged = Vec::from_iter(states.keys().copied());
-    unchanged.retain(|id| states.get(id).map(bytes) == before.get(id).map(bytes));
-    states.retain(|id, _| !unchanged.contains(id));
-    unchanged
 }
 
 impl ClusterState {
@@ -141,8 +137,8 @@ impl ClusterState {
         if is_due {
             let mut next = recovery.cluster_state.clone();
             let States { graphs, layouts } = &mut self.states;
-            next.states.graphs.extend(recovery.unchanged_graphs.iter().filter_map(|id| graphs.remove_entry(id)));
-            next.states.layouts.extend(recovery.unchanged_layouts.iter().filter_map(|id| layouts.remove_entry(id)));
+            next.states.graphs.extend(recovery.unchanged.iter().filter_map(|id| graphs.remove_entry(id)));
+            next.states.layouts.extend(recovery.unchanged.iter().filter_map(|id| layouts.remove_entry(id)));
             (next.end, next.producers, next.skips) = (self.end, take(&mut self.producers), take(&mut self.skips));
             *self = next;
             self.begin(recovery.number);

@@ -1,10 +1,10 @@
 //! When the cluster's format rises.
 
-use roundhouse_cluster_state::Command;
+use roundhouse_cluster_state::{Command, Remains};
 use roundhouse_model::{FormatVersion, NodeId};
-use roundhouse_plan::Cluster;
+use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 
-use crate::bench::Bench;
+use crate::bench::{Bench, delete};
 use crate::crew::Crew;
 
 const OLD: FormatVersion = FormatVersion::OLDEST;
@@ -45,4 +45,16 @@ fn an_upgrade_changes_the_format_of_no_batch_that_has_closed() {
     bench.commit(Command::Upgrade(NEXT));
     let placement = bench.cluster_state.placement();
     assert_eq!(([before, after].map(|batch| placement.format_at(batch)), placement.formats.len()), ([OLD, NEXT], 2));
+}
+
+/// A recovery that is forced on the folders of 0.1.0 comes before the upgrade.
+#[test]
+fn a_forced_recovery_that_changes_only_a_layout_can_be_logged_in_the_first_format() {
+    let mut bench = Crew::new(Cluster::of_size(3), 0).bench;
+    bench.cluster_state = FormatVersion::decode(&FormatVersion::FIRST.encode(&bench.cluster_state)).unwrap();
+    // With no checkpoint left, both graphs are stranded.
+    let recovery = bench.merging(&Remains::default(), 0).finish(1);
+    bench.commit(FormatVersion::decode(&bench.cluster_state.format().encode(&recovery)).unwrap());
+    assert_eq!((bench.cluster_state.format(), bench.cluster_state.generation()), (FormatVersion::FIRST, 1));
+    assert_eq!([MATCHING, BETWEENNESS].map(|id| bench.status(delete(id))), [429; 2]);
 }
