@@ -37,7 +37,8 @@ pub struct ClusterState {
     pub(crate) cuts: Cuts,
     pub(crate) fences: Fences,
     pub(crate) open_batch: Batch,
-    /// Whether some graph lacks a job that no client's close may bring, and no request has come in the open manual batch.
+    /// Whether the open manual batch is still empty while some graph needs a job, as one does after a halt. The cluster
+    /// state then closes that batch itself, since no client may be about to.
     pub(crate) is_job_owed: bool,
     /// The numbers that each forced recovery has given up.
     pub(crate) lost_batches: Vec<Range<Batch>>,
@@ -139,7 +140,7 @@ impl ClusterState {
         self.placement_state.replicas
     }
 
-    /// Whether it is the cluster's.
+    /// Whether the log's first entry has replaced the [provisional](Self::provisional) cluster state.
     pub fn is_founded(&self) -> bool {
         self.is_founded
     }
@@ -218,7 +219,7 @@ impl ClusterState {
             Command::Enrol(change) => answer = Answer::Enrolled(self.placement_state.enrol(change)),
             Command::Publish(report) => self.publish(report),
             Command::MigrationPlan(migration_plan) => {
-                answer = if self.migration_plan(migration_plan) { Answer::Noted } else { Answer::Declined }
+                answer = if self.begin_migration(migration_plan) { Answer::Noted } else { Answer::Declined }
             }
             Command::Reimport(measure) => self.reimport(*measure),
             Command::SaveExport(from, moves) => self.save_export(*from, moves),
@@ -298,7 +299,8 @@ impl ClusterState {
         &self.placement_state.placement
     }
 
-    /// The measures that the cluster runs. The methods that take a measure take only these.
+    /// All layouts, also those that graphs are leaving and those of dropped graphs. Most methods panic on any other
+    /// number.
     pub fn measures(&self) -> impl Iterator<Item = LayoutId> + use<> {
         Vec::from_iter(self.states.layouts.keys().copied()).into_iter()
     }

@@ -129,9 +129,9 @@ pub struct Closing {
     pub frees_room: bool,
     /// Whether a backup will ask where the sources stood. It may do so of any manual batch.
     pub is_for_backup: bool,
-    /// The measures that a backup wants checkpoints of, all at one batch. If this close is for it, each job ends in one,
-    /// unless one is pending. If not, none does although it is due, so that none is pending by then. The leader also puts
-    /// off the checkpoints of frequent jobs in that way.
+    /// The layouts whose checkpoints are not left to the usual rule. If this close is for a backup, each of their jobs
+    /// ends in a checkpoint, unless one is pending. If not, none does, even if it is due. So none is pending when the
+    /// backup's close comes. The leader also puts off the checkpoints of frequent jobs in this way.
     pub saving: Vec<LayoutId>,
     /// The measures whose jobs end in a checkpoint although none is due, as it is cheap. One that is pending goes first.
     #[serde(with = "roundhouse_model::Since::<15>")]

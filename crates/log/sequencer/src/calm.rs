@@ -1,6 +1,8 @@
 //! Keeping a stream of renewals from voiding every ticket before a request can come back with it.
 //!
-//! Only time is at stake here: whenever a renewal reaches the log, it does what it promises.
+//! Say that one client renews every 50 ms, and another's request takes 100 ms to arrive. Each of its tries would find
+//! its ticket void. So renewals pause after such a refusal. That only delays them: each still voids all earlier tickets
+//! when it reaches the log.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -61,7 +63,8 @@ impl Calm {
             }
             let way = now - earlier.at;
             if way >= CALM / 2 && state.awaited.is_none_or(|(_, deadline)| deadline <= now) {
-                // A renewal that has had its turn may void one more ticket, so this is time for two ways and some more.
+                // A renewal that is already on its way may void the next ticket too. So this leaves time for two more
+                // tries, with slack.
                 state.awaited = Some((key, now + AWAITED_MAX.min(3 * way)));
             }
         }

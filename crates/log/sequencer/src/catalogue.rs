@@ -76,7 +76,7 @@ async fn set_quota(log_node: Arc<LogNode>, SetQuota(name, max_bytes): SetQuota) 
     Ok(answer == Answer::Noted)
 }
 
-/// Whether finding no room now proves nothing.
+/// Whether room may be about to come: a dropped graph's cells are stopping, or some workers have yet to be heard.
 pub(crate) fn may_get_room(cluster_state: &ClusterState, tenure: &mut Tenure) -> bool {
     cluster_state.winding_down().next().is_some()
         || Survey::new(cluster_state, &tenure.roll, tenure.now_ms()).is_awaiting_workers()

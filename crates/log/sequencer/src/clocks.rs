@@ -78,7 +78,8 @@ impl LogNode {
     /// The same, after a wait if it must. A cluster that has never known the time takes this node's rather than none.
     pub async fn await_wall_ms(&self) -> Option<u64> {
         let (mut readings, began) = (self.readings.subscribe(), Instant::now());
-        // Counting on by this node's clock could put the time ahead for good. And no entry commits without a majority.
+        // If this node's clock ran fast and stood in for the majority's, the batches' time would stay ahead. Waiting
+        // costs little, as no entry commits without a majority either.
         while self.wall_ms().is_none() && self.status.borrow().is_leading && began.elapsed() < ANSWER_TIMEOUT {
             self.clock_asked.notify_waiters();
             let known = async { while self.wall_ms().is_none() && readings.changed().await.is_ok() {} };
@@ -91,7 +92,8 @@ impl LogNode {
 async fn batch_time(log_node: Arc<LogNode>, batch: Batch) -> FromLeader<BatchTime> {
     let look = || log_node.lead(|cluster_state, _| cluster_state.batch_time(batch));
     if look()? == BatchTime::Unclosed {
-        // A receipt has named it, and its client cannot know when it will end.
+        // A client may ask for the time of the batch in its receipt while that is open. It is closed, rather than have
+        // the client poll.
         let may_close = !log_node.plan.cluster().manual_batches
             && log_node.lead(|it, _| it.open_batch() == batch && it.has_unclosed_updates())?;
         if may_close && Box::pin(await_close(&log_node, Instant::now() + CLOSE_WAIT)).await?.is_err() {

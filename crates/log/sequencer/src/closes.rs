@@ -100,7 +100,8 @@ async fn close_for_backup(log_node: &LogNode, joining: Vec<LayoutId>, with_check
     }
     let closing = Closing { joining: joining.clone(), is_for_backup: true, saving, ..Closing::default() };
     let closed = propose(log_node, Command::Close(closing)).await?;
-    // A close passes over a graph that another has just given its last free place. It might never have a later job.
+    // Another close may have filled a graph's queue of jobs since the check above. This close has then skipped that
+    // graph, and the backup would wait for a job that may never come.
     log_node.lead(|cluster_state, _| {
         let has_all =
             |batch| present(cluster_state).into_iter().all(|measure| cluster_state.newest_job(measure) >= batch);
@@ -110,7 +111,7 @@ async fn close_for_backup(log_node: &LogNode, joining: Vec<LayoutId>, with_check
 
 /// Has `graphs` begin no checkpoint, and waits a while for those that they have pending.
 async fn await_checkpoints(log_node: &LogNode, graphs: &[LayoutId]) -> FromLeader<bool> {
-    // The backup's last try may still be holding them back.
+    // An earlier try of the backup may still hold the log, which keeps the pending checkpoints from becoming stable.
     log_node.lead(|_, tenure| tenure.roll.log_holds.retain(|measure, _| !graphs.contains(measure)))?;
     let order = Order { graphs: graphs.to_vec(), is_ripe: false, until: Instant::now() + 2 * HOLD };
     log_node.lead(|_, tenure| tenure.order = Some(order))?;

@@ -92,7 +92,8 @@ impl Feeder {
         let (began, mut news) = (Instant::now(), self.log_node.news());
         loop {
             let Status { is_recovered, is_stale, is_caught_up, .. } = *self.log_node.status.borrow();
-            // Otherwise this node's cluster state may be of a history that was given up, or of another cluster.
+            // A node that has not recovered feeds nobody. Its disk may be of another cluster, or of a history that a
+            // forced recovery gave up.
             let (stretch, terms) = self.log_node.read(|cluster_state| {
                 match (is_recovered || is_stale) && self.log_node.is_current(cluster_state) {
                     true => Ok((
@@ -108,7 +109,8 @@ impl Feeder {
                 1.. => GATHER,
                 0 if stretch.through > call.after => MOVING_WAIT,
                 0 if is_caught_up => STILL_WAIT,
-                // What a stale node has is committed and so true, but its having nothing more says nothing.
+                // This node is behind the leader. An empty answer would keep the relay waiting here while another log
+                // node has entries for it.
                 0 => return Err(FeedError::Unable),
             };
             if !news.wait((began + wait).min(arrived + STILL_WAIT)).await {
@@ -158,7 +160,8 @@ impl Feeder {
         Ok((updates.into_iter().chain(end).collect(), through))
     }
 
-    /// What tags the requests that were saved for a graph's earlier layouts for its new one, if there are any.
+    /// The new layout's measure, if `stretch` has requests that were saved for an earlier layout. Their lanes name the
+    /// old cells, so it must tag them anew.
     fn inherited(&self, call: &Follow, stretch: &Stretch) -> Result<Option<Arc<dyn Measure>>, FeedError> {
         if stretch.formers.is_empty() {
             return Ok(None);

@@ -50,7 +50,8 @@ pub(crate) fn heed_floods(log_node: &LogNode) {
 /// Whether a graph that has no room for an insert may be about to get more.
 pub(crate) async fn makes_room(log_node: &LogNode, refused: Refused) -> FromLeader<bool> {
     let measure = refused.measure;
-    // Another graph's move may leave this one room, but one that keeps being put off must not hide that it is full.
+    // A neighbour's move is a reason for 429 only while nothing hinders it. A busy neighbour may never be counted, and
+    // this graph would then never get its 507.
     let is_hopeful = |prospect: &Prospect, hindrance| match hindrance {
         Some(Hindrance::NotYet) => prospect.from == measure || prospect.reason == Reason::Full,
         other => other.is_none(),
@@ -121,7 +122,8 @@ async fn look(log_node: &LogNode) -> FromLeader<()> {
     for refused in refused.into_iter().map(Some).chain(resized.is_none().then_some(None)) {
         let mut due = log_node.lead(|cluster_state, tenure| prospects(log_node, cluster_state, tenure, refused))?;
         let refused = refused.map(|it| it.measure);
-        // Clients are waiting for the graph that is full, so its cells get no rest from a count that told nothing.
+        // After a count that came too early the cells usually get a rest. Those of a full graph get none, as its
+        // writers are waiting.
         due.retain(|(it, hindrance)| {
             hindrance.is_none()
                 || (*hindrance == Some(Hindrance::NotYet) && (Some(it.from) == refused || it.reason == Reason::Full))
@@ -171,7 +173,7 @@ pub(crate) async fn resize(log_node: &LogNode, nodes: &[NodeEntry]) -> FromLeade
         let asked_ms = tenure.now_ms();
         let earlier = tenure.growth.resizing.take().filter(|it| it.nodes == nodes);
         let (moves, is_refused) = earlier.map(|it| (it.moves, it.is_refused)).unwrap_or_default();
-        // No move may follow a refusal.
+        // Once the operator has been told that the graphs do not fit, no graph may move for this change.
         tenure.growth.resizing = (!is_refused).then(|| Resizing { nodes: nodes.to_vec(), asked_ms, moves, is_refused });
         (cluster_state.can_resize(&resized), is_refused)
     })?;

@@ -128,7 +128,8 @@ async fn do_chores(log_node: Arc<LogNode>) {
             let placement = cluster_state.placement();
             if cluster_state.is_founded() && (placement.members_version, is_recovered) != learned {
                 learned = (placement.members_version, is_recovered);
-                // The file's addresses may have been edited. And until it has recovered, its cluster state may be another cluster's.
+                // Addresses in the configuration win over those in the log. An operator may have edited them, and a
+                // cluster state that has not recovered may be another cluster's.
                 let nodes = placement.nodes.iter().filter(|node| log_node.plan.entry(node.id).is_none());
                 nodes.for_each(|node| log_node.host.net().learn(node.id, &node.address));
             }
@@ -146,7 +147,8 @@ async fn do_chores(log_node: Arc<LogNode>) {
                 continue;
             }
         }
-        // Stale reads start from what a later entry proves to be committed. That must not name files which the workers now delete.
+        // A node that restarts without a leader serves stale reads from the entries that a later one proves committed.
+        // Without this tick it could miss the last `Stabilize`, and name a checkpoint that the workers have deleted.
         if std::mem::take(&mut has_dropped_files) {
             carry_out(&log_node, Command::Tick).await;
         }

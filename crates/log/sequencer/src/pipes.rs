@@ -1,6 +1,7 @@
 //! Where each relay's feed has got to, so that its next calls can be here before it has the last answer.
 //!
-//! Nothing rests on this. Each answer says where it starts, and a relay that finds a gap opens another pipe.
+//! A cursor that is lost or wrong costs only time. Each answer says where it starts, and a relay that finds a gap opens
+//! another pipe.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -94,7 +94,8 @@ impl ClusterState {
             (Some(_), _) if !self.is_graph(request.measure) => Verdict::Refuse(Obstacle::NoGraph),
             (Some(step), _) => self.judge_source(request.measure, step),
             (None, Some(producer)) => match self.producers.judge(producer) {
-                // A second copy is the smaller harm, and is what writers are told to send after a forced recovery.
+                // The receipt may be for updates that a forced recovery has lost. Writers are told to send those again,
+                // and answering with the old receipt would lose them for good. At worst they are applied twice.
                 Verdict::Repeat(receipt) if self.may_be_dropped(request.measure, receipt) => Verdict::Accept,
                 verdict => verdict,
             },
@@ -104,7 +105,8 @@ impl ClusterState {
             #[cfg(feature = "planted-bugs")]
             Verdict::Repeat(_) if self.applies_retries_twice => Verdict::Accept,
             Verdict::Accept => self.obstacle(request, now_ms).map_or(Verdict::Accept, Verdict::Refuse),
-            // These may pass, so a client in doubt must be able to void its ticket first.
+            // A late copy of this request could be accepted once there is a place for its producer or source. So a
+            // renewal of the ticket, which rules that out, must get through.
             Verdict::Refuse(obstacle @ (Obstacle::Sources | Obstacle::Producers)) if self.is_graph(request.measure) => {
                 Verdict::Refuse(self.ticket_obstacle(request).unwrap_or(obstacle))
             }
@@ -112,7 +114,7 @@ impl ClusterState {
         }
     }
 
-    /// Whether the request that has `receipt` may be missing from the checkpoint that has taken its place.
+    /// Whether a forced recovery has replaced the request that got `receipt` by a checkpoint which may lack it.
     fn may_be_dropped(&self, measure: LayoutId, receipt: Receipt) -> bool {
         let graph =
             self.has(measure).then(|| self.graph(measure)).filter(|graph| receipt.batch <= graph.dropped_through);
@@ -188,7 +190,8 @@ impl ClusterState {
     /// Notes for the relays that the entry `index` has `changed` some measures, and that its requests `skipped` have not.
     fn mark_saved(&mut self, index: u64, mut changed: Vec<LayoutId>, skipped: u64) {
         if skipped != 0 && changed.is_empty() && self.skips.is_full() {
-            // Nothing is applied from now on, but refusals may keep coming. No run must bridge an entry that has no note.
+            // There is no room to note that this entry's requests were refused. A relay would apply them if a run of
+            // its trail spanned the entry, so all runs end here.
             self.states.layouts.values_mut().for_each(|layout_state| layout_state.trail.end_run());
         } else if skipped != 0 {
             self.skips.note(index, skipped);
@@ -236,7 +239,8 @@ impl ClusterState {
         }
     }
 
-    /// How many of the log's entries `request` must leave to the updates that an open manual batch is still promised.
+    /// How many entries of the log `request` must leave free. A manual batch is promised 200,000 updates, and a
+    /// connector that only moves its position could otherwise use up the entries that they need.
     fn entries_kept_from(&self, request: &Request) -> u64 {
         if !self.is_manual || !request.only_moves_source() {
             return 0;

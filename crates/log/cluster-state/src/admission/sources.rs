@@ -59,10 +59,11 @@ impl Sources {
         self.noted.iter_mut().for_each(|(batch, _)| renumber(batch));
     }
 
-    /// Takes the `positions` of a checkpoint that a lost history made. The generation's start gives each a new version.
+    /// Takes the `positions` of a checkpoint that a forced recovery adopts. The new generation then gives each a new
+    /// version.
     ///
-    /// A source keeps its own if its latest request is to be `replayed_after` that batch. Its earlier ones were all committed,
-    /// as only a receipt tells the next version, so the graph will have them too.
+    /// A source keeps the log's position if its latest request is in a batch that is `replayed_after` the checkpoint.
+    /// The graph then has its earlier requests too: each needed the receipt of the one before, so those were committed.
     pub fn adopt(&mut self, positions: &Positions, replayed_after: Option<Batch>, open_batch: Batch) {
         self.latest.retain(|name, Latest { state, .. }| {
             positions.get(name) == Some(&state.position) || replayed_after.is_some_and(|it| state.receipt.batch > it)

@@ -64,7 +64,8 @@ impl Tickets {
         self.honours(ticket, self.oldest_to_create.get(&hash(name)).copied().unwrap_or_default())
     }
 
-    /// Whether `ticket` is good for something that takes none before `oldest`. One from the future is another cluster's.
+    /// Whether `ticket` is valid for an action that accepts none before `oldest`. A ticket that has not been handed out
+    /// yet comes from another cluster.
     pub fn honours(&self, ticket: u64, oldest: u64) -> bool {
         (self.oldest.max(oldest)..=self.newest).contains(&ticket)
     }

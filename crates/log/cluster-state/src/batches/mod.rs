@@ -25,8 +25,9 @@ impl ClusterState {
 
     /// The measures that get a job for every batch, and that a close therefore waits for.
     ///
-    /// Of several urgent ones none is, unless batches are manual: the slowest would set the pace of all, and an idle one
-    /// would have as many jobs as the busiest. Nor is one that has halted, which would stop all the others.
+    /// With several urgent graphs none is bound, unless batches are manual. Otherwise the slowest would set the pace of
+    /// all, and an idle one would have as many jobs as the busiest. A graph that has halted is never bound, as it would
+    /// stop all the others.
     pub(crate) fn bound(&self) -> Vec<LayoutId> {
         let mut urgent = Vec::from_iter(self.graphs().filter(|&measure| self.is_urgent(measure)));
         let is_binding = self.is_manual || urgent.len() == 1;
@@ -48,7 +49,8 @@ impl ClusterState {
     pub fn job_obstacle(&self, measure: LayoutId) -> Option<Obstacle> {
         let layout_state = self.layout_state(measure);
         let is_long = self.has_too_many_jobs(layout_state);
-        // Saved updates always get their job. Requests are refused by now, so there are no more after those.
+        // Updates that are saved must get a job, even past the cap on jobs. That adds only one, as further requests are
+        // refused by now.
         if is_long && !self.graph(measure).has_updates && self.pending(measure).is_some() {
             Some(Obstacle::Log)
         } else if self.result_count(measure) >= RESULTS_MAX {
@@ -77,7 +79,7 @@ impl ClusterState {
             || (count >= 2 * CHECKPOINT_EVERY_JOBS as usize && all_count().sum::<usize>() >= ALL_JOBS_SINCE_STABLE_MAX)
     }
 
-    /// Closes the open batch in the entry that has just been counted.
+    /// Closes the open batch in the entry that is being applied.
     pub(crate) fn close(&mut self, closing: &Closing) -> Result<Batch, Obstacle> {
         if let Some(obstacle) = self.closing_obstacle() {
             return Err(obstacle);
@@ -115,7 +117,7 @@ impl ClusterState {
         batch
     }
 
-    /// Gives `measure` a job for `batch`, whose time is `time_ms`, in the entry that has just been counted.
+    /// Gives `measure` a job for `batch`, whose time is `time_ms`, in the entry that is being applied.
     pub(crate) fn add_job(&mut self, measure: LayoutId, batch: Batch, time_ms: u64, checkpoint: bool) {
         let (index, now_ms, (graph, layout_state)) = (self.end.index, self.now_ms, self.states_mut(measure));
         layout_state.close(graph, batch, time_ms, checkpoint, index, now_ms);
@@ -132,7 +134,7 @@ impl ClusterState {
     /// Gives a graph that runs again a job for the manual batches that closed while it had halted, and each graph its first
     /// after a forced recovery. Any entry may have taken the last obstacle away.
     ///
-    /// Only a client may say where its updates' batch ends, but an empty one is nobody's.
+    /// It closes only an empty batch. A client that has sent half of its updates must not see that half published.
     pub(crate) fn close_if_owed(&mut self) {
         if self.is_job_owed && self.bound().into_iter().any(|measure| self.lacks_job(measure)) {
             let _or_a_later_entry_will = self.close(&Closing::default());
@@ -144,7 +146,7 @@ impl ClusterState {
         self.is_checkpoint_due_after(self.layout_state(measure).wear, measure, expected_ms)
     }
 
-    /// The same if it had that `wear`.
+    /// As [`Self::is_checkpoint_due`], if the layout had that `wear`.
     pub(crate) fn is_checkpoint_due_after(&self, wear: Wear, measure: LayoutId, expected_ms: u64) -> bool {
         let layout_state = self.layout_state(measure);
         let state_bytes = self.state_bytes();

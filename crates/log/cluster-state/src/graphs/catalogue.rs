@@ -91,7 +91,8 @@ impl ClusterState {
         })
     }
 
-    /// The answer to a request for `new`, if the catalogue as it is settles that.
+    /// The answer to a request for `new` if there is nothing to create: the name is taken, the ticket is void, or there
+    /// are too many graphs.
     pub fn forestall(&self, new: &NewGraph) -> Option<Result<Created, CreateError>> {
         match self.find(&new.name).map(|measure| &self.placement().measures[&measure].graph) {
             Some(old) if old.definition == new.definition => Some(Ok(Created { batch: old.created, is_new: false })),
@@ -117,7 +118,8 @@ impl ClusterState {
         (layout, policy)
     }
 
-    /// The same for one that is to lie as `placing` says, if this cluster has such a grid.
+    /// The layout and the policy of a graph that a restore wants on the grid of `placing`, if this cluster has such a
+    /// grid.
     pub fn shape_like(&self, plan: &Plan, is_urgent: bool, placing: &Placing) -> Option<(Layout, Policy)> {
         let plan = plan.for_members(self.staying_members());
         let grid = plan.grids(is_urgent).into_iter().find(|&grid| grid == placing.grid)?;
@@ -128,7 +130,7 @@ impl ClusterState {
         Some((Layout { is_lean: placing.is_lean, ..layout }, policy))
     }
 
-    /// Creates a graph in the entry that has just been counted, if its placement still fits.
+    /// Creates a graph in the entry that is being applied, if its placement still fits.
     pub(crate) fn create(&mut self, new: &NewGraph, placement: &FirstPlacement) -> Result<Created, CreateError> {
         if let Some(answer) = self.forestall(new) {
             return answer;
@@ -143,8 +145,8 @@ impl ClusterState {
             return Err(CreateError::Room);
         }
         self.end_promises_to(|_| new.placing.is_none());
-        // A batch of its own is later than any result of an earlier graph of the same name. But only a client may end a
-        // manual one.
+        // A dropped graph of the same name may have published the last batch. Ending the open one gives the empty graph
+        // a later number, so no reader sees two results for one batch. But only a client may end a manual batch.
         if !self.is_manual {
             self.end_batch(&[], &Closing::default());
         }
@@ -206,7 +208,7 @@ impl ClusterState {
         call.version != self.placement().members_version || self.states.graphs.values().any(|graph| is_news(graph))
     }
 
-    /// All that it lacks.
+    /// The results that the gateway which asks `call` lacks, and the catalogue if its own is outdated.
     pub fn news(&self, call: &Watch) -> Watched {
         let version = self.placement().members_version;
         let results = self.graphs().filter_map(|id| Some((id, self.graph(id).results.since(call.after)?)));

@@ -35,7 +35,7 @@ impl ClusterState {
         self.placement().measures.get(&measure).is_some_and(|part| part.graph.is_dropped())
     }
 
-    /// The newest layouts of those graphs, the last dropped first.
+    /// The newest layout of each dropped graph that is kept, the last dropped first.
     fn dropped(&self) -> Vec<LayoutId> {
         let is_newest = |&id: &LayoutId| self.is_dropped(id) && self.placement().migration_from(id).is_none();
         let mut dropped = Vec::from_iter(self.measures().filter(is_newest));
@@ -43,7 +43,7 @@ impl ClusterState {
         dropped
     }
 
-    /// Those that had `name`, and have `id` if that is given.
+    /// The dropped graphs that had `name`, and have `id` if that is given.
     pub fn find_dropped(&self, name: &str, id: Option<u64>) -> Vec<LayoutId> {
         let mut found = self.dropped();
         found.retain(|measure| {
@@ -53,7 +53,7 @@ impl ClusterState {
         found
     }
 
-    /// What a client is told of them all at `now_ms`.
+    /// The list of dropped graphs that a client gets at `now_ms`.
     pub fn list_dropped(&self, now_ms: u64) -> Vec<DroppedGraph> {
         let describe = |measure| {
             let graph = &self.placement().measures[&measure].graph;
@@ -123,7 +123,8 @@ impl ClusterState {
         let dropped = self.dropped();
         let is_over = |&id: &LayoutId| {
             let has_lost_files = self.layout_state(id).is_stranded || self.layout_state(id).needs.is_unknown();
-            // Its cells cannot be stopped in the middle, and would keep their room for the whole day.
+            // Cells are not stopped in the middle of a move, so those of a move that keeps failing would hold their
+            // memory all day.
             let has_failing_move = self.layout_state(id).is_halted && self.placement().migration_to(id).is_some();
             self.dropped_for_ms(id, now_ms) >= KEPT_MS || self.fills_log(id) || has_lost_files || has_failing_move
         };
@@ -174,7 +175,7 @@ impl ClusterState {
         (self.pending(measure).is_none() && self.newest_job(measure) < self.open_batch).then_some(Step::Save)
     }
 
-    /// Has the cells of a dropped graph take their next step, in the entry that has just been counted.
+    /// Has the cells of a dropped graph take their next step, in the entry that is being applied.
     pub(crate) fn wind_down(&mut self, measure: LayoutId) {
         match self.next_step(measure, self.now_ms) {
             Some(Step::Save) => {
@@ -210,7 +211,7 @@ impl ClusterState {
         }
     }
 
-    /// Brings a graph back in the entry that has just been counted, if its placement still fits.
+    /// Brings a graph back in the entry that is being applied, if its placement still fits.
     pub(crate) fn undrop(
         &mut self,
         call: &Undrop,
@@ -235,7 +236,8 @@ impl ClusterState {
             self.place_again(measure, placement)?;
         }
         self.rename(measure, &call.new_name);
-        // A namesake may have shown later batches than this graph has, so readers wait for a new one.
+        // Say that this graph's last result is 40, and another graph has since published 90 under the same name.
+        // Readers must not go back to 40, so they wait for a new result.
         bound.push(measure);
         let (batch, index, ticket) =
             (self.end_batch(&bound, &Closing::default()), self.end.index, self.tickets.raise());

@@ -1,13 +1,14 @@
 //! Moving a graph to another layout.
 //!
-//! A new layout is a new layout state, with a number, cells and checkpoints of its own. One entry ends the old layout state's jobs and
-//! gives all later updates to the new one. That begins with a job of the same batch as the old one's last, whose input
-//! is the old cells' export, and which is never published. So the new cells are a function of the log like any others.
+//! A new layout has a number, cells and checkpoints of its own. One entry ends the old layout's jobs, and gives all
+//! later updates to the new one. Say that the old layout's last job is of batch 40. Its cells *export* the graph after
+//! that job. The new cells' first job, the *import*, is also of batch 40, reads those exports, and is never published.
+//! So the new cells are a function of the log like any others.
 //!
-//! The leader accepts that job only if it comes to the edges, the digest and the claims of the old layout state's last result.
+//! The leader accepts the import only if it has the edges, the digest and the claims of the published result 40.
 //!
-//! The old layout state stays until the new one has a stable checkpoint, because until then a new cell that is lost needs the
-//! export again, and an export that is lost needs a replay of its old cell.
+//! The old layout stays until the new one has a stable checkpoint. Until then a new cell that is lost needs the export
+//! again, and an export that is lost needs a replay of its old cell.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -44,7 +45,7 @@ pub struct MigrationPlan {
 }
 
 impl ClusterState {
-    /// The measures that take updates: one for each graph, which is its newest layout.
+    /// The newest layout of each graph that is not dropped. Only these take updates.
     pub fn graphs(&self) -> impl Iterator<Item = LayoutId> + use<> {
         Vec::from_iter(self.measures().filter(|&measure| self.is_graph(measure))).into_iter()
     }
@@ -54,7 +55,8 @@ impl ClusterState {
         self.has(measure) && !self.is_dropped(measure) && self.placement().migration_from(measure).is_none()
     }
 
-    /// Whether some graph has two layouts, and is expected to be rid of one soon. One that has halted must hold up no other.
+    /// Whether some graph is in the middle of a move. A move that has halted does not count, or no other could ever
+    /// begin.
     pub fn is_moving(&self) -> bool {
         self.placement().migrations.iter().any(|migration| !self.layout_state(migration.to).is_halted)
     }
@@ -70,15 +72,18 @@ impl ClusterState {
         self.placement().migration_to(measure).map_or(measure, |migration| migration.from)
     }
 
-    /// Whether the cells of a graph will come to the end of its newest job, where they export. If not, a move would never
-    /// end, and no other could begin. Those that have adopted a later checkpoint in a forced recovery are past it,
-    /// and only their next result says how much they hold. Until then nobody knows where another graph would fit.
+    /// Whether the cells of `measure` will reach the end of its newest job, where they export. If not, the move would
+    /// never end.
+    ///
+    /// After a forced recovery the log's newest job may be 40, while the cells start from a checkpoint of batch 55.
+    /// They never run job 40. And until their next result nobody knows how much memory they take, so no other graph can
+    /// be placed either.
     pub(crate) fn can_export(&self, measure: LayoutId) -> bool {
         !self.layout_state(measure).is_halted && !self.has_adopted(measure) && self.unweighed().next().is_none()
     }
 
-    /// Begins a migration in the entry that has just been counted, and says whether that was still possible.
-    pub(crate) fn migration_plan(&mut self, migration_plan: &MigrationPlan) -> bool {
+    /// Begins a migration in the entry that is being applied, and says whether that was still possible.
+    pub(crate) fn begin_migration(&mut self, migration_plan: &MigrationPlan) -> bool {
         let (from, to) = (migration_plan.from, self.placement().next_measure);
         if !self.is_graph(from) || self.is_moving() || !self.can_export(from) {
             return false;
@@ -96,7 +101,8 @@ impl ClusterState {
         if !fits_beside && !self.can_place(assignments.clone(), &reservations, &mut self.members_without(from)) {
             return false;
         }
-        // Old cells that have begun on the open batch must replay before they can export. A close spares them that.
+        // The old cells may have applied some of the open batch already. To export the state before it they would have
+        // to replay, so the batch becomes their last job if it can.
         if self.graph(from).has_updates && !self.is_manual {
             let _or_inherited = self.close(&Closing { joining: vec![from], ..Closing::default() });
         }
@@ -137,7 +143,8 @@ impl ClusterState {
             self.order_checkpoint(to, since, positions);
         }
         self.precedence.take_if(|first| first.measure == from);
-        // The old layout has no job of the open batch, so no checkpoint has that name.
+        // An export that goes by the disks is saved like a checkpoint, under a batch's number. The open batch's is
+        // free, as the old layout will have no job for it.
         let saved_as = (!fits_beside || !has_import).then_some(self.open_batch);
         let old_part = self.placement_state.edit(from);
         old_part.pending = saved_as.or(old_part.pending);
@@ -157,7 +164,7 @@ impl ClusterState {
 
     /// Makes a leader's copy of the cluster state what it would be once `migration_plan` is over, and says whether that is possible.
     pub(crate) fn assume_moved(&mut self, migration_plan: &MigrationPlan) -> bool {
-        let is_possible = self.migration_plan(migration_plan);
+        let is_possible = self.begin_migration(migration_plan);
         if is_possible && self.has(migration_plan.from) {
             self.remove_layout_state(migration_plan.from);
         }
@@ -165,7 +172,7 @@ impl ClusterState {
         is_possible
     }
 
-    /// Has new cells import the graph in place of those of `refused`, in the entry that has just been counted.
+    /// Has new cells import the graph in place of those of `refused`, in the entry that is being applied.
     ///
     /// They have the same layout and nodes, but another number. So no message or checkpoint of the refused ones reaches them.
     pub(crate) fn reimport(&mut self, refused: LayoutId) {
@@ -213,7 +220,8 @@ impl ClusterState {
         is_import.then(|| self.graph(report.measure).results.newest_summary())
     }
 
-    /// Has the two layouts of a migration take turns in their nodes' memory from now on, and makes `moves` into that room.
+    /// Has a move go on by way of the disks: the old cells stop once their export is stable, and only then do the new
+    /// ones start. The memory that this frees is for `moves`, which rescue the cells of a lost node.
     pub(crate) fn save_export(&mut self, from: LayoutId, moves: &[Move]) {
         if self.placement().migration_from(from).is_none_or(|migration| migration.saved_as.is_some()) {
             return;
@@ -259,7 +267,8 @@ impl ClusterState {
 
     /// The pending checkpoint of `measure`, if all that it holds has been reported.
     ///
-    /// If not, the outcome would have to be found again by a replay from before it.
+    /// A checkpoint of batch 40 must not become stable before result 40 is published. If the report were then lost, the
+    /// log would be cut, and no cell could run that job again.
     pub(crate) fn reported_checkpoint(&self, measure: LayoutId) -> Option<Batch> {
         let (layout_state, export) =
             (self.layout_state(measure), self.placement().migration_from(measure).and_then(|it| it.saved_as));

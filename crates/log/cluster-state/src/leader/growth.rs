@@ -46,7 +46,7 @@ const LEAN_PERCENT_MAX: u64 = 90;
 const HEADROOM_PARTS: u64 = 8;
 /// Every worker must have been up for this long. Workers are added in groups, and each may change the best grid.
 const STEADY_MS: u64 = 1_500;
-/// That does not go for those that have been up since the cluster was this young, as no further founders can come.
+/// A worker that has been up since the cluster was this young need not wait. It is a founder, and no others follow it.
 const FOUNDING_MS: u64 = 1_000;
 /// A worker that has been silent for this long is no longer waited for.
 const ABSENT_MS: u64 = 60_000;
@@ -193,9 +193,10 @@ impl<'a> Layouts<'a> {
         due.flatten().chain(self.splits_and_merges(full)).chain(last_resorts).chain(lean).chain(narrowings).collect()
     }
 
-    /// Lean layouts for the large graphs, that of `full` first, unless only the size of its request has kept that out.
+    /// Lean layouts for the large graphs, that of `full` first. There are none if `full` still has much room, and only
+    /// its request was too large.
     ///
-    /// They win back much of what spare room takes, and may cost time and accuracy.
+    /// A lean layout wins back much of what spare room takes, and may cost time and accuracy.
     fn leaner_for(&self, full: LayoutId) -> Vec<Prospect> {
         let (cluster_state, reservations) = (self.survey.cluster_state, self.survey.cluster_state.reservations());
         if !self.plan.cluster().keeps_spare_room() || self.plan.worker_count() == 1 || !cluster_state.is_graph(full) {
@@ -207,7 +208,8 @@ impl<'a> Layouts<'a> {
             true => cluster_state.takes_spare_room(&grown),
             false => cluster_state.fullness() > 0.75,
         };
-        // Many small graphs would gain so much that their backup might not fit an equal cluster, in which they start anew.
+        // Small graphs stay as they are. A restore makes them anew and not lean, so a cluster that was full of lean
+        // ones might not fit its equal.
         let all = [full].into_iter().chain(cluster_state.graphs().filter(|&id| id != full));
         all.filter(|&id| is_short && reservations.of(id) > quarter_bytes).filter_map(|id| self.lean(id)).collect()
     }
@@ -379,7 +381,7 @@ impl<'a> Layouts<'a> {
             let spare_bytes = if is_sparing && copies == 1 { self.spare_bytes(free_bytes, grid) } else { u64::MAX };
             share_bytes(free_bytes, grid, copies).min(spare_bytes)
         };
-        // Where it is, it may use any node.
+        // Its present capacity is reckoned with no room set aside for a neighbour.
         let copies = self.survey.cluster_state.layout_state(graph.id).policy.copies;
         let here_bytes = self.free_bytes(graph.id, Reason::Full);
         let [present, present_memory] =
@@ -433,7 +435,8 @@ impl<'a> Layouts<'a> {
         prospects.take(PROSPECTS_MAX).collect()
     }
 
-    /// How large the cells of `grid` can be if any node's are to fit on the others. One that is away is that node already.
+    /// How large the cells of `grid` can be, if the other nodes are to have room for those of any one. While a worker
+    /// is away there is no such limit, as that worker counts as the spare one.
     fn spare_bytes(&self, free_bytes: &[(u64, NodeId)], grid: Grid) -> u64 {
         let (count, others) = (grid.cell_count(), free_bytes.get(1..).unwrap_or_default());
         if free_bytes.len() < self.plan.worker_count() && count <= free_bytes.len() {

@@ -81,15 +81,16 @@ impl Prospect {
         (self.from, self.with_seed(0))
     }
 
-    /// The same with a need that fits, if that is known without a count.
+    /// The prospect as a candidate, if the graph is known to fit it without a count.
     pub fn without_count(&self, cluster_state: &ClusterState) -> Option<Candidate> {
         let (layout_state, successor) = (cluster_state.states.layouts.get(&self.from)?, self.measure(&self.layout));
         let graph = cluster_state.graph(self.from);
         let need = match graph.saved.updates {
             0 => successor.empty().need(),
-            // There the next seed follows from the last, so whoever knows that could choose ids for it.
+            // A bound by chance needs a hash that no client could foresee. Under manual batches the next seed follows
+            // from the last.
             _ if cluster_state.is_manual => return None,
-            // Chance gives a bound, and whether memory can be lowered should rest on a close one.
+            // A bound by chance is loose, and could have a lower memory cap refused although the graphs fit it.
             _ if !self.budgets.is_empty() => return None,
             _ => {
                 let present = self.measure(&cluster_state.placement().measures[&self.from].graph.layout);
@@ -130,7 +131,8 @@ impl Prospect {
         let (Some(counted), Some(even)) = (forecast.need(&*successor), forecast.even_need(&*successor)) else {
             return Finding::TooLarge;
         };
-        // A cell that has had a job more than another may rely on that for what it did not yet know.
+        // If cells counted after different jobs, their counts do not add up to one graph, and an update in between may
+        // be in neither. So every unpublished update is charged once more.
         let doubtful = if jobs.start() == jobs.end() { 0 } else { question.unpublished_updates };
         let uncounted = (question.published_edges + question.unpublished_updates).saturating_sub(forecast.edges);
         let uncounted_bytes = (uncounted + doubtful).saturating_mul(update_bytes(&*successor));

@@ -1,8 +1,9 @@
 //! The memory that one measure's cells have needed, need now, and may come to need.
 //!
-//! A result reports only the largest cell's need, which then counts for all. So a job is charged to every cell at its
-//! largest cell's price: were each charged its own, one cell's report and another's reservations could add up to more
-//! than either was allowed.
+//! A result reports only the largest cell's need, and that counts for every cell. So each job is also charged to every
+//! cell, at what it reserves in the cell that gets most. Say that each cell were charged only its own part, and two
+//! jobs reserved 10 MiB, one in cell A and one in cell B. Once A has reported its 10, that counts for B too, which
+//! would stand at 20 on a node that had granted 10.
 
 use std::collections::VecDeque;
 
@@ -79,7 +80,7 @@ impl Needs {
         }
     }
 
-    /// Those of the next layout. Its `need` covers the import, and any updates of the open batch.
+    /// The needs of the graph's next layout. Its `need` covers the import, and any updates of the open batch.
     pub fn inherited(&self, cell_count: usize, need: Need, has_import: bool, has_open_updates: bool) -> Self {
         let first = Outcome { cell_bytes: need.reservation_bytes(0), ..Outcome::default() };
         let jobs_bytes = has_import.then_some(0).into_iter().collect();
@@ -128,7 +129,8 @@ impl Needs {
 
     pub fn reserve(&mut self, request: &Request) {
         add_sparse(&mut self.open_bytes, &request.reserve_bytes);
-        // A restore is after all the room that there is, and closes the batch to get it.
+        // A delete ends the floor. So does a restore, which needs every byte and closes its batch to get the probe's
+        // margin back.
         if request.has_deletes || request.is_restore() {
             (self.has_open_deletes, self.floor) = (true, None);
         }
@@ -177,13 +179,13 @@ impl Needs {
         let Some(UsageProbe { reserved_bytes, .. }) = self.usage_probe.take_if(|it| it.index == index) else { return };
         // A replay of the open batch starts from the last result's need, and no checkpoint can come between the two.
         found.cell_bytes = found.cell_bytes.max(self.settled.reservation_bytes(0));
-        // Both are true bounds, unless one is a guess. A usage probe's margin may be more than a small reservation was, and
-        // no reservation may grow.
+        // The probe's figure and the reservation both bound the cells, so the lower one is taken. The probe's can be
+        // the higher, by its margin, and the node may have no room for that. Only a guess is always replaced.
         let (granted, open_bytes) = (self.settled.after(reserved_bytes), self.open_bytes_max(&[]));
         let is_closer = std::mem::take(&mut self.is_guess)
             || found.reservation_bytes(open_bytes) <= granted.reservation_bytes(open_bytes);
         self.settled = if is_closer { found } else { granted };
-        // A smaller batch has a smaller margin.
+        // A later probe of fewer updates has a smaller margin, and must not lower the floor.
         let highest = self
             .floor
             .as_deref()
@@ -227,7 +229,7 @@ impl Needs {
         self.own_reservation_bytes(reserved_bytes, depth).max(self.promised_bytes)
     }
 
-    /// The same once no room is promised to it.
+    /// As [`Self::reservation_bytes`], without the room that is promised to a restore.
     pub fn own_reservation_bytes(&self, reserved_bytes: u64, depth: Depth) -> u64 {
         let past_bytes = if depth == Depth::Past { self.peak_bytes } else { 0 };
         let needs = self.floor.as_deref().copied().into_iter().chain([self.settled]);

@@ -34,7 +34,7 @@ impl ClusterState {
         self.states.layouts.get(&measure).filter(|_| !self.is_dropped(measure))?.needs.usage_probe().map(LogIndex)
     }
 
-    /// Begins a usage probe in the entry that has just been counted, if there is still a use for one.
+    /// Begins a usage probe in the entry that is being applied, if there is still a use for one.
     pub(crate) fn weigh(&mut self, measure: LayoutId) {
         let (index, layout_state) = (self.end.index, self.states.layouts.get_mut(&measure).expect("it is a measure"));
         if layout_state.needs.can_weigh() {

@@ -41,7 +41,7 @@ impl ClusterState {
         })
     }
 
-    /// Gives `nodes` their new memory, all or none, and says which.
+    /// Gives all `nodes` their new memory if their cells fit it, and says whether they do.
     pub(crate) fn resize(&mut self, nodes: &[Resized]) -> bool {
         let can_resize = self.can_resize(nodes);
         nodes

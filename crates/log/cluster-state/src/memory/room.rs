@@ -84,7 +84,8 @@ impl ClusterState {
         };
         // Cells give back the room of deletes in their next jobs, and under manual batches there may be none.
         let is_freeing = !self.is_manual && self.graph(request.measure).is_freeing();
-        // Another client may always have just dropped something, and that must not hide for ever that this graph is full.
+        // An insert waits for the room of dropped graphs only if that would help. If any drop made it wait, a client
+        // that keeps creating and dropping small graphs would turn another's 507 into 429 for ever.
         let fits_after_drops = |member: &Member| {
             let mut rid = self.once_wound_down(member);
             let is_releasing_much = rid.is_releasing_much();
@@ -120,7 +121,8 @@ impl ClusterState {
         crowded.map(obstacle).chain(spare_room_obstacle).max()
     }
 
-    /// Excuses the nodes that have more than their share of the cells of `measure`, whose move has just ended.
+    /// Has inserts get 429 and not 507 for a while, on the nodes that a move has just left with more than their share
+    /// of the cells of `measure`.
     ///
     /// The old cells kept the new ones off their nodes. Those are now free, and the leader is about to even out the load.
     pub(crate) fn expect_balance(&mut self, measure: LayoutId) {
@@ -153,7 +155,8 @@ impl ClusterState {
         self.layout_state(measure).needs.is_guess || self.unweighed().any(is_beside)
     }
 
-    /// Whether `request` could keep `first` out, once the jobs that are in flight now have ended.
+    /// Whether `request` would take room that `first`, the request with [precedence](Precedence), needs once the jobs
+    /// in flight have ended.
     ///
     /// The measures on a node get equal shares of what `first` would leave there. So neither waits for the other's jobs,
     /// and both together leave enough.
@@ -172,7 +175,7 @@ impl ClusterState {
             |member: &Member, measure| member.tenants(Task::Run).filter(|it| it.measure == measure).count() as u64;
         let mut is_in_the_way = false;
         for member in self.placement_state.members.values().filter(|member| cells(member, first.measure) > 0) {
-            // Then `first` is refused for good, and nobody has to wait for it.
+            // If `first` does not fit even then, it will get 507, and nobody has to wait for it.
             let Some(left_bytes) = member.quota_bytes().checked_sub(least.on(member)) else { return false };
             let shares = self.measures().filter(|&measure| cells(member, measure) > 0).count() as u64;
             is_in_the_way |= more_bytes.saturating_mul(cells(member, request.measure)) > left_bytes / shares;
@@ -190,7 +193,8 @@ impl ClusterState {
 
     /// Ends the promises that an accepted `request` shows to be of no more use.
     ///
-    /// A restore ends each graph with a delete. And no other writer comes before it is over, or has been given up.
+    /// A restore's last request to each graph is a delete, which ends that graph's promise. A request from any other
+    /// writer ends them all, as the restore is then over or given up.
     pub(crate) fn end_promises(&mut self, request: &Request) {
         self.end_promises_to(|measure| !request.is_restore() || (request.has_deletes && request.measure == measure));
     }

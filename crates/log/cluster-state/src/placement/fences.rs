@@ -26,7 +26,7 @@ impl ClusterState {
         &self.fences
     }
 
-    /// Sets a fence in the entry that has just been counted, unless an earlier one is as high.
+    /// Sets a fence in the entry that is being applied, unless an earlier one is as high.
     pub(crate) fn fence(&mut self, version: u64) {
         let (cut, Fences(fences)) = (self.cuts.cut.index.min(self.first_needed() - 1), &mut self.fences);
         fences.drain(..fences.partition_point(|&(set_at, _)| set_at <= cut).saturating_sub(1));

@@ -118,7 +118,7 @@ impl Carriers {
         self.0.range(index..).next().map_or(index, |(_, carried)| carried.holder)
     }
 
-    /// Those that may hold entries from `first` through `last`.
+    /// The carriers that may hold entries from `first` through `last`.
     pub(crate) fn covering(&self, first: u64, last: u64) -> Self {
         let end = self.0.range(last..).next().map_or(last, |(&end, _)| end);
         Self(self.0.range(first..=end.max(first)).map(|(&through, &carried)| (through, carried)).collect())
@@ -155,7 +155,8 @@ impl ClusterState {
     /// What to carry next, if the log is long and only slow graphs keep it from being cut.
     pub fn carry_plan(&self) -> Option<CarryPlan> {
         let slow_bytes = self.slow_bytes()?.max(self.carriers.0.values().map(|carried| carried.len_bytes).sum());
-        // A pass frees as much as it copies, where the limit allows. It comes before a long log slows the others' batches.
+        // A pass begins once it would free as much as it copies, or a quarter of the log's limit. That is before the
+        // log is so long that the other graphs' batches are spaced out.
         let least_bytes = self.limits.log_bytes_max(self.state_bytes()) / 4;
         let garbage_bytes = slow_bytes.min(self.log_bytes_max() / 4).max(least_bytes);
         if self.log_bytes() < slow_bytes + garbage_bytes
@@ -168,7 +169,8 @@ impl ClusterState {
         let others = self.states.layouts.iter().filter(|&(&id, _)| !is_slow(id));
         let others_first = others.filter_map(|(_, it)| self.first_read(&it.trail)).min();
         let goal = self.cuts.newest_before(others_first.unwrap_or(u64::MAX))?;
-        // Carriers go first, as the entries after their ranges have to stay until then anyway.
+        // An old carrier is copied before any further entry. The log cannot be cut past it, so carrying later entries
+        // first would free nothing.
         let old_carrier = self.carriers.0.iter().find(|(_, carried)| carried.holder <= goal);
         let after = match old_carrier {
             Some((&through, _)) => self.carriers.0.range(..through).next_back().map_or(0, |(&after, _)| after),
@@ -201,7 +203,7 @@ impl ClusterState {
         CarryPlan { carrier: Carrier { after, through, requests: Vec::new() }, len_bytes: 0, reads }
     }
 
-    /// Notes that the entry which has just been counted is `carrier`. It is declined if others have changed the ranges since.
+    /// Notes that the entry which is being applied is `carrier`. It is declined if others have changed the ranges since.
     pub(crate) fn carry(&mut self, carrier: &Carrier) -> bool {
         let Carrier { after, through, .. } = *carrier;
         if !self.carriers.0.contains_key(&after) && self.first_needed() <= after {
@@ -209,7 +211,8 @@ impl ClusterState {
         }
         self.carriers.0.retain(|&last, _| last <= after || last > through);
         self.carriers.0.insert(through, Carried { holder: self.end.index, len_bytes: carrier.weight_bytes() });
-        // A run that went on would bridge entries which may be cut from now on.
+        // A run spans the other graphs' entries between two of its own. If it grew from a carried entry to a new one, a
+        // replay would read entries that no carrier has and that may be cut.
         self.states.layouts.values_mut().for_each(|layout_state| layout_state.trail.end_run());
         true
     }
@@ -226,7 +229,8 @@ impl ClusterState {
 
     /// Whether `measure` is in a long job, and the slow graphs have used up their part of the log.
     pub(crate) fn has_filled_its_log(&self, measure: LayoutId) -> bool {
-        // Between jobs nothing would be sure to end the wait.
+        // The writes wait only while a job runs. Refusing them between jobs could leave the graph without a next job,
+        // and so without the checkpoint that frees its share.
         self.is_slow(measure)
             && !self.layout_state(measure).in_flight.is_empty()
             && self.slow_bytes() >= Some(self.log_bytes_max() / 4)

@@ -58,9 +58,10 @@ impl Stretch {
         self.times.iter().find(|&&(told, _)| told == index).map(|&(_, time_ms)| time_ms)
     }
 
-    /// The earlier layout whose requests in the entry `index` are the graph's, unless its present one's are.
+    /// The layout that the graph's requests in the entry `index` name, if that is not its present one.
     ///
-    /// After a forced recovery a graph may have a number that was another's then, or its own on another layout.
+    /// Only that layout's requests may be taken from the entry. After a forced recovery the graph may have the number
+    /// 5, which was another graph's when the entry was made.
     pub fn former_at(&self, LogIndex(index): LogIndex) -> Option<LayoutId> {
         former_at(&self.formers, index)
     }
@@ -114,7 +115,7 @@ enum Kind {
 }
 
 impl Kind {
-    /// The commonest among many graphs, which is why it need not be written.
+    /// A run of one entry. It is the commonest kind if many graphs take turns, so the encoding leaves it out.
     const LONE_ENTRY: Self = Self::Run(0);
 }
 
