@@ -17,7 +17,7 @@ The first fix kept the other graph off all nodes of the refused one. That left i
 The move is counted, placed and admitted like any other, so no node gets more than its room. If the count shows that it does not fit, or shows nothing, the insert gets 507.
 
 **Giving capacity up.** At first no graph lost capacity for another, lest the two take turns for ever. So a small graph that had spread kept its nodes, and what fitted
-depended on which graph was written first. Now a graph that has moved before gives way to one that is *nearly full*, which means within an eighth of the room that it asks for.
+depended on which graph was written first. Now a graph that has moved before gives way to one that is *nearly full*, which means that it could not grow by an eighth.
 Three rules keep the two from taking turns:
 
 - One large request is no reason. The other graph would spread again before it was retried.

@@ -9,6 +9,7 @@ The first fix only covered a graph that spreads without need. A full graph's mov
 
 **Fix.** The leader counts that margin as taken, both when it sizes a new layout and when it finds nodes for it. Only a restore may use it, or a move that a drain or less memory calls for.
 The first fix took 3% of the largest worker from every cell. The margin is now each node's own, and is taken once.
+Grids are still compared without it. Taking it from both sides made small gains look large, and an empty neighbour moved for nothing.
 
 **Cost.** A full graph no longer makes a move after which it could take no insert.
 

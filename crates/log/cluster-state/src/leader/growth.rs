@@ -100,21 +100,26 @@ impl Reason {
         !matches!(self, Self::Large | Self::Light | Self::MakesWayFor(..))
     }
 
-    /// The reservations by which the new cells are placed. A graph that they make way for reserves what it is to gain.
-    ///
-    /// They leave each node its margin. A layout that took a node to 99% would get 507 for good, as even its empty cells may need that much.
-    /// Only a restore can use the margin, and an operator who takes nodes or memory away may need it.
-    fn reservations(self, cluster_state: &ClusterState, is_for_restore: bool) -> Reservations {
-        let reservations = match self {
+    /// The reservations by which grids are compared. A graph that the new cells make way for reserves what it is to gain.
+    fn reservations(self, cluster_state: &ClusterState) -> Reservations {
+        match self {
             Self::MakesWayFor(full, bytes) => cluster_state.reservations().with(full, bytes),
-            // It leaves no neighbour nearly full. So it does not come back to the nodes that it has left to one.
-            Self::Large => cluster_state.reservations().grown_by_one_in(HEADROOM_PARTS),
             _ => cluster_state.reservations(),
-        };
-        if self == Self::Oversized || (is_for_restore && self.is_pressing()) {
-            reservations
-        } else {
-            reservations.with_margin()
+        }
+    }
+
+    /// The reservations that the new cells must fit beside, which include each node's margin.
+    ///
+    /// A layout that took a node to 99% would get 507 for good, as even its empty cells may need that much. Only a restore
+    /// can use the margin, and an operator who takes nodes or memory away may need it.
+    fn reservations_with_headroom(self, cluster_state: &ClusterState, is_for_restore: bool) -> Reservations {
+        let reservations = self.reservations(cluster_state);
+        match self {
+            // It leaves no neighbour nearly full. So it does not come back to the nodes that it has left to one.
+            Self::Large => reservations.grown_by_one_in(HEADROOM_PARTS).with_margin(),
+            Self::Oversized | Self::Unlucky => reservations,
+            Self::Full if is_for_restore => reservations,
+            _ => reservations.with_margin(),
         }
     }
 }
@@ -235,7 +240,7 @@ impl<'a> Layouts<'a> {
         if !cluster_state.is_graph(full) || cluster_state.has_promises() {
             return Vec::new();
         }
-        let (reservations, setup) = (cluster_state.reservations().with(full, 0).with_margin(), |id| {
+        let (reservations, setup) = (cluster_state.reservations().with(full, 0), |id| {
             cluster_state.placement().measures[&id].graph.layout.setup
         });
         let allowance_bytes = |members: &_| self.tightest_bytes(full, &reservations, members);
@@ -248,10 +253,13 @@ impl<'a> Layouts<'a> {
         others.filter_map(|id| self.subject(id)).flat_map(|graph| self.worthwhile(&graph, reason)).collect()
     }
 
-    /// Whether the graph `id` is [nearly full](HEADROOM_PARTS) although each cell could have `allowance_bytes`.
-    fn is_nearly_full(&self, id: LayoutId, allowance_bytes: u64) -> bool {
-        let settled_bytes = self.survey.cluster_state.layout_state(id).needs.settled_bytes();
-        settled_bytes + settled_bytes / HEADROOM_PARTS >= allowance_bytes
+    /// Whether the graph `id` is [nearly full](HEADROOM_PARTS) where it is.
+    fn is_nearly_full(&self, id: LayoutId) -> bool {
+        let cluster_state = self.survey.cluster_state;
+        let (settled_bytes, others) =
+            (cluster_state.layout_state(id).needs.settled_bytes(), cluster_state.reservations().with(id, 0));
+        settled_bytes + settled_bytes / HEADROOM_PARTS
+            >= self.tightest_bytes(id, &others, &cluster_state.placement_state.members)
     }
 
     /// What the tightest cell of `id` could have among `members`, beside the others' `reservations`.
@@ -383,7 +391,8 @@ impl<'a> Layouts<'a> {
         };
         // Its present capacity is reckoned with no room set aside for a neighbour.
         let copies = self.survey.cluster_state.layout_state(graph.id).policy.copies;
-        let here_bytes = self.free_bytes(graph.id, Reason::Full);
+        let [here_bytes, there_bytes] = [Reason::Full, reason]
+            .map(|it| self.free_bytes_beside(graph.id, it.reservations(self.survey.cluster_state)));
         let [present, present_memory] =
             [allowance_bytes(&here_bytes, setup.grid, copies), share_bytes(&here_bytes, setup.grid, copies)]
                 .map(|bytes| setup.grid.cell_count() as u64 * bytes.min(setup.cell_bytes_max));
@@ -395,19 +404,18 @@ impl<'a> Layouts<'a> {
         };
         // Fewer cells seem to have more room whenever a worker is missing, which is no reason to pause a graph's results.
         let cells_min = if reason == Reason::Large { setup.grid.cell_count() + 1 } else { 1 };
-        let compared_bytes = if reason == Reason::Large { &here_bytes } else { &free_bytes };
-        let capacity = |grid: Grid| grid.cell_count() as u64 * allowance_bytes(compared_bytes, grid, policy.copies);
+        let capacity = |grid: Grid| grid.cell_count() as u64 * allowance_bytes(&there_bytes, grid, policy.copies);
         // A graph gives back only what it has gained by moving. Its first layout may have been chosen by an operator.
         let has_moved = !self.survey.cluster_state.placement().measures[&graph.id].graph.former_ids.is_empty();
         let may_lose_capacity = match reason {
             Reason::Large => false,
-            Reason::MakesWayFor(full, bytes) => has_moved && self.is_nearly_full(full, bytes),
+            Reason::MakesWayFor(full, _) => has_moved && self.is_nearly_full(full),
             _ => true,
         };
         // A graph that is not full yet also spreads for the sake of the cores, if it loses no capacity by that.
         let (worth, present_worth): (&dyn Fn(Grid) -> u64, _) = match reason {
             Reason::Large => {
-                (&|grid| grid.cell_count() as u64 * share_bytes(compared_bytes, grid, policy.copies), present_memory)
+                (&|grid| grid.cell_count() as u64 * share_bytes(&there_bytes, grid, policy.copies), present_memory)
             }
             _ => (&capacity, present),
         };
@@ -449,8 +457,11 @@ impl<'a> Layouts<'a> {
 
     /// What each worker could give one cell of a graph, were it rid of the present ones. The most comes first.
     fn free_bytes(&self, id: LayoutId, reason: Reason) -> Vec<(u64, NodeId)> {
-        let (survey, reservations) =
-            (self.survey, reason.reservations(self.survey.cluster_state, self.is_for_restore).with(id, 0));
+        self.free_bytes_beside(id, reason.reservations_with_headroom(self.survey.cluster_state, self.is_for_restore))
+    }
+
+    fn free_bytes_beside(&self, id: LayoutId, reservations: Reservations) -> Vec<(u64, NodeId)> {
+        let (survey, reservations) = (self.survey, reservations.with(id, 0));
         let free = |mut member: Member| {
             member.forget(id);
             member.dropped.clear();
@@ -516,7 +527,7 @@ impl Survey<'_> {
         let place = |members: &BTreeMap<NodeId, Member>, old_bytes, new_bytes| {
             let reservations = candidate
                 .reason
-                .reservations(cluster_state, candidate.is_for_restore)
+                .reservations_with_headroom(cluster_state, candidate.is_for_restore)
                 .with(from, old_bytes)
                 .with(to, new_bytes);
             self.place_among(members.clone(), reservations, candidate.migration_plan.policy, None)
