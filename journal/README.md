@@ -238,6 +238,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [down-after-a-move](bugs/down-after-a-move.md) | `down` ended with 0, and the nodes went on running |
 | [forked-child-releases-a-booking](bugs/forked-child-releases-a-booking.md) | A forked process released its parent's booking, and the pair was booked twice |
 | [forked-child-stops-local](bugs/forked-child-stops-local.md) | A forked process stopped its parent's `local()` cluster, and removed its data |
+| [restore-refused-the-spare-room](bugs/restore-refused-the-spare-room.md) | A restore got 507 in a cluster that was half full |
 | [full-backup-without-its-layouts](bugs/full-backup-without-its-layouts.md) | A nearly full backup does not fit an equal cluster if its graphs cannot be put where they were. **Open** |
 | [full-cluster-does-not-fit-its-equal](bugs/full-cluster-does-not-fit-its-equal.md) | The backup of a nearly full cluster with several graphs did not fit an equal one. **Fixed in part** |
 | [given-up-restore-keeps-the-room](bugs/given-up-restore-keeps-the-room.md) | After a restore that was given up, an empty cluster said that it was full |

@@ -106,6 +106,12 @@ pub struct Placing {
 }
 
 impl Placing {
+    /// One cell on any node, with no room kept for it.
+    pub fn anywhere() -> Self {
+        let (grid, replica_nodes, relays) = (Grid::new(1, 1), Vec::new(), Vec::new());
+        Self { grid, working_quota_bytes: 0, memory_bytes: 0, replica_nodes, relays, is_lean: false }
+    }
+
     /// That of a graph whose cells have `memory_bytes`. It tells nothing of the hash, which is secret.
     pub fn of(part: &LayoutPlacement, memory_bytes: u64) -> Self {
         let (layout, replica_nodes, relays) = (part.graph.layout, part.replica_nodes.clone(), part.relays.clone());

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use roundhouse_client::{At, Body, Client, Definition, Error, Graph, GraphState, Member, Producer, Status};
 use roundhouse_model::{Update, mix};
-use roundhouse_protocol::RESTORE_PREFIX;
+use roundhouse_protocol::{Placing, RESTORE_PREFIX};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
@@ -30,6 +30,13 @@ pub struct Restore {
     pub is_repeat: bool,
     /// The graphs to restore. If it is empty, all are.
     pub only: Vec<Graph>,
+}
+
+/// The body that creates a graph with `placing`. Only such a request may take the room that is kept spare.
+fn placed(contents: &Contents, placing: &Placing) -> Result<serde_json::Value> {
+    let mut body = json!(definition(contents)?);
+    body["placing"] = json!(placing);
+    Ok(body)
 }
 
 impl Restore {
@@ -114,9 +121,7 @@ impl Restore {
             dropped?;
         }
         for (contents, placing) in manifest.graphs.iter().zip(placings) {
-            let mut body = json!(definition(contents)?);
-            body["placing"] = json!(placing);
-            match client.create_graph_by(contents.graph, &body).await {
+            match client.create_graph_by(contents.graph, &placed(contents, &placing)?).await {
                 Ok(_) => {}
                 // The rest are created in their turn, wherever there is room.
                 Err(Error::Refused { status: 400 | 507, .. }) => break,
@@ -147,7 +152,10 @@ impl Restore {
         let is_spare = |&first: &Graph| self.only.is_empty() && manifest.graphs.iter().all(|it| it.graph != first);
         let mut spares = Graph::FIRST.into_iter().filter(is_spare);
         loop {
-            let created = client.create_graph(contents.graph, &definition(contents)?).await;
+            let mut created = client.create_graph(contents.graph, &definition(contents)?).await;
+            if matches!(created, Err(Error::Refused { status: 507, .. })) {
+                created = client.create_graph_by(contents.graph, &placed(contents, &Placing::anywhere())?).await;
+            }
             let (Err(Error::Refused { status: 507, .. }), Some(spare)) = (&created, spares.next()) else {
                 return created.map(drop).with_context(|| format!("cannot create {}", contents.graph));
             };

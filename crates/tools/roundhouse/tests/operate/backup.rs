@@ -216,3 +216,17 @@ async fn sources_whose_names_are_dots_are_restored_and_so_are_those_after_them()
     let anew = reader.advance_source(Graph::Compat, ".", 0, "near", Body::new(&[])).await;
     assert!(matches!(anew, Err(Error::Refused { status: 409, .. })), "{anew:?}");
 }
+
+/// The clusters differ, so the backup's layouts are of no use. It is a creation, and no insert, that first takes the spare room.
+#[tokio::test]
+async fn a_restore_of_many_small_graphs_may_take_the_spare_room_and_leaves_a_warning() {
+    let (source, target, folder) = (Dir::new(), Dir::new(), tempfile::tempdir().unwrap());
+    source.up("--nodes 3 --memory 48MiB --spare-room off");
+    let count = (0..).take_while(|number| source.run(&format!("create g{number}")).status.success()).count();
+    succeeded(source.run(&format!("backup {}", folder.path().display())));
+    let restored = client(&target.up("--nodes 3 --memory 52MiB"));
+    succeeded(target.run(&format!("restore {}", folder.path().display())));
+    let status = restored.status().await.unwrap();
+    assert_eq!(status.details["published"].as_object().unwrap().len(), count + 2);
+    assert!(status.details["warnings"].to_string().contains("would publish nothing while node"), "{status:?}");
+}
