@@ -90,8 +90,8 @@ async fn measure_and_check(args: &Args) -> Result<Report> {
         let routes = routes_clients.as_ref().map(|clients| clients.record.lock());
         let routes = routes.as_ref().map_or(&[][..], |routes| &routes.sent);
         let rules = Rules { unmatched_cost: record.unmatched_cost, ..Shape::WeightedBipartite.into() };
-        writes::save(path, [(graph, rules, &record.sent), (Graph::Routes, Shape::Undirected.into(), routes)])
-            .context("saving the writes")?;
+        let graphs = [(graph, rules, &*record.sent), (Graph::Routes, Shape::Undirected.into(), routes)];
+        writes::save(path, &record, graphs).context("saving the writes")?;
     }
     drop(target);
 
@@ -133,7 +133,6 @@ impl Source {
     async fn generate(args: &Args) -> Result<Self> {
         let (graph, seed) = (args.graph.clone(), args.seed);
         if let Some(planted) = graph.planted(seed)? {
-            ensure!(args.writes.is_none(), "the writes of planted are not kept");
             ensure!(!args.uuids, "planted has only numbers");
             return Ok(Self::Planted(Box::new(planted)));
         }

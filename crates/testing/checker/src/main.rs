@@ -37,7 +37,7 @@ enum Command {
     },
     /// Loads and records a fresh cluster on other machines, with no faults of its own.
     Record(Remote),
-    /// Reads and records a fresh cluster while `roundhouse bench --writes` loads it.
+    /// Reads and records a cluster while `roundhouse bench --writes` loads it.
     Beside(Beside),
     /// Judges a record.
     Judge {

@@ -60,3 +60,24 @@ fn the_abridged_stream_keeps_the_followed_loads_whole() {
     }
     assert!(whole.weighted_edges().filter(|edge| planted.follows(edge.0)).eq(followed.weighted_edges()));
 }
+
+#[test]
+fn the_totals_are_true_while_the_hub_leaves_and_returns() {
+    for (is_weighted, stretches) in [(false, 6), (true, 6), (false, 2)] {
+        let fresh = Planted::with_degree(30_000, Some(10), is_weighted, 3);
+        let (mut planted, mut graph) = (fresh.clone().with_hub_leaving_after(60), Graph::new(is_weighted));
+        graph.extend(planted.inserts(0..planted.place_count()));
+        let start = planted.totals(0..planted.place_count());
+        let (mut totals, mut fewest) = (start, start.edges);
+        for _ in 0..stretches {
+            graph.problem().optimum().pairs.into_iter().for_each(|pair| planted.note(pair, true));
+            apply((0..55).map(|_| planted.stream(50)).collect(), &mut graph, &mut totals);
+            check(&graph, totals);
+            fewest = fewest.min(totals.edges);
+        }
+        assert!(fewest + planted.place_count() as u64 / 5 < start.edges);
+        apply(planted.finish(30), &mut graph, &mut totals);
+        check(&graph, totals);
+        assert_eq!(fresh.clone().seek(start, totals.digest, 10_000), Some(totals));
+    }
+}

@@ -83,8 +83,8 @@ fn a_running_cluster_is_measured_through_its_gateways_but_only_if_it_is_empty() 
     assert!(String::from_utf8_lossy(&second.stderr).contains("holds a graph already"));
 }
 
-#[test]
-fn the_outside_checker_judges_a_run_and_would_notice_a_write_that_nobody_sent() {
+/// What the outside checker records beside a run with these flags.
+fn record_of(flags: &str) -> Vec<Event> {
     let folder = tempfile::tempdir().unwrap();
     let run = |words: &str| roundhouse(words, folder.path()).output().unwrap();
     assert!(run("up --nodes 3 --dir cluster").status.success());
@@ -97,13 +97,23 @@ fn the_outside_checker_judges_a_run_and_would_notice_a_write_that_nobody_sent() 
     while !checker.is_finished() && !fs::metadata(&path).is_ok_and(|file| file.len() > 0) {
         std::thread::sleep(Duration::from_millis(50));
     }
-    let flags = "--edges 20k --rate 2k --duration 3s --settle 0s --routes roads --depots 500 --routes-rate 100";
     let bench = run(&format!("bench {flags} --cluster cluster --writes writes"));
     let recorded = bench.status.success().then(|| checker.join().unwrap());
     run("down --dir cluster");
     recorded.unwrap_or_else(|| panic!("{bench:?}")).unwrap();
+    record::load(&path).unwrap()
+}
 
-    let mut events = record::load(&path).unwrap();
+#[test]
+fn the_outside_checker_judges_a_planted_run_with_claims() {
+    let verdict = judge(&record_of("planted --edges 20k --rate 2k --duration 3s --settle 0s --claims 50"));
+    assert!(verdict.is_clean() && verdict.figures["most edges"] > 15_000, "{verdict}");
+}
+
+#[test]
+fn the_outside_checker_judges_a_run_and_would_notice_a_write_that_nobody_sent() {
+    let flags = "--edges 20k --rate 2k --duration 3s --settle 0s --routes roads --depots 500 --routes-rate 100";
+    let mut events = record_of(flags);
     let verdict = judge(&events);
     assert!(verdict.is_clean() && verdict.figures["most edges"] > 15_000, "{verdict}");
     let is_write = |event: &Event| matches!(event, Event::Exchange(Exchange { request: Request::Write(_), .. }));

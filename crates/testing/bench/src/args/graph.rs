@@ -15,6 +15,8 @@ use super::parse_count;
 
 /// Of a planted graph, the loads of about this many edges are followed through every result.
 const FOLLOWED_EDGES: usize = 8_000_000;
+/// With `--hub`, its hub leaves after so many requests, which is about 5 s.
+const HUB_STAYS_REQUESTS: u32 = 500;
 
 /// The graph and its stream.
 #[derive(Clone, Debug, clap::Args)]
@@ -36,6 +38,8 @@ pub struct GraphArgs {
     #[arg(long)]
     pub giant: bool,
     /// Where the hub is, which has a tenth of the edges and leaves and returns [default: both on wide, else none].
+    ///
+    /// Planted always has a hub. With `right`, that leaves after about 5 s, and half of the rate then brings it back.
     #[arg(long, value_enum)]
     pub hub: Option<Hub>,
     /// How often a storm deletes published pairs, on top of the rate [default: 3s on storm, else never].
@@ -97,8 +101,13 @@ impl GraphArgs {
             return Ok(None);
         }
         ensure!(self.refresh_share == 0.0, "planted takes no --refresh-share");
-        ensure!(self.markets == 1 && self.hub.is_none() && !self.giant, "planted takes no --markets, --hub or --giant");
+        ensure!(self.markets == 1 && !self.giant, "planted takes no --markets or --giant");
+        ensure!(
+            matches!(self.hub, None | Some(Hub::Right)),
+            "the hub of planted is always a carrier: give --hub right"
+        );
         let planted = Planted::with_degree(self.edges, self.degree.map(usize::from), self.weighted, seed);
+        let planted = if self.hub.is_some() { planted.with_hub_leaving_after(HUB_STAYS_REQUESTS) } else { planted };
         Ok(Some(planted.following(self.edges.div_ceil(FOLLOWED_EDGES) as u64)))
     }
 

@@ -12,8 +12,8 @@ use super::labelled::Known;
 use super::undecided::Undecided;
 use super::{History, Rule, Verdict, central, good};
 use crate::answers::Content;
-use crate::record::{Fingerprint, Graph};
-use crate::reference::{Compat, Routes};
+use crate::record::{Event, Fingerprint, Graph, Sample};
+use crate::reference::{Compat, Pair, Routes, Update};
 
 /// The exact measures are slow, so a large graph is solved only at every so many batches, and at the last.
 /// These are the totals for one record, in edges for the matcher and in vertices × edges for Brandes.
@@ -28,7 +28,37 @@ pub fn check(history: &History, verdict: &mut Verdict) {
     verdict.absorb(of_routes);
 }
 
+/// Digests are held against the sum of what the writes are said to add, and only the sample's pairs against their edges.
+fn check_sample(history: &History, sample: &Sample, verdict: &mut Verdict) {
+    let mut log = history.log(Graph::Compat).into_iter().filter(|(receipt, _)| receipt.batch > sample.batch).peekable();
+    let mut changes = sample.changes.clone();
+    changes.sort_unstable();
+    let (mut changes, mut whole) = (changes.into_iter().peekable(), Fingerprint::default());
+    let (mut graph, mut digests) = (Compat::default(), Digests::default());
+    graph.apply(&[&Vec::from_iter(sample.edges.iter().map(|&(left, right)| Update::Insert(left, right, 1)))]);
+    for (batch, sightings) in decidable_batches(history, Graph::Compat) {
+        let due = iter::from_fn(|| log.next_if(|(receipt, _)| receipt.batch <= batch));
+        graph.apply(&Vec::from_iter(due.map(|(_, write)| &*write.updates)));
+        while let Some((changed, (digest, edges))) = changes.next_if(|change| change.0 <= batch) {
+            whole = (whole.0.wrapping_add(digest), whole.1.wrapping_add(edges));
+            digests.batch_of.insert(whole.0, changed);
+        }
+        let is_known = |(left, _): Pair| batch >= sample.batch && left.is_multiple_of(sample.lefts_divisible_by);
+        good::check_pairs(sightings, |pair| !is_known(pair) || graph.contains(pair), verdict);
+        let Some(summary) = Known::from(sightings).summary else { continue };
+        good::check_size(summary, None, history.settings.epsilon_thousandths, verdict);
+        if batch >= sample.batch && digests.compare(sightings, whole) {
+            verdict.count("matching batches");
+            verdict.raise("most edges", whole.1);
+        }
+    }
+    digests.blame(history, verdict);
+}
+
 fn check_compat(history: &History, verdict: &mut Verdict) {
+    if let Some(Event::Sample(sample)) = history.events.iter().find(|event| matches!(event, Event::Sample(_))) {
+        return check_sample(history, sample, verdict);
+    }
     let batches = decidable_batches(history, Graph::Compat);
     let work = batches.iter().filter_map(|(_, seen)| Known::from(seen).summary).map(|summary| summary.edges);
     let mut schedule = Schedule::new(work.collect(), MATCHER_WORK_MAX);

@@ -21,7 +21,7 @@ pub use cluster::{Layout, Settings};
 pub use faults::{Change, Damage, Direction, Fault, Step, Surroundings};
 pub use named::{Call, Named, View};
 
-use crate::reference::Update;
+use crate::reference::{Pair, Update};
 
 /// One second on the record's clock.
 pub const SECOND_US: u64 = 1_000_000;
@@ -51,6 +51,21 @@ pub enum Event {
     Backup(Backup),
     /// An attempt at something that has to be refused, other than an ordinary request.
     Trespass(Trespass),
+    /// `compat` is too large to record, and its writes are abridged.
+    Sample(Sample),
+}
+
+/// What the benchmark tells of a graph of billions of edges. Its writes are complete only for a sample of the left vertices.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sample {
+    /// The sample is the left vertices whose ids are multiples of this.
+    pub lefts_divisible_by: u64,
+    /// The graph of an earlier batch is not known.
+    pub batch: u64,
+    /// The sample's edges at that batch.
+    pub edges: Vec<Pair>,
+    /// The batch of each write, and what it adds to the whole graph's digest and edge count. Both wrap.
+    pub changes: Vec<(u64, Fingerprint)>,
 }
 
 /// The most updates that an open manual batch is promised to take.

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use fastrand::Rng;
 use serde::Deserialize;
@@ -15,7 +15,7 @@ use serde::Deserialize;
 use super::remote::Elsewhere;
 use crate::answers::Receipt;
 use crate::clients::{Session, Witness, await_healthy, await_published, await_whole_matching, under_readers};
-use crate::record::{Answer, Event, Exchange, Graph, Request, Spelling, Write, map_lines};
+use crate::record::{Answer, Event, Exchange, Graph, Request, Sample, Spelling, Write, map_lines};
 
 /// A whole matching may have tens of millions of pairs.
 const STREAM_TIMEOUT: Duration = Duration::from_secs(120);
@@ -39,6 +39,14 @@ pub struct Beside {
 
 /// One line of that file.
 #[derive(Deserialize)]
+struct Line {
+    sample: Option<Sample>,
+    #[serde(flatten)]
+    saved: Option<Saved>,
+}
+
+/// A write of the benchmark.
+#[derive(Deserialize)]
 struct Saved {
     graph: String,
     due_unix_us: u64,
@@ -57,7 +65,7 @@ impl Saved {
 pub fn record_beside(beside: &Beside) -> Result<()> {
     ensure!(!beside.writes.exists(), "{} is left from another run", beside.writes.display());
     let mut rng = Rng::with_seed(beside.seed);
-    let mut session = beside.cluster.open(vec![Graph::Compat, Graph::Routes], &mut rng)?;
+    let mut session = beside.cluster.join(vec![Graph::Compat, Graph::Routes], &mut rng)?.0;
     session.stream_timeout = STREAM_TIMEOUT;
     under_readers(&session, &mut rng, || {
         while !beside.writes.exists() {
@@ -65,7 +73,8 @@ pub fn record_beside(beside: &Beside) -> Result<()> {
         }
     });
     // The receipts come first, so that we know what has to be published. The rest can wait until the cluster is gone.
-    map_lines(&beside.writes, |saved: Saved| {
+    map_lines(&beside.writes, |line: Line| {
+        let Some(saved) = line.saved else { return Ok(()) };
         session.learn_saved(saved.graph(), Receipt::deserialize(&saved.receipt)?.batch);
         Ok(())
     })?;
@@ -74,11 +83,16 @@ pub fn record_beside(beside: &Beside) -> Result<()> {
         await_whole_matching(&session, &mut rng);
     }
     eprintln!("the cluster is no longer needed");
-    map_lines(&beside.writes, |saved| adopt(&session, saved))?;
+    map_lines(&beside.writes, |line| adopt(&session, line))?;
     session.finish()
 }
 
-fn adopt(session: &Session, saved: Saved) -> Result<()> {
+fn adopt(session: &Session, line: Line) -> Result<()> {
+    if let Some(sample) = line.sample {
+        session.note(&Event::Sample(sample));
+        return Ok(());
+    }
+    let saved = line.saved.context("a line is neither a write nor a sample")?;
     let updates = saved.csv.lines().map(str::parse).collect::<Result<_>>()?;
     session.note(&Event::Exchange(Exchange {
         gateway: 0,

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::Args;
 use fastrand::Rng;
 
@@ -13,7 +13,7 @@ use crate::answers::Content;
 use crate::clients::{FOLLOWERS_ELSEWHERE, Gateway, Session, Witness, await_healthy, settle, under_load};
 use crate::record::{At, Goal, Graph, Route};
 
-/// A cluster on other machines. Its graphs have to be empty.
+/// A cluster on other machines.
 #[derive(Clone, Debug, Args)]
 pub struct Elsewhere {
     /// Its gateways, as HOST:PORT with commas between them. All have to be back in the end.
@@ -47,6 +47,13 @@ pub struct Remote {
 impl Elsewhere {
     /// Begins the record, with a read which shows that the cluster is fresh.
     pub(super) fn open(&self, graphs: Vec<Graph>, rng: &mut Rng) -> Result<Session> {
+        let (session, edges) = self.join(graphs, rng)?;
+        ensure!(edges == 0, "the checker needs a fresh cluster, but this one has {edges} edges");
+        Ok(session)
+    }
+
+    /// Begins the record, and says how many edges `compat` has.
+    pub(super) fn join(&self, graphs: Vec<Graph>, rng: &mut Rng) -> Result<(Session, u64)> {
         let gateways = self.gateways.iter().cloned().enumerate().map(|(node, address)| Gateway { node, address });
         let patience = Duration::from_secs(self.patience);
         let mut session = Session::new(gateways.collect(), graphs, patience, &self.record)?;
@@ -56,9 +63,8 @@ impl Elsewhere {
             first = session.read(&session.any_gateway(rng), Route::Summary, At::Plain);
             first.is_some()
         });
-        let is_empty = matches!(&first, Some((_, Content::Summary(summary))) if summary.edges == 0);
-        ensure!(is_empty, "the checker needs a fresh cluster that answers, but its first read gave {first:?}");
-        Ok(session)
+        let Some((_, Content::Summary(summary))) = first else { bail!("the cluster does not answer") };
+        Ok((session, summary.edges))
     }
 }
 

@@ -17,6 +17,8 @@ const CROSS_REGION_SHARE: f64 = 0.1;
 const HUB_DEGREE_MAX: usize = 5_000_000;
 /// The hub is the carrier at this place.
 pub const HUB: usize = 0;
+/// No profit and price add up to more.
+pub const WEIGHT_MAX: u32 = 12_000;
 
 /// A load: the `generation`th at its place, at the price that it has had since it was repriced so many times.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -102,20 +104,41 @@ impl Formula {
 
     /// Every edge of a load.
     pub fn edges(&self, load: Load) -> impl Iterator<Item = WeightedEdge> + use<> {
-        let (formula, place, left) = (*self, load.place as usize, self.left(load));
-        let (coin, tight, profit) = (self.coin.with(left), self.tight(load), self.profit(load));
+        let (place, left) = (load.place as usize, self.left(load));
+        let coin = self.coin.with(left);
         // The degree goes with the place, which keeps the graph's size steady.
         let degree = -(1.0 - unit(self.coin.with(4).toss(place as u64))).ln() * (self.degree - 2) as f64;
         let decoys =
             (0..(degree.round() as usize).min(DEGREE_MAX - 3)).map(|at| self.decoy(place, coin.toss(at as u64)));
-        let hub = (place * self.hub_degree % self.places < self.hub_degree).then_some(HUB);
-        let mut carriers: Vec<usize> = decoys.chain(tight).chain(hub).collect();
+        let hub = self.is_given_the_hub(place).then_some(HUB);
+        let mut carriers: Vec<usize> = decoys.chain(self.tight(load)).chain(hub).collect();
         carriers.sort_unstable();
         carriers.dedup();
-        carriers.into_iter().map(move |carrier| {
+        carriers.into_iter().map(self.edge_to(load))
+    }
+
+    /// The load's edge to the hub, if it has one. For most loads this needs none of their other edges.
+    pub fn hub_edge(&self, load: Load) -> Option<WeightedEdge> {
+        let place = load.place as usize;
+        let may_draw_it = [0, (self.regions - 1) * CLASSES].contains(&(place / self.group_places));
+        match self.is_given_the_hub(place) {
+            true => Some(self.edge_to(load)(HUB)),
+            false if may_draw_it => self.edges(load).find(|edge| edge.1 == self.right(HUB)),
+            false => None,
+        }
+    }
+
+    fn is_given_the_hub(&self, place: usize) -> bool {
+        place * self.hub_degree % self.places < self.hub_degree
+    }
+
+    fn edge_to(&self, load: Load) -> impl Fn(usize) -> WeightedEdge + use<> {
+        let (formula, left, tight, profit) = (*self, self.left(load), self.tight(load), self.profit(load));
+        let coin = self.coin.with(left);
+        move |carrier| {
             let (right, most) = (formula.right(carrier), u64::from(profit + formula.price(carrier)));
             let is_slack = formula.is_weighted && !tight.contains(&carrier);
             (left, right, (most - if is_slack { 1 + coin.below(right, most / 2) } else { 0 }) as u32)
-        })
+        }
     }
 }

@@ -14,6 +14,7 @@
 //! [find](Planted::seek) where it was left from the graph's digest.
 
 mod formula;
+mod hub;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::{AddAssign, Range};
@@ -24,6 +25,7 @@ use crate::dice::Dice;
 use crate::reference::edge_digest;
 use crate::{Edge, WeightedEdge};
 use formula::{Formula, HUB, Load, RING};
+use hub::Hub;
 
 /// One published pair loses its edge for so many updates.
 const UPDATES_PER_CUT: usize = 500;
@@ -53,6 +55,12 @@ impl AddAssign for Totals {
     }
 }
 
+/// Of an edge that comes, with a `sign` of 1, or goes, with -1.
+fn totals_of(formula: &Formula, (left, right, weight): WeightedEdge, sign: i64) -> Totals {
+    let digest = edge_digest((left, right), formula.is_weighted.then_some(weight));
+    Totals { edges: sign as u64, digest: digest.wrapping_mul(sign as u64), ..Totals::default() }
+}
+
 /// The updates of one request.
 #[derive(Clone, Debug, Default)]
 pub struct Part {
@@ -78,6 +86,7 @@ pub struct Planted {
     touched: Vec<u32>,
     /// The published partner of each load, or 0.
     partners: Vec<u64>,
+    hub: Hub,
     hub_pair: Option<Edge>,
     /// The edges that are cut, and the same in order with the part that cut them.
     cut: BTreeMap<Edge, u32>,
@@ -102,6 +111,7 @@ impl Planted {
             loads: (0..formula.places as u32).map(|place| Load { place, ..Load::default() }).collect(),
             touched: vec![0; formula.places],
             partners: vec![0; formula.places],
+            hub: Hub::new(&formula),
             hub_pair: None,
             cut: BTreeMap::new(),
             to_restore: VecDeque::new(),
@@ -153,14 +163,14 @@ impl Planted {
         let mut totals = Totals::default();
         for place in places {
             totals.optimum += u64::from(self.formula.profit(self.loads[place]) + self.formula.price(place));
-            self.formula.edges(self.loads[place]).for_each(|edge| totals += self.totals_of(edge, 1));
+            self.formula.edges(self.loads[place]).for_each(|edge| totals += totals_of(&self.formula, edge, 1));
         }
         totals
     }
 
     /// The weight of an edge, if it is there.
     pub fn weight(&self, (left, right): Edge) -> Option<u32> {
-        let edge = self.formula.edges(self.loads[self.find(left)?]).find(|edge| edge.1 == right)?;
+        let edge = self.edges(self.loads[self.find(left)?]).find(|edge| edge.1 == right)?;
         (!self.cut.contains_key(&(left, right))).then_some(edge.2)
     }
 
@@ -181,11 +191,13 @@ impl Planted {
     /// The next `count` or more updates of the stream, by at most 2,000.
     pub fn stream(&mut self, count: usize) -> Part {
         let mut part = self.next_part();
+        self.move_hub(count / 2, &mut part);
+        let restored_until = part.updates.len().midpoint(count);
         let random = (0..count.div_ceil(UPDATES_PER_CUT)).map(|_| self.cuts.below(self.loads.len()));
         let places: Vec<usize> = random.collect();
         self.hub_pair.take().into_iter().for_each(|pair| self.cut_edge(pair, &mut part));
         places.into_iter().for_each(|place| self.cut_pair(place, &mut part));
-        self.restore(part.number.saturating_sub(CUT_REQUESTS), count / 2, &mut part);
+        self.restore(part.number.saturating_sub(CUT_REQUESTS), restored_until, &mut part);
         while part.updates.len() < count {
             self.event(&mut part);
         }
@@ -208,8 +220,9 @@ impl Planted {
     /// Puts back every edge that is cut, in parts of `count`. The graph can then be found by [`Self::seek`].
     pub fn finish(&mut self, count: usize) -> Vec<Part> {
         let mut parts = Vec::new();
-        while !self.to_restore.is_empty() {
+        while !self.to_restore.is_empty() || !self.has_whole_hub() {
             let mut part = self.next_part();
+            self.bring_hub_back(count, &mut part);
             self.restore(u32::MAX, count, &mut part);
             parts.push(part);
         }
@@ -232,9 +245,15 @@ impl Planted {
         self.loads.get(place).filter(|&&load| self.formula.left(load) == left).map(|_| place)
     }
 
+    /// The edges of a load, cut or not, but for one that left with the hub.
+    fn edges(&self, load: Load) -> impl Iterator<Item = WeightedEdge> + use<> {
+        let gone = (!self.hub.is_at(load.place as usize)).then(|| self.formula.right(HUB));
+        self.formula.edges(load).filter(move |edge| Some(edge.1) != gone)
+    }
+
     fn next_part(&mut self) -> Part {
         self.parts += 1;
-        Part { number: self.parts, ..Part::default() }
+        Part { number: self.parts, after: self.hub.left_in, ..Part::default() }
     }
 
     fn touch(&mut self, place: usize, part: &mut Part) {
@@ -244,16 +263,17 @@ impl Planted {
         }
     }
 
-    /// Of an edge that comes, with a `sign` of 1, or goes, with -1.
-    fn totals_of(&self, (left, right, weight): WeightedEdge, sign: i64) -> Totals {
-        let digest = edge_digest((left, right), self.is_weighted().then_some(weight));
-        Totals { edges: sign as u64, digest: digest.wrapping_mul(sign as u64), ..Totals::default() }
+    fn count(&mut self, edge: WeightedEdge, sign: i64, part: &mut Part) {
+        part.change += totals_of(&self.formula, edge, sign);
+        if edge.1 == self.formula.right(HUB) {
+            self.hub.departure += totals_of(&self.formula, edge, -sign);
+        }
     }
 
-    fn insert(&self, edge @ (left, right, weight): WeightedEdge, part: &mut Part) {
+    fn insert(&mut self, edge @ (left, right, weight): WeightedEdge, part: &mut Part) {
         part.updates.push(Update::weighted(left, right, weight));
         part.abridged.extend(self.follows(left).then_some(Update::weighted(left, right, weight)));
-        part.change += self.totals_of(edge, 1);
+        self.count(edge, 1, part);
     }
 
     fn cut_pair(&mut self, place: usize, part: &mut Part) {
@@ -268,7 +288,8 @@ impl Planted {
         self.to_restore.push_back((part.number, edge));
         part.updates.push(Update::delete(left, right));
         part.abridged.push(Update::delete(left, right));
-        part.change += Totals { cut_weight: weight.into(), ..self.totals_of((left, right, weight), -1) };
+        part.change += Totals { cut_weight: weight.into(), ..Totals::default() };
+        self.count((left, right, weight), -1, part);
     }
 
     /// Puts back the edges that the parts up to `number` have cut, until `part` has `count` updates.
@@ -299,9 +320,9 @@ impl Planted {
         let is_spelled_out = self.events.chance(0.5) && !is_repricing;
         let (old, left) = (self.loads[place], self.formula.left(self.loads[place]));
         self.touch(place, part);
-        for edge @ (_, right, _) in self.formula.edges(old) {
+        for edge @ (_, right, _) in self.edges(old) {
             if self.uncut((left, right), part).is_none() {
-                part.change += self.totals_of(edge, -1);
+                self.count(edge, -1, part);
                 part.updates.extend(is_spelled_out.then_some(Update::delete(left, right)));
             }
         }
@@ -314,6 +335,6 @@ impl Planted {
         }
         let [before, after] = [old, self.loads[place]].map(|load| u64::from(self.formula.profit(load)));
         part.change.optimum = part.change.optimum.wrapping_add(after).wrapping_sub(before);
-        self.formula.edges(self.loads[place]).for_each(|edge| self.insert(edge, part));
+        self.edges(self.loads[place]).for_each(|edge| self.insert(edge, part));
     }
 }

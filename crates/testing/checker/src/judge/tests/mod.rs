@@ -119,6 +119,19 @@ fn the_honest_record_is_clean() {
 }
 
 #[test]
+fn an_abridged_record_catches_a_wrong_digest_and_a_false_pair_in_its_sample() {
+    let added = |batch, edges: &[Pair]| (batch, (pairs_digest(edges), edges.len() as u64));
+    let changes = vec![added(3, &[(4, 4), (5, 5)]), added(2, &SECOND_EDGES)];
+    let sample = Event::Sample(Sample { lefts_divisible_by: 2, batch: 2, edges: vec![(2, 1)], changes });
+    let told = |ending| [sample.clone(), at(10, write(None, &[Insert(4, 4, 1)]), receipt(3, 30)), ending];
+    let whole = [(2, 1), (3, 3), (4, 4), (5, 5)];
+    assert_breaks(&[], &told(third(&whole, &whole)));
+    assert_breaks(&[], &told(streams(Route::Pairs, 3, "2,1\n4,4\n5,5\n")));
+    assert_breaks(&[P1Saved], &told(third(&whole[..3], &whole[..3])));
+    assert_breaks(&[P4Good], &told(streams(Route::Pairs, 3, "2,1\n4,5\n")));
+}
+
+#[test]
 fn p1_catches_wrong_receipts() {
     let unchanged = || third(&SECOND_EDGES, &SECOND_EDGES);
     let no_op = |second, seq, outcome| at(second, write(seq, &[Delete(8, 8)]), outcome);
