@@ -136,6 +136,8 @@ impl Source {
             ensure!(!args.uuids, "planted has only numbers");
             return Ok(Self::Planted(Box::new(planted)));
         }
+        // The checker would hold the bound against a maximum that ignores the claims.
+        ensure!(args.writes.is_none() || args.claims.claims.is_none(), "only planted takes both --writes and --claims");
         let refresh_share = graph.refresh_share;
         let (load, feeds) = Load::generate(move || graph.workloads(seed), refresh_share).await?;
         Ok(Self::Markets(load, feeds))

@@ -162,7 +162,7 @@ pub struct ReaderArgs {
 #[command(next_help_heading = "Claims")]
 pub struct ClaimArgs {
     /// Claims the newest pairs, so many a second [default: 2500], and releases them later.
-    #[arg(long, num_args = 0..=1, default_missing_value = "2500", value_parser = parse_count, conflicts_with = "writes")]
+    #[arg(long, num_args = 0..=1, default_missing_value = "2500", value_parser = parse_count)]
     pub claims: Option<usize>,
     /// Claims this share of the pairs before the stream, such as 0.5, and keeps as many claimed.
     #[arg(long, default_value_t = 0.0, requires = "claims")]
