@@ -90,7 +90,7 @@ fn record_of(flags: &str) -> Vec<Event> {
     assert!(run("up --nodes 3 --dir cluster").status.success());
     let gateways = ClusterFile::read(&folder.path().join("cluster")).unwrap().gateways().map(String::from).collect();
     let cluster = Elsewhere { gateways, record: folder.path().join("record"), keys: None, patience: 60 };
-    let beside = Beside { cluster, writes: folder.path().join("writes"), seed: 1 };
+    let beside = Beside { cluster, writes: folder.path().join("writes"), seed: 1, without_routes: false };
     let path = beside.cluster.record.clone();
     let checker = std::thread::spawn(move || record_beside(&beside));
     // The record fills once the checker has found the cluster empty.

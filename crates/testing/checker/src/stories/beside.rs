@@ -35,6 +35,9 @@ pub struct Beside {
     /// The seed of the reads.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
+    /// Leaves `routes` unread, because another benchmark writes to it.
+    #[arg(long)]
+    pub without_routes: bool,
 }
 
 /// One line of that file.
@@ -65,7 +68,8 @@ impl Saved {
 pub fn record_beside(beside: &Beside) -> Result<()> {
     ensure!(!beside.writes.exists(), "{} is left from another run", beside.writes.display());
     let mut rng = Rng::with_seed(beside.seed);
-    let mut session = beside.cluster.join(vec![Graph::Compat, Graph::Routes], &mut rng)?.0;
+    let graphs = if beside.without_routes { vec![Graph::Compat] } else { vec![Graph::Compat, Graph::Routes] };
+    let mut session = beside.cluster.join(graphs, &mut rng)?.0;
     session.stream_timeout = STREAM_TIMEOUT;
     under_readers(&session, &mut rng, || {
         while !beside.writes.exists() {
