@@ -46,6 +46,26 @@ pub fn period(Unsaved { changed_bytes, whole_bytes }: Unsaved) -> u32 {
     1 << longest.clamp(1, Stripes::COUNT.into()).ilog2()
 }
 
+/// The longest period for a checkpoint on top of a chain of `chain_bytes`, if a whole one would take `whole_bytes`.
+///
+/// A chain is usually about twice as large. After a busy time it may be mostly results that have expired, which a quiet graph
+/// would keep for ever. A large cell sheds those over several checkpoints: a whole one stops every cell's job for a quarter of
+/// a second, and among hundreds of cells some would always be due.
+///
+/// ```
+/// use roundhouse_store::chain::period_max;
+/// assert_eq!([200, 400, 600].map(|chain| period_max(chain << 20, 100 << 20)), [None, Some(16), Some(1)]);
+/// assert_eq!([200, 400].map(|chain| period_max(chain << 10, 100 << 10)), [None, Some(1)]);
+/// ```
+pub fn period_max(chain_bytes: u64, whole_bytes: u64) -> Option<u32> {
+    match whole_bytes >= LARGE_CELL.0 {
+        true if chain_bytes <= 5 * whole_bytes => {
+            (2 * chain_bytes > 5 * whole_bytes).then_some(2 * LARGE_CELL.1 as u32)
+        }
+        _ => (chain_bytes > 3 * whole_bytes).then_some(1),
+    }
+}
+
 /// A segment's place in its chain.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Link {

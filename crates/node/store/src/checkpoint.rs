@@ -93,12 +93,15 @@ pub struct Lineage {
     pub number: u8,
     /// The checkpoint since which the cell knows its changes, and its format. With none, the next is whole.
     pub previous: Option<(Batch, FormatVersion)>,
+    /// See [`chain::period_max`]. Copies may differ in it.
+    pub period_max: Option<u32>,
 }
 
 impl Lineage {
     /// Notes that `cell` and `history` have been saved as they are, or that another copy has done that.
     pub fn advance(&mut self, cell: &mut dyn Cell, history: &History) {
         let is_incremental = cell.incremental().map(|cell| cell.forget_changes()).is_some();
+        self.period_max = None;
         self.previous = previous(&history.results(), FormatVersion::in_use()).filter(|_| is_incremental);
     }
 
@@ -112,7 +115,8 @@ impl Lineage {
     /// The [period](chain::period) of a checkpoint that `cell` would make now.
     fn period(self, cell: &mut dyn Cell) -> u32 {
         let has_previous = self.previous.is_some_and(|(_, format)| format == FormatVersion::in_use());
-        cell.incremental().filter(|_| has_previous).map_or(1, |cell| chain::period(cell.unsaved()))
+        let period = cell.incremental().filter(|_| has_previous).map_or(1, |cell| chain::period(cell.unsaved()));
+        period.min(self.period_max.unwrap_or(period))
     }
 }
 
@@ -302,7 +306,10 @@ impl SavedCell {
         let views = self.views.iter().rev().map(|(file, place)| stretch(file, place.clone()));
         let history = self.format.applying_to(|| History::load(disk, self.which.batch, views))?;
         let previous = previous(&history.results(), self.format);
-        Ok((history, self.link.map(|link| Lineage { number: link.number, previous }).unwrap_or_default()))
+        Ok((
+            history,
+            self.link.map(|link| Lineage { number: link.number, previous, period_max: None }).unwrap_or_default(),
+        ))
     }
 
     /// Whether release 0.1.0 wrote it. No measure can load such a cell, and `roundhouse-conversion` reads it instead.

@@ -342,9 +342,9 @@ impl RunningCell<'_> {
         let written = self.compute(move |State { cell, history, lineage, .. }| {
             lineage.number = lineage.number.wrapping_add(job.checkpoint.is_some().into());
             let whole_bytes = checkpoint::whole_bytes(&mut **cell, history);
-            lineage
-                .previous
-                .take_if(|&mut (batch, _)| is_lone || !files.is_good_base(Holding { batch, ..which }, whole_bytes));
+            lineage.previous.take_if(|_| is_lone);
+            lineage.period_max =
+                lineage.previous.and_then(|(batch, _)| files.period_max_after(Holding { batch, ..which }, whole_bytes));
             let begin = |write_lock: checkpoints::WriteLock| {
                 let draft = checkpoint::Draft::begin(write_lock.create()?, which, &mut **cell, history, *lineage)?;
                 Ok((write_lock, draft))

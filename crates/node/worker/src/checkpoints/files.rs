@@ -15,15 +15,13 @@ use parking_lot::Mutex;
 use roundhouse_environment::{Disk, File};
 use roundhouse_model::Batch;
 use roundhouse_protocol::{FetchPiece, Holding, Piece};
-use roundhouse_store::chain::Chain;
+use roundhouse_store::chain::{self, Chain};
 use roundhouse_store::inventory;
 
 use super::leases::Leases;
 
 const SUFFIX: &str = ".checkpoint";
 const UNFINISHED_SUFFIX: &str = ".checkpoint.unfinished";
-/// How many times larger than a whole checkpoint a chain may be. Under a steady load it is about twice as large.
-const CHAIN_SIZE_MAX: u64 = 3;
 
 pub(crate) struct CheckpointFiles {
     pub(crate) leases: Leases,
@@ -92,12 +90,10 @@ impl CheckpointFiles {
         self.entries.lock().contains_key(&which)
     }
 
-    /// Whether the next checkpoint should build on `which`, if a whole one would take `whole_bytes`.
-    ///
-    /// After a busy time a chain may be mostly results that have expired, which a quiet graph would keep for ever.
-    pub(crate) fn is_good_base(&self, which: Holding, whole_bytes: u64) -> bool {
+    /// The [`chain::period_max`] of a checkpoint that builds on `which`. It is 1 if that is neither here nor on its way.
+    pub(crate) fn period_max_after(&self, which: Holding, whole_bytes: u64) -> Option<u32> {
         let len_bytes = self.get(which).and_then(|held| held.chain.joined(None)?.len_bytes());
-        len_bytes.map_or(self.has(which), |len_bytes| len_bytes <= CHAIN_SIZE_MAX * whole_bytes)
+        len_bytes.map_or((!self.has(which)).then_some(1), |len_bytes| chain::period_max(len_bytes, whole_bytes))
     }
 
     /// The newest checkpoint that is held of the same cell before `which`.
