@@ -5,3 +5,5 @@
 1. Are the late results of [the first run](scale.md#two-billion-edges) due to checkpoints, and are they gone with [increments](increments.md)?
    One machine cannot tell: there a copy crosses no link, and has other cores to run on. This needs 3×3 cells of the real size, each replica on a
    machine of its own with one core and 256 MiB.
+2. What limits the load and a job when a cell has many peers and the log many relays, and does a takeover then take 2 s? A 3×3 grid has four peers,
+   and five times the pairs in a cell. This needs 8×8 cells of the real size, a quarter of the whole.
