@@ -25,4 +25,3 @@ mod zones;
 
 pub use cluster::{Cluster, NodeConfig, Pending, PlanError};
 pub use plan::{BETWEENNESS, MATCHING, Plan, Policy, REPLICAS};
-pub use seating::KEPT_BY_A_FREE_WORKER;

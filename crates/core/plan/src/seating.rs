@@ -7,10 +7,6 @@ use std::sync::Arc;
 use roundhouse_model::NodeId;
 use roundhouse_protocol::{Checkpoint, GraphEntry, LayoutPlacement, NodeEntry};
 
-/// A worker that runs none of a replicated graph's cells keeps the checkpoints of up to so many, before the others keep any but
-/// their own. It has room to take over, and fetching a large cell's chain first would double the wait. See journal/real-size.md.
-pub const KEPT_BY_A_FREE_WORKER: usize = 4;
-
 /// The workers, and what each has been given so far.
 pub(crate) struct Seating(Vec<Seat>);
 
@@ -61,15 +57,9 @@ impl Seating {
         }
         let replica_nodes = self.nodes(&seats);
         seats.iter().flatten().for_each(|&seat| self.0[seat].kept += 1);
-        let handicap = if copies > 1 { KEPT_BY_A_FREE_WORKER - 1 } else { 0 };
-        self.0.iter_mut().for_each(|seat| seat.kept += handicap * seat.cells);
-        // One copy of every cell first, so that the free workers go round.
-        for count in (copies > 1).then_some(replicas.min(copies + 1)).into_iter().chain([replicas]) {
-            for chosen in &mut seats {
-                self.fill(chosen, count, |seat| &mut seat.kept);
-            }
+        for chosen in &mut seats {
+            self.fill(chosen, replicas, |seat| &mut seat.kept);
         }
-        self.0.iter_mut().for_each(|seat| seat.kept -= handicap * seat.cells);
         let relays = (0..grid.diagonal_count())
             .map(|diagonal| {
                 // A cell from another row for each diagonal, so that the relays do not all fall on the first nodes.

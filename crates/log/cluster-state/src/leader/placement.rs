@@ -10,7 +10,7 @@ use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use roundhouse_model::{LayoutId, NodeId};
-use roundhouse_plan::{KEPT_BY_A_FREE_WORKER, Policy};
+use roundhouse_plan::Policy;
 use roundhouse_protocol::{Migration, NodeEntry, Placing};
 
 use super::Survey;
@@ -581,13 +581,7 @@ impl<'a> Planner<'a> {
                 let is_doubtful =
                     !survey.is_reliable(node, assignment.task) || survey.keeps_restarting(node, assignment);
                 let rank = self.rank(node, assignment, others);
-                let must_fetch = assignment.task == Task::Run && lacks_checkpoint;
-                // While all replicas are gone, starting sooner counts for more than sharing a node with another graph.
-                let is_ready = need == Need::Rescue
-                    && assignment.task == Task::Run
-                    && !must_fetch
-                    && self.is_free(node, assignment.measure);
-                (is_doubtful, !is_ready, rank, must_fetch, member.assignments.len(), node)
+                (is_doubtful, rank, assignment.task == Task::Run && lacks_checkpoint, member.assignments.len(), node)
             })
             .collect();
         ranked.sort_unstable();
@@ -603,12 +597,6 @@ impl<'a> Planner<'a> {
         assignment.task == Task::Keep || self.reservations.on(&after) <= quota_bytes
     }
 
-    /// Whether `measure` has replicas, and `node` runs none of its cells.
-    fn is_free(&self, node: NodeId, measure: LayoutId) -> bool {
-        self.survey.cluster_state.states.layouts.get(&measure).is_some_and(|it| it.policy.copies > 1)
-            && !self.members[&node].assignments.iter().any(|held| (held.measure, held.task) == (measure, Task::Run))
-    }
-
     fn rank(&self, node: NodeId, assignment: Assignment, others: &[NodeId]) -> Rank {
         let survey = self.survey;
         let beside = || {
@@ -617,14 +605,10 @@ impl<'a> Planner<'a> {
         let is_cell = assignment.task == Task::Run;
         let entry = |node| survey.cluster_state.placement_state.entry(node).expect("only members are ranked");
         let NodeEntry { machine, zone, roles, .. } = entry(node);
-        let siblings = 1 + beside().filter(|held| held.measure == assignment.measure).count();
-        let stands_by = assignment.task == Task::Keep
-            && siblings <= KEPT_BY_A_FREE_WORKER
-            && self.is_free(node, assignment.measure);
         Rank {
             shares_zone: zone.is_some() && others.iter().any(|&other| entry(other).zone == *zone),
             shares_machine: others.iter().any(|&other| entry(other).machine == *machine),
-            siblings: if stands_by { 1 } else { siblings },
+            siblings: 1 + beside().filter(|held| held.measure == assignment.measure).count(),
             squats: is_cell && self.members[&node].is_home_of_another(assignment),
             cells: 1 + if is_cell { beside().count() } else { 0 },
             shares_node: is_cell && (roles.log || roles.gateway),

@@ -41,21 +41,6 @@ fn a_checkpoint_is_stable_in_two_zones_of_three_and_never_in_one() {
     }
 }
 
-#[test]
-fn a_cell_that_loses_both_replicas_goes_to_a_worker_that_has_its_checkpoint() {
-    let mut crew = Crew::new(Cluster::of_size(128).in_zones(3), MIB);
-    for cell in [0, 24, 48] {
-        let before = crew.bench.cluster_state.placement().measures[&MATCHING].clone();
-        before.replica_nodes[cell].iter().for_each(|&node| crew.kill(node));
-        crew.run_ms(4_000);
-        let now = &crew.bench.cluster_state.placement().measures[&MATCHING].replica_nodes[cell];
-        let added = Vec::from_iter(now.iter().filter(|node| !before.replica_nodes[cell].contains(node)));
-        assert!(matches!(added[..], [node] if before.checkpoint_replicas[cell].contains(node)), "{cell}: {added:?}");
-        crew.down.clear();
-        crew.run_ms(20_000);
-    }
-}
-
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(32))]
 
