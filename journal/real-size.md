@@ -7,3 +7,4 @@
    machine of its own with one core and 256 MiB.
 2. What limits the load and a job when a cell has many peers and the log many relays, and does a takeover then take 2 s? A 3×3 grid has four peers,
    and five times the pairs in a cell. This needs 8×8 cells of the real size, a quarter of the whole.
+3. What gives out first at 1,000 machines? A thousand processes fill 32 cores long before the stand-in's rate, so this needs a dozen larger machines.
