@@ -225,9 +225,7 @@ fn quality_holds_while_clients_book_the_published_pairs() {
     stream_with_quality(&[("dense", 0.985), ("fleets", 0.98), ("greedy-trap", 0.97), ("weighted-dense", 0.97)]);
 }
 
-/// Expected to fail, which is one reason why the auction is not the default: see journal/auction.md.
 #[test]
-#[should_panic = "weighted-dense, exchange"]
 fn quality_holds_with_drifting_weights_too() {
     stream_with_quality(&[("weighted-dense", 0.98)]);
 }

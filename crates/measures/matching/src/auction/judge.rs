@@ -191,13 +191,13 @@ impl Judging {
         let is_awaited = age == 0 && rules.mode != Mode::Ascending;
         // The lead that brought it here must not keep it from the place, or it would come back in vain.
         let has_spare = self.lots.get(number as usize).is_some_and(|lot| lot.spare > 0);
-        let slack = rules.slack(weight) << u32::from(has_spare && !W::IS_STORED);
+        let slack = rules.slack(weight) << u32::from(has_spare);
         let is_content = match [MOVING, MODEST].contains(&kind) {
             true => worth > outside && worth + rules.slack(weight) >= second,
             false => worth + slack >= if is_awaited || is_tired { unlisted } else { second },
         };
         if number != NONE && is_content {
-            return self.buy(bidder, number, weight, [worth, second], rules);
+            return self.buy::<W>(bidder, number, weight, [worth, second], rules);
         }
         if unlisted > 0 && unlisted >= second {
             self.holders[bidder as usize].standing = Standing::Waiting;
@@ -215,9 +215,21 @@ impl Judging {
     }
 
     /// Seats a bidder, which pays all that the lot is `worth` over its `second` best, and a step more if it evicts.
-    fn buy(&mut self, bidder: u32, number: u32, weight: u32, [worth, second]: [u64; 2], rules: &Rules) -> Option<u32> {
+    fn buy<W: Weight>(
+        &mut self,
+        bidder: u32,
+        number: u32,
+        weight: u32,
+        [worth, second]: [u64; 2],
+        rules: &Rules,
+    ) -> Option<u32> {
         let (lot, full) = (&mut self.lots[number as usize], rules.scale.value(weight));
-        let (evicted, step) = if lot.spare > 0 { (NONE, 0) } else { (lot.weakest, rules.step(weight)) };
+        let (evicted, step) = match lot.spare {
+            0 => (lot.weakest, rules.step(weight)),
+            // Otherwise a light load could evict a heavy one at once, whose weight would be missing until it had another pair.
+            _ if W::IS_STORED && !lot.is_fleet => (NONE, rules.step(weight) / 2),
+            _ => (NONE, 0),
+        };
         let holder = &mut self.holders[bidder as usize];
         holder.bid = (full + step - worth.min(second)).min(full);
         self.worths[bidder as usize] = [worth, if lot.is_fleet { second.min(worth) } else { second }];

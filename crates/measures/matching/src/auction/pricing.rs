@@ -23,7 +23,7 @@ use crate::weight::Weight;
 
 /// How many steps a load that has a pair must gain, to undo another's as well as its own.
 const EVICTING_MOVE_STEPS: u64 = 3;
-/// The age from which a carrier invites loads that have pairs, unless it is patient. While searches are rationed, it rests then.
+/// The age from which a carrier mostly invites loads that have pairs. While searches are rationed, it rests then.
 const LURING_AGE: u8 = 2;
 
 /// Each cell's offers for one vertex.
@@ -150,7 +150,7 @@ impl<W: Weight> Market<W> {
 
     /// Prices a carrier's spare places so that just enough loads want them, and invites those.
     ///
-    /// A load that has a pair is not invited at the first call, since a free one often turns up and then no pair need change.
+    /// Without weights, a load that has a pair is not invited at the first call, since a free one often turns up and then no pair need change.
     /// Where edges are many and equal, a searching load is so likely to come by that the carrier waits for several calls.
     pub fn advertise(&mut self, carrier: Slot, offers: &mut Offers<W>, rules: &Rules, quotas: &Quotas) {
         let weakest = offers.iter().filter(|(_, offer)| offer.kind == OWN).map(|(_, offer)| offer.worth.get()).min();
@@ -183,15 +183,19 @@ impl<W: Weight> Market<W> {
         let own = taken.iter().filter(|&&(position, _)| position == self.here[Side::Right]).count() * stride;
         if own > 0 {
             for Reverse((_, _, load, _)) in self.suitors(carrier, own.min(quotas.shortlist), rules) {
-                let may_wait =
-                    rules.is_patient && !W::IS_STORED && !record.is(Flag::Fleet) && !self.is_narrow([load, carrier]);
+                let luring_age = match W::IS_STORED {
+                    _ if record.is(Flag::Fleet) => LURING_AGE,
+                    true => 0,
+                    false if rules.is_patient && !self.is_narrow([load, carrier]) => PATIENT_AGE,
+                    false => LURING_AGE,
+                };
                 let loads = &mut self.sides[Side::Left];
                 if !loads.record(load).is(Flag::Full) {
                     loads.queues.wanted.set(load);
                     if !rules.is_tired(loads.record(load).age()) {
                         loads.uncounted(load).set_age(record.age().min(1));
                     }
-                } else if !rests && record.age() >= if may_wait { PATIENT_AGE } else { LURING_AGE } {
+                } else if !rests && record.age() >= luring_age {
                     loads.queues.moving.set(load);
                     loads.uncounted(load).set_age(1);
                 }
