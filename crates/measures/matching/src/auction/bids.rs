@@ -84,6 +84,8 @@ impl<W: Weight> Market<W> {
         // In a storm, many short bids do more than a few long ones.
         let waiting = queues.bidding.count() + queues.vacated.count();
         let length = (left / waiting.max(1) as usize).clamp(2, CHOICES_MAX);
+        // Then most carriers that look full are just being given back, too.
+        let is_storm = waiting > self.sums.pairs.count / 8;
         let (mut loads, mut heads, mut names) = (Vec::new(), Vec::new(), Vec::new());
         for reason in [Reason::Waiting, Reason::Awarded, Reason::Vacated, Reason::Moving] {
             let (mut lap, mut fetched) = (self.queue_of(reason).lap(), Fetched::default());
@@ -99,7 +101,7 @@ impl<W: Weight> Market<W> {
                 let (choices, age) = (best.edges.len() as u8, self.sides[Side::Left].record(load).age());
                 let (id, carriers) = (self.sides[Side::Left].ids.id(load), &self.sides[Side::Right]);
                 let slots = || best.edges.iter().map(|&(.., link)| link.neighbour());
-                let has_spare = slots().any(|slot| !carriers.record(slot).is(Flag::Full));
+                let has_spare = is_storm || slots().any(|slot| !carriers.record(slot).is(Flag::Full));
                 let kind = match reason {
                     Reason::Moving if age < AGE_MAX => MODEST,
                     Reason::Moving => MOVING,

@@ -4,7 +4,7 @@
 //! next choice at once, so any number of the auction's phases among these edges cost one exchange.
 
 use super::calls::Demand;
-use super::messages::{FLEET, MODEST, MOVING, NAMED, UNNAMED, bids, choices, seats};
+use super::messages::{FLEET, MODEST, MOVING, NAMED, UNNAMED, VACATED, bids, choices, seats};
 use super::rules::{Mode, Rules, rank};
 use crate::layout::{Position, Side};
 use crate::mail::Inbox;
@@ -109,6 +109,7 @@ impl Judging {
         judging.worths = vec![[0; 2]; bidder_count];
         (0..rows as Position).for_each(|sender| judging.add_bids::<W>(sender, inbox));
         judging.add_seats::<W>(inbox);
+        judging.add_vacated(inbox);
         // Of two equal bids the first wins, so the rows take turns at being first.
         let start = rules.coin.below(u64::MAX, bidder_count as u64) as u32;
         for bidder in (start..bidder_count as u32).chain(0..start) {
@@ -163,6 +164,16 @@ impl Judging {
             }
         }
         (0..self.lots.len() as u32).for_each(|lot| self.reprice(lot));
+    }
+
+    /// Notes the ordinary carriers whose places have come back beside the bids, which still took them for full.
+    fn add_vacated(&mut self, inbox: &Inbox) {
+        for number in inbox.read(Side::Right, VACATED).filter_map(|call| self.ids.find(call.id)) {
+            let lot = &mut self.lots[number as usize];
+            if !lot.is_fleet {
+                (lot.spare, lot.had_room) = (1, true);
+            }
+        }
     }
 
     /// Lets a bidder take the best of its choices, and returns the bidder that this has displaced, if any.
