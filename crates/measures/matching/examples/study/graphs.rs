@@ -10,9 +10,11 @@ use roundhouse_workload::{Edge, Workload, adversarial, parse_weighted_edges};
 use crate::source::Source;
 
 /// The graph of this `name` with about so many `edges`, or else the one in the CSV file of that name.
-pub fn source(name: &str, edges: usize, seed: u64) -> Result<Source> {
+pub fn source(name: &str, edges: usize, degree: Option<usize>, seed: u64) -> Result<Source> {
     match name {
-        "planted" | "weighted-planted" => Ok(Source::Planted(Planted::new(edges, name != "planted", seed), 0)),
+        "planted" | "weighted-planted" => {
+            Ok(Source::Planted(Planted::with_degree(edges, degree, name != "planted", seed), 0))
+        }
         _ => workload(name, edges, seed).map(Source::Market),
     }
 }

@@ -32,6 +32,9 @@ struct Flags {
     /// Run the auction, whose jobs take two exchanges, in place of the sampled jobs of five.
     #[arg(long)]
     auction: bool,
+    /// The mean degree of a planted graph.
+    #[arg(long)]
+    degree: Option<usize>,
     /// The least gain for which the auction undoes a pair.
     #[arg(long, default_value_t = 0)]
     switch_cost: u32,
@@ -275,7 +278,7 @@ fn main() -> Result<()> {
     let (rows, columns) = flags.grid.split_once('x').context("a grid is written like 7x7")?;
     let grid = Grid::new(rows.parse()?, columns.parse()?);
     let setup = Setup { seed: flags.seed, grid, cell_bytes_max: flags.cell_mib << 20, epsilon_thousandths: 100 };
-    let workload = graphs::source(&flags.graph, flags.edges, flags.seed)?;
+    let workload = graphs::source(&flags.graph, flags.edges, flags.degree, flags.seed)?;
     let method = if flags.auction { Method::Auction } else { Method::Sampled };
     let grid = TimedGrid::new(
         Matching::new(setup)

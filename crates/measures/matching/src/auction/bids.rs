@@ -198,12 +198,13 @@ impl<W: Weight> Market<W> {
         }
         let sell = |market: &mut Self, carrier, sale: Sale| {
             #[cfg(feature = "planted-bugs")]
-            if crate::planted::is_planted(crate::planted::Bug::EvictionIgnored)
+            let sale = match crate::planted::is_planted(crate::planted::Bug::EvictionIgnored)
                 && own.is_empty()
                 && market.sides[Side::Right].record(carrier).is(Flag::Full)
             {
-                return;
-            }
+                true => Sale { places: 0, ..sale },
+                false => sale,
+            };
             (0..sale.places).for_each(|_| market.issue_carrier(carrier, sale.age));
             market.set_price(Side::Right, carrier, sale.price);
             let carriers = &mut market.sides[Side::Right];

@@ -18,6 +18,8 @@ const ONE: u64 = 1 << 20;
 const GAP_MAX: u64 = ONE / 25;
 /// A job may undo as large a share of the pairs as this many times the square of the gap.
 const GAP_FACTOR: u64 = 100;
+/// That share is of at most so many pairs for each row. Otherwise the last hundredth of a huge graph would make every job long.
+const ROW_PAIRS_MAX: u64 = 250_000;
 /// One more search in each exchange undoes about so many pairs in each job.
 const UNDONE_PER_SEARCH: u64 = 8;
 
@@ -33,7 +35,8 @@ impl Ration {
         let changed = (counts.updates * ONE / totals.items()).min(ONE);
         // That part of the gap is made of the last batches' loads, which are still on their way.
         let lasting = gap.saturating_sub(changed * 5 / 2);
-        let allowed = pairs * (GAP_FACTOR * lasting * lasting / ONE).max(changed * 5 / 4);
+        let for_gap = pairs.min(ROW_PAIRS_MAX * cells.isqrt() as u64) * (GAP_FACTOR * lasting * lasting / ONE);
+        let allowed = for_gap.max(pairs * changed * 5 / 4);
         // The totals have what one of the job's two exchanges undid.
         Some(Self(allowed.saturating_sub(2 * counts.undone * ONE) / UNDONE_PER_SEARCH / cells as u64))
     }
