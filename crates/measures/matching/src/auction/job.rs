@@ -441,10 +441,12 @@ impl Job {
         let has_progress = counts.updates > 0 || gap < carried.gap - carried.gap / 32;
         let is_busy = counts.work + counts.idle > 0 || pairs.digest != totals.sums.pairs.digest;
         let quiet_jobs = if counts.updates > 0 { 0 } else { carried.quiet_jobs.saturating_add(1) };
+        // Where a pair outweighs all costs, readers see none of the auction's savings until its last loads have found their carriers.
+        let is_behind = totals.scale.is_shrunk() && totals.sums.pairs.count < pairs.count && counts.work > 0;
         let idle_jobs = match has_progress {
             _ if (gap == 0 && counts.updates == 0) || self.purpose == Purpose::Pass => IDLE_JOBS_MAX,
             true if self.mode != Mode::Closing => 0,
-            _ if !carried.heat.is_over() && quiet_jobs < HOT_JOBS_MAX => carried.idle_jobs,
+            _ if (is_behind || !carried.heat.is_over()) && quiet_jobs < HOT_JOBS_MAX => carried.idle_jobs,
             // A wide gap may hide work that the review of raises has not come to yet.
             _ if counts.work == 0 && (gap <= pairs.weight / 32 || quiet_jobs > 8) => IDLE_JOBS_MAX,
             _ => carried.idle_jobs + 1,
