@@ -10,8 +10,6 @@ use super::scale::Scale;
 pub const UNIT: u64 = 256;
 /// A full carrier's price falls only if it is too high by more than so many steps.
 pub const FALL_STEPS: u64 = 2;
-/// By how many steps a spare place usually leads.
-pub const SPARE_LEAD: u64 = 3;
 
 /// Which bids the cells make. All cells are in the same mode.
 #[derive(Clone, Copy, PartialEq, Debug)]

@@ -12,7 +12,7 @@ use super::market::Market;
 use super::messages::{Call, Notice, Surplus};
 use super::publish::Told;
 use super::quotas::Quotas;
-use super::rules::{Mode, Rules, SPARE_LEAD};
+use super::rules::{Mode, Rules};
 use super::totals::{self, Counts, Heard, Totals};
 use super::verdicts::{self, Verdicts};
 use super::whole::{self, Solution};
@@ -136,7 +136,7 @@ impl<W: Weight> Progress<W> {
             switch_cost: if self.job.haste == 0 { state.measure.switch_cost } else { 0 },
             is_patient: state.measure.method == Method::Auction && !state.carried.is_quiet() && self.job.haste == 0,
             ration: state.carried.ration.filter(|_| self.job.haste == 0 && self.job.mode == Mode::Open),
-            spare_lead: SPARE_LEAD,
+            spare_lead: if W::IS_STORED { 2 } else { 3 },
             coin,
         }
     }
