@@ -184,6 +184,7 @@ impl Judging {
         let is_tired = kind != MOVING && rules.is_tired(age);
         let may_evict = turns <= TURNS_MAX && !is_tired;
         let (edges, mut best, mut second, mut unlisted) = (holder.edges(), (0, 0, NONE, 0), outside, 0);
+        let mut unlisted_with_slack = 0;
         for &(number, weight) in &self.edges[edges.clone()] {
             let lot = &self.lots[number as usize];
             let Some(worth) = rules.worth(weight, lot.price, lot.spare > 0) else { continue };
@@ -194,6 +195,7 @@ impl Judging {
                 (best, this) = (best.max(this), best.min(this));
             } else if may_evict && lot.is_fleet {
                 unlisted = unlisted.max(worth);
+                unlisted_with_slack = unlisted_with_slack.max(worth + rules.slack(weight));
             }
             second = second.max(this.1);
         }
@@ -210,7 +212,8 @@ impl Judging {
         if number != NONE && is_content {
             return self.buy::<W>(bidder, number, weight, [worth, second], rules);
         }
-        if unlisted > 0 && unlisted >= second {
+        // Without the slack that its own cell gives it, a free load would be sent here again and again.
+        if unlisted > 0 && second <= if kind == MOVING { unlisted } else { unlisted_with_slack } {
             self.holders[bidder as usize].standing = Standing::Waiting;
             for &(number, _) in &self.edges[edges] {
                 let lot = &mut self.lots[number as usize];

@@ -4,7 +4,7 @@
 //! pairs have dealt the vertices out among the cells at random, and each cell now solves its own share. When a storm takes every pair of
 //! a dense graph, that restores half of them in the storm's own result.
 
-use super::market::Market;
+use super::market::{BUSY, Market};
 use super::quotas::Quotas;
 use super::rules::Rules;
 use super::walks::{Fetched, Reach};
@@ -76,7 +76,10 @@ impl<W: Weight> Market<W> {
     fn vacated_edges(&self, is_choosy: bool, most: usize, rules: &Rules) -> (Vec<Slot>, Problem<Edge>) {
         let [loads, carriers] = &self.sides;
         let (mut slots, mut problem) = (Vec::new(), Problem { starts: vec![0], offers: Vec::new(), bonus: 0 });
-        let is_loose = |&load: &Slot| loads.record(load).is_tradable() && !loads.record(load).is(Flag::Holds);
+        // A row that waits to hear how a load's bid has ended would wait for good.
+        let is_loose = |&load: &Slot| {
+            loads.record(load).is_tradable() && !loads.record(load).is(Flag::Holds) && self.margin(load) != BUSY
+        };
         let mut fetched = Fetched::default();
         for load in loads.queues.vacated.iter().filter(is_loose) {
             self.fetch_from(Side::Left, &loads.queues.vacated, load, Reach::Links, &mut fetched);
