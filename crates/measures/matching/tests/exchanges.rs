@@ -51,6 +51,26 @@ fn new_lone_edges_are_pairs_of_the_next_result() {
 }
 
 #[test]
+fn loads_that_are_too_many_undo_next_to_no_pairs_under_a_trickle_of_updates() {
+    let mut grid = Checked::new(setup(1, (2, 2), 1 << 20));
+    grid.run(&inserts((0..36_000).map(|i| (i % 3000, mix(i) % 2500))));
+    let undone = Vec::from_iter((1..=60).map(|job| {
+        let before = grid.pairs.clone();
+        grid.run(&inserts([(job << 40, job << 40)]));
+        before.difference(&grid.pairs).count()
+    }));
+    assert!(grid.quality() >= 0.999 && undone[30..].iter().sum::<usize>() <= 30, "{}: {undone:?}", grid.quality());
+}
+
+/// Each cell has too few edges of a load to restore half of the pairs by itself.
+#[test]
+fn a_storm_that_takes_every_pair_on_a_wide_grid_has_a_result_in_two_exchanges() {
+    let mut grid = at_rest((5, 5), 2 << 20, &mut Workload::dense(150_000, 5));
+    let storm = Vec::from_iter(grid.pairs.iter().map(|&(left, right)| Update::delete(left, right)));
+    assert_eq!(grid.run(&storm).exchanges, 2);
+}
+
+#[test]
 fn a_storm_that_takes_every_pair_of_a_dense_graph_has_a_result_in_two_exchanges() {
     let mut workload = Workload::dense(200_000, 5);
     let mut grid = at_rest((3, 3), 8 << 20, &mut workload);

@@ -16,7 +16,7 @@ const SHAPES: [(u16, u16); 6] = [(1, 1), (1, 3), (2, 2), (3, 5), (4, 1), (6, 6)]
 fn any_updates(is_weighted: bool, is_market: bool) {
     let setting = |name, usual: u64| std::env::var(name).map_or(usual, |number| number.parse().unwrap());
     let first = setting("MATCHING_FIRST_SEED", 0);
-    side_by_side(first..first + setting("MATCHING_SEEDS", 72), |seed| {
+    side_by_side(first..first + setting("MATCHING_SEEDS", if is_weighted { 216 } else { 72 }), |seed| {
         let room = [TINY, 600 << 10, TINY, ROOMY][seed as usize / SHAPES.len() % 4];
         let epsilon_thousandths = if seed % 5 == 0 { 0 } else { 100 };
         let setup = Setup { epsilon_thousandths, ..setup(seed, SHAPES[seed as usize % 6], room) };

@@ -22,7 +22,7 @@ const SMALL_EDGES_MAX: u64 = 8192;
 const SOLVING_CELLS_MAX: usize = 16;
 /// How often a graph that does not change is solved on a selection of its edges, if each time gains weight.
 const PASSES_MAX: u32 = 12;
-/// After so many jobs without an update, no search rests.
+/// After so many jobs without an update, searches go on unrationed.
 const RATIONED_JOBS: u32 = 4;
 /// So many jobs without an update are no mere gap in a stream.
 const REST_JOBS: u32 = 16;
@@ -466,9 +466,12 @@ impl Job {
             _ => carried.passes_left,
         };
         let is_rough = (self.selection.is_some() && passes_left > 0) || matches!(self.purpose, Purpose::Trading(_));
-        let is_rationed = !W::IS_STORED && measure.method == Method::Auction && quiet_jobs < RATIONED_JOBS;
+        let cells = measure.setup.grid.cell_count();
+        let is_rationed = !W::IS_STORED
+            && measure.method == Method::Auction
+            && (quiet_jobs < RATIONED_JOBS || Ration::holds_at_rest(pairs.count, gap, cells));
         *carried = Carried {
-            ration: is_rationed.then(|| Ration::after(totals, self.bound, measure.setup.grid.cell_count())).flatten(),
+            ration: is_rationed.then(|| Ration::after(totals, self.bound, cells)).flatten(),
             is_rough: if self.has_gathered { is_rough } else { carried.is_rough || (counts.imported > 0 && has_costs) },
             passes_left,
             items,

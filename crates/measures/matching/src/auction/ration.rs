@@ -41,6 +41,11 @@ impl Ration {
         Some(Self(allowed.saturating_sub(2 * counts.undone * ONE) / UNDONE_PER_SEARCH / cells as u64))
     }
 
+    /// Whether a graph that is within a hundredth of its bound still has so many searches that a new update would wait long for a job.
+    pub fn holds_at_rest(pairs: u64, gap: u64, cells: usize) -> bool {
+        (ROW_PAIRS_MAX * cells.isqrt() as u64 / 50..pairs / 100).contains(&gap)
+    }
+
     /// It as a whole number, rounded up or down by `luck`.
     pub fn searches(self, luck: u64) -> u64 {
         (self.0 + luck % ONE) / ONE
