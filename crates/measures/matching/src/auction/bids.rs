@@ -46,7 +46,7 @@ impl<W: Weight> Market<W> {
     #[inline(always)]
     pub fn appraise(&self, load: Slot, link: Link<W>, rules: &Rules, least: u64) -> Option<(u64, u64)> {
         let carrier = self.sides[Side::Right].record(link.neighbour());
-        let is_open = !carrier.is(Flag::Full);
+        let is_open = !carrier.is(rules.taken);
         let worth = rules.worth(link.weight(), carrier.ask(), is_open)?;
         let may_win = rank(worth + rules.step(link.weight()) * (1 + u64::from(is_open) * rules.spare_lead), 0) >= least;
         (may_win && carrier.is_tradable() && !link.is_paired())
@@ -96,7 +96,10 @@ impl<W: Weight> Market<W> {
                 let queues = &self.sides[Side::Left].queues;
                 let queue = [&queues.moving, &queues.bidding, &queues.vacated, &queues.moving][reason as usize];
                 self.fetch_from(Side::Left, queue, load, Reach::Neighbours, &mut fetched);
+                let guesses = reason == Reason::Vacated && naming.guesses > 0;
+                let rules = &Rules { taken: if guesses { Flag::Holds } else { rules.taken }, ..*rules };
                 let Some((best, outside)) = self.prepare_bid(load, reason, length, rules) else { continue };
+                naming.guesses -= u64::from(guesses);
                 best.edges.iter().for_each(|&(.., link)| outbox.broadcast(Side::Right, choices(), self.choice(link)));
                 let (choices, age) = (best.edges.len() as u8, self.sides[Side::Left].record(load).age());
                 let (id, carriers) = (self.sides[Side::Left].ids.id(load), &self.sides[Side::Right]);
@@ -155,7 +158,8 @@ impl<W: Weight> Market<W> {
             }
             Reason::Waiting | Reason::Awarded => {}
             Reason::Vacated => {
-                first.filter(|&&(_, worth, link)| worth + rules.slack(link.weight()) / 4 >= outside)?;
+                let is_guess = matches!(rules.taken, Flag::Holds);
+                first.filter(|&&(_, worth, link)| is_guess || worth + rules.slack(link.weight()) / 4 >= outside)?;
                 self.sides[Side::Left].queues.vacated.clear(load);
                 self.sides[Side::Left].queues.bidding.set(load);
             }

@@ -24,6 +24,8 @@ use crate::word::Word;
 pub struct Naming {
     /// How many more may.
     left: usize,
+    /// How many more should guess that a storm has vacated the other cells' carriers too, as the proof of 2+ε needs their wins.
+    pub guesses: u64,
     /// The loads and the carriers that the batch's claims name, in order. A grant would come between them and any other pair.
     claimed: [Vec<u64>; 2],
 }
@@ -33,7 +35,7 @@ impl Naming {
         let mut claimed = claims.named().clone();
         claimed.iter_mut().for_each(|ids| ids.sort_unstable());
         let bytes = quotas.share(Side::Left, 10).min(quotas.share(Side::Right, 10));
-        Self { left: bytes / PairChange::<W>::BYTES, claimed }
+        Self { left: bytes / PairChange::<W>::BYTES, guesses: 0, claimed }
     }
 
     pub fn is_claimed(&self, side: Side, id: u64) -> bool {

@@ -41,10 +41,12 @@ impl flow::Edge for Edge {
 
 impl<W: Weight> Market<W> {
     /// Makes pairs of the places that this cell has vacated. The lines need not hear of it, as they still count those as taken.
-    pub fn mend(&mut self, rules: &Rules, quotas: &Quotas) {
+    ///
+    /// Returns how many pairs it still lacks for its share of the proof.
+    pub fn mend(&mut self, rules: &Rules, quotas: &Quotas) -> u64 {
         let vacated = self.sides.iter().map(|side| side.queues.vacated.count()).min().unwrap_or(0);
         if vacated == 0 {
-            return;
+            return 0;
         }
         // A poor edge is taken only as far as the proof of 2+ε needs it, since the auction will have to undo it.
         let enough = (self.sums.pairs.count + vacated) * 9 / 16;
@@ -70,6 +72,7 @@ impl<W: Weight> Market<W> {
                 }
             }
         }
+        enough.saturating_sub(self.sums.pairs.count)
     }
 
     /// Up to about `most` edges between vacated places, and their loads. If it `is_choosy`, they must be good.

@@ -5,6 +5,7 @@ use roundhouse_model::Coin;
 use super::market::TIRED_AGE;
 use super::ration::Ration;
 use super::scale::Scale;
+use crate::store::Flag;
 
 /// Prices are counted in so many parts of one unit of weight.
 pub const UNIT: u64 = 256;
@@ -36,6 +37,8 @@ pub struct Rules {
     pub is_patient: bool,
     /// Without one, no search rests.
     pub ration: Option<Ration>,
+    /// What shows that a carrier has no spare place.
+    pub taken: Flag,
     /// By how many steps a spare place leads.
     pub spare_lead: u64,
     pub coin: Coin,

@@ -20,7 +20,7 @@ use crate::Method;
 use crate::homes::{self, Pending};
 use crate::layout::{Position, Side};
 use crate::mail::{Inbox, Outbox};
-use crate::store::Slot;
+use crate::store::{Flag, Slot};
 use crate::weight::Weight;
 use crate::word::Word;
 
@@ -136,6 +136,7 @@ impl<W: Weight> Progress<W> {
             switch_cost: if self.job.haste == 0 { state.measure.switch_cost } else { 0 },
             is_patient: state.measure.method == Method::Auction && !state.carried.is_quiet() && self.job.haste == 0,
             ration: state.carried.ration.filter(|_| self.job.haste == 0 && self.job.mode == Mode::Open),
+            taken: Flag::Full,
             spare_lead: if W::IS_STORED { 2 } else { 3 },
             coin,
         }
@@ -147,10 +148,10 @@ impl<W: Weight> Turn<'_, W> {
     fn begin(&mut self, rules: &Rules, view: &mut dyn View) {
         let State { market, claims, .. } = &mut *self.state;
         claims.erase_refusals(view);
-        if self.progress.job.phase == Phase::Trading {
-            market.mend(rules, &self.quotas);
-        }
         self.naming = Naming::new::<W>(claims, &self.quotas);
+        if self.progress.job.phase == Phase::Trading {
+            self.naming.guesses = market.mend(rules, &self.quotas);
+        }
     }
 
     /// Tells the homes how the last step's cut differs from the published pairs.
