@@ -39,6 +39,7 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 | [auction-first-exchange](auction-first-exchange.md) | early wins, guesses, and storms that each cell mends by itself |
 | [auction-churn](auction-churn.md) | carriers that wait, hints that failed, and the line between quality and churn |
 | [costs](costs.md) | minimising costs, solving on a selection of the edges, and the switch cost |
+| [claims-cost](claims-cost.md) | what 2,500 offers a second cost, and the calls that they share |
 | [auction-claims](auction-claims.md) | judging claims within those two exchanges |
 | [matching-priced](matching-priced.md) | one method for counts, weights and capacities, and how it came to beat the first |
 | [matching-exchanges](matching-exchanges.md) | five exchanges that all repair, and what storms cost |
@@ -326,6 +327,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [leader-calls-memory](bugs/leader-calls-memory.md) | 1,500 reads of a graph's sources took an empty leader over its cap |
 | [new-gateway-without-a-certificate](bugs/new-gateway-without-a-certificate.md) | With keys, `replace` succeeded, and no client could use the new gateway. **Open** |
 | [no-thread-ends-the-node](bugs/no-thread-ends-the-node.md) | A machine that was out of threads for a moment lost all its nodes |
+| [followers-lack-files](bugs/followers-lack-files.md) | A gateway of 512 MiB refused followers before it had 10,000 |
 | [open-files](bugs/open-files.md) | Idle clients took the log's file descriptors, and writes stopped |
 | [placeholder-host](bugs/placeholder-host.md) | A program that wrote `Host: x` got 403 for every request |
 | [readable-data](bugs/readable-data.md) | Every user of the machine could read the data, and with it the secret seed |

@@ -28,4 +28,4 @@ The state of a vertex comes from its home, so a claim on an edge of the same bat
   With seven rows that is five sixths as many a second.
 - A grant that overfills a fleet needs its weakest pair, which is not gathered. That job takes five exchanges.
 - The edges of a released load are not covered until its row has heard. Until then the bound has twice the greatest weight added for each
-  release. If that comes to over a 32nd of the weight, the job takes a third exchange.
+  release. If that comes to over a 32nd of the weight, the job takes a third exchange. In a stream [that limit is now a third](claims-cost.md).

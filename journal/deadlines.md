@@ -28,6 +28,9 @@ The rule that was built follows the calendar whenever that has caught up, and ot
 A fall of under 950 ms is not taken for a clock that was set back. The limit was first 250 ms, and the simulation found that a leader with a fast clock then put the time ahead by more than a second:
 it carried each reading too far, and took every fresh one for a setback.
 
+Three real nodes were also run under libfaketime. With the leader or a follower a day ahead or behind, also with the third node dead, batch time stayed within 20 ms, and an offer of 2 s lasted 2.0 to 2.1.
+It lasted as long after all clocks had been set back an hour, and after the time had got an hour ahead. Putting all three ahead ends the offers of that hour, as it must.
+
 ## In the cells
 
 An expiry needs no message: a vertex's deadline is kept in every cell of its line, and all are told the same time. The price is 32 bytes for each of those cells.
@@ -56,5 +59,6 @@ Backups now do that too if the log has a clear or a time. For all other edges th
 
 The aim was to stay within a fifth of the first row, and it is missed. Most of the difference comes with the claims themselves: durations and clears add 3% to the CPU, and a quarter to the 99th percentile.
 At 500,000 updates a second that machine did not keep up in five runs of six, so there is no figure.
+[A later entry](claims-cost.md) has the causes, and what was done about them.
 
 A cell's deadlines are saved whole in every checkpoint, and not in increments.

@@ -34,3 +34,20 @@ The delay is from when any client first saw the batch. Each row is three runs.
 
 An earlier run, beside other tests on the same cores, had 99th percentiles of 80, 53 and 1,088 ms. When all change at once the target is missed: the node took 14 to 20 µs for each follower,
 and one thread writes to all the sockets.
+
+## Text ids, and the roofline
+
+Each follower of a name asked the cells for its own rows' names, in up to four calls. Now those who ask one view at the same moment share a call, and the `batch` event is made once for all.
+These are 99th percentiles in ms, of three batches each. A reader in C and three nodes shared three busy cores.
+
+| followers whose vertex changes | 100 | 1,000 | all |
+|---|--:|--:|--:|
+| numbers, before (9,800 followers) | 2, 1, 0 | 0, 21, 17 | **171, 125, 158** |
+| numbers | 0, 4, 1 | 23, 17, 15 | **139, 128, 163** |
+| text, before (9,800) | 13, 2, 10 | 81, 70, 95 | **1,120, 1,508, 1,292** |
+| text, with shared calls | 3, 1, 7 | 86, 89, 77 | **792, 625, 722** |
+| text, and four times as many may ask at once | 6, 2, 5 | 56, 63, 16 | **559, 739, 727** |
+
+A bare loop of writes to 9,000 loopback sockets takes 9.5 µs for each, and the gateway 12 to 15. So one thread needs 95 ms for all, whatever it does besides.
+Only writing from several threads could meet the target for that case, and was not built: a batch of a stream changes a few percent of the pairs.
+With text ids, that case also frees every name, which must then be read from the view's files.
