@@ -12,8 +12,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::copy::LocalCopy;
 use crate::node::Node;
+use crate::raft::apply::Raft;
 use crate::timing::{ABSTENTION, CAMPAIGN_PAUSE, PATIENCE, RELUCTANCE};
-use crate::types::Raft;
 
 const DOUBLINGS_MAX: u64 = 3;
 

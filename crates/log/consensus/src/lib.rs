@@ -39,9 +39,11 @@
 //! to running openraft (`raft`, `serve`, `election`).
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod applied;
 mod contacts;
 mod copy;
 mod election;
+mod history;
 mod life;
 mod log;
 mod messages;
@@ -55,6 +57,7 @@ mod raft;
 mod recovery;
 mod replace;
 mod serve;
+mod settings;
 mod state_machine;
 mod status;
 mod store;
@@ -64,9 +67,11 @@ mod types;
 mod witness;
 
 pub use copy::offline::{JoinedLog, StoredLog};
-pub use log::{COMMAND_BYTES_MAX, Listing, Log, Settings};
-pub use messages::decoders;
+pub use log::Log;
+pub use messages::{Sighting, decoders};
 pub use recovery::rule;
+pub use settings::{Listing, Settings};
 pub use state_machine::StateMachine;
 pub use status::{Failure, Obstacle, Status, Unreadable};
-pub use witness::{Sighting, keep_sightings};
+pub use types::COMMAND_BYTES_MAX;
+pub use witness::keep_sightings;

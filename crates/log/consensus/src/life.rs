@@ -14,11 +14,12 @@ use tokio::time::{Instant, sleep};
 
 use crate::contacts::Contacts;
 use crate::copy::LocalCopy;
-use crate::node::{Life, Node};
+use crate::node::{Ending, Life, Node};
+use crate::raft::apply::Raft;
 use crate::recovery::{Recovery, forced};
 use crate::replace::Replacer;
 use crate::store::Unread;
-use crate::types::{EntryId, ORIGIN, Raft};
+use crate::types::{EntryId, ORIGIN};
 use crate::{Status, election, observe, transfer};
 
 /// A node whose disk keeps failing waits longer each time, up to the second of these, before it joins in again.
@@ -28,21 +29,6 @@ const REST_MAX: Duration = Duration::from_secs(3);
 const UNREAD_PATIENCE: Duration = Duration::from_secs(30);
 /// Even then, a node that has had no help for this long looks at its disk again.
 const HELP_WAIT: Duration = Duration::from_secs(5);
-
-/// Why a life ends.
-pub(crate) enum Ending {
-    /// The disk must be opened again, as it must for the mending of damage to take effect.
-    Reopen,
-    /// The log was of another history, and is gone.
-    GivenUp,
-    Failed(io::Error),
-}
-
-impl From<io::Error> for Ending {
-    fn from(error: io::Error) -> Self {
-        Self::Failed(error)
-    }
-}
 
 /// Runs one life after another, in a task of its own.
 ///
@@ -62,7 +48,7 @@ async fn run(node: Arc<Node>) {
         let Err(ending) = live(&node, rest, saved, &mut unread_since).await;
         let life = std::mem::take(&mut *node.life.lock());
         if let Some(copy) = &life.copy {
-            saved = saved.max(node.applied_id().min(*copy.synced().borrow()));
+            saved = saved.max(node.applied.id().min(*copy.synced().borrow()));
         }
         if matches!(ending, Ending::GivenUp) {
             saved = ORIGIN;
@@ -104,7 +90,7 @@ async fn live(
     copy.name(node.state.history().filter(|_| copy.cut_index() > 0));
     // Others may need this node's report in order to start, so it gives one even while it rests.
     node.life.lock().copy = Some(copy.clone());
-    node.wanted_cut.send_replace(0);
+    node.applied.wanted_cut.send_replace(0);
     sleep(rest).await;
     tokio::select! {
         biased;
@@ -116,7 +102,7 @@ async fn live(
 
 async fn go_back_to_cut(node: &Node, copy: &Arc<LocalCopy>) -> io::Result<()> {
     let cut = copy.open_cut().await?;
-    node.load(cut.whole.point.id, cut.body.as_ref()).map_err(|error| copy.spoil(error))
+    node.applied.load(cut.whole.point.id, cut.body.as_ref()).map_err(|error| copy.spoil(error))
 }
 
 /// Since when reads have been failing, and how many entries can be read `now`.
@@ -144,7 +130,7 @@ async fn take_part(node: &Arc<Node>, copy: &Arc<LocalCopy>) -> Result<Infallible
     *node.obstacle.lock() = None;
     node.status.send_if_modified(|status| std::mem::take(&mut status.is_stale));
     // It has served stale reads, and openraft applies from the cut.
-    if *node.applied.borrow() > copy.cut_index() {
+    if *node.applied.index.borrow() > copy.cut_index() {
         go_back_to_cut(node, copy).await?;
     }
     forced::give_up_if_outlived(copy, floor).await?;
@@ -162,7 +148,7 @@ async fn take_part(node: &Arc<Node>, copy: &Arc<LocalCopy>) -> Result<Infallible
         error = stopped(&raft) => Err(error.into()),
         ending = recover_and_campaign => ending,
         ending = follow_cut(node, copy, &raft) => ending,
-        error = copy.scrub(node.applied.subscribe()) => Err(error.into()),
+        error = copy.scrub(node.applied.index.subscribe()) => Err(error.into()),
         never = replacer.leave_when_replaced() => never,
         never = transfer::leave_slow_disk(node, copy) => never,
         never = observe::keep_status(node, copy, &raft) => never,
@@ -172,7 +158,7 @@ async fn take_part(node: &Arc<Node>, copy: &Arc<LocalCopy>) -> Result<Infallible
 /// Moves the cut as the state machine allows, and has openraft purge the entries through it.
 async fn follow_cut(node: &Node, copy: &Arc<LocalCopy>, raft: &Raft) -> Result<Infallible, Ending> {
     const RETRY_PAUSE: Duration = Duration::from_millis(20);
-    let mut wanted = node.wanted_cut.subscribe();
+    let mut wanted = node.applied.wanted_cut.subscribe();
     loop {
         let index = *wanted.borrow_and_update();
         copy.cut_at(index).await?;

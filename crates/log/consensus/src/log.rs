@@ -9,62 +9,23 @@ use openraft::ReadPolicy;
 use openraft::errors::{ClientWriteError, LinearizableReadError, RaftError};
 use parking_lot::RwLock;
 use roundhouse_environment::Host;
-use roundhouse_model::{FormatVersion, Generation, NodeId};
+use roundhouse_model::{FormatVersion, NodeId};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::{Instant, timeout};
 
 use crate::messages::{AskRecovered, AskReport};
 use crate::node::Node;
 use crate::proofs::Proofs;
+use crate::raft::apply::Raft;
 use crate::replace::Replacer;
 use crate::timing::{CALL_TIMEOUT, PROPOSAL_TIMEOUT, ROLL_CALL};
-use crate::types::{Command, Payload, Raft, Term, Types};
-use crate::{Failure, Obstacle, Sighting, StateMachine, Status, Unreadable, transfer};
+use crate::types::{COMMAND_BYTES_MAX, Command, Payload, Term, Types};
+use crate::{Failure, Obstacle, Settings, Sighting, StateMachine, Status, Unreadable, transfer};
 
-/// The largest encoded command. Proposing a larger one is a bug.
-pub const COMMAND_BYTES_MAX: usize = 3 << 20;
 /// How many proposals are in openraft's hands at once. Each takes tens of KiB there. The others wait their turn, in order.
 const PROPOSALS_MAX: usize = 32;
 /// A replacement that has taken this long fails, and can be taken up again.
 const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(120);
-
-/// How a node starts its part of the log.
-#[derive(Clone, Debug)]
-pub struct Settings {
-    /// The voters that the group began with, the same on every node for ever. A node not among them waits to be added.
-    pub first_voters: Vec<NodeId>,
-    /// The log nodes that were listed after this one. They may have joined it, whatever its disk says.
-    pub later_nodes: Vec<NodeId>,
-    /// What the configuration says of the group now.
-    pub listing: Listing,
-    /// The latest forced recovery. A node must hear from no node that has another.
-    pub generation: Generation,
-    /// How much of the newest entries is kept in memory, and may be on its way to this disk or to all followers together.
-    /// The log takes no more than this for each sync, so it sets the rate on a slow or busy disk.
-    pub buffer_bytes: usize,
-}
-
-/// What a node's configuration says, and its disk may not.
-#[derive(Clone, Debug, Default)]
-pub struct Listing {
-    /// Tells the cluster from others. Files with another number are never taken for its own.
-    pub cluster: u32,
-    /// The nodes that hold the log, or are about to. A node that starts asks them too.
-    pub present: Vec<NodeId>,
-    /// The nodes that have left for good. They are neither asked nor answered: with an old configuration and an old or empty
-    /// disk, they could make a majority of the group as it once was.
-    pub left: Vec<NodeId>,
-    /// The present nodes that had not been seen to run, and so had not been offered a place in the group.
-    pub unstarted: Vec<NodeId>,
-    /// The present nodes whose `add` or `replace` has not ended.
-    pub joining: Vec<NodeId>,
-    /// The replacements that are under way, each as the old node and the new. Both are present.
-    pub replacements: Vec<[NodeId; 2]>,
-    /// The nodes that run the log only to take a dead voter's place. A node that starts asks them too.
-    pub standbys: Vec<NodeId>,
-    /// The nodes that are told how far the log has come: see [`keep_sightings`](crate::keep_sightings).
-    pub witnesses: Vec<NodeId>,
-}
 
 /// One node's handle on the log. Clones share everything.
 pub struct Log<M>(Arc<Shared<M>>);
@@ -139,7 +100,7 @@ impl<M: StateMachine> Log<M> {
     pub async fn confirm(&self) -> Result<(), Failure> {
         let index = self.0.confirmations.join(|| self.confirm_alone()).await?;
         // The node may have started over, and its state gone back, while this caller waited for its turn.
-        if index <= *self.0.node.applied.borrow() { Ok(()) } else { Err(Failure::Unsure) }
+        if index <= *self.0.node.applied.index.borrow() { Ok(()) } else { Err(Failure::Unsure) }
     }
 
     /// Returns once this node's state is at least as new as any that a node had vouched for before the call.
@@ -149,7 +110,7 @@ impl<M: StateMachine> Log<M> {
     pub async fn vouch(&self) -> Result<(), Failure> {
         let term = self.0.vouchers.join(|| self.vouch_alone()).await?;
         // An entry of its own term comes after all that earlier leaders had, and the proof shows that there is no later.
-        if *self.0.node.applied_term.lock() == term { Ok(()) } else { Err(Failure::Unsure) }
+        if *self.0.node.applied.term.lock() == term { Ok(()) } else { Err(Failure::Unsure) }
     }
 
     /// Looks at the state. It holds only committed commands, but goes back to the cut if the node must start over.
@@ -159,7 +120,7 @@ impl<M: StateMachine> Log<M> {
 
     /// Follows the index of the last entry applied.
     pub fn applied(&self) -> watch::Receiver<u64> {
-        self.0.node.applied.subscribe()
+        self.0.node.applied.index.subscribe()
     }
 
     /// Why this node has not recovered since it started, once it has asked the others in vain.
@@ -171,7 +132,7 @@ impl<M: StateMachine> Log<M> {
     pub fn sighting(&self) -> Option<Sighting> {
         let node = &self.0.node;
         let history = node.life().copy.filter(|_| node.status.borrow().is_leading)?.history().number()?;
-        Some(Sighting { history, entry: node.applied_id() })
+        Some(Sighting { history, entry: node.applied.id() })
     }
 
     /// The entry through which this node's copy is cut.
@@ -181,7 +142,7 @@ impl<M: StateMachine> Log<M> {
 
     /// The command of an applied entry, or `None` if the log wrote that entry for itself.
     pub async fn command(&self, index: u64) -> Result<Option<Arc<M::Command>>, Unreadable> {
-        let is_applied = index <= *self.0.node.applied.borrow();
+        let is_applied = index <= *self.0.node.applied.index.borrow();
         let copy = self.0.node.life().copy.filter(|_| is_applied).ok_or(Unreadable::Unable)?;
         let entry = copy.read(index..index + 1).await.map_err(|_| Unreadable::Unable)?.pop();
         // An entry at or before a cut that came from the leader may be one that was never committed.

@@ -12,7 +12,17 @@ use crate::copy::Record;
 use crate::pieces::Piece;
 use crate::recovery::rule::{History, Report};
 use crate::types::{EntryId, Types, Vote};
-use crate::witness::Sighting;
+
+/// Proof that a log has been committed through some entry. Its leader tells it to the witnesses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sighting {
+    pub(crate) history: u64,
+    pub(crate) entry: EntryId,
+}
+
+impl roundhouse_environment::Notice for Sighting {
+    const KIND: u8 = 9;
+}
 
 macro_rules! calls {
     ($($kind:literal: $call:ty => $reply:ty,)*) => {$(

@@ -10,13 +10,14 @@ use roundhouse_environment::Host;
 use roundhouse_model::{Generation, NodeId};
 use tokio::sync::{Notify, watch};
 
+use crate::applied::AppliedLog;
 use crate::contacts::Contacts;
-use crate::copy::files::Body;
 use crate::copy::{LocalCopy, Outline, Point, Saved};
 use crate::pieces::Assembly;
+use crate::raft::apply::Raft;
 use crate::recovery::rule::Floor;
 use crate::state_machine::AnyStateMachine;
-use crate::types::{EntryId, Members, ORIGIN, Raft, StoredMembers, Term};
+use crate::types::{Members, ORIGIN, StoredMembers};
 use crate::{Obstacle, Settings, Status};
 
 pub(crate) struct Node {
@@ -40,11 +41,7 @@ pub(crate) struct Node {
     pub obstacle: Mutex<Option<Obstacle>>,
     /// What has come of a leader's cut.
     pub incoming_cut: Mutex<Assembly>,
-    pub applied: watch::Sender<u64>,
-    /// The term of the last entry applied.
-    pub applied_term: Mutex<Term>,
-    /// The cut point that the state machine has given up the entries through.
-    pub wanted_cut: watch::Sender<u64>,
+    pub applied: Arc<AppliedLog>,
     /// Held by a leader while it changes the members.
     pub changing_members: tokio::sync::Mutex<()>,
     /// Shared by the proposals that are being appended, and held alone while the lead is handed over.
@@ -53,7 +50,7 @@ pub(crate) struct Node {
     pub is_retiring: AtomicBool,
     pub status: watch::Sender<Status>,
     /// Has the status worked out again without delay.
-    pub news: Notify,
+    pub news: Arc<Notify>,
 }
 
 /// How far the node has come since it last opened its disk. The fields are filled in from first to last.
@@ -72,12 +69,29 @@ impl Life {
     }
 }
 
+/// Why a life ends.
+pub(crate) enum Ending {
+    /// The disk must be opened again, as it must for the mending of damage to take effect.
+    Reopen,
+    /// The log was of another history, and is gone.
+    GivenUp,
+    Failed(io::Error),
+}
+
+impl From<io::Error> for Ending {
+    fn from(error: io::Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
 impl Node {
     pub fn new(host: Host, settings: Settings, state: Arc<dyn AnyStateMachine>) -> Self {
         let voters = Members::new_with_defaults(vec![settings.first_voters.iter().map(|voter| voter.0).collect()], []);
         let point = Point { id: ORIGIN, members: StoredMembers::new(Some(ORIGIN), voters) };
+        let (origin, news) = (Saved { point, state: state.save() }, Arc::new(Notify::new()));
         Self {
-            origin: Saved { point, state: state.save() },
+            applied: Arc::new(AppliedLog::new(state.clone(), origin.state.clone(), news.clone())),
+            origin,
             state,
             life: Mutex::default(),
             contacts: Mutex::new(Contacts::new(host.id())),
@@ -88,11 +102,8 @@ impl Node {
             is_beyond_mending: Mutex::default(),
             obstacle: Mutex::default(),
             incoming_cut: Mutex::default(),
-            applied: watch::Sender::new(0),
-            applied_term: Mutex::new(ORIGIN.leader_id),
-            wanted_cut: watch::Sender::new(0),
             status: watch::Sender::new(Status { voters: settings.first_voters.clone(), ..Status::default() }),
-            news: Notify::new(),
+            news,
             changing_members: tokio::sync::Mutex::default(),
             is_retiring: AtomicBool::new(false),
             appending: tokio::sync::RwLock::default(),
@@ -128,30 +139,5 @@ impl Node {
     pub fn heard(&self, peer: NodeId, is_recovered: Option<bool>) {
         self.contacts.lock().heard(peer, is_recovered);
         self.contact_made.notify_waiters();
-    }
-
-    pub fn applied_id(&self) -> EntryId {
-        EntryId::new(*self.applied_term.lock(), *self.applied.borrow())
-    }
-
-    pub fn set_applied(&self, id: EntryId) {
-        self.applied.send_replace(id.index);
-        if std::mem::replace(&mut *self.applied_term.lock(), id.leader_id) != id.leader_id {
-            self.news.notify_one();
-        }
-    }
-
-    /// Puts the state that was `saved` after the entry `id` in place of the current one. The origin's has no file.
-    ///
-    /// It reads on the event loop, as nobody may look meanwhile. The file has just been written or checked, so it is in the page
-    /// cache. After an error the state is the origin's, and the node's life must end.
-    pub fn load(&self, id: EntryId, saved: Option<&Body>) -> io::Result<()> {
-        let origin = &self.origin.state;
-        match saved {
-            Some(saved) => self.state.load(origin, &mut saved.pieces())?,
-            None => self.state.load(origin, &mut std::iter::once(Ok(origin.clone())))?,
-        }
-        self.set_applied(id);
-        Ok(())
     }
 }

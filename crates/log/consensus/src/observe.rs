@@ -10,7 +10,7 @@ use tokio::time::{MissedTickBehavior, interval};
 use crate::Status;
 use crate::copy::LocalCopy;
 use crate::node::Node;
-use crate::types::Raft;
+use crate::raft::apply::Raft;
 
 const PERIOD: Duration = Duration::from_millis(100);
 /// A node that lacks what was committed this many periods ago is behind.
@@ -56,7 +56,7 @@ pub(crate) async fn keep_status(node: &Node, copy: &LocalCopy, raft: &Raft) -> !
             () = node.news.notified() => false,
         };
         let leader_committed = node.contacts.lock().leader_committed();
-        let now_committed = leader_committed.unwrap_or(0).max(*node.applied.borrow());
+        let now_committed = leader_committed.unwrap_or(0).max(*node.applied.index.borrow());
         if is_new_period {
             if committed.len() == PERIODS_OF_GRACE {
                 committed.pop_front();
@@ -89,9 +89,9 @@ fn observe(node: &Node, copy: &LocalCopy, confirmed: &Confirmed, expected: u64) 
     let (is_recovered, contacts) = (node.life.lock().is_recovered(), node.contacts.lock());
     let voters: Vec<_> = members.voter_ids().map(NodeId).collect();
     let leader = vote.committed.then_some(NodeId(vote.leader_id.node_id));
-    let is_in_term = *node.applied_term.lock() == vote.leader_id;
+    let is_in_term = *node.applied.term.lock() == vote.leader_id;
     let is_leading = leader == Some(own_id) && is_in_term && voters.contains(&own_id) && contacts.has_quorum(&members);
-    let is_following = is_in_term && contacts.leader_committed().is_some() && *node.applied.borrow() >= expected;
+    let is_following = is_in_term && contacts.leader_committed().is_some() && *node.applied.index.borrow() >= expected;
 
     let is_lagging = |voter: &NodeId| {
         let has_entries = confirmed.indexes.get(voter).is_some_and(|&index| index >= expected);

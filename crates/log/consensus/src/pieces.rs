@@ -10,9 +10,6 @@ use serde::{Deserialize, Serialize};
 use crate::copy::Point;
 use crate::copy::files::Body;
 
-/// Small, as a piece is held several times over on its way, and heartbeats queue behind it.
-pub(crate) const PIECE_BYTES: usize = 512 << 10;
-
 /// A part of a saved state.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Piece {

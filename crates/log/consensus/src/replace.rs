@@ -21,8 +21,9 @@ use crate::Failure;
 use crate::copy::LocalCopy;
 use crate::messages::AskReport;
 use crate::node::Node;
+use crate::raft::apply::Raft;
 use crate::timing::CALL_TIMEOUT;
-use crate::types::{Members, Raft};
+use crate::types::Members;
 
 const POLL_PAUSE: Duration = Duration::from_millis(50);
 

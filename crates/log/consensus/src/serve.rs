@@ -96,7 +96,7 @@ async fn install(node: Arc<Node>, Install { vote, piece }: Install) -> Option<In
     let added = node.incoming_cut.lock().add(&**node.host.disk(), piece);
     match added.map_err(|error| copy.spoil(error)).ok()? {
         Added::Done(point, state) => {
-            let snapshot = crate::raft::snapshot(point, Some(state));
+            let snapshot = crate::raft::apply::snapshot(point, Some(state));
             raft.install_full_snapshot(vote, snapshot).await.ok().map(Installed::Wholly)
         }
         Added::WantsMore => Some(Installed::Partly),

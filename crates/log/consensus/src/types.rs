@@ -22,7 +22,6 @@ pub(crate) type Payload = <Types as openraft::RaftTypeConfig>::Payload;
 pub(crate) type Vote = openraft::Vote<Term>;
 pub(crate) type Members = openraft::Membership<u32, ()>;
 pub(crate) type StoredMembers = openraft::StoredMembership<Term, Members>;
-pub(crate) type Raft = openraft::Raft<Types, crate::raft::Applier>;
 
 /// The entry that every log starts after. It stands for the first state and the first voters, and is never stored.
 pub const ORIGIN: EntryId = EntryId { leader_id: Term { term: 0, node_id: 0 }, index: 0 };
@@ -60,3 +59,6 @@ pub(crate) fn encode(value: &impl Serialize) -> Bytes {
 pub(crate) fn damaged(what: impl fmt::Display) -> std::io::Error {
     std::io::Error::new(std::io::ErrorKind::InvalidData, format!("{what} is damaged"))
 }
+
+/// The largest encoded command. Proposing a larger one is a bug.
+pub const COMMAND_BYTES_MAX: usize = 3 << 20;

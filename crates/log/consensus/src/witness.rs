@@ -12,14 +12,13 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use roundhouse_environment::{Crew, Host, Notice, is_damage};
+use roundhouse_environment::{Crew, Host, is_damage};
 use roundhouse_model::NodeId;
-use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::copy::files;
-use crate::messages::AskSightings;
+use crate::messages::{AskSightings, Sighting};
 use crate::node::Node;
 use crate::recovery::rule::generation_of;
 use crate::timing::CALL_TIMEOUT;
@@ -33,17 +32,6 @@ const NOTE_PAUSE: Duration = Duration::from_secs(1);
 const PATIENCE_FOR_ALL: Duration = Duration::from_secs(1);
 const PATIENCE_FOR_MOST: Duration = Duration::from_secs(10);
 const ASK_PAUSE: Duration = Duration::from_millis(100);
-
-/// Proof that a log has been committed through some entry. Its leader tells it to the witnesses.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Sighting {
-    pub(crate) history: u64,
-    pub(crate) entry: EntryId,
-}
-
-impl Notice for Sighting {
-    const KIND: u8 = 9;
-}
 
 impl Sighting {
     /// The generation in which it was made. A forced recovery gives up all that was seen in earlier ones.

@@ -7,9 +7,9 @@ use std::sync::Arc;
 
 use roundhouse_environment::Disk;
 
-use super::files::{self, Body};
+use super::files::{self, Body, PIECE_BYTES};
 use super::{LocalCopy, Point, Saved};
-use crate::pieces::{PIECE_BYTES, Piece, Whole};
+use crate::pieces::{Piece, Whole};
 use crate::state_machine::AnyStateMachine;
 use crate::types::{ORIGIN, damaged};
 

@@ -9,9 +9,12 @@ use roundhouse_environment::{Disk, File};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::pieces::PIECE_BYTES;
 use crate::store::read_at;
 use crate::types::{damaged, encode};
+
+/// A saved state is read and sent in pieces of this size. It is small, as a piece is
+/// held several times over on its way, and heartbeats queue behind it.
+pub(crate) const PIECE_BYTES: usize = 512 << 10;
 
 /// The newest term that this node has promised to honour.
 pub(super) const TERM: &str = "log-term";

@@ -11,8 +11,10 @@ use std::ops::Range;
 
 use roundhouse_environment::{Disk, is_damage};
 
-use super::{Outline, Point, Record, files};
-use crate::recovery::history::History;
+use super::files;
+use super::outline::Outline;
+use super::record::{Point, Record};
+use crate::history::History;
 use crate::store::{Store, Unread};
 use crate::types::{EntryId, damaged};
 

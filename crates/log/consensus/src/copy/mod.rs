@@ -3,6 +3,7 @@
 //! The first disk error spoils the copy for good, since nothing is known about a file after a failed write or sync.
 //! The node then opens a new copy from what the disk really holds, just as after a crash.
 
+mod change;
 mod cut;
 pub(crate) mod files;
 mod inspect;
@@ -26,13 +27,13 @@ pub(crate) use inspect::Damage;
 pub(crate) use outline::Outline;
 pub(crate) use record::{Point, Record, Saved, entry_bytes};
 
+use self::change::{Change, Done};
 use self::inspect::{inspect, read_record};
 use self::recent::Recent;
 use self::record::Owner;
 use self::write_times::WriteTimes;
-use self::writer::{Change, Done};
 use crate::Settings;
-use crate::recovery::history::History;
+use crate::history::History;
 use crate::store::{Store, Unread};
 use crate::types::{Entry, EntryId, ORIGIN, Payload, Term, Vote};
 

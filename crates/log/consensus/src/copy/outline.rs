@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use roundhouse_model::NodeId;
 
-use super::Point;
+use super::record::Point;
 use crate::types::{Command, Entry, EntryId, Members, Payload, Term};
 
 /// The entries after a point.

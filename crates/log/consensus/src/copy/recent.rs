@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use super::entry_bytes;
+use super::record::entry_bytes;
 use crate::types::Entry;
 
 /// Consecutive entries, up to the last of the log.

@@ -7,27 +7,13 @@ use std::time::Duration;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::time::sleep;
 
+use super::change::{Change, Done};
 use super::{LocalCopy, Record, entry_bytes, files};
 use crate::store::Parts;
-use crate::types::{Term, encode};
+use crate::types::encode;
 
 /// A write that takes this long has failed. A leader whose disk hangs would otherwise lead for ever, and save nothing.
 const HANG_SECONDS: u32 = 15;
-
-/// Told once a change is on the disk. It is dropped if the change fails.
-pub(crate) type Done = Box<dyn FnOnce() + Send>;
-
-/// One change. Changes reach the disk in the order in which they were queued.
-pub(super) enum Change {
-    /// Consecutive entries, in place of any at their indexes or later.
-    Append(Vec<Record>),
-    /// A newer term.
-    Promise(Term),
-    /// The entries before this index are no longer needed.
-    Purge(u64),
-    /// Nothing, for one who waits for the changes before it.
-    Wait,
-}
 
 impl LocalCopy {
     /// Writes until a change fails. The queue is bounded by [`LocalCopy::room`] and by the leader's window.

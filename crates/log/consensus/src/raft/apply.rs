@@ -11,15 +11,17 @@ use futures::{Stream, TryStreamExt};
 use openraft::RaftSnapshotBuilder;
 use openraft::storage::{EntryResponder, RaftStateMachine};
 use openraft::type_config::alias::{SnapshotMetaOf, SnapshotOf};
+use roundhouse_environment::Host;
 
+use crate::applied::AppliedLog;
 use crate::copy::files::Body;
 use crate::copy::{LocalCopy, Point};
-use crate::node::Node;
 use crate::types::{Answer, Entry, EntryId, Payload, StoredMembers, Types, damaged};
 
 /// Beyond this many cut points after the cut, one is forgotten. A cut there frees only through the one before it.
 const CUT_POINTS_MAX: usize = 20;
 
+pub(crate) type Raft = openraft::Raft<Types, Applier>;
 pub(crate) type Snapshot = SnapshotOf<Types, Option<Body>>;
 
 /// A snapshot at `point`. The ones that this node gives to openraft have no `state`: it is read only to be sent.
@@ -30,7 +32,8 @@ pub(crate) fn snapshot(point: Point, state: Option<Body>) -> Snapshot {
 
 /// openraft's state machine.
 pub(crate) struct Applier {
-    node: Arc<Node>,
+    host: Host,
+    log: Arc<AppliedLog>,
     copy: Arc<LocalCopy>,
     applied: Point,
     /// The cut points whose states are kept and that the cut has not reached, oldest first.
@@ -39,9 +42,15 @@ pub(crate) struct Applier {
 
 impl Applier {
     /// The state machine must be as of the cut.
-    pub(super) fn new(node: &Arc<Node>, copy: &Arc<LocalCopy>) -> Self {
-        node.host.learn_format(node.state.format());
-        Self { node: node.clone(), copy: copy.clone(), applied: copy.cut(), cut_points: VecDeque::new() }
+    pub(super) fn new(host: &Host, log: &Arc<AppliedLog>, copy: &Arc<LocalCopy>) -> Self {
+        host.learn_format(log.state.format());
+        Self {
+            host: host.clone(),
+            log: log.clone(),
+            copy: copy.clone(),
+            applied: copy.cut(),
+            cut_points: VecDeque::new(),
+        }
     }
 
     async fn apply_entry(&mut self, entry: Entry) -> io::Result<Answer> {
@@ -49,7 +58,7 @@ impl Applier {
         self.copy.check()?;
         let index = entry.log_id.index;
         let applied = match entry.payload {
-            Payload::Normal(command) => Some(self.node.state.apply(index, &command.0).map_err(io::Error::other)?),
+            Payload::Normal(command) => Some(self.log.state.apply(index, &command.0).map_err(io::Error::other)?),
             Payload::Membership(members) => {
                 self.applied.members = StoredMembers::new(Some(entry.log_id), members);
                 None
@@ -57,10 +66,10 @@ impl Applier {
             Payload::Blank => None,
         };
         self.applied.id = entry.log_id;
-        self.node.set_applied(entry.log_id);
+        self.log.set(entry.log_id);
         let Some(applied) = applied else { return Ok(Answer::default()) };
-        self.node.host.learn_format(self.node.state.format());
-        self.copy.name(self.node.state.history());
+        self.host.learn_format(self.log.state.format());
+        self.copy.name(self.log.state.history());
         if applied.is_cut_point {
             self.keep_cut_point().await?;
         }
@@ -72,12 +81,12 @@ impl Applier {
     fn reach(&mut self, cut: u64) {
         let count = self.cut_points.partition_point(|&point| point <= cut);
         if let Some(reached) = self.cut_points.drain(..count).next_back() {
-            self.node.wanted_cut.send_replace(reached);
+            self.log.wanted_cut.send_replace(reached);
         }
     }
 
     async fn keep_cut_point(&mut self) -> io::Result<()> {
-        self.copy.keep_cut_point(self.applied.clone(), self.node.state.clone()).await?;
+        self.copy.keep_cut_point(self.applied.clone(), self.log.state.clone()).await?;
         self.cut_points.push_back(self.applied.id.index);
         // The next cut is likely to be among the oldest or the newest.
         if self.cut_points.len() > CUT_POINTS_MAX
@@ -127,8 +136,8 @@ impl RaftStateMachine<Types> for Applier {
         self.cut_points.clear();
         self.copy.save_cut(self.applied.clone(), state.clone()).await?;
         self.copy.check()?;
-        self.node.load(id, Some(&state)).map_err(|error| self.copy.spoil(error))?;
-        self.copy.name(self.node.state.history());
+        self.log.load(id, Some(&state)).map_err(|error| self.copy.spoil(error))?;
+        self.copy.name(self.log.state.history());
         Ok(())
     }
 

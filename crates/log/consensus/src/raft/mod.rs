@@ -1,6 +1,6 @@
 //! What openraft needs from us: a log store, a state machine, a network and its settings.
 
-mod apply;
+pub(crate) mod apply;
 mod network;
 mod storage;
 
@@ -9,12 +9,10 @@ use std::sync::Arc;
 
 use openraft::{Config, SnapshotPolicy};
 
-pub(crate) use apply::{Applier, snapshot};
-
+use self::apply::{Applier, Raft};
 use crate::copy::LocalCopy;
 use crate::node::Node;
 use crate::timing::{HEARTBEAT, LOYALTY};
-use crate::types::Raft;
 
 /// Starts openraft on `copy`, as a follower that does not campaign until it is told to.
 pub(crate) async fn start(node: &Arc<Node>, copy: &Arc<LocalCopy>) -> io::Result<Raft> {
@@ -39,6 +37,6 @@ pub(crate) async fn start(node: &Arc<Node>, copy: &Arc<LocalCopy>) -> io::Result
         ..Config::default()
     };
     let network = network::Peers { node: node.clone(), copy: copy.clone() };
-    let (store, applier) = (storage::LogStore(copy.clone()), Applier::new(node, copy));
+    let (store, applier) = (storage::LogStore(copy.clone()), Applier::new(&node.host, &node.applied, copy));
     Raft::new(node.host.id().0, Arc::new(config), network, store, applier).await.map_err(io::Error::other)
 }

@@ -19,11 +19,10 @@ use roundhouse_model::NodeId;
 use tokio::time::{sleep, timeout};
 
 use super::apply::Snapshot;
-use crate::copy::files::Body;
+use crate::copy::files::{Body, PIECE_BYTES};
 use crate::copy::{LocalCopy, entry_bytes};
 use crate::messages::{Append, AskVote, Install, Installed, Ping};
 use crate::node::Node;
-use crate::pieces;
 use crate::timing::{CALL_TIMEOUT, HEARTBEAT_RESEND, SILENCE, transfer_timeout};
 use crate::types::{Types, Vote};
 
@@ -203,7 +202,7 @@ impl RaftNetworkV2<Types> for Link {
         }
         // After the last piece the follower writes them all, and syncs twice, before it answers.
         let timeout = transfer_timeout(cut.whole.len_bytes) + CALL_TIMEOUT;
-        for offset in (0..cut.whole.len_bytes.max(1)).step_by(pieces::PIECE_BYTES) {
+        for offset in (0..cut.whole.len_bytes.max(1)).step_by(PIECE_BYTES) {
             let piece = self.peers.copy.read_piece(&cut, offset).await.map_err(|error| Unreachable::new(&error))?;
             let reply = self.peers.node.host.call(self.to, &Install { vote, piece }, timeout).await;
             if let Installed::Wholly(response) = reply.ok().flatten().ok_or_else(|| self.silent())? {

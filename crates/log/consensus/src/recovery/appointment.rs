@@ -15,8 +15,7 @@ use tokio::sync::oneshot;
 use super::rule::{Report, first_term};
 use crate::Listing;
 use crate::copy::LocalCopy;
-use crate::life::Ending;
-use crate::node::Node;
+use crate::node::{Ending, Node};
 use crate::types::{Entry, EntryId, Members, Payload, Term};
 
 /// A log with fewer voters is still growing.

@@ -8,8 +8,7 @@ use roundhouse_model::{Generation, NodeId};
 
 use super::rule::{Floor, History, Report, first_term, generation_of};
 use crate::copy::LocalCopy;
-use crate::life::Ending;
-use crate::node::Node;
+use crate::node::{Ending, Node};
 use crate::store::Unread;
 use crate::types::ORIGIN;
 

@@ -30,7 +30,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use roundhouse_model::{Generation, NodeId};
 use serde::{Deserialize, Serialize};
 
-pub use super::history::History;
+pub use crate::history::History;
 pub use crate::types::{EntryId, ORIGIN, Term};
 
 /// The first term of a generation. The lost history used none as high, so its entries are never mistaken for newer ones.

@@ -37,7 +37,7 @@ pub(super) async fn show(node: &Node, copy: &Arc<LocalCopy>) -> io::Result<()> {
             if let Payload::Normal(command) = entry.payload {
                 node.state.apply(entry.log_id.index, &command.0).map_err(io::Error::other)?;
             }
-            node.set_applied(entry.log_id);
+            node.applied.set(entry.log_id);
         }
     }
     tracing::info!(index = next - 1, "this log node serves stale reads until it can recover");
