@@ -6,10 +6,10 @@
 
 use serde::{Deserialize, Serialize};
 
-/// Whose a log is.
+/// Which founding of which cluster a log belongs to.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum History {
-    /// It ends before anything in it says.
+    /// The log ends before its first marked entry.
     #[default]
     Unnamed,
     /// This cluster's, from the founding with this number.

@@ -40,7 +40,9 @@ pub(crate) fn start(node: Arc<Node>) {
 
 async fn run(node: Arc<Node>) {
     let mut rest = Duration::ZERO;
-    // Emptied files look like a new log's. Were they a majority, it would start afresh and call itself healthy.
+    // The last entry that this process has seen synced. If the disk comes back emptied, it looks like a new node's.
+    // Were that so of a majority, they would found a new log and call it healthy. So each life remembers what the last
+    // one had.
     let mut saved = ORIGIN;
     let mut unread_since = None;
     loop {

@@ -35,7 +35,8 @@ pub(crate) struct Node {
     pub awaited: Mutex<BTreeSet<NodeId>>,
     /// The nodes that may never have started, until they answer.
     pub unstarted: Mutex<BTreeSet<NodeId>>,
-    /// Whether it has asked all that a forced recovery waits for, and none had what damage has taken from its log.
+    /// Whether damage has taken entries from this node's log, and none of the nodes that a forced recovery waits for
+    /// has them.
     pub is_beyond_mending: Mutex<bool>,
     /// Why its latest sweep could not end.
     pub obstacle: Mutex<Option<Obstacle>>,
@@ -116,8 +117,11 @@ impl Node {
         self.life.lock().clone()
     }
 
-    /// Whether this node, if it leads, may add an entry. It adds none once it has no vote, and so none after the one that
-    /// removes it: a voter that recovers would not ask it, and so could forget an acknowledgement that it still counts.
+    /// Whether this node, if it leads, may add an entry. It adds none after the entry that takes its vote away.
+    ///
+    /// Say that it did, and a follower acknowledged the entry and then lost its disk. That follower would recover by
+    /// asking the voters, which no longer include this leader. So it would never hear of the entry, while the leader
+    /// still counted its acknowledgement.
     pub fn may_append(&self) -> bool {
         let is_voter = |outline: &Outline| outline.members().voter_ids().any(|voter| voter == self.host.id().0);
         self.life.lock().copy.as_ref().is_some_and(|copy| copy.outline(is_voter))

@@ -63,7 +63,8 @@ pub(crate) async fn keep_status(node: &Node, copy: &LocalCopy, raft: &Raft) -> !
             }
             committed.push_back(now_committed);
         }
-        // What this node believed while out of touch is no measure of having caught up.
+        // Without a leader this node's idea of what is committed stands still. Measured against that, it would seem
+        // caught up as soon as a leader spoke.
         if leader_committed.is_none() && !raft.is_leader() {
             committed.clear();
         }

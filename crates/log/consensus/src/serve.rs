@@ -81,7 +81,8 @@ async fn vote(node: Arc<Node>, AskVote { request, is_trial }: AskVote) -> Option
     Some(response)
 }
 
-/// The node's life, if it may campaign. One that has not recovered would count its own vote, which it may have given before.
+/// The node's life, if the node may campaign. It may not before it has recovered: it could have voted for another in
+/// this term and lost that with its disk, and would now vote for itself as well.
 fn as_candidate(node: &Node) -> Option<Life> {
     Some(node.life()).filter(|life| life.is_recovered() && !node.is_retiring.load(Ordering::Relaxed))
 }
