@@ -87,6 +87,33 @@ def test_a_full_cluster_refuses_without_using_up_the_number() -> None:
     assert client.next_seq == 1 and client.resume() is None
 
 
+@pytest.mark.parametrize("is_refused", [False, True])
+def test_a_request_that_is_sent_early_is_applied_only_behind_its_own_forerunner(is_refused: bool) -> None:
+    """The second of three is refused. Or its answer is lost, and its repeat comes too late."""
+    second = [answer(400)] if is_refused else [HANG_UP, answer(409)]
+    producers, third_has_come = list[str](), threading.Event()
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            self.rfile.read(int(self.headers["Content-Length"]))
+            producer, seq = self.path.split("&seq=")
+            producers.append(producer)
+            if seq == "3":
+                third_has_come.set()
+            self.wfile.write(second.pop(0) if seq == "2" and third_has_come.wait(10) else RECEIPT)
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        try:
+            client = Client(f"127.0.0.1:{server.server_port}")
+            with pytest.raises(Refused, match="first 20000 rows") if is_refused else nullcontext():
+                client.insert("compat", {"src": np.arange(50_000), "dst": np.arange(50_000)})
+            client.insert("compat", [(1, 2)])
+        finally:
+            server.shutdown()
+    assert not second and (len(set(producers)), client.next_seq) == ((2, 2) if is_refused else (1, 5))
+
+
 def test_a_body_that_is_slow_to_send_is_given_more_time() -> None:
     class Handler(BaseHTTPRequestHandler):
         def do_POST(self) -> None:

@@ -12,8 +12,10 @@ import json
 import os
 import random
 import re
+import threading
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
+from concurrent.futures import Future
 from contextlib import suppress
 from typing import TypeVar
 
@@ -107,6 +109,23 @@ class Gateways:
         """Has the next attempt go to another gateway."""
         self._turn += 1
 
+    def post_meanwhile(self, target: str, body: bytes) -> Future[BaseHTTPResponse | None]:
+        """Makes one attempt at a write, on another thread. Without a response, its outcome is unknown."""
+        url, outcome = self._urls[self._turn % len(self._urls)] + target, Future[BaseHTTPResponse | None]()
+        headers = {**self._headers, **self._bookmark(), _TICKET: self._ticket, "Content-Type": ARROW}
+
+        def attempt() -> None:
+            response = None
+            with suppress(Exception):
+                response = self._pool.request("POST", url, body=body, headers=headers, timeout=FIRST_TIMEOUT_S)
+            outcome.set_result(response if response is not None and response.status == 200 else None)
+
+        threading.Thread(target=attempt, daemon=True).start()
+        return outcome
+
+    def _bookmark(self) -> dict[str, str]:
+        return {"Roundhouse-Bookmark": self.seen.bookmark} if self.seen.bookmark else {}
+
     def call(
         self,
         target: str,
@@ -135,7 +154,7 @@ class Gateways:
         # The client's ticket may be from after an overdue request was forgotten, and have it applied again.
         if writes_to not in self._taken_over or _is_overdue(numbered):
             ticket[_TICKET] = "renew"
-        bookmark = {"Roundhouse-Bookmark": self.seen.bookmark} if shows_bookmark and self.seen.bookmark else {}
+        bookmark = self._bookmark() if shows_bookmark else {}
         crowd_factors = _crowd_factors(len(self._urls))
         while (left_s := deadline - time.monotonic()) > 0:
             pause_s = min(_BACKOFF_STEP_S * failures, _BACKOFF_MAX_S)

@@ -5,13 +5,15 @@ import os
 import secrets
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
+from concurrent.futures import Future
 from contextlib import AbstractContextManager, contextmanager, suppress
 from dataclasses import dataclass, field, replace
 from urllib.parse import quote
 
 import pyarrow as pa
 import pyarrow.compute as pc
+from urllib3 import BaseHTTPResponse
 
 from ._errors import Forgotten, HistoryChanged, Refused, RoundhouseError, Unavailable, Unreachable
 from ._gateways import ARROW, Gateways, graph_path
@@ -27,6 +29,8 @@ _ROW_BYTES = 52
 _IDLE_MAX_S = 30 * 60
 """A cluster may forget a producer after an hour, and then refuses its next `seq`."""
 
+_OVERLAP_PAUSE = 32
+"""So many requests go singly after one that was sent early in vain, as the cluster or the link is then the limit."""
 
 _JUDGEMENTS_MAX = 20
 """How often a claim is judged if it is always contended. Each time, an earlier one has had its turn."""
@@ -71,6 +75,21 @@ class _Place:
     graph_id: int | None = None
     # No attempt of the request with `next_seq` is older.
     sent_at: float = 0
+    # The last request that was sent before the one ahead of it had its answer, and when.
+    early_seq: int = 0
+    early_at: float = 0
+
+
+@dataclass
+class _Overlap:
+    """A large write sends each request while the one before it is being saved. The cluster keeps their order."""
+
+    from_seq: int
+    attempt: Future[BaseHTTPResponse | None] | None = None
+
+
+def _receipt_in(response: BaseHTTPResponse) -> tuple[Receipt, Mapping[str, str]]:
+    return Receipt._of(response.json()), response.headers
 
 
 def _fresh() -> _Place:
@@ -92,7 +111,7 @@ def _encoded(rows: pa.Table) -> bytes:
 
 
 class Producer:
-    """A sender of numbered requests, one at a time."""
+    """A sender of numbered requests, in order."""
 
     def __init__(self, gateways: Gateways, seen: Seen, name: str | None, next_seq: int) -> None:
         self._gateways = gateways
@@ -250,12 +269,14 @@ class Producer:
         if is_forked := self._process != os.getpid():
             self._process = os.getpid()
             self._gateways.begin_run()
-        if self._is_anonymous and (is_forked or time.time() - self.place.used_at > _IDLE_MAX_S):
+        # A request that was sent behind a refused one would be applied after whichever got that one's number.
+        is_spoilt = self.place.early_seq > self.place.next_seq
+        if self._is_anonymous and (is_forked or is_spoilt or time.time() - self.place.used_at > _IDLE_MAX_S):
             self.place = _fresh()
         self.place = replace(self.place, sent_at=time.time())
 
-    def _target(self, graph: str, route: str) -> str:
-        return f"{graph_path(graph)}/{route}?producer={quote(self.place.name)}&seq={self.place.next_seq}"
+    def _target(self, graph: str, route: str, ahead: int = 0) -> str:
+        return f"{graph_path(graph)}/{route}?producer={quote(self.place.name)}&seq={self.place.next_seq + ahead}"
 
     def _post_claim(self, in_doubt: bool) -> ClaimOutcome:
         place, claim, started_at = self.place, self.place.unanswered, time.time()
@@ -285,12 +306,15 @@ class Producer:
 
     def _finish(self, in_doubt: bool) -> Receipt:
         try:
-            receipt = self._post(in_doubt)
+            # The first request may bring a new ticket.
+            overlap = _Overlap(self.place.next_seq + 1)
+            receipt = self._post(in_doubt, overlap)
             while self.place.unsaved is not None:
-                receipt = self._post(in_doubt=False)
+                receipt = self._post(False, overlap)
             return receipt
         except BaseException as error:
             saved_rows = self.place.saved_rows
+            rows_in_doubt = self.place.request_rows * (1 + (self.place.early_seq > self.place.next_seq))
             if isinstance(error, RoundhouseError):
                 error.saved_rows = saved_rows
             if isinstance(error, Unreachable):
@@ -300,9 +324,7 @@ class Producer:
                 error.add_note(f"The cluster has acknowledged the first {saved_rows} rows, and no others were sent.")
             elif isinstance(error, Forgotten):
                 self.place = replace(self.place, unsaved=None)
-                error.add_note(
-                    f"The first {saved_rows} rows are saved, and up to {self.place.request_rows} more may be."
-                )
+                error.add_note(f"The first {saved_rows} rows are saved, and up to {rows_in_doubt} more may be.")
             elif isinstance(error, Refused):
                 self.place = replace(self.place, unsaved=None)
                 error.add_note(f"The first {saved_rows} rows are saved, and no others. The message counts from there.")
@@ -310,24 +332,49 @@ class Producer:
                 error.add_note(f"At least the first {saved_rows} rows are saved. Call resume() to finish the write.")
             raise
 
-    def _post(self, in_doubt: bool) -> Receipt:
+    def _updates_target(self, ahead: int) -> str:
+        place = self.place
+        graph_id = "" if place.graph_id is None else f"&graph_id={place.graph_id}"
+        return self._target(place.graph, "updates", ahead) + graph_id
+
+    def _ask(self, ahead: int, in_doubt: bool) -> tuple[Receipt, Mapping[str, str]]:
+        """Sends the first of the unsaved requests, or the one `ahead` of it, until it is answered."""
+        place = self.place
+        assert place.unsaved is not None
+        try:
+            return self._gateways.call(
+                self._updates_target(ahead),
+                _receipt_in,
+                headers={"Content-Type": ARROW},
+                body=place.unsaved[ahead],
+                in_doubt=in_doubt,
+                numbered=(place.next_seq + ahead, place.sent_at),
+                writes_to=place.graph,
+                shows_bookmark=True,
+            )
+        except Refused as refusal:
+            if refusal.status != 409 or place.early_seq <= place.next_seq + ahead:
+                raise
+        # A repeat is refused if the next request has been applied. That one's receipt then stands for both.
+        return self._ask(ahead + 1, in_doubt=True)
+
+    def _post(self, in_doubt: bool, overlap: _Overlap) -> Receipt:
         place, started_at = self.place, time.time()
         assert place.unsaved is not None
-        receipt, headers = self._gateways.call(
-            self._target(place.graph, "updates") + ("" if place.graph_id is None else f"&graph_id={place.graph_id}"),
-            lambda response: (Receipt._of(response.json()), response.headers),
-            headers={"Content-Type": ARROW},
-            body=place.unsaved[0],
-            in_doubt=in_doubt,
-            numbered=(place.next_seq, place.sent_at),
-            writes_to=place.graph,
-            shows_bookmark=True,
-        )
+        in_doubt |= place.early_seq >= place.next_seq
+        attempt, overlap.attempt = overlap.attempt, None
+        if self._is_anonymous and len(place.unsaved) > 1 and place.next_seq >= overlap.from_seq:
+            self.place = replace(place, early_seq=place.next_seq + 1, early_at=started_at)
+            overlap.attempt = self._gateways.post_meanwhile(self._updates_target(1), place.unsaved[1])
+        response = None if attempt is None else attempt.result()
+        if attempt is not None and response is None:
+            overlap.from_seq = place.next_seq + _OVERLAP_PAUSE
+        receipt, headers = self._ask(0, in_doubt) if response is None else _receipt_in(response)
         self.place = replace(
-            place,
+            self.place,
             next_seq=place.next_seq + 1,
             used_at=started_at,
-            sent_at=time.time(),
+            sent_at=self.place.early_at if self.place.early_seq > place.next_seq else time.time(),
             unsaved=place.unsaved[1:] or None,
             saved_rows=place.saved_rows + place.request_rows,
         )

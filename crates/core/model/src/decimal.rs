@@ -161,6 +161,11 @@ impl<'de> Deserialize<'de> for Decimal {
 impl fmt::Display for Decimal {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let places = usize::from(self.places);
+        // A load writes millions of these.
+        if let (Ok(digits), 1..=18, None) = (u64::try_from(self.digits), places, f.width()) {
+            let unit = 10u64.pow(self.places.into());
+            return write!(f, "{}.{:0places$}", digits / unit, digits % unit);
+        }
         let mut text = format!("{:01$}", self.digits.unsigned_abs(), places + 1);
         if places > 0 {
             text.insert(text.len() - places, '.');

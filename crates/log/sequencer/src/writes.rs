@@ -132,7 +132,7 @@ async fn is_for_the_log(log_node: &LogNode, request: &Request, deadline: Instant
             || is_renewal(request, verdict)
             || cluster_state.needs_refresh(request, tenure.now_ms());
         is_wanted.store(needs_entry, Ordering::Relaxed);
-        !is_passing(cluster_state, request, verdict)
+        !is_early(request, verdict) && !is_passing(cluster_state, request, verdict)
     };
     log_node.lead_until(deadline, has_passed).await?;
     Ok(is_wanted.into_inner())
@@ -141,6 +141,13 @@ async fn is_for_the_log(log_node: &LogNode, request: &Request, deadline: Instant
 /// Whether `request` is to void the earlier tickets, which takes an entry.
 fn is_renewal(request: &Request, verdict: Verdict) -> bool {
     request.ticket == Some(Ticket::Renewal) && matches!(verdict, Verdict::Refuse(Obstacle::Void { .. }))
+}
+
+/// Whether `request` has been sent while the one before it is on its way, as only a client with a ticket may do.
+fn is_early(request: &Request, verdict: Verdict) -> bool {
+    let Verdict::Refuse(Obstacle::Conflict { latest }) = verdict else { return false };
+    matches!(request.ticket, Some(Ticket::Held(1..)))
+        && request.producer.as_ref().is_some_and(|it| it.seq == latest + 2)
 }
 
 /// The receipt of a repeat, or a refusal.
@@ -167,7 +174,9 @@ fn judge(log_node: &LogNode, cluster_state: &ClusterState, tenure: &mut Tenure, 
         }
         verdict => verdict,
     };
-    if let Verdict::Refuse(obstacle) = verdict {
+    if let Verdict::Refuse(obstacle) = verdict
+        && !is_early(request, verdict)
+    {
         let now_ms = tenure.now_ms();
         if tenure.held_write_ms.replace(now_ms).is_none_or(|at_ms| at_ms + HOLD.as_millis() as u64 <= now_ms) {
             log_node.close_asked.notify_one();

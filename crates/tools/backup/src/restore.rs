@@ -55,8 +55,7 @@ impl Restore {
         }
         let is_laid_out =
             manifest.has_layouts && self.only.is_empty() && self.lay_out(archive, &manifest, client).await?;
-        let mut producer =
-            client.resume_producer(&format!("{RESTORE_PREFIX}{}", client.producer().name()), 1)?.taking_over();
+        let mut producer = new_producer(client)?;
         // Otherwise one by one, so that each is placed knowing how large the earlier ones are.
         for contents in &manifest.graphs {
             self.create(contents, &manifest, client).await?;
@@ -185,10 +184,24 @@ impl Restore {
         let part = async |(count, number)| archive.part(graph, number).await.map(|body| (count, body));
         let order = (1..).zip(loading_order(contents.parts, manifest.is_unordered));
         let mut parts = stream::iter(order).map(part).buffered(PARTS_AHEAD);
-        while let Some((count, body)) = parts.try_next().await? {
+        // Manual batches must end between two parts, and a nearly full cluster takes only pieces of one.
+        let (mut next, mut may_overlap) = (parts.try_next().await?, !self.closes_batches);
+        while let Some((count, body)) = next {
+            next = parts.try_next().await?;
             reclaim.note(body.as_ref());
             if is_whole {
                 continue;
+            }
+            if may_overlap {
+                match producer.send_body_before(graph, body.clone(), next.clone().map(|(_, body)| body)).await {
+                    Err(Error::Refused { status: 507, .. }) => {
+                        (*producer, may_overlap) = (new_producer(client)?, false)
+                    }
+                    sent => {
+                        at = At::showing(sent?);
+                        continue;
+                    }
+                }
             }
             let settle = async || {
                 if self.closes_batches {
@@ -232,6 +245,10 @@ impl Restore {
         }
         Ok(())
     }
+}
+
+fn new_producer(client: &Client) -> Result<Producer> {
+    Ok(client.resume_producer(&format!("{RESTORE_PREFIX}{}", client.producer().name()), 1)?.taking_over())
 }
 
 async fn does_worker_stay_silent(client: &Client) -> Result<bool> {

@@ -69,6 +69,30 @@ pub struct ShowMatching {
     connect: Connect,
 }
 
+/// Prints the pairs as the gateway has written them.
+async fn copy_pairs(out: &mut impl Write, mut rows: Rows<Pair<Id>>) -> Result<()> {
+    remark!("Batch {}:", rows.batch());
+    writeln!(out, "left,right")?;
+    while let Some(lines) = rows.next_lines().await? {
+        out.write_all(lines.as_bytes())?;
+    }
+    Ok(())
+}
+
+/// Prints them as lines of JSON.
+async fn list_pairs(out: &mut impl Write, mut rows: Rows<Pair<Id>>) -> Result<()> {
+    #[derive(serde::Serialize)]
+    struct Line {
+        batch: Batch,
+        left: Id,
+        right: Id,
+    }
+    while let Some(pairs) = rows.next().await? {
+        pairs.into_iter().try_for_each(|(left, right)| write_json(out, &Line { batch: rows.batch(), left, right }))?;
+    }
+    Ok(())
+}
+
 impl ShowMatching {
     pub async fn run(self, out: &mut impl Write) -> Result<()> {
         let (client, at) = (self.connect.client()?.with_ids::<Id>().on(self.graph), self.which.at());
@@ -81,7 +105,8 @@ impl ShowMatching {
             }
             (Some(left), _) => client.left(left, at).await?,
             (_, Some(right)) => client.right(right, at).await?,
-            _ if self.pairs => return self.list(out, client.pairs(at).await?).await,
+            _ if self.pairs && !self.json => return copy_pairs(out, client.pairs(at).await?).await,
+            _ if self.pairs => return list_pairs(out, client.pairs(at).await?).await,
             _ if self.claims => {
                 let claims = match self.owner {
                     Some(owner) => client.claims_of(owner, at).await?,
@@ -114,24 +139,6 @@ impl ShowMatching {
         let has_costs = self.has_costs(client).await?;
         describe_lookup(out, explanation.lookup.clone(), has_costs)?;
         Ok(describe_options(out, &explanation, self.left.is_some(), has_costs)?)
-    }
-
-    async fn list(&self, out: &mut impl Write, mut rows: Rows<Pair<Id>>) -> Result<()> {
-        let batch = rows.batch();
-        if !self.json {
-            remark!("Batch {batch}:");
-            writeln!(out, "left,right")?;
-        }
-        while let Some(pairs) = rows.next().await? {
-            for (left, right) in pairs {
-                if self.json {
-                    write_json(out, &json!({ "batch": batch, "left": left, "right": right }))?;
-                } else {
-                    writeln!(out, "{},{}", left.to_csv(), right.to_csv())?;
-                }
-            }
-        }
-        Ok(())
     }
 
     async fn list_claims(&self, out: &mut impl Write, mut rows: Rows<Claim<Id>>) -> Result<()> {

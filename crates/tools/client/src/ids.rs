@@ -171,7 +171,7 @@ impl NamedUpdate {
 
     /// How many of a request's [`Body::UPDATES_MAX`] it counts for. Names are longer than numbers.
     pub fn size(&self) -> usize {
-        let field_bytes = |name: &str| name.len() + name.matches('"').count() + 2;
+        let field_bytes = |name: &str| name.len() + name.bytes().filter(|&byte| byte == b'"').count() + 2;
         // The line of two numbers has 40 digits.
         let more_bytes = self.names().map_or(0, |[src, dst]| (field_bytes(src) + field_bytes(dst)).saturating_sub(40));
         1 + more_bytes.div_ceil(Body::LINE_BYTES_MAX)

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use roundhouse_model::{Batch, Rules, Shape, Update, push_csv_field};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+use tokio::task::JoinSet;
 
 use crate::call::{Call, Repeat};
 use crate::seen::Asked;
@@ -112,7 +113,10 @@ struct Placed {
     batch: Batch,
 }
 
-/// A sender of numbered requests, one at a time. To send in parallel, use several.
+/// One task or none. It ends if this is dropped.
+type Sending = JoinSet<Result<Receipt, Error>>;
+
+/// A sender of numbered requests, in order. To send in parallel, use several.
 pub struct Producer {
     pub(crate) client: Client,
     name: String,
@@ -128,6 +132,10 @@ pub struct Producer {
     last_used: Option<SystemTime>,
     /// The graphs that it has written to, if it [takes over](Self::taking_over).
     taken_over: Option<BTreeSet<Graph>>,
+    /// The request after the `unsettled` one, if that has been sent too, and the task that is sending it.
+    early: Option<(Post, Sending)>,
+    /// That task, once its request is the `unsettled` one.
+    sending: Sending,
 }
 
 impl<I: VertexId> Client<I> {
@@ -135,16 +143,7 @@ impl<I: VertexId> Client<I> {
     pub fn producer(&self) -> Producer {
         // The standard hasher's keys come from the operating system, so two processes never pick the same name.
         let name = format!("rust-{:016x}", RandomState::new().hash_one(()));
-        Producer {
-            client: self.with_ids(),
-            name,
-            next_seq: 1,
-            unsettled: None,
-            sent_at: None,
-            floor: Batch(0),
-            last_used: Some(SystemTime::now()),
-            taken_over: None,
-        }
+        Producer { last_used: Some(SystemTime::now()), ..Producer::new(self.with_ids(), name, 1) }
     }
 
     /// The producer called `name`, whose next request is number `next_seq`: for a program that saves its place.
@@ -154,20 +153,16 @@ impl<I: VertexId> Client<I> {
                 "a producer's name is 1 to 64 of A-Za-z0-9._-, which `{name}` is not"
             )));
         }
-        Ok(Producer {
-            client: self.with_ids(),
-            name: name.to_owned(),
-            next_seq,
-            unsettled: None,
-            sent_at: None,
-            floor: Batch(0),
-            last_used: None,
-            taken_over: None,
-        })
+        Ok(Producer::new(self.with_ids(), name.to_owned(), next_seq))
     }
 }
 
 impl Producer {
+    fn new(client: Client, name: String, next_seq: u64) -> Self {
+        let (unsettled, sent_at, floor, last_used, taken_over, early, sending) = Default::default();
+        Self { client, name, next_seq, unsettled, sent_at, floor, last_used, taken_over, early, sending }
+    }
+
     /// The same producer, for a program that may be doing a killed one's work again. Whatever that one still has on its way to
     /// a graph is not applied after this one's first request to it. Clients that are alive lose one round trip.
     #[must_use]
@@ -210,17 +205,76 @@ impl Producer {
         self.begin(Post::new(graph, "updates", body.0)).await
     }
 
+    /// As [`Self::send_body`], but the `next` request is sent meanwhile, and waits in the cluster until this one is saved.
+    ///
+    /// Unless this fails, the next call must have that as its `body`. If this is refused, neither is applied, and the producer
+    /// takes a new name. If it is in doubt, both are.
+    pub async fn send_body_before(&mut self, graph: Graph, body: Body, next: Option<Body>) -> Result<Receipt, Error> {
+        let post = Post::new(graph, "updates", body.0);
+        let is_new = !self.is_owing(&post);
+        // An earlier run that has left this one in doubt may have sent the next with it.
+        let next_sent_at = self.sent_at.filter(|_| is_new || self.early.is_some()).or(Some(SystemTime::now()));
+        let repeat = if is_new { self.open(&post)? } else { Repeat::Owed };
+        if let Some(next) = next.filter(|_| self.early.is_none()) {
+            let (next, mut sending, mut successor) =
+                (Post::new(graph, "updates", next.0), Sending::new(), self.at_seq(self.next_seq + 1));
+            // Otherwise its ticket is about to be void.
+            if repeat != Repeat::TakingOver {
+                let next = next.clone();
+                sending.spawn(async move { successor.post(next, Repeat::Safe).await });
+            }
+            self.early = Some((next, sending));
+        }
+        let (mut successor, sent_at) = (self.at_seq(self.next_seq + 1), self.sent_at);
+        let mut outcome = match self.sending.join_next().await {
+            Some(Ok(outcome @ (Ok(_) | Err(Error::Unavailable(_))))) => outcome,
+            _ => self.at_seq(self.next_seq).post(post, repeat).await,
+        };
+        // A repeat is refused if the next request has been applied. That one's receipt then stands for both.
+        if let (Err(Error::Refused { status: 409, .. }), Some((next, _))) = (&outcome, &self.early) {
+            outcome = successor.repeat(next.clone()).await;
+        }
+        if is_known(&outcome) {
+            (self.unsettled, self.sent_at) = (None, None);
+            self.next_seq += u64::from(outcome.is_ok());
+            match (&outcome, self.early.take()) {
+                (Ok(_), Some((next, sending))) => {
+                    (self.unsettled, self.sent_at, self.sending) = (Some(next), next_sent_at, sending)
+                }
+                // It would be applied after whichever request got this one's number.
+                (Err(_), Some(_)) => self.start_afresh(),
+                (_, None) => {}
+            }
+        }
+        outcome.inspect(|_| self.note_saved(graph, sent_at))
+    }
+
+    /// A copy that sends one request, whose number is `next_seq`.
+    fn at_seq(&mut self, next_seq: u64) -> Self {
+        let sent_at = Some(*self.sent_at.get_or_insert_with(SystemTime::now));
+        Self { sent_at, floor: self.floor, ..Self::new(self.client.clone(), self.name.clone(), next_seq) }
+    }
+
+    fn start_afresh(&mut self) {
+        *self = Self { taken_over: self.taken_over.take(), ..self.client.producer() };
+    }
+
     /// Sends a new request.
     pub(crate) async fn begin<T: DeserializeOwned>(&mut self, post: Post) -> Result<T, Error> {
+        let (graph, repeat, now) = (post.graph, self.open(&post)?, SystemTime::now());
+        self.post(post, repeat).await.inspect(|_| self.note_saved(graph, Some(now)))
+    }
+
+    /// Makes `post` the unsettled request, and says how to send it.
+    fn open(&mut self, post: &Post) -> Result<Repeat, Error> {
         if self.unsettled.is_some() {
             // Its number would be the earlier request's, and only one of the two could be applied.
             return Err(Error::BadInput(
                 "the outcome of this producer's last request is unknown; settle it first".into(),
             ));
         }
-        let now = SystemTime::now();
-        if self.last_used.is_some_and(|then| then + IDLE_MAX < now) {
-            *self = Self { taken_over: self.taken_over.take(), ..self.client.producer() };
+        if self.last_used.is_some_and(|then| then + IDLE_MAX < SystemTime::now()) {
+            self.start_afresh();
         }
         self.client.shared.seen.lock().ensure_same()?;
         // Under the user's name it may repeat another run's request, and rightly get an old answer.
@@ -228,12 +282,13 @@ impl Producer {
             self.floor = self.client.shared.seen.lock().newest(post.graph);
         }
         self.unsettled = Some(post.clone());
-        let (graph, takes_over) =
-            (post.graph, self.taken_over.as_ref().is_some_and(|done| !done.contains(&post.graph)));
-        let answer = self.post(post, if takes_over { Repeat::TakingOver } else { Repeat::Safe }).await?;
+        let takes_over = self.taken_over.as_ref().is_some_and(|done| !done.contains(&post.graph));
+        Ok(if takes_over { Repeat::TakingOver } else { Repeat::Safe })
+    }
+
+    fn note_saved(&mut self, graph: Graph, sent_at: Option<SystemTime>) {
         self.taken_over.iter_mut().for_each(|done| done.extend([graph]));
-        self.last_used = self.last_used.and(Some(now));
-        Ok(answer)
+        self.last_used = self.last_used.and(sent_at);
     }
 
     /// Repeats the request whose outcome is unknown, if there is one, and returns its receipt. A claim has none.
@@ -241,6 +296,10 @@ impl Producer {
     /// After an hour it may fail with [`Error::Forgotten`].
     pub async fn settle(&mut self) -> Result<Option<Receipt>, Error> {
         let Some(post) = self.unsettled.clone() else { return Ok(None) };
+        if let Some(next) = self.early.as_ref().map(|(next, _)| next.body.clone()) {
+            self.send_body_before(post.graph, Body(post.body), None).await?;
+            return self.send_body_before(post.graph, Body(next), None).await.map(Some);
+        }
         Ok(serde_json::from_value(self.repeat(post).await?).ok())
     }
 
@@ -259,6 +318,7 @@ impl Producer {
         Post { graph, path, body, is_slow }: Post,
         repeat: Repeat,
     ) -> Result<T, Error> {
+        self.sending = Sending::new();
         let target = format!("{path}?producer={}&seq={}", self.name, self.next_seq);
         let mut client = self.client.clone();
         client.options.hedge_after *= if is_slow { 2 } else { 1 };
@@ -272,10 +332,7 @@ impl Producer {
             let Placed { batch } = serde_json::from_slice(&body).map_err(bad)?;
             Ok((serde_json::from_slice(&body).map_err(bad)?, batch, headers))
         });
-        if matches!(
-            outcome,
-            Ok(_) | Err(Error::Refused { .. } | Error::Unreachable(_) | Error::Forgotten | Error::HistoryChanged(_))
-        ) {
+        if is_known(&outcome) {
             (self.unsettled, self.sent_at) = (None, None);
             self.next_seq += u64::from(outcome.is_ok());
         }
@@ -283,6 +340,14 @@ impl Producer {
         let asked = Asked { graph, floor: self.floor, from: None };
         self.client.shared.seen.lock().check_write(asked, batch, &headers).map(|()| answer)
     }
+}
+
+/// Whether a request with this outcome is over.
+fn is_known<T>(outcome: &Result<T, Error>) -> bool {
+    matches!(
+        outcome,
+        Ok(_) | Err(Error::Refused { .. } | Error::Unreachable(_) | Error::Forgotten | Error::HistoryChanged(_))
+    )
 }
 
 #[cfg(test)]

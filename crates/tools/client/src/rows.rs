@@ -66,6 +66,14 @@ impl<T: Row> Rows<T> {
 
     /// The rows that arrive next, which may be none.
     pub async fn next(&mut self) -> Result<Option<Vec<T>>, Error> {
+        let ids = self.ids;
+        let parse =
+            |line: &str| T::parse(line, ids).ok_or_else(|| Error::BadAnswer(format!("it has the line `{line}`")));
+        self.next_lines().await?.map(|text| text.lines().map(parse).collect()).transpose()
+    }
+
+    /// The same as whole lines of CSV.
+    pub async fn next_lines(&mut self) -> Result<Option<String>, Error> {
         let chunk = tokio::time::timeout(self.silence_max, self.response.chunk()).await;
         let chunk = chunk.map_err(|_| Error::CutOff("the gateway fell silent".into()))?;
         let whole_bytes = match chunk.map_err(|error| Error::CutOff(with_causes(&error)))? {
@@ -79,13 +87,9 @@ impl<T: Row> Rows<T> {
         if self.unparsed.len() - whole_bytes > LINE_BYTES_MAX {
             return Err(Error::BadAnswer("a line does not end".into()));
         }
-        let text =
-            str::from_utf8(&self.unparsed[..whole_bytes]).map_err(|error| Error::BadAnswer(error.to_string()))?;
-        let parse =
-            |line| T::parse(line, self.ids).ok_or_else(|| Error::BadAnswer(format!("it has the line `{line}`")));
-        let rows = text.lines().map(parse).collect::<Result<_, _>>()?;
-        self.unparsed.drain(..whole_bytes);
-        Ok(Some(rows))
+        let rest = self.unparsed.split_off(whole_bytes);
+        let lines = String::from_utf8(std::mem::replace(&mut self.unparsed, rest));
+        lines.map(Some).map_err(|error| Error::BadAnswer(error.to_string()))
     }
 
     /// All the rows that are left.

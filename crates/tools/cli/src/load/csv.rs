@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 
 use super::first_line;
 use super::formats::{Format, Opening};
-use super::input::{Field, Heading, Table};
+use super::input::{Field, Heading, Place, Table};
 use super::layout::Layout;
 use super::lines::{Lines, ROW_BYTES_MAX};
 use super::names::Role;
@@ -215,7 +215,7 @@ impl Table for CsvTable {
         self.row.get(column).map(|text| if text.is_empty() { Field::Missing } else { Field::Text(text) })
     }
 
-    fn place(&self) -> String {
-        format!("line {}", self.row_line)
+    fn place(&self) -> Place {
+        Place("line", self.row_line as u64)
     }
 }

@@ -1,6 +1,6 @@
 //! How many decimals a new graph needs for a file's weights.
 
-use roundhouse_model::Rules;
+use roundhouse_model::{Decimal, Rules};
 
 use super::input::{Field, Table};
 use super::numbers::{DecimalMark, decimal};
@@ -24,7 +24,7 @@ pub fn needed(table: &mut dyn Table, column: usize, has_decimal_point: bool) -> 
             continue;
         };
         mark.check(Some(field)).ok()?;
-        (places, largest) = (places.max(weight.places_needed()), largest.max(weight.to_f64()));
+        (places, largest) = (places.max(places_meant(weight)), largest.max(weight.to_f64()));
         is_sure |= weight.places_needed() > 0 && (has_decimal_point || !may_be_thousands(field));
         is_sure |= matches!(field, Field::Text(text) if text.contains(&b','));
     }
@@ -34,6 +34,14 @@ pub fn needed(table: &mut dyn Table, column: usize, has_decimal_point: bool) -> 
     let rounded = (0..=Rules::DECIMALS_MAX).rfind(|&places| fits(places, HEADROOM * largest));
     // One stray large value must not cost all the others their cents. The load then fails at that one.
     is_sure.then(|| exact.unwrap_or(rounded.unwrap_or(0).max(DECIMALS_MIN)))
+}
+
+/// A sum of doubles gives 5.140000000000001, which is meant to have two.
+fn places_meant(weight: Decimal) -> u8 {
+    let (places, real) = (weight.places_needed(), weight.to_f64());
+    let rounded = || weight.scaled(Rules::DECIMALS_MAX).map(|digits| Decimal::of(digits, Rules::DECIMALS_MAX));
+    let meant = (places > Rules::DECIMALS_MAX).then(rounded).flatten();
+    meant.filter(|it| (it.to_f64() - real).abs() <= 1e-14 * real).map_or(places, Decimal::places_needed)
 }
 
 /// Whether it is like `1.250`, which in many countries is a whole number.

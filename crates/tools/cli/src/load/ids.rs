@@ -1,5 +1,7 @@
 //! Text ids in a file: reading them, and telling whether a new graph needs them.
 
+use std::borrow::Cow;
+
 use anyhow::{Result, anyhow, bail};
 use roundhouse_model::checked_name;
 
@@ -13,12 +15,12 @@ use super::preamble::is_numeric;
 const ROWS_MAX: u64 = 100_000;
 
 /// The name in `field`, which an error calls `role`.
-pub fn name(role: &str, field: Field) -> Result<String> {
+pub fn name<'a>(role: &str, field: Field<'a>) -> Result<Cow<'a, str>> {
     match field {
         Field::Text(text) => Ok(checked_name(text).map_err(|fault| anyhow!("{role} is {field}, and {fault}"))?.into()),
-        Field::Integer(integer) => Ok(integer.to_string()),
+        Field::Integer(integer) => Ok(integer.to_string().into()),
         Field::Missing => bail!("{role} is missing"),
-        Field::Real(_) | Field::Decimal(_) => Ok(whole(role, field, true)?.to_string()),
+        Field::Real(_) | Field::Decimal(_) => Ok(whole(role, field, true)?.to_string().into()),
     }
 }
 

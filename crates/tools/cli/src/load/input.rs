@@ -44,7 +44,16 @@ pub trait Table {
     /// The value in this column, unless the row ends before it.
     fn field(&self, column: usize) -> Option<Field<'_>>;
     /// Where a person finds the row.
-    fn place(&self) -> String;
+    fn place(&self) -> Place;
+}
+
+/// Such as line 7.
+pub struct Place(pub &'static str, pub u64);
+
+impl fmt::Display for Place {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} {}", self.0, self.1)
+    }
 }
 
 /// What a file says about its columns.

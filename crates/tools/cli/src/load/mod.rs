@@ -1,7 +1,7 @@
 //! `roundhouse load`.
 //!
 //! A thread reads rows and checks them by the gateway's own rules, and one producer sends them in order. So whatever
-//! stops a load, what it saved is the file's first so many rows, and at most one request after them is in doubt.
+//! stops a load, what it saved is the file's first so many rows, and at most two requests after them are in doubt.
 
 mod columns;
 mod csv;
@@ -19,7 +19,7 @@ mod preamble;
 mod record;
 mod repeats;
 mod report;
-mod rows;
+mod requests;
 mod second_header;
 mod send;
 mod source;

@@ -16,6 +16,13 @@ const ID_BYTES_MAX: usize = 128;
 
 /// The number in `field`, which an error calls `role`.
 pub fn whole(role: &str, field: Field, has_decimal_point: bool) -> Result<u64> {
+    // So few digits cannot overflow.
+    if let Field::Text(text) = field
+        && (1..20).contains(&text.len())
+        && text.iter().all(u8::is_ascii_digit)
+    {
+        return Ok(text.iter().fold(0, |number, digit| 10 * number + u64::from(digit - b'0')));
+    }
     let number = match field {
         Field::Missing => None,
         Field::Text(text) => whole_number(text),

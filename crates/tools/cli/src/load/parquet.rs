@@ -12,7 +12,7 @@ use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::schema::types::ColumnDescriptor;
 use roundhouse_model::Decimal;
 
-use super::input::{Field, Heading, Table};
+use super::input::{Field, Heading, Place, Table};
 use super::layout::Layout;
 
 const SLICE_ROWS: usize = 8192;
@@ -203,7 +203,7 @@ impl Table for ParquetTable {
         })
     }
 
-    fn place(&self) -> String {
-        format!("row {}", self.row)
+    fn place(&self) -> Place {
+        Place("row", self.row)
     }
 }

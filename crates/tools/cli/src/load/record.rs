@@ -56,6 +56,10 @@ impl Record {
 
     /// Adds a line, and says whether that ends the row. It does unless a quote is open.
     pub fn push(&mut self, line: &[u8]) -> bool {
+        if self.bytes.is_empty() && !line.is_empty() && memchr::memchr(b'"', line).is_none() {
+            self.split_plain(line);
+            return true;
+        }
         let (mut length, mut count, mut state) = (self.bytes.len(), self.ends.len(), ReadRecordResult::InputEmpty);
         self.bytes.resize(length + line.len() + 2, 0);
         self.ends.resize(count + line.len() + 2, 0);
@@ -74,6 +78,18 @@ impl Record {
         let fields = [0].iter().chain(&self.ends).zip(&self.ends).map(|(&start, &end)| start..end);
         self.fields.extend(fields.filter(|field| self.delimiter != Delimiter::Spaces || !field.is_empty()));
         true
+    }
+
+    /// Takes a whole row without quotes, which needs no state machine.
+    fn split_plain(&mut self, line: &[u8]) {
+        self.bytes.extend_from_slice(line);
+        let mut start = 0;
+        for end in memchr::memchr_iter(self.delimiter.byte(), line).chain([line.len()]) {
+            if self.delimiter != Delimiter::Spaces || start < end {
+                self.fields.push(start..end);
+            }
+            start = end + 1;
+        }
     }
 
     pub fn byte_count(&self) -> usize {

@@ -3,12 +3,14 @@
 //! The graph holds one weight for an edge, and the last insert sets it. But a timetable has a row for each trip, and a
 //! street map one for each direction, and their order means nothing.
 
-use std::collections::hash_map::Entry;
+use std::hash::{BuildHasher, RandomState};
 
 use anyhow::{Context, Result, bail, ensure};
+use hashbrown::HashTable;
+use hashbrown::hash_table::Entry;
 use roundhouse_client::{NamedUpdate, Op, Update};
-use roundhouse_model::{Rules, Shape};
-use rustc_hash::FxHashMap;
+use roundhouse_model::{Rules, Shape, mix};
+use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 /// Which of an edge's weights counts.
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -24,27 +26,52 @@ pub enum Rule {
 pub struct Repeats {
     rule: Option<Rule>,
     rules: Rules,
-    /// Ends as bytes need no padding, so that an entry takes 20 bytes and not 24.
-    weights: FxHashMap<[[u8; 8]; 2], u32>,
-    /// A number for each text id.
-    numbers: FxHashMap<Box<str>, u64>,
+    weights: HashTable<(Key, u32)>,
+    /// A secret for the hashes of names.
+    seed: u64,
+}
+
+/// An edge's two numbers, or 128 bits of a keyed hash of its names. Bytes need no padding, so an entry takes 20 and not 24.
+pub type Key = [u8; 16];
+
+fn hash(key: Key) -> u64 {
+    let key = u128::from_le_bytes(key);
+    mix(mix(key as u64) ^ (key >> 64) as u64)
 }
 
 impl Repeats {
     pub fn new(rule: Option<Rule>, rules: Rules) -> Self {
-        Self { rule, rules, weights: FxHashMap::default(), numbers: FxHashMap::default() }
+        Self { rule, rules, weights: HashTable::new(), seed: RandomState::new().hash_one(()) }
     }
 
-    /// Gives `insert` the weight that its edge has after it. So rows are sent as they come, and a second load changes nothing.
-    pub fn settle(&mut self, named: &mut NamedUpdate) -> Result<()> {
-        let (insert, is_capacity) = (named.update, named.update.op == Op::Capacity);
-        let [src, dst] = named.names().map_or([insert.src, insert.dst], |names| names.map(|name| self.number(name)));
+    pub fn key(&self, named: &NamedUpdate) -> Key {
+        let Some([mut src, mut dst]) = named.names() else {
+            let (src, dst) = self.rules.shape.ordered(named.update.src, named.update.dst);
+            return (u128::from(src) << 64 | u128::from(dst)).to_le_bytes();
+        };
+        if self.rules.shape == Shape::Undirected && dst < src {
+            (src, dst) = (dst, src);
+        }
+        let of = |name: &str, seed| xxh3_128_with_seed(name.as_bytes(), seed);
+        (of(src, self.seed) ^ of(dst, mix(self.seed))).to_le_bytes()
+    }
+
+    /// Brings these edges' places into the processor's cache. A loop that does nothing else waits for many of them at once.
+    pub fn fetch(&self, keys: impl Iterator<Item = Key>) {
+        for key in keys {
+            std::hint::black_box(self.weights.find(hash(key), |_| true).is_some());
+        }
+    }
+
+    /// Gives an insert the weight that its edge has after it. So rows are sent as they come, and a second load changes nothing.
+    pub fn settle(&mut self, key: Key, named: &mut NamedUpdate) -> Result<()> {
+        let is_capacity = named.update.op == Op::Capacity;
         let rules = Rules { unmatched_cost: self.rules.unmatched_cost.filter(|_| !is_capacity), ..self.rules };
-        let (new, ends) = (rules.written(insert.weight), <[u64; 2]>::from(rules.shape.ordered(src, dst)));
-        let weight = match self.weights.entry(ends.map(u64::to_le_bytes)) {
-            Entry::Occupied(known) => known.into_mut(),
+        let new = rules.written(named.update.weight);
+        let weight = match self.weights.entry(hash(key), |known| known.0 == key, |known| hash(known.0)) {
+            Entry::Occupied(known) => &mut known.into_mut().1,
             Entry::Vacant(place) => {
-                place.insert(new);
+                place.insert((key, new));
                 return Ok(());
             }
         };
@@ -59,8 +86,10 @@ impl Repeats {
                  Say which counts with --repeats min, max, sum, first or last"
             ),
             None if old != new => bail!(
-                "the edge {src},{dst} has the weight {new} here, and {old} in an earlier row{}. \
+                "the edge {src},{dst} has the weight {} here, and {} in an earlier row{}. \
                  Say which counts with --repeats min, max, sum, first or last",
+                rules.decimal(new),
+                rules.decimal(old),
                 if rules.shape == Shape::Undirected {
                     " (the graph is not directed, so both directions are one edge)"
                 } else {
@@ -74,10 +103,5 @@ impl Repeats {
         ensure!(rules.unmatched_cost.is_none_or(|it| *weight < it), "the edge's costs add up to the unmatched cost");
         named.update.weight = rules.written(*weight);
         Ok(())
-    }
-
-    fn number(&mut self, name: &str) -> u64 {
-        let next = self.numbers.len() as u64;
-        self.numbers.get(name).copied().unwrap_or_else(|| *self.numbers.entry(name.into()).or_insert(next))
     }
 }

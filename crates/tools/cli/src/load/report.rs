@@ -8,7 +8,7 @@ use indicatif::HumanCount;
 use roundhouse_client::{Batch, Body, Graph};
 use serde::Serialize;
 
-use super::source::Row;
+use super::requests::Counts;
 
 #[derive(Serialize)]
 pub struct Report {
@@ -27,7 +27,7 @@ pub struct Report {
     pub error: Option<String>,
 }
 
-/// All that it takes to make the same request again from the same file.
+/// All that it takes to make the same request again from the same file, and the next one if it has more rows than fit.
 #[derive(Clone, Serialize)]
 pub struct Doubt {
     pub producer: String,
@@ -55,14 +55,10 @@ impl Report {
     }
 
     /// Notes that these rows are dealt with.
-    pub fn count(&mut self, rows: &[Row]) {
-        for row in rows {
-            *match row {
-                Row::Update(_) => &mut self.saved_rows,
-                Row::Bad => &mut self.bad_rows,
-                Row::SelfLoop => &mut self.self_loops,
-            } += 1;
-        }
+    pub fn count(&mut self, counts: Counts) {
+        self.saved_rows += counts.updates as u64;
+        self.bad_rows += counts.bad as u64;
+        self.self_loops += counts.self_loops as u64;
     }
 }
 
@@ -84,13 +80,13 @@ impl fmt::Display for Report {
         match &self.in_doubt {
             Some(doubt) if doubt.is_forgotten => write!(
                 f,
-                "\nOne request, for {}, may be saved or not. No later row is.\n\
-                 To send its rows in any case and go on, run this again with --skip {done}, and without --settle",
+                "\nWhat was sent last, {}, may be saved or not. No later row is.\n\
+                 To send that in any case and go on, run this again with --skip {done}, and without --settle",
                 rows(done, doubt.rows as u64)
             ),
             Some(doubt) => write!(
                 f,
-                "\nOne request, for {}, may be saved or not. No later row is.\n\
+                "\nWhat was sent last, {}, may be saved or not. No later row is.\n\
                  To go on, run this again within an hour with --skip {done} --settle {doubt}",
                 rows(done, doubt.rows as u64)
             ),
@@ -125,7 +121,7 @@ impl FromStr for Doubt {
         let sent_at = time.first().map(|time| time.parse()).transpose()?;
         let doubt =
             Self { producer: producer.into(), seq: seq.parse()?, rows: rows.parse()?, sent_at, is_forgotten: false };
-        ensure!((1..=Body::UPDATES_MAX).contains(&doubt.rows), "no request has {rows} rows");
+        ensure!((1..=2 * Body::UPDATES_MAX).contains(&doubt.rows), "no request has {rows} rows");
         Ok(doubt)
     }
 }

@@ -3,15 +3,16 @@
 use std::pin::pin;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Result, bail};
 use indicatif::{HumanCount, ProgressBar};
-use roundhouse_client::{Body, Claim, Client, Error, Graph, NamedUpdate, Op, Producer, Receipt};
-use roundhouse_model::{Rules, Shape};
+use roundhouse_client::{Client, Error, Graph, Producer};
+use roundhouse_model::Rules;
 use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::sync::mpsc::Receiver;
 use tokio::time::timeout;
 
 use super::report::{Doubt, Report};
-use super::rows::Rows;
+use super::requests::{self, Content, Request};
 use super::source::Row;
 use crate::doubt::{resume, sent_at};
 
@@ -37,8 +38,6 @@ impl Stop {
 pub struct Sender {
     producer: Producer,
     graph: Graph,
-    /// Those of the graph, in whose smallest unit the rows have their weights.
-    rules: Rules,
     progress: ProgressBar,
     started: Instant,
     pub stop: Stop,
@@ -54,54 +53,77 @@ impl Sender {
         // This may be the second run of a load that was killed with a request on its way.
         let producer = producer.taking_over();
         let stop = Stop([signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?]);
-        Ok(Self { producer, graph, rules: Shape::Bipartite.into(), progress, started: Instant::now(), stop, report })
+        Ok(Self { producer, graph, progress, started: Instant::now(), stop, report })
     }
 
-    /// Sends every update up to the first error. A request takes whatever has been read, so a slow pipe is not held up.
-    pub async fn send_all(&mut self, mut rows: Rows, rules: Rules) -> Result<()> {
-        self.rules = rules;
-        if let Some(doubt) = self.report.in_doubt.clone() {
-            let mut request = Vec::new();
-            while request.len() < doubt.rows {
-                let more = self.stop.unless(rows.take(doubt.rows - request.len())).await??;
-                request.extend(more.context("the file ends within the rows to settle")?);
+    /// Sends every update up to the first error.
+    pub async fn send_all(&mut self, bunches: Receiver<Result<Vec<Row>>>, rules: Rules) -> Result<()> {
+        let mut requests = requests::start(bunches, rules, self.rows_in_doubt());
+        let mut ahead = None;
+        loop {
+            let request = match ahead.take() {
+                None => self.stop.unless(requests.recv()).await?,
+                ahead => ahead,
+            };
+            let Some(request) = request.transpose()? else { return Ok(()) };
+            // The row that did not fit has begun the next.
+            if request.is_full {
+                ahead = self.stop.unless(requests.recv()).await?;
             }
-            self.send(&request).await?;
-        }
-        while let Some(request) = self.stop.unless(rows.take(Body::UPDATES_MAX)).await?? {
-            let has_claims = request.iter().find_map(Row::update).is_some_and(|it| it.update.op == Op::Claim);
-            let (mut rest, size_max) = (&request[..], if has_claims { Claim::IMPORTED_MAX } else { Body::UPDATES_MAX });
-            while !rest.is_empty() {
-                let mut size = 0;
-                let fitting = rest.iter().take_while(|row| {
-                    size += row.update().map_or(1, NamedUpdate::size);
-                    size <= size_max
+            if self.rows_in_doubt() > request.counts.rows() {
+                ahead = ahead.transpose()?.map(Ok);
+            }
+            let next = ahead.as_ref().and_then(|next| next.as_ref().ok());
+            let next = next.filter(|next| request.body().and(next.body()).is_some());
+            if let Some(signal) = self.send(&request, next, None).await? {
+                return Err(match next {
+                    Some(next) => self.send(next, None, Some(signal)).await?.expect("it is handed back"),
+                    None => signal,
                 });
-                let piece;
-                (piece, rest) = rest.split_at(fitting.count());
-                self.send(piece).await?;
             }
         }
-        Ok(())
     }
 
-    async fn send(&mut self, rows: &[Row]) -> Result<()> {
-        let updates: Vec<NamedUpdate> = rows.iter().filter_map(Row::update).cloned().collect();
-        if updates.is_empty() {
-            self.report.count(rows);
-            return Ok(());
-        }
-        let (outcome, signalled) = {
-            let mut request = pin!(post(&mut self.producer, self.graph, &updates, self.rules));
-            match self.stop.unless(&mut request).await {
-                Ok(outcome) => (Some(outcome), Ok(())),
-                Err(signal) => (timeout(GRACE, request).await.ok(), Err(signal)),
+    fn rows_in_doubt(&self) -> usize {
+        self.report.in_doubt.as_ref().map_or(0, |doubt| doubt.rows)
+    }
+
+    /// Saves `request`, and puts the `next` on its way. Returns the `signal` that has come before or meanwhile, if any.
+    async fn send(
+        &mut self,
+        request: &Request,
+        next: Option<&Request>,
+        signal: Option<anyhow::Error>,
+    ) -> Result<Option<anyhow::Error>> {
+        let Some(content) = &request.content else {
+            self.report.count(request.counts);
+            return Ok(signal);
+        };
+        let (producer, seq) = (self.producer.name().into(), self.producer.next_seq());
+        let (outcome, signal) = {
+            let mut sending = pin!(async {
+                match content {
+                    Content::Claims(claims) => self.producer.import_claims(self.graph, claims).await,
+                    Content::Updates(body) => {
+                        self.producer
+                            .send_body_before(self.graph, body.clone(), next.and_then(Request::body).cloned())
+                            .await
+                    }
+                }
+            });
+            let outcome = match signal {
+                None => self.stop.unless(&mut sending).await,
+                Some(signal) => Err(signal),
+            };
+            match outcome {
+                Ok(outcome) => (Some(outcome), None),
+                Err(signal) => (timeout(GRACE, sending).await.ok(), Some(signal)),
             }
         };
         match &outcome {
             Some(Ok(receipt)) => {
                 self.report.in_doubt = None;
-                self.report.count(rows);
+                self.report.count(request.counts);
                 self.report.first_batch.get_or_insert(receipt.batch);
                 self.report.last_batch = Some(receipt.batch);
                 let [saved, rate] = [1., self.started.elapsed().as_secs_f64()]
@@ -111,26 +133,13 @@ impl Sender {
             // A doubt from an earlier load stays: a refusal speaks only of this attempt.
             Some(Err(Error::Refused { .. })) => {}
             _ => {
-                let (producer, seq) = (self.producer.name().into(), self.producer.next_seq());
+                let rows = request.counts.rows() + next.map_or(0, |next| next.counts.rows());
                 let is_forgotten = matches!(outcome, Some(Err(Error::Forgotten)));
                 let sent_at = self.report.in_doubt.as_ref().map_or(Some(sent_at(&self.producer)), |it| it.sent_at);
-                self.report.in_doubt = Some(Doubt { producer, seq, rows: rows.len(), sent_at, is_forgotten });
+                self.report.in_doubt = Some(Doubt { producer, seq, rows, sent_at, is_forgotten });
             }
         }
         outcome.transpose()?;
-        signalled
+        Ok(signal)
     }
-}
-
-/// Sends one request. A file's rows are all claims, or none is.
-async fn post(producer: &mut Producer, graph: Graph, updates: &[NamedUpdate], rules: Rules) -> Result<Receipt, Error> {
-    if updates[0].update.op != Op::Claim {
-        return producer.send_body(graph, Body::named_by_rules(updates, rules)).await;
-    }
-    let claims = updates.iter().map(|it| (it.ends(), it.update.owner)).map(|([left, right], owner)| Claim {
-        left,
-        right,
-        owner,
-    });
-    producer.import_claims(graph, &Vec::from_iter(claims)).await
 }

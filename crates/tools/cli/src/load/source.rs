@@ -10,10 +10,9 @@ use tokio::sync::mpsc;
 
 use super::columns::Choice;
 use super::csv::Dialect;
-use super::input::{self, Table};
+use super::input::{self, Place, Table};
 use super::layout::Layout;
-use super::repeats::{Repeats, Rule};
-use super::rows::Rows;
+use super::repeats::{Key, Repeats, Rule};
 use super::second_header::ensure_same_order;
 use crate::graphs::Settings;
 
@@ -112,10 +111,10 @@ impl Source {
         self.can_be_read_twice().then(|| self.open(definition, &ProgressBar::hidden()).ok()?)?
     }
 
-    /// Reads the rows as they come. Those of a pipe are handed over singly, as it may fall silent.
-    pub fn start(self, definition: Definition, progress: ProgressBar) -> Rows {
-        let bunch_len = if self.can_be_read_twice() { Rows::BUNCH_LEN } else { 1 };
-        let bunches = self.on_a_thread(2 * Body::UPDATES_MAX / bunch_len, move |source, queue| {
+    /// Reads the rows as they come.
+    pub fn start(self, definition: Definition, progress: ProgressBar) -> mpsc::Receiver<Result<Vec<Row>>> {
+        let bunch_len = self.bunch_len();
+        self.on_a_thread(2 * Body::UPDATES_MAX / bunch_len, move |source, queue| {
             let (say, mut bunch) = (|words| progress.suspend(|| remark!("{words}")), Vec::with_capacity(bunch_len));
             let outcome = source.read(&definition, &progress, say, |row| {
                 bunch.push(row);
@@ -124,8 +123,7 @@ impl Source {
             });
             let _or_stopped = queue.blocking_send(Ok(bunch));
             outcome
-        });
-        Rows::new(bunches)
+        })
     }
 
     /// How many rows are good, and how many bad.
@@ -207,6 +205,11 @@ impl Source {
         Ok(Some((table, layout)))
     }
 
+    /// How many rows are handled together. Those of a pipe go singly, as it may fall silent.
+    fn bunch_len(&self) -> usize {
+        if self.can_be_read_twice() { 512 } else { 1 }
+    }
+
     fn can_be_read_twice(&self) -> bool {
         self.file.as_os_str() != "-" && self.file.is_file()
     }
@@ -224,24 +227,21 @@ impl Source {
             ensure!(table.advance()?, "it has only {skipped} rows to skip");
             // They still count as earlier rows, so that a load in two parts ends as one does.
             if let (Ok(Some(mut insert)), Some(repeats)) = (update(table), &mut repeats) {
-                drop(repeats.settle(&mut insert));
+                drop(repeats.settle(repeats.key(&insert), &mut insert));
             }
         }
         let (mut count, mut bad_count) = (0, 0);
-        while table.advance()? {
+        let mut next_row = || {
+            if !table.advance()? {
+                return Ok(None);
+            }
             count += 1;
             let outcome = update(table).with_context(|| table.place());
             if outcome.is_err() {
                 ensure_same_order(table, layout)?;
             }
             let row = match outcome {
-                Ok(None) => Row::SelfLoop,
-                Ok(Some(mut update)) => {
-                    if let Some(repeats) = &mut repeats {
-                        repeats.settle(&mut update).with_context(|| table.place())?;
-                    }
-                    Row::Update(update)
-                }
+                Ok(update) => update.map_or(Row::SelfLoop, Row::Update),
                 Err(error) if self.skip_bad_rows => {
                     bad_count += 1;
                     if bad_count <= BAD_ROWS_NAMED_MAX {
@@ -251,10 +251,31 @@ impl Source {
                 }
                 Err(error) => return Err(error),
             };
-            if !take(row) {
-                return Ok(());
+            Ok(Some((row, table.place())))
+        };
+        let (bunch_len, mut bunch, mut end) = (self.bunch_len(), Vec::<(Row, Place, Key)>::new(), None);
+        while end.is_none() {
+            match next_row() {
+                Ok(Some((row, place))) => {
+                    let key = repeats.as_ref().zip(row.update()).map(|(repeats, update)| repeats.key(update));
+                    bunch.push((row, place, key.unwrap_or_default()));
+                }
+                last => end = Some(last),
+            }
+            if bunch.len() < bunch_len && end.is_none() {
+                continue;
+            }
+            repeats.iter().for_each(|repeats| repeats.fetch(bunch.iter().map(|it| it.2)));
+            for (mut row, place, key) in bunch.drain(..) {
+                if let (Row::Update(update), Some(repeats)) = (&mut row, &mut repeats) {
+                    repeats.settle(key, update).context(place)?;
+                }
+                if !take(row) {
+                    return Ok(());
+                }
             }
         }
+        end.transpose()?;
         ensure!(bad_count == 0 || bad_count < self.skip + count, "every row is bad");
         Ok(())
     }

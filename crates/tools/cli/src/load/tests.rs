@@ -362,6 +362,7 @@ fn a_new_graph_gets_the_decimals_that_its_file_needs() {
     check(&[
         (new, "1,2,5\n2,3,7.0\n", "insert,1,2,5 insert,2,3,7"),
         (new, "1,2,5\n2,3,7.5\n", "insert,1,2,500 insert,2,3,750"),
+        (new, "1,2,5.140000000000001\n", "insert,1,2,514"),
         (new, "1,2,0.125\n2,3,1.250\n", "insert,1,2,125 insert,2,3,1250"),
         (new, "1,2,81.1234567\n2,3,5000\n", "insert,1,2,811235 insert,2,3,50000000"),
         (two, "1,2,2.675\n2,3,2.665\n", "insert,1,2,268 insert,2,3,266"),

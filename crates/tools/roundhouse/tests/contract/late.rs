@@ -329,6 +329,49 @@ fn a_plain_drop_is_as_old_as_its_head_however_late_its_turn_comes() {
     assert_eq!(cluster.gateway(0).get("/v1/graphs/berlin/state").number("saved_updates"), 1);
 }
 
+#[test]
+fn a_load_that_has_left_two_requests_in_doubt_applies_each_once_whichever_have_arrived() {
+    let cluster = Cluster::new(1, "");
+    let (file, rows) = (cluster.dir.path().join("edges.csv"), 3 * Body::UPDATES_MAX + 7);
+    std::fs::write(&file, String::from_iter((0..rows).map(|load| format!("delete,{load},5\n")))).unwrap();
+    let saved_updates = || cluster.gateway(0).get("/v1/graphs/compat/state").number("saved_updates") as usize;
+    for arrived_count in 0..=2 {
+        let tap = Tap::holding(&cluster, |request| request.contains("seq=2") || request.contains("seq=3"));
+        let mut load = Command::new(env!("CARGO_BIN_EXE_roundhouse"));
+        let load =
+            load.arg("load").arg(&file).args(["--gateways", &tap.address]).stdout(Stdio::piped()).spawn().unwrap();
+        let held = ["seq=2", "seq=3"].map(|seq| {
+            eventually(seq, || {
+                tap.copies.lock().unwrap().iter().find(|it| String::from_utf8_lossy(it).contains(seq)).cloned()
+            })
+        });
+        rustix::process::kill_process(rustix::process::Pid::from_child(&load), Signal::INT).unwrap();
+        let said = String::from_utf8(load.wait_with_output().unwrap().stdout).unwrap();
+        let (_, advice) = said.trim().split_once("within an hour with ").unwrap();
+        for request in &held[..arrived_count] {
+            assert!(deliver(&tap.gateway, request).starts_with(b"HTTP/1.1 200"));
+        }
+        let output = roundhouse(&format!("load {} {advice}", file.display()), cluster.dir.path());
+        assert!(output.status.success(), "{output:?}");
+        assert_eq!(saved_updates(), (arrived_count + 1) * rows);
+    }
+}
+
+#[tokio::test]
+async fn a_request_that_is_sent_behind_a_refused_one_is_never_applied() {
+    let cluster = Cluster::new(1, "");
+    let tap = Tap::before(&cluster);
+    let (client, edge) = (tap.client(), |load| Body::new(&[Update::insert(load, 5)]));
+    client.create_graph(berlin(), &Definition::matching(false)).await.unwrap();
+    let mut producer = client.producer();
+    producer.send_body(berlin(), edge(1)).await.unwrap();
+    let refusal = producer.send_body_before(berlin(), Body::of_csv("oops".into()), Some(edge(2))).await;
+    assert!(matches!(refusal, Err(Error::Refused { status: 400, .. })));
+    producer.send_body(berlin(), edge(3)).await.unwrap();
+    tap.replay(&tap.take());
+    assert_eq!(saved_updates(&client).await, Some(2));
+}
+
 /// A log that has forgotten a producer is like one that has never heard of it.
 #[test]
 fn a_request_that_is_settled_after_the_cluster_may_have_forgotten_it_is_not_applied_again() {

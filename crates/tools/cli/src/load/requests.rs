@@ -1,0 +1,137 @@
+//! From rows to requests, on a thread between the one that reads and the one that sends.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use roundhouse_client::{Body, Claim, Id, NamedUpdate, Op};
+use roundhouse_model::Rules;
+use tokio::sync::mpsc::error::TryRecvError;
+use tokio::sync::mpsc::{self, Receiver, Sender};
+
+use super::source::Row;
+
+/// A request waits so often for more rows, so that a fast file fills it and a slow pipe is not held up.
+const PAUSES_MAX: u32 = 20;
+const PAUSE: Duration = Duration::from_millis(1);
+
+/// Some rows that follow each other, ready to send.
+pub struct Request {
+    /// There is none if all rows were left out.
+    pub content: Option<Content>,
+    pub counts: Counts,
+    /// Whether the next row would not have fitted. Then the number of rows in this and the next request is enough to make both again.
+    pub is_full: bool,
+}
+
+impl Request {
+    pub fn body(&self) -> Option<&Body> {
+        if let Some(Content::Updates(body)) = &self.content { Some(body) } else { None }
+    }
+}
+
+/// A file's rows are all claims, or none is.
+pub enum Content {
+    Updates(Body),
+    Claims(Vec<Claim<Id>>),
+}
+
+/// How many rows have come to what.
+#[derive(Clone, Copy, Default)]
+pub struct Counts {
+    pub updates: usize,
+    pub bad: usize,
+    pub self_loops: usize,
+}
+
+impl Counts {
+    pub fn rows(self) -> usize {
+        self.updates + self.bad + self.self_loops
+    }
+}
+
+/// The requests for `bunches` of rows, up to the first error. The first `repeated_rows` are cut just as an earlier load has cut them.
+pub fn start(bunches: Receiver<Result<Vec<Row>>>, rules: Rules, repeated_rows: usize) -> Receiver<Result<Request>> {
+    let (queue, requests) = mpsc::channel(2);
+    std::thread::spawn(move || {
+        let mut cutter = Cutter { queue, rules, updates: Vec::new(), counts: Counts::default(), size: 0, pauses: 0 };
+        if let Err(error) = cutter.run(bunches, repeated_rows) {
+            let _or_stopped = cutter.queue.blocking_send(Err(error));
+        }
+    });
+    requests
+}
+
+/// The request that is being filled.
+struct Cutter {
+    queue: Sender<Result<Request>>,
+    rules: Rules,
+    updates: Vec<NamedUpdate>,
+    counts: Counts,
+    size: usize,
+    pauses: u32,
+}
+
+impl Cutter {
+    fn run(&mut self, mut bunches: Receiver<Result<Vec<Row>>>, mut repeated_rows: usize) -> Result<()> {
+        let outcome = loop {
+            let bunch = match bunches.try_recv() {
+                Err(TryRecvError::Empty) if self.size == 0 || repeated_rows > 0 => bunches.blocking_recv(),
+                Err(TryRecvError::Empty) => {
+                    self.pause();
+                    continue;
+                }
+                bunch => bunch.ok(),
+            };
+            let rows = match bunch.filter(|_| !self.queue.is_closed()).transpose() {
+                Ok(Some(rows)) => rows,
+                end => break end.map(drop),
+            };
+            for row in rows {
+                self.add(row);
+                if repeated_rows == 1 {
+                    self.cut(false);
+                }
+                repeated_rows = repeated_rows.saturating_sub(1);
+            }
+        };
+        if repeated_rows == 0 && self.size > 0 {
+            self.cut(false);
+        }
+        ensure!(outcome.is_err() || repeated_rows == 0, "the file ends within the rows to settle");
+        outcome
+    }
+
+    fn pause(&mut self) {
+        self.pauses += 1;
+        if self.pauses > PAUSES_MAX { self.cut(false) } else { std::thread::sleep(PAUSE) }
+    }
+
+    fn add(&mut self, row: Row) {
+        let has_claims = self.updates.first().is_some_and(|first| first.update.op == Op::Claim);
+        let size = row.update().map_or(1, NamedUpdate::size);
+        if self.size + size > if has_claims { Claim::IMPORTED_MAX } else { Body::UPDATES_MAX } {
+            self.cut(true);
+        }
+        self.size += size;
+        match row {
+            Row::Update(update) => self.updates.push(update),
+            Row::Bad => self.counts.bad += 1,
+            Row::SelfLoop => self.counts.self_loops += 1,
+        }
+    }
+
+    fn cut(&mut self, is_full: bool) {
+        let claim = |named: &NamedUpdate| {
+            let [left, right] = named.ends();
+            Claim { left, right, owner: named.update.owner }
+        };
+        let content = self.updates.first().map(|first| match first.update.op {
+            Op::Claim => Content::Claims(self.updates.iter().map(claim).collect()),
+            _ => Content::Updates(Body::named_by_rules(&self.updates, self.rules)),
+        });
+        let counts = Counts { updates: self.updates.len(), ..self.counts };
+        let _or_stopped = self.queue.blocking_send(Ok(Request { content, counts, is_full }));
+        self.updates.clear();
+        (self.counts, self.size, self.pauses) = Default::default();
+    }
+}
