@@ -107,7 +107,7 @@ def test_a_request_that_is_sent_early_is_applied_only_behind_its_own_forerunner(
         try:
             client = Client(f"127.0.0.1:{server.server_port}")
             with pytest.raises(Refused, match="first 20000 rows") if is_refused else nullcontext():
-                client.insert("compat", {"src": np.arange(50_000), "dst": np.arange(50_000)})
+                client.insert("compat", {"src": np.arange(50_000), "dst": np.arange(50_000) + 1})
             client.insert("compat", [(1, 2)])
         finally:
             server.shutdown()

@@ -139,7 +139,9 @@ impl Sender {
                 self.report.in_doubt = Some(Doubt { producer, seq, rows, sent_at, is_forgotten });
             }
         }
-        outcome.transpose()?;
-        Ok(signal)
+        match outcome {
+            Some(outcome) => Ok(outcome.map(|_| signal)?),
+            None => Err(signal.expect("only a signal ends the wait")),
+        }
     }
 }

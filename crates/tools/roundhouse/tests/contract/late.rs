@@ -351,7 +351,10 @@ fn a_load_that_has_left_two_requests_in_doubt_applies_each_once_whichever_have_a
         for request in &held[..arrived_count] {
             assert!(deliver(&tap.gateway, request).starts_with(b"HTTP/1.1 200"));
         }
-        let output = roundhouse(&format!("load {} {advice}", file.display()), cluster.dir.path());
+        let go_on = |flags: &str| roundhouse(&format!("load {} {flags}", file.display()), cluster.dir.path());
+        let with_other_rows = advice.replace(&format!("--skip {}", Body::UPDATES_MAX), "--skip 1");
+        assert!(arrived_count == 0 || !go_on(&with_other_rows).status.success());
+        let output = go_on(advice);
         assert!(output.status.success(), "{output:?}");
         assert_eq!(saved_updates(), (arrived_count + 1) * rows);
     }
