@@ -231,7 +231,9 @@ impl Producer {
             _ => self.at_seq(self.next_seq).post(post, repeat).await,
         };
         // A repeat is refused if the next request has been applied. That one's receipt then stands for both.
-        if let (Err(Error::Refused { status: 409, message, .. }), Some((next, _))) = (&outcome, &self.early) && message.contains(&format!("latest seq is {}:", successor.next_seq)) {
+        if let (Err(Error::Refused { status: 409, message, .. }), Some((next, _))) = (&outcome, &self.early)
+            && message.contains(&format!("latest seq is {}:", successor.next_seq))
+        {
             outcome = successor.repeat(next.clone()).await;
         }
         if is_known(&outcome) {
