@@ -40,6 +40,7 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 | [auction-churn](auction-churn.md) | carriers that wait, hints that failed, and the line between quality and churn |
 | [costs](costs.md) | minimising costs, solving on a selection of the edges, and the switch cost |
 | [claims-cost](claims-cost.md) | what 2,500 offers a second cost, and the calls that they share |
+| [auction-ration](auction-ration.md) | searches that rest, so that work follows the updates; what the missing pairs really are |
 | [auction-claims](auction-claims.md) | judging claims within those two exchanges |
 | [matching-priced](matching-priced.md) | one method for counts, weights and capacities, and how it came to beat the first |
 | [matching-exchanges](matching-exchanges.md) | five exchanges that all repair, and what storms cost |
@@ -138,6 +139,8 @@ the row says otherwise. What is still open is in [the README's known issues](../
 
 | the matching | |
 |---|---|
+| [auction-leaves-a-heavy-load-out](bugs/auction-leaves-a-heavy-load-out.md) | A load could bid in vain for ever, or never bid again |
+| [costs-rest-with-savings-unpublished](bugs/costs-rest-with-savings-unpublished.md) | A city rested up to 14% above its least cost |
 | [audit-crowded-out](bugs/audit-crowded-out.md) | With many small fleets, a job mended one pair in ten rounds |
 | [audit-ties-bidders](bugs/audit-ties-bidders.md) | A job took thousands of rounds when loads bid for each other's fleets |
 | [endless-audit](bugs/endless-audit.md) | A job never ended, and the disk filled |

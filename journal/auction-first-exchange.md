@@ -66,3 +66,11 @@ Each eviction pays for eight loads to bid afresh. In a storm that was half of th
 | **what is left of a quarter, and all at rest** | 0.73; 0.85 | 181 | 20 |
 
 Neither a cap on the calls, nor leaving a flood of free carriers unanswered, saved over a fifth of the first jobs' bytes, and both were dropped.
+
+## A storm's job in two exchanges
+
+On 7×7 cells mending restores 0.46 of the pairs, and the proof needs 0.48. That cost the heaviest job a third exchange, or a fourth and a fifth on a grid that had been at rest.
+But a column hears of the carriers that are given back in the same exchange as it hears the bids. So the judges now take those for spare, and a win of one is early.
+A cell that is short of its share bids for that many loads at once, on the guess that the other cells' carriers are free. The first result has 0.51, after two exchanges.
+
+0.90 still takes 12 exchanges, and 0.95 takes 26. Half of the pairs are chosen among two edges of a load, and the last free carriers are those that few loads can take.
