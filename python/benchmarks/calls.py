@@ -1,6 +1,6 @@
 """Times what users call, on three local nodes: loading files, Python's inserts and reads, a backup and a restore.
 
-    ROUNDHOUSE_BIN=target/release/roundhouse python python/benchmarks/calls.py --edges 10000000 -- --auction
+    ROUNDHOUSE_BIN=target/release/roundhouse python python/benchmarks/calls.py --edges 10000000
 
 The graph has a tenth as many vertices as edges on each side, with random 63-bit ids and very uneven degrees.
 Each line has the time until the call returned, and the CPU time of the client alone.

@@ -43,11 +43,6 @@ pub struct Cluster {
     // closes a batch. Turn it on for tests, and for replaying a history. It is not for speed, and no such gain was measured.
     // See journal/open-batch.md.
     pub manual_batches: bool,
-    /// Whether matchings are kept by the auction. It is fixed when the cluster is founded, or first started after release 0.1.0.
-    // Its jobs take two exchanges and not five, and sparse graphs get far nearer their maximum. It is off because it undoes more
-    // pairs, and is behind on some graphs with fleets. Turn it on for a new cluster on a slow network. See journal/auction.md.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    pub auction: bool,
     /// The least time between two batches. A longer one saves CPU and costs freshness. Unset, it is 20 to 100,
     /// by how long jobs take.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -228,7 +223,6 @@ impl Default for Cluster {
             computer_cores: None,
             round_delay_ms: 0,
             manual_batches: false,
-            auction: false,
             batch_pause_ms: None,
             replicas: None,
             checkpoint_replicas: None,

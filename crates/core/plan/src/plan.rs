@@ -136,11 +136,6 @@ impl Plan {
     /// Nodes and disks that differ in it refuse each other: a slip in one host's file would otherwise mix two clusters. It is
     /// shown in messages, so the seed must stay out of it.
     pub fn fingerprint(&self) -> u64 {
-        if self.cluster().auction { mix(self.first_fingerprint() ^ 1) } else { self.first_fingerprint() }
-    }
-
-    /// The same as release 0.1.0 has it, without the matching's method. That release's cells convert to either.
-    pub fn first_fingerprint(&self) -> u64 {
         let Cluster { id, manual_batches, epsilon_thousandths, .. } = *self.cluster();
         let log_nodes = self.log_nodes().into_iter().map(|node| u64::from(node.0));
         let settings = [u64::from(manual_batches), epsilon_thousandths.into()];

@@ -152,7 +152,7 @@ fn listing(plan: &Plan) -> Listing {
     };
     let replacements = plan.cluster().present().filter_map(replacement).collect();
     Listing {
-        cluster: plan.first_fingerprint() as u32,
+        cluster: plan.fingerprint() as u32,
         present: plan.log_contacts(),
         left,
         unstarted,

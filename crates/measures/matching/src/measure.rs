@@ -53,7 +53,7 @@ impl Matching {
             budget,
             quota_bytes,
             is_weighted: false,
-            method: Method::Sampled,
+            method: Method::Auction,
             unmatched_cost: None,
             switch_cost: 0,
             claim_shares: 1,

@@ -56,7 +56,7 @@ impl View for Unread {
 
 /// Whether the first cell, which reports for all, ends a job in the step in which another finds it invalid.
 fn reports_an_invalid_job(seed: u64) -> bool {
-    let (measure, coin) = (Matching::new(setup(seed, (3, 3), ROOMY)), Coin::new(seed));
+    let (measure, coin) = (Matching::new(setup(seed, (3, 3), ROOMY)).by(super::METHOD), Coin::new(seed));
     let ids = Vec::from_iter(measure.setup().grid.cells());
     let mut cells = Vec::from_iter(ids.iter().map(|&id| measure.new_cell(id)));
     // The new edges join vertices that are known and free. Beside so many old pairs, they gain too little for another pass.

@@ -35,8 +35,7 @@ fn measure(kind: &dyn Kind, (rows, columns): (u16, u16), seed: u64) -> Arc<dyn M
 }
 
 fn matching(method: Method) -> MatchingKind {
-    let (auction, manual_batches) = (method != Method::Sampled, method == Method::ManualAuction);
-    MatchingKind::of(&Cluster { auction, manual_batches, ..Cluster::of_size(3) })
+    MatchingKind::of(&Cluster { manual_batches: method == Method::ManualAuction, ..Cluster::of_size(3) })
 }
 
 fn request(has_sides: bool, lines: &[Line]) -> Vec<Update> {
@@ -127,7 +126,7 @@ fn churn(kind: &dyn Kind, ops: &[Op], mut check: impl FnMut(&Model, &[Line], &Lo
 #[test]
 fn a_matching_keeps_colliding_names_apart_in_its_pairs_claims_and_digests() {
     let ops = [[Op::Insert; 6], [Op::Delete, Op::DeleteLeft, Op::DeleteRight, Op::Capacity, Op::Claim, Op::Claim]];
-    for method in [Method::Sampled, Method::Auction, Method::ManualAuction] {
+    for method in [Method::Auction, Method::ManualAuction] {
         let (mut asked, mut granted_count) = (BTreeMap::new(), 0);
         churn(&matching(method), ops.as_flattened(), |model, lines, grid, outcome| {
             let [lefts, rights] = [0, 1].map(|side| names(grid, side));
@@ -158,7 +157,7 @@ fn betweenness_keeps_colliding_names_apart_also_at_the_two_ends_of_an_edge() {
 
 #[test]
 fn a_claim_finds_a_vertex_that_comes_later_in_its_batch_and_not_the_one_that_it_collides_with() {
-    for (method, grid) in [(Method::Sampled, (2, 3)), (Method::Auction, (3, 2))] {
+    for (method, grid) in [(Method::ManualAuction, (2, 3)), (Method::Auction, (3, 2))] {
         let mut grid = Lockstep::new(measure(&matching(method), grid, 1));
         let line = |update, left: &str, right: &str| (update, left.into(), right.into());
         let [claim, insert] = [Update::claim(0, 0, 7), Update::insert(0, 0)];
@@ -183,7 +182,7 @@ fn a_job_of_the_auction_takes_two_exchanges_with_names_and_claims_too() {
 
 #[test]
 fn a_renewal_lends_its_ends_to_no_claim_beside_it() {
-    for (method, seed) in (0..8).flat_map(|seed| [(Method::Sampled, seed), (Method::Auction, seed)]) {
+    for (method, seed) in (0..8).flat_map(|seed| [(Method::ManualAuction, seed), (Method::Auction, seed)]) {
         let mut grid = Lockstep::new(measure(&matching(method), (3, 3), seed));
         // Both pairs lie in one cell, and the second has aliases.
         let lines = |updates: [Update; 2]| [0, 1].map(|at| (updates[at], TWINS[at].into(), TWINS[at].into()));

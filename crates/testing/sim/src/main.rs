@@ -63,9 +63,6 @@ struct Flags {
     /// Gives claims durations, clears, expires, retires and blocks, and sets calendars wrong.
     #[arg(long, requires = "dispatchers")]
     deadlines: bool,
-    /// Keeps the matchings by the auction.
-    #[arg(long)]
-    auction: bool,
     /// Has standbys take the votes of silent log nodes, and aims most faults at both.
     #[arg(long, conflicts_with_all = ["many_routes", "long_jobs", "zones", "dispatchers", "growth", "tenants", "disks", "stalls"])]
     standbys: bool,
@@ -89,7 +86,6 @@ fn main() -> ExitCode {
         disks,
         stalls,
         deadlines,
-        auction,
         standbys,
     } = Flags::parse();
     let scenario = match (many_routes, long_jobs) {
@@ -109,7 +105,6 @@ fn main() -> ExitCode {
     let scenario = |seed| if cores { scenario(seed).with_cores() } else { scenario(seed) };
     let scenario = |seed| if deadlines { scenario(seed).with_deadlines() } else { scenario(seed) };
     let scenario = |seed| if losses { scenario(seed).with_losses() } else { scenario(seed) };
-    let scenario = |seed| if auction { scenario(seed).with_auction() } else { scenario(seed) };
     if verbose {
         let chosen = std::env::var("RUST_LOG").ok().and_then(|chosen| chosen.parse().ok());
         let filter =
@@ -120,7 +115,7 @@ fn main() -> ExitCode {
         }
     }
     let threads = threads.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get);
-    let run = |seed| if stalls { run_with_gap_limit(seed, auction) } else { scenario(seed).run() };
+    let run = |seed| if stalls { run_with_gap_limit(seed) } else { scenario(seed).run() };
     let outcomes = sweep(seed..seed + count, threads, run);
 
     let reports: Vec<&Report> = outcomes.iter().flatten().collect();

@@ -158,12 +158,6 @@ impl Scenario {
         growing
     }
 
-    /// The same, with matchings that are kept by the auction.
-    #[must_use]
-    pub fn with_auction(self) -> Self {
-        Self { cluster: Cluster { auction: true, ..self.cluster }, ..self }
-    }
-
     /// The same with durations of every kind, and calendars that are wrong by seconds or by days.
     #[must_use]
     pub fn with_deadlines(mut self) -> Self {

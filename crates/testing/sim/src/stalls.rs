@@ -54,12 +54,11 @@ struct Episode {
     gap_max: Duration,
 }
 
-/// Runs the cluster and the faults of `seed`, with the `auction` or without, and checks the gaps and every promise.
-pub fn run_with_gap_limit(seed: u64, auction: bool) -> Result<Report, Broken> {
+/// Runs the cluster and the faults of `seed`, and checks the gaps and every promise.
+pub fn run_with_gap_limit(seed: u64) -> Result<Report, Broken> {
     let rng = &mut Rng::with_seed(mix(seed));
     let cluster = Cluster {
         seed: Some(rng.u64(..)),
-        auction,
         twins: pick(rng, &[None, None, Some(false), Some(true)]),
         checkpoint_every_bytes: pick(rng, &[None, Some(50_000)]),
         ..Cluster::of_size(pick(rng, &[3, 4, 5, 5, 9, 9, 16]))

@@ -242,6 +242,6 @@ fn no_worker_loses_its_cell_if_all_are_slow() {
 #[test]
 fn an_election_and_the_replay_of_a_small_cell_together_take_under_two_seconds() {
     for seed in [116, 335] {
-        roundhouse_sim::run_with_gap_limit(seed, true).unwrap();
+        roundhouse_sim::run_with_gap_limit(seed).unwrap();
     }
 }

@@ -67,8 +67,7 @@ struct Story {
 
 impl Story {
     fn new(seed: u64, measure: &str) -> Self {
-        let cluster =
-            Cluster { seed: Some(seed), auction: seed % 2 == 1, spread_from_bytes: Some(1), ..Cluster::of_size(4) };
+        let cluster = Cluster { seed: Some(seed), spread_from_bytes: Some(1), ..Cluster::of_size(4) };
         let (sim, rng, (edges, claims, barred, past)) =
             (Simulation::start(&cluster, seed), Rng::with_seed(seed), Default::default());
         let mut story = Self { sim, rng, has_sides: measure == "matching", seq: 0, edges, claims, barred, past };

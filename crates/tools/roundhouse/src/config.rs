@@ -34,7 +34,6 @@ mod tests {
         assert_eq!(of(usual.clone()), of(Cluster { seed: None, memory_bytes: 1 << 30, ..usual.clone() }));
         assert_ne!(of(usual.clone()), of(Cluster { epsilon_thousandths: 2, ..usual.clone() }));
         assert_ne!(of(usual.clone()), of(Cluster { manual_batches: true, ..usual.clone() }));
-        assert_ne!(of(usual.clone()), of(Cluster { auction: !usual.auction, ..usual.clone() }));
         assert_ne!(of(usual.clone()), of(Cluster { id: 2, ..usual }));
     }
 

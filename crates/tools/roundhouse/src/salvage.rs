@@ -46,9 +46,7 @@ impl Salvage {
                 let name = path.display().to_string();
                 let folder = ReadOnlyFolder::open(&path).with_context(|| format!("cannot use {name}"))?;
                 ensure!(
-                    folder.identity.is_none_or(
-                        |identity| [plan.fingerprint(), plan.first_fingerprint()].contains(&identity.cluster)
-                    ),
+                    folder.identity.is_none_or(|identity| identity.cluster == plan.fingerprint()),
                     "{name} is of another cluster than the configuration, or its founding settings have changed"
                 );
                 disks.push(StoppedDisk { name, node: folder.identity.map(|it| it.node), disk: Arc::new(folder) });

@@ -16,7 +16,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use grid::{Job, TimedGrid};
-use roundhouse_matching::{Matching, Method, Summary};
+use roundhouse_matching::{Matching, Summary};
 use roundhouse_model::{Grid, Op, Update};
 use roundhouse_rounds::{Change, Setup};
 use roundhouse_workload::reference::{Graph, Indexed, Pairs};
@@ -29,9 +29,6 @@ struct Flags {
     graph: String,
     #[arg(long, default_value_t = 5_000_000)]
     edges: usize,
-    /// Run the auction, whose jobs take two exchanges, in place of the sampled jobs of five.
-    #[arg(long)]
-    auction: bool,
     /// The mean degree of a planted graph.
     #[arg(long)]
     degree: Option<usize>,
@@ -279,12 +276,8 @@ fn main() -> Result<()> {
     let grid = Grid::new(rows.parse()?, columns.parse()?);
     let setup = Setup { seed: flags.seed, grid, cell_bytes_max: flags.cell_mib << 20, epsilon_thousandths: 100 };
     let workload = graphs::source(&flags.graph, flags.edges, flags.degree, flags.seed)?;
-    let method = if flags.auction { Method::Auction } else { Method::Sampled };
     let grid = TimedGrid::new(
-        Matching::new(setup)
-            .weighted(workload.is_weighted())
-            .by(method)
-            .with_costs(workload.unmatched_cost(), flags.switch_cost),
+        Matching::new(setup).weighted(workload.is_weighted()).with_costs(workload.unmatched_cost(), flags.switch_cost),
     );
     let (graph, pairs) = (Graph::new(workload.is_weighted()).with_costs(workload.unmatched_cost()), Pairs::default());
     let mut study =

@@ -85,21 +85,10 @@ fn private_folder() -> fs::DirBuilder {
 impl Folder {
     /// Opens and locks the folder at `root`, and makes whatever it lacks.
     pub fn open(root: &Path, identity: Identity) -> Result<Self, FolderError> {
-        Self::open_or_inherit(root, identity, identity)
-    }
-
-    /// The same, but it also takes the folder over if release 0.1.0 has left it as that of `former`.
-    pub fn open_or_inherit(root: &Path, identity: Identity, former: Identity) -> Result<Self, FolderError> {
         let root = std::path::absolute(root)?;
         fs::create_dir_all(&root)?;
         let lock = lock(&root, FlockOperation::NonBlockingLockExclusive)?;
-        let path = root.join("identity");
-        match read_identity(&path)? {
-            Some((FormatVersion::FIRST, found)) if found == former => {
-                write_identity(&path, identity, FormatVersion::OLDEST)?
-            }
-            _ => take_ownership(&path, identity, FormatVersion::OLDEST)?,
-        }
+        take_ownership(&root.join("identity"), identity, FormatVersion::OLDEST)?;
         let files = root.join("files");
         private_folder().recursive(true).create(&files)?;
         let janitor = Janitor::new(Share { node_count: 1 });
@@ -317,13 +306,11 @@ mod tests {
     }
 
     #[test]
-    fn only_a_folder_of_the_first_release_is_inherited() {
-        let (root, heir) = (tempfile::tempdir().unwrap(), Identity { cluster: 8, ..OURS });
+    fn another_clusters_folder_of_the_first_release_is_refused() {
+        let root = tempfile::tempdir().unwrap();
         fs::write(root.path().join("identity"), identity_line(FormatVersion::FIRST, OURS)).unwrap();
-        assert!(Folder::open_or_inherit(root.path(), heir, Identity { cluster: 9, ..OURS }).is_err());
-        Folder::open_or_inherit(root.path(), heir, OURS).unwrap();
-        assert!(Folder::open_or_inherit(root.path(), OURS, heir).is_err());
-        Folder::open(root.path(), heir).unwrap();
+        assert!(matches!(Folder::open(root.path(), Identity { cluster: 8, ..OURS }), Err(FolderError::Foreign { .. })));
+        Folder::open(root.path(), OURS).unwrap();
     }
 
     #[test]

@@ -13,16 +13,13 @@ const LEAN_CELL_BYTES_MAX: u64 = 128 << 20;
 
 /// `{"measure": "matching"}`.
 pub struct MatchingKind {
-    usual: Method,
-    /// That of a graph with costs, which the sampled method's bonus for kept pairs would swamp.
-    auction: Method,
+    method: Method,
 }
 
 impl MatchingKind {
-    /// With the method that `cluster` asks for.
+    /// For the batches that `cluster` has.
     pub fn of(cluster: &Cluster) -> Self {
-        let auction = if cluster.manual_batches { Method::ManualAuction } else { Method::Auction };
-        Self { usual: if cluster.auction { auction } else { Method::Sampled }, auction }
+        Self { method: if cluster.manual_batches { Method::ManualAuction } else { Method::Auction } }
     }
 }
 
@@ -52,9 +49,8 @@ impl Kind for MatchingKind {
     }
 
     fn build(&self, definition: &Definition, layout: &Layout) -> Arc<dyn Measure> {
-        let has_costs = definition.unmatched_cost.or(definition.switch_cost).is_some();
         let matching = Matching::new(layout.setup)
-            .by(if has_costs { self.auction } else { self.usual })
+            .by(self.method)
             .with_costs(definition.unmatched_cost, definition.switch_cost.unwrap_or(0))
             .weighted(definition.is_weighted)
             .working_within(layout.working_quota_bytes / if layout.is_lean { LEAN_DIVISOR } else { 1 });

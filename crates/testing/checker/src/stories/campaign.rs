@@ -111,7 +111,7 @@ const CAMPAIGN: &[&str] = &[
     "forced-twice --nodes 3 -- --checkpoint-every 4KiB",
     "backup-of-newcomer --nodes 3",
     "offers --nodes 3 --seconds 60",
-    "offers --nodes 5 --seconds 60 --spread-from 20000 -- --auction",
+    "offers --nodes 5 --seconds 60 --spread-from 20000",
     "stragglers --nodes 3 --seconds 60",
     "stragglers --nodes 5 --seconds 60 --loads 90 -- --round-delay 30ms",
     "full-disks --nodes 3 --seconds 90 --loads 600 -- --checkpoint-every 64KiB",

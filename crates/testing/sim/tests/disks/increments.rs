@@ -20,12 +20,7 @@ pub(crate) fn start() -> Simulation {
 
 fn start_on(node_count: u32) -> Simulation {
     let one = Some(roundhouse_model::Grid::new(1, 1));
-    let cluster = Cluster {
-        checkpoint_every_bytes: Some(100),
-        auction: true,
-        matching_grid: one,
-        ..Cluster::of_size(node_count)
-    };
+    let cluster = Cluster { checkpoint_every_bytes: Some(100), matching_grid: one, ..Cluster::of_size(node_count) };
     let mut sim = Simulation::start(&cluster, 1);
     for first in (0..LOADS).step_by(10_000) {
         sim.save((first..first + 10_000).map(|load| Update::insert(load, load)).collect());

@@ -74,14 +74,8 @@ fn a_salvage_at_any_stage_of_a_move_gives_what_a_restart_would() {
 }
 
 #[test]
-fn a_salvage_of_a_cluster_with_the_auction_gives_what_a_restart_would() {
-    compare_seeds(|seed| Scenario::with_dispatchers(seed).with_auction(), 6);
-}
-
-#[test]
 #[ignore = "takes some minutes"]
 fn a_salvage_gives_what_a_restart_would_for_many_seeds() {
     compare_seeds(Scenario::with_dispatchers, 80);
     compare_seeds(Scenario::with_dispatchers_and_growth, 30);
-    compare_seeds(|seed| Scenario::with_dispatchers_and_growth(seed).with_auction(), 10);
 }

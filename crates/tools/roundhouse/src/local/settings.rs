@@ -8,7 +8,7 @@ use clap::builder::BoolishValueParser;
 use roundhouse_plan::Cluster;
 
 /// What is not given keeps its default in a new cluster, and its stored value in an old one.
-// Those that are off by default are `round_delay`, `manual_batches`, `auction`, `twins` and `json_messages`. The fields of the same names
+// Those that are off by default are `round_delay`, `manual_batches`, `twins` and `json_messages`. The fields of the same names
 // in core/plan/src/cluster.rs say what each gains, why it is off and when to turn it on, and name its entry in the journal.
 #[derive(clap::Args, Clone, Default)]
 pub struct Settings {
@@ -27,9 +27,6 @@ pub struct Settings {
     /// Closes a batch only on `POST /v1/batches`.
     #[arg(long)]
     pub manual_batches: bool,
-    /// Keeps matchings by the auction, which is experimental. Only a new cluster can have it.
-    #[arg(long)]
-    pub auction: bool,
     /// The least time between two batches, from 20ms to 1s. A longer one saves CPU and costs freshness [default: 20ms to 100ms, by how long jobs take].
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     pub batch_pause: Option<Duration>,
@@ -70,7 +67,6 @@ impl Settings {
             cores: self.cores.or(cluster.cores),
             round_delay_ms: ms(self.round_delay).unwrap_or(cluster.round_delay_ms),
             manual_batches: self.manual_batches || cluster.manual_batches,
-            auction: self.auction || cluster.auction,
             batch_pause_ms: ms(self.batch_pause).or(cluster.batch_pause_ms),
             replicas: self.replicas.or(cluster.replicas),
             checkpoint_replicas: self.checkpoint_replicas.or(cluster.checkpoint_replicas),

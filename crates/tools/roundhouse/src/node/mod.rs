@@ -135,8 +135,7 @@ impl Run {
         let http = if roles.gateway { Some(bind(&config.http_address()).await?) } else { None };
         let http = http.map(|http| HttpPort::new(http, &security, &plan, id)).transpose()?;
         let (identity, path) = (Identity { cluster: plan.fingerprint(), node: id }, data_dir(&self.dir, id));
-        let open =
-            async || Folder::open_or_inherit(&path, identity, Identity { cluster: plan.first_fingerprint(), node: id });
+        let open = async || Folder::open(&path, identity);
         let folder = insist(open, |error| matches!(error, FolderError::Locked)).await;
         let folder = folder.with_context(|| format!("cannot use {}", path.display()))?;
         let folder = folder.shared_by(plan.cluster().neighbour_count(config) as u32);

@@ -73,21 +73,15 @@ fn unpack(story: &str, dir: &Path) -> Record {
     read_json(&dir.join("record.json"))
 }
 
-/// The cluster of `story`, stopped, and set to go on with the auction.
+/// The cluster of `story`, stopped. It has the addresses of a new one, so that any number of copies can run at once.
 fn stopped_cluster(story: &str) -> (Cluster, Record) {
-    stopped_cluster_with(story, json!({"auction": true}))
-}
-
-/// The same with other `settings`. It has the addresses of a new one, so that any number of copies can run at once.
-fn stopped_cluster_with(story: &str, mut settings: Value) -> (Cluster, Record) {
     let mut cluster = Cluster::new(1, "");
     cluster.down();
     cluster.flags.clear();
     let (dir, path) = (cluster.dir.path(), cluster.dir.path().join("config.json"));
     fs::remove_dir_all(dir.join("node-0")).unwrap();
     let _may_be_missing = fs::remove_file(dir.join("node-0.witnessed"));
-    let (new, record, mut old): (Value, _, Value) = (read_json(&path), unpack(story, dir), read_json(&path));
-    old.as_object_mut().unwrap().append(settings.as_object_mut().unwrap());
+    let (new, record, old): (Value, _, Value) = (read_json(&path), unpack(story, dir), read_json(&path));
     let subnet = |config: &Value| config["nodes"][0]["address"].as_str().unwrap().replace("1:7300", "");
     fs::write(path, old.to_string().replace(&subnet(&old), &subnet(&new))).unwrap();
     (cluster, record)
@@ -230,12 +224,8 @@ fn check_whole(mut cluster: Cluster, mut record: Record) {
 }
 
 fn opens_whole(story: &str) {
-    std::thread::scope(|scope| {
-        for auction in [false, true] {
-            let (cluster, record) = stopped_cluster_with(story, json!({"auction": auction}));
-            scope.spawn(|| check_whole(cluster, record));
-        }
-    });
+    let (cluster, record) = stopped_cluster(story);
+    check_whole(cluster, record);
 }
 
 #[test]
