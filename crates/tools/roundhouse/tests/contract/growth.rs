@@ -45,7 +45,9 @@ fn a_full_cluster_that_gets_more_nodes_has_more_room_and_the_same_past() {
     operate(&mut cluster, "add --count 6");
     eventually("the graph to spread", || (cell_count(&gateway, "compat") > 3).then_some(()));
     model.save(&gateway, &lone_edges(refused));
-    let (first, first_pairs) = model.check(&gateway);
+    let edge_count = (refused as usize + 1) * lone_edges(0).len() - 50;
+    let (first, first_pairs) =
+        eventually("all lone edges to be pairs", || Some(model.check(&gateway)).filter(|it| it.1.len() == edge_count));
     assert_eq!(past.each_ref().map(|tail| sorted_lines(&gateway, tail)), before);
     let across = sorted_lines(&gateway, &format!("/changes?from={older}&batch={first}"));
     let [old, new] = [older_pairs, first_pairs].map(BTreeSet::from_iter);
