@@ -122,7 +122,14 @@ impl Verdicts {
         granted.sort_unstable_by_key(|it| (it.pair.right, it.ranks[1]));
         let (mut carrier, mut count) = (None, 0);
         granted.retain(|&Request { pair, .. }| {
-            count = if carrier.replace(pair.right) == Some(pair.right) { count + 1 } else { 1 };
+            let counted = pair.right;
+            #[cfg(feature = "planted-bugs")]
+            let counted = (
+                counted,
+                crate::planted::is_planted(crate::planted::Bug::DoubleGrant)
+                    .then(|| market.layout.line(Side::Left, pair.left)),
+            );
+            count = if carrier.replace(counted) == Some(counted) { count + 1 } else { 1 };
             unless((count > room(Side::Right, pair.right)).then_some(Reason::RightFull), pair)
         });
 
