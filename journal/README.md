@@ -38,6 +38,7 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 | [auction-scale](auction-scale.md) | steps that follow how much weights differ, for costs |
 | [auction-first-exchange](auction-first-exchange.md) | early wins, guesses, and storms that each cell mends by itself |
 | [auction-churn](auction-churn.md) | carriers that wait, hints that failed, and the line between quality and churn |
+| [one-method](one-method.md) | making the auction the only method: what failed, and where each old test went |
 | [costs](costs.md) | minimising costs, solving on a selection of the edges, and the switch cost |
 | [claims-cost](claims-cost.md) | what 2,500 offers a second cost, and the calls that they share |
 | [auction-ration](auction-ration.md) | searches that rest, so that work follows the updates; what the missing pairs really are |

@@ -2,7 +2,7 @@
 
 **Problem.** The first matching had six shapes of job, three searches and nine covers, in 8,670 lines, and none of them knew a weight.
 Its light jobs published without repairing, so a new load waited 1.1 s at the 99th percentile where freshness said 0.12 s. We replaced it
-with one primal-dual method. [`crates/measures/matching/src/lib.rs`](../crates/measures/matching/src/lib.rs) teaches that,
+with one primal-dual method. `lib.rs` taught that [until the auction replaced it](one-method.md),
 [matching-exchanges](matching-exchanges.md) is about its rounds and storms, and this page about its quality.
 
 Figures are from the study, which runs the cells in one process and checks every result against an exact solver. Quality and churn are

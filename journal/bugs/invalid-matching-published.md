@@ -10,7 +10,7 @@ carrier, no claim beyond a fleet's room, and no end of a pair that is not there.
 every cell checks that its fleets are within their capacities, and that the weight is within the bound. A cell that finds a fault panics, so
 it never commits that result, nor takes part in another job.
 
-**One gap is left.** The news of a job's last pass is checked in the job's last step, in which another cell reports the summary. So that one
+**One gap was left**, until [the auction closed it](../one-method.md). The news of a job's last pass is checked in the job's last step, in which another cell reports the summary. So that one
 batch may still be published. Its list of pairs, and the vertices of the cell that panicked, cannot be read, but its summary and other
 cells' vertices can. `no_cell_reports_a_job_that_another_finds_invalid` shows the gap with a planted bug, and is expected to fail. No real bug is known to reach it.
 

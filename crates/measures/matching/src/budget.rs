@@ -6,9 +6,7 @@
 
 use roundhouse_rounds::{Ramp, Setup};
 
-use crate::messages::{Invitation, Quote};
 use crate::store::SLOTS_MAX;
-use crate::word::Word;
 
 /// The working memory of an empty graph. It is small, as a node may have dozens of small graphs.
 const WORKING_BYTES_FIRST: u64 = 256 << 10;
@@ -21,7 +19,7 @@ const RESERVATION_BYTES: u64 = 96;
 /// What one that may be granted takes of the working memory, with the two pairs that it may undo.
 const VIABLE_RESERVATION_BYTES: u64 = 384;
 /// A fleet's usage, its slot and its entry in an index, and their pages.
-const FLEET_BYTES: u64 = 64;
+const FLEET_BYTES: u64 = 60;
 /// A deadline's entry (24) with a mark, and its place in an index at its emptiest (7.7).
 const DEADLINE_BYTES: u64 = 32;
 
@@ -44,29 +42,10 @@ pub struct Budget {
     /// How many words of four bytes a link has.
     link_words: u64,
     record_bytes_min: u64,
-    working_bytes_min: u64,
     working_bytes_first: u64,
     working_bytes_max: u64,
     cell_count: u64,
-    /// The length of the grid's longer side.
-    line_len: usize,
     pub claims_max: u64,
-}
-
-/// What a cell may send in one step.
-#[derive(Clone, Copy)]
-pub struct Quotas {
-    /// Joins or leaves to each home, and bytes of news. The three share one quota: half of one leaves half of another.
-    pub joins: usize,
-    pub news_bytes: usize,
-    /// The joins to each home that can be vouched for in the same pass.
-    pub vouched_joins: usize,
-    /// To each home.
-    pub quotes: usize,
-    pub invitations: usize,
-    pub sample_bytes: usize,
-    /// What all collectors together may fill of one solver.
-    pub solver_bytes: usize,
 }
 
 impl Budget {
@@ -80,11 +59,9 @@ impl Budget {
             link_words: 1 + u64::from(is_weighted),
             // A cell of gigabytes must be full before its slots run out.
             record_bytes_min: setup.cell_bytes_max.div_ceil(SLOTS_MAX.into()),
-            working_bytes_min,
             working_bytes_first: working_bytes_max.min(WORKING_BYTES_FIRST).max(working_bytes_min),
             working_bytes_max,
             cell_count: setup.grid.cell_count() as u64,
-            line_len: line_len.into(),
             claims_max: (working_bytes_max / (4 * VIABLE_RESERVATION_BYTES)).min(1024 * u64::from(line_len)),
         }
     }
@@ -92,9 +69,9 @@ impl Budget {
     /// A load's record and a carrier's.
     ///
     /// Both have an id (8), a record (9), a head (4), the index at its emptiest (5.7), seventeen marks (2.1) and their pages.
-    /// Weights add to the record and the head, and a load has a mate (5) with a mark of its own.
+    /// A load has a mate (5) with a mark of its own. Weights add to the head and the mate.
     pub fn record_bytes(&self) -> [u64; 2] {
-        [26, 21].map(|bytes| (bytes + 8 * self.link_words).max(self.record_bytes_min))
+        [26 + 8 * self.link_words, 25 + 4 * self.link_words].map(|bytes| bytes.max(self.record_bytes_min))
     }
 
     /// Whether records are charged for their slots, and not for their memory. More memory then holds no more of them.
@@ -157,30 +134,6 @@ impl Budget {
             steepness: (WORKING_BYTES_PER_ITEM * self.cell_count).div_ceil(self.edge_bytes()),
             bytes_max: self.working_bytes_max - self.working_bytes(items, 0),
             ceiling: None,
-        }
-    }
-
-    /// Divides `working_bytes`, after so many `claims` have had their part.
-    ///
-    /// A quota is a share of the whole for what a cell hears from one line, divided among that line's senders. The fullest steps are:
-    ///
-    /// | step | inbox | scratch and outbox |
-    /// |---|---|---|
-    /// | announce | news or joins of two lines | the same again, with the homes' answers |
-    /// | collector | the sample; joins that are vouched for | a sorted copy; what the solvers can take; quotes |
-    /// | solve | its share; quotes | the problem, and then its news; prices |
-    pub fn quotas(&self, working_bytes: u64, claims: u64) -> Quotas {
-        let bytes =
-            working_bytes.saturating_sub(claims * VIABLE_RESERVATION_BYTES).max(self.working_bytes_min) as usize;
-        let share = |percent: usize| bytes * percent / 100 / self.line_len;
-        Quotas {
-            joins: share(7) / 8,
-            news_bytes: bytes * 17 / 100 / (self.line_len + 1),
-            vouched_joins: share(5) / 12 / self.line_len,
-            quotes: share(8) / Quote::BYTES,
-            invitations: share(2) / Invitation::BYTES,
-            sample_bytes: share(25),
-            solver_bytes: bytes * 75 / 100,
         }
     }
 }

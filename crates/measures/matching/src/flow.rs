@@ -9,18 +9,11 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use crate::word::packed;
-
 pub const NONE: u32 = u32::MAX;
 /// All searches together may always look at so many offers, which takes about a millisecond.
 const WORK_MIN: usize = 1 << 18;
 /// A search also stops when so many carriers are waiting, which bounds its memory.
 const QUEUE_LEN_MAX: usize = 4096;
-
-packed! {
-    /// An edge of a load. Its value is its weight times its factor.
-    Offer { carrier: u32, weight: u32, factor: u16, cost: u8 }
-}
 
 /// What the search needs of an offer.
 pub trait Edge: Copy {
@@ -34,19 +27,7 @@ pub trait Edge: Copy {
     }
 }
 
-impl Edge for Offer {
-    #[inline]
-    fn carrier(self) -> u32 {
-        self.carrier
-    }
-
-    #[inline]
-    fn value(self) -> i64 {
-        i64::from(self.weight) * i64::from(self.factor)
-    }
-}
-
-pub struct Problem<E = Offer> {
+pub struct Problem<E> {
     /// Where each load's offers begin, and then where the last one's end.
     pub starts: Vec<u32>,
     pub offers: Vec<E>,

@@ -10,7 +10,7 @@ use roundhouse_rounds::{Need, Setup};
 use crate::Matching;
 use crate::budget::Contents;
 use crate::layout::{Layout, Side};
-use crate::store::{Flag, Method, Store};
+use crate::store::{Flag, Store};
 use crate::weight::Weight;
 
 /// What one side's vertices bring to one new cell.
@@ -30,7 +30,7 @@ struct Share {
 }
 
 /// One cell's part: a [`Share`] for each cell of `successor` and each side.
-pub fn count<W: Weight, M: Method>(store: &Store<W, M>, successor: Setup) -> Vec<u64> {
+pub fn count<W: Weight, M>(store: &Store<W, M>, successor: Setup) -> Vec<u64> {
     let mut layout = Layout::new(successor.seed, successor.grid);
     layout.placing_bits = store.layout.placing_bits;
     let mut shares = vec![[Share::default(); 2]; layout.grid.cell_count()];

@@ -86,11 +86,6 @@ impl Layout {
         Self { grid, coins: Side::BOTH.map(|side| Coin::new(seed).with(side as u64)), placing_bits: u64::MAX }
     }
 
-    /// The coin that places one side's vertices. The layout reads the upper half of a toss.
-    pub fn coin(&self, side: Side) -> Coin {
-        self.coins[side]
-    }
-
     /// How many cells a line of `side` has.
     pub fn line_len(&self, side: Side) -> usize {
         usize::from([self.grid.columns, self.grid.rows][side])

@@ -131,28 +131,10 @@ impl<'a> Outbox<'a> {
         self.to_one[self.peers.0[side][usize::from(position)]].push(topic.tag(side), bytemuck::bytes_of(&record));
     }
 
-    /// Makes room at once for records of these sizes to these cells.
-    pub fn reserve(&mut self, records: impl Iterator<Item = (Side, Position, usize)>) {
-        let mut sizes = vec![0; self.to_one.len()];
-        records.for_each(|(side, position, bytes)| sizes[self.peers.0[side][usize::from(position)]] += bytes);
-        for (runs, bytes) in self.to_one.iter_mut().zip(sizes).filter(|&(_, bytes)| bytes > 0) {
-            runs.bytes.reserve_exact(bytes + 8 * HEAD_BYTES);
-        }
-    }
-
     /// Sends a record to every cell of a line, this one included.
     #[inline]
     pub fn broadcast<T: Word>(&mut self, side: Side, topic: Topic<T>, record: T) {
         self.to_line[side].push(topic.tag(side), bytemuck::bytes_of(&record));
-    }
-
-    /// Sends a record to one cell of a line, or to all.
-    #[inline]
-    pub fn post<T: Word>(&mut self, side: Side, to: Option<Position>, topic: Topic<T>, record: T) {
-        match to {
-            Some(position) => self.send(side, position, topic, record),
-            None => self.broadcast(side, topic, record),
-        }
     }
 
     /// One message for each peer. Those who get only the broadcasts share their bytes.
@@ -169,12 +151,4 @@ impl<'a> Outbox<'a> {
         };
         self.to_one.into_iter().enumerate().map(message).collect()
     }
-}
-
-/// Adds to a list without doubling it.
-pub fn push<T>(list: &mut Vec<T>, item: T) {
-    if list.len() == list.capacity() {
-        list.reserve_exact(list.len() / 4 + 4);
-    }
-    list.push(item);
 }

@@ -8,7 +8,6 @@ use roundhouse_rounds::{Cell, EdgeSource, Key, Measure, Need, Outcome, Setup};
 
 use crate::auction::AuctionCell;
 use crate::budget::{Budget, Contents};
-use crate::cell::MatchingCell;
 use crate::charged::Charged;
 use crate::layout::Layout;
 use crate::{Side, Summary, Table, forecast, probe};
@@ -19,8 +18,6 @@ const JOBS: u64 = 2;
 /// How the cells keep the matching.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Method {
-    /// Each job repairs its own batch in five exchanges, by sampling for a few solvers.
-    Sampled,
     /// An auction goes on from job to job, and a job takes two of its exchanges.
     Auction,
     /// The same for manual batches, after which no further job need come. A job goes on until its own batch is repaired.
@@ -60,7 +57,7 @@ impl Matching {
         }
     }
 
-    /// The same by another method. Its cells cannot load this one's checkpoints, but can import what these export.
+    /// The same for another kind of batches.
     #[must_use]
     pub fn by(self, method: Method) -> Self {
         Self { method, ..self }
@@ -78,7 +75,7 @@ impl Matching {
         Self { is_weighted, budget: Budget::new(self.setup, self.quota_bytes, is_weighted), ..self }
     }
 
-    /// The same with costs, which only the auction heeds.
+    /// The same with costs.
     ///
     /// With an `unmatched_cost`, an edge weighs that less its cost, and digests have the cost. An unclaimed pair is undone only
     /// for a gain of `switch_cost`, or to stay within 2+ε.
@@ -89,11 +86,8 @@ impl Matching {
 
     /// The most claims that the log may let into one job.
     pub fn claims_per_job_max(&self) -> u32 {
-        let count = match self.method {
-            Method::Sampled => self.budget.claims_max as u32,
-            // Every cell of a row may have to copy the evidence about all of them for each cell of its column.
-            _ => (self.budget.claims_max * 3 / (u64::from(self.setup.grid.rows) + 2)) as u32,
-        };
+        // Every cell of a row may have to copy the evidence about all of them for each cell of its column.
+        let count = (self.budget.claims_max * 3 / (u64::from(self.setup.grid.rows) + 2)) as u32;
         count.div_ceil(self.claim_shares)
     }
 
@@ -158,7 +152,7 @@ impl Measure for Matching {
             if update.op == Op::Capacity && update.weight != 1 {
                 let column = layout.cells_of(Side::Right, layout.line(Side::Right, update.src));
                 column.for_each(|cell| cell_bytes[cell.index()] += self.budget.fleet_bytes());
-                let joins = if self.method == Method::Sampled { 0 } else { layout.line_len(Side::Right) as u64 - 1 };
+                let joins = layout.line_len(Side::Right) as u64 - 1;
                 cell_bytes[layout.home(Side::Right, update.src).index()] += joins * record_bytes[Side::Right];
             }
             if !matches!(update.op, Op::Insert | Op::Pair | Op::ClaimedPair) {
@@ -176,8 +170,8 @@ impl Measure for Matching {
             for side in Side::BOTH {
                 let positions = charged[side].positions(ends[side]);
                 let (copy, home) = (lines[side.other()], layout.home_position(side, ends[side]));
-                if self.method != Method::Sampled && *positions & (1 << copy) == 0 {
-                    // The auction's jobs end before the home has seen that several new copies need only one record there.
+                if *positions & (1 << copy) == 0 {
+                    // A job ends before the home has seen that several new copies need only one record there.
                     *positions &= !(1 << home);
                 }
                 for position in [copy, home] {
@@ -220,20 +214,16 @@ impl Measure for Matching {
     }
 
     fn new_cell(&self, cell: CellId) -> Box<dyn Cell> {
-        match (self.method, self.is_weighted) {
-            (Method::Sampled, true) => Box::new(MatchingCell::<u32>::new(self.clone(), cell)),
-            (Method::Sampled, false) => Box::new(MatchingCell::<()>::new(self.clone(), cell)),
-            (_, true) => Box::new(AuctionCell::<u32>::new(self.clone(), cell)),
-            (_, false) => Box::new(AuctionCell::<()>::new(self.clone(), cell)),
+        match self.is_weighted {
+            true => Box::new(AuctionCell::<u32>::new(self.clone(), cell)),
+            false => Box::new(AuctionCell::<()>::new(self.clone(), cell)),
         }
     }
 
     fn load_cell(&self, cell: CellId, saved: &mut dyn Read) -> io::Result<Box<dyn Cell>> {
-        Ok(match (self.method, self.is_weighted) {
-            (Method::Sampled, true) => Box::new(MatchingCell::<u32>::load(self.clone(), cell, saved)?),
-            (Method::Sampled, false) => Box::new(MatchingCell::<()>::load(self.clone(), cell, saved)?),
-            (_, true) => Box::new(AuctionCell::<u32>::load(self.clone(), cell, saved)?),
-            (_, false) => Box::new(AuctionCell::<()>::load(self.clone(), cell, saved)?),
+        Ok(match self.is_weighted {
+            true => Box::new(AuctionCell::<u32>::load(self.clone(), cell, saved)?),
+            false => Box::new(AuctionCell::<()>::load(self.clone(), cell, saved)?),
         })
     }
 }

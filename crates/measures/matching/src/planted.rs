@@ -13,12 +13,6 @@ pub enum Bug {
     DoubleGrant,
     /// A cell that is loaded from a checkpoint overlooks the claims of the first job that it replays.
     ClaimLostOnReplay,
-    /// A cap drops all that an audit invites, unless that is a single edge.
-    WideAuditsCut,
-    /// The cells of one column send their whole samples to the first collector, so two solvers can both give a load a pair.
-    LoadAtTwoSolvers,
-    /// Both columns of solvers take a carrier's spare places for their own.
-    PlacesAtTwoSolvers,
     /// The dual values come to half of what they should.
     BoundHalved,
     /// The auction evicts nobody until it has started afresh.
@@ -44,9 +38,9 @@ pub(crate) fn is_planted(bug: Bug) -> bool {
     PLANTED.get() == Some(bug)
 }
 
-/// Has each row and each column of this thread's grids toss a coin for all that it may decide by itself.
+/// Has each row and each column of this thread's grids toss a coin, in each step, for how much of its quotas it uses.
 ///
-/// That is no bug: every result must still be right. Real lines disagree only on rare inputs, which tests would miss.
+/// That is no bug: every result must still be right. Real lines fall out of step only on rare inputs, which tests would miss.
 pub fn scramble_lines(is_on: bool) {
     ARE_LINES_SCRAMBLED.set(is_on);
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Matching;
 use crate::layout::Side;
-use crate::store::{Marks, Method, Queues, Store};
+use crate::store::Store;
 use crate::weight::Weight;
 
 /// One cell's part.
@@ -25,12 +25,11 @@ pub struct Probe {
 }
 
 impl Probe {
-    pub fn of<W: Weight, M: Method>(store: &Store<W, M>, items: u64, inserted: u64, stored_bytes: u64) -> Self {
+    pub fn of<W: Weight, M>(store: &Store<W, M>, items: u64, inserted: u64, stored_bytes: u64) -> Self {
         let layout = &store.layout;
         let joins = Side::BOTH.map(|side| {
             let (vertices, mut counts) = (&store.sides[side], vec![0; layout.line_len(side)]);
-            let unasked = vertices.queues.all().take(1).flat_map(Marks::iter);
-            let homes = unasked.map(|slot| layout.home_position(side, vertices.ids.id(slot)));
+            let homes = vertices.queues.unasked.iter().map(|slot| layout.home_position(side, vertices.ids.id(slot)));
             homes.for_each(|home| counts[usize::from(home)] += 1);
             counts
         });

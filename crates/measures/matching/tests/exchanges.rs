@@ -1,7 +1,6 @@
 //! The exchanges of the auction in a stream, where later jobs finish what a batch has begun.
 //!
-//! These are the counterparts of `passes` and `own_job`. An update waits up to five exchanges for a sampled job to begin, and two for
-//! one of these. So a limit on all exchanges from a batch on is as strict if it is higher by three.
+//! These are the counterparts of `own_job`, which has the limits for manual batches.
 
 use super::common::{Checked, ROOMY, at_rest, inserts, setup};
 use super::room::{SHAPES, Weighed, each};

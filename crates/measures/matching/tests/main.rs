@@ -17,18 +17,6 @@ macro_rules! suite {
     };
 }
 
-suite! { sampled, Sampled:
-    mod promises;
-    mod expiry;
-    mod quality;
-    mod room;
-    mod rounds;
-    mod own_job;
-    mod passes;
-    #[cfg(feature = "planted-bugs")] mod planted;
-    #[cfg(feature = "planted-bugs")] mod solvers_planted;
-}
-
 suite! { manual_auction, ManualAuction:
     mod promises;
     mod expiry;

@@ -22,14 +22,14 @@ fn a_hub_on_either_side_arrives_is_freed_is_deleted_and_returns() {
             assert_eq!(grid.summary.size, 2000, "the hub has a new mate at once");
             let departure = grid.run(&[Update::on_vertex(deletion, 0)]);
             let exchanges = [arrival, freeing, departure].map(|job| job.exchanges);
-            // Its 28,000 new loads take several exchanges to reach their homes, and an audit to prove the bound.
+            // Its 28,000 new loads take several exchanges to reach their homes.
             assert!(exchanges[0] <= 12 && exchanges[1].max(exchanges[2]) <= 7, "{exchanges:?}");
         }
     });
 }
 
 #[test]
-fn a_batch_that_is_too_much_for_the_solvers_is_matched_whole_in_its_own_job() {
+fn a_batch_that_is_too_much_for_the_quotas_is_matched_whole_in_its_own_job() {
     let shapes = [(1, 1), (1, 3), (2, 2), (3, 3)];
     let cases = shapes.into_iter().flat_map(|shape| [3, 16, 22, 28, 33].map(|mib| (shape, mib)));
     side_by_side(cases, |(shape, room_mib)| {
@@ -39,7 +39,7 @@ fn a_batch_that_is_too_much_for_the_solvers_is_matched_whole_in_its_own_job() {
     });
 }
 
-/// The second batch is large enough for the graph to be sampled whole, but the old pairs then take most of the solver.
+/// The second batch is large enough for the graph to be gathered whole, if the room allows.
 #[test]
 fn lone_edges_are_matched_in_their_own_job_also_beside_older_pairs() {
     let shapes = [(1, 1), (1, 3), (2, 2), (3, 3)];
@@ -52,7 +52,7 @@ fn lone_edges_are_matched_in_their_own_job_also_beside_older_pairs() {
     });
 }
 
-/// The room is that of three nodes of 64 MiB, whose one row of solvers has to take every load.
+/// The room is that of three nodes of 64 MiB, whose one row of cells has to take every load.
 #[test]
 fn deleting_200_000_pairs_on_three_nodes_takes_under_thirty_rounds() {
     let mut grid = Checked::new(setup(1, (1, 3), 31 << 20));

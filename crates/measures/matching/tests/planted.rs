@@ -79,13 +79,13 @@ fn fuzz_floods_of_bids(seed: u64) {
     }
 }
 
-/// The other seeds seldom come to an audit that uses a second solver, or that counts a load's gain in several cells.
+/// The other seeds seldom have more bids than the quotas take, for the same carriers.
 #[test]
-fn every_result_is_right_when_a_flood_of_bids_takes_two_solvers_and_several_audits() {
+fn every_result_is_right_when_a_flood_of_bids_overflows_the_quotas() {
     seeds(100).for_each(fuzz_floods_of_bids);
 }
 
-/// New vertices with hubs and fleets among them. Each load has a spare carrier, so deleting the pairs floods several passes.
+/// New vertices with hubs and fleets among them. Each load has a spare carrier, so deleting the pairs overflows the quotas.
 fn newcomers(coin: Coin, first: u64, count: u64) -> Vec<Update> {
     let ids = first..first + count;
     let to_hubs = ids.clone().take(coin.below(0, 600) as usize).flat_map(|id| [(id, first), (first, id), (id, 0)]);

@@ -43,7 +43,7 @@ fn a_great_batch_on_a_modest_graph_is_solved_whole() {
     }
 }
 
-/// The fleet's price rises to the bids, so no waiting bidder looks worth a search. Only an audit finds them in numbers.
+/// The bound is proved long before all bids have won, and no update wakes the bidders that still wait.
 #[test]
 fn an_outbid_fleet_climbs_to_the_best_at_rest_and_under_a_trickle_of_updates() {
     for (shape, is_quiet) in [((1, 1), true), ((1, 3), true), ((1, 3), false), ((3, 3), false)] {

@@ -196,7 +196,7 @@ fn no_shape_outgrows_its_room() {
 }
 
 #[test]
-fn a_graph_that_one_solver_can_only_just_hold_stays_within_its_room() {
+fn a_graph_that_one_cell_can_only_just_hold_stays_within_its_room() {
     for (rows, columns) in [(1, 2), (1, 3), (3, 3)] {
         for vertices in [300, 2500, 6000] {
             let edges: Vec<_> = (0..50_000).map(|i| (mix(i) % vertices, mix(!i) % vertices)).collect();
@@ -245,9 +245,9 @@ fn weights_capacities_and_as_many_claims_as_a_job_may_have_stay_within_their_roo
     });
 }
 
-/// Every load has a pair and then bids far more for other carriers, so audits take all their quotas.
+/// Every load has a pair and then bids far more for other carriers, so bids take all their quotas.
 #[test]
-fn audits_stay_within_their_room() {
+fn floods_of_bids_stay_within_their_room() {
     let shapes = [(1, 1, 2 << 20), (1, 3, 2 << 20), (5, 5, 2 << 20), (7, 9, 1 << 20)];
     let cases = shapes.into_iter().flat_map(|it| [1, 20, 5000].map(|n| (it, n)));
     side_by_side(cases, |((rows, columns, cell_bytes_max), capacity)| {
@@ -260,9 +260,9 @@ fn audits_stay_within_their_room() {
     });
 }
 
-/// Each bid ends two pairs and begins one, and all that news, from both columns of solvers, goes to the first column.
+/// Each bid ends two pairs and begins one, and all that news goes to the first column.
 #[test]
-fn audits_that_fill_two_columns_of_solvers_stay_within_their_room() {
+fn bids_whose_news_all_goes_to_one_column_stay_within_their_room() {
     for (columns, capacity) in [(2, 1), (2, 500), (3, 1), (3, 500)] {
         let (mut grid, count) = (Weighed::with_weights(1, columns, 6 << 20, true), 6000);
         let in_column = (0..).filter(|&id| grid.measure.home(Side::Right, id) == CellId(0));

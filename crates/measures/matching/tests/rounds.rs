@@ -6,6 +6,16 @@ use roundhouse_model::{Op, Update, mix};
 use roundhouse_workload::{Edge, adversarial};
 
 #[test]
+fn a_small_graph_is_solved_in_four_exchanges_on_any_grid_although_all_its_new_edges_are_in_one_row() {
+    for shape in [(1, 3), (5, 5), (16, 17)] {
+        let mut grid = Checked::new(setup(1, shape, ROOMY));
+        for load in 0..2 {
+            assert_eq!(grid.run(&inserts((0..200).map(|right| (load, right)))).exchanges, 4, "{shape:?}");
+        }
+    }
+}
+
+#[test]
 fn a_large_fleet_is_outbid_many_pairs_at_a_time() {
     let mut grid = Checked::with_weights(setup(7, (2, 2), ROOMY), true);
     let bids = |loads: std::ops::Range<u64>, weight| loads.map(move |load| Update::weighted(load, 0, weight));
@@ -13,9 +23,8 @@ fn a_large_fleet_is_outbid_many_pairs_at_a_time() {
     assert!(grid.run(&Vec::from_iter(bids(1000..2000, 1000))).exchanges <= 25);
 }
 
-/// The pairs that an audit invites must leave a solver room for the edges that are to replace them.
 #[test]
-fn an_audit_ends_when_every_load_has_a_pair_and_a_better_offer_from_a_full_fleet() {
+fn a_job_ends_when_every_load_has_a_pair_and_a_better_offer_from_a_full_fleet() {
     let (mut grid, fleets) = (Checked::with_weights(setup(7, (7, 8), 600_000), true), 400);
     let bids = |shift: u64, weight| {
         (0..16 * fleets).map(move |load| Update::weighted(load, (load + shift * (1 + load / fleets)) % fleets, weight))
@@ -25,9 +34,8 @@ fn an_audit_ends_when_every_load_has_a_pair_and_a_better_offer_from_a_full_fleet
     assert!(grid.run(&Vec::from_iter(bids(7, 1000))).exchanges <= 150);
 }
 
-/// The bidders' own pairs must not take all the invitations that the pairs which they would displace need.
 #[test]
-fn an_audit_ends_when_the_bidders_have_lighter_pairs_than_those_they_outbid() {
+fn a_job_ends_when_the_bidders_have_lighter_pairs_than_those_they_outbid() {
     for (shape, room, count) in [((1, 1), 22 << 20, 20_000), ((1, 3), 2 << 20, 3000), ((3, 4), 2 << 20, 3000)] {
         let mut grid = Checked::with_weights(setup(1, shape, room), true);
         let [pairs, bids] = super::common::lighter_bidders(count);
@@ -37,7 +45,6 @@ fn an_audit_ends_when_the_bidders_have_lighter_pairs_than_those_they_outbid() {
     }
 }
 
-/// One column of solvers is too little for them.
 #[test]
 fn twelve_thousand_such_bids_take_under_thirty_rounds_in_small_cells() {
     let mut grid = Checked::with_weights(setup(1, (1, 3), 2 << 20), true);
@@ -51,9 +58,9 @@ fn full_fleets(count: u64) -> Vec<Update> {
     capacities.chain((0..20 * count).map(|load| Update::weighted(load, load % count, 1))).collect()
 }
 
-/// Every cell of a column has a pair of each fleet that is bid for. Those must leave the bids room in its sample.
+/// Every cell of a column has a pair of each fleet that is bid for. Those must leave the bids room in its quotas.
 #[test]
-fn an_audit_ends_soon_when_thousands_of_small_fleets_have_one_bid_each() {
+fn a_job_ends_soon_when_thousands_of_small_fleets_have_one_bid_each() {
     let (mut grid, fleets, other) = (Checked::with_weights(setup(1, (7, 7), 600_000), true), 3000, 1 << 30);
     let edges = |i| [Update::weighted(other + i, other + i, 2000), Update::weighted(other + i, i, 1000)];
     grid.run(&Vec::from_iter(full_fleets(fleets).into_iter().chain((0..fleets).flat_map(edges))));
@@ -62,9 +69,8 @@ fn an_audit_ends_soon_when_thousands_of_small_fleets_have_one_bid_each() {
     assert!(exchanges < 29, "{exchanges}");
 }
 
-/// A load must be able to take its bid to another solver than that of the fleet where it is.
 #[test]
-fn an_audit_ends_soon_when_the_loads_of_all_fleets_bid_for_each_others_places() {
+fn a_job_ends_soon_when_the_loads_of_all_fleets_bid_for_each_others_places() {
     let (mut grid, fleets) = (Checked::with_weights(setup(1, (7, 9), 1 << 20), true), 200);
     grid.run(&full_fleets(fleets));
     let bid = |i: u64| Update::weighted(i / 8, mix(i) % fleets, 10_000 << (mix(!i) % 12));

@@ -13,7 +13,8 @@ use super::quotas::Quotas;
 use super::rules::{Mode, Rules, rank};
 use super::walks::{Fetched, Reach};
 use crate::layout::Side;
-use crate::mail::{Inbox, Outbox, push};
+use crate::lists::push;
+use crate::mail::{Inbox, Outbox};
 use crate::money::Money;
 use crate::store::{Flag, Link, Slot};
 use crate::weight::Weight;
@@ -221,7 +222,7 @@ impl<W: Weight> Market<W> {
         self.walk_sure(Side::Right, judging.sales(), |sale| sale.carrier, reach, sell);
         agenda.sweep[Side::Left][0] += (pairs_before - self.sums.pairs.count) as u32 * (SWEEP << rules.heat);
         self.method.undone += pairs_before - self.sums.pairs.count;
-        agenda.demands = crate::collector::collect(|| judging.demands());
+        agenda.demands = crate::lists::collect(|| judging.demands());
         for (&load, fate) in own.iter().zip(judging.fates_of(here)) {
             self.sides[Side::Left].queues.moving.clear(load);
             match fate {

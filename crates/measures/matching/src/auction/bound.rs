@@ -5,62 +5,16 @@
 
 use std::hint::select_unpredictable;
 
-use bytemuck::{Pod, Zeroable};
-use serde::{Deserialize, Serialize};
-
 use super::market::Market;
 use super::rules::UNIT;
 use super::scale::Scale;
 use super::walks::{Fetched, Reach};
 use crate::layout::Side;
 use crate::money::Money;
-use crate::store::{Flag, Link, Record, Slot};
+use crate::store::{Duals, Flag, Link, Record, Slot, THRESHOLDS};
 use crate::weight::Weight;
 
-/// Without weights, the carriers whose values pass a threshold and the loads whose values pass the rest to 1 cover all edges.
-/// The best of so many thresholds takes the auction's steps out of the bound.
-const THRESHOLDS: usize = 16;
-
-/// One side's dual values, each times its vertex's room.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, Pod, Zeroable)]
-#[repr(C)]
-pub struct Duals {
-    sum: i128,
-    /// The room of all vertices, once the number of records is added. A copy that its home may not know yet counts as a vertex.
-    pub room: i128,
-    /// How many pass just one threshold, just two, and so on.
-    passing: [i64; THRESHOLDS],
-}
-
 impl Duals {
-    /// Counts a copy. The home's counts from zero, and any other from the price.
-    #[inline]
-    pub fn count<W: Weight>(&mut self, record: Record<W>, times: i64) {
-        let (from, to) = (if record.is(Flag::Home) { 0 } else { record.ask() }, record.ask() + record.raise());
-        self.sum += i128::from(times) * i128::from(to - from);
-        if !W::IS_STORED && from < to {
-            // The thresholds lie just under the middles of their sixteenths, so two that belong together add up to under 1.
-            let width = UNIT / THRESHOLDS as u64;
-            for (value, times) in [(from, -times), (to, times)] {
-                if let Some(last) = (((value + width / 2) / width) as usize).min(THRESHOLDS).checked_sub(1) {
-                    self.passing[last] += times;
-                }
-            }
-        }
-    }
-
-    pub fn with_records(self, count: u32) -> Self {
-        Self { room: self.room + i128::from(count), ..self }
-    }
-
-    pub fn plus(self, other: Self) -> Self {
-        Self {
-            sum: self.sum + other.sum,
-            room: self.room + other.room,
-            passing: std::array::from_fn(|at| self.passing[at] + other.passing[at]),
-        }
-    }
-
     /// The bound on the unclaimed pairs' weight, by the values of all cells.
     pub fn bound<W: Weight>([loads, carriers]: [Self; 2], scale: Scale, heaviest: u64) -> u64 {
         let all_full = heaviest.saturating_mul(loads.room.min(carriers.room) as u64);
@@ -72,7 +26,7 @@ impl Duals {
 
 /// What an edge of `weight` needs of its other end. Claims take a vertex out of the problem, with all its edges.
 #[inline]
-fn uncovered<W: Weight>(weight: u32, end: Record<W>, scale: Scale) -> u64 {
+fn uncovered(weight: u32, end: Record, scale: Scale) -> u64 {
     if end.is(Flag::Booked) { 0 } else { scale.value(weight).saturating_sub(end.ask() + end.raise()) }
 }
 
@@ -90,7 +44,7 @@ impl<W: Weight> Market<W> {
             && (load.is(Flag::Full) || degree(Side::Right) > degree(Side::Left));
         let side = if is_carriers { Side::Right } else { Side::Left };
         let raise = Money::at_least(uncovered(weight, records[side.other()], self.method.scale) - records[side].ask());
-        self.sides[side].edit(slots[side], |record| record.local_dual = raise);
+        self.sides[side].edit(slots[side], |record| record.raise = raise);
         self.sides[side].queues.raised.set(slots[side]);
     }
 
@@ -122,7 +76,7 @@ impl<W: Weight> Market<W> {
             links.for_each(|link| {
                 let other = far.record(link.neighbour());
                 if let raise @ 1.. = lack(link, other) {
-                    far.edit(link.neighbour(), |load| load.local_dual = Money::at_least(other.raise() + raise));
+                    far.edit(link.neighbour(), |load| load.raise = Money::at_least(other.raise() + raise));
                     far.queues.raised.set(link.neighbour());
                 }
             });
@@ -135,8 +89,8 @@ impl<W: Weight> Market<W> {
                 most = most.max(raise);
             });
         }
-        if Money::at_least(most) != record.local_dual() {
-            near.edit(slot, |record| record.local_dual = Money::at_least(most));
+        if Money::at_least(most) != { record.raise } {
+            near.edit(slot, |record| record.raise = Money::at_least(most));
         }
         (most > 0).then_some(neediest).inspect(|_| near.queues.raised.set(slot))
     }

@@ -8,12 +8,12 @@ use roundhouse_rounds::{
     Cell, EdgeChange, Format, Incremental, Loader, Measure, Moment, Neighbour, Saver, Step, Stripes, Unsaved, View,
 };
 
+use super::applied::Applied;
 use super::calls::Agenda;
 use super::job::Carried;
 use super::market::Market;
 use super::rules::UNIT;
 use super::step::Progress;
-use crate::applied::Applied;
 use crate::claims::Claims;
 use crate::mail::{Inbox, Peers};
 use crate::probe::Probe;

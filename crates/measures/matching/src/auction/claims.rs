@@ -38,7 +38,7 @@ impl<W: Weight> Market<W> {
         self.sides[Side::Left].edit(load, |record| {
             record.set(Flag::Booked, false);
             record.set_ask(0);
-            record.local_dual = Money::ZERO;
+            record.raise = Money::ZERO;
         });
         self.set_margin(load, 0);
         self.cover_edges(Side::Left, load);

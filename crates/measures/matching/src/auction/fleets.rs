@@ -7,9 +7,8 @@ use super::early::Naming;
 use super::market::{BUSY, Market};
 use super::messages::{Seat, Surplus, UNNAMED, seats, surplus};
 use super::rules::Rules;
-use crate::collector::collect;
-use crate::gauge::Shortlist;
 use crate::layout::{Position, Side};
+use crate::lists::{Shortlist, collect};
 use crate::mail::{Inbox, Outbox};
 use crate::store::{Flag, Slot};
 use crate::weight::Weight;
@@ -68,7 +67,7 @@ impl<W: Weight> Market<W> {
             let blank = Surplus { excess: excess as u32, ..Surplus::default() };
             if carriers.queues.vacated.has(carrier) {
                 let seat = Seat { carrier: carriers.ids.id(carrier), limit: 0.into(), load: UNNAMED };
-                let places = 1 + carriers.usage(carrier).more_vacated();
+                let places = 1 + carriers.usage(carrier).more_vacated;
                 outbox.broadcast(Side::Right, surplus(), Surplus { seat, places, ..blank });
                 most -= 1;
             }

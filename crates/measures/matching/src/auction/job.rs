@@ -6,13 +6,12 @@
 use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
-use super::bound::Duals;
 use super::ration::Ration;
 use super::rules::Mode;
 use super::scale::{Heat, Scale};
 use super::totals::Totals;
 use super::whole::{self, Purpose, Selection};
-use crate::store::Sum;
+use crate::store::{Duals, Sum};
 use crate::weight::Weight;
 use crate::{Matching, Method, Summary};
 
@@ -519,4 +518,33 @@ fn is_settled(measure: &Matching, totals: &Totals) -> bool {
 pub fn small_edges_max<W: Weight>(measure: &Matching) -> u64 {
     let (grid, working_bytes) = (measure.setup.grid, measure.budget.working_bytes(SMALL_EDGES_MAX, 0));
     whole::edges_max::<W>(working_bytes / 2, grid.rows.max(grid.columns).into()).min(SMALL_EDGES_MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use roundhouse_model::Grid;
+    use roundhouse_rounds::Setup;
+
+    use super::*;
+    use crate::money::UNIT;
+
+    /// The bound of a cut that has these `edges`, and whose dual values add up to `value`.
+    fn bound(edges: Sum, value: i128) -> u64 {
+        let setup = Setup { seed: 1, grid: Grid::new(1, 1), cell_bytes_max: 44 << 20, epsilon_thousandths: 100 };
+        let (mut totals, carried) = (Totals { heaviest: u32::MAX.into(), ..Totals::default() }, Carried::default());
+        (totals.counts.updates, totals.sums.edges) = (1, edges);
+        totals.duals = [Duals { sum: value * i128::from(UNIT) / 2, room: 1 << 40, ..Duals::default() }; 2];
+        let mut job = Job::new::<u32>(&Matching::new(setup).weighted(true), &carried, 0);
+        job.takes::<u32>(2, &totals, &carried);
+        job.bound
+    }
+
+    #[test]
+    fn a_sum_of_edges_or_of_prices_that_passes_64_bits_is_no_bound() {
+        let count: u64 = (1 << 32) + 2;
+        let wrapped = Sum { count, weight: count.wrapping_mul(u32::MAX.into()), digest: 0 };
+        assert_eq!(bound(wrapped, 1 << 51), 1 << 51);
+        assert_eq!(bound(wrapped, (1 << 63) + 50), (1 << 63) + 50);
+        assert_eq!(bound(wrapped, (1 << 64) + 150), u64::MAX);
+    }
 }

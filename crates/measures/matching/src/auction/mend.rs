@@ -10,7 +10,7 @@ use super::rules::Rules;
 use super::walks::{Fetched, Reach};
 use crate::flow::{self, Problem};
 use crate::layout::Side;
-use crate::mail::push;
+use crate::lists::push;
 use crate::store::{Flag, Slot};
 use crate::weight::Weight;
 
@@ -59,7 +59,7 @@ impl<W: Weight> Market<W> {
             .offers
             .iter_mut()
             .for_each(|it| it.carrier = carriers.partition_point(|&slot| slot < it.carrier) as u32);
-        let more_places = |&slot: &Slot| self.sides[Side::Right].usage(slot).more_vacated();
+        let more_places = |&slot: &Slot| self.sides[Side::Right].usage(slot).more_vacated;
         let taken = problem.solve(carriers.iter().map(|slot| 1 + more_places(slot)), 0..loads.len() as u32, 8);
         for of_good in [true, false] {
             for (&load, &at) in loads.iter().zip(&taken) {

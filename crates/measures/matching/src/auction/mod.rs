@@ -44,6 +44,8 @@
 //! - **Bounded.** Everything that is sent has a quota, and every queue is one bit a vertex.
 //! - **Repeatable.** Every choice is a hash of the seed, the batch and the item.
 
+mod applied;
+mod apply;
 mod bids;
 mod bound;
 mod calls;
@@ -51,6 +53,7 @@ mod cell;
 mod claims;
 mod copies;
 mod early;
+mod expiry;
 mod fleets;
 mod job;
 mod judge;

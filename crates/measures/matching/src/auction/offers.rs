@@ -10,8 +10,8 @@ use super::messages::{DEFERRED, GUESSED, OPEN, OWN, Offer, TAKEN, UNANSWERED, of
 use super::quotas::Quotas;
 use super::rules::{Mode, Rules, rank};
 use super::walks::Reach;
-use crate::gauge::Shortlist;
 use crate::layout::{Position, Side};
+use crate::lists::Shortlist;
 use crate::mail::{Inbox, Outbox};
 use crate::money::Money;
 use crate::store::{Flag, Slot};

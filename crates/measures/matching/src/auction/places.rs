@@ -114,7 +114,7 @@ impl<W: Weight> Market<W> {
         let vertices = &mut self.sides[side];
         if vertices.queues.vacated.has(slot) && vertices.record(slot).is(Flag::Fleet) {
             let usage = vertices.usage(slot);
-            vertices.set_usage(slot, usage.with_more_vacated(usage.more_vacated() + 1));
+            vertices.set_usage(slot, usage.with_more_vacated(usage.more_vacated + 1));
         }
         vertices.queues.vacated.set(slot);
         vertices.uncounted(slot).set_age(age);
@@ -123,7 +123,7 @@ impl<W: Weight> Market<W> {
     /// Takes one place out of that queue.
     pub fn take_vacated(&mut self, side: Side, slot: Slot) {
         let (usage, vertices) = (self.sides[side].usage(slot), &mut self.sides[side]);
-        match usage.more_vacated().checked_sub(1) {
+        match usage.more_vacated.checked_sub(1) {
             Some(rest) => vertices.set_usage(slot, usage.with_more_vacated(rest)),
             None => vertices.queues.vacated.clear(slot),
         }
@@ -212,7 +212,7 @@ impl<W: Weight> Market<W> {
                 }
                 self.sides[side].edit(slot, |record| {
                     record.set_ask(0);
-                    record.local_dual = Default::default();
+                    record.raise = Default::default();
                 });
             }
         }

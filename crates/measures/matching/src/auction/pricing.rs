@@ -16,7 +16,7 @@ use super::messages::{DEFERRED, GUESSED, KEPT, Notice, OPEN, OWN, Offer, TAKEN};
 use super::quotas::Quotas;
 use super::rules::{FALL_STEPS, Mode, Rules};
 use crate::layout::{Position, Side};
-use crate::mail::push;
+use crate::lists::push;
 use crate::money::Money;
 use crate::store::{Flag, Slot};
 use crate::weight::Weight;

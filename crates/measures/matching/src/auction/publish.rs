@@ -12,8 +12,9 @@ use super::quotas::Quotas;
 use super::walks::{Fetched, Reach};
 use crate::Table;
 use crate::layout::Side;
-use crate::mail::{Inbox, Outbox, push};
-use crate::store::{Mate, Slot};
+use crate::lists::push;
+use crate::mail::{Inbox, Outbox};
+use crate::store::Slot;
 use crate::weight::Weight;
 use crate::word::Word;
 
@@ -59,7 +60,7 @@ fn changes_max<W: Weight>(side: Side, quotas: &Quotas) -> usize {
 
 impl<W: Weight> Market<W> {
     fn published(&self, load: Slot) -> Pair {
-        self.mate(load).map(|carrier| (carrier, self.sides[Side::Left].record(load).weight.get()))
+        self.mate(load).map(|carrier| (carrier, { self.mates[load].weight }.get()))
     }
 
     fn current(&self, load: Slot) -> Pair {
@@ -67,9 +68,9 @@ impl<W: Weight> Market<W> {
     }
 
     pub fn set_published(&mut self, load: Slot, pair: Pair) {
-        self.mates.edit(load).slot_plus_one =
-            pair.map_or(Mate::default(), |(carrier, _)| Mate::at(carrier)).slot_plus_one;
-        self.sides[Side::Left].uncounted(load).weight = W::new(pair.map_or(0, |(_, weight)| weight));
+        let mut mate = self.mates.edit(load);
+        mate.set_slot(pair.map(|(carrier, _)| carrier));
+        mate.weight = W::new(pair.map_or(0, |(_, weight)| weight));
     }
 
     /// Whether updates have taken the edge of a published pair, or changed its weight.

@@ -42,6 +42,15 @@ impl Quotas {
         }
     }
 
+    /// The same, with the calls and the bids cut as the `coins` of the row and the column say.
+    #[cfg(feature = "planted-bugs")]
+    pub fn scrambled(self, coins: Option<[roundhouse_model::Coin; 2]>) -> Self {
+        let Some(coins) = coins else { return self };
+        let cut = |side: Side, item, count: usize| count.div_ceil([1, 1, 4, 1000][coins[side].below(item, 4) as usize]);
+        let calls = Side::BOTH.map(|side| cut(side, 0, self.calls[side]));
+        Self { calls, notices: cut(Side::Left, 1, self.notices), ..self }
+    }
+
     /// So many `percent` of the allowance.
     pub fn share(&self, side: Side, percent: usize) -> usize {
         self.allowance[side] * percent / 100

@@ -5,10 +5,9 @@ use roundhouse_model::Coin;
 use super::market::TIRED_AGE;
 use super::ration::Ration;
 use super::scale::Scale;
+pub use crate::money::UNIT;
 use crate::store::Flag;
 
-/// Prices are counted in so many parts of one unit of weight.
-pub const UNIT: u64 = 256;
 /// A full carrier's price falls only if it is too high by more than so many steps.
 pub const FALL_STEPS: u64 = 2;
 

@@ -172,7 +172,7 @@ impl<W: Weight> Market<W> {
                 }
                 self.sides[side].edit(slot, |record| {
                     record.set_ask(convert(record.ask()));
-                    record.local_dual = Money::ZERO;
+                    record.raise = Money::ZERO;
                 });
                 if side == Side::Left && self.margin(slot) != BUSY {
                     self.set_margin(slot, 0);

@@ -20,7 +20,7 @@ use crate::Method;
 use crate::homes::{self, Pending};
 use crate::layout::{Position, Side};
 use crate::mail::{Inbox, Outbox};
-use crate::store::{Flag, Slot};
+use crate::store::{Flag, Queues, Slot};
 use crate::weight::Weight;
 use crate::word::Word;
 
@@ -105,6 +105,8 @@ impl<W: Weight> Progress<W> {
         }
         let working_bytes = state.measure.budget.working_bytes(state.carried.items, self.job.inserted);
         let (quotas, outbox) = (Quotas::new(&state.market.layout, working_bytes), Outbox::new(inbox.peers));
+        #[cfg(feature = "planted-bugs")]
+        let quotas = quotas.scrambled(crate::planted::line_coins(last_rules.coin, state.market.here));
         let (naming, joined, counts) = Default::default();
         let mut turn = Turn { progress: self, state, at, inbox, outbox, quotas, naming, joined, counts };
         if step == 0 {
@@ -379,7 +381,7 @@ impl<W: Weight> Turn<'_, W> {
         progress.tells_all = !progress.job.is_gathering_alone() && market.has_room_to_tell(&self.quotas);
         let undone = std::mem::take(&mut market.method.undone);
         let [loads, carriers] = &market.sides;
-        let sum = |count: fn(&super::market::AuctionQueues) -> u64| count(&loads.queues) + count(&carriers.queues);
+        let sum = |count: fn(&Queues) -> u64| count(&loads.queues) + count(&carriers.queues);
         let loose = sum(|it| it.vacated.count() + it.bidding.count()) + loads.account().reserved as u64;
         let queued = sum(|it| it.wanted.count() + it.wanted_next.count() + it.moving.count() + it.resting.count());
         let first_chances = if measure.method == Method::ManualAuction { market.first_chances(agenda) } else { 0 };

@@ -2,12 +2,11 @@
 
 use bytemuck::{Pod, Zeroable};
 
-use super::bound::Duals;
 use super::messages::{GROWTH, LINE_GROWTH, TOTALS};
 use super::scale::Scale;
 use crate::layout::{Layout, Position, Side};
 use crate::mail::{Inbox, Outbox};
-use crate::store::{Sum, Sums};
+use crate::store::{Duals, Sum, Sums};
 
 /// The figures of one cell at the end of one step, or of several cells together.
 #[derive(Clone, Copy, Debug, Default, Pod, Zeroable)]

@@ -45,13 +45,13 @@ impl Ids {
 
     /// The same, and quicker if `guess` is right. A guess must not be vacant.
     #[inline]
-    pub(super) fn find_guessed(&self, id: u64, guess: Option<Slot>) -> Option<Slot> {
+    pub fn find_guessed(&self, id: u64, guess: Option<Slot>) -> Option<Slot> {
         guess.filter(|&slot| self.ids[slot] == id).or_else(|| self.find(id))
     }
 
     /// The likely slots of up to [`BUNCH`] ids, from the index alone. Where it gives none, there is none.
     #[inline]
-    pub(super) fn guess_bunch(&self, ids: impl Iterator<Item = u64>, prefetch: impl Fn(Slot)) -> [Option<Slot>; BUNCH] {
+    pub fn guess_bunch(&self, ids: impl Iterator<Item = u64>, prefetch: impl Fn(Slot)) -> [Option<Slot>; BUNCH] {
         let (mut hashes, mut guesses, mut len) = ([0; BUNCH], [None; BUNCH], 0);
         for (hash, id) in hashes.iter_mut().zip(ids) {
             (*hash, len) = (self.hash(id), len + 1);
@@ -65,7 +65,7 @@ impl Ids {
     }
 
     #[inline]
-    pub(super) fn prefetch(&self, slot: Slot) {
+    pub fn prefetch(&self, slot: Slot) {
         self.ids.prefetch(slot);
     }
 

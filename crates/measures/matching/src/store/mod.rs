@@ -3,21 +3,18 @@
 //! Each side gives its vertices *slots*, by which their `record`s, links (`adjacency`) and `queues` go. A pair has no
 //! table of its own. It is a flag on its edge, in the cell that holds that edge.
 
+mod account;
 mod adjacency;
-mod apply;
 mod changes;
 mod deadlines;
-mod duals;
 mod expiry;
 mod fleets;
 mod ids;
 mod index;
 mod marks;
-mod method;
 mod paged;
 mod queues;
 mod record;
-mod sampled;
 mod saved;
 mod vertices;
 
@@ -25,18 +22,15 @@ use roundhouse_model::{CellId, Update};
 use roundhouse_rounds::Neighbour;
 use serde::{Deserialize, Serialize};
 
+pub use account::{Account, Duals, THRESHOLDS};
 pub use adjacency::{Adjacency, Link, Links};
-pub use apply::COUNTED_CAPACITY;
 use changes::Tracked;
+pub use deadlines::PINS;
 pub use expiry::{Expiry, deadline_count, deadline_ms, side_of};
 pub use ids::Ids;
 pub use marks::Marks;
-pub use method::Method;
 pub use queues::Queues;
-pub(crate) use queues::queues;
-
-pub use record::{Flag, GROUPS, Mate, Record, Usage};
-pub use sampled::Sampled;
+pub use record::{AGE_MAX, Flag, Mate, Record, Usage};
 pub use vertices::Vertices;
 
 use crate::budget::Contents;
@@ -48,7 +42,9 @@ pub type Slot = u32;
 /// A slot has 24 bits in a link and in the index.
 pub const SLOTS_MAX: Slot = (1 << 24) - 1;
 /// How many lookups are begun together: enough that the first has arrived by the time the last is begun.
-const BUNCH: usize = 32;
+pub const BUNCH: usize = 32;
+/// No client can set this capacity. It means 1, for a carrier that is about to be given more claimed pairs than that.
+pub const COUNTED_CAPACITY: u32 = u32::MAX;
 /// About how many records or edges can be visited in order, in the time that it takes to move one.
 const VISITS_PER_MOVE: u64 = 16;
 /// A job with no more inserts than this in a cell may be one of the last that a nearly full cluster takes.
@@ -94,26 +90,29 @@ pub struct Sums {
     pub claims: Sum,
 }
 
-pub struct Store<W, M: Method = Sampled> {
+pub struct Store<W, M> {
     pub layout: Layout,
     /// This cell's positions in its row and its column.
     pub here: [Position; 2],
-    pub sides: [Vertices<W, M>; 2],
+    pub sides: [Vertices<W>; 2],
     pub sums: Sums,
     /// If edges weigh this less their costs. The digest then has the costs.
     pub unmatched_cost: Option<u32>,
+    /// What the auction keeps for the whole cell.
     pub method: M,
-    pub mates: Tracked<Mate>,
+    pub mates: Tracked<Mate<W>>,
     pub expiry: Expiry,
 }
 
-impl<W: Weight, M: Method> Store<W, M> {
-    pub fn new(layout: Layout, cell: CellId) -> Self {
-        let sides = Side::BOTH.map(|side| Vertices::new(layout.coin(side)));
+impl<W: Weight, M> Store<W, M> {
+    pub fn new(layout: Layout, cell: CellId) -> Self
+    where
+        M: Default,
+    {
         Self {
             layout,
             here: layout.positions(cell),
-            sides,
+            sides: Default::default(),
             sums: Sums::default(),
             unmatched_cost: None,
             method: M::default(),
@@ -132,7 +131,7 @@ impl<W: Weight, M: Method> Store<W, M> {
     }
 
     #[inline]
-    pub fn records(&self, slots: [Slot; 2]) -> [Record<W>; 2] {
+    pub fn records(&self, slots: [Slot; 2]) -> [Record; 2] {
         [self.sides[0].record(slots[0]), self.sides[1].record(slots[1])]
     }
 
@@ -191,7 +190,7 @@ impl<W: Weight, M: Method> Store<W, M> {
     }
 
     #[inline]
-    fn shorter(&self, slots: [Slot; 2]) -> Side {
+    pub fn shorter(&self, slots: [Slot; 2]) -> Side {
         let degree = |side: Side| self.sides[side].adjacency.degree(slots[side]);
         if degree(Side::Left) <= degree(Side::Right) { Side::Left } else { Side::Right }
     }
@@ -231,7 +230,7 @@ impl<W: Weight, M: Method> Store<W, M> {
             self.mates.push(Mate::default());
         }
         if !is_home {
-            self.sides[side].queues.unasked().set(slot);
+            self.sides[side].queues.unasked.set(slot);
         }
         slot
     }
@@ -302,7 +301,7 @@ impl<W: Weight, M: Method> Store<W, M> {
                 near.adjacency.put(gap, link);
                 far.adjacency.redirect(neighbour, from, gap);
                 if side == Side::Right && self.mates[neighbour].slot() == Some(from) {
-                    self.mates[neighbour].slot_plus_one = Mate::at(gap).slot_plus_one;
+                    self.mates[neighbour].set_slot(Some(gap));
                 }
             }
             if side == Side::Left {
@@ -323,7 +322,7 @@ impl<W: Weight, M: Method> Store<W, M> {
         self.mates.retain(|slot, _| !loads.has(slot));
         for mate in self.mates.pages_mut().flatten() {
             if let Some(slot) = mate.slot() {
-                mate.slot_plus_one = Mate::at(carriers.lower(slot)).slot_plus_one;
+                mate.set_slot(Some(carriers.lower(slot)));
             }
         }
     }

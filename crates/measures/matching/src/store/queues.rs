@@ -2,64 +2,54 @@
 
 use super::Marks;
 
-/// A method's queues for one side. A record is charged for fourteen.
-pub trait Queues: Default {
-    /// New copies whose homes have not been asked for their state.
-    fn unasked(&mut self) -> &mut Marks;
-
-    /// Records that may no longer be needed.
-    fn idle(&mut self) -> &mut Marks;
-
-    /// Loads whose claimed edge goes when the claim ends, as one of its ends has expired.
-    fn doomed(&self) -> &Marks;
-
-    fn doomed_mut(&mut self) -> &mut Marks;
-
-    /// All of them, beginning with the unasked.
-    fn all(&self) -> impl Iterator<Item = &Marks>;
-
-    fn all_mut(&mut self) -> impl Iterator<Item = &mut Marks>;
-}
-
-/// Declares a struct of the queues `unasked`, `idle` and `doomed`, and of those that are named.
 macro_rules! queues {
-    ($name:ident { $($(#[$doc:meta])* $queue:ident,)* }) => {
+    ($($(#[$doc:meta])* $queue:ident,)*) => {
+        /// One side's queues. A record is charged for fourteen.
         #[derive(Default)]
-        pub struct $name {
-            pub unasked: $crate::store::Marks,
-            pub idle: $crate::store::Marks,
-            doomed: $crate::store::Marks,
-            $($(#[$doc])* pub $queue: $crate::store::Marks,)*
+        pub struct Queues {
+            $($(#[$doc])* pub $queue: Marks,)*
         }
 
-        impl $crate::store::Queues for $name {
-            #[inline]
-            fn unasked(&mut self) -> &mut $crate::store::Marks {
-                &mut self.unasked
+        impl Queues {
+            pub fn all(&self) -> impl Iterator<Item = &Marks> {
+                [$(&self.$queue),*].into_iter()
             }
 
-            #[inline]
-            fn idle(&mut self) -> &mut $crate::store::Marks {
-                &mut self.idle
-            }
-
-            fn doomed(&self) -> &$crate::store::Marks {
-                &self.doomed
-            }
-
-            #[inline]
-            fn doomed_mut(&mut self) -> &mut $crate::store::Marks {
-                &mut self.doomed
-            }
-
-            fn all(&self) -> impl Iterator<Item = &$crate::store::Marks> {
-                [&self.unasked, &self.idle, &self.doomed, $(&self.$queue),*].into_iter()
-            }
-
-            fn all_mut(&mut self) -> impl Iterator<Item = &mut $crate::store::Marks> {
-                [&mut self.unasked, &mut self.idle, &mut self.doomed, $(&mut self.$queue),*].into_iter()
+            pub fn all_mut(&mut self) -> impl Iterator<Item = &mut Marks> {
+                [$(&mut self.$queue),*].into_iter()
             }
         }
     };
 }
-pub(crate) use queues;
+
+queues! {
+    /// New copies whose homes have not been asked for their state.
+    unasked,
+    /// Records that may no longer be needed.
+    idle,
+    /// Loads whose claimed edge goes when the claim ends, as one of its ends has expired.
+    doomed,
+    /// Loads whose pair here may differ from the published one, and fleets that may have too many pairs.
+    changed,
+    /// Loads whose claims have ended without their lines having been told.
+    released,
+    /// Loads whose mates are to become their pairs, with no bid.
+    unannounced,
+    /// Vertices that should be called.
+    wanted,
+    /// Those that should be called one exchange later, when the new copy at the other end of an edge has its state.
+    wanted_next,
+    /// Vertices of which this cell holds a place that it must give back.
+    vacated,
+    /// Loads whose place this cell holds, in order to bid.
+    bidding,
+    /// Loads that have a pair and may bid here for a better one.
+    moving,
+    /// Until a job's claims are judged: the ends of fleets' pairs that are being claimed, whose place the cell keeps, and the
+    /// ordinary carriers whose new loads are spared.
+    pinned,
+    /// Free vertices whose searches wait for their turn. See `auction::ration`.
+    resting,
+    /// Vertices that have a raise.
+    raised,
+}

@@ -1,28 +1,21 @@
-//! What a cell knows of a vertex, in nine bytes and a weight.
+//! What a cell knows of a vertex, in nine bytes.
 
 use super::Slot;
 use crate::money::Money;
-use crate::weight::Weight;
 use crate::word::packed;
 
-/// How many groups of vertices there are, of which each goes to one solver.
-pub const GROUPS: u8 = 32;
+pub const AGE_MAX: u8 = 7;
 
 packed! {
     /// One cell's copy of a vertex's state.
-    Record<W> {
-        /// The smooth price that guides sampling, or zero if it has none yet.
-        price: Money,
-        /// The vertex's dual value as the home has it. A copy elsewhere is never higher than the home's.
-        dual: Money,
-        /// The dual value that this cell's edges rely on. What it has over `dual` is added to the bound here.
-        local_dual: Money,
-        /// The [`Flag`]s (5), the group (5), and at home the number of other cells that have a copy (6).
+    Record {
+        /// See [`Record::ask`].
+        ask_low: u32,
+        ask_high: u8,
+        /// See [`Record::raise`].
+        raise: Money,
+        /// The [`Flag`]s (7), the age (3), and at home the number of other cells that have a copy (6).
         bits: u16,
-        /// The cost of its pair, or of a fleet's dearest. The higher it is, the better the partner's other options are.
-        pair_cost: u8,
-        /// The weight of its pair, unless it is a fleet.
-        weight: W,
     }
 }
 
@@ -38,16 +31,52 @@ pub enum Flag {
     Booked = 8,
     /// Its [`Usage`] is kept apart, as its capacity is not 1, or it still has more than one pair.
     Fleet = 16,
-    /// This cell has a pair or a reservation of it. These two are the auction's, which has no groups.
+    /// This cell has a pair or a reservation of it.
     Holds = 32,
     /// It is a load, and what this cell has of it is a reservation.
     Reserved = 64,
 }
 
-const GROUP_SHIFT: u32 = 5;
+const AGE_SHIFT: u32 = 7;
 const COPIES_SHIFT: u32 = 10;
 
-impl<W: Weight> Record<W> {
+impl Record {
+    /// The vertex's price, in 40 bits. All sure copies have the same. A load's is the most that it could get elsewhere.
+    #[inline]
+    pub fn ask(self) -> u64 {
+        u64::from(self.ask_low) | (u64::from(self.ask_high) << 32)
+    }
+
+    #[inline]
+    pub fn set_ask(&mut self, ask: u64) {
+        (self.ask_low, self.ask_high) = (ask as u32, (ask >> 32) as u8);
+    }
+
+    /// What this cell adds to the price, so that its own edges are covered.
+    #[inline]
+    pub fn raise(self) -> u64 {
+        self.raise.parts()
+    }
+
+    /// Of a load, how many evictions and lost bids have led to its search. Of a carrier, one more than its calls in vain.
+    ///
+    /// It is 0 for a vertex that an update has left free, until that has had its first chance.
+    #[inline]
+    pub fn age(self) -> u8 {
+        (self.bits >> AGE_SHIFT) as u8 & AGE_MAX
+    }
+
+    #[inline]
+    pub fn set_age(&mut self, age: u8) {
+        self.bits ^= u16::from(self.age() ^ age.min(AGE_MAX)) << AGE_SHIFT;
+    }
+
+    /// Whether this cell may trade with the vertex: it knows its state, and claims have not filled it.
+    #[inline]
+    pub fn is_tradable(self) -> bool {
+        self.is(Flag::Sure) && !self.is(Flag::Booked)
+    }
+
     #[inline]
     pub fn is(self, flag: Flag) -> bool {
         self.bits & flag as u16 != 0
@@ -59,36 +88,6 @@ impl<W: Weight> Record<W> {
     }
 
     #[inline]
-    pub fn is_priced(self) -> bool {
-        self.price() != Money::ZERO
-    }
-
-    #[inline]
-    pub fn price(self) -> Money {
-        self.price
-    }
-
-    #[inline]
-    pub fn dual(self) -> Money {
-        self.dual
-    }
-
-    #[inline]
-    pub fn local_dual(self) -> Money {
-        self.local_dual
-    }
-
-    #[inline]
-    pub fn group(self) -> u8 {
-        (self.bits >> GROUP_SHIFT) as u8 % GROUPS
-    }
-
-    #[inline]
-    pub fn set_group(&mut self, group: u8) {
-        self.bits ^= u16::from(self.group() ^ group) << GROUP_SHIFT;
-    }
-
-    #[inline]
     pub fn copies(self) -> u16 {
         self.bits >> COPIES_SHIFT
     }
@@ -96,13 +95,6 @@ impl<W: Weight> Record<W> {
     #[inline]
     pub fn count_copies(&mut self, change: i16) {
         self.bits = self.bits.wrapping_add_signed(change << COPIES_SHIFT);
-    }
-
-    /// What this copy adds to the bound for each unit of capacity. All copies together add no less than any relies on.
-    #[inline]
-    pub fn bound_parts(self) -> u64 {
-        let (dual, local) = (self.dual().parts(), self.local_dual().parts());
-        if self.is(Flag::Home) { dual.max(local) } else { local.saturating_sub(dual) }
     }
 }
 
@@ -113,12 +105,16 @@ packed! {
         pairs: u32,
         /// How many of the pairs are claimed.
         claims: u32,
-        /// The weight of the others.
-        weight: u64,
+        /// The places that this cell has vacated, beyond the first. It is each copy's own.
+        more_vacated: u32,
     }
 }
 
 impl Usage {
+    pub fn with_more_vacated(self, more_vacated: u32) -> Self {
+        Self { more_vacated, ..self }
+    }
+
     /// Whether it is that of a vertex with one pair at most, now and later.
     pub fn is_ordinary(self) -> bool {
         self.capacity == 1 && self.pairs <= 1
@@ -138,17 +134,17 @@ impl Usage {
 }
 
 packed! {
-    /// The other end of a load's pair, in the cell that holds the pair's edge.
+    /// The other end of a load's published pair and its weight, in the cell that holds the pair's edge.
     ///
-    /// A full cluster must take claims, so they can take no memory. But a claimed load needs no price and no dual value.
-    /// Their six bytes hold most of the claim's owner, and the rest is here.
-    Mate { slot_plus_one: [u8; 3], owner_rest: u16 }
+    /// A full cluster must take claims, so they can take no memory. But a claimed load needs no price and no raise.
+    /// Six of their bytes hold most of the claim's owner, and the rest is here.
+    Mate<W> { slot_plus_one: [u8; 3], owner_rest: u16, weight: W }
 }
 
-impl Mate {
-    pub fn at(slot: Slot) -> Self {
-        let [low, middle, high, _] = (slot + 1).to_le_bytes();
-        Self { slot_plus_one: [low, middle, high], owner_rest: 0 }
+impl<W: Copy> Mate<W> {
+    pub fn set_slot(&mut self, slot: Option<Slot>) {
+        let [low, middle, high, _] = slot.map_or(0, |slot| slot + 1).to_le_bytes();
+        self.slot_plus_one = [low, middle, high];
     }
 
     #[inline]
@@ -157,12 +153,11 @@ impl Mate {
         Slot::from_le_bytes([low, middle, high, 0]).checked_sub(1)
     }
 
-    pub fn owner<W: Weight>(self, load: Record<W>) -> u64 {
-        bytemuck::cast([load.price().0, load.dual().0, load.local_dual().0, self.owner_rest])
+    pub fn owner(self, load: Record) -> u64 {
+        u64::from(load.ask_low) | (u64::from(load.raise.0) << 32) | (u64::from(self.owner_rest) << 48)
     }
 
-    pub fn set_owner<W>(&mut self, load: &mut Record<W>, owner: u64) {
-        let [a, b, c, rest]: [u16; 4] = bytemuck::cast(owner);
-        (load.price, load.dual, load.local_dual, self.owner_rest) = (Money(a), Money(b), Money(c), rest);
+    pub fn set_owner(&mut self, load: &mut Record, owner: u64) {
+        (load.ask_low, load.raise, self.owner_rest) = (owner as u32, Money((owner >> 32) as u16), (owner >> 48) as u16);
     }
 }

@@ -5,12 +5,12 @@ use std::io::{self, Read, Write};
 use roundhouse_rounds::{Coverage, Format, Loader, Saver, Stripes, Unsaved, ensure};
 
 use super::changes::{Packer, Striped, Unpacker};
-use super::{Method, SLOTS_MAX, Store};
+use super::{SLOTS_MAX, Store};
 use crate::weight::Weight;
 
 const INCREMENT_FORMAT: Format = *b"stripes1";
 
-impl<W: Weight, M: Method> Store<W, M> {
+impl<W: Weight, M> Store<W, M> {
     /// All that is saved in increments. Anything that grows with the graph belongs here, and not in the head.
     fn striped(&self) -> impl Iterator<Item = &dyn Striped> {
         self.sides.iter().flat_map(|side| side.striped()).chain([&self.mates, self.expiry.deadlines.striped()])

@@ -2,7 +2,6 @@
 
 use std::io;
 
-use roundhouse_model::Coin;
 use roundhouse_rounds::{Loader, Saver, ensure};
 use smallvec::SmallVec;
 
@@ -10,33 +9,34 @@ use super::changes::{Edit, Striped, Tracked};
 use super::fleets::Fleets;
 use super::marks::{Gaps, Marks};
 use super::queues::Queues;
-use super::{Adjacency, BUNCH, Flag, GROUPS, Ids, Link, Links, Method, Record, Sampled, Slot, Usage};
+use super::{Account, Adjacency, BUNCH, Flag, Ids, Link, Links, Record, Slot, Usage};
 use crate::weight::Weight;
 
 /// The marks grow by this many slots at a time.
 const MARKS_STEP: usize = 2048;
 
-pub struct Vertices<W, M: Method = Sampled> {
+pub struct Vertices<W> {
     pub ids: Ids,
     pub adjacency: Adjacency<W>,
-    pub queues: M::Queues,
-    coin: Coin,
-    records: Tracked<Record<W>>,
+    pub queues: Queues,
+    records: Tracked<Record>,
     fleets: Fleets,
     vacant: Marks,
-    account: M::Account,
+    account: Account,
     /// How many pairs too many those vertices have whose home this is.
     excess: u64,
     /// How many fleets have a capacity of 1.
     fleets_of_one: u64,
 }
 
-impl<W: Weight, M: Method> Vertices<W, M> {
-    pub fn new(coin: Coin) -> Self {
+impl<W: Weight> Default for Vertices<W> {
+    fn default() -> Self {
         let (ids, adjacency, queues, records, fleets, vacant, account) = Default::default();
-        Self { ids, adjacency, queues, coin, records, fleets, vacant, account, excess: 0, fleets_of_one: 0 }
+        Self { ids, adjacency, queues, records, fleets, vacant, account, excess: 0, fleets_of_one: 0 }
     }
+}
 
+impl<W: Weight> Vertices<W> {
     /// Every slot that is in use.
     pub fn occupied(&self) -> impl Iterator<Item = Slot> {
         (0..self.ids.slots()).filter(|&slot| !self.is_vacant(slot))
@@ -51,7 +51,7 @@ impl<W: Weight, M: Method> Vertices<W, M> {
         self.vacant.count()
     }
 
-    pub fn account(&self) -> &M::Account {
+    pub fn account(&self) -> &Account {
         &self.account
     }
 
@@ -60,13 +60,13 @@ impl<W: Weight, M: Method> Vertices<W, M> {
     }
 
     #[inline]
-    pub fn record(&self, slot: Slot) -> Record<W> {
+    pub fn record(&self, slot: Slot) -> Record {
         self.records[slot]
     }
 
     /// Changes a record.
     #[inline]
-    pub fn edit(&mut self, slot: Slot, change: impl FnOnce(&mut Record<W>)) {
+    pub fn edit(&mut self, slot: Slot, change: impl FnOnce(&mut Record)) {
         self.count(slot, -1);
         change(&mut self.records.edit(slot));
         self.count(slot, 1);
@@ -74,24 +74,8 @@ impl<W: Weight, M: Method> Vertices<W, M> {
 
     /// A record, for a change that no sum depends on.
     #[inline]
-    pub fn uncounted(&mut self, slot: Slot) -> Edit<'_, Record<W>> {
+    pub fn uncounted(&mut self, slot: Slot) -> Edit<'_, Record> {
         self.records.edit(slot)
-    }
-
-    #[inline]
-    pub fn set_group(&mut self, slot: Slot, group: u8) {
-        self.records.edit(slot).set_group(group);
-    }
-
-    #[inline]
-    pub fn set_pair_cost(&mut self, slot: Slot, cost: u8) {
-        self.records.edit(slot).pair_cost = cost;
-    }
-
-    /// The group that a vertex is in unless it has been invited to another.
-    #[inline]
-    pub fn own_group(&self, id: u64) -> u8 {
-        self.coin.toss(id) as u8 % GROUPS
     }
 
     #[inline]
@@ -101,7 +85,7 @@ impl<W: Weight, M: Method> Vertices<W, M> {
             return self.fleets.usage(slot);
         }
         let [pairs, claims] = [Flag::Full, Flag::Booked].map(|flag| u32::from(record.is(flag)));
-        Usage { capacity: 1, pairs, claims, weight: u64::from(pairs.saturating_sub(claims) * record.weight.get()) }
+        Usage { capacity: 1, pairs, claims, more_vacated: 0 }
     }
 
     /// Sets the usage of a vertex, which must be a fleet if that takes more than its record holds.
@@ -113,8 +97,6 @@ impl<W: Weight, M: Method> Vertices<W, M> {
         record.set(Flag::Booked, usage.room() == 0);
         if record.is(Flag::Fleet) {
             self.fleets.set(slot, usage);
-        } else {
-            record.weight = W::new(usage.weight as u32);
         }
         drop(record);
         self.count(slot, 1);
@@ -139,7 +121,7 @@ impl<W: Weight, M: Method> Vertices<W, M> {
             self.edit(slot, |record| record.set(Flag::Fleet, false));
             self.fleets.remove_at(place);
             self.set_usage(slot, usage);
-            self.queues.idle().set(slot);
+            self.queues.idle.set(slot);
             from = place;
         }
     }
@@ -156,7 +138,7 @@ impl<W: Weight, M: Method> Vertices<W, M> {
             self.excess = self.excess.wrapping_add_signed(times * excess);
             self.fleets_of_one = self.fleets_of_one.wrapping_add_signed(times * i64::from(usage.capacity == 1));
         }
-        M::count(&mut self.account, record, usage, times);
+        self.account.count::<W>(record, usage, times);
     }
 
     /// Starts fetching the record and the degree of `slot`.
@@ -179,10 +161,10 @@ impl<W: Weight, M: Method> Vertices<W, M> {
 
     /// Removes a link. If it was the last, the record may no longer be needed.
     #[inline]
-    pub(super) fn unlink(&mut self, slot: Slot, neighbour: Slot) -> Option<Link<W>> {
+    pub fn unlink(&mut self, slot: Slot, neighbour: Slot) -> Option<Link<W>> {
         let link = self.adjacency.remove(slot, neighbour)?;
         if self.adjacency.is_bare(slot) {
-            self.queues.idle().set(slot);
+            self.queues.idle.set(slot);
         }
         Some(link)
     }
@@ -190,11 +172,9 @@ impl<W: Weight, M: Method> Vertices<W, M> {
     /// Makes a record for an id that has none.
     pub fn add(&mut self, id: u64, is_home: bool) -> Slot {
         let slot = self.vacant.pop().inspect(|&slot| self.ids.occupy(slot, id)).unwrap_or_else(|| self.add_slot(id));
-        let group = if M::HAS_GROUPS { self.own_group(id) } else { 0 };
         let record = &mut self.records[slot];
         record.set(Flag::Home, is_home);
         record.set(Flag::Sure, is_home);
-        record.set_group(group);
         slot
     }
 
@@ -311,9 +291,9 @@ impl<W: Weight, M: Method> Vertices<W, M> {
 ///
 /// Lookups are made a bunch ahead. `visit` may add records, but must remove none.
 #[inline]
-pub fn for_each_found<S, W: Weight, M: Method, T>(
+pub fn for_each_found<S, W: Weight, T>(
     state: &mut S,
-    vertices: impl Fn(&S) -> &Vertices<W, M>,
+    vertices: impl Fn(&S) -> &Vertices<W>,
     items: impl Iterator<Item = T>,
     id: impl Fn(&T) -> u64,
     mut visit: impl FnMut(&mut S, Option<Slot>, T),

@@ -74,7 +74,7 @@ impl Checked {
         Self { grid, measure, pairs, claims, optimum, summary, graph, unfinished, mail, setup, is_weighted, batch }
     }
 
-    /// A new grid with costs, which only the auction heeds.
+    /// A new grid with costs.
     pub fn with_costs(setup: Setup, unmatched_cost: Option<u32>, switch_cost: u32) -> Self {
         let plain = Self::with_weights(setup, true);
         let measure = plain.measure.with_costs(unmatched_cost, switch_cost);

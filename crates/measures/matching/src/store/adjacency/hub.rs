@@ -56,14 +56,7 @@ impl<'a, W: Weight> Iterator for Leaves<'a, W> {
     }
 }
 
-impl<'a, W: Weight> Leaves<'a, W> {
-    /// One of them, which `luck` chooses.
-    #[inline]
-    pub fn any_one(&self, luck: u64) -> Option<&'a [Link<W>]> {
-        let leaves = self.leaves.as_slice();
-        leaves.get(luck as usize % leaves.len().max(1)).map(|&leaf| self.of.links(leaf))
-    }
-}
+impl<'a, W: Weight> Leaves<'a, W> {}
 
 impl Hub {
     /// The first leaf takes whatever is below the second's floor, so its own floor is never read.

@@ -196,13 +196,6 @@ impl<W: Weight> Adjacency<W> {
         Links { run: run.iter(), leaves: self.hubs.no_leaves() }
     }
 
-    /// The same, but of a hub only one leaf's, which `luck` chooses.
-    #[inline]
-    pub fn some_links(&self, slot: Slot, luck: u64) -> Links<'_, W> {
-        let Links { run, leaves } = self.links(slot);
-        Links { run: leaves.any_one(luck).map_or(run, <[_]>::iter), leaves: self.hubs.no_leaves() }
-    }
-
     /// How many links `slot` has.
     #[inline]
     pub fn degree(&self, slot: Slot) -> usize {
@@ -387,7 +380,7 @@ impl<W: Weight> Adjacency<W> {
 
     /// Starts fetching the head of `slot`.
     #[inline]
-    pub(super) fn prefetch_head(&self, slot: Slot) {
+    pub fn prefetch_head(&self, slot: Slot) {
         self.heads.prefetch(slot);
     }
 
@@ -404,7 +397,7 @@ impl<W: Weight> Adjacency<W> {
 
     /// The same for only the place where a link to `neighbour` would be added.
     #[inline]
-    pub(super) fn prefetch_end(&self, slot: Slot, neighbour: Slot) {
+    pub fn prefetch_end(&self, slot: Slot, neighbour: Slot) {
         match self.place(slot) {
             Place::List { len, at } if len < ROOMS[slab_for(len)] => {
                 prefetch_index(self.slabs[slab_for(len)].links(at, len), len);

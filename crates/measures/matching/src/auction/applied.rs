@@ -3,8 +3,8 @@
 use roundhouse_model::{Op, Update};
 use roundhouse_rounds::EdgeChange;
 
+use super::market::Market;
 use crate::budget::{Budget, Contents};
-use crate::store::{Method, Store};
 use crate::weight::Weight;
 
 #[derive(Clone, Copy, Default)]
@@ -29,12 +29,7 @@ impl From<Contents> for Applied {
 
 impl Applied {
     /// Applies `updates` to the `store`, and counts them.
-    pub fn apply<W: Weight, M: Method>(
-        &mut self,
-        store: &mut Store<W, M>,
-        updates: &[Update],
-        report: &mut dyn FnMut(EdgeChange),
-    ) {
+    pub fn apply<W: Weight>(&mut self, store: &mut Market<W>, updates: &[Update], report: &mut dyn FnMut(EdgeChange)) {
         store.apply(updates, &mut |change| {
             self.inserted += u64::from(change.old == 0);
             self.deleted += u64::from(change.new == 0);

@@ -6,15 +6,13 @@
 use roundhouse_model::{Op, Update};
 use roundhouse_rounds::EdgeChange;
 
-use super::{BUNCH, Flag, Link, Method, Queues, Slot, Store, Usage};
+use super::market::Market;
 use crate::layout::Side;
+use crate::store::{BUNCH, COUNTED_CAPACITY, Flag, Link, Slot, Usage};
 use crate::summary::{capacity_term, edge_term};
 use crate::weight::Weight;
 
-/// No client can set this capacity. It means 1, for a carrier that is about to be given more claimed pairs than that.
-pub const COUNTED_CAPACITY: u32 = u32::MAX;
-
-impl<W: Weight, M: Method> Store<W, M> {
+impl<W: Weight> Market<W> {
     /// Applies updates in order, claims aside, and reports each edge that changes.
     pub fn apply(&mut self, updates: &[Update], report: &mut impl FnMut(EdgeChange)) {
         for bunch in updates.chunks(BUNCH) {
@@ -87,7 +85,7 @@ impl<W: Weight, M: Method> Store<W, M> {
         }
         self.count_edge(ids, weight.get(), true);
         report(EdgeChange { src: ids[0], dst: ids[1], old: old.map_or(0, Link::weight), new: weight.get() });
-        M::inserted(self, slots, found.map(|slot| slot.is_none()), old, weight.get());
+        self.inserted(slots, old, weight.get());
     }
 
     #[inline]
@@ -125,7 +123,7 @@ impl<W: Weight, M: Method> Store<W, M> {
         let near = &mut self.sides[side];
         near.adjacency = adjacency;
         near.adjacency.clear(slot);
-        near.queues.idle().set(slot);
+        near.queues.idle.set(slot);
     }
 
     #[inline]
@@ -134,7 +132,7 @@ impl<W: Weight, M: Method> Store<W, M> {
         report(EdgeChange { src: ids[0], dst: ids[1], old: link.weight(), new: 0 });
         if link.is_paired() {
             self.forget_claim_terms(slots[Side::Left], ids);
-            M::pair_deleted(self, slots, link.weight());
+            self.pair_deleted(slots, link.weight());
         }
     }
 
@@ -161,14 +159,14 @@ impl<W: Weight, M: Method> Store<W, M> {
                 self.sums.capacities.note(0, capacity_term(id, capacity), is_present);
             }
         }
-        M::capacity_set(self, slot, old);
+        self.capacity_set(slot, old);
     }
 
     /// Takes over a pair of another grid. Its edge may come later in the job.
     fn import(&mut self, update: &Update, found: [Option<Slot>; 2]) {
         let slots = self.admit_both([update.src, update.dst], found);
-        Side::BOTH.into_iter().for_each(|side| self.sides[side].queues.idle().set(slots[side]));
-        M::imported(self, slots, found.map(|slot| slot.is_none()), update);
+        Side::BOTH.into_iter().for_each(|side| self.sides[side].queues.idle.set(slots[side]));
+        self.imported(slots, update);
     }
 }
 

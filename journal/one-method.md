@@ -1,0 +1,46 @@
+# One method for the matching
+
+**The problem.** [The auction](auction.md) lived behind a flag, beside the sampled method that it was to replace. Real clusters, the documents' examples and most of the
+simulation's tests had therefore never run on it, and every change of the store had to serve two methods.
+
+## What failed when it became the default
+
+Three of 1,433 tests.
+
+| test | cause | what was done |
+|---|---|---|
+| the golden bytes of cells | they were the sampled method's | renewed |
+| `a_full_cluster_that_gets_more_nodes_…` | it expected pairs for new edges in their own batch's result | it waits until every lone edge is a pair, where it asked for one |
+| `from_64_nodes_to_576` | a worker's bytes grew 6.4 times, where 4.5 are allowed | the product was mended |
+
+In the last, a small graph took 8 exchanges on 16×17 cells, and 4 on 5×5. A cell with 20 new edges had to assume that all 272 had as many, and so kept them out of the gather.
+Now it answers only for its row, and the row, which has counted its edges, for the grid. My first guess was the figures about room, of which each message has one for every cell
+of a line. They do grow faster than the root, but are only a third of an empty message on 16×17 cells.
+
+## Where each test went
+
+`promises`, `expiry`, `quality`, `room`, `rounds` and `planted` already ran unchanged on the auction, in a stream and under manual batches, and `own_job` under the latter.
+These ran on the sampled method alone.
+
+| removed | its counterpart | how it compares |
+|---|---|---|
+| `every_job_of_a_stream_takes_five_exchanges_…` | `exchanges::every_job_of_a_stream_takes_two_exchanges_…` | 2 for 5. A pair takes 6 and not 5, after waiting 2 and not 5 for its job |
+| `storms_take_one_pass_and_great_ones_two` | `exchanges::results_go_on_through_storms_…` | the same storms. A result within 3, and 0.9 within 8 or 12 for 5 or 9, again after 3 fewer of waiting |
+| `deleting_one_pair_that_has_outweighed_…` | the same in `exchanges` | it was expected to fail, and passes |
+| `p4_holds_when_rows_guess_differently_about_a_job` | `exchanges::p4_holds_in_short_jobs_…` | the same batches, with 9 exchanges for only the worst |
+| `a_claim_displaces_both_pairs_…_in_an_ordinary_job` | `exchanges::a_claim_displaces_both_pairs_…` | 2 for 5, and a release too |
+| `every_job_ends_even_if_only_audits_of_a_single_edge_get_through` | `bids_planted::outbid_pairs_give_way_in_the_least_room_…` | the same seeds and batches. The planted bug forces the auction's last resort, as `WideAuditsCut` forced the audit's |
+| `a_bug_that_would_make_the_matching_invalid_stops_the_job` | the same in `bids_planted` | `MoveKeepsOldPair` gives a load two pairs, as `LoadAtTwoSolvers` did, and `EvictionIgnored` a carrier, as `PlacesAtTwoSolvers` did |
+| `no_cell_reports_a_job_that_another_finds_invalid` | the same in `bids_planted` | it was expected to fail, and passes with both bugs. It also asks that each shows in five seeds |
+| `a_sum_of_edges_that_has_wrapped_…`, `an_audit_that_passes_64_bits_…` | `a_sum_of_edges_or_of_prices_that_passes_64_bits_is_no_bound` | the same sums |
+| `rounding_by_luck_…`, `the_logarithm_and_the_exponential_…` | none | their functions are gone |
+| `only_a_folder_of_the_first_release_is_inherited` | `another_clusters_folder_of_the_first_release_is_refused` | no folder changes its identity any more |
+| `a_salvage_of_a_cluster_with_the_auction_…` | `a_salvage_gives_the_graphs_and_claims_…` | its 6 seeds are among those 8 |
+
+Two switches for tests did nothing in the auction. `DoubleGrant` is now planted in its verdicts, and the simulation catches it. `scramble_lines` had each line toss for its solvers.
+No line of the auction decides such a thing alone, so now each tosses, in every step, for how much of its quotas of calls and bids it uses.
+
+## What the store lost
+
+The trait for a method is gone. Applying updates has moved from `store` to `auction`, as it calls the auction's rules. A pair's weight is kept beside its load's mate and not in
+every record, so a carrier's record in a graph with weights is charged 33 bytes and not 37, and a fleet 4 fewer.
