@@ -125,7 +125,7 @@ impl<W: Weight> Progress<W> {
             return Step::Done(turn.progress.job.finish::<W>(measure, totals, stored_bytes, carried));
         };
         turn.obey(order, totals);
-        turn.send(&heard)
+        turn.send(heard)
     }
 
     fn rules(&self, state: &State<W>, at: Moment) -> Rules {
@@ -215,7 +215,7 @@ impl<W: Weight> Turn<'_, W> {
         match order {
             Order::None => {}
             Order::Gather => {
-                let items_max = carried.items + applied.inserted * market.layout.grid.cell_count() as u64;
+                let items_max = carried.items + applied.inserted * market.layout.line_len(Side::Left) as u64;
                 match self.at.round.0 > 0 || items_max <= small_edges_max::<W>(measure) {
                     true => market.gather(self.progress.job.selection, &mut self.outbox),
                     false => self.counts.ungathered = 1,
@@ -256,11 +256,11 @@ impl<W: Weight> Turn<'_, W> {
         }
     }
 
-    fn send(mut self, heard: &Heard) -> Step {
+    fn send(mut self, mut heard: Heard) -> Step {
         self.counts.balance = self.state.market.balance();
         let (job, step) = (&self.progress.job, self.at.round.0);
         if job.phase == Phase::Gathering && step == job.since + 1 {
-            whole::pass_on::<W>(&self.inbox, &mut self.outbox);
+            self.pass_graph_on(&mut heard.row);
         }
         if step == 1 {
             self.progress.early.tell(&self.state.market, &mut self.outbox);
@@ -281,6 +281,18 @@ impl<W: Weight> Turn<'_, W> {
         growth[Side::Left][usize::from(market.here[Side::Left])] += measure.budget.stored_bytes(market.contents());
         heard.answer(self.totals(), &growth, &mut self.outbox);
         Step::Send(self.outbox.finish())
+    }
+
+    /// Sends the column the edges that the `row` has gathered, unless they would be too many if every row had gained as much.
+    fn pass_graph_on(&mut self, row: &mut Totals) {
+        let State { measure, carried, .. } = &*self.state;
+        let [columns, rows] = Side::BOTH.map(|side| measure.layout.line_len(side) as u64);
+        let gained_max = whole::count_in_row::<W>(&self.inbox).min(row.inserted * columns);
+        let fits = self.at.round.0 > 1 || carried.items + gained_max * rows <= small_edges_max::<W>(measure);
+        match fits && row.counts.ungathered == 0 {
+            true => whole::pass_on::<W>(&self.inbox, &mut self.outbox),
+            false => row.counts.ungathered += 1,
+        }
     }
 
     /// Sends what the job must get through before it can end. Returns what the joins may add to each home.

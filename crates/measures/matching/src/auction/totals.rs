@@ -97,7 +97,8 @@ impl Totals {
 pub struct Heard {
     /// Those of the whole grid, two steps ago.
     pub grid: Totals,
-    row: Totals,
+    /// Those of this cell's row, one step ago.
+    pub row: Totals,
     /// For each cell of this one's row, what it stored a step ago and what the row's joins add. Then what the column's add.
     growth: [Vec<u64>; 2],
 }

@@ -95,6 +95,11 @@ pub fn pass_on<W: Weight>(inbox: &Inbox, outbox: &mut Outbox) {
     inbox.read(Side::Left, WHOLE_FLEETS).for_each(|fleet| outbox.broadcast(Side::Right, WHOLE_FLEETS, fleet));
 }
 
+/// How many edges and fleets that is.
+pub fn count_in_row<W: Weight>(inbox: &Inbox) -> u64 {
+    (inbox.read(Side::Left, whole_edges::<W>()).count() + inbox.read(Side::Left, WHOLE_FLEETS).count()) as u64
+}
+
 pub struct Solution {
     ids: [Ids; 2],
     problem: Problem<Offer>,
