@@ -3,7 +3,7 @@
 use crate::cases::side_by_side;
 use super::common::{Checked, ROOMY, inserts, setup};
 use roundhouse_model::Update;
-use roundhouse_workload::adversarial;
+use roundhouse_workload::{Workload, adversarial};
 
 #[test]
 fn a_small_graph_is_solved_exactly_in_one_job() {
@@ -56,4 +56,17 @@ fn an_outbid_fleet_climbs_to_the_best_at_rest_and_under_a_trickle_of_updates() {
         }
         assert!(grid.quality() >= if is_quiet { 0.95 } else { 0.85 }, "{shape:?}, {is_quiet}: {}", grid.quality());
     }
+}
+
+/// Whoever loads a graph reads the result that its last receipt names.
+#[test]
+fn the_last_batch_of_a_bulk_load_has_most_of_the_best_weight_and_every_lone_edge() {
+    side_by_side([((1, 1), 1), ((1, 3), 1), ((1, 3), 3), ((3, 3), 3)], |(shape, batch_count)| {
+        let graphs = [(inserts((0..30_000).map(|i| (i, i))), 1.0), (Workload::dense(300_000, 1).load(usize::MAX), 0.8)];
+        for (updates, least) in graphs {
+            let mut grid = Checked::new(setup(1, shape, 24 << 20));
+            updates.chunks(updates.len().div_ceil(batch_count)).for_each(|piece| drop(grid.run(piece)));
+            assert!(grid.quality() >= least, "{shape:?} in {batch_count}: {}", grid.quality());
+        }
+    });
 }

@@ -36,6 +36,10 @@ const HASTE_FROM_CUT: u32 = 4;
 const HASTE_MAX: u32 = 3;
 /// From a carrier coming free until a load has it.
 const CHANCE_EXCHANGES: u32 = 5;
+/// A batch that makes the graph a sixteenth larger is a bulk load.
+pub const BULK_SHARE: u64 = 16;
+/// Its job goes on only up to this cut, which makes ten rounds, unless most of the graph is new.
+const BULK_CUT_MAX: u32 = 7;
 /// After so many exchanges that have brought the proof no nearer, every vertex is called; and after so many, the auction starts afresh.
 const STALL_TO_CALL_ALL: u32 = 5;
 const STALL_TO_RESTART: u32 = 24;
@@ -279,6 +283,7 @@ impl Job {
             && self.since == 0
             && !self.has_gathered
             && !self.has_rescaled
+            && !is_bulk_load(totals, carried)
             && !self.should_gather::<W>(measure, totals, carried);
         is_usual && is_settled(measure, totals) && self.proves(measure, totals, totals.sums.pairs.weight)
     }
@@ -360,7 +365,8 @@ impl Job {
         // After a great batch, the auction goes on stirring up vertices that were left free long ago.
         let stragglers = if cut > 2 * CHANCE_EXCHANGES { counts.work / 256 } else { 0 };
         let has_chances = counts.first_chances > stragglers && counts.imported == 0 && is_filling;
-        if measure.method == Method::ManualAuction
+        let has_time = cut < BULK_CUT_MAX || totals.items() > 2 * carried.items;
+        if (measure.method == Method::ManualAuction || (is_bulk_load(totals, carried) && has_time))
             && (has_chances || (counts.work > 0 && cut < 3 && !self.has_gathered))
         {
             return Some(self.enter(Phase::Trading, step, Order::None));
@@ -399,8 +405,12 @@ impl Job {
             }
         };
         let may_select = selection::<W>(measure, totals, carried, is_resting).is_some();
+        let working_bytes = measure.budget.working_bytes(carried.items, self.inserted);
+        // A grid rests only once it has tried.
+        let is_solvable = fits::<W>(measure, items, working_bytes)
+            && (is_resting || !whole::has_too_many_vertices::<W>(totals, &measure.layout, working_bytes));
         is_worth_it
-            && (may_select || fits::<W>(measure, items, measure.budget.working_bytes(carried.items, self.inserted)))
+            && (may_select || is_solvable)
             && totals.counts.imported == 0
             && self.mode != Mode::Ascending
             && !self.is_solved(totals, carried)
@@ -502,6 +512,11 @@ impl Job {
             unfinished: is_busy || (gap > 0 && idle_jobs < IDLE_JOBS_MAX) || carried.is_solve_due::<W>(measure),
         }
     }
+}
+
+/// Whoever loads a graph reads the result of the last batch, and would find much of it unmatched if its job ended with the proof.
+fn is_bulk_load(totals: &Totals, carried: &Carried) -> bool {
+    totals.items() > carried.items + carried.items / BULK_SHARE && totals.counts.imported == 0
 }
 
 /// Whether the cut that has these `totals` is a matching that has taken in all of the batch, with a bound that is worth publishing.

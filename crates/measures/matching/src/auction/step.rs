@@ -6,7 +6,7 @@ use super::calls::Agenda;
 use super::cell::State;
 use super::early::{self, Early, Naming};
 use super::fleets;
-use super::job::{Job, Order, Phase, small_edges_max};
+use super::job::{BULK_SHARE, Job, Order, Phase, small_edges_max};
 use super::judge::Judging;
 use super::market::Market;
 use super::messages::{Call, Notice, Surplus};
@@ -389,14 +389,17 @@ impl<W: Weight> Turn<'_, W> {
 
     /// This cell's figures at the end of the step.
     fn totals(&mut self) -> Totals {
-        let (progress, State { market, agenda, applied, measure, .. }) = (&mut *self.progress, &mut *self.state);
+        let (progress, State { market, agenda, applied, measure, carried, .. }) =
+            (&mut *self.progress, &mut *self.state);
         progress.tells_all = !progress.job.is_gathering_alone() && market.has_room_to_tell(&self.quotas);
         let undone = std::mem::take(&mut market.method.undone);
         let [loads, carriers] = &market.sides;
         let sum = |count: fn(&Queues) -> u64| count(&loads.queues) + count(&carriers.queues);
         let loose = sum(|it| it.vacated.count() + it.bidding.count()) + loads.account().reserved as u64;
         let queued = sum(|it| it.wanted.count() + it.wanted_next.count() + it.moving.count() + it.resting.count());
-        let first_chances = if measure.method == Method::ManualAuction { market.first_chances(agenda) } else { 0 };
+        let may_be_bulk = applied.inserted * market.layout.grid.cell_count() as u64 > carried.items / BULK_SHARE;
+        let first_chances =
+            if measure.method == Method::ManualAuction || may_be_bulk { market.first_chances(agenda) } else { 0 };
         let counts = Counts {
             updates: applied.updates,
             imported: applied.imported,

@@ -14,7 +14,7 @@ use super::scale::Scale;
 use super::totals::Totals;
 use super::verdicts::Verdicts;
 use crate::flow::{self, NONE, Problem};
-use crate::layout::Side;
+use crate::layout::{Layout, Side};
 use crate::lists::Shortlist;
 use crate::mail::{Inbox, Outbox};
 use crate::store::{Flag, Ids, Link, Slot, Sums};
@@ -56,6 +56,19 @@ impl flow::Edge for Offer {
 pub fn edges_max<W: Weight>(working_bytes: u64, copies: usize) -> u64 {
     // One is in the inbox, one in the broadcast, which has slack, and one in the message to the cell itself.
     working_bytes * 7 / ((27 + 8 * copies) * WholeEdge::<W>::BYTES) as u64
+}
+
+fn bytes_for_vertices<W: Weight>(working_bytes: usize, items: u64) -> Option<usize> {
+    (working_bytes * 7 / 8).checked_sub(items as usize * (WholeEdge::<W>::BYTES + Offer::BYTES))
+}
+
+/// Whether a graph surely has too many vertices to be solved. Its `totals` may count each once for every cell of its line.
+pub fn has_too_many_vertices<W: Weight>(totals: &Totals, layout: &Layout, working_bytes: u64) -> bool {
+    // They also count a fleet for all its places.
+    let counted = Side::BOTH.into_iter().filter(|&side| side == Side::Left || totals.sums.capacities.count == 0);
+    let needed: usize =
+        counted.map(|side| totals.duals[side].room as usize / layout.line_len(side) * VERTEX_BYTES[side]).sum();
+    bytes_for_vertices::<W>(working_bytes as usize, totals.items()).is_none_or(|bytes| needed > bytes)
 }
 
 /// What a graph is solved for.
@@ -126,7 +139,7 @@ impl Solution {
             (|| inbox.read(Side::Right, whole_edges::<W>()), || inbox.read(Side::Right, WHOLE_FLEETS));
         let edge_count = edges().count();
         let items = Some((edge_count + fleets().count()) as u64).filter(|&count| items.is_none_or(|it| it == count))?;
-        let mut bytes = (working_bytes * 7 / 8).checked_sub(items as usize * (WholeEdge::<W>::BYTES + Offer::BYTES))?;
+        let mut bytes = bytes_for_vertices::<W>(working_bytes, items)?;
         let mut ids: [Ids; 2] = Default::default();
         for (side, id) in edges().flat_map(|edge| Side::BOTH.into_iter().zip([edge.left, edge.right])) {
             if ids[side].find(id).is_none() {
