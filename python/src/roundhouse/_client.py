@@ -241,12 +241,12 @@ class Client:
             repeats: Which weight counts if several rows have one edge. By default they must agree.
             ignore: Columns that do not matter, or True for all that have no other use. Any other with an unknown name
                 raises, since it may mark rows as deleted.
-            create: A measure, with which the graph is created if there is none of its name. It gets the ids, weights
-                and decimals that the edges need, and standard error is told which.
+            create: A measure, with which the graph is created if there is none of its name. It gets the ids, weights,
+                decimals and directions that the edges need, and standard error is told which.
         """
         rows = read_edges("insert", edges, src, dst, weight, repeats, ignore)
         if create is not None and graph not in self.graphs():
-            chosen = fitting_definition(rows, create)
+            chosen = fitting_definition(edges, rows, create)
             self.create_graph(graph, create, **chosen)
             words = "".join(f", {name}={value!r}" for name, value in chosen.items())
             print(f"Created the graph as by create_graph({graph!r}, {create!r}{words}).", file=sys.stderr)

@@ -196,14 +196,16 @@ def is_network(edges: Edges) -> bool:
     return _is_a(edges, "networkx", "Graph")
 
 
-def fitting_definition(rows: Rows, measure: str) -> dict[str, Any]:
-    """What a new graph needs for `rows`, as the arguments of `create_graph`."""
+def fitting_definition(edges: Edges, rows: Rows, measure: str) -> dict[str, Any]:
+    """What a new graph needs for `edges` and their `rows`, as the arguments of `create_graph`."""
     weights = rows.weights
     is_weighted = measure != "matching" or weights.is_chosen
     is_weighted |= any(role_of(name) in ("weight", "gain") for name in weights.names)
     table = rows.table(lambda: Definition(measure, is_weighted, ids="text"))
     chosen: dict[str, Any] = {"ids": "text"} if table["src"].type == pa.string() else {}
     chosen |= {"weighted": True} if is_weighted and measure == "matching" else {}
+    if measure == "betweenness" and is_network(edges) and not rows.is_two_way:
+        chosen["directed"] = True
     return chosen | ({"decimals": weights.decimals_needed()} if is_weighted and weights.fractions is not None else {})
 
 

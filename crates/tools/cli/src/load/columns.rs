@@ -61,6 +61,11 @@ impl Choice {
         self.weight.is_some()
     }
 
+    /// Whether the user has said which columns have the vertices.
+    pub fn has_ends(&self) -> bool {
+        self.src.is_some()
+    }
+
     /// Whether the user has called a column by its name, and so knows that the file has a header.
     pub fn has_names(&self) -> bool {
         self.src.as_ref().is_some_and(|column| column.parse::<usize>().is_err())

@@ -6,7 +6,7 @@ use std::io::{self, Cursor, Read, Seek, SeekFrom};
 use std::os::fd::AsFd;
 use std::path::Path;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use flate2::read::MultiGzDecoder;
 use indicatif::{ProgressBar, ProgressStyle};
 use roundhouse_model::Decimal;
@@ -18,6 +18,7 @@ use super::names::Role;
 use super::parquet::ParquetTable;
 
 const GZIP_MAGIC: &[u8] = b"\x1f\x8b";
+const ZIP_MAGIC: &[u8] = b"PK\x03\x04";
 const PARQUET_MAGIC: &[u8] = b"PAR1";
 /// How much of a bad field an error shows.
 const QUOTE_BYTES_MAX: usize = 40;
@@ -125,6 +126,11 @@ pub fn open(path: &Path, dialect: &Dialect, progress: &ProgressBar) -> Result<Bo
         // Its index is at its end.
         return Ok(Box::new(ParquetTable::open(rewound(file, &magic)?, progress.clone())?));
     }
+    if magic == ZIP_MAGIC {
+        let text = unzipped(rewound(file, &magic)?)
+            .context("it is not CSV, and no zip of one such file or of a transit feed")?;
+        return Ok(Box::new(CsvTable::open(Lines::new(text, false), dialect)?));
+    }
     // In `dies | gzip | load -`, the half line is packed soundly.
     let may_be_cut = !metadata.is_file() && !dialect.no_final_newline;
     if magic.starts_with(GZIP_MAGIC) {
@@ -140,6 +146,18 @@ pub fn open(path: &Path, dialect: &Dialect, progress: &ProgressBar) -> Result<Bo
     }
     let bytes = progress.wrap_read(Cursor::new(magic).chain(file));
     Ok(Box::new(CsvTable::open(Lines::new(bytes, may_be_cut), dialect)?))
+}
+
+/// A copy of an archive's only file, or of a transit feed's timetable. Its checksum has then been checked.
+fn unzipped(file: File) -> Result<File> {
+    let mut archive = zip::ZipArchive::new(file)?;
+    let is_wanted = |name: &&str| archive.len() == 1 || name.rsplit('/').next() == Some(super::timetable::FILE_NAME);
+    let names = Vec::from_iter(archive.file_names().filter(is_wanted).map(String::from));
+    let [name] = &names[..] else { bail!("unpack it, and choose a file") };
+    let mut copy = tempfile::tempfile().context("cannot make a temporary file")?;
+    io::copy(&mut archive.by_name(name)?, &mut copy)?;
+    copy.rewind()?;
+    Ok(copy)
 }
 
 /// `file` as it was before `magic` was read from it. A pipe cannot go back, so it is copied.

@@ -123,7 +123,10 @@ pub fn is_missing(text: &[u8]) -> bool {
 
 /// Whether `text` stands for a value that is not known.
 pub fn is_placeholder(text: &[u8]) -> bool {
-    is_missing(text) || is_among(text, &["tbd", "tba", "tbc", "?", "??", "???", "unknown", "pending", "missing"])
+    let is_spreadsheets_error = matches!(text, [b'#', .., b'!' | b'?']);
+    is_spreadsheets_error
+        || is_missing(text)
+        || is_among(text, &["inf", "tbd", "tba", "tbc", "?", "??", "???", "unknown", "pending", "missing"])
 }
 
 /// Whether a column that has `sample` may hold numbers: it has a digit and is no date, or it stands for a missing value.

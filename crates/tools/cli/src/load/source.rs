@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::ProgressBar;
 use roundhouse_client::{Body, Definition, Graph, Ids, NamedUpdate, Op};
+use roundhouse_model::Shape;
 use tokio::sync::mpsc;
 
 use super::columns::Choice;
@@ -14,6 +15,7 @@ use super::input::{self, Place, Table};
 use super::layout::Layout;
 use super::repeats::{Key, Repeats, Rule};
 use super::second_header::ensure_same_order;
+use super::timetable::Timetable;
 use crate::graphs::Settings;
 
 /// Further bad rows are only counted.
@@ -23,7 +25,7 @@ const BAD_ROWS_NAMED_MAX: u64 = 20;
 #[derive(Clone, clap::Args)]
 #[command(mut_group("Settings", |group| group.requires("create")))]
 pub struct Source {
-    /// CSV, Matrix Market, DIMACS or an edge list, gzipped or not, or Parquet, told apart by their first bytes. `-` is standard input.
+    /// CSV, Matrix Market, DIMACS, GTFS or an edge list, plain, gzipped or zipped, or Parquet, told apart by their first bytes. `-` is standard input.
     file: PathBuf,
     /// The graph to change.
     #[arg(long, default_value = "compat")]
@@ -191,6 +193,16 @@ impl Source {
         let mut table = input::open(&self.file, &self.dialect, progress)?;
         if table.heading().is_empty() && self.skip == 0 {
             return Ok(None);
+        }
+        let shape = definition.rules().shape;
+        if let Some(columns) =
+            Timetable::columns_in(table.heading()).filter(|_| !shape.has_sides() && !self.choice.has_ends())
+        {
+            ensure!(
+                matches!(self.repeats, None | Some(Rule::Min)),
+                "a timetable's fastest trips count, so --repeats does not apply"
+            );
+            table = Box::new(Timetable::read(&mut *table, columns, shape == Shape::Undirected)?);
         }
         let layout = self.choice.layout(&*table, definition);
         ensure!(

@@ -479,6 +479,24 @@ fn a_first_line_that_may_be_labels_or_counts_is_not_taken_for_an_edge() {
 }
 
 #[test]
+fn a_timetable_gives_the_fastest_time_between_stops_that_follow_each_other() {
+    let head = "trip_id,arrival_time,departure_time,stop_id,stop_sequence,pickup_type\n";
+    let night = "n,24:05:00,24:05:00,Zoo,10,0\nn,23:50:00,23:55:00,Port,1,0\nn,,,Mill,2,0\n";
+    let day = "d,8:00:00,8:00:00,Mill,1,0\nd,8:02:00,8:03:00,Port,2,0\nd,8:03:00,8:03:00,Quay,3,0\n";
+    let (new, text) = ("--graph g --create betweenness", &format!("{head}{night}{day}"));
+    check(&[
+        (new, text, "insert,Mill,Port,120 insert,Mill,Zoo,300 insert,Port,Quay"),
+        (
+            &format!("{new} --directed"),
+            text,
+            "insert,Mill,Port,120 insert,Mill,Zoo,300 insert,Port,Mill,300 insert,Port,Quay",
+        ),
+        (new, &text.replace("24:05", "00:05"), "! the trip `n`: it reaches a stop before it has left the last"),
+        (new, &text.replace("8:02:00", "8:02"), "! line 6: `8:02` is no time like 08:30:00"),
+    ]);
+}
+
+#[test]
 fn a_vertex_with_two_capacities_needs_a_rule() {
     let text = "carrier,capacity\n1,0\n2,3\n1,5\n";
     check_starts(&[("", text, "capacity,1,0 capacity,2,3 ! line 4: the vertex 1 has the capacity 5 here, and 0 in")]);
@@ -560,6 +578,7 @@ fn a_new_graph_gets_text_ids_if_the_file_has_names() {
     ]);
     for (flags, text, advice) in [
         (NEW, "ann,bob\ncy,di\n", "add --header true or --header false"),
+        (NEW, "load,carrier\n1,2\n3,#REF!\n", "not a whole number"),
         (NEW, "load,carrier\n1,2\nTBD,3\n", "not a whole number"),
         ("", "load,carrier\nsteel,Acme\n", "create the graph with --ids text"),
         (ROUTES, "JFK,LAX,330\nLAX,JFK,350\n", "the edge LAX,JFK has the weight 350"),
