@@ -47,7 +47,9 @@ def test_a_street_map_a_transit_feed_and_taxi_trips_each_load_with_one_command(
 
 
 def test_a_street_map_of_osmnx_keeps_its_one_way_streets(cluster: Cluster) -> None:
-    streets = nx.MultiDiGraph([(1, 2, {"length": length, "oneway": True}) for length in (81.25, 8.5)])
+    streets: nx.MultiDiGraph[int] = nx.MultiDiGraph(
+        [(1, 2, {"length": length, "oneway": True}) for length in (81.25, 8.5)]
+    )
     client = cluster.client()
     receipt = client.insert("streets", streets, create="betweenness", weight="length", repeats="min")
     assert [list(client.edges("routes", end, graph="streets", after=receipt)) for end in (1, 2)] == [[(1, 2, 8.5)], []]
