@@ -1,24 +1,13 @@
 //! Brandes's algorithm (2001) on one cell, for a graph whose edges stand for several paths and whose vertices for
 //! several targets.
 
-use super::graph::{Graph, Lists};
+use super::graph::Graph;
+use super::sweep::Sweep;
+use super::tree::{Parent, Tree};
 use crate::count::Count;
 use crate::flow::Flow;
 use crate::paged::{Access, Memory, Paged, Result};
-use crate::queue::Queue;
 use crate::way::Way;
-
-const UNREACHED: u64 = u64::MAX;
-
-/// The vertex before another on a shortest path, and the edge between them.
-#[derive(Clone, Copy, PartialEq)]
-struct Parent {
-    vertex: u32,
-    edge: u32,
-}
-
-/// In place of a parent: there are several, which are found by looking at the neighbours again.
-const TIED: Parent = Parent { vertex: u32::MAX, edge: 0 };
 
 /// What all searches have added up.
 pub(super) struct Flows {
@@ -29,13 +18,12 @@ pub(super) struct Flows {
 /// The lists of a search, kept from one source to the next.
 pub(super) struct Search {
     graph: Graph,
-    distances: Vec<u64>,
-    parents: Vec<Parent>,
+    tree: Tree,
+    /// How many shortest paths lead to each vertex that `are_counted`.
     paths: Vec<Count>,
+    are_counted: Vec<bool>,
     /// The targets beyond each vertex, each counted by the share of its paths that pass there.
     beyond: Vec<f64>,
-    settled: Vec<u32>,
-    queue: Queue,
 }
 
 impl Flows {
@@ -47,108 +35,68 @@ impl Flows {
 
 impl Search {
     /// What its lists take.
-    pub const VERTEX_BYTES: usize = 40 + Queue::VERTEX_BYTES;
+    pub const VERTEX_BYTES: usize = Tree::VERTEX_BYTES + size_of::<Count>() + size_of::<bool>() + size_of::<f64>();
 
-    pub fn new(graph: Graph) -> Self {
+    pub fn new(graph: Graph, sweep: Sweep) -> Self {
         let count = graph.masses.len();
-        Self {
-            graph,
-            distances: vec![UNREACHED; count],
-            parents: vec![TIED; count],
-            paths: vec![Count::ZERO; count],
-            beyond: vec![0.0; count],
-            settled: Vec::with_capacity(count),
-            queue: Queue::new(count),
-        }
+        let (paths, are_counted) = (vec![Count::ZERO; count], vec![false; count]);
+        Self { graph, tree: Tree::new(count, sweep), paths, are_counted, beyond: vec![0.0; count] }
     }
 
     /// Adds `unit` to `flows` for each target whose paths from `source` pass there, in proportion to those paths.
     pub fn run(&mut self, source: u32, way: Way, unit: &Flow, flows: &mut Flows) -> Result<()> {
-        // The numbers of paths matter only for sharing out between tied parents, and most road networks have few ties.
-        let last_tie = self.descend(source, way)?;
-        self.count_paths(last_tie, way)?;
-        let Self { graph: Graph { lists, counts, masses }, distances, parents, paths, beyond, settled, .. } = self;
-        for &vertex in settled[1..].iter().rev() {
-            let vertex = vertex as usize;
-            let passing = std::mem::take(&mut beyond[vertex]);
-            let carried = passing + f64::from(masses[vertex]);
-            if carried == 0.0 {
-                continue;
-            }
-            flows.vertices[vertex].add(unit, passing);
-            let mut hand_up = |parent: Parent, targets: f64| {
-                beyond[parent.vertex as usize] += targets;
-                flows.edges.get_mut(parent.edge as usize).map(|flow| flow.add(unit, targets))
-            };
-            match parents[vertex] {
-                TIED => for_tied_parents(lists, way, distances, vertex, |parent| {
-                    hand_up(parent, carried * paths_over(counts, paths, parent)?.share_of(paths[vertex]))
+        self.tree.grow(&mut self.graph.lists, source, way, bytemuck::cast_slice_mut(&mut self.beyond))?;
+        self.count_paths(source, way)?;
+        let Self { graph: Graph { lists, counts, masses }, tree, paths, beyond, .. } = self;
+        beyond.fill(0.0);
+        for vertex in tree.reached().rev() {
+            let carried = beyond[vertex] + f64::from(masses[vertex]);
+            match tree.parent(vertex) {
+                Parent::TIED => tree.for_parents(lists, way, vertex, |parent| {
+                    let targets = carried * paths_over(counts, paths, parent)?.share_of(paths[vertex]);
+                    beyond[parent.vertex()] += targets;
+                    flows.edges.get_mut(parent.edge()).map(|flow| flow.add(unit, targets))
                 })?,
-                parent => hand_up(parent, carried)?,
+                parent => beyond[parent.vertex()] += carried,
             }
         }
-        beyond[source as usize] = 0.0;
-        settled.drain(..).for_each(|vertex| distances[vertex as usize] = UNREACHED);
+        // The flows are the largest arrays, and this goes through them nearly in order.
+        for vertex in (0..beyond.len()).filter(|&vertex| tree.has_reached(vertex)) {
+            flows.vertices[vertex].add(unit, beyond[vertex]);
+            if tree.parent(vertex) != Parent::TIED {
+                flows.edges.get_mut(tree.parent(vertex).edge())?.add(unit, beyond[vertex] + f64::from(masses[vertex]));
+            }
+        }
         Ok(())
     }
 
-    /// Dijkstra's algorithm. Returns the place in `settled` of the last vertex with tied parents, or zero.
-    fn descend(&mut self, source: u32, way: Way) -> Result<usize> {
-        let (Self { graph, distances, parents, settled, queue, .. }, mut last_tie) = (self, 0);
-        distances[source as usize] = 0;
-        queue.offer(source, 0);
-        while let Some((vertex, distance)) = queue.pop() {
-            if parents[vertex as usize] == TIED {
-                last_tie = settled.len();
-            }
-            settled.push(vertex);
-            graph.lists.for_each(vertex as usize, way, |hop| {
-                let (to, offered) = (hop.to as usize, distance + hop.length);
-                if offered < distances[to] {
-                    (distances[to], parents[to]) = (offered, Parent { vertex, edge: hop.edge });
-                    queue.offer(hop.to, offered);
-                } else if offered == distances[to] {
-                    parents[to] = TIED;
+    /// The numbers of paths matter only for sharing out between tied parents, and most road networks have few ties. So they
+    /// are counted only on the ways to those.
+    fn count_paths(&mut self, source: u32, way: Way) -> Result<()> {
+        let Self { graph: Graph { lists, counts, .. }, tree, paths, are_counted, .. } = self;
+        are_counted
+            .iter_mut()
+            .enumerate()
+            .for_each(|(vertex, is_counted)| *is_counted = tree.parent(vertex) == Parent::TIED);
+        (paths[source as usize], are_counted[source as usize]) = (Count::ONE, true);
+        for vertex in (0..paths.len()).filter(|&vertex| tree.parent(vertex) == Parent::TIED) {
+            tree.for_parents(lists, way, vertex, |mut parent| {
+                while !std::mem::replace(&mut are_counted[parent.vertex()], true) {
+                    parent = tree.parent(parent.vertex());
                 }
                 Ok(())
             })?;
         }
-        Ok(last_tie)
-    }
-
-    /// Counts the shortest paths to the settled vertices through the place `last`.
-    fn count_paths(&mut self, last: usize, way: Way) -> Result<()> {
-        let Self { graph: Graph { lists, counts, .. }, distances, parents, paths, settled, .. } = self;
-        paths[settled[0] as usize] = Count::ONE;
-        for &vertex in &settled[1..=last] {
+        for vertex in tree.reached().filter(|&vertex| are_counted[vertex]) {
             let mut sum = Count::ZERO;
-            match parents[vertex as usize] {
-                TIED => for_tied_parents(lists, way, distances, vertex as usize, |parent| {
-                    paths_over(counts, paths, parent).map(|count| sum += count)
-                })?,
-                parent => sum = paths_over(counts, paths, parent)?,
-            }
-            paths[vertex as usize] = sum;
+            tree.for_parents(lists, way, vertex, |parent| paths_over(counts, paths, parent).map(|count| sum += count))?;
+            paths[vertex] = sum;
         }
         Ok(())
     }
 }
 
-#[inline]
-fn for_tied_parents(
-    lists: &mut Lists,
-    way: Way,
-    distances: &[u64],
-    vertex: usize,
-    mut visit: impl FnMut(Parent) -> Result<()>,
-) -> Result<()> {
-    lists.for_each(vertex, way.opposite(), |hop| {
-        let is_tight = distances[hop.to as usize].saturating_add(hop.length) == distances[vertex];
-        if is_tight { visit(Parent { vertex: hop.to, edge: hop.edge }) } else { Ok(()) }
-    })
-}
-
 #[inline(always)]
 fn paths_over(counts: &mut Paged<Count>, paths: &[Count], parent: Parent) -> Result<Count> {
-    Ok(paths[parent.vertex as usize] * *counts.get(parent.edge as usize)?)
+    Ok(paths[parent.vertex()] * *counts.get(parent.edge())?)
 }

@@ -4,6 +4,8 @@
 mod brandes;
 mod graph;
 mod strata;
+mod sweep;
+mod tree;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,6 +17,7 @@ use roundhouse_rounds::Scratch;
 use self::brandes::{Flows, Search};
 use self::graph::{Graph, Span};
 use self::strata::{Spread, Strata, pair_count};
+use self::sweep::Sweep;
 use crate::Method;
 use crate::allowance::Allowance;
 use crate::census::{Censuses, Part};
@@ -38,6 +41,8 @@ const EDGES_PER_CACHED_EDGE_MAX: usize = 8;
 pub(crate) struct Windows {
     /// The memory for the edges, if that is not enough for all.
     cache_bytes: Option<usize>,
+    /// What is left for a second copy of them.
+    sweep_bytes: usize,
     core_bytes: usize,
     flows_bytes: usize,
     best_bytes: usize,
@@ -89,7 +94,8 @@ impl Gathering {
         let sums_bytes = (0..cells).map(|cell| self.flow_count(cell)).max().unwrap_or(0) * size_of::<Flow>();
         let allowance = allowance.less(vertices * size_of::<u32>());
         let vertex_bytes = Graph::vertex_bytes(self.layout.ways) + Search::VERTEX_BYTES + Strata::VERTEX_BYTES;
-        let searching = allowance.less(vertices * (vertex_bytes + size_of::<Flow>()));
+        let searching = allowance.less(vertices * (vertex_bytes + size_of::<Flow>()) + Sweep::EDGES_BYTES_MIN);
+        let sweep_bytes = searching.less(self.edges_bytes()).free_bytes();
         let cache_bytes = (!searching.fits(self.edges_bytes())).then_some(searching.free_bytes());
         if cache_bytes
             .is_some_and(|bytes| !may_use_disk || bytes < self.edges_bytes() / EDGES_PER_CACHED_EDGE_MAX + (128 << 10))
@@ -105,7 +111,7 @@ impl Gathering {
             allowance.window_beside((flows_bytes + sums_bytes).max(self.expansion_bytes + details_bytes))?;
         let scores_bytes = (flows_bytes - allowance.narrowest_window_bytes().min(flows_bytes)) / 2;
         let best_bytes = allowance.window_beside(details_bytes + scores_bytes)?;
-        Some(Windows { cache_bytes, core_bytes, flows_bytes, best_bytes, scores_bytes })
+        Some(Windows { cache_bytes, sweep_bytes, core_bytes, flows_bytes, best_bytes, scores_bytes })
     }
 
     /// What the edges take during the search.
@@ -129,7 +135,9 @@ impl Gathering {
         let disk_visits = (uncached_bytes / Access::Random as usize) as u64 * VISITS_PER_TRANSFER;
         link.set_window(windows.core_bytes);
         let (graph, numbers) = self.gather(link, listed, regions.core_edges(), &memory).await?;
-        let (flows, spread) = self.search(graph, &numbers, regions.cut.batch, disk_visits, &memory)?;
+        let sweep_memory = Memory::new(scratch.clone(), windows.sweep_bytes);
+        let sweep = Sweep::new(numbers.len(), graph.counts.len(), self.layout.ways, &sweep_memory)?;
+        let (flows, spread) = self.search(graph, sweep, &numbers, regions.cut.batch, disk_visits, &memory)?;
         link.set_window(windows.flows_bytes);
         let own_flows = self.return_flows(link, flows, numbers).await?;
 
@@ -216,6 +224,7 @@ impl Gathering {
     fn search(
         &self,
         mut graph: Graph,
+        sweep: Sweep,
         numbers: &[u32],
         batch: u64,
         disk_visits: u64,
@@ -225,11 +234,12 @@ impl Gathering {
         // A directed graph needs as many sources as its streets would without directions, and takes twice as long for them.
         let core_size = vertices + (edges + disk_visits) / ways.count() as u64;
         let strata = Strata::new(numbers, &mut graph.masses, core_size, self.layout, batch);
-        let (mut flows, mut search) = (Flows::new(&graph, memory)?, Search::new(graph));
-        for at in me * strata.count / cells..(me + 1) * strata.count / cells {
-            memory.ensure_wanted()?;
-            let unit = strata.unit(at).times(1.0 / ways.count() as f64);
-            ways.each().try_for_each(|way| search.run(strata.source(at), way, &unit, &mut flows))?;
+        let (mut flows, mut search) = (Flows::new(&graph, memory)?, Search::new(graph, sweep));
+        for way in ways.each() {
+            for at in me * strata.count / cells..(me + 1) * strata.count / cells {
+                memory.ensure_wanted()?;
+                search.run(strata.source(at), way, &strata.unit(at).times(1.0 / ways.count() as f64), &mut flows)?;
+            }
         }
         Ok((flows, strata.spread(self.graph.vertices)))
     }
