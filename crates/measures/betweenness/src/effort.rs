@@ -23,7 +23,7 @@ const MAP_CELLS_COUNTED_MIN: u64 = 8;
 pub(crate) const USUAL_DEGREE_MAX: usize = 32;
 
 /// It is a network of hubs if they have one end of an edge in this many. A map with airports has far fewer.
-const ENDS_PER_HUB_END_MAX: u64 = 8;
+const ENDS_PER_HUB_END_MAX: u64 = 16;
 
 /// How hard a job tries on a graph that is too large for exact scores. It counts operations, never time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

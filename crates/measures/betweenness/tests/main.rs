@@ -6,6 +6,7 @@ mod failing_disk;
 mod misses;
 mod mixtures;
 mod plain;
+mod revised;
 mod room;
 mod sampled;
 mod support;

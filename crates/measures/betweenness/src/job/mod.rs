@@ -37,6 +37,8 @@ const EDGES_PER_PATIENCE: u64 = 4;
 /// One that was searched by pairs is not, for as long as it can afford this part of the most pairs. No core ranks better.
 /// So a network of hubs that has just outgrown exact scores tries pairs first.
 const PAIRS_MAX_PER_AMPLE: u64 = 4;
+/// The same for a network of hubs, whose core is nearly always given up.
+const PAIRS_MAX_PER_AMPLE_AMONG_HUBS: u64 = 8;
 
 /// What a job leaves besides the cell's share.
 pub(crate) struct Ending {
@@ -115,10 +117,12 @@ impl Job<'_> {
         let (bare, _) = self.contract().await;
         self.allowance = Allowance::new(self.share.layout.room.bytes(bare.shape()));
         if bare.vertices() > EXACT_VERTICES_MAX && self.share.patience == 0 && self.share.layout.effort.samples > 0 {
-            let ample = self.share.layout.effort.pairs_max / PAIRS_MAX_PER_AMPLE;
+            let has_hubs = self.share.layout.effort.doubts_contraction(&bare);
+            let ample = self.share.layout.effort.pairs_max
+                / if has_hubs { PAIRS_MAX_PER_AMPLE_AMONG_HUBS } else { PAIRS_MAX_PER_AMPLE };
             let tries_pairs = match self.share.summary.method() {
                 Method::Pairs => true,
-                Method::Exact => self.share.layout.effort.doubts_contraction(&bare),
+                Method::Exact => has_hubs,
                 Method::Contraction | Method::Sources => false,
             };
             if tries_pairs && let Some(estimate) = self.search_as_it_is(&bare, ample).await? {

@@ -64,6 +64,11 @@ impl Lineup {
         graph.kept.refit(60).map(|()| Self(line))
     }
 
+    /// As [`Paged::refit`].
+    pub fn refit(&mut self, percent: usize) -> Result<()> {
+        self.0.refit(percent)
+    }
+
     /// Two different vertices, each such pair being as likely. The ends of any first few draws are spread evenly.
     pub fn pair(&mut self, coin: Coin, draw: u64) -> Result<[u32; 2]> {
         let (first, mut attempt) = (self.end(coin.with(0), draw)?, 1);

@@ -8,6 +8,7 @@
 
 use std::cmp::Reverse;
 use std::collections::binary_heap::{BinaryHeap, PeekMut};
+use std::collections::hash_map::Entry;
 
 use rustc_hash::FxHashMap;
 
@@ -98,11 +99,19 @@ impl Meeting {
     const STEP_BYTES: usize = 2 * 144;
     /// How many usual searches the table of vertices keeps room for.
     const USUAL_SEARCHES_KEPT: usize = 4;
+    /// The sides take turns of so many steps.
+    const TURN_STEPS: usize = 16;
     const STEPS_MIN: usize = 64;
-    const STEPS_MAX: usize = 1 << 15;
+    /// The most steps that a side ever has room for.
+    pub const STEPS_MAX: usize = 1 << 15;
 
     pub fn new(memory: &Memory, lightest: u32) -> Self {
-        let lease = memory.lease(Self::STEPS_MAX * Self::STEP_BYTES, 80);
+        Self::with_room_for(Self::STEPS_MAX, memory, lightest)
+    }
+
+    /// One in which a side takes no more than so many `steps`.
+    pub fn with_room_for(steps: usize, memory: &Memory, lightest: u32) -> Self {
+        let lease = memory.lease(steps.clamp(Self::STEPS_MIN, Self::STEPS_MAX) * Self::STEP_BYTES, 80);
         let room = (lease.bytes / Self::STEP_BYTES).max(Self::STEPS_MIN);
         Self {
             sides: [(); 2].map(|()| Side { queue: BinaryHeap::with_capacity(room), steps: 0 }),
@@ -126,9 +135,13 @@ impl Meeting {
             if self.sides[side].steps >= self.steps_max {
                 return Ok(false);
             }
-            self.step(&mut graph.kept, side)?;
+            self.take_turn(&mut graph.kept, side)?;
         }
         Ok(true)
+    }
+
+    pub fn has_room_for(&self, steps: usize) -> bool {
+        steps <= self.steps_max + 1
     }
 
     /// The length of the paths that the last run found, or [`UNREACHED`].
@@ -156,7 +169,7 @@ impl Meeting {
                 Some(end) => {
                     for place in graph.fringe.places(end, Way::BOTH[side])? {
                         let Hop { weight, to } = *graph.fringe.hops.get(place)?;
-                        self.reach(side, [side as u32, (graph.kept.hops.len() + place) as u32], to, weight.into());
+                        self.reach(side, [side as u32, (graph.kept.hops.len() + place) as u32], to, weight.into(), 0);
                     }
                 }
                 None => self.sides[side].queue.push(Event::new(self.lightest, side as u32, OPEN)),
@@ -165,49 +178,60 @@ impl Meeting {
         Ok(())
     }
 
-    /// Takes the next event of one side.
-    #[inline]
-    fn step(&mut self, graph: &mut Lists, side: usize) -> Result<()> {
-        let mut first = self.sides[side].queue.peek_mut().expect("a side that has run out ends the search");
-        let (_, number, hop) = first.0.parts();
-        let label = &mut self.labels[number as usize];
-        let (distance, crossed) =
-            (label.distances[side], if hop == OPEN { None } else { Some(*graph.hops.get(hop as usize)?) });
-        let next = match hop {
-            // The vertex was reached a second time.
-            OPEN if label.ends[side] > 0 => NONE,
-            OPEN => {
+    /// Takes the next few events of one side.
+    fn take_turn(&mut self, graph: &mut Lists, side: usize) -> Result<()> {
+        let (steps_max, other_key) =
+            (self.steps_max.min(self.sides[side].steps + Self::TURN_STEPS), self.sides[1 - side].next_key());
+        while self.sides[side].steps < steps_max && self.sides[side].next_key() + other_key <= 2 * self.best {
+            let (key, number, mut hop) =
+                self.sides[side].queue.peek().expect("a side that has run out ends the search").0.parts();
+            let label = &mut self.labels[number as usize];
+            // Otherwise the vertex was reached a second time, and the event is void.
+            if hop == OPEN && label.ends[side] == 0 {
                 let places = graph.places(label.vertex, Way::BOTH[side])?;
-                label.ends[side] = places.end as u32;
-                places.start as u32
+                (hop, label.ends[side]) = (places.start as u32, places.end as u32);
             }
-            _ => hop + 1,
-        };
-        if next < label.ends[side] {
-            *first = Event::new(2 * distance + u64::from(graph.hops.get(next as usize)?.weight), number, next);
-            drop(first);
-        } else {
-            PeekMut::pop(first);
-        }
-        if let Some(Hop { weight, to }) = crossed {
-            self.reach(side, [number, hop], to, distance + u64::from(weight));
+            // Hops of one weight are crossed together. What they reach has greater keys, so this event stays the first.
+            let (distance, end, mut next) = (label.distances[side], label.ends[side], None);
+            for hop in hop..end {
+                let Hop { weight, to } = *graph.hops.get(hop as usize)?;
+                if 2 * distance + u64::from(weight) > key || self.sides[side].steps == steps_max {
+                    next = Some(Event::new(2 * distance + u64::from(weight), number, hop));
+                    break;
+                }
+                self.reach(side, [number, hop], to, distance + u64::from(weight), other_key);
+            }
+            let mut first = self.sides[side].queue.peek_mut().expect("it is still there");
+            match next {
+                Some(next) => *first = next,
+                None => _ = PeekMut::pop(first),
+            }
         }
         Ok(())
     }
 
-    #[inline]
-    fn reach(&mut self, side: usize, [from, hop]: [u32; 2], vertex: u32, distance: u64) {
+    /// The other side has crossed all edges with keys below `other_key`.
+    #[inline(always)]
+    fn reach(&mut self, side: usize, [from, hop]: [u32; 2], vertex: u32, distance: u64, other_key: u64) {
         self.sides[side].steps += 1;
         self.steps += 1;
-        let label = *self.known.entry(vertex).or_insert_with(|| {
-            self.labels.push(Label::unreached(vertex));
-            self.labels.len() as u32 - 1
-        });
+        // If not, the other side has crossed every edge by which a shortest path goes on from here.
+        let goes_on = 2 * distance + self.lightest + other_key <= 2 * self.best;
+        let label = match self.known.entry(vertex) {
+            Entry::Occupied(known) => *known.get(),
+            Entry::Vacant(_) if !goes_on => return,
+            Entry::Vacant(place) => {
+                self.labels.push(Label::unreached(vertex));
+                *place.insert(self.labels.len() as u32 - 1)
+            }
+        };
         let Label { distances, parents, .. } = &mut self.labels[label as usize];
         if distance < distances[side] {
             (distances[side], parents[side]) = (distance, NONE);
             self.best = self.best.min(distances[0] + distances[1]);
-            self.sides[side].queue.push(Event::new(2 * distance + self.lightest, label, OPEN));
+            if goes_on {
+                self.sides[side].queue.push(Event::new(2 * distance + self.lightest, label, OPEN));
+            }
         }
         if distance == distances[side] {
             self.parents.push(Parent { label: from, hop, next: parents[side] });

@@ -16,6 +16,7 @@ mod meet;
 mod moments;
 mod numbering;
 mod outgrown;
+mod pairs;
 mod reduced;
 mod retained;
 mod revision;
@@ -31,10 +32,9 @@ use self::edges::HopSums;
 pub(crate) use self::exact::Exact;
 use self::lineup::Lineup;
 use self::lists::{Lists, Sorter};
-use self::meet::Meeting;
 use self::moments::{Drawn, Shares, Sums};
 use self::numbering::Numbering;
-use self::outgrown::{Budget, Outgrown};
+use self::pairs::Trial;
 use self::reduced::Reduced;
 pub(crate) use self::retained::Retained;
 use self::retained::{Pair, StandIns};
@@ -44,26 +44,15 @@ use crate::allowance::Allowance;
 use crate::census::Censuses;
 use crate::directory::Ends;
 use crate::effort::Whole;
-use crate::estimate::{EXACT_VERTICES_MAX, Estimate, UNSEEN_SAMPLES};
+use crate::estimate::{EXACT_VERTICES_MAX, Estimate};
 use crate::layout::Layout;
 use crate::link::Link;
-use crate::paged::{Access, Memory, Paged, Result, Sequence, Spill, VISITS_PER_TRANSFER};
+use crate::paged::{Access, Memory, Paged, Result, Sequence, VISITS_PER_TRANSFER};
 use crate::scores::Found;
 use crate::share::Share;
 use crate::store::Store;
 use crate::way::{Way, Ways};
 
-/// How many pairs are tried, on every cell alike, to choose between pairs and sources.
-const TRIAL_PAIRS: u64 = 64;
-/// Sources are taken if more of those outgrow their memory. With none allowed, a graph in which one pair in a hundred does
-/// would change its method from job to job, and its ranking with it.
-const TRIAL_OUTGROWN_MAX: u64 = 3;
-/// The pairs that outgrew their memory get this share of a cell's work on top.
-const OUTGROWN_PERCENT: u64 = 25;
-/// A source tells about as much as this many pairs.
-const PAIRS_PER_SOURCE: u64 = 24;
-/// Work is counted in visits, and a step of a pair's search costs this many.
-const VISITS_PER_STEP: u64 = 3;
 /// Pairs are retained if that takes no more of what is free. A revision needs the rest.
 const RETAINED_PERCENT_MAX: usize = 45;
 
@@ -108,23 +97,23 @@ impl<'a> Plain<'a> {
         let ends = self.number_ends(link, allowance).await;
         let graph = self.gather(link, allowance, &memory, ends, 0..link.cells, Vec::new()).await?;
         let mut graph = Reduced::unchanged(graph, &memory)?;
-        let (mut numbers, mut pairs, mut lineup) = (None, 0, None);
+        let (mut numbers, mut trial, mut lineup) = (None, Trial::default(), None);
         if self.vertices as u64 > EXACT_VERTICES_MAX {
             // Only sources gain from tiles. But setting the fringe aside makes pairs cheaper, so they get a second trial.
-            let is_tiled = self.affordable_pairs(&mut graph, &memory)? == 0;
+            let is_tiled = self.try_pairs(&mut graph, &memory)?.affordable == 0;
             let (reduced, old_numbers) = Reduced::new(graph.kept, is_tiled, [], &memory)?;
             graph = reduced;
             let numbers = numbers.insert(old_numbers);
-            pairs = self.affordable_pairs(&mut graph, &memory)?;
-            if let Some(mut hashes) = hashes.take().filter(|_| pairs >= pairs_min.max(1)) {
+            trial = self.try_pairs(&mut graph, &memory)?;
+            if let Some(mut hashes) = hashes.take().filter(|_| trial.affordable >= pairs_min.max(1)) {
                 hashes.refit(if is_tiled { 30 } else { 0 })?;
                 let hash_of = |vertex| hashes.get(*numbers.get(vertex)? as usize).copied();
                 lineup = Some(Lineup::new(&mut graph, hash_of, &memory)?);
             }
         }
         let Searched { shares, drawn, mut pairs } = match lineup {
-            Some(lineup) => self.search_pairs(graph, lineup, &memory)?,
-            None if pairs < pairs_min => return Ok(None),
+            Some(lineup) => self.search_pairs(graph, lineup, trial, &memory)?,
+            None if trial.affordable < pairs_min => return Ok(None),
             None => self.search_sources(link, graph, &memory).await?,
         };
         if let Some(((pairs, _), numbers)) = pairs.as_mut().zip(numbers.as_mut()) {
@@ -235,61 +224,6 @@ impl<'a> Plain<'a> {
     /// How many visits each cell may spend.
     fn visits(&self, graph: &Reduced) -> u64 {
         self.layout.effort.visits_on_whole_graph(self.whole(graph), self.layout.cells as u64)
-    }
-
-    /// About how many pairs the job can afford, or none if sources would tell more. All cells come to the same answer.
-    fn affordable_pairs(&self, graph: &mut Reduced, memory: &Memory) -> Result<u64> {
-        let (Layout { cells, effort, .. }, source_visits) = (self.layout, graph.source_visits());
-        // The error of sources vanishes as they come to be all the vertices.
-        if self.visits(graph) * cells as u64 / source_visits >= self.vertices as u64 / 2 || effort.pairs_max == 0 {
-            return Ok(0);
-        }
-        graph.kept.refit(60)?;
-        let (mut meeting, visits_max) =
-            (Meeting::new(memory, self.lightest), TRIAL_PAIRS * source_visits / PAIRS_PER_SOURCE);
-        let mut outgrown = 0;
-        for at in 0..TRIAL_PAIRS {
-            outgrown += u64::from(!meeting.run(graph, random_pair(self.coin.with(cells as u64), at, self.vertices))?);
-            if outgrown > TRIAL_OUTGROWN_MAX || meeting.steps * VISITS_PER_STEP > visits_max {
-                return Ok(0);
-            }
-        }
-        let visits = effort.visits_on_pairs(self.whole(graph), cells as u64) * cells as u64;
-        Ok(1 + visits / (1 + meeting.steps * VISITS_PER_STEP / TRIAL_PAIRS))
-    }
-
-    /// Searches between this cell's pairs.
-    fn search_pairs(&self, mut graph: Reduced, mut lineup: Lineup, memory: &Memory) -> Result<Searched> {
-        let Layout { me, cells, effort, .. } = self.layout;
-        let (mut count, count_max) = (0, effort.pairs_max.div_ceil(cells as u64));
-        let mut pairs = Sequence::new(count_max.max(TRIAL_PAIRS) as usize, memory, 0)?;
-        let _file_buffers = memory.lease(Spill::BYTES, 100);
-        let mut meeting = Meeting::new(memory, self.lightest);
-        graph.fringe.refit(0)?;
-        graph.kept.refit(95)?;
-        let mut shares = Shares::new(self.vertices, memory, 100)?;
-        let mut outgrown = Outgrown::new(count_max.max(TRIAL_PAIRS), memory)?;
-        let spent = |meeting: &Meeting| meeting.steps * VISITS_PER_STEP + memory.transfers() * VISITS_PER_TRANSFER;
-        let visits = effort.visits_on_pairs(self.whole(&graph), cells as u64);
-        let spent_max = spent(&meeting) + visits;
-        while count < TRIAL_PAIRS || (count < count_max && spent(&meeting) < spent_max) {
-            memory.ensure_wanted()?;
-            let ends = lineup.pair(self.coin, count * cells as u64 + me as u64)?;
-            if meeting.run(&mut graph, ends)? {
-                pairs.push(Pair { ends, distance: meeting.distance() })?;
-                meeting.credit(&mut graph, |number, share| shares.note(number, share))?;
-            } else {
-                outgrown.push(ends)?;
-            }
-            count += 1;
-        }
-        drop(meeting);
-        let finished_min = effort.sources_min.div_ceil(cells as u64).max(2);
-        let budget = Budget { visits_max: visits * OUTGROWN_PERCENT / 100, finished_min };
-        let (shares, stand_ins) = outgrown.finish(graph, shares, &mut pairs, budget, memory)?;
-        // Where one pair stands for many, as many times more can hide. Summed over the cells, this has their mean weight.
-        let unseen = (UNSEEN_SAMPLES * (stand_ins.weight - 1.0) / cells as f64).ceil() as u64;
-        Ok(Searched { shares, drawn: Drawn::of_pairs(count, unseen), pairs: Some((pairs, stand_ins)) })
     }
 
     /// Searches from this cell's sources.

@@ -38,6 +38,21 @@ impl Outgrown {
         Ok(())
     }
 
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    /// Keeps those for which `search` fails again.
+    pub fn retry(&mut self, mut search: impl FnMut([u32; 2]) -> Result<bool>) -> Result<()> {
+        for at in 0..std::mem::take(&mut self.count) {
+            let ends = *self.pairs.get(at)?;
+            if !search(ends)? {
+                self.push(ends)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Adds their shares, and lists those that it has finished as `searched`.
     pub fn finish(
         mut self,
