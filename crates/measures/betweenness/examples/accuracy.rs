@@ -38,9 +38,9 @@ struct Arguments {
     /// How many samples to try first, in place of the usual number.
     #[arg(long)]
     samples: Option<u64>,
-    /// Search from sources even where pairs are cheap.
+    /// Draw up to so many pairs. With 0, search from sources even where pairs are cheap.
     #[arg(long, conflicts_with = "samples")]
-    no_pairs: bool,
+    pairs: Option<u64>,
     /// Make the graph directed, with so many percent of its edges one way. It takes `exact` or a file as --truth.
     #[arg(long)]
     one_way: Option<u64>,
@@ -190,8 +190,8 @@ fn main() -> Result<()> {
         if let Some(samples) = arguments.samples {
             measure = measure.with_effort(Effort { samples, ..Effort::USUAL });
         }
-        if arguments.no_pairs {
-            measure = measure.with_effort(Effort { pairs_max: 0, ..Effort::USUAL });
+        if let Some(pairs_max) = arguments.pairs {
+            measure = measure.with_effort(Effort { pairs_max, ..Effort::USUAL });
         }
         if arguments.one_way.is_some() {
             measure = measure.directed();

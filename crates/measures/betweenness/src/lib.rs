@@ -12,6 +12,7 @@
 //! Up to 4,096 vertices all are sources, and the scores are exact. Such a job mostly takes three exchanges. Up to about
 //! 2,000 edges it takes one, as does any job that changes nothing. A graph that does not contract is searched as it is,
 //! by every cell alone and with the help of its disk: a small world between random pairs, and a grid from random sources.
+//! Pairs are retained, and after a small batch one cell searches again just those that it can have affected.
 //!
 //! In a directed graph each sampled source is searched forward and backward, which is what one search does in an undirected
 //! graph. So the estimates and their bounds are the same for both.

@@ -35,7 +35,7 @@ use crate::scores::Found;
 const NUMBERING_BYTES: usize = 40;
 
 /// A core goes partly to the disk only if this part of its edges stays in memory.
-const EDGES_PER_CACHED_EDGE_MAX: usize = 8;
+const EDGES_PER_CACHED_EDGE_MAX: usize = 16;
 
 /// The window of each of the three rounds.
 pub(crate) struct Windows {

@@ -38,7 +38,7 @@ const EDGES_PER_PATIENCE: u64 = 4;
 /// So a network of hubs that has just outgrown exact scores tries pairs first.
 const PAIRS_MAX_PER_AMPLE: u64 = 4;
 /// The same for a network of hubs, whose core is nearly always given up.
-const PAIRS_MAX_PER_AMPLE_AMONG_HUBS: u64 = 8;
+const PAIRS_MAX_PER_AMPLE_AMONG_HUBS: u64 = 16;
 
 /// What a job leaves besides the cell's share.
 pub(crate) struct Ending {

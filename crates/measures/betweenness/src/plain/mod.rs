@@ -266,7 +266,7 @@ fn renumber(pairs: &mut Sequence<Pair>, numbers: &mut Paged<u32>) -> Result<()> 
             *end = *numbers.get(*end as usize)?;
         }
     }
-    numbers.refit(10)
+    numbers.refit(5)
 }
 
 /// Two different ones of so many `vertices`, each such pair being as likely. `at` names the draw.

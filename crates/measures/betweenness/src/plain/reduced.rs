@@ -62,7 +62,8 @@ impl Reduced {
         pinned.into_iter().try_for_each(|vertex| marks.get_mut(vertex as usize).map(|mark| *mark = KEPT))?;
         let Fringe { count, leaves, hops, bypasses } = Fringe::choose(&mut graph, &mut marks)?;
         let kept_count = graph.count() - count;
-        let old_numbers = Paged::new(graph.count(), Access::Sequential, memory, 10)?;
+        // It is written at three places in turn, which would often share a slot if there were few.
+        let old_numbers = Paged::new(graph.count(), Access::Random, memory, 5)?;
         let next = [0, kept_count, graph.count() - leaves].map(|first| first as u32);
         let mut numbering = Numbering { marks, old_numbers, next };
         if is_tiled {
