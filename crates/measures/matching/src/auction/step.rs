@@ -358,7 +358,12 @@ impl<W: Weight> Turn<'_, W> {
 
         let (State { market, agenda, applied, carried, .. }, outbox) = (&mut *self.state, &mut self.outbox);
         if rules.mode != Mode::Closing {
-            let (share, least) = if carried.is_quiet() { (8, 4096) } else { (256, 256) };
+            let (share, least) = match rules.ration {
+                // The bound is near, so the raises hide little.
+                Some(_) => (4096, 512),
+                None if carried.is_quiet() => (8, 4096),
+                None => (256, 256),
+            };
             let edges = applied.updates.max(market.sums.edges.count / share) + least;
             market.review_raises(if self.progress.job.lacks_proof { usize::MAX } else { edges as usize });
         }
