@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use roundhouse_cluster_state::leader::{Pace, Survey, Turn};
-use roundhouse_cluster_state::{Answer, ClusterState, Command, Limits, Move, Task};
+use roundhouse_cluster_state::{Answer, ClusterState, Command, Limits};
 use roundhouse_plan::Cluster;
 use roundhouse_protocol::{Bulletin, FromLeader, GetPlacement, Heartbeats, HoldLog, Holders, MayStop, PlacementNews};
 use tokio::time::{Instant, sleep, timeout};
@@ -160,14 +160,14 @@ async fn do_chores(log_node: Arc<LogNode>) {
 
 /// Commits `command`, and says whether it could.
 async fn carry_out(log_node: &LogNode, command: Command) -> bool {
-    let mut starters = BTreeSet::new();
+    let mut concerned = BTreeSet::new();
     match &command {
         Command::Place(moves) => {
             tracing::info!(?moves, "moving work");
-            starters.extend(moves.iter().filter_map(|step| match step {
-                Move::Give(node, assignment) if assignment.task != Task::Keep => Some(*node),
-                _ => None,
-            }));
+            let _or_the_proposal_fails = log_node.lead(|cluster_state, tenure| {
+                let survey = Survey::new(cluster_state, &tenure.roll, tenure.now_ms());
+                concerned.extend(moves.iter().flat_map(|&step| survey.first_to_tell(step)));
+            });
         }
         Command::SaveExport(measure, moves) => tracing::info!(%measure, ?moves, "a move goes on by way of the disks"),
         Command::Purge(measure) => {
@@ -185,12 +185,12 @@ async fn carry_out(log_node: &LogNode, command: Command) -> bool {
     }
     if changes_migration {
         growth::tell_all(log_node);
-    } else if !starters.is_empty() {
+    } else if !concerned.is_empty() {
         // Results may be waiting for these nodes, and their next heartbeats would fetch the placement up to 0.7 s later.
         let news = log_node.read(|cluster_state| {
             PlacementNews::of(cluster_state.placement(), cluster_state.placement().members_version)
         });
-        news.iter().for_each(|news| log_node.host.tell(starters.iter().copied(), news));
+        news.iter().for_each(|news| log_node.host.tell(concerned.iter().copied(), news));
     }
     true
 }

@@ -245,3 +245,11 @@ fn an_election_and_the_replay_of_a_small_cell_together_take_under_two_seconds() 
         roundhouse_sim::run_with_gap_limit(seed).unwrap();
     }
 }
+
+/// In these, placements travel by way of aggregators, and cells have one replica. The first is a planned stop.
+#[test]
+fn the_peers_of_a_cell_that_has_moved_wait_for_no_heartbeat_to_learn_where() {
+    for seed in [742, 955] {
+        roundhouse_sim::run_with_gap_limit(seed).unwrap();
+    }
+}

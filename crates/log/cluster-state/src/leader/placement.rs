@@ -9,7 +9,7 @@
 use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 
-use roundhouse_model::{LayoutId, NodeId};
+use roundhouse_model::{CellId, LayoutId, NodeId};
 use roundhouse_plan::Policy;
 use roundhouse_protocol::{Migration, NodeEntry, Placing};
 
@@ -268,6 +268,24 @@ impl Survey<'_> {
         };
         let mut urgent = member.assignments.iter().copied().filter(|&assignment| self.is_urgent(assignment));
         urgent.all(|assignment| !self.dependable(assignment).is_empty() || is_stuck(assignment))
+    }
+
+    /// The nodes that should hear of `step` at once: one that is to start work and, if results wait for that, all who send to it.
+    pub fn first_to_tell(&self, step: Move) -> Vec<NodeId> {
+        let Move::Give(node, given @ Assignment { task: Task::Run | Task::Relay, .. }) = step else {
+            return Vec::new();
+        };
+        if !self.cluster_state.is_graph(given.measure) || !self.is_urgent(given) || !self.dependable(given).is_empty() {
+            return vec![node];
+        }
+        let (part, cell) = (&self.cluster_state.placement().measures[&given.measure], CellId(given.number));
+        let grid = part.graph.layout.setup.grid;
+        let (cells, diagonal) = match given.task {
+            Task::Run => (grid.cross(cell), grid.diagonal(cell)),
+            _ => (grid.cells_on(given.number).collect(), given.number),
+        };
+        let peers = cells.into_iter().flat_map(|cell| &part.replica_nodes[cell.index()]);
+        peers.chain(&part.relays[usize::from(diagonal)]).copied().chain([node]).collect()
     }
 
     /// Whether a short pause in `assignment` delays results. A measure that skips batches has the time to start again.
