@@ -75,3 +75,4 @@ mod walks;
 mod whole;
 
 pub use cell::AuctionCell;
+pub use quotas::knob;
