@@ -54,8 +54,7 @@ impl Budget {
         let line_len = setup.grid.rows.max(setup.grid.columns);
         // Every quota must have room for an item or two, beside the tallies of all peers.
         let working_bytes_min = (32 << 10) + 512 * u64::from(line_len).pow(2);
-        let working_bytes_max =
-            (quota_bytes / crate::auction::knob("WORKING", 6) as u64).clamp(working_bytes_min, WORKING_BYTES_MAX);
+        let working_bytes_max = (quota_bytes / 6).clamp(working_bytes_min, WORKING_BYTES_MAX);
         Self {
             link_words: 1 + u64::from(is_weighted),
             // A cell of gigabytes must be full before its slots run out.

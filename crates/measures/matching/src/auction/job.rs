@@ -365,7 +365,7 @@ impl Job {
         // After a great batch, the auction goes on stirring up vertices that were left free long ago.
         let stragglers = if cut > 2 * CHANCE_EXCHANGES { counts.work / 256 } else { 0 };
         let has_chances = counts.first_chances > stragglers && counts.imported == 0 && is_filling;
-        let has_time = cut < BULK_CUT_MAX || (super::knob("UNCAPPED", 1) == 1 && totals.items() > 2 * carried.items);
+        let has_time = cut < BULK_CUT_MAX || totals.items() > 2 * carried.items;
         if (measure.method == Method::ManualAuction || (is_bulk_load(totals, carried) && has_time))
             && (has_chances || (counts.work > 0 && cut < 3 && !self.has_gathered))
         {

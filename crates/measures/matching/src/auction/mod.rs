@@ -75,4 +75,3 @@ mod walks;
 mod whole;
 
 pub use cell::AuctionCell;
-pub use quotas::knob;

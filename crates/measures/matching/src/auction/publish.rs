@@ -55,7 +55,7 @@ impl<W: Weight> PairChange<W> {
 
 /// How many changes a cell may tell each home of a line in one exchange.
 fn changes_max<W: Weight>(side: Side, quotas: &Quotas) -> usize {
-    quotas.share(side, super::quotas::knob("TELL", 40)) / PairChange::<W>::BYTES
+    quotas.share(side, 40) / PairChange::<W>::BYTES
 }
 
 impl<W: Weight> Market<W> {

@@ -32,9 +32,9 @@ impl Quotas {
         let bytes = working_bytes as usize - totals_bytes;
         Self {
             // For each line an inbox, an outbox, and the broadcasts before they are copied.
-            allowance: lens.map(|len| bytes * knob("LINE", 35) / 100 / (2 * len + 1)),
-            calls: lens.map(|len| (bytes / knob("CALL_BYTES", 220)).min(u16::MAX.into()) / len),
-            choices: bytes / knob("CHOICE_BYTES", 160) / rows,
+            allowance: lens.map(|len| bytes * 35 / 100 / (2 * len + 1)),
+            calls: lens.map(|len| (bytes / 220).min(u16::MAX.into()) / len),
+            choices: bytes / 160 / rows,
             seats: (bytes / 280 / rows).max(4),
             notices: bytes / 300 / columns.min(rows),
             shortlist: bytes / 400,
@@ -60,10 +60,4 @@ impl Quotas {
     pub fn rest(&self, side: Side, outbox: &Outbox) -> usize {
         self.allowance[side].saturating_sub(outbox.fullest(side))
     }
-}
-
-/// A knob for trials.
-#[expect(clippy::disallowed_methods, reason = "it is a trial")]
-pub fn knob(name: &str, usual: usize) -> usize {
-    std::env::var(name).map_or(usual, |it| it.parse().expect("a number"))
 }

@@ -309,13 +309,7 @@ impl<W: Weight> Turn<'_, W> {
             market.answer(side, &std::mem::take(&mut self.joined[side]), outbox);
             let pending = &mut self.progress.joins[side];
             let before = Vec::from_iter(pending.counts());
-            homes::join(
-                market,
-                side,
-                quotas.share(side, super::quotas::knob("JOINS", 15)) / u64::BYTES,
-                pending,
-                outbox,
-            );
+            homes::join(market, side, quotas.share(side, 15) / u64::BYTES, pending, outbox);
             let unanswered = pending.counts().sum::<u64>();
             self.counts.work += unanswered;
             self.counts.first_chances += unanswered;
@@ -344,7 +338,7 @@ impl<W: Weight> Turn<'_, W> {
     /// Gives places back, as far as the quota of calls goes, and returns what is left of that.
     fn give_back(&mut self, side: Side) -> usize {
         let market = &mut self.state.market;
-        let most = self.quotas.calls[side].min(self.quotas.share(side, super::quotas::knob("CALLS", 25)) / Call::BYTES);
+        let most = self.quotas.calls[side].min(self.quotas.share(side, 25) / Call::BYTES);
         // A line must hear that a claim has ended before it gets that place back.
         let is_ready = market.sides[Side::Left].queues.released.count() == 0 && !self.progress.job.is_gathering_alone();
         most - if is_ready { market.give_back(side, most, &mut self.counts, &mut self.outbox) } else { 0 }
