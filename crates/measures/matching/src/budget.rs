@@ -6,7 +6,7 @@
 
 use roundhouse_rounds::{Ramp, Setup};
 
-use crate::store::SLOTS_MAX;
+use crate::store::{Contents, SLOTS_MAX};
 
 /// The working memory of an empty graph. It is small, as a node may have dozens of small graphs.
 const WORKING_BYTES_FIRST: u64 = 256 << 10;
@@ -22,19 +22,6 @@ const VIABLE_RESERVATION_BYTES: u64 = 384;
 const FLEET_BYTES: u64 = 60;
 /// A deadline's entry (24) with a mark, and its place in an index at its emptiest (7.7).
 const DEADLINE_BYTES: u64 = 32;
-
-/// What a cell stores.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Contents {
-    /// Records of loads and of carriers, vacant ones included.
-    pub records: [u64; 2],
-    pub fleets: u64,
-    pub deadlines: u64,
-    /// Vertices with more than one link.
-    pub lists: u64,
-    /// Their links.
-    pub listed_links: u64,
-}
 
 /// The charges that follow from a [`Setup`].
 #[derive(Clone, Copy, Debug)]

@@ -8,9 +8,8 @@ use bytemuck::{Pod, Zeroable};
 use roundhouse_rounds::{Need, Setup};
 
 use crate::Matching;
-use crate::budget::Contents;
 use crate::layout::{Layout, Side};
-use crate::store::{Flag, Store};
+use crate::store::{Contents, Flag, Store};
 use crate::weight::Weight;
 
 /// What one side's vertices bring to one new cell.

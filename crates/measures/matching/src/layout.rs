@@ -5,7 +5,7 @@
 
 use std::ops::{Index, IndexMut};
 
-use roundhouse_model::{CellId, Coin, Grid, Update};
+use roundhouse_model::{CellId, Coin, Grid, Op, Update};
 use serde::{Deserialize, Serialize};
 
 /// One of the two kinds of vertex.
@@ -126,7 +126,7 @@ impl Layout {
 
     /// The cells that keep the deadline which `update` sets: its edge's, or all of its vertex's line.
     pub fn keepers(&self, update: &Update) -> impl Iterator<Item = CellId> {
-        let side = crate::store::side_of(update.op);
+        let side = Side::of(update.op);
         let only = update.op.is_on_edge().then(|| self.cell_of(update.src, update.dst));
         self.cells_of(side, self.line(side, update.src)).filter(move |&cell| only.is_none_or(|only| only == cell))
     }

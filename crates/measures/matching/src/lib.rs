@@ -64,6 +64,7 @@ mod named;
 #[cfg(feature = "planted-bugs")]
 pub mod planted;
 mod probe;
+mod settings;
 mod store;
 mod summary;
 mod table;
@@ -71,6 +72,6 @@ mod weight;
 mod word;
 
 pub use layout::Side;
-pub use measure::{Matching, Method};
+pub use settings::{Matching, Method};
 pub use summary::{Summary, digest_term};
 pub use table::Table;

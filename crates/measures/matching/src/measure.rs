@@ -3,104 +3,15 @@
 use std::io::{self, Read};
 
 use bytes::Bytes;
-use roundhouse_model::{Batch, CellId, Coin, Lane, Op, Update};
+use roundhouse_model::{CellId, Lane, Op, Update};
 use roundhouse_rounds::{Cell, EdgeSource, Key, Measure, Need, Outcome, Setup};
 
 use crate::auction::AuctionCell;
-use crate::budget::{Budget, Contents};
 use crate::charged::Charged;
-use crate::layout::Layout;
-use crate::{Side, Summary, Table, forecast, probe};
-
-/// The key of the jobs' coins. The layout has 0 and 1.
-const JOBS: u64 = 2;
-
-/// How the cells keep the matching.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Method {
-    /// An auction goes on from job to job, and a job takes two of its exchanges.
-    Auction,
-    /// The same for manual batches, after which no further job need come. A job goes on until its own batch is repaired.
-    ManualAuction,
-}
-
-/// The matching of one graph.
-#[derive(Clone, Debug)]
-pub struct Matching {
-    pub(crate) setup: Setup,
-    pub(crate) layout: Layout,
-    pub(crate) budget: Budget,
-    quota_bytes: u64,
-    pub(crate) is_weighted: bool,
-    pub(crate) method: Method,
-    pub(crate) unmatched_cost: Option<u32>,
-    pub(crate) switch_cost: u32,
-    /// How many claims of the budget one real claim takes the room of.
-    pub(crate) claim_shares: u32,
-}
+use crate::store::Contents;
+use crate::{Matching, Side, Summary, Table, forecast, probe};
 
 impl Matching {
-    /// The measure of a graph without weights.
-    pub fn new(setup: Setup) -> Self {
-        let (layout, quota_bytes) = (Layout::new(setup.seed, setup.grid), setup.cell_bytes_max);
-        let budget = Budget::new(setup, quota_bytes, false);
-        Self {
-            setup,
-            layout,
-            budget,
-            quota_bytes,
-            is_weighted: false,
-            method: Method::Auction,
-            unmatched_cost: None,
-            switch_cost: 0,
-            claim_shares: 1,
-        }
-    }
-
-    /// The same for another kind of batches.
-    #[must_use]
-    pub fn by(self, method: Method) -> Self {
-        Self { method, ..self }
-    }
-
-    /// The same with the working memory of a cell that may take only `quota_bytes`, which leaves more for edges.
-    #[must_use]
-    pub fn working_within(self, quota_bytes: u64) -> Self {
-        Self { quota_bytes, budget: Budget::new(self.setup, quota_bytes, self.is_weighted), ..self }
-    }
-
-    /// The same for a graph whose edges have weights, or have none.
-    #[must_use]
-    pub fn weighted(self, is_weighted: bool) -> Self {
-        Self { is_weighted, budget: Budget::new(self.setup, self.quota_bytes, is_weighted), ..self }
-    }
-
-    /// The same with costs.
-    ///
-    /// With an `unmatched_cost`, an edge weighs that less its cost, and digests have the cost. An unclaimed pair is undone only
-    /// for a gain of `switch_cost`, or to stay within 2+ε.
-    #[must_use]
-    pub fn with_costs(self, unmatched_cost: Option<u32>, switch_cost: u32) -> Self {
-        Self { unmatched_cost, switch_cost, ..self }
-    }
-
-    /// The most claims that the log may let into one job.
-    pub fn claims_per_job_max(&self) -> u32 {
-        // Every cell of a row may have to copy the evidence about all of them for each cell of its column.
-        let count = (self.budget.claims_max * 3 / (u64::from(self.setup.grid.rows) + 2)) as u32;
-        count.div_ceil(self.claim_shares)
-    }
-
-    /// The cell whose view has the entries of `vertex`.
-    pub fn home(&self, side: Side, vertex: u64) -> CellId {
-        self.layout.home(side, vertex)
-    }
-
-    /// The shared randomness of the job that publishes `batch`.
-    pub(crate) fn job_coin(&self, batch: Batch) -> Coin {
-        Coin::new(self.setup.seed).with(JOBS).with(batch.0)
-    }
-
     /// The audience that is the row and the column of `cell`.
     fn cross_lane(&self, cell: CellId) -> Lane {
         let grid = self.setup.grid;

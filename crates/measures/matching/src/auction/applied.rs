@@ -4,7 +4,8 @@ use roundhouse_model::{Op, Update};
 use roundhouse_rounds::EdgeChange;
 
 use super::market::Market;
-use crate::budget::{Budget, Contents};
+use crate::budget::Budget;
+use crate::store::Contents;
 use crate::weight::Weight;
 
 #[derive(Clone, Copy, Default)]

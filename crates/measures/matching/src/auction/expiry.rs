@@ -9,7 +9,7 @@ use roundhouse_rounds::EdgeChange;
 use super::market::Market;
 use crate::layout::Side;
 use crate::lists::push;
-use crate::store::{Expiry, Link, PINS, Slot, side_of};
+use crate::store::{Expiry, Link, PINS, Slot};
 use crate::weight::Weight;
 
 /// A vertex that has claims is cleared so many edges at a time.
@@ -23,7 +23,7 @@ impl<W: Weight> Market<W> {
         found: [Option<Slot>; 2],
         report: &mut impl FnMut(EdgeChange),
     ) {
-        let (ids, side) = ([update.src, update.dst], side_of(update.op));
+        let (ids, side) = ([update.src, update.dst], Side::of(update.op));
         match (update.op, found[side], found[0].zip(found[1]).map(<[Slot; 2]>::from)) {
             (Op::Time, ..) => self.begin_batch(update.src, report),
             (Op::Claim | Op::Renew, ..) => return self.note_claim_term(update),
@@ -47,7 +47,7 @@ impl<W: Weight> Market<W> {
         self.expiry.now_ms = time_ms;
         while let Some((op, ids)) = self.expiry.deadlines.pop_due(time_ms) {
             self.expiry.ran_out += 1;
-            let side = side_of(op);
+            let side = Side::of(op);
             match (op, self.sides[side].ids.find(ids[0])) {
                 (Op::ExpireClaim, _) => self.find(ids).into_iter().for_each(|slots| self.release(slots, ids, report)),
                 (Op::ExpireLeft | Op::ExpireRight, Some(slot)) => {

@@ -72,15 +72,10 @@ impl<W: Weight, M> Store<W, M> {
 
     /// The updates that would make this cell's share of the deadlines again, after those for its pairs. A vertex's home speaks for it.
     pub fn deadline_updates(&self) -> impl Iterator<Item = Update> {
-        let is_own = |it: &Update| it.op.is_on_edge() || self.layout.home(side_of(it.op), it.src) == self.cell();
+        let is_own = |it: &Update| it.op.is_on_edge() || self.layout.home(Side::of(it.op), it.src) == self.cell();
         let doomed = self.sides[Side::Left].queues.doomed.iter();
         let doomed = doomed.filter_map(|load| Some(self.ids([load, self.mate(load)?])));
         let doomed = doomed.map(|[left, right]| Update::on_edge(Op::DeleteOnRelease, left, right));
         self.expiry.deadlines.updates().filter(is_own).chain(doomed)
     }
-}
-
-/// The side of the vertex `src` of such an update.
-pub fn side_of(op: Op) -> Side {
-    if op.is_on_right() { Side::Right } else { Side::Left }
 }

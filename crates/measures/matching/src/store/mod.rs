@@ -26,14 +26,13 @@ pub use account::{Account, Duals, THRESHOLDS};
 pub use adjacency::{Adjacency, Link, Links};
 use changes::Tracked;
 pub use deadlines::PINS;
-pub use expiry::{Expiry, deadline_count, deadline_ms, side_of};
+pub use expiry::{Expiry, deadline_count, deadline_ms};
 pub use ids::Ids;
 pub use marks::Marks;
 pub use queues::Queues;
 pub use record::{AGE_MAX, Flag, Mate, Record, Usage};
 pub use vertices::Vertices;
 
-use crate::budget::Contents;
 use crate::layout::{Layout, Position, Side};
 use crate::weight::Weight;
 
@@ -88,6 +87,19 @@ pub struct Sums {
     pub pairs: Sum,
     /// The pairs that are claimed.
     pub claims: Sum,
+}
+
+/// What a cell stores.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Contents {
+    /// Records of loads and of carriers, vacant ones included.
+    pub records: [u64; 2],
+    pub fleets: u64,
+    pub deadlines: u64,
+    /// Vertices with more than one link.
+    pub lists: u64,
+    /// Their links.
+    pub listed_links: u64,
 }
 
 pub struct Store<W, M> {
