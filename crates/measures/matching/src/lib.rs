@@ -72,6 +72,6 @@ mod weight;
 mod word;
 
 pub use layout::Side;
-pub use settings::{Matching, Method};
+pub use settings::{Batching, Matching};
 pub use summary::{Summary, digest_term};
 pub use table::Table;

@@ -9,13 +9,13 @@ use crate::layout::{Layout, Side};
 /// The key of the jobs' coins. The layout has 0 and 1.
 const JOBS: u64 = 2;
 
-/// How the cells keep the matching.
+/// How batches are closed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Method {
-    /// An auction goes on from job to job, and a job takes two of its exchanges.
-    Auction,
-    /// The same for manual batches, after which no further job need come. A job goes on until its own batch is repaired.
-    ManualAuction,
+pub enum Batching {
+    /// By the cluster. A job usually takes two exchanges, and later ones finish what it has begun.
+    Stream,
+    /// By a client. No further job need come, so each goes on until its own batch is repaired.
+    Manual,
 }
 
 /// The matching of one graph.
@@ -26,7 +26,7 @@ pub struct Matching {
     pub(crate) budget: Budget,
     quota_bytes: u64,
     pub(crate) is_weighted: bool,
-    pub(crate) method: Method,
+    pub(crate) batching: Batching,
     pub(crate) unmatched_cost: Option<u32>,
     pub(crate) switch_cost: u32,
     /// How many claims of the budget one real claim takes the room of.
@@ -44,7 +44,7 @@ impl Matching {
             budget,
             quota_bytes,
             is_weighted: false,
-            method: Method::Auction,
+            batching: Batching::Stream,
             unmatched_cost: None,
             switch_cost: 0,
             claim_shares: 1,
@@ -53,8 +53,8 @@ impl Matching {
 
     /// The same for another kind of batches.
     #[must_use]
-    pub fn by(self, method: Method) -> Self {
-        Self { method, ..self }
+    pub fn with_batching(self, batching: Batching) -> Self {
+        Self { batching, ..self }
     }
 
     /// The same with the working memory of a cell that may take only `quota_bytes`, which leaves more for edges.

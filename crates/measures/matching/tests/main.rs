@@ -1,15 +1,15 @@
-//! The matching on a grid in lockstep, against a sequential model. The same tests run on each method.
-#![expect(clippy::duplicate_mod, reason = "a test's file is a module of each method's suite")]
+//! The matching on a grid in lockstep, against a sequential model. The same tests run in a stream and under manual batches.
+#![expect(clippy::duplicate_mod, reason = "a test's file is a module of each batching's suite")]
 
 #[path = "../../../testing/sim/tests/cases/mod.rs"]
 mod cases;
 
-/// Declares a module in which the named files test one method.
+/// Declares a module in which the named files test one way of batching.
 macro_rules! suite {
-    ($suite:ident, $method:ident: $($(#[$attribute:meta])* mod $file:ident;)*) => {
+    ($suite:ident, $batching:ident: $($(#[$attribute:meta])* mod $file:ident;)*) => {
         #[path = "."]
         mod $suite {
-            const METHOD: roundhouse_matching::Method = roundhouse_matching::Method::$method;
+            const BATCHING: roundhouse_matching::Batching = roundhouse_matching::Batching::$batching;
             #[allow(dead_code, reason = "no one suite need use all of it")]
             mod common;
             $($(#[$attribute])* mod $file;)*
@@ -17,7 +17,7 @@ macro_rules! suite {
     };
 }
 
-suite! { manual_auction, ManualAuction:
+suite! { manual_auction, Manual:
     mod promises;
     mod expiry;
     mod quality;
@@ -28,7 +28,7 @@ suite! { manual_auction, ManualAuction:
     #[cfg(feature = "planted-bugs")] mod bids_planted;
 }
 
-suite! { auction, Auction:
+suite! { auction, Stream:
     mod promises;
     mod expiry;
     mod quality;

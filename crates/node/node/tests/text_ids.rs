@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use roundhouse_betweenness::{Effort, RANKING_TABLE};
-use roundhouse_matching::{Method, Summary, Table};
+use roundhouse_matching::{Batching, Summary, Table};
 use roundhouse_model::{Batch, CellId, Coin, Grid, Op, Round, Update, fnv, mix};
 use roundhouse_node::{BetweennessKind, MatchingKind};
 use roundhouse_plan::Cluster;
@@ -34,8 +34,8 @@ fn measure(kind: &dyn Kind, (rows, columns): (u16, u16), seed: u64) -> Arc<dyn M
     kind.build(&Definition { has_text_ids: true, ..Definition::new(kind.name(), true) }, &Layout::alone(setup))
 }
 
-fn matching(method: Method) -> MatchingKind {
-    MatchingKind::of(&Cluster { manual_batches: method == Method::ManualAuction, ..Cluster::of_size(3) })
+fn matching(batching: Batching) -> MatchingKind {
+    MatchingKind::of(&Cluster { manual_batches: batching == Batching::Manual, ..Cluster::of_size(3) })
 }
 
 fn request(has_sides: bool, lines: &[Line]) -> Vec<Update> {
@@ -126,9 +126,9 @@ fn churn(kind: &dyn Kind, ops: &[Op], mut check: impl FnMut(&Model, &[Line], &Lo
 #[test]
 fn a_matching_keeps_colliding_names_apart_in_its_pairs_claims_and_digests() {
     let ops = [[Op::Insert; 6], [Op::Delete, Op::DeleteLeft, Op::DeleteRight, Op::Capacity, Op::Claim, Op::Claim]];
-    for method in [Method::Auction, Method::ManualAuction] {
+    for batching in [Batching::Stream, Batching::Manual] {
         let (mut asked, mut granted_count) = (BTreeMap::new(), 0);
-        churn(&matching(method), ops.as_flattened(), |model, lines, grid, outcome| {
+        churn(&matching(batching), ops.as_flattened(), |model, lines, grid, outcome| {
             let [lefts, rights] = [0, 1].map(|side| names(grid, side));
             let named = |(left, right, value)| ((lefts[&left].clone(), rights[&right].clone()), value);
             let [pairs, claims] =
@@ -141,7 +141,7 @@ fn a_matching_keeps_colliding_names_apart_in_its_pairs_claims_and_digests() {
             assert!(claims.iter().all(|(pair, owner)| asked[owner] == *pair), "a claim has hit another vertex");
             granted_count += lines.iter().filter(|line| claims.values().any(|&owner| owner == line.0.owner)).count();
         });
-        assert!(granted_count > 10, "{method:?} granted {granted_count}");
+        assert!(granted_count > 10, "{batching:?} granted {granted_count}");
     }
 }
 
@@ -157,8 +157,8 @@ fn betweenness_keeps_colliding_names_apart_also_at_the_two_ends_of_an_edge() {
 
 #[test]
 fn a_claim_finds_a_vertex_that_comes_later_in_its_batch_and_not_the_one_that_it_collides_with() {
-    for (method, grid) in [(Method::ManualAuction, (2, 3)), (Method::Auction, (3, 2))] {
-        let mut grid = Lockstep::new(measure(&matching(method), grid, 1));
+    for (batching, grid) in [(Batching::Manual, (2, 3)), (Batching::Stream, (3, 2))] {
+        let mut grid = Lockstep::new(measure(&matching(batching), grid, 1));
         let line = |update, left: &str, right: &str| (update, left.into(), right.into());
         let [claim, insert] = [Update::claim(0, 0, 7), Update::insert(0, 0)];
         let lines = [line(claim, "a", TWINS[1]), line(insert, "a", TWINS[0]), line(insert, "a", TWINS[1])];
@@ -170,7 +170,7 @@ fn a_claim_finds_a_vertex_that_comes_later_in_its_batch_and_not_the_one_that_it_
 
 #[test]
 fn a_job_of_the_auction_takes_two_exchanges_with_names_and_claims_too() {
-    let mut grid = Lockstep::new(measure(&matching(Method::Auction), (2, 3), 1));
+    let mut grid = Lockstep::new(measure(&matching(Batching::Stream), (2, 3), 1));
     let line = |update, number: u64| (update, format!("load {}", number / 4), format!("truck {}", mix(number) % 5000));
     let inserts = Vec::from_iter((0..20_000).map(|number| line(Update::insert(0, 0), number)));
     grid.run(Batch(1), &request(true, &inserts));
@@ -182,8 +182,8 @@ fn a_job_of_the_auction_takes_two_exchanges_with_names_and_claims_too() {
 
 #[test]
 fn a_renewal_lends_its_ends_to_no_claim_beside_it() {
-    for (method, seed) in (0..8).flat_map(|seed| [(Method::ManualAuction, seed), (Method::Auction, seed)]) {
-        let mut grid = Lockstep::new(measure(&matching(method), (3, 3), seed));
+    for (batching, seed) in (0..8).flat_map(|seed| [(Batching::Manual, seed), (Batching::Stream, seed)]) {
+        let mut grid = Lockstep::new(measure(&matching(batching), (3, 3), seed));
         // Both pairs lie in one cell, and the second has aliases.
         let lines = |updates: [Update; 2]| [0, 1].map(|at| (updates[at], TWINS[at].into(), TWINS[at].into()));
         grid.run(Batch(1), &request(true, &lines([Update::insert(0, 0); 2])));
@@ -192,7 +192,7 @@ fn a_renewal_lends_its_ends_to_no_claim_beside_it() {
             let summary = Summary::decode(&grid.run(Batch(batch), &updates).outcome.summary).unwrap();
             let rights = names(&grid, 1);
             let claims = Vec::from_iter(grid.entries(Table::Claims as u8).map(|it| (&*rights[&it.1], it.2)));
-            assert_eq!((summary.claimed, claims), (1, vec![(TWINS[1], 7)]), "{method:?} with seed {seed}");
+            assert_eq!((summary.claimed, claims), (1, vec![(TWINS[1], 7)]), "{batching:?} with seed {seed}");
         }
     }
 }
@@ -204,7 +204,7 @@ fn long_names(update: Update, numbers: impl Iterator<Item = u64>) -> Vec<Line> {
 #[test]
 fn names_give_their_memory_back_and_deleting_reserves_none() {
     let kinds: [(&dyn Kind, Op); 2] =
-        [(&matching(Method::Auction), Op::DeleteLeft), (&BetweennessKind(Effort::USUAL), Op::DeleteVertex)];
+        [(&matching(Batching::Stream), Op::DeleteLeft), (&BetweennessKind(Effort::USUAL), Op::DeleteVertex)];
     for (kind, op) in kinds {
         let (measure, has_sides) = (measure(kind, (2, 2), 1), kind.is_bipartite());
         let (mut grid, mut batch) = (Lockstep::new(measure.clone()), Batch(0));
@@ -226,7 +226,7 @@ fn names_give_their_memory_back_and_deleting_reserves_none() {
 
 #[test]
 fn a_retired_name_is_kept_until_that_runs_out() {
-    let (mut grid, mut batch) = (Lockstep::new(measure(&matching(Method::Auction), (2, 2), 1)), Batch(0));
+    let (mut grid, mut batch) = (Lockstep::new(measure(&matching(Batching::Stream), (2, 2), 1)), Batch(0));
     let mut settled_count = |time_ms, lines: &[Line]| {
         let mut updates = [vec![Update::time(time_ms)], request(true, lines)].concat();
         loop {
@@ -251,7 +251,7 @@ impl View for NoView {
 
 #[test]
 fn a_cell_with_names_of_128_bytes_stays_within_what_was_reserved_and_what_was_forecast() {
-    let measure = measure(&matching(Method::Auction), (1, 1), 1);
+    let measure = measure(&matching(Batching::Stream), (1, 1), 1);
     let (mut cell, mut outcome) = (None, measure.empty());
     let mut held_bytes = allocation_counter::measure(|| cell = Some(measure.new_cell(CellId(0)))).bytes_current;
     let mut cell = cell.unwrap();

@@ -13,7 +13,7 @@ use super::totals::Totals;
 use super::whole::{self, Purpose, Selection};
 use crate::store::{Duals, Sum};
 use crate::weight::Weight;
-use crate::{Matching, Method, Summary};
+use crate::{Batching, Matching, Summary};
 
 /// A graph of up to so many edges is solved whole after every change, which takes about a millisecond.
 const SMALL_EDGES_MAX: u64 = 8192;
@@ -279,7 +279,7 @@ impl Job {
 
     /// Whether the job can end at its first cut after all, now that these `totals` have its grants and its early changes.
     pub fn can_end<W: Weight>(&self, measure: &Matching, totals: &Totals, carried: &Carried) -> bool {
-        let is_usual = measure.method == Method::Auction
+        let is_usual = measure.batching == Batching::Stream
             && self.since == 0
             && !self.has_gathered
             && !self.has_rescaled
@@ -340,7 +340,7 @@ impl Job {
             let is_resting = self.is_resting(totals, carried);
             self.selection = selection::<W>(measure, totals, carried, is_resting);
             let may_wait =
-                self.selection.is_some() || (measure.method == Method::Auction && totals.items() > SMALL_EDGES_MAX);
+                self.selection.is_some() || (measure.batching == Batching::Stream && totals.items() > SMALL_EDGES_MAX);
             if is_resting && self.selection.is_some() {
                 (self.purpose, self.mode) = (Purpose::Pass, Mode::Closing);
             } else if !is_resting && may_wait && totals.scale.is_shrunk() {
@@ -366,7 +366,7 @@ impl Job {
         let stragglers = if cut > 2 * CHANCE_EXCHANGES { counts.work / 256 } else { 0 };
         let has_chances = counts.first_chances > stragglers && counts.imported == 0 && is_filling;
         let has_time = cut < BULK_CUT_MAX || totals.items() > 2 * carried.items;
-        if (measure.method == Method::ManualAuction || (is_bulk_load(totals, carried) && has_time))
+        if (measure.batching == Batching::Manual || (is_bulk_load(totals, carried) && has_time))
             && (has_chances || (counts.work > 0 && cut < 3 && !self.has_gathered))
         {
             return Some(self.enter(Phase::Trading, step, Order::None));
@@ -379,7 +379,7 @@ impl Job {
             return Some(self.enter(Phase::Retreating, step, Order::DropUnpublished));
         }
         // Under manual batches no further job may come to give the room of deleted vertices back.
-        (measure.method == Method::ManualAuction && self.is_forced && counts.idle > 0).then_some(Order::None)
+        (measure.batching == Batching::Manual && self.is_forced && counts.idle > 0).then_some(Order::None)
     }
 
     fn is_resting(&self, totals: &Totals, carried: &Carried) -> bool {
@@ -477,7 +477,7 @@ impl Job {
         let is_rough = (self.selection.is_some() && passes_left > 0) || matches!(self.purpose, Purpose::Trading(_));
         let cells = measure.setup.grid.cell_count();
         let is_rationed = !W::IS_STORED
-            && measure.method == Method::Auction
+            && measure.batching == Batching::Stream
             && (quiet_jobs < RATIONED_JOBS || Ration::holds_at_rest(pairs.count, gap, cells));
         *carried = Carried {
             ration: is_rationed.then(|| Ration::after(totals, self.bound, cells)).flatten(),
@@ -524,7 +524,7 @@ fn is_bulk_load(totals: &Totals, carried: &Carried) -> bool {
 /// Claims that have just ended loosen the bound. In a stream the next result mends that. A job that waited for it would take twice
 /// as long, so the next would have twice as many of them.
 fn is_settled(measure: &Matching, totals: &Totals) -> bool {
-    let (counts, share) = (totals.counts, if measure.method == Method::ManualAuction { 32 } else { 3 });
+    let (counts, share) = (totals.counts, if measure.batching == Batching::Manual { 32 } else { 3 });
     counts.backlog + counts.unheard + counts.excess == 0
         && totals.uncovered_weight() <= totals.sums.pairs.weight / share
 }

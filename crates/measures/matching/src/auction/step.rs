@@ -16,7 +16,7 @@ use super::rules::{Mode, Rules};
 use super::totals::{self, Counts, Heard, Totals};
 use super::verdicts::{self, Verdicts};
 use super::whole::{self, Solution};
-use crate::Method;
+use crate::Batching;
 use crate::homes::{self, Pending};
 use crate::layout::{Position, Side};
 use crate::mail::{Inbox, Outbox};
@@ -136,7 +136,7 @@ impl<W: Weight> Progress<W> {
             haste: self.job.haste,
             heat: if self.job.mode == Mode::Ascending { 0 } else { state.carried.heat.doublings() },
             switch_cost: if self.job.haste == 0 { state.measure.switch_cost } else { 0 },
-            is_patient: state.measure.method == Method::Auction && !state.carried.is_quiet() && self.job.haste == 0,
+            is_patient: state.measure.batching == Batching::Stream && !state.carried.is_quiet() && self.job.haste == 0,
             ration: state.carried.ration.filter(|_| self.job.haste == 0 && self.job.mode == Mode::Open),
             taken: Flag::Full,
             spare_lead: if W::IS_STORED { 2 } else { 3 },
@@ -206,7 +206,7 @@ impl<W: Weight> Turn<'_, W> {
         progress.peak_stored_bytes = progress.peak_stored_bytes.max(measure.budget.stored_bytes(market.contents()));
         let names_slots = self.joined.iter().any(|it| !it.is_empty()) || progress.joins.iter().any(|it| !it.is_empty());
         if !names_slots && !progress.may_dangle && progress.told.is_empty() {
-            market.tidy(measure.method == Method::ManualAuction || applied.updates == 0, applied.inserted);
+            market.tidy(measure.batching == Batching::Manual || applied.updates == 0, applied.inserted);
         }
     }
 
@@ -404,7 +404,7 @@ impl<W: Weight> Turn<'_, W> {
         let queued = sum(|it| it.wanted.count() + it.wanted_next.count() + it.moving.count() + it.resting.count());
         let may_be_bulk = applied.inserted * market.layout.grid.cell_count() as u64 > carried.items / BULK_SHARE;
         let first_chances =
-            if measure.method == Method::ManualAuction || may_be_bulk { market.first_chances(agenda) } else { 0 };
+            if measure.batching == Batching::Manual || may_be_bulk { market.first_chances(agenda) } else { 0 };
         let counts = Counts {
             updates: applied.updates,
             imported: applied.imported,

@@ -18,9 +18,9 @@ pub fn setup(seed: u64, (rows, columns): (u16, u16), cell_bytes_max: u64) -> Set
     Setup { seed, grid: Grid::new(rows, columns), cell_bytes_max, epsilon_thousandths: 100 }
 }
 
-/// The measure, by the method that this suite tests.
+/// The measure, with the batching that this suite tests.
 pub fn matching(setup: Setup) -> Matching {
-    Matching::new(setup).by(super::METHOD)
+    Matching::new(setup).with_batching(super::BATCHING)
 }
 
 pub fn inserts(edges: impl IntoIterator<Item = Edge>) -> Vec<Update> {

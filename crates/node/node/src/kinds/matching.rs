@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use roundhouse_matching::{Matching, Method, Summary, Table};
+use roundhouse_matching::{Batching, Matching, Summary, Table};
 use roundhouse_plan::Cluster;
 use roundhouse_rounds::{ClaimsTable, Definition, Figures, Kind, Layout, Measure, Setup};
 
@@ -13,13 +13,13 @@ const LEAN_CELL_BYTES_MAX: u64 = 128 << 20;
 
 /// `{"measure": "matching"}`.
 pub struct MatchingKind {
-    method: Method,
+    batching: Batching,
 }
 
 impl MatchingKind {
     /// For the batches that `cluster` has.
     pub fn of(cluster: &Cluster) -> Self {
-        Self { method: if cluster.manual_batches { Method::ManualAuction } else { Method::Auction } }
+        Self { batching: if cluster.manual_batches { Batching::Manual } else { Batching::Stream } }
     }
 }
 
@@ -50,7 +50,7 @@ impl Kind for MatchingKind {
 
     fn build(&self, definition: &Definition, layout: &Layout) -> Arc<dyn Measure> {
         let matching = Matching::new(layout.setup)
-            .by(self.method)
+            .with_batching(self.batching)
             .with_costs(definition.unmatched_cost, definition.switch_cost.unwrap_or(0))
             .weighted(definition.is_weighted)
             .working_within(layout.working_quota_bytes / if layout.is_lean { LEAN_DIVISOR } else { 1 });
