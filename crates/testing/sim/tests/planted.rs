@@ -1,22 +1,34 @@
 //! Known bugs are switched on, to show that the seeds and the checkers would notice them.
 
+use std::ops::Range;
+
 use roundhouse_consensus::planted::{Bug, plant};
 use roundhouse_matching::planted as matching;
 use roundhouse_plan::{Cluster, Plan};
-use roundhouse_sim::{Scenario, Simulation, sweep};
+use roundhouse_sim::{Broken, Report, Scenario, Simulation, sweep};
 
 /// The seeds that CI runs, which pass without the bug.
-const SEEDS: std::ops::Range<u64> = 0..1000;
+const SEEDS: Range<u64> = 0..1000;
 
-/// Runs seeds, each on a thread of its own that has done `switch_on`, until one fails with any of `signs`.
+/// Runs seeds, each on a thread that has done `switch_on`, until one fails with any of `signs`.
 fn assert_caught(switch_on: fn(), tamper: fn(&mut Simulation), signs: &[&str]) {
     let run = |seed| {
         switch_on();
         Scenario::new(seed).run_with(tamper)
     };
-    let mut failures = SEEDS.filter_map(|seed| sweep([seed].into_iter(), 1, run).remove(0).err());
+    assert_noticed(SEEDS, run, |why| signs.iter().any(|sign| why.starts_with(sign)));
+}
 
-    assert!(failures.any(|failure| signs.iter().any(|sign| failure.why.starts_with(sign))), "no seed notices the bug");
+/// Runs `seeds`, a few at a time, until one fails for a reason that `is_noticed` accepts.
+fn assert_noticed(
+    seeds: Range<u64>,
+    run: impl Fn(u64) -> Result<Report, Broken> + Sync,
+    is_noticed: impl Fn(&str) -> bool,
+) {
+    let seeds = Vec::from_iter(seeds);
+    let mut failures =
+        seeds.chunks(8).flat_map(|few| sweep(few.iter().copied(), few.len(), &run)).filter_map(Result::err);
+    assert!(failures.any(|failure| is_noticed(&failure.why)), "no seed notices the bug");
 }
 
 #[test]
@@ -49,9 +61,7 @@ fn assert_caught_among_dispatchers(switch_on: fn(), is_noticed: fn(&str) -> bool
         switch_on();
         Scenario::with_dispatchers(seed).run()
     };
-    let mut failures = (0..500).filter_map(|seed| sweep([seed].into_iter(), 1, run).remove(0).err());
-
-    assert!(failures.any(|failure| is_noticed(&failure.why)), "no seed notices the bug");
+    assert_noticed(0..500, run, is_noticed);
 }
 
 #[test]
