@@ -1,11 +1,11 @@
 # One method for the matching
 
 **The problem.** [The auction](auction.md) lived behind a flag, beside the sampled method that it was to replace. Real clusters, the documents' examples and most of the
-simulation's tests had therefore never run on it, and every change of the store had to serve two methods.
+simulation's tests had therefore never run on it, and every change of the store had to serve two methods. **0db576ae removes the sampled method**, so its parent is the last to have it.
 
 ## What failed when it became the default
 
-Three of 1,433 tests.
+Three of Rust's 1,433 tests, and one of Python's 797, which has the next section.
 
 | test | cause | what was done |
 |---|---|---|
@@ -16,6 +16,59 @@ Three of 1,433 tests.
 In the last, a small graph took 8 exchanges on 16×17 cells, and 4 on 5×5. A cell with 20 new edges had to assume that all 272 had as many, and so kept them out of the gather.
 Now it answers only for its row, and the row, which has counted its edges, for the grid. My first guess was the figures about room, of which each message has one for every cell
 of a line. They do grow faster than the root, but are only a third of an empty message on 16×17 cells.
+
+## Bulk loads
+
+`test_keys.py` inserts 30,000 lone edges and reads the result that its receipt names. That had 20,000 pairs: a job ended with its proof, and left the rest to later jobs.
+Loading and then reading is the first thing that anyone does. So a batch that makes the graph a sixteenth larger now goes on like a manual one.
+
+The table has the share of the optimum in the last batch's result, and that job's exchanges, on 1×3 cells of 24 MiB in `Lockstep`.
+
+| edges, and batches | sampled | ending with the proof | going on for 9 exchanges | **and longer if the graph more than doubles** |
+|---|--:|--:|--:|--:|
+| 30,000 lone, 3 | 1.00 in 9 | 0.67 in 6 | 1.00 in 7 | |
+| 30,000 lone, 1 | 1.00 in 10 | 0.58 in 9 | 0.58 in 9 | 1.00 in 11 |
+| 300,000 `dense`, 4 | 0.89 in 9 | 0.68 in 2 | 0.84 in 5 | |
+| 300,000 `dense`, 1 | 0.92 in 9 | 0.68 in 7 | 0.78 in 9 | 0.86 in 13 |
+| 300,000 `wide`, 4 | 0.93 in 10 | 0.84 in 4 | 0.99 in 9 | |
+| 300,000 `wide`, 1 | 0.91 in 21 | 0.60 in 13 | 0.60 in 13 | 0.98 in 22 |
+| 300,000 `tenders`, 4 | 0.95 in 9 | 0.69 in 4 | 0.87 in 9 | |
+| 300,000 `tenders`, 1 | 0.93 in 10 | 0.77 in 10 | 0.77 in 10 | 0.98 in 35 |
+
+The last column gives up the limit of ten rounds for a graph that is mostly new, whose older result is of little use to anyone. The same change stops gathering a graph that surely has
+too many vertices to be solved. What it costs a load at full size was not measured.
+
+## Floods on small grids
+
+The target is ten rounds, so nine exchanges, for the largest change on any grid. **Deletions meet it from nine cells up, and miss it below.** These are the most exchanges of `most_exchanges_of_storms`,
+which deletes 10,000 pairs three times from four hard graphs, in cells with a fiftieth of the usual room. Its loads were cut off at nine exchanges. Each row is one change.
+
+| | 1×3 | 2×2 | 3×3 | 4×6 | 9×9 |
+|---|--:|--:|--:|--:|--:|
+| **as it is** | 32 | 15 | 9 | 8 | 6 |
+| joins get 40% of a line's allowance, not 15 | 32 | 15 | 9 | 8 | 6 |
+| changes of pairs get 70%, not 40 | 32 | 13 | 9 | 8 | 6 |
+| twice as many calls | 30 | 16 | 10 | 7 | 5 |
+| all three | 24 | 13 | 8 | 7 | 5 |
+| working memory is a third of a cell, not a sixth | 11 | 9 | 7 | 6 | 5 |
+| it is as large as the cell | 6 | 5 | 5 | 5 | 5 |
+
+The roofline is the working memory. On 1×3 the homes can be told of about 1,500 changes in an exchange. A storm ends 10,000 pairs, and its proof needs up to 5,000 new ones,
+so telling alone takes ten. A trace of `paths` has the row's allowance at 56 to 108% throughout, and half of the exchanges spent on giving places back. More calls only crowd out the offers that answer them:
+they help `stars` (32 to 24) and harm `paths` (22 to 30). Doubling the working memory would cost every cluster of small nodes a fifth of its edges, and three full nodes would still take 22.
+Not tried: lending a job the room that no edge uses yet, which the log would have to take back before it admits inserts.
+
+## How many edges fit
+
+Three nodes of 64 MiB, filled through HTTP until they refuse 312 more.
+
+| thousands | 5c9c6afd | 35702577, sampled | the auction |
+|---|--:|--:|--:|
+| lone edges | 880 | 702 | 702 |
+| three edges a load | 1,820 | 1,242 | 1,241 |
+| the same with weights | 1,080 | 911 | 935 |
+| fifty edges a load | 5,940 | 4,752 | 4,740 |
+| capacities | 800 | 603 | 631 |
 
 ## Where each test went
 

@@ -191,6 +191,14 @@ fn all_of_200_000_deleted_pairs_on_three_nodes_are_replaced_in_under_thirty_roun
 }
 
 #[test]
+fn deleting_pairs_again_and_again_takes_ten_rounds_at_most_from_nine_cells_up() {
+    side_by_side([(3, 3), (4, 6), (9, 9)], |shape| {
+        let exchanges = super::rounds::most_exchanges_of_storms(shape);
+        assert!(exchanges <= 9, "{shape:?}: {exchanges}");
+    });
+}
+
+#[test]
 fn the_grid_asks_for_jobs_until_the_room_of_deletes_is_back() {
     for (rows, columns) in [(1, 1), (1, 3), (2, 2)] {
         for shape in [SHAPES[0], SHAPES[1], SHAPES[5]] {

@@ -127,7 +127,7 @@ fn deleting_pairs_above_a_ladder_of_cheaper_loads_takes_under_thirty_rounds_on_a
 /// The most exchanges that any of three storms takes, each of which deletes 10,000 pairs of some hard graph.
 ///
 /// A cell has a fiftieth of the usual room here, so 10,000 pairs strain it as half a million do in a real cluster.
-fn most_exchanges_of_storms(shape: (u16, u16)) -> u32 {
+pub fn most_exchanges_of_storms(shape: (u16, u16)) -> u32 {
     let graphs = [adversarial::paths, adversarial::half, adversarial::stars, adversarial::scattered];
     let exchanges = side_by_side(graphs, |graph| {
         let mut grid = Checked::new(setup(3, shape, (44 << 20) / 50));
@@ -141,10 +141,9 @@ fn most_exchanges_of_storms(shape: (u16, u16)) -> u32 {
     exchanges.into_iter().flatten().max().unwrap()
 }
 
-/// A pass can match only as many loads as a column of solvers holds, so a grid with few rows needs many. The limits are one
-/// pass over what was measured, and are here so that it gets no worse.
+/// An exchange can match only as many loads as the quotas allow, so a grid with few rows needs many. The limits are here so that it gets no worse.
 #[test]
-fn deleting_pairs_again_and_again_takes_as_many_passes_as_fill_the_solvers() {
+fn deleting_pairs_again_and_again_takes_fewer_exchanges_on_larger_grids() {
     side_by_side([((1, 3), 62), ((2, 2), 37), ((3, 3), 27), ((4, 6), 23), ((9, 9), 18)], |(shape, limit)| {
         let exchanges = most_exchanges_of_storms(shape);
         assert!(exchanges <= limit, "{shape:?}: {exchanges}");
