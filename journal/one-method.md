@@ -60,7 +60,7 @@ Not tried: lending a job the room that no edge uses yet, which the log would hav
 
 ## How many edges fit
 
-Three nodes of 64 MiB, filled through HTTP until they refuse 312 more.
+Three nodes of 64 MiB, filled through HTTP until they refuse 312 more. The release kept no [spare room](../docs/growing.md#spare-room).
 
 | thousands | 5c9c6afd | 35702577, sampled | the auction |
 |---|--:|--:|--:|

@@ -21,6 +21,11 @@ pub enum Side {
 impl Side {
     pub(crate) const BOTH: [Side; 2] = [Side::Left, Side::Right];
 
+    /// That of the vertex `src` of such an update.
+    pub(crate) fn of(op: Op) -> Self {
+        if op.is_on_right() { Self::Right } else { Self::Left }
+    }
+
     pub(crate) fn other(self) -> Side {
         match self {
             Side::Left => Side::Right,

@@ -1,5 +1,5 @@
 //! The matching on a grid in lockstep, against a sequential model. The same tests run in a stream and under manual batches.
-#![expect(clippy::duplicate_mod, reason = "a test's file is a module of each batching's suite")]
+#![expect(clippy::duplicate_mod, reason = "a test's file is a module of each suite")]
 
 #[path = "../../../testing/sim/tests/cases/mod.rs"]
 mod cases;
