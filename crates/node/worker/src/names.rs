@@ -19,9 +19,8 @@ impl Names {
     pub(crate) fn texts(&self, ReadNames { view, side, ids, .. }: ReadNames) -> Result<Vec<Option<Box<str>>>, Failure> {
         let shown = |text: &[u8]| String::from_utf8_lossy(text).into();
         let live = self.live.as_ref().map(NameTables::read);
-        // A loop that does nothing else waits for several names to come from memory at once.
-        let found = Vec::from_iter(ids.iter().map(|&id| live.as_ref()?.text(side, id, view.batch)));
-        let mut texts = Vec::from_iter(found.into_iter().map(|text| text.map(shown)));
+        live.iter().for_each(|live| live.fetch(side, &ids));
+        let mut texts = Vec::from_iter(ids.iter().map(|&id| live.as_ref()?.text(side, id, view.batch).map(shown)));
         drop(live);
         for (text, id) in texts.iter_mut().zip(ids).filter(|(text, _)| text.is_none()) {
             *text = self.view()?.name_of(view.batch, side, id).map_err(Failure::Disk)?.as_deref().map(shown);

@@ -2,7 +2,6 @@
 
 use std::fmt::{self, Debug, Display};
 use std::hash::Hash;
-use std::sync::Arc;
 
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use roundhouse_model::{Op, Update, fnv, push_csv_field};
@@ -110,7 +109,8 @@ pub(crate) fn encoded(id: &impl VertexId) -> String {
 pub struct NamedUpdate {
     /// What it does. If it has names, its ends here are their FNV-1a, which two names may share.
     pub update: Update,
-    names: Option<Arc<[Box<str>; 2]>>,
+    /// Both in one piece, and where the second begins.
+    names: Option<(Box<str>, usize)>,
 }
 
 impl From<Update> for NamedUpdate {
@@ -131,7 +131,7 @@ impl NamedUpdate {
     pub fn new(update: Update, src: &str, dst: &str) -> Self {
         let (dst, dst_id) = if update.op.is_on_edge() { (dst, fnv(dst.as_bytes())) } else { ("", 0) };
         let update = Update { src: fnv(src.as_bytes()), dst: dst_id, ..update };
-        Self { update, names: Some(Arc::new([src.into(), dst.into()])) }
+        Self { update, names: Some(([src, dst].concat().into(), src.len())) }
     }
 
     /// As [`Update::insert`].
@@ -161,7 +161,7 @@ impl NamedUpdate {
 
     /// Those of `src` and `dst`, if it has any.
     pub fn names(&self) -> Option<[&str; 2]> {
-        self.names.as_ref().map(|names| [&*names[0], &*names[1]])
+        self.names.as_ref().map(|(both, at)| both.split_at(*at).into())
     }
 
     /// Its `src` and its `dst`.

@@ -148,9 +148,10 @@ impl NamedCell {
         let mut plain = Vec::with_capacity(updates.len().min(UPDATES_PER_PIECE));
         for piece in updates.chunks(UPDATES_PER_PIECE) {
             let mut tables = self.tables.write();
-            // A loop that does nothing else waits for several names to come from memory at once.
-            for (id, name) in piece.iter().filter_map(|update| Some((update.src, NamePiece::of(update)?))) {
-                std::hint::black_box(name.is_first() && tables[usize::from(name.is_right())].get(id).is_some());
+            for (table, is_right) in tables.iter().zip([false, true]) {
+                let begins_name =
+                    |it: &&Update| NamePiece::of(it).is_some_and(|it| it.is_first() && it.is_right() == is_right);
+                table.fetch(piece.iter().filter(begins_name).map(|update| update.src));
             }
             for update in piece {
                 match update.op {

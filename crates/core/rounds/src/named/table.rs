@@ -135,6 +135,25 @@ impl Table {
         self.start_of(id).map(|(number, start)| Entry::at(&self.shards[number].bytes, start))
     }
 
+    /// Brings these names into the processor's cache. A loop that decides nothing by what it reads waits for many at once.
+    pub fn fetch(&self, mut ids: impl Iterator<Item = u64>) {
+        const AT_ONCE: usize = 64;
+        const UUID_END: usize = HEAD_BYTES + 35;
+        let mut count = AT_ONCE;
+        while count == AT_ONCE {
+            let mut likely: [(&[u8], &u32); AT_ONCE] = [(&[], &0); _];
+            count = 0;
+            for (number, hash) in ids.by_ref().take(AT_ONCE).map(|id| self.place(id)) {
+                let Shard { bytes, index, .. } = &self.shards[number];
+                likely[count] = (bytes, index.find(hash, |_| true).unwrap_or(&0));
+                count += 1;
+            }
+            for (bytes, start) in likely.map(|(bytes, &start)| (bytes, start as usize)) {
+                std::hint::black_box([start, start + UUID_END].map(|at| bytes.get(at).copied()));
+            }
+        }
+    }
+
     /// The id of `text`, which is most likely `guess`.
     #[inline]
     pub fn find(&self, text: &[u8], guess: u64) -> Option<u64> {
@@ -314,7 +333,12 @@ impl LiveNames<'_> {
         (start < shard.settled_bytes && entry.is_older_than(batch)).then(|| entry.text())
     }
 
-    /// The id of `text`, likewise.
+    /// Makes the next few hundred calls of [`Self::text`] faster.
+    pub fn fetch(&self, side: Side, ids: &[u64]) {
+        self.0[side as usize].fetch(ids.iter().copied());
+    }
+
+    /// The id of `text`, if that has been the same since the result of `batch`.
     pub fn id(&self, side: Side, text: &[u8], batch: Batch) -> Option<u64> {
         self.0[side as usize].find(text, fnv(text)).filter(|&id| self.text(side, id, batch).is_some())
     }
