@@ -12,7 +12,7 @@ user has to be told what happened. These options were weighed on paper.
 | Leave the checking to the gateway | Its refusal takes up to 17,475 good rows with it, and counts lines from the request's start. |
 | **One producer, in order, checked by the gateway's own function** | Chosen. What is saved is one number, and `--skip` goes on from it. |
 
-One producer is fast enough. Three million random edges among 150,000 vertices a side, into three nodes, until a result showed
+One producer was fast enough at first. Three million random edges among 150,000 vertices a side, into three nodes, until a result showed
 them, in seconds, with a load average near 60 on 32 cores:
 
 | CSV | gzipped CSV | Parquet | a Polars frame, from Python |
@@ -25,6 +25,39 @@ under its old name and number.
 
 Writing `load -` for quiet pipes showed a bug in the Rust client. A cluster forgets a producer after an hour, and would then
 have refused its every request with 409. Both clients now take a new name after half an idle hour.
+
+## Two requests at a time
+
+One producer stopped being fast enough: large nodes take 5 million updates a second, and `load`, `restore` and Python sent 1.2 to 1.8 million. A request of 14,500 rows
+takes at least 5.2 ms, of which 1.3 are fixed and the rest are uploading, parsing and copying to the replicas. Those stages and the client's encoding all waited for each other.
+
+| option | outcome |
+|---|---|
+| Several producers | What is saved would have holes, as above |
+| Larger requests | They have 1 MiB at most, and only the fixed quarter would shrink |
+| Producers that take turns, each naming the request to follow | Keeps the order, but needs a new field, and `--settle` a list |
+| **The same producer sends n + 1 while n is under way** | Built. The log already applies numbers only in order, so the leader just waits where it refused |
+
+- A repeat of n gets 409 once n + 1 is applied. The client then repeats n + 1, whose receipt proves both. The first version did so after any 409. With `--settle` and another file, that would have applied n + 1.
+- After a refusal of n, the producer takes a new name. Or n + 1 could land behind whatever got the number n next.
+- Only a full request is followed early. So the sum of both requests' rows is enough to cut them again, and `--settle` keeps its form.
+
+All figures are of the dev profile, with three nodes and the client on three cores of a busy machine. Inserts are limited by the nodes' CPU there, so the first two rows send deletes
+to an empty graph, in alternating runs. The others are single runs.
+
+| | before | after | by what |
+|---|--:|--:|---|
+| 4M rows of Parquet into nodes of 3 GiB, s | 3.0, 3.1, 2.8 | 2.2, 2.0, 2.1 | two requests, and encoding on its own thread |
+| the same with 64 MiB | 3.4, 2.8, 3.2 | 1.7, 2.0, 1.9 | |
+| reading 4M priced rows of Parquet, CPU-s | 4.0 | 3.0 | fetching 512 edges' places in the table of repeats at once |
+| the same as CSV | 3.9 | 2.7 | that, and splitting lines without quotes by `memchr` |
+| 4M rows of two long numbers as CSV | 1.6 | 1.4 | that splitting, and a short way for plain digits |
+| 2M priced rows of UUIDs as Parquet | 3.8 | 2.6 | a keyed hash of 128 bits in place of a dictionary of names |
+| `matching --pairs` of 400,000, the command's CPU-s | 0.11 | 0.02 | copying lines. Since text ids it had made two strings of each |
+
+What is left: a commit still waits for the one before, which by the times above allows about 4 million rows a second. One thread reads 1.4 million priced rows a second, and 0.7 million with UUIDs.
+Its profile is flat, so the next step is to parse blocks on several threads. 200,000 pairs with UUIDs take the nodes 1.1 CPU-s, over ten times as much each as numbers, mostly in calls for names.
+A backup takes 1.2 µs an edge, and 4 with UUIDs.
 
 ## A node pays for code that it never runs
 

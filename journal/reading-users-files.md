@@ -63,6 +63,14 @@ Three million edges with prices in cents and skewed carriers, in the dev profile
 Into one node, `load` and Python take as long, so the node is the limit. `load` still spends 14 times Polars' CPU on CSV, and would hold a large cluster to under a million rows a second.
 Its profile is flat: the table of repeats takes about a seventh, splitting fields a tenth, and the queue a twelfth. The next step is to parse blocks of a file on several threads.
 
+## Public data, and variants
+
+A GTFS feed has no table of edges, so no choice of columns could load it. `load` now makes the edges itself. It keeps the fastest trip, since `--repeats` would have been asked for only after rows were saved.
+That was tried on made-up feeds only, as were the taxi trips. Helsinki's streets loaded from CSV and from NetworkX, which showed that `create=` had dropped a directed graph's directions.
+
+Of 101 variants of two small files, 56 gave the same graph, 21 were refused at the line or column in question, and 24 had other ids or rows and so another graph. Among those, `#DIV/0!` in a column of numbers had
+made all its ids texts, and is now a bad row. Names that differ in case or in Unicode's normal form stay apart, as the contract says.
+
 ## What cannot be told
 
 Two columns without a header are edges, whatever they were meant to be, and a tall matrix of three is a list of weighted edges. A `note` that says "cancelled" is only a note.

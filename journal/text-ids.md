@@ -60,6 +60,19 @@ Records, stores, letters, views and exports all have ids of 64 bits. A vertex ha
 At first a UUID took two records, and its id was written again in the edge: 73 bytes for an edge to another carrier, against 11 with numbers. That kept
 0.39 of the rate. Now a UUID in lower case is logged as its 16 bytes, and a name's id counts as the last end of its side: 35 bytes, and about half the rate.
 
+Measured again with the auction, once the opening had no exchange of its own, in alternating runs on three busy cores that the generator shared:
+
+| | numbers | UUIDs |
+|---|---|---|
+| nine nodes, 2.5M edges, 150 ms a round: freshness p50 and p99, ms | 655 and 821; 648 and 902 | 671 and 842; 672 and 839 |
+| three nodes, 1M edges, 50,000 a second, no delay | 33 and 64; 30 and 97; 32 and 57 | 37 and 105; 39 and 78; 41 and 140 |
+| saved a second, of 1.5M offered | 1.49M; 1.49M; 1.50M | 0.80M; 0.61M |
+| CPU-s for a million there | 1.6; 1.7; 1.6 | 3.9; 4.7 |
+
+So the rounds are the same, and the rate is still about half, or a little under. A first try with 400,000 edges showed UUIDs three times fresher: that graph had stayed in one cell.
+No function has over 6% of the profile. The kernel has a quarter, and looking names up an eighth. Fetching them in two passes, with no branch on what is read, took the lookups from 4.8 and 5.7% of a whole
+run's samples to 3.7 and 3.6%. The rest follows the bytes, which are twice as many in a request and three times in the log. Only ids that gateways know could avoid that, and they lost above.
+
 - Room for names grows with the root of the number of cells. In a betweenness every cell has every name.
 - Anyone can make names that share their low 32 bits, and so fill one row. The cap holds, and such a graph is full early.
 - Vertices with equal scores are ordered by text among a ranking's first 10,000. Which of those that tie at its end are in it goes by id.
