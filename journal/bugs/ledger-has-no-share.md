@@ -17,7 +17,17 @@ If a node's memory is lowered while more results are readable than its leeway al
 **Test.** `a_cluster_state_at_every_cap_fits_the_logs_share` and `the_tightest_node_that_holds_the_log_…` in `log/cluster-state/tests/cluster_state/size.rs`.
 
 **Still open.** Where replicas take the process's share as room, the ledger has only the log's 5 MiB, and rests on the slack of the other parts. Full nodes of 64 MiB with twins
-peaked at 61.1 with a ledger of 3.4 MB, and none has been run with every cap reached. Less room would leave three nodes with twins short of their 500,000 edges.
+peaked at 61.1 with a ledger of 3.4 MB, and none has been run with every cap reached.
+
+One run reached the two largest caps, with a development build under manual batches. Three such nodes were full at 570,000 lone edges and 59.4 MiB. They then took 110,000 producers, 128 sources
+with three different positions of 4 KiB each, and three batches of 240,000 deletes. The peak was 60.7 MiB, of which about 46 were not the program's own pages.
+
+| option, weighed on paper | why not |
+|---|---|
+| Take a mebibyte of room back | 500,000 edges would still fit. But the cells of a cluster that 0.1.0 has filled would not, and a node that has too little for its cells runs none |
+| Lower the caps on such nodes | Both are promised by the released documents |
+| Share equal positions among the three copies | It would pass the test, whose sources never move, and leave the worst case as it is |
+
 `a_cluster_state_at_every_cap_fits_the_logs_share_beside_a_whole_replica` is expected to fail.
 
 The smaller cap [at first stalled very many busy graphs](busy-graphs-use-up-results.md).

@@ -160,7 +160,7 @@ mod tests {
     }
 
     #[test]
-    fn it_follows_the_calendar_through_downtime_and_whatever_the_leader_counts() {
+    fn the_batches_time_follows_the_calendar_through_downtime_and_whatever_the_leader_counts() {
         assert_eq!(time_after([(5, None), (9, Some(HOUR_MS))]), HOUR_MS);
         assert_eq!(time_after([(0, Some(HOUR_MS)), (1, Some(9 * HOUR_MS))]), 9 * HOUR_MS);
         assert_eq!(time_after([(0, Some(HOUR_MS)), (9_000, Some(HOUR_MS + 70))]), HOUR_MS + 70);

@@ -303,7 +303,10 @@ impl Story {
         }
         if self.below(10) == 0 {
             let saved = postcard::to_stdvec(&self.reloaded).unwrap();
-            assert!(saved == postcard::to_stdvec(self.cluster_state()).unwrap(), "a reload has changed the ledger");
+            assert!(
+                saved == postcard::to_stdvec(self.cluster_state()).unwrap(),
+                "a reload has changed the cluster state"
+            );
             self.reloaded = postcard::from_bytes(&saved).unwrap();
             let survey = self.survey();
             let _only_not_to_panic = (survey.problems(), survey.warnings(&Default::default()), survey.measures());

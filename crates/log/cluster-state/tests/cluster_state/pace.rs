@@ -277,7 +277,7 @@ fn wait_after_a_lost_job_ms(redo_ms: u64, restarts: u64) -> u64 {
 
 /// A job that closed meanwhile would get no checkpoint, and after the next fault three would have to run in a row.
 #[test]
-fn it_waits_on_while_the_last_job_is_done_again() {
+fn the_next_long_job_waits_while_the_last_is_done_again() {
     assert_eq!(wait_after_a_lost_job_ms(40_000, 1), 55_000);
 }
 

@@ -44,7 +44,7 @@ fn a_usage_probe_hands_back_what_the_open_batch_does_not_need() {
 }
 
 #[test]
-fn it_never_takes_more_than_was_reserved() {
+fn a_usage_probe_never_takes_more_than_was_reserved() {
     assert_eq!(weighed_bench(950).status(insert(MATCHING, 100)), 200);
 }
 

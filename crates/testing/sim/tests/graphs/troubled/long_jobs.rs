@@ -1,6 +1,6 @@
 //! While a job of betweenness does not end, the log is cut all the same, and none of its graph's updates is lost.
 
-use roundhouse_model::mix;
+use roundhouse_model::{Grid, mix};
 
 use super::*;
 
@@ -8,7 +8,11 @@ const LOG_BYTES_MAX: u64 = 1 << 20;
 
 /// A cluster whose graph `slow` has one edge, and has been in its job for long.
 fn stuck(src: u64) -> Simulation {
-    let mut sim = planted(&Cluster { log_bytes_max: Some(LOG_BYTES_MAX), ..Cluster::of_size(3) });
+    stuck_within(Cluster::of_size(3), src)
+}
+
+fn stuck_within(cluster: Cluster, src: u64) -> Simulation {
+    let mut sim = planted(&Cluster { log_bytes_max: Some(LOG_BYTES_MAX), ..cluster });
     assert_eq!(create(&mut sim, "slow", "betweenness"), 201);
     insert(&mut sim, "slow", src);
     sim.run_for(31 * SECOND);
@@ -68,4 +72,13 @@ fn carried_updates_outlast_each_disk_and_are_in_a_salvage_and_a_forced_recovery(
     sim.machines.force_recovery(&[]);
     sim.run_for(20 * SECOND);
     assert_eq!(edges_once_mended(&mut sim), 47);
+}
+
+#[test]
+fn a_long_job_holds_back_no_other_graphs_writes_under_manual_batches() {
+    // The planted job is made for one cell, and such a cluster starts its graphs on the widest grid.
+    let betweenness_grid = Some(Grid::new(1, 1));
+    let mut sim = stuck_within(Cluster { manual_batches: true, betweenness_grid, ..Cluster::of_size(3) }, ENDLESS);
+    write_to_both(&mut sim, 0..30);
+    assert_eq!(edges_once_mended(&mut sim), 32);
 }
