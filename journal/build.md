@@ -50,6 +50,7 @@ them. The sweeps use the cores that the builds leave idle. Packages are still in
 | 10 at once on six cores | 200 | 0 |
 | 16 at once on six cores, beside builds | 199 | 0 |
 | 10 at once on two cores, beside builds | 114 | 0 |
+| 12 at once on three cores, beside builds, with the auction | 113 | 0 |
 | a variant with 15 faults of one kind: kills, pauses, second connectors, or a paused broker | 24 | 0 |
 
 A wrong guess: after an aborted transaction the connector withdraws pairs that a consumer of committed records never had, on which the test's

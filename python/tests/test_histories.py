@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 import urllib3
-from conftest import PATIENCE_S, Cluster, Start
+from conftest import PATIENCE_S, Cluster, Start, eventually
 
 from roundhouse import Client, HistoryChanged
 
@@ -182,6 +182,23 @@ def test_a_client_that_was_idle_until_the_old_disks_had_passed_its_batch_raises(
     with pytest.raises(HistoryChanged, match="gone back"):
         writer.matching(after=receipt)
     assert unharmed.matching() == other.matching()
+
+
+def test_a_load_that_was_idle_meanwhile_saves_no_more_rows_on_the_old_disks(start: Start, tmp_path: Path) -> None:
+    cluster = start(3)
+    cluster.snapshot(tmp_path / "snapshot")
+    words = cluster.words("load", "-", "--header", "false", "--json")
+    with subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0) as load:
+        assert load.stdin
+        # The second request shows that the first has had its receipt.
+        load.stdin.write(b"11,11\n")
+        eventually("the first row", lambda: cluster.saved_updates() == 1)
+        load.stdin.write(b"12,12\n")
+        eventually("the second row", lambda: cluster.saved_updates() == 2)
+        cluster.put_back(tmp_path / "snapshot")
+        cluster.run("up")
+        report = json.loads(load.communicate(b"13,13\n", timeout=PATIENCE_S)[0])
+    assert "gone back" in report["error"] and cluster.saved_updates() == 0
 
 
 def test_the_answers_to_writes_and_claims_name_their_history_as_reads_do(start: Start) -> None:

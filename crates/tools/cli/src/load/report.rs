@@ -25,6 +25,9 @@ pub struct Report {
     /// The request for the rows after the saved ones, if its outcome is unknown.
     pub in_doubt: Option<Doubt>,
     pub error: Option<String>,
+    /// Whether the cluster's history has changed, so that `--skip` would leave a gap.
+    #[serde(skip)]
+    pub is_void: bool,
 }
 
 /// All that it takes to make the same request again from the same file, and the next one if it has more rows than fit.
@@ -51,6 +54,7 @@ impl Report {
             last_batch: None,
             in_doubt,
             error: None,
+            is_void: false,
         }
     }
 
@@ -65,6 +69,9 @@ impl Report {
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let done = self.skipped_rows + self.saved_rows + self.bad_rows + self.self_loops;
+        if self.is_void {
+            return write!(f, "The cluster may have lost rows that it had saved. Load the whole file again.");
+        }
         if let Some((first, last)) = self.first_batch.zip(self.last_batch) {
             write!(f, "Saved {} to {}, in ", rows(self.skipped_rows, done - self.skipped_rows), self.graph)?;
             if first == last { write!(f, "batch {last}.") } else { write!(f, "batches {first} to {last}.") }?;

@@ -132,6 +132,7 @@ impl Sender {
             }
             // A doubt from an earlier load stays: a refusal speaks only of this attempt.
             Some(Err(Error::Refused { .. })) => {}
+            Some(Err(Error::HistoryChanged(_))) => self.report.is_void = true,
             _ => {
                 let rows = request.counts.rows() + next.map_or(0, |next| next.counts.rows());
                 let is_forgotten = matches!(outcome, Some(Err(Error::Forgotten)));
