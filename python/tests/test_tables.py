@@ -268,7 +268,7 @@ def test_a_level_that_is_named_by_a_number_is_not_taken_for_the_one_in_that_plac
     frame = pd.DataFrame({0: [30], 1: [40], "src": [1], "dst": [2]})
     cases: list[Any] = [["src", 0], [1, "src"], ["src", "dst", 1]]
     for levels in cases:
-        receipt = client.insert("routes", frame.set_index(levels), weight=False, ignore=True)
+        receipt = client.insert("routes", frame.set_index(levels), weight=False)
         assert list(client.edges("routes", 1, after=receipt)) == [(1, 2, 1)]
         client.delete("routes", [(1, 2)])
 
@@ -294,7 +294,7 @@ def test_weights_are_found_under_their_usual_names_and_in_every_kind_of_input(cl
 
 def test_a_frame_that_would_be_misread_is_refused_with_its_cause(client: Client) -> None:
     cases: list[tuple[Any, str]] = [
-        (FRAME.assign(eur=[5, 900]), "'eur' may .* hold the weights"),
+        (FRAME.assign(eur=[5, 900]), "may be in 'eur'"),
         (FRAME.assign(km=1, minutes=2), "may be in 'km' or 'minutes'"),
         (nx.Graph([(1, 2, {"weight": 5}), (2, 3, {})]), "'weight' is missing"),
         (FRAME.assign(action=["add", "remove"]), "not all rows are inserts"),
@@ -310,9 +310,7 @@ def test_a_frame_that_would_be_misread_is_refused_with_its_cause(client: Client)
     with pytest.raises(ValueError, match="missing at position 1"):
         client.apply("routes", FRAME.assign(op="insert", weight=pd.Series([5, None])))
     assert client.next_seq == 1
-    assert list(client.edges("routes", 17, after=client.insert("routes", cases[0][0], weight=False, ignore=True))) == [
-        (17, 44, 1)
-    ]
+    assert list(client.edges("routes", 17, after=client.insert("routes", cases[0][0], weight=False))) == [(17, 44, 1)]
 
 
 def test_an_edge_with_two_weights_needs_a_rule(client: Client) -> None:
@@ -362,8 +360,8 @@ def test_deletes_weights_and_matrices_in_other_forms_are_not_saved_as_plain_edge
         (pa.table({**ends, "deleted_at": [None, "2024-05-01"]}), "may mark rows as deleted"),
         (pl.DataFrame({**ends, "change": ["I", "D"]}), "not all rows are inserts"),
         ({**ends, "sign": ["+", "-"]}, "not all rows are inserts"),
-        ({**ends, "rate": ["TBD", 900]}, "'rate' may .* hold the weights"),
-        (pd.DataFrame({**ends, "travel": pd.to_timedelta([5, 6], unit="m")}), "'travel' may .* hold the weights"),
+        ({**ends, "rate": ["TBD", 900]}, "may be in 'rate'"),
+        (pd.DataFrame({**ends, "travel": pd.to_timedelta([5, 6], unit="m")}), "may be in 'travel'"),
         (square, "may be a matrix"),
         (square[:2], "may be a matrix"),
         (pd.DataFrame({40: [1, 2], 41: [3, 7]}, index=[12, 13]), "may be a matrix"),

@@ -40,6 +40,15 @@ _DETAILS = (
 )
 """Names that describe an edge or its ends, and cannot say whether it exists, as `end_date` or `status_id` could."""
 
+_STATES = (
+    "stat(?!ion$)|phase|stage|(in)?activ|(in)?valid|enabl|disabl|avail|cancel|void|expir|retir|releas|closed"
+    "|archiv|obsolet|delet|remov|chang|sign|event|end|until"
+)
+"""Beginnings of words in the names of columns that may say whether a row counts."""
+
+_MARKS = {"upsert", "update", "+", "-", "open", "active", "cancelled", "canceled", "deleted", "removed"}
+"""Values that such a column may begin with, beside ops."""
+
 _PATTERNS: dict[Role, str] = {
     "src": "src|source|from|left|origin|load|pu",
     "dst": "dst|target|to|right|dest|destination|carrier|do",
@@ -76,6 +85,11 @@ def are_vertices(*names: str) -> bool:
 def is_detail(name: str) -> bool:
     """Whether a name that has no role is known to say nothing of whether its row counts."""
     return bool(re.fullmatch(_DETAILS, " ".join(_words(name))))
+
+
+def looks_like_a_state(name: str, first: str) -> bool:
+    """Whether a column's name or its first value suggests that it says which rows count."""
+    return any(re.match(_STATES, word) for word in _words(name)) or first.lower() in _MARKS | OP_LETTERS | OPS
 
 
 def _words(name: str) -> list[str]:

@@ -17,6 +17,29 @@ const DETAILS: &str = "name city country currency lat lon lng latitude longitude
 /// The same for whole names. After another word, as in `end_date` or `status_id`, these could say so.
 const WHOLE_DETAILS: &str = "id time timestamp date datetime day year created_at updated_at remark remarks";
 
+/// Beginnings of words in the names of columns that may say whether a row counts.
+const STATES: &str = "stat phase stage activ inactiv valid invalid enabl disabl avail cancel void expir retir releas closed \
+                      archiv obsolet delet remov chang sign event end until";
+
+/// Values that such a column may begin with.
+const MARKS: &[&str] = &[
+    "upsert",
+    "update",
+    "i",
+    "u",
+    "d",
+    "c",
+    "r",
+    "+",
+    "-",
+    "open",
+    "active",
+    "cancelled",
+    "canceled",
+    "deleted",
+    "removed",
+];
+
 /// The rest of a longer name says nothing more, and its words could take many times its size.
 const NAME_BYTES_MAX: usize = 1024;
 
@@ -90,6 +113,15 @@ pub fn are_vertices(names: &[String; 2]) -> bool {
 pub fn is_detail(name: &str) -> bool {
     let name = in_snake_case(name);
     ends_in(&name, DETAILS) || WHOLE_DETAILS.split(' ').any(|whole| whole == name)
+}
+
+/// Whether a column's `name` or its `first` value suggests that it says which rows count.
+pub fn looks_like_a_state(name: &str, first: &str) -> bool {
+    in_snake_case(name)
+        .split('_')
+        .any(|word| word != "station" && STATES.split(' ').any(|start| word.starts_with(start)))
+        || is_among(first.as_bytes(), MARKS)
+        || op_spelt(first.as_bytes()).is_ok()
 }
 
 /// Whether two columns that are named like ends are this graph's, whatever others there are.

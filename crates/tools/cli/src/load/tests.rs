@@ -410,8 +410,8 @@ fn a_column_that_may_mark_deleted_rows_is_refused_before_any_row() {
         ("end_date", "9999-12-31", "2024-05-01"),
         ("price_valid", "yes", "no"),
     ] {
-        let text = &format!("src,dst,{name}\n1,2,{first}\n1,3,{second}\n");
-        for flags in ["", "--skip-bad-rows", "--src src --dst dst"] {
+        let text = &format!("load,carrier,{name}\n1,2,{first}\n1,3,{second}\n");
+        for flags in ["", "--skip-bad-rows", if name == "Zustand" { "" } else { "--src load --dst carrier" }] {
             check_starts(&[(flags, text, &format!("! `{name}` may mark rows as deleted"))]);
         }
         check_starts(&[(BIDS, text, "! ")]);
@@ -426,6 +426,19 @@ fn a_column_that_may_mark_deleted_rows_is_refused_before_any_row() {
         ("", "1,2,\n1,3,x\n", "insert,1,2 ! line 2: column 3 is not empty"),
     ]);
     check(&[("", "id,load,carrier,Carrier Name,km,created_at\n9,1,2,Acme,30,2024-05-01\n", "insert,1,2")]);
+}
+
+#[test]
+fn other_columns_are_passed_over_once_the_ends_are_certain() {
+    check(&[
+        ("", "src,dst,lane,tonnes\n1,2,north,9\n", "insert,1,2"),
+        ("--src a --dst b", "a,b,hazmat\n1,2,true\n", "insert,1,2"),
+        (BIDS, "src,dst,lane\n1,2,north\n", "insert,1,2"),
+    ]);
+    check_starts(&[
+        ("", "src,dst,status\n1,2,7\n", "! `status` may mark"),
+        (BIDS, "src,dst,eur\n1,2,TBD\n", "! `eur` may"),
+    ]);
 }
 
 #[test]
