@@ -34,7 +34,7 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 
 | the measures | |
 |---|---|
-| [auction](auction.md) | a continuous auction in jobs of two exchanges, and what keeps it from being the default |
+| [auction](auction.md) | a continuous auction in jobs of two exchanges, and what it cost to make it the default |
 | [auction-scale](auction-scale.md) | steps that follow how much weights differ, for costs |
 | [auction-first-exchange](auction-first-exchange.md) | early wins, guesses, and storms that each cell mends by itself |
 | [auction-churn](auction-churn.md) | carriers that wait, hints that failed, and the line between quality and churn |

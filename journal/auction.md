@@ -1,6 +1,6 @@
 # A continuous auction, in jobs of two exchanges
 
-**The auction lives beside the sampled method, behind `up --auction`.** The end of this note lists what keeps it from being the default.
+**The auction is the only method.** Commit 0db576ae removed the sampled one, and `--auction` below is the flag that chose between them. The end of this note lists what that cost.
 
 ## The problem
 
@@ -176,11 +176,39 @@ has a core, as in the brief? And how much of the 0.2 s that freshness has beyond
 - A storm's gap is half as long, but its freshness still misses. An update that just misses the storm's batch waits for a relay and two heavy jobs, whose quotas are megabytes a round.
 - The pause between batches saves CPU that nobody else could use here. Without it results come 2.8 times as often, and pairs are undone 1.3 times as fast.
 
-## Why it is not the default
+## It became the default without meeting every condition
 
-- It loses over 0.005 on `half`, `greedy-trap` and a long run of `dense`. On the first two, the pairs that a job's own batch breaks are about 1% by themselves, and no job of two exchanges can replace those.
-  On `dense` it lacks [a search that undoes nothing](auction-churn.md).
-- A storm of every pair has a freshness over 2 s.
-- It undoes more pairs on every family, and [three times as many](../BENCHMARKS.md#the-auction-at-150-ms-a-round) on one seed of `dense`. Its work does not follow the updates: on cells of the real size it changes [fifty times the bytes](increments.md#wrong-guesses) that they do.
-- On a small graph with drifting weights it has 0.985 where the sampled method, which sees most of such a graph, has 0.997.
-  `quality_holds_with_drifting_weights_too` is expected to fail for that.
+We had set four: every bold time under 2 s, 0.90 and 0.95 of the maximum 2 s and 4 s after a storm, no family more than 0.005 worse, and churn on dense graphs within 1.5 times.
+This is the last comparison, with [rationed searches](auction-ration.md), by the same method as two sections above. *Fast* has `--edges-per-update 5000`, as at 20 ms an exchange.
+
+| graph | sampled | auction | fast: sampled | auction | churn: sampled | auction |
+|---|--:|--:|--:|--:|--:|--:|
+| `fleets` | 0.985 | 0.989 | 0.997 | 0.996 | 0.7% | 5.4% |
+| `greedy-trap` | 0.991 | **0.976** | 0.998 | 0.996 | 0.3% | 3.4% |
+| `half` | 0.990 | **0.975** | 0.986 | 0.996 | 0.2% | 2.7% |
+| `layers` | 0.917 | 0.947 | 0.969 | 0.983 | 1.1% | 8.1% |
+| `magnitudes` | 0.984 | 0.988 | 0.995 | 0.994 | 2.4% | 4.0% |
+| `nested` | 0.922 | 0.918 | 0.960 | 0.976 | 1.5% | 16.1% |
+| `no-geometry` | 0.974 | 0.983 | 0.989 | 0.993 | 1.5% | 4.0% |
+| `paths` | 0.908 | 0.984 | 0.909 | 0.997 | 0.2% | 2.4% |
+| `rush` | 0.991 | **0.985** | 0.992 | 0.994 | 1.8% | 3.2% |
+| `sparse` | 0.936 | 0.983 | 0.978 | 0.994 | 0.4% | 3.5% |
+| `tenders` | 0.960 | 0.959 | 0.981 | 0.979 | 1.3% | 11.0% |
+| `weighted-dense` | 0.983 | 0.979 | 0.993 | **0.988** | 2.8% | 5.6% |
+| `weighted-fleets` | 0.969 | 0.985 | 0.991 | 0.995 | 1.4% | 2.8% |
+| `weighted-giant` | 0.984 | 0.984 | 0.993 | 0.990 | 2.4% | 3.9% |
+| `weighted-sparse` | 0.947 | 0.989 | 0.979 | 0.997 | 0.6% | 3.3% |
+| `weighted-wide` | 0.985 | 0.997 | 0.989 | 0.999 | 0.3% | 0.5% |
+| `wide` | 0.971 | 0.998 | 0.979 | 1.000 | 0.1% | 0.5% |
+| `windows` | 0.972 | 0.982 | 0.988 | 0.992 | 0.5% | 2.8% |
+| `dense`, 1M edges, ten minutes, three seeds | 0.997 to 1.000 | **0.988 to 0.993** | | | 1.1 to 1.5% | 1.4 to 1.5% |
+
+These are missed:
+
+- At 150 ms, `half`, `greedy-trap`, `rush` and a long run of `dense` lose over 0.005. [Most of that](auction-ration.md#what-the-missing-pairs-are) is loads of the last batches, which no job of two exchanges can place.
+  On a fast network only `weighted-dense` does, by 0.0052.
+- After a storm of every pair, [0.90 takes 12 exchanges and 0.95 takes 26](auction-first-exchange.md#a-storms-job-in-two-exchanges). With the cells' work that is later than 2 s and 4 s.
+- Churn is within 1.5 times on `dense`, but about twice on `rush` and `weighted-dense`, and several times on `fleets` and on sparse graphs.
+
+It won all the same. The sampled method cannot meet the brief's 2 s at all, stops publishing in a storm, and stays at 0.90 to 0.92 on sparse graphs and at the real size.
+Its lead is on small graphs, of which its solvers see a large part, and it shrinks by the time a result is read.
