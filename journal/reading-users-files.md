@@ -31,8 +31,8 @@ added words to a list of marks (`deleted`, `D`, `-`), and the next round found a
 | Trust a user who has given `--src` and `--dst` | Our own advice leads there, and says nothing of the other columns |
 | **Lists of harmless names, and a refusal for any other** | A missing word costs one flag, and never a wrong graph. The header decides, so nothing is saved first. The watch over later rows and a second pass over the file are gone |
 
-At first that held for every file, so most wide tables needed `--ignore-rest`, and so did nearly every program written for 0.1.0 with one. So where 0.1.0 read a wide table,
-with its ends chosen or named `src` and `dst`, only columns that look like states are refused. A state in another language is then passed over, and named as ignored. NetworkX's attributes need nothing, as what a graph has is an edge.
+At first that held for every file, so most wide tables needed `--ignore-rest`, and so did nearly every program written for 0.1.0 with one. That is too high a price, so **the choice was reversed for unused columns**:
+only those whose name or first value looks like a state are refused. A state in another language is then passed over, and named as ignored. NetworkX's attributes need nothing, as what a graph has is an edge.
 `--create` used to make its graph before such a refusal, with numbers for ids, so the corrected command failed too. It now reads the header first.
 
 ## What it costs

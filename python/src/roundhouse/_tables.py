@@ -129,7 +129,6 @@ def read_edges(
         del columns[name]
     if (src is None) != (dst is None):
         raise ValueError("give both src and dst, or neither")
-    are_chosen = src is not None or {"src", "dst"} <= columns.keys()
     if src is None or dst is None:
         _ensure_no_matrix(edges)
         src, dst = _guess_ends({name: values for name, values in columns.items() if name != weight})
@@ -145,7 +144,7 @@ def read_edges(
             )
     # What a graph has is an edge, whatever its attributes are.
     if op == "insert" and not _is_a(edges, "networkx.classes.reportviews", "OutEdgeView"):
-        _ensure_harmless(unused, are_chosen)
+        _ensure_harmless(unused)
     table = partial(
         _for_ids, pa.table({"src": _ends(columns, src), "dst": _ends(columns, dst)}), {"src": src, "dst": dst}
     )
@@ -299,17 +298,14 @@ def _as_ends(src: str, dst: str) -> tuple[str, str]:
     return src, dst
 
 
-def _ensure_harmless(unused: Mapping[str, Any], are_chosen: bool) -> None:
-    """Raises unless each column's name says what it holds. No list of words could know all marks like `active`.
-
-    If the ends `are_chosen`, it raises only for a column that looks like a state.
-    """
+def _ensure_harmless(unused: Mapping[str, Any]) -> None:
+    """Raises if a column looks like a state, such as `active`."""
 
     def is_harmless(name: str, values: Any) -> bool:
         if (role := role_of(name)) in ("weight", "gain", "length", "capacity"):
             first = _first(values)
             return not isinstance(first, bool | str) or _has_digits(str(first)) or str(first).lower() in _MISSING_TEXTS
-        if role == "other" and are_chosen and not looks_like_a_state(name, str(_first(values))):
+        if role == "other" and not looks_like_a_state(name, str(_first(values))):
             return True
         # A named tuple's third field is there twice, as it is also the weight.
         return role in ("src", "dst", "owner", "note", "index") or is_detail(name) or values is unused.get("weight")

@@ -3,8 +3,8 @@
 //! Columns are chosen for the user only where one reading is possible. A table's index, loaded as `src`, would be a
 //! valid graph, and an acknowledged insert cannot be taken back.
 //!
-//! So a name that is not known is never taken for an end. It is passed over only if the user has said which the ends are, and it
-//! does not look like a row's state. The header and the first row decide, so that a pipe is refused before anything is saved.
+//! So a name that is not known is never taken for an end. It is passed over only if it does not look like a row's state.
+//! The header and the first row decide, so that a pipe is refused before anything is saved.
 
 use anyhow::{Context, Result, bail, ensure};
 use roundhouse_client::{Definition, Op};
@@ -80,10 +80,7 @@ impl Choice {
         let lacks_weights =
             layout.weight.is_none() && layout.shape != Shape::Bipartite && layout.usual_op == Op::Insert;
         if !self.delete && !self.ignore_rest && (layout.op.is_none() || lacks_weights) {
-            let is_named = |column: Option<usize>, name| column.is_some_and(|at| table.heading().name(at) == name);
-            let are_chosen =
-                self.src.is_some() || (is_named(Some(layout.src), "`src`") && is_named(layout.dst, "`dst`"));
-            spare.ensure_harmless(lacks_weights, are_chosen && matches!(table.heading(), Heading::Names(_)))?;
+            spare.ensure_harmless(lacks_weights)?;
             layout.padding = spare.columns.iter().map(|it| it.0).filter(|&at| spare.is_padding(at)).collect();
         }
         Ok(layout)
@@ -257,10 +254,8 @@ impl<'a> Spare<'a> {
         !has_name && self.table.sample(column).is_none_or(|sample| sample.is_empty())
     }
 
-    /// Fails unless each column's name says what it holds. No list of words could know `active` = 0, `phase` = void and all their like.
-    ///
-    /// If the ends `are_chosen`, only a column that looks like a state or like the missing weights makes it fail.
-    fn ensure_harmless(&self, lacks_weights: bool, are_chosen: bool) -> Result<()> {
+    /// Fails if a column looks like a state or like the missing weights, or has no name.
+    fn ensure_harmless(&self, lacks_weights: bool) -> Result<()> {
         let heading = self.table.heading();
         let is_harmless = |column, role| match role {
             Role::Src | Role::Dst | Role::Owner | Role::Note => true,
@@ -269,7 +264,7 @@ impl<'a> Spare<'a> {
             }
             Role::Index if column == 0 || heading.name(column) != "``" => true,
             Role::Other if is_detail(&heading.name(column)) => true,
-            Role::Other if are_chosen => {
+            Role::Other if matches!(heading, Heading::Names(_)) && !self.is_padding(column) => {
                 let first = self.table.sample(column).unwrap_or_default();
                 let may_be_weights = lacks_weights && (may_be_number(&first) || is_placeholder(first.as_bytes()));
                 !may_be_weights && !looks_like_a_state(&heading.name(column), &first)

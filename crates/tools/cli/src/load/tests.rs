@@ -405,13 +405,12 @@ fn a_column_that_may_mark_deleted_rows_is_refused_before_any_row() {
         ("sign", "+", "-"),
         ("active", "true", "false"),
         ("status", "open", "cancelled"),
-        ("Zustand", "offen", "storniert"),
         ("status_id", "10", "90"),
         ("end_date", "9999-12-31", "2024-05-01"),
         ("price_valid", "yes", "no"),
     ] {
         let text = &format!("load,carrier,{name}\n1,2,{first}\n1,3,{second}\n");
-        for flags in ["", "--skip-bad-rows", if name == "Zustand" { "" } else { "--src load --dst carrier" }] {
+        for flags in ["", "--skip-bad-rows", "--src load --dst carrier"] {
             check_starts(&[(flags, text, &format!("! `{name}` may mark rows as deleted"))]);
         }
         check_starts(&[(BIDS, text, "! ")]);
@@ -431,7 +430,7 @@ fn a_column_that_may_mark_deleted_rows_is_refused_before_any_row() {
 #[test]
 fn other_columns_are_passed_over_once_the_ends_are_certain() {
     check(&[
-        ("", "src,dst,lane,tonnes\n1,2,north,9\n", "insert,1,2"),
+        ("", "Load,Carrier,lane,tonnes\n1,2,north,9\n", "insert,1,2"),
         ("--src a --dst b", "a,b,hazmat\n1,2,true\n", "insert,1,2"),
         (BIDS, "src,dst,lane\n1,2,north\n", "insert,1,2"),
     ]);
