@@ -31,6 +31,8 @@ const BYTES_PER_HEAP: u64 = 256 * MIB;
 /// Several heaps get huge pages while they span at most this part of the cap, and their holes this part of that.
 const SPAN_SHARE: u64 = 2;
 const HOLES_SHARE: u64 = 8;
+/// After each of their huge pages, the cells have so many times as long as that took.
+const REST_PER_COLLAPSE: u32 = 3;
 
 /// How many heaps a node with so much memory and so many cores has.
 pub(super) fn count(memory_bytes: u64, cores: usize) -> u64 {
@@ -49,13 +51,23 @@ pub(super) async fn look_after_several(host: Host, memory_bytes: u64, is_at_rest
                 && system::heap()
                     .is_some_and(|all| all.free_bytes <= (span_bytes_max / HOLES_SHARE).min(span_bytes / 2));
             let pages = heaps.into_iter().map(whole_pages).filter(|pages| is_affordable && !pages.is_empty());
-            if pages.filter(|pages| system::use_huge_pages(pages.clone())).count() == 0 {
+            if pages.flat_map(|pages| pages.step_by(HUGE_PAGE_BYTES)).filter(|&start| collapse_and_rest(start)).count()
+                == 0
+            {
                 system::release_free_memory();
                 system::release_code_if_short(0);
             }
         };
         host.blocking(tend).await;
     }
+}
+
+/// Has the kernel make one huge page, and says whether it did. No heap can grow meanwhile, so with many in a row all cells would stop.
+fn collapse_and_rest(start: usize) -> bool {
+    let began = std::time::Instant::now();
+    let is_done = system::use_huge_pages(start..start + HUGE_PAGE_BYTES);
+    std::thread::sleep(REST_PER_COLLAPSE * began.elapsed());
+    is_done
 }
 
 fn whole_pages(Range { start, end }: Range<usize>) -> Range<usize> {
