@@ -9,3 +9,8 @@ and the log then refuses those that are too many. That refusal went straight to 
 The test is `requests_that_overfill_a_batch_together_wait_for_the_next_and_get_no_429`.
 
 A load of 15M edges on eight busy cores had 134 and 107 answers of 429 before, and 8 and 42 after. It took no less time there, as the cells were the limit.
+
+## At a split
+
+If a load outran the count for its graph's split, the leader refused all updates until the cells had caught up. That took 0.3 s, and all 32 writers slept for a second.
+Now it holds those requests too. The test is `a_load_that_outruns_the_count_for_a_split_waits_for_it_and_gets_no_429`.

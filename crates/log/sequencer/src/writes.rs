@@ -132,7 +132,10 @@ async fn is_for_the_log(log_node: &LogNode, request: &Request, deadline: Instant
             || is_renewal(request, verdict)
             || cluster_state.needs_refresh(request, tenure.now_ms());
         is_wanted.store(needs_entry, Ordering::Relaxed);
-        !is_early(request, verdict) && !is_passing(cluster_state, request, verdict)
+        // A graph is split while it is small, and so is soon counted.
+        let awaits_split =
+            verdict == Verdict::Refuse(Obstacle::Moving) && tenure.growth.splitting == Some(request.measure);
+        !is_early(request, verdict) && !awaits_split && !is_passing(cluster_state, request, verdict)
     };
     log_node.lead_until(deadline, has_passed).await?;
     Ok(is_wanted.into_inner())

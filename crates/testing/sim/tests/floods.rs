@@ -1,6 +1,7 @@
 //! More updates at once than a batch takes.
 
 use std::collections::BTreeSet;
+use std::num::NonZero;
 
 use axum::http::Method;
 use roundhouse_cluster_state::DIAGONAL_UPDATES_MAX;
@@ -27,4 +28,30 @@ fn requests_that_overfill_a_batch_together_wait_for_the_next_and_get_no_429() {
         }
     }
     assert!(batches.len() >= 3, "{batches:?}");
+}
+
+#[test]
+fn a_load_that_outruns_the_count_for_a_split_waits_for_it_and_gets_no_429() {
+    let (cores, spread_from_bytes) = (NonZero::new(16), Some(1 << 10));
+    let mut sim =
+        Simulation::start(&Cluster { memory_bytes: 4 << 30, cores, spread_from_bytes, ..Cluster::of_size(3) }, 1);
+    sim.await_health();
+    let body =
+        |left| String::from_iter((0..20_000).map(|at| format!("insert,{},{}\n", 100 * left + at / 200, at % 200)));
+    let (mut unsent, mut waiting) = (0..100, Vec::new());
+    while !unsent.is_empty() || !waiting.is_empty() {
+        for number in unsent.by_ref().take(9 - waiting.len()) {
+            let path = "/v1/graphs/compat/updates";
+            waiting.push(sim.machines.send_plain(NodeId(number % 3), Method::POST, path, body(number)).unwrap());
+        }
+        sim.step();
+        waiting.retain_mut(|task| {
+            let Some(reply) = task.poll() else { return true };
+            let (status, _, answer) = reply.flatten().unwrap();
+            assert_eq!(status, 200, "{answer}");
+            false
+        });
+    }
+    let placement = sim.machines.layouts.placement().unwrap();
+    assert!(placement.measures.values().any(|part| part.replica_nodes.len() > 3));
 }
