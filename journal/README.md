@@ -17,6 +17,7 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 | [wake-ups](wake-ups.md) | what a message costs, and sleeping through most of them |
 | [cpu](cpu.md) | where the CPU goes, and what batches, huge pages and one plane of letters save |
 | [job-cost](job-cost.md) | what a job of the auction costs, against its floor, and what did not make it cheaper |
+| [job-timeline](job-timeline.md) | where an update waits, replicas that take turns on shared cores, and a storm's early messages |
 | [narrow-grids](narrow-grids.md) | fewer cells than nodes, for a small graph with few updates |
 | [cores](cores.md) | several cells on a large node, and what that costs |
 | [update-cost](update-cost.md) | an update's way through large nodes, against its floor, and why a load still repairs |

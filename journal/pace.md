@@ -58,3 +58,19 @@ So the pause is also a millisecond for each replica of a cell, up to 50. At 50 m
 
 The rule alone changed nothing in those two, as three of their jobs already took as long. Two milliseconds a replica would save three nodes two fifths of their CPU.
 It was not taken, because the auction then has fewer exchanges and the matching is smaller.
+
+## A shorter pause
+
+[A timeline](job-timeline.md) showed that the pause was still two thirds of an update's way. And on machines of their own it saves CPU that nobody else can use:
+there 20 ms gave [a p99 of 148 ms for 187](auction.md), and a pair wait of 210 for 364.
+
+| nodes | the pause now, from 20 to 100 ms |
+|---|---|
+| share computers, or there is only one | twice the median job, and a millisecond for each replica, up to 40 |
+| have a computer each | the median job and an eighth |
+
+The addresses in the configuration tell which it is. Containers with an address each count as computers, so a matching that shares their cores with other work may want `batch_pause_ms`.
+
+On 128 nodes that share 32 cores, batches are then 40 ms apart, and the p99 was 76 ms for 27 CPU-s a million. The second row has not run on real machines.
+
+With more jobs, the median of five passes 25 ms now and then by chance, which split a graph in the simulation that had no need. A graph is now split only if all five took that long.
