@@ -21,7 +21,7 @@ use std::slice;
 
 use hub::{Hubs, Leaves};
 pub use link::Link;
-use link::position;
+use link::{Head, position};
 use prefetch_index::prefetch_index;
 use slab::{LIST_LEN_MAX, ROOMS, Slab, slab_for};
 
@@ -47,11 +47,10 @@ enum Place {
 
 impl Place {
     const HUB_LEN: usize = LIST_LEN_MAX + 1;
-    const NUMBER: u32 = (1 << 24) - 1;
 
     #[inline]
-    fn of<W: Weight>(head: Link<W>) -> Self {
-        match ((head.bits >> 24) as usize, head.bits & Self::NUMBER) {
+    fn of<W: Weight>(head: Head<W>) -> Self {
+        match (usize::from(head.kind), head.link.bits()) {
             (0, _) => Self::Bare,
             (len @ ..=LIST_LEN_MAX, at) => Self::List { len, at },
             (Self::HUB_LEN, at) => Self::Hub { at: at as usize },
@@ -60,8 +59,8 @@ impl Place {
     }
 
     #[inline]
-    fn head<W: Weight>(len: usize, at: u32) -> Link<W> {
-        Link::word(((len as u32) << 24) | at)
+    fn head<W: Weight>(len: usize, at: u32) -> Head<W> {
+        Head { link: Link::word(at), kind: len as u8 }
     }
 }
 
@@ -128,7 +127,7 @@ impl<W: Weight> Iterator for Links<'_, W> {
 }
 
 pub struct Adjacency<W> {
-    heads: Paged<Link<W>>,
+    heads: Paged<Head<W>>,
     slabs: [Slab<W>; ROOMS.len()],
     hubs: Hubs<W>,
     lone_count: u64,
@@ -166,7 +165,7 @@ impl<W: Weight> Adjacency<W> {
     /// Adds a slot with no links.
     pub fn add_slot(&mut self) {
         self.changes.note_added(self.slots());
-        self.heads.push(Link::default());
+        self.heads.push(Head::default());
     }
 
     pub fn link_count(&self) -> u64 {
@@ -189,7 +188,7 @@ impl<W: Weight> Adjacency<W> {
         let head = &self.heads[slot];
         let run: &[Link<W>] = match Place::of(*head) {
             Place::Bare => &[],
-            Place::Lone => slice::from_ref(head),
+            Place::Lone => slice::from_ref(head.lone()),
             Place::List { len, at } => self.slabs[slab_for(len)].links(at, len),
             Place::Hub { at } => return Links { run: [].iter(), leaves: self.hubs.leaves(at) },
         };
@@ -225,7 +224,7 @@ impl<W: Weight> Adjacency<W> {
         self.note_change(slot);
         let links = match self.place(slot) {
             Place::Bare => return None,
-            Place::Lone => slice::from_mut(&mut self.heads[slot]),
+            Place::Lone => slice::from_mut(self.heads[slot].lone_mut()),
             Place::List { len, at } => self.slabs[slab_for(len)].links_mut(at, len),
             Place::Hub { at } => return self.hubs.link_mut(at, neighbour),
         };
@@ -284,7 +283,7 @@ impl<W: Weight> Adjacency<W> {
         match self.place(slot) {
             Place::Bare => None,
             Place::Lone => {
-                Some(self.heads[slot]).filter(|link| link.neighbour() == neighbour).inspect(|_| self.vacate(slot))
+                Some(self.heads[slot].link).filter(|link| link.neighbour() == neighbour).inspect(|_| self.vacate(slot))
             }
             Place::List { len, at } => {
                 let links = self.slabs[slab_for(len)].links_mut(at, len);
@@ -327,9 +326,9 @@ impl<W: Weight> Adjacency<W> {
             Place::List { len, at } => self.slabs[slab_for(len)].remove(at),
             Place::Hub { at } => self.hubs.remove_hub(at),
         };
-        let number = std::mem::take(&mut self.heads[slot]).bits & Place::NUMBER;
+        let number = std::mem::take(&mut self.heads[slot]).link.bits();
         if let Some(moved) = moved {
-            self.heads[moved].bits = (self.heads[moved].bits & !Place::NUMBER) | number;
+            self.heads[moved].link = Link::word(number);
         }
     }
 
@@ -352,7 +351,7 @@ impl<W: Weight> Adjacency<W> {
 
     #[inline]
     fn set_lone(&mut self, slot: Slot, link: Link<W>) {
-        self.heads[slot] = link;
+        self.heads[slot] = Head { link, kind: u8::MAX };
         self.lone_count += 1;
     }
 
@@ -372,10 +371,9 @@ impl<W: Weight> Adjacency<W> {
     }
 
     fn change_every_link(&mut self, change: impl Fn(Link<W>) -> Link<W>) {
-        let lists = self.slabs.iter_mut().flat_map(Slab::pages_mut);
-        for words in self.heads.pages_mut().chain(lists).chain(self.hubs.pages_mut()) {
-            words.iter_mut().for_each(|word| *word = if word.is_link() { change(*word) } else { *word });
-        }
+        let listed = self.slabs.iter_mut().flat_map(Slab::lists_mut).chain(self.hubs.lists_mut()).flatten();
+        let lone = self.heads.pages_mut().flatten().filter(|head| head.kind == u8::MAX).map(Head::lone_mut);
+        listed.chain(lone).for_each(|link| *link = change(*link));
     }
 
     /// Starts fetching the head of `slot`.
