@@ -39,7 +39,7 @@ use crate::weight::Weight;
 /// A vertex's number within one side of one cell.
 pub type Slot = u32;
 /// A slot has 24 bits in a link and in the index.
-pub const SLOTS_MAX: Slot = (1 << 23) - 1;
+pub const SLOTS_MAX: Slot = (1 << 24) - 1;
 /// How many lookups are begun together: enough that the first has arrived by the time the last is begun.
 pub const BUNCH: usize = 32;
 /// No client can set this capacity. It means 1, for a carrier that is about to be given more claimed pairs than that.

@@ -79,7 +79,7 @@ impl<W: Weight> Hubs<W> {
 
     /// Adds a hub of one leaf, and returns its number.
     pub fn add_hub(&mut self, slot: Slot, links: &mut [Link<W>]) -> u32 {
-        links.sort_unstable_by_key(|link| link.bits());
+        links.sort_unstable_by_key(|link| link.bits);
         let leaf = self.put(self.hubs.len(), links[0].neighbour(), links);
         self.hubs.push(Hub { slot, len: links.len() as u32, leaves: vec![leaf] });
         self.hubs.len() as u32 - 1
@@ -157,8 +157,8 @@ impl<W: Weight> Hubs<W> {
     }
 
     /// Every link, in stretches, among words that are none. If their neighbours change, call [`Hubs::renumber`].
-    pub fn lists_mut(&mut self) -> impl Iterator<Item = &mut [Link<W>]> {
-        self.slabs.iter_mut().flat_map(Slab::lists_mut)
+    pub fn pages_mut(&mut self) -> impl Iterator<Item = &mut [Link<W>]> {
+        self.slabs.iter_mut().flat_map(Slab::pages_mut)
     }
 
     /// Gives each vertex its new slot, and notes that its neighbours have new ones too, in the same order as before.

@@ -21,7 +21,7 @@ use std::slice;
 
 use hub::{Hubs, Leaves};
 pub use link::Link;
-use link::{Head, position};
+use link::position;
 use prefetch_index::prefetch_index;
 use slab::{LIST_LEN_MAX, ROOMS, Slab, slab_for};
 
@@ -47,10 +47,11 @@ enum Place {
 
 impl Place {
     const HUB_LEN: usize = LIST_LEN_MAX + 1;
+    const NUMBER: u32 = (1 << 24) - 1;
 
     #[inline]
-    fn of<W: Weight>(head: Head<W>) -> Self {
-        match (usize::from(head.kind), head.link.bits()) {
+    fn of<W: Weight>(head: Link<W>) -> Self {
+        match ((head.bits >> 24) as usize, head.bits & Self::NUMBER) {
             (0, _) => Self::Bare,
             (len @ ..=LIST_LEN_MAX, at) => Self::List { len, at },
             (Self::HUB_LEN, at) => Self::Hub { at: at as usize },
@@ -59,8 +60,8 @@ impl Place {
     }
 
     #[inline]
-    fn head<W: Weight>(len: usize, at: u32) -> Head<W> {
-        Head { link: Link::word(at), kind: len as u8 }
+    fn head<W: Weight>(len: usize, at: u32) -> Link<W> {
+        Link::word(((len as u32) << 24) | at)
     }
 }
 
@@ -127,7 +128,7 @@ impl<W: Weight> Iterator for Links<'_, W> {
 }
 
 pub struct Adjacency<W> {
-    heads: Paged<Head<W>>,
+    heads: Paged<Link<W>>,
     slabs: [Slab<W>; ROOMS.len()],
     hubs: Hubs<W>,
     lone_count: u64,
@@ -165,7 +166,7 @@ impl<W: Weight> Adjacency<W> {
     /// Adds a slot with no links.
     pub fn add_slot(&mut self) {
         self.changes.note_added(self.slots());
-        self.heads.push(Head::default());
+        self.heads.push(Link::default());
     }
 
     pub fn link_count(&self) -> u64 {
@@ -188,7 +189,7 @@ impl<W: Weight> Adjacency<W> {
         let head = &self.heads[slot];
         let run: &[Link<W>] = match Place::of(*head) {
             Place::Bare => &[],
-            Place::Lone => slice::from_ref(head.lone()),
+            Place::Lone => slice::from_ref(head),
             Place::List { len, at } => self.slabs[slab_for(len)].links(at, len),
             Place::Hub { at } => return Links { run: [].iter(), leaves: self.hubs.leaves(at) },
         };
@@ -224,7 +225,7 @@ impl<W: Weight> Adjacency<W> {
         self.note_change(slot);
         let links = match self.place(slot) {
             Place::Bare => return None,
-            Place::Lone => slice::from_mut(self.heads[slot].lone_mut()),
+            Place::Lone => slice::from_mut(&mut self.heads[slot]),
             Place::List { len, at } => self.slabs[slab_for(len)].links_mut(at, len),
             Place::Hub { at } => return self.hubs.link_mut(at, neighbour),
         };
@@ -283,7 +284,7 @@ impl<W: Weight> Adjacency<W> {
         match self.place(slot) {
             Place::Bare => None,
             Place::Lone => {
-                Some(self.heads[slot].link).filter(|link| link.neighbour() == neighbour).inspect(|_| self.vacate(slot))
+                Some(self.heads[slot]).filter(|link| link.neighbour() == neighbour).inspect(|_| self.vacate(slot))
             }
             Place::List { len, at } => {
                 let links = self.slabs[slab_for(len)].links_mut(at, len);
@@ -326,9 +327,9 @@ impl<W: Weight> Adjacency<W> {
             Place::List { len, at } => self.slabs[slab_for(len)].remove(at),
             Place::Hub { at } => self.hubs.remove_hub(at),
         };
-        let number = std::mem::take(&mut self.heads[slot]).link.bits();
+        let number = std::mem::take(&mut self.heads[slot]).bits & Place::NUMBER;
         if let Some(moved) = moved {
-            self.heads[moved].link = Link::word(number);
+            self.heads[moved].bits = (self.heads[moved].bits & !Place::NUMBER) | number;
         }
     }
 
@@ -351,7 +352,7 @@ impl<W: Weight> Adjacency<W> {
 
     #[inline]
     fn set_lone(&mut self, slot: Slot, link: Link<W>) {
-        self.heads[slot] = Head { link, kind: u8::MAX };
+        self.heads[slot] = link;
         self.lone_count += 1;
     }
 
@@ -371,9 +372,10 @@ impl<W: Weight> Adjacency<W> {
     }
 
     fn change_every_link(&mut self, change: impl Fn(Link<W>) -> Link<W>) {
-        let listed = self.slabs.iter_mut().flat_map(Slab::lists_mut).chain(self.hubs.lists_mut()).flatten();
-        let lone = self.heads.pages_mut().flatten().filter(|head| head.kind == u8::MAX).map(Head::lone_mut);
-        listed.chain(lone).for_each(|link| *link = change(*link));
+        let lists = self.slabs.iter_mut().flat_map(Slab::pages_mut);
+        for words in self.heads.pages_mut().chain(lists).chain(self.hubs.pages_mut()) {
+            words.iter_mut().for_each(|word| *word = if word.is_link() { change(*word) } else { *word });
+        }
     }
 
     /// Starts fetching the head of `slot`.

@@ -92,7 +92,7 @@ impl<W: Weight> Slab<W> {
         let ((hole_page, hole), (_, start)) = (self.locate(at), self.locate(self.count));
         let step = self.step_words();
         let (last_page, earlier_pages) = self.pages.split_last_mut().expect("the list is on a page");
-        let moved = last_page[start].bits();
+        let moved = last_page[start].bits;
         match earlier_pages.get_mut(hole_page) {
             Some(page) => page[hole..hole + self.list_words].copy_from_slice(&last_page[start..]),
             None => last_page.copy_within(start.., hole),
@@ -108,21 +108,15 @@ impl<W: Weight> Slab<W> {
     }
 
     /// Every word, in stretches.
-    fn pages_mut(&mut self) -> impl Iterator<Item = &mut [Link<W>]> {
+    pub fn pages_mut(&mut self) -> impl Iterator<Item = &mut [Link<W>]> {
         self.pages.iter_mut().map(Vec::as_mut_slice)
-    }
-
-    /// Every list's links, and the zeros after them.
-    pub fn lists_mut(&mut self) -> impl Iterator<Item = &mut [Link<W>]> {
-        let list_words = self.list_words;
-        self.pages_mut().flat_map(move |page| page.chunks_mut(list_words).map(|list| &mut list[1..]))
     }
 
     /// Gives each list's vertex its new slot.
     pub fn renumber(&mut self, lower_slot: impl Fn(Slot) -> Slot) {
         let list_words = self.list_words;
         for first in self.pages_mut().flat_map(|page| page.iter_mut().step_by(list_words)) {
-            *first = Link::word(lower_slot(first.bits()));
+            first.bits = lower_slot(first.bits);
         }
     }
 
