@@ -85,7 +85,7 @@ before its slots run out.
 
 ## At the real size
 
-The target is 14 bytes for an edge in each copy, and **it is missed**. Nothing below is built. A cell of the graph of 2B edges has 7.6M edges and 2.46M vertices.
+The target is 14 bytes for an edge in each copy, and **it is missed**. Only the first two rows below were built. A cell of the graph of 2B edges has 7.6M edges and 2.46M vertices.
 
     roundhouse bench planted --edges 30M --degree 12 --nodes 4 --memory 400MiB --up-arg=--auction --up-arg=--cores=1 --rate 20k --duration 5s
 
@@ -102,6 +102,20 @@ In one run at db0dced5, four nodes with such a cell each had 740 MiB, or 25.6 by
 | **all** | | **19.9** | **14.3** | |
 
 So even all of these together do not quite reach it, and each by itself gains a tenth at most.
+
+409ac868 has the first two rows, and the commit after it takes them out. The two builds took turns on six busy cores, and every answer was correct.
+
+    roundhouse bench planted --edges 30M --degree 12 --rate 7400 --nodes 11 --memory 256MiB --duration 15s --settle 10s
+    roundhouse bench dense --edges 16M --nodes 35 --rate 100k --duration 10s --settle 4s --up-arg=--batch-pause=100ms
+
+| a link has | **four bytes** | three |
+|---|--:|--:|
+| `planted`, one run: a worker's memory without its code, bytes an edge | 22.4 | 20.0 |
+| its CPU-s for a million updates | 667 | 667 |
+| `dense`: CPU-s for a million updates | 17.2, 19.4, 18.6 | 18.9, 20.3, 19.2 |
+
+It saves the expected tenth, and costs `dense` 3% to 10% more CPU. But a cell could then number only 8M vertices a side, and large cells of version 0.1.0 may have 16M.
+Keeping both forms would double the matching's code, which counts against every node's memory. So it is not kept.
 
 Only the sampled method needs a record's group, `Vertices::coin`, `Method::HAS_GROUPS`, `Adjacency::some_links`, and the files `sampled.rs` and `duals.rs`.
 Deleting it frees no byte by itself: the auction keeps its flags and an age in the group's five bits, and a price of 40 bits in `price`, `dual` and `pair_cost`.
