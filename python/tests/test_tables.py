@@ -354,11 +354,12 @@ def test_deletes_weights_and_matrices_in_other_forms_are_not_saved_as_plain_edge
     cases: list[tuple[Any, str]] = [
         (pd.DataFrame({**ends, "deleted": [False, True]}), "may mark rows as deleted"),
         (pd.DataFrame({**ends, "active": [True, False]}), "may mark rows as deleted"),
-        (pl.DataFrame({**ends, "status": ["cancelled"] * 2}), "may mark rows as deleted"),
+        (pl.DataFrame({**ends, "status": ["cancelled"] * 2}), "not all rows are inserts"),
         ({**ends, "price_valid": [True, False]}, "may mark rows as deleted"),
         ({"truck": [40], "slots": [2]}, "do not say that both are vertices"),
         (pa.table({**ends, "deleted_at": [None, "2024-05-01"]}), "may mark rows as deleted"),
         (pl.DataFrame({**ends, "change": ["I", "D"]}), "not all rows are inserts"),
+        ({**ends, "kind": ["new", "cancelled"]}, "not all rows are inserts"),
         ({**ends, "sign": ["+", "-"]}, "not all rows are inserts"),
         ({**ends, "rate": ["TBD", 900]}, "may be in 'rate'"),
         (pd.DataFrame({**ends, "travel": pd.to_timedelta([5, 6], unit="m")}), "may be in 'travel'"),
@@ -387,3 +388,6 @@ def test_load_refuses_parquet_with_a_column_that_may_mark_deletes(cluster: Clust
         pd.DataFrame({"src": [1, 1], "dst": [2, 3], name: values}).to_parquet(tmp_path / "edges")
         done = subprocess.run(cluster.words("load", tmp_path / "edges", "--check"), capture_output=True, check=False)
         assert done.returncode == 1 and f"`{name}` may mark rows" in done.stderr.decode()
+    pd.DataFrame({"src": [1, 1], "dst": [2, 3], "kind": ["new", "cancelled"]}).to_parquet(tmp_path / "edges")
+    done = subprocess.run(cluster.words("load", tmp_path / "edges", "--check"), capture_output=True, check=False)
+    assert done.returncode == 1 and "row 2: `kind` marks the row" in done.stderr.decode()

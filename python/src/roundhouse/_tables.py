@@ -395,7 +395,7 @@ def _has_other_ops(columns: Mapping[str, Any], name: str, own: set[str]) -> bool
     ):
         return False
     found = _texts(_sequence(columns, name) if holds_ops else values)
-    if found >= {"+", "-"}:
+    if found >= {"+", "-"} or (own == INSERTS and found & {"cancelled", "canceled"}):
         return True
     if (letters := found - _MISSING_TEXTS) <= OP_LETTERS and "d" in letters:
         return holds_ops or own == INSERTS or letters != {"d"}

@@ -12,9 +12,7 @@ use roundhouse_model::{Rules, Shape};
 
 use super::input::{Heading, Table};
 use super::layout::Layout;
-use super::names::{
-    Role, are_surely_ends, are_vertices, is_detail, is_placeholder, looks_like_a_state, may_be_number, op_spelt,
-};
+use super::names::{Role, are_surely_ends, are_vertices, is_detail, looks_like_a_state, may_be_number, op_spelt};
 
 /// The user's choice. A column is given by its name, or by its position from 1.
 #[derive(Clone, clap::Args)]
@@ -82,6 +80,8 @@ impl Choice {
         if !self.delete && !self.ignore_rest && (layout.op.is_none() || lacks_weights) {
             spare.ensure_harmless(lacks_weights)?;
             layout.padding = spare.columns.iter().map(|it| it.0).filter(|&at| spare.is_padding(at)).collect();
+            let is_unknown = |&&(_, role): &&(usize, Role)| role == Role::Other && layout.op.is_none();
+            layout.unknown = spare.columns.iter().filter(is_unknown).map(|it| it.0).collect();
         }
         Ok(layout)
     }
@@ -109,6 +109,7 @@ impl Choice {
             weight: weight?,
             op: op?,
             padding: Vec::new(),
+            unknown: Vec::new(),
         };
         if self.src.is_none() {
             self.guess_ends(&mut layout, spare)?;
@@ -265,9 +266,8 @@ impl<'a> Spare<'a> {
             Role::Index if column == 0 || heading.name(column) != "``" => true,
             Role::Other if is_detail(&heading.name(column)) => true,
             Role::Other if matches!(heading, Heading::Names(_)) && !self.is_padding(column) => {
-                let first = self.table.sample(column).unwrap_or_default();
-                let may_be_weights = lacks_weights && (may_be_number(&first) || is_placeholder(first.as_bytes()));
-                !may_be_weights && !looks_like_a_state(&heading.name(column), &first)
+                !lacks_weights
+                    && !looks_like_a_state(&heading.name(column), &self.table.sample(column).unwrap_or_default())
             }
             _ => self.is_padding(column),
         };

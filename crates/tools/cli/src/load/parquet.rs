@@ -182,6 +182,12 @@ impl Table for ParquetTable {
             ensure!(descriptor.physical_type() != Physical::FLOAT || layout.weight == Some(position), refusal());
             self.columns.insert(position, Column::of(&descriptor).with_context(refusal)?);
         }
+        for &position in &layout.unknown {
+            let descriptor = self.file.metadata().file_metadata().schema_descr().column(position);
+            let is_text =
+                |column: &Column| descriptor.physical_type() == Physical::BYTE_ARRAY && column.places.is_none();
+            self.columns.extend(Column::of(&descriptor).filter(is_text).map(|column| (position, column)));
+        }
         Ok(())
     }
 

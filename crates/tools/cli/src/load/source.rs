@@ -248,6 +248,7 @@ impl Source {
                 return Ok(None);
             }
             count += 1;
+            layout.ensure_not_deleted(table)?;
             let outcome = update(table).with_context(|| table.place());
             if outcome.is_err() {
                 ensure_same_order(table, layout)?;

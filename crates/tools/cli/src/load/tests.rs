@@ -432,7 +432,10 @@ fn other_columns_are_passed_over_once_the_ends_are_certain() {
     check(&[
         ("", "Load,Carrier,lane,tonnes\n1,2,north,9\n", "insert,1,2"),
         ("--src a --dst b", "a,b,hazmat\n1,2,true\n", "insert,1,2"),
-        (BIDS, "src,dst,lane\n1,2,north\n", "insert,1,2"),
+    ]);
+    check_starts(&[
+        (BIDS, "src,dst,eur\n1,2,call\n1,3,900\n", "! `eur` may"),
+        ("--skip-bad-rows", "src,dst,kind\n1,2,new\n1,3,DELETED\n", "insert,1,2 ! line 3: `kind` marks the row"),
     ]);
     check_starts(&[
         ("", "src,dst,status\n1,2,7\n", "! `status` may mark"),
