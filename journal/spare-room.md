@@ -64,7 +64,15 @@ lean too. Sixteen of them then held so much that their backup did not fit an equ
 **Why tests turn the rule off.** Six fail with it on. Five set up a state that it forbids or undoes, such as a full graph on every worker, or show a known issue that it hides. The sixth, with 960,000 routes on eight
 nodes, showed a real loss of nearly half. The matching's replicas are on every node there, so a stand-in has less room than the graph's own nodes. And the next smaller grid has six cells, some of them on log nodes, and holds no more.
 
-Two of the older reproductions still need `--spare-room off`: three hubs with 900,000 edges, of which 880,000 fit, and 17 million vertices on three nodes of 264 MiB, where working memory is too small a part to help.
+Two of the older reproductions still need `--spare-room off`. Both stop while they fill their cluster by ordinary inserts, to which no exemption applies.
+
+| it wants, on three nodes | two nodes can serve | why |
+|---|---|---|
+| three hubs with 900,000 edges, at 64 MiB | 880,000 | once restored, they leave the status saying that results would stop without node 0 |
+| 16.8 million vertices, at 264 MiB | 11.8 million | those take 424 MiB, so all would take about 600. Two nodes have 528 in all |
+
+With only its source exempt, the first is restored into a cluster with the defaults, and leaves the warning. So were eight clusters that were 98% full.
+But a restore could be [refused a new graph](bugs/restore-refused-the-spare-room.md), which is mended.
 
 ## What it does not do
 

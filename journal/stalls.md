@@ -95,5 +95,34 @@ That command's other two faults showed 9.7 and 15.9 s, but prove less than we th
 
 We had blamed the slow planned stops on a node that starts no work until a stopping cell's step has ended. It still waits so, and with the auction that never showed.
 
-The simulation's `--stalls --auction` passed 159 of 160 seeds. In seed 116 one replica of a cell is the leader, and both fail at once: 0.6 s for the election, 0.7 s to give up the other, and then a replay of 167 jobs.
-A new leader of a small cluster now waits 0.25 s less for a node that it has never heard, which is not enough. Small cells would need more frequent checkpoints.
+## Small cells with two replicas
+
+The simulation's `--stalls` failed 2 of its first 600 seeds. In both, the leader has one replica of a cell, and fails together with the other: 0.6 s for the election, 0.5 s to give up the other, and then a replay of
+167 or 245 jobs. Such cells had a checkpoint only after 5 to 25 s of work. Having a new leader wait 0.25 s less was not enough. Now one comes after 64 jobs and a second of work for each mebibyte, which mends both seeds.
+The next 600 seeds showed [another cause](bugs/peers-learn-late-of-a-moved-cell.md), twice. With both mended, 250 new ones passed.
+
+That left the cells between a few mebibytes and the 32 from which [increments](increments.md) are frequent. We ran `bench dense --nodes 16 --edges 6M --rate 60k --memory 64MiB` on three cores of a machine with a load average
+of 100 to 200, in the test profile. Every answer was right.
+
+| a checkpoint after | gaps with `--victim twins`, one run, s | without faults, three alternating runs: freshness p99, ms | and CPU-s for a million updates |
+|---|---|---|---|
+| the usual time | **2.45**, 1.09, 0.97, 1.31 | 68, 108, 64 | 29.0, 24.8, 27.3 |
+| 1 s of work | 1.03, 0.65, 0.88, 0.91 | | |
+| 1.5 s | | 150, 94, 99 | 28.5, 29.7, 28.2 |
+| 2 s | 1.05, 0.80, 1.00, 0.95 | | |
+| **3 s, if the graph then writes under 64 MiB a second** | 1.12, 1.01, 0.92, 0.98 | not measured | |
+
+Shorter times gain little more, and seem to cost freshness. The limit on bytes leaves a graph that fills a hundred small nodes as it was, since those may share one disk. Its gap was not measured again.
+
+## The other faults, in the end
+
+On the same cores, one run each.
+
+| fault | gap, s |
+|---|---|
+| second restart | **2.2**, 0.6, 0.8, 0.2, **2.1**; on a later commit and a quieter machine 0.2, 0.7, 1.1, 0.7, 0.2 |
+| rolling restart, 20M edges | 0.1 in three |
+| planned stop, 600,000 edges | 0.06 to 0.09 in three |
+| the leader's syncs take 5 s | the longest write took 0.11 |
+| a starved worker | the longest delay was 1.1 |
+| a tenth of 30 nodes | 0.06 to 0.09 in three |

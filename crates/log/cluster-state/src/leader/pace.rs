@@ -57,6 +57,9 @@ const EARLY_WORK_MS: u64 = 500;
 const EARLY_CHANGE_MAX: u64 = 4;
 /// A small cell's whole checkpoint is cheap after this many jobs, and a second of work for each mebibyte. See journal/stalls.md.
 const EARLY_JOBS_MIN: u32 = 64;
+/// Or after this much work, if all the graph's cells together then write no faster than so. They may share one disk.
+const MODEST_WORK_MS: u64 = 3_000;
+const MODEST_BYTES_PER_MS: u64 = 64 << 10;
 /// A measure counts as busy for this long after a close.
 const BUSY_FOR_MS: u64 = 3_000;
 /// The calendar may jump, so a distant deadline is looked at again after this long.
@@ -198,7 +201,7 @@ impl Pace<'_> {
 
     /// Whether the next job of `measure` should end in a checkpoint just to keep a replay short.
     ///
-    /// That is for very small cells with replicas, whose checkpoints are otherwise rare, and
+    /// That is for small cells with replicas, whose checkpoints are otherwise rare, and
     /// for large ones that change slowly enough. A replica that is
     /// catching up must start again whenever a checkpoint overtakes it, so it is left the time.
     fn checkpoints_early(self, cluster_state: &ClusterState, measure: LayoutId) -> bool {
@@ -208,9 +211,10 @@ impl Pace<'_> {
         let has_changed_little = cell_bytes >= EARLY_CELL_BYTES_MIN
             && EARLY_CHANGE_MAX * work_ms * u64::from(cell_per_change)
                 >= checkpoint_every_work_ms(cell_bytes, layout_state.policy);
+        let is_modest = work_ms >= MODEST_WORK_MS && layout_state.state_bytes() <= work_ms * MODEST_BYTES_PER_MS;
         let is_small = layout_state.policy.copies > 1
             && layout_state.wear.jobs >= EARLY_JOBS_MIN
-            && cell_bytes <= work_ms * MIB / 1_000;
+            && (cell_bytes <= work_ms * MIB / 1_000 || (is_modest && cell_bytes < EARLY_CELL_BYTES_MIN));
         work_ms >= EARLY_WORK_MS
             && (has_changed_little || is_small)
             && cluster_state.pending(measure).is_none()

@@ -105,8 +105,8 @@ fn on_shared_cores_cells_rest_as_long_as_they_work_but_have_ten_jobs_a_second() 
 
 #[test]
 fn a_large_cell_has_a_checkpoint_after_half_a_second_of_work_while_that_is_cheap() {
-    let count = |cell_bytes: u64, cell_per_change| {
-        let mut bench = Bench::new(Cluster { memory_bytes: 256 << 20, ..Cluster::of_size(9) });
+    let count = |node_count, cell_bytes: u64, cell_per_change| {
+        let mut bench = Bench::new(Cluster { memory_bytes: 256 << 20, ..Cluster::of_size(node_count) });
         let has_checkpoint = |_: &u32| {
             let grid = bench.cluster_state.placement().measures[&MATCHING].graph.layout.setup.grid;
             bench
@@ -123,8 +123,9 @@ fn a_large_cell_has_a_checkpoint_after_half_a_second_of_work_while_that_is_cheap
         };
         (0..101).filter(has_checkpoint).count()
     };
-    assert_eq!([64, 4, 0].map(|ratio| count(100 << 20, ratio)), [16, 5, 0]);
-    assert_eq!(count(20 << 20, 64), 0);
+    assert_eq!([64, 4, 0].map(|ratio| count(9, 100 << 20, ratio)), [16, 5, 0]);
+    // A smaller one has a checkpoint after 64 jobs, unless the graph has many such.
+    assert_eq!([9, 128].map(|node_count| count(node_count, 20 << 20, 64)), [1, 0]);
 }
 
 #[test]
