@@ -59,6 +59,8 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 | [graphs-and-layouts](graphs-and-layouts.md) | one state for a graph, which its layouts share during a move |
 | [carried-updates](carried-updates.md) | cutting the log past the updates that a long job still needs |
 | [betweenness-even-pairs](betweenness-even-pairs.md) | pairs that are spread evenly, and nearly the same in every job |
+| [betweenness-revisions](betweenness-revisions.md) | searching again only the pairs that a small batch can have affected, and cheaper new draws |
+| [betweenness-sweeps](betweenness-sweeps.md) | searching the core of a road network mostly without a queue |
 | [betweenness-bound](betweenness-bound.md) | an error bound from the sample itself |
 
 | the first matching, which 3acb387 is the last to have | |

@@ -21,7 +21,7 @@ the line had taken a tenth of the memory, and the graph had not got its cache ba
 | a forest of shortest paths from some hubs | it is a search of the whole graph on every cell, which pages heavily in a large small world. Hanging each vertex on its nearest neighbour of a higher degree reads the lists in order |
 | a fixed seed alone | a new vertex shifts the numbers of the others |
 | keeping the line between jobs | it takes room, and a second way to bring it up to date |
-| keeping the pairs' paths | only this would make the work follow the change. It needs the gathered graph to outlive a job, and is not built |
+| keeping the pairs' paths | only this would make the work follow the change. It seemed to need the gathered graph to outlive a job. [Revisions](betweenness-revisions.md) now do without either |
 
 **Contracting again.** A graph that was searched by pairs is now contracted again only once it can afford under a quarter of the most pairs. The attempt was 13 to 18 CPU-s of a cold job's 29 to 34.
 If its pairs have turned dear, the same job tries the contraction, so a map that is loaded in scattered pieces does not end with a poor result. That job gathers the graph in vain once.
