@@ -16,7 +16,7 @@ A lost cell replays alone, from its checkpoint and the messages that were sent t
 | Keep it outside the checkpoint, and drop it at each one | Long jobs get a checkpoint each, and rounds would depend on when. On paper |
 | Let each cell keep a slice of the finished lists, and send it to all in every job | 2 GB of messages a job, and a second way to bring lists up to date. On paper |
 | Search across the cells, where the edges are stored | A round for each hop, or about 60 a job, and a second search to write. On paper |
-| **Keep no graph, and let one cell gather it** | Chosen. Gathering is about 40% of a job, so on one of twenty cells it is 2%, and the code was there |
+| **Keep no graph, and let one cell gather it** | Chosen. Gathering is about half of a job, so on one of twenty cells it is 3%, and the code was there |
 
 | for taking a pair's old shares back | |
 |---|---|
@@ -71,10 +71,14 @@ A pair reads 35 pages, and its steps wait for memory. All but the pairs is the s
 | Try pairs before contraction if hubs have a 16th of all ends, and keep them from 40,000 up | `small-world`, 340,000, cold: from 19.0 CPU-s and 42 rounds to 11.3 and 17. Two of eight seeds of `tiered-legs` had searched a core in vain, for 30 CPU-s. From 80,000 up it was **a loss**, as the graph was gathered twice |
 | Smaller pages for the old numbers of a reduced graph | Three streams had shared four slots, for 900,000 transfers and 0.85 s a cell at 3M. Not timed apart |
 
+At 3M vertices a cold job still takes 0.79 of 0.1.0's CPU, against a target of 0.4. We had expected fewer pairs to close that gap. But with 320,000 in place of 640,000
+it took 116 to 137 CPU-s in place of 150 to 165, in three runs, and lost up to 0.009 of its recall. So about 90 CPU-s, or half of 0.1.0's job, come before any pair, and only sharing that work could meet the target.
+A load no longer searches any core in vain. Its first four jobs took 47, 65, 110 and 118 CPU-s.
+
 Work is counted in steps and pages, so the pages that are saved become samples. The budgets stay as [they were cut](bugs/betweenness-slow-to-catch-up.md), since sources are no faster, and weighted steps hardly so.
 
 | for loads, weighed on paper | why not |
 |---|---|
 | A rough result for a job that mostly adds edges, and a full one in a further job | A cell cannot know that a load goes on. Whoever waits for its last batch would get the rough result, and with manual batches no other |
 | Only as many cells gather the graph as the budget counts | It saves a third of the CPU at 1M vertices and doubles the wait. At 3M it saves nothing |
-| Each cell sorts a slice of the lists, and all get the result | Up to 40% less CPU, for twice the bytes and ten more rounds |
+| Each cell sorts a slice of the lists, and all get the result | Up to half of the CPU saved, for twice the bytes and ten more rounds |
