@@ -6,7 +6,7 @@ use roundhouse_model::{Fields, Rules, Shape};
 
 use super::ids::{is_word, name};
 use super::input::{Field, Heading, Table};
-use super::names::{is_among, op_spelt};
+use super::names::{Seen, op_spelt};
 use super::numbers::{DecimalMark, Padding, weight, whole};
 
 /// The positions of the chosen columns, from 0.
@@ -33,10 +33,13 @@ pub struct Layout {
 
 impl Layout {
     /// Fails if an unknown column says that the current row is deleted. That casts doubt on the other rows too.
-    pub fn ensure_not_deleted(&self, table: &dyn Table) -> Result<()> {
-        const WORDS: &[&str] = &["delete", "deleted", "remove", "removed", "cancelled", "canceled"];
-        let says_so = |&&at: &&usize| matches!(table.field(at), Some(Field::Text(text)) if is_among(text, WORDS));
-        let Some(&at) = self.unknown.iter().find(says_so) else { return Ok(()) };
+    ///
+    /// `seen` has what each such column's earlier rows were like.
+    pub fn ensure_not_deleted(&self, table: &dyn Table, seen: &mut [Seen]) -> Result<()> {
+        let says_so = |(&at, seen): (&usize, &mut Seen)| {
+            matches!(table.field(at), Some(Field::Text(text)) if seen.is_delete(text)).then_some(at)
+        };
+        let Some(at) = self.unknown.iter().zip(seen).find_map(says_so) else { return Ok(()) };
         let (place, name) = (table.place(), table.heading().name(at));
         bail!("{place}: {name} marks the row as deleted: leave such rows out, or add --ignore {}", at + 1)
     }

@@ -124,6 +124,29 @@ pub fn looks_like_a_state(name: &str, first: &str) -> bool {
         || op_spelt(first.as_bytes()).is_ok()
 }
 
+/// What the values of an unknown column have been like so far.
+#[derive(Clone, Default)]
+pub struct Seen {
+    /// Whether any was not a letter of a change feed: I, U and D, or Debezium's c, r, u and d.
+    has_other_values: bool,
+    /// Without a `+`, a `-` stands for a missing value.
+    has_plus: bool,
+}
+
+impl Seen {
+    /// Takes in the next value, and says whether it marks its row as deleted.
+    pub fn is_delete(&mut self, text: &[u8]) -> bool {
+        self.has_other_values =
+            self.has_other_values || !(is_among(text, &["i", "u", "d", "c", "r"]) || is_missing(text));
+        self.has_plus |= text == b"+";
+        match text {
+            b"d" | b"D" => !self.has_other_values,
+            b"-" => self.has_plus,
+            _ => is_among(text, &["delete", "deleted", "remove", "removed", "cancelled", "canceled"]),
+        }
+    }
+}
+
 /// Whether two columns that are named like ends are this graph's, whatever others there are.
 ///
 /// In `shipment,truck,origin,destination`, the last two are the ends of a route, and not those of a matching.

@@ -242,13 +242,13 @@ impl Source {
                 drop(repeats.settle(repeats.key(&insert), &mut insert));
             }
         }
-        let (mut count, mut bad_count) = (0, 0);
+        let (mut count, mut bad_count, mut seen) = (0, 0, vec![Default::default(); layout.unknown.len()]);
         let mut next_row = || {
             if !table.advance()? {
                 return Ok(None);
             }
             count += 1;
-            layout.ensure_not_deleted(table)?;
+            layout.ensure_not_deleted(table, &mut seen)?;
             let outcome = update(table).with_context(|| table.place());
             if outcome.is_err() {
                 ensure_same_order(table, layout)?;

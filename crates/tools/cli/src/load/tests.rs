@@ -434,6 +434,9 @@ fn other_columns_are_passed_over_once_the_ends_are_certain() {
         ("--src a --dst b", "a,b,hazmat\n1,2,true\n", "insert,1,2"),
     ]);
     check_starts(&[
+        ("", "src,dst,op_name\n1,2,I\n1,2,D\n", "insert,1,2 ! line 3: `op_name` marks"),
+        ("", "src,dst,diff\n1,2,\n1,3,+\n1,2,-\n", "insert,1,2 insert,1,3 ! line 4: `diff` marks"),
+        ("", "src,dst,zone,dock\n1,2,B,x\n1,3,D,-\n", "insert,1,2 insert,1,3"),
         (BIDS, "src,dst,eur\n1,2,call\n1,3,900\n", "! `eur` may"),
         ("--skip-bad-rows", "src,dst,kind\n1,2,new\n1,3,DELETED\n", "insert,1,2 ! line 3: `kind` marks the row"),
     ]);
