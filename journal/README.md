@@ -484,6 +484,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 |---|---|
 | [507-advises-useless-memory](bugs/507-advises-useless-memory.md) | The 507 advised more memory to a graph that could not use it |
 | [all-checkpoints-fetched-at-once](bugs/all-checkpoints-fetched-at-once.md) | A node with an empty disk fetched all its checkpoints at once, in memory that no budget had |
+| [slow-follower-fills-the-leaders-disk](bugs/slow-follower-fills-the-leaders-disk.md) | A log node that was slower than the writes kept the leader from dropping any entry |
 | [busy-graphs-use-up-results](bugs/busy-graphs-use-up-results.md) | With many busy graphs on small nodes, all results stopped for half a minute or more |
 | [capacities-leave-holes](bugs/capacities-leave-holes.md) | A node of 256 MiB passed its cap after many capacities had been set back to 1 |
 | [code-returns-between-looks](bugs/code-returns-between-looks.md) | Busy nodes of 24 MiB peaked at 27 with a heap of 16 |

@@ -27,6 +27,8 @@ pub(crate) const ABSTENTION: Duration = Duration::from_secs(3);
 pub(crate) const RELUCTANCE: Duration = Duration::from_secs(60);
 /// How long a small call may take.
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a follower that is behind the cut may keep the leader from dropping entries. It then gets the cut's state instead.
+pub(crate) const BEHIND_CUT: Duration = Duration::from_secs(5);
 /// After this long the outcome of a proposal is unknown.
 pub(crate) const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(10);
 

@@ -16,14 +16,14 @@ use openraft::raft::{AppendEntriesRequest, AppendResult, SnapshotResponse, VoteR
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use roundhouse_environment::NoAnswer;
 use roundhouse_model::NodeId;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::apply::Snapshot;
 use crate::copy::files::{Body, PIECE_BYTES};
 use crate::copy::{LocalCopy, entry_bytes};
 use crate::messages::{Append, AskVote, Install, Installed, Ping};
 use crate::node::Node;
-use crate::timing::{CALL_TIMEOUT, HEARTBEAT_RESEND, SILENCE, transfer_timeout};
+use crate::timing::{BEHIND_CUT, CALL_TIMEOUT, HEARTBEAT_RESEND, SILENCE, transfer_timeout};
 use crate::types::{Types, Vote};
 
 /// No more is sent to a follower while its share of the buffer, or this many messages, await its answer.
@@ -108,30 +108,39 @@ impl Link {
     {
         let follower_count = self.peers.copy.outline(|outline| outline.members().nodes().count()).saturating_sub(1);
         let window_bytes = (self.peers.node.settings.buffer_bytes / follower_count.max(1)).max(WINDOW_BYTES_MIN);
-        let start = (Some(requests), FuturesOrdered::new(), 0);
-        stream::unfold(start, move |(mut requests, mut sent, mut sent_bytes)| async move {
+        let start = (Some(requests), FuturesOrdered::new(), 0, None);
+        stream::unfold(start, move |(mut requests, mut sent, mut sent_bytes, mut behind_since)| async move {
             loop {
                 let has_room = sent_bytes < window_bytes && sent.len() < WINDOW_MESSAGES;
                 let next_request = async { Some(requests.as_mut().filter(|_| has_room)?.next().await) };
                 tokio::select! {
-                    biased;
-                    Some((bytes, reply)) = sent.next() => return Some((reply, (requests, sent, sent_bytes - bytes))),
-                    Some(request) = next_request => match request {
-                        Some(request) => {
-                            let bytes: usize = request.entries.iter().map(entry_bytes).sum();
-                            sent_bytes += bytes;
-                            sent.push_back(async move { (bytes, self.send_entries(request, bytes).await) });
-                        }
-                        None => requests = None,
-                    },
-                    else => return None,
-                }
+                                    biased;
+                                    Some((bytes, reply)) = sent.next() => return Some((reply, (requests, sent, sent_bytes - bytes, behind_since))),
+                                    Some(request) = next_request => match request {
+                                        Some(request) => {
+                                            let bytes: usize = request.entries.iter().map(entry_bytes).sum();
+                                            sent_bytes += bytes;
+                                            let is_behind = request.prev_log_id.map_or(0, |id| id.index) < *self.peers.node.applied.wanted_cut.borrow();
+                behind_since = is_behind.then(|| behind_since.unwrap_or_else(Instant::now));
+                sent.push_back(async move { (bytes, self.send_entries(request, bytes, behind_since).await) });
+                                        }
+                                        None => requests = None,
+                                    },
+                                    else => return None,
+                                }
             }
         })
     }
 
-    async fn send_entries(&self, request: AppendEntriesRequest<Types>, bytes: usize) -> Appended {
-        if !self.is_in_touch() {
+    /// openraft drops no entry while some follower's stream is behind the cut. So such a stream is ended, or a follower that is
+    /// slower than the writes would fill the leader's disk.
+    async fn send_entries(
+        &self,
+        request: AppendEntriesRequest<Types>,
+        bytes: usize,
+        behind_since: Option<Instant>,
+    ) -> Appended {
+        if !self.is_in_touch() || behind_since.is_some_and(|since| since.elapsed() > BEHIND_CUT) {
             return Err(self.silent().into());
         }
         self.send(&Append(request), transfer_timeout(bytes)).await

@@ -80,6 +80,24 @@ fn a_follower_that_is_deaf_or_returns_disturbs_no_one() {
 }
 
 #[test]
+fn a_follower_that_never_catches_up_does_not_fill_the_leaders_disk() {
+    let mut group = Group::start(3, 3);
+    let leader = group.wait_for_health();
+    let (follower, mut most_bytes) = (group.others(leader)[0], 0);
+    group.world.set_distance(follower, 150);
+    for _ in 0..40 {
+        let began = group.world.now();
+        group.write(30, 200_000);
+        group.checkpoint();
+        group.run_for(SECOND.saturating_sub(group.world.now() - began));
+        most_bytes = most_bytes.max(group.world.disk(leader).used_bytes());
+    }
+    assert!(most_bytes < 14 * 30 * 200_000, "{most_bytes}");
+    group.world.set_distance(follower, 0);
+    group.assert_nothing_lost();
+}
+
+#[test]
 fn a_deaf_leader_confirms_nothing_and_is_replaced() {
     let mut group = Group::start(4, 3);
     let old = group.wait_for_health();
