@@ -10,3 +10,4 @@
 3. What gives out first at 1,000 machines? A thousand processes fill 32 cores long before the stand-in's rate, so this needs a dozen larger machines.
 4. With the auction's searches rationed, and no whole checkpoints in a calm, is the program fit for the real size? This is the first rehearsal again.
 5. Does the whole brief meet its targets on 600 machines? No smaller cluster has its log's load, its 30 peers for a cell, or the slowest of 256 cells in every round.
+6. That run gave no figures for a real delay. What do the delay, a storm and the hub's leaving cost with many peers? This is the second rehearsal's cluster again.
