@@ -188,6 +188,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [ids-written-in-two-ways](bugs/ids-written-in-two-ways.md) | With ids in char(n), deletes were dropped, and the texts 7 and 007 were one edge |
 | [keys-move-to-new-partitions](bugs/keys-move-to-new-partitions.md) | After partitions were added to its topic, to-kafka left old pairs in it |
 | [lost-slot-remedy](bugs/lost-slot-remedy.md) | The remedy that from-postgres named for a lost slot never worked |
+| [keys-that-passed-for-sound](bugs/keys-that-passed-for-sound.md) | From-kafka ended with a wrong graph on topics that its check of keys let through. **Fixed in part** |
 | [marker-taken-for-a-delete](bugs/marker-taken-for-a-delete.md) | From-kafka stopped for good at a transaction's marker, after a long absence |
 | [migration-waits-for-the-connector](bugs/migration-waits-for-the-connector.md) | A migration hung for good, with the table locked, if the server had made from-postgres its synchronous standby. **Fixed in part** |
 | [new-partition-taken-for-gone](bugs/new-partition-taken-for-gone.md) | From-postgres now and then copied a whole table again after a partition was made and filled in one transaction |

@@ -218,8 +218,9 @@ def test_it_passes_the_marker_of_a_quiet_partition_while_another_is_busy(
     while_running(commit_one, trickle)
 
 
+@pytest.mark.parametrize("tombstone", [None, "null"])
 def test_a_delete_of_debezium_that_was_compacted_away_still_counts(
-    cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect
+    cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect, tombstone: str | None
 ) -> None:
     def key(load: int) -> str:
         return json.dumps({"load": load, "carrier": 40})
@@ -228,7 +229,7 @@ def test_a_delete_of_debezium_that_was_compacted_away_still_counts(
     broker.write("offers", [(key(load), json.dumps(change("c", None, (load, 40)))) for load in (1, 2, 3)])
     broker.write("offers", [(key(1), json.dumps(change("d", (1, 40), None))), (key(1), None)])
     broker.topics["offers"][0].end += 1
-    broker.write("offers", [(key(2), None)])
+    broker.write("offers", [(key(2), tombstone)])
     connect(cluster, "from-kafka", *on(broker, "offers"), "--format", "debezium", "--src", "load", "--dst", "carrier")
     eventually("the edges", lambda: client.matching().graph_digest == digest([(3, 40)]))
     assert cluster.saved_updates() == 5
@@ -341,6 +342,42 @@ def test_nothing_is_saved_of_a_topic_that_has_one_key_in_two_partitions(
         write_to(broker, partition, [12, 40], {"op": op, "src": 12, "dst": 40})
     assert "in another partition too" in connect(cluster, "from-kafka", *on(broker, "offers")).failure()
     assert cluster.saved_updates() == 0
+
+
+def test_a_key_that_moved_among_inserts_stops_it_for_good_at_the_first_delete(
+    cluster: Cluster, broker: ModelBroker, connect: Connect
+) -> None:
+    broker.create("offers", 2)
+    for partition in (1, 0):
+        write_to(broker, partition, [12, 40], {"src": 12, "dst": 40})
+    words = ("from-kafka", *on(broker, "offers"))
+    connector = connect(cluster, *words)
+    eventually("the inserts", lambda: cluster.saved_updates() == 2)
+    connector.kill()
+    write_to(broker, 0, [12, 40], {"op": "delete", "src": 12, "dst": 40})
+    assert "in another partition too" in connect(cluster, *words).failure()
+    assert "stopped for good" in connect(cluster, *words).failure()
+    assert cluster.saved_updates() == 2
+
+
+def test_debeziums_serial_key_is_refused_before_any_row_is_deleted(
+    cluster: Cluster, broker: ModelBroker, connect: Connect
+) -> None:
+    broker.create("offers", 2)
+    write_to(broker, 0, {"id": 1}, change("c", None, (1, 40)))
+    why = connect(cluster, "from-kafka", *on(broker, "offers"), *DEBEZIUM).failure()
+    assert "REPLICA IDENTITY FULL, and a unique index on (load,carrier)" in why and cluster.saved_updates() == 0
+
+
+def test_nothing_is_saved_if_debezium_has_filled_a_deletes_key_with_zeros(
+    cluster: Cluster, broker: ModelBroker, connect: Connect
+) -> None:
+    broker.create("offers")
+    zeros = {"load": 0, "carrier": 0}
+    write_to(broker, 0, {"load": 1, "carrier": 40}, change("c", None, (1, 40)))
+    write_to(broker, 0, zeros, {"op": "d", "before": {"id": 7, **zeros}})
+    why = connect(cluster, "from-kafka", *on(broker, "offers"), *DEBEZIUM).failure()
+    assert "REPLICA IDENTITY FULL" in why and cluster.saved_updates() == 0
 
 
 def test_nothing_is_saved_of_a_topic_whose_records_without_keys_were_compacted_away(

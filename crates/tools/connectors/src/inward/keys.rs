@@ -11,6 +11,7 @@ use std::cmp::Reverse;
 
 use roundhouse_client::{Id, NamedUpdate, Op, Update, VertexId};
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
 use crate::graphs::Graph;
 
@@ -28,9 +29,18 @@ enum Scheme {
 
 const SCHEMES: [Scheme; 6] = [Scheme::Src, Scheme::Dst, Scheme::SrcDst, Scheme::DstSrc, Scheme::Graph, Scheme::Any];
 
+/// The bits of [`Keying`] for all the schemes.
+const NO_SCHEME: u8 = (1 << SCHEMES.len()) - 1;
+/// Its bit for a key that was seen in two partitions.
+#[cfg(feature = "kafka")]
+const MOVED_KEY: u8 = 1 << SCHEMES.len();
+/// Its bit for an insert of the edge from 0 to 0.
+const ZERO_EDGE: u8 = 2 << SCHEMES.len();
+
 /// One record's key.
 pub struct Key<'a> {
-    pub bytes: &'a [u8],
+    /// If it is a JSON object, the text before, between and after its values.
+    pub layout: Vec<&'a [u8]>,
     /// Its text, without the names of JSON's fields. There is none if those names show that it is not made of the edge.
     pub values: Option<String>,
 }
@@ -61,19 +71,22 @@ impl Key<'_> {
         values.split(|c: char| !c.is_ascii_digit()).filter(|run| !run.is_empty()).map(|run| run.parse().ok()).collect()
     }
 
-    /// A checksum of all but its numbers and the graph's name. It tells `insert:12:40` from `delete:12:40`.
+    /// A checksum of all but its numbers and the graph's name. A partitioner hashes the bytes, so their order counts too.
+    /// It tells `insert:12:40` from `delete:12:40`, and `{"a":1,"b":2}` from `{"b":2,"a":1}`.
     fn frame(&self, graph: &Graph, update: &NamedUpdate) -> u16 {
-        let sum = |bytes: &[u8]| {
-            let letters = bytes.iter().filter(|&&byte| !byte.is_ascii_digit() && byte != b'-');
-            letters.fold(0u16, |sum, &byte| sum.wrapping_add(u16::from(byte).wrapping_pow(3)))
+        let (mut values, name) = (self.by_number(update).unwrap_or_default().into_owned(), graph.name());
+        let is_within_word = |&start: &usize| {
+            values[..start].ends_with(char::is_alphanumeric)
+                || values[start + name.len()..].starts_with(char::is_alphanumeric)
         };
-        let values = self.by_number(update).unwrap_or_default();
-        let has_name = values.contains(graph.name());
-        sum(if update.names().is_some() { values.as_bytes() } else { self.bytes }).wrapping_sub(if has_name {
-            sum(graph.name().as_bytes())
-        } else {
-            0
-        })
+        if let Some(start) = values.match_indices(name).map(|(start, _)| start).min_by_key(is_within_word) {
+            values.replace_range(start..start + name.len(), "0");
+        }
+        let mut text = values.into_bytes();
+        text.iter_mut().filter(|byte| byte.is_ascii_digit() || **byte == b'-').for_each(|byte| *byte = b'0');
+        text.dedup_by(|next, last| [*last, *next] == *b"00");
+        let hash = self.layout.iter().fold(Sha256::new_with_prefix(text), Digest::chain_update).finalize();
+        u16::from_le_bytes([hash[0], hash[1]])
     }
 
     /// Whether it names all that `update` sets, so that a later record with this key makes that needless.
@@ -96,7 +109,7 @@ fn spell(numbers: &[u64], ids: &[u64]) -> bool {
         && numbers.iter().zip(ids).all(|(&number, &id)| number == id || number == id.wrapping_neg())
 }
 
-/// What a topic's keys have shown so far: a bit for each scheme that is ruled out, and the first key's frame.
+/// What a topic's keys have shown so far: a bit for each scheme that is ruled out, two more bits, and the first key's frame.
 ///
 /// It is saved with the offsets, or a restart would let through the record that was refused.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -112,6 +125,22 @@ impl Keying {
     #[cfg(feature = "kafka")]
     pub fn needs_no_order(self) -> bool {
         self.0 & (1 << Scheme::Any as u8) == 0
+    }
+
+    /// Notes whether a record's key was last in another partition, and says whether any has been.
+    #[cfg(feature = "kafka")]
+    pub fn note_move(&mut self, has_moved: bool) -> bool {
+        self.note(MOVED_KEY, has_moved)
+    }
+
+    /// Notes whether a record inserts the edge from 0 to 0, and says whether any has.
+    pub fn note_zero_edge(&mut self, is_inserted: bool) -> bool {
+        self.note(ZERO_EDGE, is_inserted)
+    }
+
+    fn note(&mut self, bit: u8, is_seen: bool) -> bool {
+        self.0 |= if is_seen { bit } else { 0 };
+        self.0 & bit != 0
     }
 
     /// What both have shown.
@@ -140,6 +169,6 @@ impl Keying {
             Scheme::Any => op == Op::Insert && !graph.is_weighted(),
         };
         let ruled_out = SCHEMES.into_iter().filter(|&scheme| !fits(scheme)).map(|scheme| 1 << scheme as u8).sum();
-        Some(self.and(Self(ruled_out, frame))).filter(|known| (known.0.count_ones() as usize) < SCHEMES.len())
+        Some(self.and(Self(ruled_out, frame))).filter(|known| known.0 & NO_SCHEME != NO_SCHEME)
     }
 }

@@ -114,8 +114,7 @@ impl Decoder {
         updates: &mut Vec<Routed>,
     ) -> Result<(), Flaw> {
         updates.clear();
-        // Debezium's transform that unwraps rows leaves this text for a delete.
-        match (self.mapping.format, value.filter(|value| *value != b"null")) {
+        match (self.mapping.format, unless_null(value)) {
             (Format::Debezium, Some(value)) => self.debezium(key, value, updates)?,
             // It follows the record of the delete.
             (Format::Debezium, None) => {}
@@ -131,8 +130,15 @@ impl Decoder {
         }
     }
 
+    /// Adds to a record's `updates` what it says of the gap in the offsets before it.
+    pub fn fill_gap(&self, key: Option<&[u8]>, value: Option<&[u8]>, updates: &mut Vec<Routed>) {
+        if unless_null(value).is_none() {
+            updates.extend(self.compacted_delete(key));
+        }
+    }
+
     /// The delete that Debezium's record without a value stands for, if its key says. Compaction leaves only that record.
-    pub fn compacted_delete(&self, key: Option<&[u8]>) -> Option<Routed> {
+    fn compacted_delete(&self, key: Option<&[u8]>) -> Option<Routed> {
         let key = Object::payload(key.filter(|_| self.mapping.format == Format::Debezium)?).ok()?;
         self.update(Some(Op::Delete), |name| key.field(name)).ok()
     }
@@ -151,7 +157,33 @@ impl Decoder {
     /// What is known of the keys after this record, unless they do not keep an edge's updates in one partition.
     pub fn keying_after(&self, known: Keying, key: Option<&[u8]>, updates: &[Routed]) -> Option<Keying> {
         let key = key.map(|bytes| self.key(bytes));
+        // A table's rows may go at any time, so the names of its key are enough, even if all were inserts so far.
+        if self.mapping.format == Format::Debezium
+            && !updates.is_empty()
+            && key.as_ref().is_some_and(|key| key.values.is_none())
+        {
+            return None;
+        }
         updates.iter().try_fold(known, |known, (graph, update)| known.after(key.as_ref(), &self.graphs[*graph], update))
+    }
+
+    /// Whether the ends of the record's old row are zeros that Debezium has put for columns that were not logged.
+    ///
+    /// A key that is made of the ends then has zeros too. So only the lack of an insert tells this from a true delete.
+    pub fn has_made_up_ends(&self, known: &mut Keying, value: Option<&[u8]>, updates: &[Routed]) -> bool {
+        let is_zero = |named: &NamedUpdate| {
+            named.names().map_or([named.update.src, named.update.dst] == [0; 2], |names| names == ["0"; 2])
+        };
+        let has = |op| updates.iter().any(|(_, named)| named.update.op == op && is_zero(named));
+        // If nothing else was logged, the ends are the primary key.
+        let has_other_column = || {
+            let before = value.and_then(|value| Object::payload(value).ok()?.object("before"));
+            before.is_some_and(|before| !before.0.values().copied().all(is_blank))
+        };
+        self.mapping.format == Format::Debezium
+            && !known.note_zero_edge(has(Op::Insert))
+            && has(Op::Delete)
+            && has_other_column()
     }
 
     /// What to do about a topic that is refused for its keys.
@@ -159,29 +191,36 @@ impl Decoder {
     pub fn how_to_key(&self) -> String {
         let Mapping { format, src, dst, graph_field, .. } = &self.mapping;
         let fields = Vec::from_iter([src, dst].into_iter().chain(graph_field).map(String::as_str)).join(",");
-        let how = match format {
-            Format::Debezium => format!(": give Debezium message.key.columns=SCHEMA.TABLE:{fields}"),
-            _ => format!(", as in `{fields}`, with one edge in a record"),
+        let (how, table) = match format {
+            Format::Debezium => (
+                format!(": give Debezium message.key.columns=SCHEMA.TABLE:{fields}"),
+                format!(
+                    "Either way, the table needs REPLICA IDENTITY FULL, and a unique index on ({fields}) that is not deferrable. "
+                ),
+            ),
+            _ => (format!(", as in `{fields}`, with one edge in a record"), String::new()),
         };
         let is_undirected =
             self.graphs.iter().any(|graph| !graph.definition.is_matching() && !graph.definition.directed);
         let order = if is_undirected { ", and keep the lesser end first" } else { "" };
         format!(
             "Use a new topic whose key is the edge{how}{order}. Or use one with a single partition and no compaction. \
-             If you know that this one keeps each edge's updates, in order, give --trust-keys"
+             {table}If you know that this one keeps each edge's updates, in order, give --trust-keys"
         )
     }
 
     fn key<'a>(&self, bytes: &'a [u8]) -> Key<'a> {
         let Mapping { format, src, dst, graph_field, .. } = &self.mapping;
         let Some(Object(fields)) = bytes.starts_with(b"{").then(|| Object::payload(bytes).ok()).flatten() else {
-            return Key { bytes, values: text(bytes).ok().map(Into::into) };
+            return Key { layout: Vec::new(), values: text(bytes).ok().map(Into::into) };
         };
         // A serial id may equal an end by chance, but Debezium's key has the names of the table's columns.
-        let is_of_edge = |name: &Name| [src, dst].into_iter().chain(graph_field).any(|field| *field == name.0);
+        let is_of_edge =
+            |name: &Name| [src, dst].into_iter().chain(graph_field).any(|field| field.eq_ignore_ascii_case(&name.0));
         let value = |value: &&RawValue| String::from_utf8_lossy(&unescaped(unquoted(value.get()))).into_owned() + " ";
         let values = || fields.values().map(value).collect();
-        Key { bytes, values: (*format != Format::Debezium || fields.keys().all(is_of_edge)).then(values) }
+        let layout = around(bytes, fields.values().map(|value| unquoted(value.get())).collect());
+        Key { layout, values: (*format != Format::Debezium || fields.keys().all(is_of_edge)).then(values) }
     }
 
     fn json(&self, bytes: &[u8], op: Option<Op>, updates: &mut Vec<Routed>) -> Result<(), String> {
@@ -264,7 +303,6 @@ impl Decoder {
         };
         // Debezium fills a NOT NULL column that was not logged with 0, or the like. Such a row would be another's edge.
         let is_filled_in = |key: Object| {
-            let is_blank = |value: &RawValue| matches!(value.get(), "null" | "0" | "0.0" | "\"0\"" | "\"\"" | "false");
             keyed.is_none() && before.0.iter().all(|(name, value)| key.0.contains_key(name) || is_blank(value))
         };
         let old = delete(&before).or_else(|why| keyed.clone().ok_or(why))?;
@@ -329,6 +367,28 @@ impl Decoder {
         let dst = dst.as_deref().map(|dst| (mapping.dst.as_str(), dst));
         Ok((index, graph.named_update(op, (&mapping.src, &src), dst, fields)?))
     }
+}
+
+/// A record's value. Debezium's transform that unwraps rows, and some converters, write the lack of one as `null`.
+fn unless_null(value: Option<&[u8]>) -> Option<&[u8]> {
+    value.filter(|value| *value != b"null")
+}
+
+/// Whether Debezium may have put this for a column that was not logged.
+fn is_blank(value: &RawValue) -> bool {
+    matches!(value.get(), "null" | "0" | "0.0" | "\"0\"" | "\"\"" | "false")
+}
+
+/// What is left of `whole`, in order, without `parts`, which are disjoint slices of it.
+fn around<'a>(whole: &'a [u8], mut parts: Vec<&'a [u8]>) -> Vec<&'a [u8]> {
+    parts.sort_unstable_by_key(|part| part.as_ptr());
+    let mut rest = whole;
+    for part in &mut parts {
+        let (before, after) = rest.split_at(part.as_ptr().addr() - rest.as_ptr().addr());
+        (*part, rest) = (before, &after[part.len()..]);
+    }
+    parts.push(rest);
+    parts
 }
 
 /// What is between the quotes of a JSON string. Any other value is as it is written.

@@ -12,7 +12,7 @@ use super::gaps::Gaps;
 use super::tombstones::Retention;
 use crate::inward::keys::Keying;
 use crate::inward::records::{Decoder, Routed};
-use crate::sessions::fatal;
+use crate::sessions::{fatal, lost};
 
 /// A survey ends after this many records, which take about a second. Later ones are checked as they are read.
 const SURVEY_RECORDS_MAX: usize = 200_000;
@@ -61,6 +61,9 @@ impl Guard {
                 updates.clear();
             }
             let expected = std::mem::replace(&mut next[record.partition() as usize], record.offset() + 1);
+            if record.offset() > expected {
+                decoder.fill_gap(record.key(), record.payload(), &mut updates);
+            }
             match guard.check(brokers, decoder, record, &updates, expected)? {
                 Some(loss) => fatal!("{loss}"),
                 None => Ok(()),
@@ -69,8 +72,8 @@ impl Guard {
         if count > SURVEY_RECORDS_MAX { Ok(()) } else { outcome.map(drop) }
     }
 
-    /// Fails if the key of `record` does not suit the topic. Otherwise it says what is lost, if anything:
-    /// the records from the `expected` offset up to this one, or the order of its key's.
+    /// Fails if the key of `record` does not suit the topic. Otherwise it says why, if the records from the `expected`
+    /// offset up to this one are lost.
     pub fn check(
         &mut self,
         brokers: &BrokerFlags,
@@ -109,6 +112,14 @@ impl Guard {
         {
             return Ok(Some(compacted()));
         }
+        if decoder.has_made_up_ends(&mut self.keying, record.payload(), updates) {
+            fatal!(
+                "the old row with {} of {topic} has zeros for its ends, and no such edge was inserted, so it does not say \
+                 which edge went. Give the table REPLICA IDENTITY FULL, and feed a new graph from a new topic. \
+                 If the table did have that row, give --trust-keys",
+                key()
+            );
+        }
         if count > 1 {
             let Some(keying) = decoder.keying_after(self.keying, record.key(), updates) else {
                 fatal!(
@@ -120,12 +131,14 @@ impl Guard {
             };
             self.keying = keying;
             let needs_order = updates.iter().any(|(_, it)| it.update.op == Op::Capacity || !keying.needs_no_order());
-            if record.key().is_some_and(|key| self.has_moved(key, partition as u8)) && needs_order {
-                return Ok(Some(format!(
+            let has_moved = record.key().is_some_and(|key| self.has_moved(key, partition as u8));
+            // A move among inserts does no harm yet, but the delete that belongs between them may still be unread.
+            if self.keying.note_move(has_moved) && needs_order {
+                lost!(
                     "{topic} has {} in another partition too, so the order of its updates is unknown. Use a new topic, \
                      with one partitioner for all producers, and add no partitions while records are unread",
-                    key()
-                )));
+                    if has_moved { key() } else { "the key of an earlier insert".into() }
+                );
             }
         }
         Ok(None)

@@ -464,14 +464,14 @@ impl Reader {
             let [key, value] = [record.key(), record.payload()].map(|bytes| bytes.map(String::from_utf8_lossy));
             self.rejects.reject(&place(), &why, json!({ "key": key, "value": value }))?;
         }
+        if follows_gap {
+            self.decoder.fill_gap(record.key(), record.payload(), routed);
+        }
         if !self.trusts_keys
             && let Some(loss) =
                 chunk.guard.check(&self.brokers, &self.decoder, record, routed, chunk.offsets[partition])?
         {
             return Gap { partition, end: offset }.lost(&loss);
-        }
-        if follows_gap && record.payload().is_none() {
-            routed.extend(self.decoder.compacted_delete(record.key()));
         }
         let size = NamedUpdate::size_of(routed.iter().map(|(_, update)| update));
         if chunk.updates.iter().any(|updates| updates.size() + size > Body::UPDATES_MAX) {

@@ -81,6 +81,31 @@ fn a_change_of_debezium_says_which_edge_went_or_is_refused() {
 }
 
 #[test]
+fn zeros_for_both_ends_are_believed_after_their_insert_or_as_the_primary_key() {
+    let (serial, bare) = (r#"{"id":7,"src":0,"dst":0}"#, r#"{"src":0,"dst":0,"price":0}"#);
+    for (ops, row, is_believed) in [("d", serial, false), ("cd", serial, true), ("d", bare, true)] {
+        for mut decoder in [decoder, text_decoder].map(|make| make("--format debezium")) {
+            let (mut known, mut updates) = (Keying::default(), Vec::new());
+            let is_refused = ops.chars().any(|op| {
+                let value = format!(r#"{{"op":"{op}","before":{row},"after":{row}}}"#);
+                decoder.decode(Some(br#"{"src":0,"dst":0}"#), Some(value.as_bytes()), &mut updates).unwrap();
+                decoder.has_made_up_ends(&mut known, Some(value.as_bytes()), &updates)
+            });
+            assert_eq!(!is_refused, is_believed, "{ops} {row}");
+        }
+    }
+}
+
+#[test]
+fn either_form_of_tombstone_stands_for_a_delete_that_was_compacted_away() {
+    for (value, count) in [(None, 1), (Some("null"), 1), (Some(DEBEZIUM), 0)] {
+        let mut updates = Vec::new();
+        decoder("--format debezium").fill_gap(Some(br#"{"src":1,"dst":2}"#), value.map(str::as_bytes), &mut updates);
+        assert_eq!(Vec::from_iter(updates.iter().map(|(_, update)| update.to_string())), vec!["delete,1,2"; count]);
+    }
+}
+
+#[test]
 fn an_op_on_a_right_vertex_is_refused_if_the_record_has_both_ends() {
     let (json, csv) = ("--src load --dst carrier", "--format csv --columns op,src,dst,capacity");
     let refusal = |src, dst| format!("! this op takes its right vertex from {src}, so it must have no {dst}");
@@ -140,6 +165,9 @@ fn several_partitions_need_keys_that_follow_from_the_edge() {
         (&weighted, "=insert,12,40,5", false),
         (&weighted, "1=insert,1,40 40=delete,1,40", false),
         (&weighted, "insert:1:40=insert,1,40 delete:1:40=delete,1,40", false),
+        (&weighted, r#"{"src":1,"dst":2}=insert,1,2 {"dst":2,"src":1}=delete,1,2"#, false),
+        (&weighted, r#"{"v1":1,"v2":2}=insert,1,2 {"v2":2,"v1":1}=delete,1,2"#, false),
+        (&weighted, "e:1:2=insert,1,2 1:2:e=delete,1,2", false),
         (&weighted, "12,40=insert,12,40 12=delete_left,12", false),
         (&weighted, "12,40=insert,12,40\ninsert,12,41", false),
     ] {
@@ -254,6 +282,10 @@ fn keys_must_be_made_of_the_names_of_their_edges() {
     };
     assert!(is_sound(["load-1,Acme", "load-12,Baltic 2", "load-1,Acme"]));
     assert!(is_sound([r#"{"src":"load-1"}"#, r#"{"src":"load-12"}"#, r#"{"src":"load-1"}"#]));
+    let (first, second) = (r#"{"src":"load-1","dst":"Acme"}"#, r#"{"src":"load-12","dst":"Baltic 2"}"#);
+    assert!(is_sound([first, second, first]));
+    assert!(!is_sound([first, second, r#"{"dst":"Acme","src":"load-1"}"#]));
+    assert!(!is_sound([first, second, r#"{"src": "load-1", "dst": "Acme"}"#]));
     assert!(!is_sound(["offer-a", "offer-b", "offer-c"]));
     assert!(!is_sound(["new:load-1,Acme", "new:load-12,Baltic 2", "gone:load-1,Acme"]));
 }
