@@ -11,6 +11,7 @@ use super::rules::Mode;
 use super::scale::{Heat, Scale};
 use super::totals::Totals;
 use super::whole::{self, Purpose, Selection};
+use crate::layout::Side;
 use crate::store::{Duals, Sum};
 use crate::weight::Weight;
 use crate::{Batching, Matching, Summary};
@@ -386,6 +387,23 @@ impl Job {
         totals.counts.updates == 0 && (self.mode == Mode::Closing || carried.quiet_jobs >= REST_JOBS)
     }
 
+    /// How often the solver may look at each edge of a graph with these `totals`.
+    ///
+    /// In a stream, updates wait for it, and the auction can finish a graph without costs by itself. So unless such a graph is
+    /// small or being loaded, it gets little, and least between other updates.
+    pub fn looks_per_edge(&self, measure: &Matching, totals: &Totals, carried: &Carried) -> usize {
+        let has_costs = measure.unmatched_cost.is_some() || totals.scale != Scale::default();
+        let is_loading = totals.items() >= carried.items * 7 / 4;
+        if has_costs || is_loading || measure.batching == Batching::Manual || totals.items() <= SMALL_EDGES_MAX {
+            usize::MAX
+        } else if self.is_resting(totals, carried) {
+            // Looks along a long list of edges are far cheaper than those that each go to another load.
+            (12 * totals.items() / (totals.duals[Side::Left].room as u64).max(1)).max(24) as usize
+        } else {
+            24
+        }
+    }
+
     /// Whether the graph fits one cell, and enough of it has changed to pay for solving it.
     fn should_gather<W: Weight>(&self, measure: &Matching, totals: &Totals, carried: &Carried) -> bool {
         let (items, updates) = (totals.items(), totals.counts.updates);
@@ -561,5 +579,17 @@ mod tests {
         assert_eq!(bound(wrapped, 1 << 51), 1 << 51);
         assert_eq!(bound(wrapped, (1 << 63) + 50), (1 << 63) + 50);
         assert_eq!(bound(wrapped, (1 << 64) + 150), u64::MAX);
+    }
+
+    #[test]
+    fn a_storm_in_a_stream_gets_a_short_solve_and_a_load_a_whole_one() {
+        let setup = Setup { seed: 1, grid: Grid::new(1, 1), cell_bytes_max: 44 << 20, epsilon_thousandths: 100 };
+        let (measure, mut totals) = (Matching::new(setup), Totals::default());
+        (totals.counts.updates, totals.sums.edges.count) = (30_000, 100_000);
+        let looks = [90_000, 0].map(|items| {
+            let carried = Carried { items, ..Carried::default() };
+            Job::new::<()>(&measure, &carried, 0).looks_per_edge(&measure, &totals, &carried)
+        });
+        assert_eq!(looks, [24, usize::MAX]);
     }
 }

@@ -228,6 +228,7 @@ impl<W: Weight> Turn<'_, W> {
                 if let Some(solution) = Solution::of::<W>(
                     self.progress.job.selection.is_none().then(|| totals.items()),
                     self.quotas.working_bytes,
+                    self.progress.job.looks_per_edge(measure, totals, carried),
                     measure.switch_cost,
                     self.progress.job.purpose,
                     verdicts,

@@ -30,8 +30,8 @@ const PARTS: i64 = 1 << 20;
 const VERTEX_BYTES: [usize; 2] = [44, 68];
 
 /// How often the solver may look at any of so many `edges`, which can take a second. In a large graph each look misses the cache.
-fn looks_max(edges: usize) -> usize {
-    (64 << 20).min((1 << 43) / edges.max(1))
+fn looks_max(edges: usize, per_edge: usize) -> usize {
+    (64 << 20).min((1 << 43) / edges.max(1)).min(edges.saturating_mul(per_edge))
 }
 
 packed! {
@@ -130,6 +130,7 @@ impl Solution {
     pub fn of<W: Weight>(
         items: Option<u64>,
         working_bytes: usize,
+        looks_per_edge: usize,
         switch_cost: u32,
         purpose: Purpose,
         verdicts: &Verdicts,
@@ -172,8 +173,11 @@ impl Solution {
         // Loads with pairs go first, and mostly keep them at once.
         let state = |load| problem.offers_of(load).map(|at| problem.offers[at as usize].state).max();
         let in_state = |wanted| (0..load_count as u32).filter(move |&load| state(load) == Some(wanted));
-        let (taken, potentials) =
-            problem.solve_priced(rooms.into_iter(), in_state(PUBLISHED).chain(in_state(0)), looks_max(edge_count));
+        let (taken, potentials) = problem.solve_priced(
+            rooms.into_iter(),
+            in_state(PUBLISHED).chain(in_state(0)),
+            looks_max(edge_count, looks_per_edge),
+        );
         let prices = potentials.iter().map(|it| u32::try_from((it + PARTS / 2) / PARTS).unwrap_or(u32::MAX)).collect();
         weight +=
             taken.iter().filter_map(|&at| problem.offers.get(at as usize)).map(|it| u64::from(it.weight)).sum::<u64>();
