@@ -114,20 +114,23 @@ impl Link {
                 let has_room = sent_bytes < window_bytes && sent.len() < WINDOW_MESSAGES;
                 let next_request = async { Some(requests.as_mut().filter(|_| has_room)?.next().await) };
                 tokio::select! {
-                                    biased;
-                                    Some((bytes, reply)) = sent.next() => return Some((reply, (requests, sent, sent_bytes - bytes, behind_since))),
-                                    Some(request) = next_request => match request {
-                                        Some(request) => {
-                                            let bytes: usize = request.entries.iter().map(entry_bytes).sum();
-                                            sent_bytes += bytes;
-                                            let is_behind = request.prev_log_id.map_or(0, |id| id.index) < *self.peers.node.applied.wanted_cut.borrow();
-                behind_since = is_behind.then(|| behind_since.unwrap_or_else(Instant::now));
-                sent.push_back(async move { (bytes, self.send_entries(request, bytes, behind_since).await) });
-                                        }
-                                        None => requests = None,
-                                    },
-                                    else => return None,
-                                }
+                    biased;
+                    Some((bytes, reply)) = sent.next() => {
+                        return Some((reply, (requests, sent, sent_bytes - bytes, behind_since)));
+                    }
+                    Some(request) = next_request => match request {
+                        Some(request) => {
+                            let bytes: usize = request.entries.iter().map(entry_bytes).sum();
+                            sent_bytes += bytes;
+                            let cut = *self.peers.node.applied.wanted_cut.borrow();
+                            let is_behind = request.prev_log_id.map_or(0, |id| id.index) < cut;
+                            behind_since = is_behind.then(|| behind_since.unwrap_or_else(Instant::now));
+                            sent.push_back(async move { (bytes, self.send_entries(request, bytes, behind_since).await) });
+                        }
+                        None => requests = None,
+                    },
+                    else => return None,
+                }
             }
         })
     }
