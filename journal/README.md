@@ -32,6 +32,7 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 | [far-letters](far-letters.md) | letters on a network that is slow of itself |
 | [thousand-nodes](thousand-nodes.md) | what broke at a thousand nodes, and what grew faster than √N |
 | [scale](scale.md) | what showed only on real machines |
+| [real-size](real-size.md) | 2 billion edges on 600 nodes with the auction: the rehearsals, the misses, and what gives out next |
 
 | the measures | |
 |---|---|

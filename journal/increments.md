@@ -66,7 +66,7 @@ The nodes' folders took 5.6 to 6.6 GB at most, where they had taken 4.6.
 
 ## What is left
 
-- No run on machines of their own has shown that the late results are gone. Stalls and bursts were the suspects, and both are smaller. The page cache of a memory limit was not tried.
+- [Later runs on machines of their own](real-size.md) had no such late results, and found that checkpoints alone had not caused them. A stand-in that must fetch the chain takes over 4 s.
 - The view is saved whole once in a period, and a hub whenever one of its links changes.
 - A graph with text ids is always saved whole, as its tables do not know their changes. Whole checkpoints stop a job for nearly twice as long as they did.
 - Records are not compressed. By our arithmetic that would save a quarter.
