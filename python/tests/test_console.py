@@ -10,7 +10,7 @@ from urllib.parse import quote
 import pytest
 import urllib3
 from conftest import PATIENCE_S, Cluster, Start, eventually
-from playwright.sync_api import Browser, Dialog, Locator, Page, expect, sync_playwright
+from playwright.sync_api import Browser, Dialog, Locator, Page, Request, Route, expect, sync_playwright
 
 from roundhouse import Client
 
@@ -225,6 +225,90 @@ def test_an_offer_runs_out_unless_it_is_confirmed(page: Page, client: Client) ->
     outcome.get_by_role("button", name="Confirm").click()
     expect(outcome).to_have_text("Booked load 1 on carrier 42.")
     assert list(client.claims(graph="bids")) == [(1, 42, 7)]
+
+
+@pytest.mark.parametrize("reloads", [False, True], ids=["same page", "reloaded"])
+def test_a_release_that_a_proxy_has_held_does_not_end_a_later_booking(
+    page: Page, client: Client, reloads: bool
+) -> None:
+    held: list[Request] = []
+
+    def hold(route: Route) -> None:
+        held.append(route.request)
+        route.fulfill(status=504, body="timed out")
+
+    aim_at_booking_carrier_41(page, client)
+    outcome = page.locator("#outcome")
+    press_where_the_pointer_is(page)
+    expect(outcome).to_have_text("Booked load 1 on carrier 41.")
+    page.on("dialog", lambda dialog: dialog.accept())
+    page.route("**/updates", hold, times=1)
+    page.get_by_role("button", name="Release").click()
+    expect(outcome).to_contain_text("The outcome is unknown.")
+    if reloads:
+        page.reload()
+        page.get_by_label("Who books").fill("7")
+    page.get_by_role("button", name="Release").click()
+    expect(outcome).to_have_text("Released load 1 on carrier 41.")
+    option(page, 41).get_by_role("button", name="Book").click()
+    expect(outcome).to_have_text("Booked load 1 on carrier 41.")
+
+    assert urllib3.request("POST", held[0].url, body=held[0].post_data, headers=held[0].headers).status == 412
+    assert list(client.claims(graph="bids")) == [(1, 41, 7)]
+
+
+def test_a_tap_on_a_row_that_has_just_gone_to_another_option_does_nothing(page: Page, client: Client) -> None:
+    def advance_the_stopped_clock(ms: int) -> None:
+        page.evaluate("ms => { const now = performance.now() + ms; performance.now = () => now; }", ms)
+
+    aim_at_booking_carrier_41(page, client)
+    # A finger does not hover.
+    page.mouse.move(0, 0)
+    client.delete("bids", [(1, 41)])
+    expect(option(page, 41)).to_contain_class("gone")
+    advance_the_stopped_clock(6000)
+    client.insert("bids", [(1, 43, 950)])
+    expect(page.locator("#options tbody td:nth-child(3)")).to_have_text(["43", "42"])
+    option(page, 43).get_by_role("button").click()
+    expect(page.locator("#outcome")).to_contain_text("nothing was done")
+    assert list(client.claims(graph="bids")) == []
+
+    advance_the_stopped_clock(2000)
+    option(page, 43).get_by_role("button").click()
+    expect(page.locator("#outcome")).to_have_text("Booked load 1 on carrier 43.")
+
+
+def test_an_offer_whose_answer_was_lost_can_still_be_confirmed(page: Page, client: Client) -> None:
+    def lose_a_grant(route: Route) -> None:
+        response = route.fetch()
+        if response.ok:
+            route.abort()
+        else:
+            route.fulfill(response=response)
+
+    aim_at_booking_carrier_41(page, client)
+    outcome = page.locator("#outcome")
+    page.get_by_label("For how many seconds").fill("600")
+    page.route("**/claims", lose_a_grant)
+    press_where_the_pointer_is(page)
+    expect(outcome).to_contain_text("The outcome is unknown.")
+    expect(option(page, 41).get_by_role("button")).to_have_text("Release")
+    page.unroute("**/claims")
+    outcome.get_by_role("button", name="Offer again").click()
+    outcome.get_by_role("button", name="Confirm").click()
+    expect(outcome).to_have_text("Booked load 1 on carrier 41.")
+    assert list(client.claims(graph="bids")) == [(1, 41, 7)]
+
+
+def test_a_load_whose_name_fits_in_no_path_can_be_released(page: Page, client: Client) -> None:
+    load, carrier = "..", '"Acme", Inc'
+    client.insert("named", [(load, carrier, 900)], create="matching")
+    assert client.claim(load, carrier, TOP, graph="named")
+    page.goto(f"/?matching=named#right/{quote(carrier, safe='')}")
+    page.once("dialog", lambda dialog: dialog.accept())
+    page.get_by_role("button", name="Release").click()
+    expect(page.locator("#outcome")).to_have_text(f"Released load {load} on carrier {carrier}.")
+    assert list(client.claims(graph="named")) == []
 
 
 def test_the_filter_of_graphs_a_selection_and_the_nodes_tiles_outlast_a_refresh(page: Page) -> None:

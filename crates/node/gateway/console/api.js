@@ -5,19 +5,23 @@ const TIMEOUT_MS = 2500;
 const IDS = /("(?:left|lefts|right|vertex|owner)":(?:\d+|\[[\d,]*\]))|"(?:[^"\\]|\\.)*"/g;
 
 /** A route's JSON, an error's too. */
-export const get = (path) => read(path, (text) => text, TIMEOUT_MS);
+export const get = (path) => read(path, (text) => JSON.parse(text), TIMEOUT_MS);
 
 /**
  * The same for an answer about vertices. Their ids become strings, because a JavaScript number cannot hold 64 bits.
  * It is not for an answer that has the names of graphs as keys, since a graph may be called `owner`.
  */
-export const getWithIds = (path, timeoutMs = TIMEOUT_MS) =>
-  read(path, (text) => text.replace(IDS, (string, field) => field?.replace(/\d+/g, '"$&"') ?? string), timeoutMs);
+export const getWithIds = (path) =>
+  read(path, (text) => JSON.parse(text.replace(IDS, (string, field) => field?.replace(/\d+/g, '"$&"') ?? string)), TIMEOUT_MS);
 
-async function read(path, prepare, timeoutMs) {
+/** A route's CSV as `{ lines }`, or its error. */
+export const getLines = (path, timeoutMs) => read(path, (text, isOk) => (isOk ? { lines: text.split("\n") } : JSON.parse(text)), timeoutMs);
+
+async function read(path, parse, timeoutMs) {
   try {
     const response = await fetch(path, { signal: AbortSignal.timeout(timeoutMs) });
-    return JSON.parse(prepare(await response.text()));
+    // A text id may begin with a byte order mark, which `text()` would drop.
+    return parse(new TextDecoder("utf-8", { ignoreBOM: true }).decode(await response.arrayBuffer()), response.ok);
   } catch (failure) {
     const message = failure.name === "TimeoutError" ? "this gateway, or the data behind it, is out of reach" : "this gateway does not answer";
     return { error: { code: "unreachable", message } };

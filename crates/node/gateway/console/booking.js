@@ -1,9 +1,10 @@
 // Booking and releasing a pair, and saying what came of it.
 
-import { getWithIds } from "/api.js";
+import { getLines } from "/api.js";
 import { $, element } from "/page.js";
 
 const TIMEOUT_MS = 35000;
+const TICKET = "Roundhouse-Ticket";
 const REASONS = {
   no_edge: "the edge no longer exists",
   left_taken: "the load has another claim",
@@ -13,17 +14,29 @@ const REASONS = {
 };
 
 const form = $("#booking");
+/** What the next write shows. It is `renew` if an earlier one may still be on its way, as one from before a reload may. */
+let ticket = "renew";
+/** Settles when the latest write has been answered or given up. */
+let lastWrite = Promise.resolve();
 
-/** Claiming what one holds is granted again, so after an unknown outcome it is safe to press once more. */
-export async function book(graph, left, right) {
+const button = (label, onclick) => Object.assign(element("button", "", label), { onclick });
+
+/**
+ * Claiming what one holds is granted again, so after an unknown outcome it is safe to try once more.
+ * That takes a button of its own, since the row's has become Release if the claim was granted.
+ */
+export function book(graph, left, right) {
   if (!form.reportValidity()) return;
   const [pair, seconds] = [{ left, right, owner: form.owner.value.trim() }, form.seconds.valueAsNumber];
   const booked = `Booked load ${left} on carrier ${right}.`;
-  if (!(await claim(graph, { ...pair, ...(seconds && { ttl_ms: 1000 * seconds }) }))) return;
-  if (!seconds) return say(booked);
-  const onclick = async () => (await claim(graph, { ...pair, renew: true }, button)) && say(booked);
-  const button = Object.assign(element("button", "", "Confirm"), { onclick });
-  say(`Offered load ${left} to carrier ${right} for ${seconds} s. `, button);
+  const confirmation = button("Confirm", async () => (await claim(graph, { ...pair, renew: true }, confirmation)) && say(booked));
+  const attempt = async () => {
+    const again = button(seconds ? "Offer again" : "Try again", attempt);
+    if (!(await claim(graph, { ...pair, ...(seconds && { ttl_ms: 1000 * seconds }) }, again))) return;
+    if (!seconds) return say(booked);
+    say(`Offered load ${left} to carrier ${right} for ${seconds} s. `, confirmation);
+  };
+  return attempt();
 }
 
 /** Whether it was granted. If not, the reason has been shown. */
@@ -33,12 +46,14 @@ async function claim(graph, fields, again) {
   return outcome?.granted;
 }
 
-/** A release is saved whether or not it ends a claim, so its receipt says nothing. The pair is read before and after. */
+/** A release is saved whether or not it ends a claim, so its receipt says nothing. The owner's claims are read before and after. */
 export async function release(graph, left, right, owner) {
   const pair = `load ${left} on carrier ${right}`;
   if (!confirm(`Release owner ${owner}'s claim of ${pair}?`)) return;
-  const read = (query) => getWithIds(`/v1/graphs/${graph}/matching/left/${encodeURIComponent(left)}${query}`, TIMEOUT_MS);
-  const isHeld = (found) => found.right === right && found.owner === owner;
+  // The load's own route would not do: a browser cannot put the ids `.` and `..` in a path.
+  const read = (query) => getLines(`/v1/graphs/${graph}/matching/claims?owner=${owner}${query}`, TIMEOUT_MS);
+  const field = (id) => (/[",]/.test(id) ? `"${id.replaceAll('"', '""')}"` : id);
+  const isHeld = ({ lines }) => lines.includes([left, right, owner].map(field).join(","));
   say("Waiting…");
   const before = await read("");
   if (before.error) return say(`The release was not sent: ${before.error.message}.`);
@@ -46,7 +61,7 @@ export async function release(graph, left, right, owner) {
   const body = JSON.stringify({ updates: [{ op: "release", src: left, dst: right, owner }] });
   const receipt = await post(`/v1/graphs/${graph}/updates`, body);
   if (!receipt) return;
-  const after = await read(`?min_batch=${receipt.batch}&wait_ms=30000`);
+  const after = await read(`&min_batch=${receipt.batch}&wait_ms=30000`);
   if (after.error) return say(`The release is saved, but its outcome is unknown: ${after.error.message}.`);
   say(isHeld(after) ? `Owner ${owner} has booked ${pair} again.` : `Released ${pair}.`);
 }
@@ -57,7 +72,7 @@ async function post(path, body, again = "") {
   const headers = { "Content-Type": "application/json", ...(token && { Authorization: `Bearer ${token}` }) };
   say("Waiting…");
   try {
-    const response = await fetch(path, { method: "POST", headers, body, signal: AbortSignal.timeout(TIMEOUT_MS) });
+    const response = await sendInTurn(path, { method: "POST", headers, body, signal: AbortSignal.timeout(TIMEOUT_MS) });
     const answer = await response.json();
     if (response.ok) return answer;
     if (response.status !== 503) {
@@ -67,7 +82,23 @@ async function post(path, body, again = "") {
   } catch {
     // It may have been saved, as after a 503.
   }
-  say("The outcome is unknown. Press again to find out. ", again);
+  say("The outcome is unknown. ", again || "Press again to find out.");
+}
+
+/** Sends a write so that none of the page's earlier ones can be applied after it. */
+function sendInTurn(path, request) {
+  const write = lastWrite.then(async () => {
+    let shown = ticket;
+    ticket = "renew";
+    for (;;) {
+      const response = await fetch(path, { ...request, headers: { ...request.headers, [TICKET]: shown } });
+      if (response.ok) ticket = shown;
+      if (response.status !== 412 || !response.headers.has(TICKET)) return response;
+      shown = response.headers.get(TICKET);
+    }
+  });
+  lastWrite = write.catch(() => {});
+  return write;
 }
 
 export function say(...parts) {

@@ -5,14 +5,15 @@
 //
 // - An option keeps its row for as long as the look-up lasts. One that is gone is struck out, so those below do not move up.
 // - Book and Release have a column each.
-// - If the whole table has just moved, as when a warning appears above it, a press does nothing.
+// - If the whole table has just moved, as when a warning appears above it, a press does nothing. Nor does one on a row that
+//   has just gone to a new option: a finger does not hover, so the page cannot know what it is aimed at.
 
 import { book, release, say } from "/booking.js";
 import { $, element, setText } from "/page.js";
 
 /** A row that has been struck out for this long may go to a new option, unless the user is at it. */
 const STRUCK_OUT_MS = 5000;
-/** A press this soon after the table has moved was aimed at something else. */
+/** A press this soon after the table has moved, or its row has gone to a new option, was aimed at something else. */
 const AIMING_MS = 1000;
 
 /** A text id may have commas, but no line break. */
@@ -22,6 +23,8 @@ const table = $("#options");
 const body = table.tBodies[0];
 /** For each row, when its option was last listed. */
 const listedMs = new WeakMap();
+/** For each row that has had another option, when it got this one. */
+const reusedMs = new WeakMap();
 let place = {};
 
 /** Starts a new look-up. */
@@ -41,6 +44,7 @@ export function showOptions(graph, side, found) {
   rows().filter((row) => !row.matches(".gone")).forEach((row) => listedMs.set(row, performance.now()));
   for (const [key, option] of options) {
     const row = rows().find((row) => row.dataset.key === key) ?? rows().find(isFree) ?? newRow();
+    if (row.dataset.key && row.dataset.key !== key) reusedMs.set(row, performance.now());
     row.dataset.key = key;
     showOption(row, graph, side, option);
   }
@@ -82,7 +86,8 @@ function showOption(row, graph, side, { left, right, weight, price, capacity, he
   old?.remove();
   const button = Object.assign(element("button", "", owner === null ? "Book" : "Release"), { value: action });
   button.onclick = () => {
-    if (performance.now() - place.movedMs < AIMING_MS) return say("The page has just moved, so nothing was done. Press again.");
+    const hasJustMoved = [place.movedMs, reusedMs.get(row)].some((atMs) => performance.now() - atMs < AIMING_MS);
+    if (hasJustMoved) return say("The page has just moved, so nothing was done. Press again.");
     return owner === null ? book(graph, left, right) : release(graph, left, right, owner);
   };
   row.cells[owner === null ? 0 : 1].append(button);
