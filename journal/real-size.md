@@ -61,6 +61,9 @@ A stand-in spends over 2 s fetching a chain. So b24398b5 kept one copy of each c
 In the calm, a worker's machine was about 40% busy. In one profile the tunnel took 16% of the core, the program 11%, and the kernel and libc on its behalf 7%.
 No function of the program had over 1.4%. The leader's process took 0.6 cores, for 657 messages a batch to 70 peers.
 
+That pair wait may be the benchmark's own. In the study, `planted` with 6M edges on 8×8 cells has no load that needs a fourth result. But the benchmark's follower skips to the
+newest result once it is 2 s behind, which a real delay makes likely, and a wait ends only at a result that was fetched. That would add the missing 2 s. It is not confirmed.
+
 ## What went wrong in the run
 
 - **600 machines were refused**, and 500 was the most to be had. So 103 machines of two cores ran two workers each.
