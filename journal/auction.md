@@ -155,6 +155,29 @@ quarter of the step changed nothing. It is the loads that are between two pairs 
 | `windows` | 0.969 | 0.982 | 0.6% | 2.4% |
 | `dense`, 1M edges, exchanges 1,250 to 4,000 | 0.997 | **0.988** | 1.4% | 1.7% |
 
+## At full size again
+
+    roundhouse bench dense --edges 50M --nodes 128 --rate 500k --round-delay 150ms --duration 25s --settle 15s --seed N
+
+And the same with `storm`. The two commits took turns on 32 cores, for seeds 930, 931 and 932. Every answer was correct. Both runs of the last seed, and the auction's second,
+waited over 200 s for the host's processors.
+
+| | 5c9c6afd | bfc33b50 with the auction | target |
+|---|--:|--:|--:|
+| `dense`: freshness p99, s | 2.80, 1.93, 2.95 | 0.92, 0.90, **1.07** | 1.0 |
+| pair wait p99, s | 2.87, 2.19, 2.99 | **1.53, 1.54, 1.77** | 1.5 |
+| share of the maximum, the worst of three samples | 0.965, 0.971, 0.959 | 0.987, 0.989, 0.987 | 0.985 |
+| pairs undone in a second, % | 1.4, 1.3, 1.5 | **2.3**, 1.9, **4.7** | 1.5 times |
+| CPU-s for a million updates | 13.4, 11.4, 14.6 | 12.9, 12.4, 17.8 | |
+| loading, s | 39.0, 38.1, 38.6 | 16.4, 16.1, 17.6 | |
+| `storm`: longest gap, s | 3.53, 3.60, 4.13 | **1.02, 1.29, 1.18** | 1.0 |
+| freshness p99, s | 4.91, 5.60, 6.35 | **2.35, 2.56, 2.21** | 1.5 |
+| share of the bound: the median result | 0.94, 0.95, 0.92 | 0.92, 0.91, 0.92 | |
+| the worst result | 0.92, 0.92, 0.91 | 0.50, 0.48, 0.50 | |
+| most rounds | 14 | 4 | 10 |
+
+The auction publishes as soon as it has proved 2+ε. So after a storm that takes every pair it shows the dip, which the sampled method hides by waiting.
+
 ## On machines of their own
 
 **The question.** On one computer a storm's steps run in a hundred copies of cells on 32 cores, and we blamed the missed gap on that. Is the gap under a second when each node
