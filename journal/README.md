@@ -147,6 +147,7 @@ the row says otherwise. What is still open is in [the README's known issues](../
 | [auction-leaves-a-heavy-load-out](bugs/auction-leaves-a-heavy-load-out.md) | A load could bid in vain for ever, or never bid again |
 | [costs-rest-with-savings-unpublished](bugs/costs-rest-with-savings-unpublished.md) | A city rested up to 14% above its least cost |
 | [whole-solves-stall-a-stream](bugs/whole-solves-stall-a-stream.md) | Storms on 100,000 edges stopped results for 4 to 10 s on shared cores. **Fixed in part** |
+| [tls-passes-its-share](bugs/tls-passes-its-share.md) | Stalled TLS clients took 34 KB too much |
 | [audit-crowded-out](bugs/audit-crowded-out.md) | With many small fleets, a job mended one pair in ten rounds |
 | [audit-ties-bidders](bugs/audit-ties-bidders.md) | A job took thousands of rounds when loads bid for each other's fleets |
 | [endless-audit](bugs/endless-audit.md) | A job never ended, and the disk filled |

@@ -66,7 +66,7 @@ pub async fn serve_tls(
         tokens: tokens.clone(),
         server: inner.local_addr()?,
         spooler: Spooler::new(disk.clone(), limits.spool_bytes),
-        stalled: Places::new(limits.downloads_max),
+        stalled: Places::new(limits.downloads_max - limits.downloads_max / 8),
         turns_to_read: Semaphore::new(TURNS_TO_READ),
     };
     let clients = Places::new(limits.tls_max.min(limits.waiting_max / DESCRIPTORS_PER_CLIENT));
