@@ -140,7 +140,7 @@ design" is the plan that was written before any code, and P1 to P8 are [the cont
 ## Bugs
 
 One file for each bug of `c43bc34`, or of a fix since: how it showed, its cause, its fix, what that cost, and its test. All of these are fixed, unless
-the row says otherwise. What is still open is in [the README's known issues](../README.md#known-issues).
+the row says otherwise. What is still open is in [the known issues](../docs/known-issues.md).
 
 | the matching | |
 |---|---|

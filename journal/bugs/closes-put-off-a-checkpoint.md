@@ -9,7 +9,7 @@ in 500 to 700 simulated seconds.
 
 **Fix.** None, as no promise is broken. The write is not acknowledged, 429 says truly that the cluster is behind, results keep coming, and the status is unhealthy once a saved
 update has waited 30 s. A shorter queue would refuse the closes in place of the writes. Holding the simulation's closer back was tried, and undone, as it eased the workload.
-So those seeds still fail. [The README's limits](../../README.md#limits) say what to do.
+So those seeds still fail. [The limits](../../docs/limits.md) say what to do.
 
 **Cost.** None.
 

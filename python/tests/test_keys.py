@@ -64,7 +64,7 @@ def test_the_commands_take_a_token_file(gateway: str) -> None:
     assert (refused.returncode, refused.stdout) == (1, b"No row is saved.\n") and b"403" in refused.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=ssl.SSLCertVerificationError, reason="see the README's known issues")
+@pytest.mark.xfail(strict=True, raises=ssl.SSLCertVerificationError, reason="see docs/known-issues.md")
 def test_clients_accept_a_gateway_that_was_added_on_a_new_host(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.chdir(tmp_path)
     old_host, config = HOST.replace("127.14.", "127.15."), "--config=config.json"

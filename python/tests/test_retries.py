@@ -29,7 +29,7 @@ def answer(status: int, body: bytes = b'{"error": {"code": "conflict", "message"
 
 
 HANG_UP = b""
-KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="See the README's known issues.")
+KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="See docs/known-issues.md.")
 RECEIPT = answer(200, b'{"batch": 7, "position": 1}')
 
 
@@ -535,7 +535,7 @@ def test_a_proxys_own_refusal_ends_a_write_that_it_has_never_let_through() -> No
         client.insert("compat", [(1, 2)])
 
 
-@pytest.mark.xfail(strict=True, raises=Unavailable, reason="See the README's known issues.")
+@pytest.mark.xfail(strict=True, raises=Unavailable, reason="See docs/known-issues.md.")
 def test_a_write_to_a_missing_graph_ends_although_a_proxy_has_a_page_of_its_own_for_that() -> None:
     with scripted(answer(404, b"<h1>Not here</h1>")) as (client, _), pytest.raises(Refused):
         client._gateways.patience_s = 0

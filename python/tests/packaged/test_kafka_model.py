@@ -235,7 +235,7 @@ def test_a_delete_of_debezium_that_was_compacted_away_still_counts(
     assert cluster.saved_updates() == 5
 
 
-KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="See the README's known issues.")
+KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="See docs/known-issues.md.")
 DEBEZIUM = ("--format", "debezium", "--src", "load", "--dst", "carrier")
 
 

@@ -391,7 +391,7 @@ def test_text_that_is_no_utf_8_in_another_column_holds_nothing_up(
         connector.kill()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="See the README's known issues.")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="See docs/known-issues.md.")
 def test_bad_text_holds_nothing_up_beside_a_name_that_is_not_ascii(
     cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
 ) -> None:

@@ -171,7 +171,7 @@ def test_a_partition_that_moves_again_during_an_audit(
     assert cluster.saved_updates() == saved_count
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="see the README's known issues")
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="see docs/known-issues.md")
 def test_a_migration_does_not_wait_for_the_connector_as_the_only_standby(
     cluster: Cluster, postgres: Postgres, connect: Connect
 ) -> None:
@@ -230,7 +230,7 @@ def test_it_keeps_up_with_a_table_that_is_altered_all_the_time(
     assert cluster.saved_updates() == 3
 
 
-KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="See the README's known issues.")
+KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="See docs/known-issues.md.")
 
 
 @pytest.mark.parametrize("statement", [RETUNE, pytest.param(ROLL, marks=KNOWN_ISSUE)], ids=["column", "partition"])

@@ -144,7 +144,7 @@ def test_a_former_parent_may_join_the_publication(
     assert connector.is_running, connector.output
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="See the README's known issues.")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="See docs/known-issues.md.")
 def test_a_former_parent_may_join_in_the_transaction_that_detaches_the_table(
     cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
 ) -> None:

@@ -202,7 +202,7 @@ fn a_map_has_twice_the_work_of_a_small_world() {
     assert!((48..56).contains(&summary.samples), "{summary:?}");
 }
 
-/// Expected to fail: see the README's known issues.
+/// Expected to fail: see docs/known-issues.md.
 ///
 /// It is a grid of a million vertices on twelve cells, with the vertices and the effort both cut to a sixteenth.
 #[test]

@@ -150,7 +150,7 @@ fn deleting_pairs_again_and_again_takes_fewer_exchanges_on_larger_grids() {
     });
 }
 
-/// Expected to fail: see the README's known issues.
+/// Expected to fail: see docs/known-issues.md.
 #[test]
 #[should_panic = "over nine exchanges"]
 fn deleting_pairs_again_and_again_never_takes_over_nine_exchanges() {

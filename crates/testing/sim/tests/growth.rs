@@ -425,7 +425,7 @@ fn a_first_node_that_is_cut_off_on_its_old_disk_starts_no_second_log() {
     put_the_first_node_back_behind_a_partition(2);
 }
 
-/// Expected to fail: see the README's limits.
+/// Expected to fail: see docs/limits.md.
 #[test]
 #[should_panic = "a second log takes writes"]
 fn a_first_node_with_its_file_from_before_the_cluster_grew_starts_no_second_log() {

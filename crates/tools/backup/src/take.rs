@@ -457,7 +457,7 @@ mod tests {
         MeasureStatus { name, memory_bytes, published, saved_updates, waiting_ms, freshness_ms, is_halted }
     }
 
-    /// Expected to fail: see the README's known issues.
+    /// Expected to fail: see docs/known-issues.md.
     #[test]
     #[should_panic = "so it has no result to back up"]
     fn a_graph_whose_job_keeps_failing_can_be_backed_up() {

@@ -135,7 +135,7 @@ fn a_cluster_state_at_every_cap_fits_the_logs_share() {
 
 /// Such a node of the usual size has no leeway, and gives the cluster state's own share out as room. That leaves the log's 5 MiB.
 ///
-/// Expected to fail: see the README's known issues.
+/// Expected to fail: see docs/known-issues.md.
 #[test]
 #[should_panic = "more than the log's share"]
 fn a_cluster_state_at_every_cap_fits_the_logs_share_beside_a_whole_replica() {

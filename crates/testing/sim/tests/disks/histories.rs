@@ -228,7 +228,7 @@ fn the_log_starts_again_although_no_other_node_does() {
     sim.finish().unwrap();
 }
 
-/// Expected to fail: see the README's limits. Node 2 has stopped as the copies were made, so all disks are of that moment.
+/// Expected to fail: see docs/limits.md. Node 2 has stopped as the copies were made, so all disks are of that moment.
 #[test]
 #[should_panic = "the cluster has gone back"]
 fn with_every_disk_as_old_as_the_copies_the_log_waits_for_a_forced_recovery() {
@@ -238,7 +238,7 @@ fn with_every_disk_as_old_as_the_copies_the_log_waits_for_a_forced_recovery() {
     assert_not_behind(&mut sim, last);
 }
 
-/// Expected to fail: see the README's limits.
+/// Expected to fail: see docs/limits.md.
 #[test]
 #[should_panic = "the cluster has gone back"]
 fn a_log_on_old_disks_waits_for_a_forced_recovery_if_all_that_know_better_start_late() {

@@ -184,7 +184,7 @@ fn the_graphs_of_a_full_cluster_fit_an_equal_one() {
     restore_full_clusters(true, false);
 }
 
-/// Expected to fail: see the README's known issues.
+/// Expected to fail: see docs/known-issues.md.
 #[test]
 #[should_panic = "the graphs do not fit an equal cluster"]
 fn the_graphs_of_a_full_cluster_fit_an_equal_one_if_they_cannot_be_put_where_they_were() {
