@@ -1,5 +1,7 @@
 # A bound that stays tight under a stream
 
+*This is about the first matching, which is gone. Today's is [the auction](auction.md).*
+
 On flights `upper_bound` was 1.07 to 1.28 of the maximum under load. A [forest](matching-quality.md) proves König's cover, but
 only once it is full grown, and the stream has moved on by then. Between forests each insert adds one. That also cost work and
 churn, as the search believed that a tenth was missing.

@@ -1,5 +1,7 @@
 # Undoing fewer pairs for the same size
 
+*This is about the first matching, which is gone. Today's is [the auction](auction.md).*
+
 With `--round-delay 150ms` a job of `dense` breaks 0.44% of the pairs, and [the walks](matching-search.md) undid 0.6% to 0.8% to
 hold a quality of 0.975 to 0.98. Both figures missed. Counting showed why: 93 of 218 broken pairs were replaced for nothing, and
 the rest by paths that undid 2.3 pairs each.

@@ -1,5 +1,7 @@
 # Judging claims in the cells
 
+*This is about the sampled method, which [the auction](auction.md) has replaced.*
+
 **Problem.** Two dispatchers could book one truck. A claim must be judged in the order of the log, against a load whose state is in
 one row and a carrier whose state is in one column. At 2,500 claims a second nearly every job has some, so they may not add an
 exchange. And a full cluster must take them, so they may not add memory. [claims-at-the-gateway](claims-at-the-gateway.md) has the

@@ -1,5 +1,7 @@
 # Storms, first design: solving on a diagonal
 
+*This is about the first matching, which is gone. Today's is [the auction](auction.md).*
+
 The diagonal was replaced in 9e10a64, for the reasons in [matching-storms](matching-storms.md). Shipping a modest graph whole has stayed.
 
 When every pair of `dense` was deleted, the next result had 0.70 of the maximum, and on small grids sparse storms took 13 to 17

@@ -1,5 +1,7 @@
 # Five exchanges that all repair
 
+*This is about the sampled method, which [the auction](auction.md) has replaced.*
+
 **Problem.** At 150 ms a round, an update waits for the job before its own, for its batch to reach the cells, and for its own job. With
 `E` exchanges a job that is `2E + 1` hops, if its own job repairs it. The first matching had four exchanges, but repaired a job or twelve
 later, so a load waited 5.3 s. The dispatchers need 2. [matching-priced](matching-priced.md) says how these figures were taken.

@@ -1,5 +1,7 @@
 # One matching method, by prices
 
+*This is about the sampled method, which [the auction](auction.md) has replaced.*
+
 **Problem.** The first matching had six shapes of job, three searches and nine covers, in 8,670 lines, and none of them knew a weight.
 Its light jobs published without repairing, so a new load waited 1.1 s at the 99th percentile where freshness said 0.12 s. We replaced it
 with one primal-dual method. `lib.rs` taught that [until the auction replaced it](one-method.md),

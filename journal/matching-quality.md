@@ -1,5 +1,7 @@
 # From maximal to near-maximum
 
+*This is about the first matching, which is gone. Today's is [the auction](auction.md).*
+
 On `dense`, repairing only residual edges sinks to 0.92 of the maximum, and the goal is 0.98 while clients book the published pairs.
 That takes augmenting paths, each flipped whole by one solver. The question is which edges to gather.
 This page is how the forests came about. [matching-search](matching-search.md) has since replaced the invitations and the pace.

@@ -1,5 +1,7 @@
 # The matching's four or five exchanges
 
+*This is about the first matching, which is gone. Today's is [the auction](auction.md).*
+
 With a slow network a result may take six rounds, and the report to the log is one of them. Cells talk only along rows and
 columns, so gathering edges at a solver takes two exchanges and scattering its pairs takes two. That leaves one for everything
 else. This page is about fitting into that. The method itself is in the introduction of `crates/measures/matching`, and

@@ -1,5 +1,7 @@
 # A search whose work follows the updates
 
+*This is about the first matching, which is gone. Today's is [the auction](auction.md).*
+
 [matching-quality](matching-quality.md) reached 0.98 with forests, which visit the whole graph for each harvest. In a profile of
 `dense` at full size they took two fifths of all the nodes' CPU, and on `wide` half, where results fell 8 s apart. We wanted the
 same quality from work that follows the batch. [matching-churn](matching-churn.md) and [matching-bound](matching-bound.md) have

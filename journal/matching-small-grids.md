@@ -1,5 +1,7 @@
 # Ten rounds on the smallest grids
 
+*This is about the first matching, which is gone. Today's is [the auction](auction.md).*
+
 On three nodes a storm of 500,000 pairs took up to 19 rounds. We took that for a weakness of a grid with one row, and meant to cap
 its batches. A wider search showed that other small grids pass ten as well, and that a manual batch can, which no cap would reach.
 

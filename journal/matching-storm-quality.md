@@ -1,5 +1,7 @@
 # What a storm's own result loses
 
+*This is about the first matching, which is gone. Today's is [the auction](auction.md).*
+
 `bench storm` fell to 0.948, and `nested` under storms to 0.88. We looked for what a better design could gain, and found the largest
 loss somewhere else: in storms that are small enough to be gathered, which no benchmark had.
 

@@ -1,4 +1,4 @@
-"""Files in the forms that public data has, each loaded by its one command from docs/clients.md."""
+"""Files in the forms that public data has, each loaded by its one command from docs/loading.md."""
 
 import re
 import shlex
@@ -36,7 +36,7 @@ def test_a_street_map_a_transit_feed_and_taxi_trips_each_load_with_one_command(
     with zipfile.ZipFile(tmp_path / "gtfs.zip", "w", zipfile.ZIP_DEFLATED) as feed:
         feed.writestr("agency.txt", "agency_name\nMetro\n")
         feed.writestr("stop_times.txt", STOP_TIMES)
-    page = (Path(__file__).parents[2] / "docs/clients.md").read_text().replace("\\\n", "")
+    page = (Path(__file__).parents[2] / "docs/loading.md").read_text().replace("\\\n", "")
     for file, flags in re.findall(r"^    roundhouse load (\S+) (.*)", page, re.MULTILINE):
         cluster.run("load", tmp_path / file, *shlex.split(flags, comments=True), "--wait")
 

@@ -1,0 +1,416 @@
+# Bugs
+
+One file for each bug of `c43bc34`, or of a fix since: how it showed, its cause, its fix, what that cost, and its test. All of these are fixed, unless
+the row says otherwise. What is still open is in [the known issues](../../docs/known-issues.md).
+
+| the matching | |
+|---|---|
+| [auction-excess-not-reloaded](auction-excess-not-reloaded.md) | A reloaded cell of the auction never ended its job |
+| [auction-leaves-a-heavy-load-out](auction-leaves-a-heavy-load-out.md) | A load could bid in vain for ever, or never bid again |
+| [auction-price-wraps](auction-price-wraps.md) | The auction's bound was below the optimum |
+| [costs-rest-with-savings-unpublished](costs-rest-with-savings-unpublished.md) | A city rested up to 14% above its least cost |
+| [import-unreported-after-stale-board](import-unreported-after-stale-board.md) | A graph that moved while the log had no leader never published again |
+| [invalid-matching-published](invalid-matching-published.md) | Nothing stopped an invalid matching from being published. **Fixed but for the last step** |
+| [matching-bound-wraps](matching-bound-wraps.md) | Beyond billions of edges of the greatest weight, `upper_bound` could have been below the optimum |
+| [overfull-fleet-forces-a-worse-result](overfull-fleet-forces-a-worse-result.md) | A batch without updates lost weight |
+| [refusal-kept-beside-its-home](refusal-kept-beside-its-home.md) | After a move, a repeated claim was refused for another reason than at first |
+| [renewal-shifts-the-ids-of-claims](renewal-shifts-the-ids-of-claims.md) | A renewal lent its ids to the claim after it |
+| [tls-passes-its-share](tls-passes-its-share.md) | Stalled TLS clients took 34 KB too much |
+| [whole-solves-stall-a-stream](whole-solves-stall-a-stream.md) | Storms on 100,000 edges stopped results for 4 to 10 s on shared cores. **Fixed in part** |
+
+| connectors and the chart | |
+|---|---|
+| [aborted-result-stays](aborted-result-stays.md) | After a kill of to-kafka, consumers without read_committed had a carrier twice for good |
+| [advanced-slot-unnoticed](advanced-slot-unnoticed.md) | On Postgres from before August 2025, from-postgres ran on past a slot that somebody had advanced |
+| [alteration-streamed-before-it-shows](alteration-streamed-before-it-shows.md) | From-postgres saved edges that the table never had, if one transaction altered it and wrote to it |
+| [altered-table-starves-the-feed](altered-table-starves-the-feed.md) | From-postgres applied nothing for as long as its table was altered more often than it could be audited. **Fixed in part** |
+| [audit-waits-for-strangers](audit-waits-for-strangers.md) | From-postgres stood still, and said nothing, while a transaction on another table was open |
+| [bad-text-holds-up-the-stream](bad-text-holds-up-the-stream.md) | From-postgres stood still for ever at a byte that is no UTF-8, in a column that it does not use. **Fixed in part** |
+| [change-older-than-publication](change-older-than-publication.md) | From-postgres never began if it made its publication during a transaction, and the slot was there already |
+| [changes-published-as-a-parents](changes-published-as-a-parents.md) | From-postgres lost the changes of a partition while its parent was in the publication |
+| [changes-that-keep-the-checksum](changes-that-keep-the-checksum.md) | From-postgres had wrong edges or weights after changes that leave the checksum as it was |
+| [chart-loses-rejects](chart-loses-rejects.md) | Under the chart, a connector's file of rejects went with its pod |
+| [chart-zones-change](chart-zones-change.md) | A change of the chart's zones gave every pod a new volume |
+| [copy-undoes-an-unseen-commit](copy-undoes-an-unseen-commit.md) | From-postgres brought a deleted edge back when it copied a table again |
+| [debezium-delete-compacted](debezium-delete-compacted.md) | From-kafka missed a delete of Debezium's that compaction had replaced by its tombstone |
+| [debezium-ends-only-in-the-key](debezium-ends-only-in-the-key.md) | From-kafka set a delete of Debezium's aside, and kept its edge, though the key had both ends |
+| [debezium-update-compacted](debezium-update-compacted.md) | From-kafka kept an old edge when compaction had discarded Debezium's change to it |
+| [debezium-update-keeps-old-edge](debezium-update-keeps-old-edge.md) | An update of Debezium's without its old row left the old edge in the graph |
+| [exchanged-or-unlogged-rows](exchanged-or-unlogged-rows.md) | From-postgres missed what a table did while it was unlogged, and the weights of a partition that was exchanged |
+| [expired-tombstone-before-marker](expired-tombstone-before-marker.md) | From-kafka missed an expired delete if only a transaction's marker came after it |
+| [expired-tombstones](expired-tombstones.md) | From-kafka missed the deletes that a compacted topic had forgotten |
+| [former-parent-stops-the-feed](former-parent-stops-the-feed.md) | From-postgres stopped, and said to drop the graph, when a former parent of its table was written. **Fixed in part** |
+| [full-cluster-blocks-deletes](full-cluster-blocks-deletes.md) | Once the cluster was full, a connector was stuck even after its table was emptied |
+| [generated-weight-ignored](generated-weight-ignored.md) | From-postgres gave every edge the weight 1 if the column `weight` was generated |
+| [ids-written-in-two-ways](ids-written-in-two-ways.md) | With ids in char(n), deletes were dropped, and the texts 7 and 007 were one edge |
+| [keys-move-to-new-partitions](keys-move-to-new-partitions.md) | After partitions were added to its topic, to-kafka left old pairs in it |
+| [keys-that-passed-for-sound](keys-that-passed-for-sound.md) | From-kafka ended with a wrong graph on topics that its check of keys let through. **Fixed in part** |
+| [lost-slot-remedy](lost-slot-remedy.md) | The remedy that from-postgres named for a lost slot never worked |
+| [marker-taken-for-a-delete](marker-taken-for-a-delete.md) | From-kafka stopped for good at a transaction's marker, after a long absence |
+| [migration-waits-for-the-connector](migration-waits-for-the-connector.md) | A migration hung for good, with the table locked, if the server had made from-postgres its synchronous standby. **Fixed in part** |
+| [new-partition-taken-for-gone](new-partition-taken-for-gone.md) | From-postgres now and then copied a whole table again after a partition was made and filled in one transaction |
+| [one-graphs-gap-stops-all](one-graphs-gap-stops-all.md) | From-kafka stopped every graph of a topic for good when one of them met a gap |
+| [overtaken-insert-comes-back](overtaken-insert-comes-back.md) | After a restart on a full cluster, from-kafka brought back an edge that it had deleted |
+| [partition-moves-during-an-audit](partition-moves-during-an-audit.md) | From-postgres could keep a wrong edge, or lack one, if a partition moved a second time during an audit |
+| [partitions-come-and-go](partitions-come-and-go.md) | A partition that was dropped left its edges in the graph, and one that was attached brought none |
+| [partitions-lose-deletes](partitions-lose-deletes.md) | A partitioned table lost every delete, after the statement that from-postgres had named |
+| [postgres-13](postgres-13.md) | from-postgres did not work with PostgreSQL 13, which the documents promise |
+| [postgres-gone-back](postgres-gone-back.md) | After Postgres was restored or failed over, from-postgres ran on and skipped committed rows |
+| [quiet-partition-never-caught-up](quiet-partition-never-caught-up.md) | from-kafka could stop for good on a compacted topic that it had read to the end |
+| [quiet-sink-misses-restore](quiet-sink-misses-restore.md) | While the graph was quiet, to-postgres missed that Postgres had gone back |
+| [read-back-before-markers](read-back-before-markers.md) | After a slow write, to-kafka left a withdrawn pair in the committed topic |
+| [replay-ends-restored-claims](replay-ends-restored-claims.md) | After a restore, from-kafka ended the restored claims, and a load was booked twice |
+| [restore-adds-rows-to-the-result-table](restore-adds-rows-to-the-result-table.md) | To-postgres kept the stale pairs that a restore had copied into the table that it had just made again |
+| [restore-with-slot-made-by-hand](restore-with-slot-made-by-hand.md) | From-postgres kept rows that a restored server had lost, if the slot was then made by hand |
+| [restore-without-positions-starts-afresh](restore-without-positions-starts-afresh.md) | After the restore of a named batch, from-kafka ran on with an edge that had been deleted |
+| [result-table-filled-during-a-restore](result-table-filled-during-a-restore.md) | To-postgres kept stale and doubled pairs after a dump was restored, and then stood still |
+| [result-table-replaced](result-table-replaced.md) | To-postgres left its table without most pairs after that was truncated, or restored from a dump |
+| [result-topic-made-again-while-busy](result-topic-made-again-while-busy.md) | To-kafka left a topic without its older pairs if that was made again while results were written |
+| [rewritten-column](rewritten-column.md) | From-postgres kept the old edges and weights after `ALTER COLUMN … USING` |
+| [right-vertex-taken-from-the-left-end](right-vertex-taken-from-the-left-end.md) | From-kafka deleted another vertex's edges for a `delete_right` that had both ends |
+| [slow-commit-takes-the-topic-back](slow-commit-takes-the-topic-back.md) | A to-kafka whose commit timed out took the topic back from its successor. **Fixed in part** |
+| [snapshot-test-outrun](snapshot-test-outrun.md) | The test of a snapshot that goes on after kills failed by chance |
+| [spreading-fills-a-neighbours-node](spreading-fills-a-neighbours-node.md) | An empty graph got 507 for good, after its neighbour had spread |
+| [stand-ins-outlast-the-election](stand-ins-outlast-the-election.md) | After a missing log node had returned, a result came 0.2 s late |
+| [standby-stops-vacuum](standby-stops-vacuum.md) | A to-postgres that stood by stopped VACUUM in the whole database, and ended when Postgres restarted |
+| [table-replaced-unnoticed](table-replaced-unnoticed.md) | A table that was swapped, made again or taken out of its publication went unnoticed |
+| [tests-share-a-port](tests-share-a-port.md) | A connector's test failed now and then with "Address already in use" |
+| [top-moves-to-a-new-partition](top-moves-to-a-new-partition.md) | To-kafka moved `top` when its topic gained partitions, and a stale ranking stayed |
+| [topic-made-again](topic-made-again.md) | After its topic was made again, from-kafka stopped, was started again, and skipped records |
+| [traded-names](traded-names.md) | From-postgres kept wrong edges and weights after two columns, or two tables, had traded names for a while |
+| [two-phase-slot](two-phase-slot.md) | From-postgres stood still at a prepared transaction, if its slot had been made for two phases |
+| [two-writers-of-a-replaced-table](two-writers-of-a-replaced-table.md) | After a table was dropped, two to-postgres connectors wrote it, and a wrong pair stayed |
+| [unchanged-value-taken-for-null](unchanged-value-taken-for-null.md) | From-postgres deleted an edge when another column of a wide row was updated |
+| [unique-index-remade](unique-index-remade.md) | From-postgres lost an edge that had two rows while its unique index was away |
+| [unpublished-edges-pass-for-empty](unpublished-edges-pass-for-empty.md) | From-postgres took a graph for empty whose edges were not published yet |
+| [weight-column-changed](weight-column-changed.md) | A weight column that was dropped or added left wrong weights |
+
+| backups, the commands and Python | |
+|---|---|
+| [a-drain-under-load-is-refused](a-drain-under-load-is-refused.md) | A drain under a moderate load was refused, although the graph fitted |
+| [backup-hangs-when-idle](backup-hangs-when-idle.md) | A backup hung for five minutes and failed, on a healthy and idle cluster |
+| [backup-is-outrun-by-a-full-log](backup-is-outrun-by-a-full-log.md) | Heavy writes kept a backup over a slow link from ever ending, once the log was half full. **Fixed in part** |
+| [backup-is-outrun-by-the-log](backup-is-outrun-by-the-log.md) | A cluster that was written to faster than a backup's link could carry gave no backup. **Fixed in part** |
+| [backup-is-silent-about-lost-positions](backup-is-silent-about-lost-positions.md) | A backup of a named batch left out its sources' positions without a word |
+| [backup-lacks-a-new-graph](backup-lacks-a-new-graph.md) | A backup of all graphs lacked one that existed at its batch |
+| [backup-lacks-acknowledged-updates](backup-lacks-acknowledged-updates.md) | A backup that was taken straight after a load lacked most of it, and said that all was well |
+| [bench-last-result-without-a-time](bench-last-result-without-a-time.md) | The benchmark called a right count of claims wrong |
+| [booking-forgets-its-release](booking-forgets-its-release.md) | A `booking` whose block met an outage kept its pair, also after `resume()` |
+| [booking-not-released](booking-not-released.md) | A `booking` block that failed could leave its pair held |
+| [closed-pipe](closed-pipe.md) | `demo | head` left five nodes running, and a refused claim could exit with 0 |
+| [columns-in-capitals](columns-in-capitals.md) | Columns that were named in capitals were saved in the wrong places |
+| [copied-folder](copied-folder.md) | `load --dir A` saved its rows in a copy of that folder |
+| [ctrl-c-saves-half-a-line](ctrl-c-saves-half-a-line.md) | Ctrl-C on a pipe into `load` could save half a line as an edge |
+| [damaged-gzip-saves-wrong-rows](damaged-gzip-saves-wrong-rows.md) | `load` saved rows from a damaged gzip that the file never had |
+| [down-after-a-move](down-after-a-move.md) | `down` ended with 0, and the nodes went on running |
+| [dry-run-in-a-body](dry-run-in-a-body.md) | A write with `"dry_run": true` was applied |
+| [first-graphs-are-not-laid-out](first-graphs-are-not-laid-out.md) | `restore` ignored the layouts in a backup of only `compat` and `routes` |
+| [forked-child-releases-a-booking](forked-child-releases-a-booking.md) | A forked process released its parent's booking, and the pair was booked twice |
+| [forked-child-stops-local](forked-child-stops-local.md) | A forked process stopped its parent's `local()` cluster, and removed its data |
+| [full-backup-without-its-layouts](full-backup-without-its-layouts.md) | A nearly full backup does not fit an equal cluster if its graphs cannot be put where they were. **Open** |
+| [full-cluster-does-not-fit-its-equal](full-cluster-does-not-fit-its-equal.md) | The backup of a nearly full cluster with several graphs did not fit an equal one. **Fixed in part** |
+| [given-up-restore-keeps-the-room](given-up-restore-keeps-the-room.md) | After a restore that was given up, an empty cluster said that it was full |
+| [hubs-do-not-restore](hubs-do-not-restore.md) | A backup with large hubs did not restore into an equal cluster |
+| [interrupt-leaves-the-pool-locked](interrupt-leaves-the-pool-locked.md) | After a Ctrl-C at a rare moment, Python's `resume()` hangs. **Open** |
+| [last-attempt-hides-the-reason](last-attempt-hides-the-reason.md) | Python's `Unavailable` could name a timeout of milliseconds in place of an unknown issuer |
+| [load-changes-updates](load-changes-updates.md) | `load` dropped the weights of lines of updates, and made claims of releases |
+| [load-swapped-columns](load-swapped-columns.md) | `load` saved carriers as loads from a file headed `right,left` |
+| [local-stops-another-cluster](local-stops-another-cluster.md) | `roundhouse.local(folder=)` stopped a running cluster that was not its own |
+| [long-placing-is-refused](long-placing-is-refused.md) | From about 600 cells up, a restore never put a full cluster's graphs where they were |
+| [lookup-json-lacks-empty-fields](lookup-json-lacks-empty-fields.md) | `matching --left --json` and `--right --json` left out the fields that were empty |
+| [manual-restore-is-refused](manual-restore-is-refused.md) | Under manual batches, a full cluster's backup did not fit its equal |
+| [marks-that-only-later-rows-show](marks-that-only-later-rows-show.md) | Flags of deletes, headers of numbers and matrices were saved as edges |
+| [ops-seen-only-in-the-first-row](ops-seen-only-in-the-first-row.md) | A column of ops was noticed only by its name or its first row |
+| [proxys-refusal-taken-for-the-clusters](proxys-refusal-taken-for-the-clusters.md) | A proxy's own 404 made the clients call a saved write refused, and a graph dropped that was not. **Fixed in part** |
+| [python-drops-weights](python-drops-weights.md) | Python saved weights of 1 in a graph that had just been made again with weights |
+| [python-fork](python-fork.md) | A forked Python process was told that its write was saved, and it was not |
+| [python-generators](python-generators.md) | Python's `insert` returned a receipt and saved nothing |
+| [python-misreads-fields](python-misreads-fields.md) | Python dropped the weights of named tuples, and took a capacity for its vertex |
+| [python-name-and-its-text](python-name-and-its-text.md) | Python booked one load twice, as a UUID and as its text |
+| [python-name-reaches-another-graph](python-name-reaches-another-graph.md) | In Python, the name `acme-x/../compat` read and dropped `compat` |
+| [python-named-rows](python-named-rows.md) | Python saved a price as a load, and a table's index as its loads |
+| [python-one-name-two-ids](python-one-name-two-ids.md) | Two Python processes gave one name two ids, and booked one load twice |
+| [python-saves-a-count-as-an-end](python-saves-a-count-as-an-end.md) | Python saved a frame that was grouped by `src` and `dest` as the edges (src, count) |
+| [python-saves-other-edges](python-saves-other-edges.md) | Python saved other edges than it was given |
+| [python-versions-spell-names-apart](python-versions-spell-names-apart.md) | Python 3.11 and 3.12 gave one name two ids, and a load was booked twice |
+| [racing-up-memory](racing-up-memory.md) | Two `up --memory` at once both failed, and left the cluster stopped |
+| [restore-begun-with-a-node-down](restore-begun-with-a-node-down.md) | A restore that had found a node down did not fit once the node was back. **Fixed in part** |
+| [restore-deletes-an-edge](restore-deletes-an-edge.md) | A restore into an equal cluster lost an edge, and said that all was well |
+| [restore-drops-saved-updates](restore-drops-saved-updates.md) | `restore` took a cluster with unpublished updates for empty, and dropped them |
+| [restore-drops-the-first-graphs](restore-drops-the-first-graphs.md) | Restoring one graph dropped `compat` and `routes` |
+| [restore-ignores-zones](restore-ignores-zones.md) | A restore could put both twins of a cell into one zone |
+| [restore-of-many-graphs](restore-of-many-graphs.md) | A backup of 256 graphs did not restore, and `--again` failed on a graph that was whole |
+| [restore-refused-the-spare-room](restore-refused-the-spare-room.md) | A restore got 507 in a cluster that was half full |
+| [resume-forgets-a-call](resume-forgets-a-call.md) | Python's `resume()` returned as if done, with an insert not sent or a pair not released |
+| [resume-overtaken-by-a-thread](resume-overtaken-by-a-thread.md) | Python's `resume()` returned while another thread was still resuming the write, and a deleted edge stayed |
+| [resume-saves-a-refilled-buffer](resume-saves-a-refilled-buffer.md) | Python's `resume()` saved what the caller's buffer held by then |
+| [slow-backup-never-ends](slow-backup-never-ends.md) | A cluster that was written to gave no backup if the copy took over half a minute |
+| [small-hubs-do-not-restore](small-hubs-do-not-restore.md) | A full cluster's backup did not fit its equal if small hubs met under the new hash |
+| [smallest-nodes-keep-no-room](smallest-nodes-keep-no-room.md) | On nodes of 24 MiB, a full cluster's backup often did not fit its equal |
+| [source-named-dot](source-named-dot.md) | A backup with a source named `.` or `..` did not restore |
+| [stable-names-refused](stable-names-refused.md) | Python refused some names that every process spells alike, and gave others a new id |
+| [two-backups-in-one-folder](two-backups-in-one-folder.md) | Two backups into one folder both succeeded, and it did not restore |
+| [two-columns-of-one-name](two-columns-of-one-name.md) | `load` saved the first of two columns that had the same name |
+| [weight-beside-cost](weight-beside-cost.md) | A load's weight was taken for its cost |
+| [weight-taken-for-an-end](weight-taken-for-an-end.md) | `load --weight` took that column for a vertex too |
+| [write-while-pandas-is-imported](write-while-pandas-is-imported.md) | A Python write failed with "module 'pandas' has no attribute 'DataFrame'" |
+
+| betweenness, and graphs that fail | |
+|---|---|
+| [a-failing-move-holds-up-others](a-failing-move-holds-up-others.md) | A graph whose move kept failing kept all others from moving, and from being backed up |
+| [a-panic-stops-every-graph](a-panic-stops-every-graph.md) | A job that panicked took every graph down with it, for good |
+| [betweenness-counts-overflow](betweenness-counts-overflow.md) | A cluster with enough memory would have acknowledged a graph of betweenness whose jobs overflow |
+| [betweenness-slow-to-catch-up](betweenness-slow-to-catch-up.md) | After a restart, a betweenness of 800,000 routes took over 90 s to catch up where nodes share cores |
+| [dropped-search-holds-its-node](dropped-search-holds-its-node.md) | After a graph was dropped during a long search, its node started nothing else for minutes |
+| [equal-scores-out-of-order](equal-scores-out-of-order.md) | Vertices with the same exact score were now and then listed with different scores, and not by id |
+| [error-bound-missed](error-bound-missed.md) | A listed score was outside `error_bound` in three or four results of ten |
+| [error-bound-uneven-strata](error-bound-uneven-strata.md) | A contraction's score was outside `error_bound` in three results of ten, where some strata held many more vertices than others |
+| [grid-bound-says-nothing](grid-bound-says-nothing.md) | On a large grid of equal weights, `error_bound` is far above the best score. **Open** |
+| [halted-graph-and-moves](halted-graph-and-moves.md) | A graph whose job kept failing kept all others from spreading |
+| [halted-graph-has-no-backup](halted-graph-has-no-backup.md) | No backup can be taken that includes a graph whose job keeps failing. **Open** |
+| [halted-move-holds-up-a-drain](halted-move-holds-up-a-drain.md) | A drain never ended while a graph on that node had a move that kept failing |
+| [large-worker-refuses-large-inserts](large-worker-refuses-large-inserts.md) | Beside a far larger worker, a graph of betweenness answered large requests with 507 though it was empty |
+| [log-node-that-never-started-stops-restart](log-node-that-never-started-stops-restart.md) | After a `replace` whose new node could not start, the next restart never came up |
+| [long-job-fills-the-log](long-job-fills-the-log.md) | While a job of betweenness runs for many minutes, other graphs' writes get 429 |
+| [mended-graph-waits-for-a-close](mended-graph-waits-for-a-close.md) | Under manual batches, a graph that had halted never published the batches that closed meanwhile |
+| [nearly-full-routes-429](nearly-full-routes-429.md) | Near the end of a load of routes on three nodes, a large insert got 429 for over 90 s |
+| [neighbour-does-not-make-way](neighbour-does-not-make-way.md) | A graph got 507 until another graph on its nodes was given more edges, and moved. **Fixed in part** |
+| [ordering-loses-a-hub](ordering-loses-a-hub.md) | A legal route graph ended every node that was given one of its cells |
+| [outgrown-pairs-left-out](outgrown-pairs-left-out.md) | A port of rank 60 was missing from the top 10,000 |
+| [owed-close-is-not-tried-again](owed-close-is-not-tried-again.md) | A mended graph's manual batches stayed unpublished if too many results were readable just then |
+| [restarting-node-stops-betweenness](restarting-node-stops-betweenness.md) | One worker that kept restarting stopped betweenness for as long as it did so |
+| [score-above-one](score-above-one.md) | The hub of a star scored 1.0000017 |
+| [small-graphs-lost-their-samples](small-graphs-lost-their-samples.md) | Grids and small graphs were ranked from up to half as many samples, for a wait that they had never caused. **Fixed in part** |
+| [three-jobs-after-a-restart](three-jobs-after-a-restart.md) | After two restarts, betweenness had three long jobs to run before the cluster was healthy |
+| [two-long-jobs-hold-up-a-third](two-long-jobs-hold-up-a-third.md) | Two long jobs on a node held up every other graph of betweenness or degree |
+
+| the gateway and keys | |
+|---|---|
+| [arrow-offsets](arrow-offsets.md) | A malformed Arrow stream was applied, and held other writes up for ten seconds |
+| [bytes-behind-the-last-request](bytes-behind-the-last-request.md) | A request with a line break too many got a reset in place of its answer |
+| [console-late-release](console-late-release.md) | A late release from the console ended a newer booking |
+| [console-wrong-answers](console-wrong-answers.md) | The console booked a carrier that nobody had chosen |
+| [dns-rebinding](dns-rebinding.md) | A web page could read and drop the graphs of a cluster without tokens |
+| [empty-writes-take-reads-turns](empty-writes-take-reads-turns.md) | A flood of requests that only move a source took a gateway past its budget for requests, and held up its reads |
+| [followers-lack-files](followers-lack-files.md) | A gateway of 512 MiB refused followers before it had 10,000 |
+| [gateway-without-a-server](gateway-without-a-server.md) | A gateway reset every connection for good, said nothing, and the cluster was healthy |
+| [healthz-fails-on-takeover](healthz-fails-on-takeover.md) | `/healthz` failed on nodes that had long caught up |
+| [keys-leaves-a-bad-file](keys-leaves-a-bad-file.md) | `keys` succeeded, and no gateway would start with its files |
+| [latin-1-id-in-a-query](latin-1-id-in-a-query.md) | An id in Latin-1 was taken for another text |
+| [leader-calls-memory](leader-calls-memory.md) | 1,500 reads of a graph's sources took an empty leader over its cap |
+| [new-gateway-without-a-certificate](new-gateway-without-a-certificate.md) | With keys, `replace` succeeded, and no client could use the new gateway. **Open** |
+| [no-thread-ends-the-node](no-thread-ends-the-node.md) | A machine that was out of threads for a moment lost all its nodes |
+| [open-files](open-files.md) | Idle clients took the log's file descriptors, and writes stopped |
+| [placeholder-host](placeholder-host.md) | A program that wrote `Host: x` got 403 for every request |
+| [readable-data](readable-data.md) | Every user of the machine could read the data, and with it the secret seed |
+| [reader-stops-writes](reader-stops-writes.md) | A token for reading one graph could stop all writes |
+| [silent-issuer](silent-issuer.md) | `roundhouse keys` replaced `ca.pem` without a word |
+| [status-copies-memory](status-copies-memory.md) | 2,000 readers of the status took a gateway over its cap |
+| [subscribers-evict-each-other](subscribers-evict-each-other.md) | Far over the cap, subscribers evicted each other |
+| [tls-cut-stream](tls-cut-stream.md) | Over TLS and HTTP/1.0, a stream that was cut off looked whole |
+| [unknown-parameter](unknown-parameter.md) | `updates?dry_run=true` really deleted |
+| [up-with-keys](up-with-keys.md) | `up` did not return on a cluster that had been given keys |
+| [wait-cut-short](wait-cut-short.md) | A read with `min_batch` got its 503 long before its `wait_ms` |
+| [waiting-heads-memory](waiting-heads-memory.md) | Waiting reads with large heads took a gateway over its cap |
+
+| the log, disks and recovery | |
+|---|---|
+| [a-move-after-a-forced-recovery-never-ends](a-move-after-a-forced-recovery-never-ends.md) | A move that began just after a forced recovery could never end |
+| [absent-node-never-finds-new-leader](absent-node-never-finds-new-leader.md) | A worker that was paused during a `replace` stayed silent for good |
+| [adopted-checkpoint-passes-the-cap](adopted-checkpoint-passes-the-cap.md) | An adopted checkpoint could take its nodes over their memory cap |
+| [adopted-checkpoint-takes-unknown-room](adopted-checkpoint-takes-unknown-room.md) | Right after a forced recovery, a full cluster took inserts for which it had no room. **Fixed in part** |
+| [adopted-graph-is-taken-for-empty](adopted-graph-is-taken-for-empty.md) | After a forced recovery, a drain moved a full graph to cells that could not hold it |
+| [adoption-leaves-sources-behind](adoption-leaves-sources-behind.md) | After a forced recovery, a connector applied records that its graph already had |
+| [adoption-panics-in-the-ledger](adoption-panics-in-the-ledger.md) | A forced recovery could make every log node panic at every start |
+| [called-off-replacement-is-made](called-off-replacement-is-made.md) | A `replace` that had been called off was made all the same, and two that overlapped undid each other |
+| [checkpoints-given-up-after-a-failed-read](checkpoints-given-up-after-a-failed-read.md) | Sound checkpoints were given up for good after reads had failed |
+| [configuration-goes-back](configuration-goes-back.md) | After a loss of power, the configuration was as before `force-recovery` |
+| [damaged-checkpoint-counts-on](damaged-checkpoint-counts-on.md) | A node that had sent a damaged checkpoint went on counting as its replica |
+| [damaged-checkpoint-displaces-a-sound-one](damaged-checkpoint-displaces-a-sound-one.md) | A forced recovery gave up a sound checkpoint for a later one that was damaged, and so lost the whole graph |
+| [drained-worker-returns-to-the-board](drained-worker-returns-to-the-board.md) | After a forced recovery, a worker that had been drained was silent for ever |
+| [emptied-majority-goes-back](emptied-majority-goes-back.md) | With most of the log's disks emptied, the cluster went back, said healthy, and gave old batch numbers other results |
+| [emptied-segment-unnoticed](emptied-segment-unnoticed.md) | An emptied segment of the log went unnoticed for over a minute |
+| [export-adopted-as-checkpoint](export-adopted-as-checkpoint.md) | A forced recovery took a fresh export for a checkpoint, and the graph never published again |
+| [failed-read-deletes-a-returned-log](failed-read-deletes-a-returned-log.md) | One failed read deleted the log of a node that a forced recovery had once named as lost |
+| [failed-read-ends-a-mend](failed-read-ends-a-mend.md) | A forced recovery dropped saved updates if a peer's read failed while the longest log was mended |
+| [failed-reads-cut-the-log](failed-reads-cut-the-log.md) | Two failed reads at a start cut the log short for good |
+| [first-layout-is-forgotten](first-layout-is-forgotten.md) | After a forced recovery, a graph that the cluster began with was stranded beside its whole checkpoint |
+| [folder-of-another-format](folder-of-another-format.md) | A folder of another format could be taken over if one read of its `identity` failed |
+| [forced-recovery-feeds-old-numbers](forced-recovery-feeds-old-numbers.md) | An ordinary forced recovery often ended in a cluster that published nothing |
+| [forced-recovery-older-than-checkpoints](forced-recovery-older-than-checkpoints.md) | After a forced recovery from an old log, writes were acknowledged and never published |
+| [forced-recovery-reads-go-back](forced-recovery-reads-go-back.md) | After a forced recovery plain reads went backward |
+| [forced-recovery-waits-for-a-node-that-left](forced-recovery-waits-for-a-node-that-left.md) | A forced recovery waited for a node that had been replaced, and `--lost` refused to name it |
+| [foreign-disk-replaces-the-data](foreign-disk-replaces-the-data.md) | One disk from another cluster, or from before a fresh start, replaced everybody's data |
+| [grown-cluster-recovers-to-one-replica](grown-cluster-recovers-to-one-replica.md) | After a forced recovery from before it grew, a cluster kept one replica for good |
+| [healthy-after-a-pause](healthy-after-a-pause.md) | After a pause of the log's nodes, the cluster said healthy on the word of heartbeats from before it |
+| [healthy-just-after-a-disk-was-emptied](healthy-just-after-a-disk-was-emptied.md) | Emptying one log disk after another, each as soon as the status said `healthy`, stopped the cluster for good |
+| [heartbeats-swamp-a-new-leader](heartbeats-swamp-a-new-leader.md) | After an outage of the log, its next leader could be sent every node's heartbeat in full several times |
+| [hung-sync-stops-publishing](hung-sync-stops-publishing.md) | One node whose syncs hung stopped all publishing |
+| [interrupted-recovery-forgets-a-graph](interrupted-recovery-forgets-a-graph.md) | A forced recovery whose leader changed halfway did not bring back a new graph |
+| [late-workers-lose-a-graph](late-workers-lose-a-graph.md) | A forced recovery lost a whole graph if the workers were started over a minute after the log |
+| [layout-numbers-run-out](layout-numbers-run-out.md) | After 430 forced recoveries, creating a graph crashed the log's nodes |
+| [log-ends-at-its-cut](log-ends-at-its-cut.md) | After a forced recovery from a log that was damaged just after its cut, a graph never published again |
+| [log-from-before-two-replacements](log-from-before-two-replacements.md) | A log from before most of its nodes were replaced could not be recovered |
+| [log-stays-down-after-failed-reads](log-stays-down-after-failed-reads.md) | After reads had failed for a while, the log stayed down and asked for a forced recovery |
+| [lone-node-on-an-old-copy](lone-node-on-an-old-copy.md) | A cluster of one that was put back from an old copy gave one batch two results. **Fixed in part** |
+| [lost-addition-beside-a-replacement](lost-addition-beside-a-replacement.md) | After a forced recovery, the log of a grown cluster stayed at two of its three replicas |
+| [lost-batch-answers-410](lost-batch-answers-410.md) | A batch that a forced recovery had lost answered 410 after a minute, as if it had been published |
+| [new-history-on-a-damaged-log](new-history-on-a-damaged-log.md) | After a forced recovery from a log that had lost its beginning, the cluster did not come up again |
+| [old-cut-over-a-running-node](old-cut-over-a-running-node.md) | An old copy written over one running node after another lost everything, while the cluster stayed healthy |
+| [old-log-adopts-a-converted-checkpoint](old-log-adopts-a-converted-checkpoint.md) | A log of 0.1.0 could not go on from checkpoints that were made after the upgrade |
+| [old-log-counts-a-replaced-node](old-log-counts-a-replaced-node.md) | A forced recovery waited for a node that was gone for good, although a majority ran |
+| [old-majority-goes-back](old-majority-goes-back.md) | With most of the log's disks put back from old copies, the cluster went back and used batch numbers again. **Fixed in part** |
+| [once-lost-node-is-not-waited-for](once-lost-node-is-not-waited-for.md) | Long after a forced recovery, two emptied disks began a new cluster without the third |
+| [owed-job-hides-behind-an-adoption](owed-job-hides-behind-an-adoption.md) | Under manual batches, a graph could adopt a checkpoint and never publish again |
+| [peers-learn-late-of-a-moved-cell](peers-learn-late-of-a-moved-cell.md) | Results waited half a second longer after a cell had moved |
+| [pending-checkpoint-needs-cut-entries](pending-checkpoint-needs-cut-entries.md) | After a forced recovery from a log that ended at its cut, a graph took writes and never published |
+| [recovered-graph-never-publishes](recovered-graph-never-publishes.md) | After a forced recovery, a graph that had been moved or dropped took writes and never published |
+| [recovery-forgets-a-later-log-node](recovery-forgets-a-later-log-node.md) | A forced recovery lost everything if the surviving log node had come by `replace` and started last |
+| [recovery-forgets-a-new-graph](recovery-forgets-a-new-graph.md) | A forced recovery deleted a graph that was newer than the surviving log |
+| [recovery-gives-data-up-unasked](recovery-gives-data-up-unasked.md) | Two paths gave up saved updates without the operator's word |
+| [recovery-ignores-later-checkpoints](recovery-ignores-later-checkpoints.md) | A forced recovery threw away whole checkpoints, and with them acknowledged updates |
+| [recovery-in-a-move-by-disk](recovery-in-a-move-by-disk.md) | A forced recovery in the middle of a move by way of the disks lost the whole graph |
+| [recovery-in-the-middle-of-a-replacement](recovery-in-the-middle-of-a-replacement.md) | A forced recovery from a log that ends in the middle of a replacement lost everything, or never became healthy |
+| [recovery-keeps-what-was-given-up](recovery-keeps-what-was-given-up.md) | A forced recovery kept updates that only the nodes named as lost had saved |
+| [recovery-outruns-a-mend](recovery-outruns-a-mend.md) | A forced recovery went on from a shorter log while the longest was being mended |
+| [recovery-prefers-a-damaged-checkpoint](recovery-prefers-a-damaged-checkpoint.md) | A forced recovery took a damaged checkpoint although an intact one was there |
+| [recovery-waits-for-an-unreadable-note](recovery-waits-for-an-unreadable-note.md) | A forced recovery waited for ever for a node that was running |
+| [redone-replacement-takes-the-wrong-node](redone-replacement-takes-the-wrong-node.md) | After a forced recovery, a log node stayed "catching up" for ever, and `replace` never ended |
+| [redone-replacement-waits-for-the-gone](redone-replacement-waits-for-the-gone.md) | After a forced recovery, the log stayed at two copies while it waited for a new node that never started |
+| [repeat-of-a-dropped-request](repeat-of-a-dropped-request.md) | After a forced recovery, a repeated write was acknowledged although it was in no result |
+| [replaced-lone-node-forces-a-recovery](replaced-lone-node-forces-a-recovery.md) | A lone node that restarted during its own `replace` became a second cluster, and what it acknowledged was lost |
+| [replayed-request-loses-its-position](replayed-request-loses-its-position.md) | After a forced recovery, a source went back before a request that the log then replayed |
+| [request-replayed-on-a-checkpoint-that-has-it](request-replayed-on-a-checkpoint-that-has-it.md) | A forced recovery replayed a request on a checkpoint that already had it |
+| [retired-nodes-found-a-second-log](retired-nodes-found-a-second-log.md) | Two replaced log nodes that booted again founded a second log with a wiped one |
+| [second-recovery-old-disk](second-recovery-old-disk.md) | After a second forced recovery, one old disk aborted both sound nodes |
+| [second-recovery-shows-other-pairs](second-recovery-shows-other-pairs.md) | After two forced recoveries, one batch had two results |
+| [second-restart-stalls-a-replay](second-restart-stalls-a-replay.md) | A second restart during a replay stopped results for up to 36 s |
+| [slow-leader-waits-for-a-mended-follower](slow-leader-waits-for-a-mended-follower.md) | A leader with a slow disk kept leading, because a follower's had been slow a little earlier |
+| [stale-reads-lack-the-last-checkpoint](stale-reads-lack-the-last-checkpoint.md) | Stale reads failed if the log's last entry had made a checkpoint stable |
+| [two-additions-get-one-place](two-additions-get-one-place.md) | Two additions that waited side by side gave the log a fourth voter |
+| [two-empty-disks-start-a-second-log](two-empty-disks-start-a-second-log.md) | A cluster that had grown from one node began again, empty, when two of its three disks were lost |
+| [two-recoveries-share-a-number](two-recoveries-share-a-number.md) | A second forced recovery lost a graph that had been filled since the first |
+| [uncommitted-close-hides-a-checkpoint](uncommitted-close-hides-a-checkpoint.md) | A forced recovery passed over a newer checkpoint if the log ended in an uncommitted close of the same batch |
+| [uncommitted-entry-hides-a-checkpoint](uncommitted-entry-hides-a-checkpoint.md) | A forced recovery could miss a graph's checkpoint if the log ended in entries that were never committed |
+| [uncommitted-move-adopts-another-graph](uncommitted-move-adopts-another-graph.md) | After a forced recovery, a graph could get another graph's edges, or none |
+| [unreadable-first-file-starts-anew](unreadable-first-file-starts-anew.md) | A forced recovery started anew, empty, when only the log's first file could not be read |
+| [unreadable-log-gets-new-voters](unreadable-log-gets-new-voters.md) | After a recovery and its replacements, a log that could not be read for 30 s was written over |
+| [unreadable-log-is-written-over](unreadable-log-is-written-over.md) | A log that could not be read for half a minute was written over, once a recovery had ever been forced. **Fixed in part** |
+| [waiting-replace-undoes-its-call-off](waiting-replace-undoes-its-call-off.md) | A `replace` that was still waiting undid its own call-off, and one that was repeated took a rival's success for its own |
+
+| moves, growth and room | |
+|---|---|
+| [429-in-a-flood](429-in-a-flood.md) | Writers got 429 in a flood, though the next batch was moments away |
+| [a-drain-waits-for-long-jobs](a-drain-waits-for-long-jobs.md) | While a graph's jobs took several seconds each, a drain took minutes to begin |
+| [a-move-changes-pairs](a-move-changes-pairs.md) | A move to another grid changed pairs of a weighted matching |
+| [a-move-cuts-a-long-download-off](a-move-cuts-a-long-download-off.md) | A move cut off a download whose batch was past its minute |
+| [a-move-cuts-readers-off](a-move-cuts-readers-off.md) | A move with no fault cut downloads off, and gave 503 for batches that were still to be readable |
+| [a-move-loses-edges](a-move-loses-edges.md) | Saved edges vanished for good when a node paused while a graph moved |
+| [add-after-an-interrupted-add](add-after-an-interrupted-add.md) | The workers of an interrupted `add` ran, were in `cluster.json`, and never joined |
+| [closes-put-off-a-checkpoint](closes-put-off-a-checkpoint.md) | Behind a long queue of manual batches, a write got 429 for minutes. **No promise is broken, and it stays** |
+| [deleted-sources-stay-in-memory](deleted-sources-stay-in-memory.md) | Deleted sources stayed in the log nodes' memory, past any cap |
+| [deletes-free-nothing](deletes-free-nothing.md) | Deleting 50,000 edges of a full cluster freed nothing |
+| [disk-lost-just-after-growing-from-one-node](disk-lost-just-after-growing-from-one-node.md) | Just after `add` had made three nodes of one, the loss of the first disk still took everything |
+| [drain-takes-a-rescues-room](drain-takes-a-rescues-room.md) | A worker was lost during a drain, and neither the drain nor the results ever went on |
+| [drop-with-a-node-down](drop-with-a-node-down.md) | With one node down, a drop's room never came back, and an empty cluster answered 429 |
+| [drops-starve-room](drops-starve-room.md) | A client that kept creating and dropping an empty graph gave another graph a false 507 |
+| [edges-unavailable-in-a-long-move](edges-unavailable-in-a-long-move.md) | A read of `edges` got 503 from a cluster with no fault, while its graph went by way of the disks |
+| [edited-addresses](edited-addresses.md) | A cluster whose addresses had been edited stopped publishing once nodes restarted |
+| [equal-clusters-differ-after-a-move](equal-clusters-differ-after-a-move.md) | Two equal clusters gave different results once a graph had moved |
+| [false-507-that-passes-by-itself](false-507-that-passes-by-itself.md) | A nearly full cluster answered 507, and later took the same insert though nothing was deleted |
+| [first-node-waits-for-one-that-never-started](first-node-waits-for-one-that-never-started.md) | After an `add` whose new node never started, a cluster of one did not come up again. **Fixed in part** |
+| [first-node-with-an-old-file](first-node-with-an-old-file.md) | The first node of a grown cluster started a second log, with an old file and an old disk. **Fixed in part** |
+| [full-after-add-says-wait](full-after-add-says-wait.md) | After `add`, a full cluster answered 429 for a minute, and blamed a fault that there was not |
+| [full-just-after-a-move](full-just-after-a-move.md) | A cluster that had just grown said that it was full for two seconds, which ended a load |
+| [full-without-a-warning](full-without-a-warning.md) | The status said that the cluster was full, and had no warning |
+| [graph-moved-onto-a-lost-node](graph-moved-onto-a-lost-node.md) | With one worker or one zone lost, a growing graph stopped publishing for good |
+| [graphs-that-fit-are-refused](graphs-that-fit-are-refused.md) | `up --memory` and `drain` refused graphs that fit, and a fourth node gave a full cluster no room |
+| [hubs-meet-in-a-move](hubs-meet-in-a-move.md) | Nodes passed their memory cap when a graph with hubs moved to another grid |
+| [inherited-deletes-free-nothing](inherited-deletes-free-nothing.md) | Deletes in a manual batch gave no room back if their graph moved before its close |
+| [interrupted-replace-stops-up](interrupted-replace-stops-up.md) | After an interrupted `replace`, `up` waited five minutes and then killed a healthy cluster |
+| [last-graph-refused-during-a-move](last-graph-refused-during-a-move.md) | The 256th graph got 507 while another was moving |
+| [lone-cell-never-catches-up](lone-cell-never-catches-up.md) | On a slow network, a graph of one cell never caught up after a restart |
+| [lost-twin-unreported](lost-twin-unreported.md) | A cell that had lost a replica for good showed in neither `healthy` nor `warnings` |
+| [more-memory-kills-the-cluster](more-memory-kills-the-cluster.md) | Giving a full cluster more memory made its nodes panic at every start |
+| [move-with-a-source-waits-for-a-close](move-with-a-source-waits-for-a-close.md) | A graph that a connector overloaded did not move to another grid until the load eased |
+| [one-copy-after-growing-from-one-node](one-copy-after-growing-from-one-node.md) | A cluster that had grown from one node said `healthy`, and lost everything with one disk |
+| [refused-memory-moves-graphs](refused-memory-moves-graphs.md) | An `up --memory` that failed left graphs on other layouts |
+| [replace-after-replace-refused](replace-after-replace-refused.md) | `replace` of a node that had just come by `replace` was refused: "does not hold the log" |
+| [replay-without-a-reason](replay-without-a-reason.md) | With no fault, all copies of a graph replayed for half a minute, and no message said why |
+| [restart-before-a-replacement-is-redone](restart-before-a-replacement-is-redone.md) | Soon after a forced recovery, a restart waited for a node that had left |
+| [room-back-a-batch-late](room-back-a-batch-late.md) | The room of deletes came back a batch late if the batch also had inserts |
+| [rough-warning-advises-nodes](rough-warning-advises-nodes.md) | The warning of a rough betweenness advised more nodes, where they would not have helped |
+| [too-few-batches-amid-faults](too-few-batches-amid-faults.md) | A test of to-kafka failed on a busy machine, though nothing was wrong |
+| [too-many-positions-to-load](too-many-positions-to-load.md) | A checkpoint with very many long positions could be written, and never loaded |
+| [twins-full-early-after-growing](twins-full-early-after-growing.md) | Three nodes with twins did not hold 500,000 edges if the cluster had begun with another size |
+| [twins-full-early](twins-full-early.md) | Three nodes with twins were full at 428,000 edges, and not 500,000 |
+| [unreadable-pin-hides-a-copy](unreadable-pin-hides-a-copy.md) | A damaged file of a stopped cell could keep its node from serving that batch's pairs |
+| [wait-starts-again](wait-starts-again.md) | `waiting_ms` started again under a new leader |
+| [warning-advises-useless-memory](warning-advises-useless-memory.md) | The status advised more memory where that gave a sparse graph no more room |
+| [worker-lost-during-a-move](worker-lost-during-a-move.md) | One of nine workers was lost as a move began, and a graph that had fitted on three stopped for good |
+
+| memory | |
+|---|---|
+| [507-advises-useless-memory](507-advises-useless-memory.md) | The 507 advised more memory to a graph that could not use it |
+| [all-checkpoints-fetched-at-once](all-checkpoints-fetched-at-once.md) | A node with an empty disk fetched all its checkpoints at once, in memory that no budget had |
+| [busy-graphs-use-up-results](busy-graphs-use-up-results.md) | With many busy graphs on small nodes, all results stopped for half a minute or more |
+| [capacities-leave-holes](capacities-leave-holes.md) | A node of 256 MiB passed its cap after many capacities had been set back to 1 |
+| [code-returns-between-looks](code-returns-between-looks.md) | Busy nodes of 24 MiB peaked at 27 with a heap of 16 |
+| [copies-of-the-ledger-pass-the-cap](copies-of-the-ledger-pass-the-cap.md) | With many producers, three nodes of 24 MiB peaked at 27 |
+| [follower-never-catches-up](follower-never-catches-up.md) | A log node with an empty disk never caught up: "the log's state is too large to send" |
+| [larger-nodes-pass-their-cap](larger-nodes-pass-their-cap.md) | A plain load took a node of 448 MiB to 478, and deletes and a refill took one of 256 to 295 |
+| [ledger-has-no-share](ledger-has-no-share.md) | With a large ledger and busy gateways, three nodes of 24 MiB peaked at 25.8. **Fixed in part** |
+| [ledger-passes-cap](ledger-passes-cap.md) | Under manual batches the log's nodes passed their cap, although every graph was empty. **Fixed in part** |
+| [message-larger-than-a-frame](message-larger-than-a-frame.md) | A message between cells of over 6 MiB would have stopped its graph for ever |
+| [quiet-graph-keeps-its-history](quiet-graph-keeps-its-history.md) | A graph with no edges kept 283 MiB of files and a checkpoint of 201 MiB |
+| [quiet-graphs-keep-room-for-results](quiet-graphs-keep-room-for-results.md) | A gateway's memory grew with every graph that had ever been busy |
+| [second-ledger-while-loading](second-ledger-while-loading.md) | A log node that caught up from another's state held the ledger three times |
+| [slow-follower-fills-the-leaders-disk](slow-follower-fills-the-leaders-disk.md) | A log node that was slower than the writes kept the leader from dropping any entry |
+| [smallest-nodes-pass-cap](smallest-nodes-pass-cap.md) | Nodes of 24 and 32 MiB passed their caps, even with a graph of 100 edges |
+| [steady-stream-passes-cap](steady-stream-passes-cap.md) | A steady stream and two abandoned downloads took a node of 64 MiB past its cap |
+| [temporary-files-unchecked](temporary-files-unchecked.md) | A byte that changed in a gateway's temporary file would have been saved as another edge |
+
+| requests and claims | |
+|---|---|
+| [claim-in-another-history](claim-in-another-history.md) | A claim was granted in a history that had gone back |
+| [claim-judged-late](claim-judged-late.md) | A release that was sent after a claim had been saved did not end it |
+| [claims-batch-skipped](claims-batch-skipped.md) | A claim's batch was never published, and it was answered for a later one |
+| [doubt-on-full-cluster](doubt-on-full-cluster.md) | A write that was in doubt on a full cluster blocked its client for good |
+| [killed-load](killed-load.md) | Loading a file again after a killed load brought a deleted edge back |
+| [killed-program-lands-late](killed-program-lands-late.md) | The last request of a killed `claim` or Python program could land behind what was done after it |
+| [late-drop](late-drop.md) | A drop that had returned later destroyed the next graph of that name |
+| [late-plain-request](late-plain-request.md) | A plain DELETE that had waited at a paused gateway dropped the next graph of that name. **Fixed in part** |
+| [late-write](late-write.md) | After a long pause of a gateway, a claim that had been released was booked again |
+| [long-position](long-position.md) | A source's position of 4,096 bytes got 431 |
+| [refused-but-applied](refused-but-applied.md) | A write that was reported as refused was applied, and the client then got 409 for every write |
+| [release-behind-a-killed-claim](release-behind-a-killed-claim.md) | `release` said that a pair was free, and it stayed booked for good |
+| [release-by-an-older-client](release-by-an-older-client.md) | A Python client that had been writing for a while released a pair, and it stayed booked |
+| [releases-starve-a-slow-writer](releases-starve-a-slow-writer.md) | A writer on a slow link saved nothing for as long as others were releasing pairs |
+| [repeat-not-remembered](repeat-not-remembered.md) | A producer could be forgotten minutes after its last request |
+| [repeat-refused](repeat-refused.md) | The repeat of an applied write got 400 once the name had another definition |
+| [repeated-claim-without-a-receipt](repeated-claim-without-a-receipt.md) | The repeat of a claim on a dropped graph was answered without `Roundhouse-Receipt` |
+| [request-after-hang-up](request-after-hang-up.md) | A plain write, DELETE or PUT acted although its client had hung up long before |
+| [rescued-cell-asks-the-dead-relay](rescued-cell-asks-the-dead-relay.md) | With the leader's zone cut off, an update often waited over two seconds |
+| [resume-other-graph](resume-other-graph.md) | A subscriber kept the pairs of a graph that had been dropped and made again |
+| [resumed-too-late](resumed-too-late.md) | A write that was resumed after more than an hour could be applied twice, or be called refused |
+| [rust-read-before-a-claim](rust-read-before-a-claim.md) | In Rust, a read could be older than the outcome of a claim that the client had just been given |
+| [short-names-overflow-an-entry](short-names-overflow-an-entry.md) | A request of very short names ended the log's leader, and then the next |
+| [slow-release-ends-a-later-claim](slow-release-ends-a-later-claim.md) | One release ended two claims, and another owner was granted a pair that was booked |
+| [slow-uplink-never-gets-through](slow-uplink-never-gets-through.md) | On an uplink of 2 Mbit/s, `load` never got a full request to a healthy cluster |
+| [source-denied](source-denied.md) | A gateway that had been paused denied a source that was acknowledged |
+| [source-fills-manual-batch](source-fills-manual-batch.md) | A source that only moved its position could leave a manual batch no room for its updates |
+| [source-manual-batch](source-manual-batch.md) | A manual batch was full at 32,768 updates when a source moved between them |
+| [source-version-reused](source-version-reused.md) | After a forced recovery, a source's version was given out twice and a record was skipped |
+
+| the sampled matching, which is gone | |
+|---|---|
+| [audit-crowded-out](audit-crowded-out.md) | With many small fleets, a job mended one pair in ten rounds |
+| [audit-ties-bidders](audit-ties-bidders.md) | A job took thousands of rounds when loads bid for each other's fleets |
+| [endless-audit](endless-audit.md) | A job never ended, and the disk filled |
+| [fleet-rests-poor](fleet-rests-poor.md) | An outbid fleet came to rest at 0.6 of the best |
+| [flood-of-bids](flood-of-bids.md) | Twelve thousand bids took 47 rounds on three small cells. **Fixed in part** |
+| [gains-counted-in-every-column](gains-counted-in-every-column.md) | Deleting forty pairs took 46 rounds on a wide grid |
+| [great-storm-on-few-nodes](great-storm-on-few-nodes.md) | Deleting 200,000 pairs on three nodes took over thirty rounds. **Fixed in part** |
+| [load-in-two-pairs](load-in-two-pairs.md) | A load was in two pairs, and the cluster then never started again |
+| [lone-edges-wait](lone-edges-wait.md) | Loads waited beside their free carriers for a job longer |
+| [storm-rounds](storm-rounds.md) | Deleting a thousand pairs took two thousand rounds |
