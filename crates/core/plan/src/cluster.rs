@@ -35,8 +35,8 @@ pub struct Cluster {
     #[serde(skip)]
     pub computer_cores: Option<NonZero<usize>>,
     /// How long every message between workers is held, to stand in for a slow network.
-    // It gains nothing in service, and is 0 because it only slows results: at 150 ms a matching was 2.5 to 2.7 s old, and not
-    // 0.25 (BENCHMARKS.md). Set it to rehearse a slow network on one machine. See journal/far-letters.md.
+    // It gains nothing in service, and is 0 because it only slows results, as BENCHMARKS.md shows for 150 ms.
+    // Set it to rehearse a slow network on one machine. See journal/far-letters.md.
     pub round_delay_ms: u64,
     /// Whether a batch closes only when a client asks.
     // With a fixed `seed`, it makes two runs give the same results. It is off because nothing is published until a client

@@ -1,4 +1,7 @@
 //! Publishing results.
+//!
+//! A graph's first cell reports each job's summary, and the leader records that in an entry, which publishes the batch. Every replica of
+//! that cell reports, so later reports are only compared with the first. Gateways ask here for the newest result.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

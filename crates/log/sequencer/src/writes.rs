@@ -1,4 +1,8 @@
-//! Clients' writes: held while they are about to fit, refused early where that is safe, and otherwise passed to the log.
+//! The leader's side of a client's write.
+//!
+//! The leader first asks its cluster state what would become of the request. If the obstacle is about to pass, as a full open batch
+//! is, it holds the request for a moment. A refusal or a repeat is answered without an entry where that is safe. Any other request goes
+//! to the `bundler`, and is judged for good when its entry is applied.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};

@@ -1,8 +1,8 @@
 //! Carries every node's heartbeat up to the log's leader, and the placement down, without the leader talking to them all.
 //!
-//! Nodes form about √N heartbeat groups. Each node sends its heartbeat to two aggregators in its heartbeat group, who pass on what they have
-//! gathered. With two, an aggregator's failure does not make its whole heartbeat group look dead. Nobody is appointed: a node takes
-//! the first two of its heartbeat group that answer and can reach the leader, and is its own aggregator if it comes first.
+//! Nodes form about √N groups. Each node sends its heartbeat to two *aggregators* in its group, who pass on what they have
+//! gathered. With two, an aggregator's failure does not make its whole group look dead. Nobody is appointed: a node takes
+//! the first two of its group that answer and can reach the leader, and is its own aggregator if it comes first.
 //!
 //! An aggregator abridges the heartbeats by what the leader knows already, so the leader's bytes follow its calls, not the nodes.
 //!

@@ -1,4 +1,11 @@
-//! The life of one copy of a cell: load, and then for each job take its pages and step through its rounds.
+//! The loop that runs one copy of a cell, be it new, up to date, or replaying after a crash.
+//!
+//! `run` loads a checkpoint, and then for each job:
+//!
+//! 1. applies the pages of updates that its relay sends, until one closes the batch (`take_pages`);
+//! 2. steps the cell, posts its messages and collects those of its peers, until the job is done (`run_rounds`);
+//! 3. reports the summary to the log's leader, if it is the grid's first cell;
+//! 4. writes a checkpoint, if the log has ordered one.
 
 use std::convert::Infallible;
 use std::io;

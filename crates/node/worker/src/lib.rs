@@ -1,5 +1,7 @@
 //! The round runtime: runs the copies of cells and relays that the placement gives this node. It knows no measure.
 //!
+//! A *copy* is one running replica of a cell or a relay.
+//!
 //! A relay follows the log and sends each cell of its diagonal pages of updates. A cell applies a job's pages, steps
 //! through its rounds, and goes on to the next job. Every message is posted once, unconfirmed, and kept in the sender's
 //! outbox. A receiver takes the first copy to arrive, and asks again for one that does not.
@@ -25,7 +27,7 @@
 //!     Worker::start(Parts { host, log, placement, is_at_rest, kinds, round_delay, mail_bytes, neighbour_count: 1, is_crowded })
 //! });
 //! world.run_for(Duration::from_secs(1));
-//! assert!(worker.heartbeat().running.is_empty(), "it runs nothing until it has a board");
+//! assert!(worker.heartbeat().running.is_empty(), "it runs nothing until it has a placement");
 //! ```
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 

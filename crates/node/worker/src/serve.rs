@@ -1,4 +1,7 @@
-//! What a worker answers: messages, requests for messages, weights and checkpoints, and reads.
+//! What a worker answers to other nodes.
+//!
+//! It takes the messages that are posted to its cells, and sends old ones again from their outboxes (`resend`), which is how a peer
+//! replays after a crash. It also serves checkpoints and exports, counts of its cells' memory, and the gateways' reads.
 
 use std::io;
 use std::sync::Arc;

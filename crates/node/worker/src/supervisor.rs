@@ -1,4 +1,6 @@
-//! Starts and stops copies until this node runs what the placement says.
+//! Starts and stops copies of cells and relays until this node runs what the placement says.
+//!
+//! Each starts from its graph's stable checkpoint, whether this node has restarted or is taking over from another.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -1,4 +1,7 @@
-//! Whether a request is applied.
+//! Whether a request is applied, answered as a repeat, or refused.
+//!
+//! Every log node runs `save` on the same committed entry, and so comes to the same verdict. An accepted request joins the open
+//! batch, and the memory that it may need is reserved. Its updates stay in the log, from where the relays read them.
 //!
 //! The producer's history is asked first, so that a repeat gets its receipt however full or far behind the cluster is.
 

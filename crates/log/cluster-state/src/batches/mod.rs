@@ -1,4 +1,7 @@
 //! Closing a batch, and choosing the jobs that end in checkpoints.
+//!
+//! A close is an entry, which the leader times in `leader::pace`. Applying it opens the next batch, and gives a *job* to each graph that
+//! is to publish a result for this one. The relays see the entry in the log, and tell their cells to start.
 
 pub(crate) mod clock;
 pub(crate) mod deadlines;

@@ -11,12 +11,13 @@
 //! they work. On idle cores that gives fifty results a second, and on busy ones it falls to ten by itself. That cost also grows with the
 //! cells, and idle cores do not show it, so a wide grid has no more than twenty-five. If every node has a computer to itself, cells hardly rest.
 //!
-//! Where several graphs are urgent, a batch closes when the first of them is ready, and goes to all that are. The others
+//! An *urgent* graph, such as a matching, wants a result for every batch that changes it.
+//! Where there are several, a batch closes when the first of them is ready, and goes to all that are. The others
 //! skip it. So a large graph's long jobs hold up no small one, and a graph without updates has no jobs.
 //!
 //! A graph with claims cannot skip a batch, as they must be judged before the next one's updates. So a close waits for it a while.
 //!
-//! A graph that is not urgent rests between long jobs, for as long as its `refresh_ms` allows and nobody is waiting for it.
+//! Any other graph, such as one of betweenness, rests between long jobs, for as long as its `refresh_ms` allows and nobody is waiting for it.
 
 use roundhouse_model::{Batch, LayoutId};
 use roundhouse_plan::budget::MIB;

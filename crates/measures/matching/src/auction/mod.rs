@@ -20,6 +20,8 @@
 //!
 //! # One job
 //!
+//! A *cut* is the pairs of all cells after the same exchange. Its totals take two more exchanges to reach every cell.
+//!
 //! ```text
 //! apply the batch: end the pairs that it breaks, and queue calls for what it frees or brings     market
 //! make new pairs among the places that those have vacated in this cell                           mend
@@ -34,7 +36,8 @@
 //!
 //! # What holds
 //!
-//! - **Valid.** A pair needs a *place* of each end, and lines give out no more than there are (`places`). Every cell checks that
+//! - **Valid.** A load has one *place*, and a carrier as many as its capacity. A pair needs a place of each end, and a vertex's
+//!   *line*, its row or column, gives out no more than there are (`places`). Every cell checks that
 //!   the places add up before any reports the result.
 //! - **Within 2+ε.** The prices are dual values, so their sum bounds every matching (`bound`). A job that is not proved at once
 //!   takes larger steps. If it stalls, it starts an ascending auction from prices of zero. There each eviction raises a price by a

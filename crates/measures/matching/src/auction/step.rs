@@ -1,4 +1,4 @@
-//! One step of one cell: it hears an exchange, does what the totals call for, and has its say in the next.
+//! One step of one cell: it reads the last exchange (`hear`), does what the totals call for (`obey`), and sends its part of the next (`send`).
 
 use roundhouse_rounds::{Moment, Step, View};
 

@@ -1,4 +1,4 @@
-//! The contract's three ways to choose a batch.
+//! Choosing the batch that answers a read: the newest for a plain read, or by `min_batch` or `batch`.
 //!
 //! A gateway follows what the log publishes, so it can always give a stale answer with a true label. To be *sure* that
 //! nothing newer has been shown to anyone, it asks the leader again after the request has arrived.

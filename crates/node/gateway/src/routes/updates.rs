@@ -1,4 +1,6 @@
-//! The routes that write.
+//! The routes that save updates, and close a batch by hand.
+//!
+//! An update's way begins at `post_updates`, which checks the parameters, finds the graph, and hands the body to `crate::write`.
 
 use std::time::Duration;
 
@@ -92,7 +94,8 @@ impl From<roundhouse_protocol::Receipt> for Receipt {
 /// Save updates.
 ///
 /// All of a request is applied, in one batch, or none of it. The ops are `insert` and `delete` on every graph,
-/// `delete_left`, `delete_right`, `capacity` and `release` on that of a matching, and `delete_vertex` on an undirected one.
+/// and `delete_vertex` on one of betweenness. A matching also takes `delete_left`, `delete_right`, `capacity`, `release`, `clear_left`,
+/// `clear_right`, `expire_left`, `expire_right`, `retire_left`, `retire_right`, `block`, `expire_claim` and `delete_on_release`.
 #[utoipa::path(
     post, path = "/v1/graphs/{graph}/updates", tag = "write",
     params(GraphName, Meant, Sender, Step),

@@ -1,4 +1,8 @@
 //! A client's updates, from a body to a receipt.
+//!
+//! `Writer::write` waits for memory, parses the body, and has `pack` turn it into a request for the log. `Writer::submit` sends that
+//! to the leader, where the sequencer's `writes` takes it. If no answer comes, it is sent again only if it names a producer or a
+//! source, as the log could not otherwise tell it from a new request.
 
 mod csv;
 mod json;

@@ -1,4 +1,7 @@
 //! From a body to the log's form of it. The gateway does all that needs the measure, so the log only moves bytes.
+//!
+//! Each update is tagged with its *lane*, which says which cells need it. The request also gets the most memory that it can cost each
+//! cell, which the log reserves before it gives a receipt.
 
 use std::convert::Infallible;
 use std::sync::Arc;

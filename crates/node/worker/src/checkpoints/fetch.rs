@@ -1,4 +1,4 @@
-//! Copying a checkpoint from another node.
+//! Copying a cell's checkpoint from another node: to start the cell here, or to keep one of the file's replicas.
 
 use std::io;
 use std::sync::Arc;

@@ -1,7 +1,7 @@
-//! Waiting for a round's messages.
+//! Waiting for a round's messages, and asking again for those that `retransmit` finds overdue.
 //!
-//! A round cannot end before all of its missing messages have come. So a cell hushes their senders, and tells the network which
-//! messages it *awaits*. A node that runs little else then reads them all at once, and the last is not opened any later.
+//! A round cannot end before all of its messages have come, so waking for each one would waste CPU. A cell therefore *hushes* their
+//! senders: it tells the network which messages it awaits, and need not be woken before the last of them has arrived.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};

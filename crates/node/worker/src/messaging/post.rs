@@ -1,10 +1,9 @@
 //! Which copies of its receiver a message is posted to.
 //!
-//! If both replicas posted to both replicas, a round would cost four times the messages of a cluster without them. So a copy
-//! posts to its *partner*, the receiver's copy in the same place on the placement, and tells its peer replica that it has. Only when
-//! its peer replica has not said the same a moment later does it post to the other copies as well. A dead, paused or slow peer replica
-//! thus costs its receivers that moment, once, and on a slow network, where messages are few, both always post to all.
-//! With three replicas it is the same: a copy stands in for both of the others if either is late.
+//! Say cell A has the replicas A1 and A2, and sends to cell B, which has B1 and B2. If both posted to both, a round would cost four
+//! times the messages of a cluster without replicas. So A1 posts only to its *partner* B1, and tells its *peer replica* A2 that it has.
+//! If A2 has not said the same a moment later, A1 posts to B2 as well. A dead, paused or slow A2 thus costs B2 that moment, once.
+//! On a slow network, where messages are few, both always post to all. With three replicas, each stands in for both others if either is late.
 //!
 //! A replay posts nothing that its receivers are known to be long past. That knowledge is false once a receiver has
 //! restarted too, so a copy that asks for messages is posted the following ones in any case: see [`Subscribers`].

@@ -1,5 +1,6 @@
 //! When to ask for a message again, and whom. No I/O, and no clock of its own.
 //!
+//! A message is missing because it was lost, or because this copy is replaying and it was sent long ago. Both are mended alike.
 //! Asking costs a message and can do no harm, so none of these times matter to an answer.
 
 use std::collections::BTreeMap;

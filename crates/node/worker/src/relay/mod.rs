@@ -1,6 +1,7 @@
 //! A relay follows the log for one diagonal of the grid, so that the log talks to √N relays and not to N cells.
 //!
-//! Its pages are messages like any other, so replicas, replay and asking again all work for them as they do for rounds.
+//! It sorts the updates by their lanes into *pages*, one series for each of its cells. A batch's last page starts the job.
+//! Pages are messages like any other, so replicas, replay and asking again all work for them as they do for rounds.
 
 mod follow;
 mod line;
