@@ -154,7 +154,7 @@ type Stretch = (Arc<Buffered>, std::ops::Range<u64>);
 
 impl Index {
     fn add(&mut self, stamp: Stamp, record_bytes: u64, new_file: Option<Arc<Buffered>>) {
-        assert!(Some(stamp) > self.newest, "letters are sent in order");
+        assert!(Some(stamp) > self.newest, "messages are sent in order");
         self.segments.extend(new_file.map(|file| Segment { file, marks: Vec::new(), records: 0, end: 0 }));
         let segment = self.segments.back_mut().expect("a segment is open");
         if segment.records.is_multiple_of(RECORDS_PER_MARK) {

@@ -103,7 +103,7 @@ pub(crate) async fn run(
     handle.results.send_replace(Some(state.history.results()));
     let format = shared
         .with_whole_placement(|placement| Some(placement.format_at(first)))
-        .expect("a board has started the copy");
+        .expect("a placement has started the copy");
     let (poster, collector) = (Poster::new(shared, handle), Collector::new(shared, handle, id));
     let mut copy = RunningCell {
         shared,

@@ -103,8 +103,8 @@ impl Server {
         let read = move || {
             let resent = handle.outbox.read(receiver, start, bytes_max.min(RESENT_BYTES_MAX) as usize);
             resent.map(|resent| resent.part(offset)).unwrap_or_else(|error| {
-                shared.degradation.note_disk_error("reading sent letters", &error);
-                handle.ask_for_restart("its sent letters cannot be read");
+                shared.degradation.note_disk_error("reading sent messages", &error);
+                handle.ask_for_restart("its sent messages cannot be read");
                 Resent::default()
             })
         };

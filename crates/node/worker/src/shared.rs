@@ -105,7 +105,7 @@ impl Shared {
 
     /// Looks at the placement. Nothing that calls this runs before there is one.
     pub(crate) fn with_whole_placement<T>(&self, look: impl FnOnce(&Arc<Placement>) -> T) -> T {
-        look(self.placement.borrow().as_ref().expect("work starts from a board"))
+        look(self.placement.borrow().as_ref().expect("work starts from a placement"))
     }
 
     /// Returns once the cluster is not at rest.

@@ -45,12 +45,10 @@ pub(crate) async fn run(shared: &Arc<Shared>, handle: &Arc<CopyHandle>, from: Ch
             };
             let is_large =
                 matches!(&item, FeedItem::Updates(records, _) if records.as_bytes().len() > INLINE_BYTES_MAX);
-            let checkpoint_replica = handle.clone();
+            let relay = handle.clone();
             let cut = move || {
-                let kept = pager
-                    .take(item)
-                    .into_iter()
-                    .map(|Pages { stamp, bodies }| checkpoint_replica.outbox.append(stamp, bodies));
+                let kept =
+                    pager.take(item).into_iter().map(|Pages { stamp, bodies }| relay.outbox.append(stamp, bodies));
                 kept.collect::<io::Result<Vec<_>>>().map(|posts| (pager, posts))
             };
             let posts;
