@@ -23,6 +23,7 @@ mod answers;
 mod clients;
 pub mod judge;
 mod nemesis;
+mod numbered;
 pub mod record;
 pub mod reference;
 pub mod stories;

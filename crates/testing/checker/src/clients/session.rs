@@ -44,6 +44,8 @@ pub struct Session {
     pub speaks_arrow: bool,
     /// How many loads each named graph has, or 0 if there are none.
     pub loads: u64,
+    /// Whether a graph of rides is among those.
+    pub has_rides: bool,
     /// How many claims have been answered.
     pub(super) claims: AtomicU64,
     gateways: Mutex<Vec<Gateway>>,
@@ -72,6 +74,7 @@ impl Session {
             followers: &[],
             speaks_arrow: false,
             loads: 0,
+            has_rides: false,
             claims: AtomicU64::new(0),
             gateways: Mutex::new(gateways),
             link: Link::new(None),

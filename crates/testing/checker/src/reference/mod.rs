@@ -7,6 +7,7 @@ mod cuts;
 mod matcher;
 mod named;
 mod routes;
+mod texts;
 
 use std::str::FromStr;
 
@@ -17,8 +18,9 @@ pub use brandes::betweenness;
 pub use compat::Compat;
 pub use cuts::Cuts;
 pub use matcher::maximum_matching;
-pub use named::{Claim, Kind, Line, NamedGraph, Side};
+pub use named::{Claim, Kind, Line, NamedGraph, Side, UNMATCHED_CENTS};
 pub use routes::Routes;
+pub use texts::{fnv, number_of, text_id};
 
 /// An edge of `compat` or a pair of its matching, as (left, right).
 pub type Pair = (u64, u64);

@@ -7,7 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use super::assignment::heaviest_matching;
 use super::brandes::{Scores, scores};
-use super::{Pair, Update, mix, pair_digest};
+use super::{Pair, Update, fnv, mix, pair_digest, text_id};
+
+/// What a load without a pair costs in a graph of rides.
+pub const UNMATCHED_CENTS: u32 = 20_000;
 
 /// A graph's definition.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -20,12 +23,28 @@ pub enum Kind {
     Undirected,
     /// Betweenness, with edges that go one way.
     Directed,
+    /// A matching with text ids, and costs of two decimals. The record has numbers for the ids, and the costs in cents.
+    Rides,
 }
 
 impl Kind {
     /// Whether its measure is a matching.
     pub fn is_matching(self) -> bool {
-        matches!(self, Kind::Unweighted | Kind::Weighted)
+        matches!(self, Kind::Unweighted | Kind::Weighted | Kind::Rides)
+    }
+
+    /// What a pair adds to a summary's `weight`, given the weight or cost of its edge.
+    pub fn worth(self, weight: u32) -> u32 {
+        if self == Kind::Rides { UNMATCHED_CENTS - weight } else { weight }
+    }
+
+    /// What a pair adds to `matching_digest`.
+    pub fn pair_digest(self, (left, right): Pair) -> u64 {
+        pair_digest((self.in_digests(left), self.in_digests(right)))
+    }
+
+    fn in_digests(self, id: u64) -> u64 {
+        if self == Kind::Rides { fnv(&text_id(id)) } else { id }
     }
 }
 
@@ -58,6 +77,8 @@ pub enum Line {
     Capacity(u64, u32),
     /// The end of a claim, if it is held.
     Release(Claim),
+    /// The removal of a vertex's unclaimed edges.
+    Clear(Side, u64),
 }
 
 /// The graph after some lines and grants.
@@ -90,7 +111,8 @@ impl NamedGraph {
             Line::Edges(Update::DeleteLeft(id)) => self.delete_vertex(Side::Left, id),
             Line::Edges(Update::DeleteRight(id)) => self.delete_vertex(Side::Right, id),
             Line::Capacity(right, capacity) => {
-                let term = |capacity| if capacity == 1 { 0 } else { pair_digest((!right, u64::from(capacity))) };
+                let id = self.kind.in_digests(right);
+                let term = |capacity| if capacity == 1 { 0 } else { pair_digest((!id, u64::from(capacity))) };
                 let old = self.capacities.insert(right, capacity).unwrap_or(1);
                 self.digest = self.digest.wrapping_sub(term(old)).wrapping_add(term(capacity));
                 self.changes += u64::from(old != capacity);
@@ -100,6 +122,13 @@ impl NamedGraph {
                 self.changes += 1;
             }
             Line::Release(_) => {}
+            Line::Clear(side, id) => {
+                for (left, right, _) in self.edges_of(side, id) {
+                    if self.claim_on(left).is_none_or(|claim| claim.right != right) {
+                        self.set_weight((left, right), None);
+                    }
+                }
+            }
         }
     }
 
@@ -126,7 +155,7 @@ impl NamedGraph {
         let term = |weight: Option<u32>| match weight {
             None => 0,
             Some(_) if self.kind == Kind::Unweighted => pair_digest(edge),
-            Some(weight) => mix(pair_digest(edge).wrapping_add(weight.into())),
+            Some(weight) => mix(self.kind.pair_digest(edge).wrapping_add(weight.into())),
         };
         self.digest = self.digest.wrapping_sub(term(old)).wrapping_add(term(weight));
         self.changes += u64::from(old != weight);
@@ -146,7 +175,7 @@ impl NamedGraph {
             (_, Side::Left) => out.collect(),
             (_, Side::Right) => back.collect(),
         };
-        edges.sort_unstable_by_key(|&(src, dst, weight)| (Reverse(weight), src, dst));
+        edges.sort_unstable_by_key(|&(src, dst, weight)| (Reverse(self.kind.worth(weight)), src, dst));
         edges
     }
 
@@ -158,6 +187,11 @@ impl NamedGraph {
     /// An edge's weight, if it exists.
     pub fn weight(&self, pair: Pair) -> Option<u32> {
         self.weights.get(&pair).copied()
+    }
+
+    /// What an edge adds to a summary's `weight`, if it exists.
+    pub fn worth(&self, pair: Pair) -> Option<u64> {
+        self.weight(pair).map(|weight| self.kind.worth(weight).into())
     }
 
     /// How many pairs a right vertex may be in.
@@ -197,7 +231,7 @@ impl NamedGraph {
         claims.iter().for_each(|claim| *taken.entry(claim.right).or_insert(0) += 1);
         let free = self.weights.iter().filter(|((left, _), _)| !lefts.contains(left));
         let room = |right| self.capacity(right).saturating_sub(taken.get(&right).copied().unwrap_or(0));
-        let claimed: u64 = claims.iter().filter_map(|it| self.weight((it.left, it.right))).map(u64::from).sum();
-        claimed + heaviest_matching(free.map(|(&pair, &weight)| (pair, weight)), room)
+        let claimed: u64 = claims.iter().filter_map(|it| self.worth((it.left, it.right))).sum();
+        claimed + heaviest_matching(free.map(|(&pair, &weight)| (pair, self.kind.worth(weight))), room)
     }
 }

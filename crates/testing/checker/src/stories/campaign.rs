@@ -128,6 +128,13 @@ const CAMPAIGN: &[&str] = &[
     "stalls --nodes 9 --seconds 180",
     "upgrade --nodes 3 --loads 90",
     "upgrade --nodes 9 --loads 600",
+    "chaos --nodes 3 --seconds 70 --loads 600 --rides -- --checkpoint-every 256KiB",
+    "frenzy --nodes 9 --seconds 48 --loads 3000 --rides --spread-from 20000 -- --checkpoint-every 256KiB",
+    "frenzy --nodes 5 --seconds 36 --loads 3000 --rides --spread-from 20000 -- --manual-batches",
+    "grow --nodes 3 --seconds 40 --loads 3000 --rides --spread-from 20000",
+    "full --nodes 3 --loads 3000 --rides",
+    "power-cuts --nodes 5 --seconds 50 --loads 3000 --rides --spread-from 20000 -- --checkpoint-every 256KiB",
+    "upgrade --nodes 5 --seconds 40 --loads 3000 --rides",
 ];
 
 /// The runs of the whole campaign. Each has its own seed, made from this one, and clients that subscribe and speak Arrow.

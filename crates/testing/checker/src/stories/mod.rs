@@ -71,6 +71,9 @@ pub struct Load {
     /// Adds named graphs with this many loads each, dispatchers who race for their pairs, and graphs that come and go.
     #[arg(long, default_value_t = 0)]
     pub loads: u64,
+    /// Adds one more such graph, with text ids and costs, which meets storms with hubs and has its pairs outbid.
+    #[arg(long, requires = "loads")]
+    pub rides: bool,
     /// Adds clients that subscribe to the matching.
     #[arg(long)]
     pub followers: bool,
@@ -199,6 +202,7 @@ impl Run {
         let mut session = Session::new(cluster.gateways(), self.load.graphs(), PATIENCE, &folder.join(RECORD_FILE))?;
         session.followers = if self.load.followers { FOLLOWERS_HERE } else { &[] };
         (session.speaks_arrow, session.loads) = (self.load.arrow, self.load.loads);
+        session.has_rides = self.load.rides;
         session.note(&Event::Settings(self.settings()?));
         session.note(&Event::Layout(cluster.layout()));
         self.spread_from.into_iter().try_for_each(|bytes| cluster.spread_from(bytes, &session))?;
@@ -228,7 +232,7 @@ impl Run {
 impl fmt::Display for Run {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         let story = self.story.to_possible_value().ok_or(fmt::Error)?;
-        let Load { seed, seconds, side, depots, loads, followers, arrow } = self.load;
+        let Load { seed, seconds, side, depots, loads, rides, followers, arrow } = self.load;
         write!(out, "run {} --nodes {} --seed {seed} --seconds {seconds}", story.get_name(), self.nodes)?;
         write!(out, " --side {side} --depots {depots} --loads {loads}")?;
         let Ballast { storms, worlds } = self.ballast;
@@ -237,7 +241,7 @@ impl fmt::Display for Run {
         }
         self.spread_from.into_iter().try_for_each(|bytes| write!(out, " --spread-from {bytes}"))?;
         self.next_binary.iter().try_for_each(|path| write!(out, " --next-binary {path}"))?;
-        let switches = [("--followers", followers), ("--arrow", arrow), ("--keys", self.keys)];
+        let switches = [("--rides", rides), ("--followers", followers), ("--arrow", arrow), ("--keys", self.keys)];
         for (flag, _) in switches.iter().filter(|(_, is_on)| *is_on) {
             write!(out, " {flag}")?;
         }

@@ -2,6 +2,7 @@
 //!
 //! Two are busy, one of them with weights: a writer changes edges and capacities while dispatchers race for a few
 //! trucks. A third is quiet, so that its pairs have no reason to change. Tenants create and drop graphs of their own.
+//! A graph of rides may join the busy ones. It also meets surges: storms with hubs, outbid pairs and cleared vertices.
 
 mod caller;
 mod lockstep;
@@ -20,17 +21,20 @@ use super::http::Wire;
 use super::session::ANSWER_TIMEOUT;
 use super::{Session, Shape, vertex};
 use crate::answers::pair;
+use crate::numbered::numbered;
 use crate::record::{At, Call, Named, Request, View};
-use crate::reference::{Claim, Kind, Line, Side, Update};
+use crate::reference::{Claim, Kind, Line, Pair, Side, Update};
 pub use caller::Caller;
 pub use lockstep::{Lockstep, saved_calls};
 pub use straggler::Straggler;
 use workload::{Market, OWNERS};
 
-/// How many there are in all.
+/// How many there are without the graph of rides.
 pub const DISPATCHERS: usize = 12;
 const TENANTS: usize = 2;
 const LINES_A_WRITE: usize = 10_000;
+/// So many fit in a body even with the longest text ids.
+const RIDES_A_WRITE: usize = 3_000;
 
 /// A graph that lasts, as its clients share it.
 struct Shared {
@@ -60,11 +64,14 @@ pub fn serve(session: &Session, _: Shape, mut rng: Rng) {
             let caller = Caller::new(session, &mut rng);
             scope.spawn(move || tenant::come_and_go(caller, tenant));
         }
-        for (name, kind, dispatchers) in [
+        let graphs = [
             ("bids", Kind::Weighted, DISPATCHERS / 2),
             ("loads", Kind::Unweighted, DISPATCHERS / 2),
             ("quiet", Kind::Weighted, 0),
-        ] {
+        ];
+        for (name, kind, dispatchers) in
+            graphs.into_iter().chain(session.has_rides.then_some(("rides", Kind::Rides, DISPATCHERS / 2)))
+        {
             let (graph, caller) =
                 (Named { name: name.to_owned(), generation: 0, kind }, Caller::new(session, &mut rng));
             let shared = Shared { graph, market: Market { kind, loads: session.loads }, saved: AtomicU64::new(0) };
@@ -78,9 +85,8 @@ impl Shared {
         if caller.administer(&self.graph, &Call::Create).is_none_or(|(answer, _)| answer.status > 201) {
             return;
         }
-        for lines in self.market.opening(&mut caller.rng).chunks(LINES_A_WRITE) {
-            self.write(&mut caller, lines.to_vec());
-        }
+        let opening = self.market.opening(&mut caller.rng);
+        self.write(&mut caller, &opening);
         thread::scope(|scope| {
             for owner in (0..dispatchers as u64).map(|dispatcher| vertex(dispatcher % OWNERS)) {
                 let dispatcher = Caller::new(caller.session, &mut caller.rng);
@@ -88,6 +94,10 @@ impl Shared {
             }
             let reader = Caller::new(caller.session, &mut caller.rng);
             scope.spawn(|| self.read(reader));
+            if self.graph.kind == Kind::Rides {
+                let surger = Caller::new(caller.session, &mut caller.rng);
+                scope.spawn(|| self.surge(surger));
+            }
             if dispatchers == 0 { self.keep_quiet(&mut caller) } else { self.churn(&mut caller) }
         });
         let saved = self.saved.load(Ordering::Relaxed);
@@ -97,14 +107,28 @@ impl Shared {
         }
     }
 
-    fn write(&self, caller: &mut Caller, lines: Vec<Line>) {
-        self.saved.fetch_max(caller.write(&self.graph, lines).unwrap_or(0), Ordering::Relaxed);
+    fn write(&self, caller: &mut Caller, lines: &[Line]) {
+        for lines in lines.chunks(if self.graph.kind == Kind::Rides { RIDES_A_WRITE } else { LINES_A_WRITE }) {
+            self.saved.fetch_max(caller.write(&self.graph, lines.to_vec()).unwrap_or(0), Ordering::Relaxed);
+        }
+    }
+
+    fn surge(&self, mut caller: Caller) {
+        while caller.session.rest(Duration::from_millis(caller.rng.u64(..6000))) {
+            let pairs = read_pairs(&mut caller, &self.graph, At::Plain);
+            let lines = self.market.surge(&pairs, &mut caller.rng);
+            self.write(&mut caller, &lines);
+            let at = At::Min { batch: self.saved.load(Ordering::Relaxed), wait_ms: 1000 };
+            if let Some(batch) = caller.read(&self.graph, View::Summary, at).and_then(|answer| answer.batch) {
+                read_whole(&mut caller, &self.graph, batch);
+            }
+        }
     }
 
     fn churn(&self, caller: &mut Caller) {
         while caller.session.rest(Duration::from_millis(caller.rng.u64(..120))) {
             let lines = self.market.lines(&mut caller.rng);
-            self.write(caller, lines);
+            self.write(caller, &lines);
         }
     }
 
@@ -116,7 +140,7 @@ impl Shared {
         }
         while caller.session.rest(Duration::from_millis(caller.rng.u64(..600))) {
             let stranger = self.market.claim(1, &mut caller.rng);
-            self.write(caller, vec![Line::Release(stranger), Line::Edges(Update::Delete(stranger.left, 1))]);
+            self.write(caller, &[Line::Release(stranger), Line::Edges(Update::Delete(stranger.left, 1))]);
         }
     }
 
@@ -146,7 +170,7 @@ impl Shared {
                     1 => vec![Line::Edges(Update::Delete(left, right)), back],
                     _ => vec![Line::Release(ended)],
                 };
-                self.write(&mut caller, lines);
+                self.write(&mut caller, &lines);
             }
         }
     }
@@ -182,9 +206,16 @@ fn read_whole(caller: &mut Caller, graph: &Named, batch: u64) {
     let at = At::Exact(batch);
     caller.read(graph, View::Summary, at);
     caller.read(graph, View::Claims, at);
-    let pairs = caller.read(graph, View::Pairs, at).unwrap_or_default().body;
-    if let Some(Ok((left, right))) = caller.rng.choice(Vec::from_iter(pairs.lines())).map(pair) {
+    let pairs = read_pairs(caller, graph, at);
+    if let Some((left, right)) = caller.rng.choice(pairs) {
         caller.read(graph, View::Partners(Side::Left, left), at);
         caller.read(graph, View::Partners(Side::Right, right), at);
     }
+}
+
+/// The pairs that can be read. Whatever is wrong with the answer is left to the judge.
+fn read_pairs(caller: &mut Caller, graph: &Named, at: At) -> Vec<Pair> {
+    let answer = caller.read(graph, View::Pairs, at).unwrap_or_default();
+    let answer = if graph.kind == Kind::Rides { numbered(&answer, true).unwrap_or_default() } else { answer };
+    answer.body.lines().flat_map(pair).collect()
 }

@@ -1,17 +1,14 @@
 //! How calls to a named graph are spelled.
 
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::{Value, json};
 
-use crate::clients::http::{CSV, JSON, Method, Wire, csv_line, json_object, with_query};
+use crate::clients::http::{CSV, JSON, Method, Wire, fields, with_query};
 use crate::record::{Call, Named, View};
-use crate::reference::{Claim, Kind, Line, Side};
+use crate::reference::{Claim, Kind, Line, Side, UNMATCHED_CENTS, text_id};
 
 pub fn wire(graph: &Named, call: &Call) -> Wire {
     let root = format!("/v1/graphs/{}", graph.name);
-    // Numbers go as decimal strings in every other request.
-    let number = |seq: u64| -> fn(u64) -> Value {
-        if seq.is_multiple_of(2) { Value::from } else { |number| number.to_string().into() }
-    };
     match call {
         Call::Create => {
             let definition = match graph.kind {
@@ -19,6 +16,8 @@ pub fn wire(graph: &Named, call: &Call) -> Wire {
                 Kind::Weighted => json!({"measure": "matching", "weighted": true}),
                 Kind::Undirected => json!({"measure": "betweenness"}),
                 Kind::Directed => json!({"measure": "betweenness", "directed": true, "refresh_ms": "60000"}),
+                Kind::Rides => json!({"measure": "matching", "ids": "text", "decimals": 2, "objective": "min_cost",
+                                      "unmatched_cost": UNMATCHED_CENTS / 100}),
             };
             Wire { method: Some(Method::Put), ..Wire::post(root, JSON, definition.to_string()) }
         }
@@ -26,17 +25,19 @@ pub fn wire(graph: &Named, call: &Call) -> Wire {
         Call::List => Wire::get("/v1/graphs"),
         Call::Write { sender: (producer, seq), is_json, lines } => {
             let path = format!("{root}/updates?producer={producer}&seq={seq}");
+            let lines = lines.iter().map(|&line| line_fields(graph.kind, line));
             if *is_json {
-                let updates = Vec::from_iter(lines.iter().map(|&line| object(line, number(*seq))));
+                let updates = Vec::from_iter(lines.map(|fields| object(fields, *seq)));
                 Wire::post(path, JSON, json!({"updates": updates}).to_string())
             } else {
-                Wire::post(path, CSV, String::from_iter(lines.iter().map(|&line| csv(line) + "\n")))
+                Wire::post(path, CSV, String::from_iter(lines.map(csv)))
             }
         }
         Call::Claim((producer, seq), Claim { left, right, owner }) => {
-            let [left, right, owner] = [*left, *right, *owner].map(number(*seq));
+            let fields =
+                vec![("left", id(graph.kind, *left)), ("right", id(graph.kind, *right)), ("owner", json!(owner))];
             let path = format!("{root}/matching/claims?producer={producer}&seq={seq}");
-            Wire::post(path, JSON, json!({"left": left, "right": right, "owner": owner}).to_string())
+            Wire::post(path, JSON, object(fields, *seq).to_string())
         }
         Call::Read(view, at) => {
             let (route, parameter) = route(graph.kind, *view);
@@ -52,6 +53,10 @@ fn route(kind: Kind, view: View) -> (String, Option<String>) {
         (_, Side::Left) => "left",
         (_, Side::Right) => "right",
     };
+    let spell = |id| match kind {
+        Kind::Rides => utf8_percent_encode(&text_id(id), NON_ALPHANUMERIC).to_string(),
+        _ => id.to_string(),
+    };
     match view {
         View::Summary if !kind.is_matching() => ("betweenness".to_owned(), Some("k=3".to_owned())),
         View::Summary => ("matching".to_owned(), None),
@@ -60,27 +65,48 @@ fn route(kind: Kind, view: View) -> (String, Option<String>) {
         View::Pairs => ("matching/pairs".to_owned(), None),
         View::Claims => ("matching/claims".to_owned(), None),
         View::Changes(from) => ("matching/changes".to_owned(), Some(format!("from={from}"))),
-        View::Partners(side, id) => (format!("matching/{}/{id}", name(side)), None),
+        View::Partners(side, id) => (format!("matching/{}/{}", name(side), spell(id)), None),
         // The default is left unsaid, so that it is tested too.
-        View::Edges(side, id, 100) => ("edges".to_owned(), Some(format!("{}={id}", name(side)))),
-        View::Edges(side, id, limit) => ("edges".to_owned(), Some(format!("{}={id}&limit={limit}", name(side)))),
-    }
-}
-
-fn csv(line: Line) -> String {
-    match line {
-        Line::Edges(update) => csv_line(update),
-        Line::Capacity(right, capacity) => format!("capacity,{right},{capacity}"),
-        Line::Release(Claim { left, right, owner }) => format!("release,{left},{right},{owner}"),
-    }
-}
-
-fn object(line: Line, number: fn(u64) -> Value) -> Value {
-    match line {
-        Line::Edges(update) => json_object(update, number),
-        Line::Capacity(right, to) => json!({"op": "capacity", "src": number(right), "capacity": number(to.into())}),
-        Line::Release(Claim { left, right, owner }) => {
-            json!({"op": "release", "src": number(left), "dst": number(right), "owner": number(owner)})
+        View::Edges(side, id, 100) => ("edges".to_owned(), Some(format!("{}={}", name(side), spell(id)))),
+        View::Edges(side, id, limit) => {
+            ("edges".to_owned(), Some(format!("{}={}&limit={limit}", name(side), spell(id))))
         }
     }
+}
+
+fn id(kind: Kind, id: u64) -> Value {
+    if kind == Kind::Rides { text_id(id).into() } else { id.into() }
+}
+
+/// A line's fields with their names in JSON, in their order in CSV.
+fn line_fields(kind: Kind, line: Line) -> Vec<(&'static str, Value)> {
+    let (op, src, dst, last) = match line {
+        Line::Edges(update) => {
+            let (op, src, dst, weight) = fields(update);
+            let cost = (kind == Kind::Rides && op == "insert").then(|| json!(f64::from(weight.unwrap_or(1)) / 100.0));
+            (op, src, dst, cost.or(weight.map(Value::from)).map(|weight| ("weight", weight)))
+        }
+        Line::Capacity(right, capacity) => ("capacity", right, None, Some(("capacity", capacity.into()))),
+        Line::Release(Claim { left, right, owner }) => ("release", left, Some(right), Some(("owner", owner.into()))),
+        Line::Clear(Side::Left, left) => ("clear_left", left, None, None),
+        Line::Clear(Side::Right, right) => ("clear_right", right, None, None),
+    };
+    let dst = dst.map(|dst| ("dst", id(kind, dst)));
+    [("op", op.into()), ("src", id(kind, src))].into_iter().chain(dst).chain(last).collect()
+}
+
+fn csv(fields: Vec<(&str, Value)>) -> String {
+    let spell = |(_, value)| match value {
+        Value::String(text) if text.contains([',', '"', ' ']) => format!("\"{}\"", text.replace('"', "\"\"")),
+        Value::String(text) => text,
+        number => number.to_string(),
+    };
+    Vec::from_iter(fields.into_iter().map(spell)).join(",") + "\n"
+}
+
+/// Numbers go as decimal strings in every other request.
+fn object(fields: Vec<(&str, Value)>, seq: u64) -> Value {
+    let spell =
+        |value: Value| if value.is_number() && !seq.is_multiple_of(2) { value.to_string().into() } else { value };
+    Value::from_iter(fields.into_iter().map(|(name, value)| (name, spell(value))))
 }

@@ -3,7 +3,7 @@
 use fastrand::Rng;
 
 use crate::clients::vertex;
-use crate::reference::{Claim, Kind, Line, Update, mix};
+use crate::reference::{Claim, Kind, Line, Pair, Side, UNMATCHED_CENTS, Update, mix};
 
 const BUSY_LOADS: u64 = 40;
 const BUSY_TRUCKS: u64 = 8;
@@ -30,6 +30,34 @@ impl Market {
 
     pub fn lines(self, rng: &mut Rng) -> Vec<Line> {
         (0..rng.u64(1..12)).map(|_| self.line(rng)).collect()
+    }
+
+    /// One large change to a graph of rides that has these pairs.
+    pub fn surge(self, pairs: &[Pair], rng: &mut Rng) -> Vec<Line> {
+        let (hub, side) = (vertex(rng.u64(..BUSY_TRUCKS)), if rng.bool() { Side::Left } else { Side::Right });
+        let insert = |left, right, cents| Line::Edges(Update::Insert(left, right, cents));
+        match rng.u8(..3) {
+            // Every pair goes, and a hub comes.
+            0 => {
+                let spokes =
+                    (0..self.loads).map(vertex).map(|id| if side == Side::Left { (hub, id) } else { (id, hub) });
+                let deletes = pairs.iter().map(|&(left, right)| Line::Edges(Update::Delete(left, right)));
+                let fleet = Line::Capacity(hub, self.loads as u32 / 2);
+                deletes.chain([fleet]).chain(spokes.map(|edge| self.insert(edge, rng))).collect()
+            }
+            // Every pair is outbid by a load that has no other choice.
+            1 => (pairs.iter().zip(self.loads..))
+                .flat_map(|(&(left, right), rival)| {
+                    [
+                        insert(left, right, UNMATCHED_CENTS / 10 * 9),
+                        Line::Clear(Side::Left, vertex(rival)),
+                        insert(vertex(rival), right, 0),
+                    ]
+                })
+                .collect(),
+            // All options are replaced.
+            _ => (0..2 * self.loads).map(|id| Line::Clear(side, vertex(id))).chain(self.opening(rng)).collect(),
+        }
     }
 
     /// A claim on a possible edge. Nine in ten are among the busy loads.
@@ -70,6 +98,7 @@ impl Market {
     fn insert(self, (left, right): (u64, u64), rng: &mut Rng) -> Line {
         let weight = match rng.u16(..1000) {
             _ if self.kind == Kind::Unweighted => 1,
+            0..50 if self.kind == Kind::Rides => [0, UNMATCHED_CENTS - 1][rng.usize(..2)],
             0 if self.loads < 100 => u32::MAX,
             0..300 => rng.u32(1..4),
             300..700 => rng.u32(900..1100),

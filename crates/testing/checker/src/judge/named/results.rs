@@ -6,7 +6,7 @@ use super::life::{Life, Read};
 use super::shown::{OfLeft, OfRight, Scored, Shown, Weighed};
 use crate::judge::{Rule, Verdict};
 use crate::record::{Exchange, View};
-use crate::reference::{Claim, NamedGraph, Pair, pairs_digest};
+use crate::reference::{Claim, Kind, NamedGraph, Pair, UNMATCHED_CENTS};
 
 /// One batch of one graph.
 pub struct Batch<'a> {
@@ -140,8 +140,12 @@ impl Batch<'_> {
     }
 
     fn check_summary(&self, weighed: &Weighed, epsilon_thousandths: u64) -> Finding {
-        let Weighed { summary, weight, claimed } = weighed;
+        let Weighed { summary, weight, claimed, cost } = weighed;
         self.check_fingerprint((summary.graph_digest, summary.edges))?;
+        let unmatched = (self.life.graph.kind == Kind::Rides).then(|| summary.size * u64::from(UNMATCHED_CENTS));
+        require(cost.map(|cost| cost + weight) == unmatched, Rule::P2Labelled, || {
+            format!("{weighed:?}: the cost does not go with the size and the weight")
+        })?;
         let is_close =
             u128::from(summary.upper_bound) * 1000 <= u128::from(*weight) * u128::from(2000 + epsilon_thousandths);
         require(is_close, Rule::P4Good, || format!("{weighed:?}: the bound is over 2+ε times the weight"))?;
@@ -152,7 +156,7 @@ impl Batch<'_> {
     fn check_pairs(&self, pairs: &[Pair]) -> Finding {
         let (mut weight, mut lefts) = (0, BTreeMap::<u64, Vec<u64>>::new());
         for &pair in pairs {
-            weight += u64::from(self.graph.weight(pair).ok_or((Rule::P4Good, format!("{pair:?} is no edge")))?);
+            weight += self.graph.worth(pair).ok_or((Rule::P4Good, format!("{pair:?} is no edge")))?;
             lefts.entry(pair.1).or_default().push(pair.0);
         }
         let twice = pairs.windows(2).find(|two| two[0].0 == two[1].0);
@@ -162,7 +166,8 @@ impl Batch<'_> {
         require(lost.is_none(), Rule::P9Exclusive, || format!("{lost:?} is not among the pairs"))?;
         lefts.iter().try_for_each(|(&right, lefts)| self.check_room(right, lefts))?;
         let Some((_, stated)) = self.life.summary_at(self.number) else { return Ok(()) };
-        let found = (pairs.len() as u64, weight, pairs_digest(pairs));
+        let digest = pairs.iter().map(|&pair| self.life.graph.kind.pair_digest(pair)).fold(0, u64::wrapping_add);
+        let found = (pairs.len() as u64, weight, digest);
         let is_true = found == (stated.summary.size, stated.weight, stated.summary.matching_digest);
         require(is_true, Rule::P2Labelled, || format!("size, weight and digest are {found:?}, unlike {stated:?}"))
     }

@@ -4,6 +4,7 @@ use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
 use crate::answers::{Changes, Summary, changes, digest, pair};
+use crate::numbered::numbered;
 use crate::record::{Answer, View};
 use crate::reference::{Claim, Kind, Pair, Side};
 
@@ -13,6 +14,7 @@ pub struct Weighed {
     pub summary: Summary,
     pub weight: u64,
     pub claimed: u64,
+    pub cost: Option<u64>,
 }
 
 /// What matters here of a result of betweenness.
@@ -77,8 +79,10 @@ pub enum Shown {
 
 impl Shown {
     pub fn parse(kind: Kind, view: View, answer: &Answer) -> Result<(u64, Shown)> {
+        let is_csv = matches!(view, View::Pairs | View::Claims | View::Changes(_));
+        let answer = if kind == Kind::Rides { &numbered(answer, is_csv)? } else { answer };
         let (batch, lines) = (answer.batch.context("no Roundhouse-Batch header")?, answer.body.lines());
-        if !matches!(view, View::Pairs | View::Claims | View::Changes(_)) {
+        if !is_csv {
             let stated = answer.json::<serde_json::Value>()?["batch"].as_u64();
             ensure!(stated == Some(batch), "the header says batch {batch} and the body {stated:?}");
         }

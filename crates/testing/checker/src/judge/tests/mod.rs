@@ -3,6 +3,7 @@
 mod batches;
 mod beyond;
 mod named;
+mod rides;
 
 use serde_json::{Value, json};
 
