@@ -44,7 +44,7 @@ pub enum Command {
     Undrop(dropped::Undrop),
     /// Removes the dropped graphs of a name from the disks. This cannot be undone.
     Purge(dropped::Dropped),
-    /// Saves the edges, or the capacities, in a CSV or Parquet file.
+    /// Saves the edges, capacities or claims in a file: CSV, Parquet or another format.
     Load(Box<load::Load>),
     /// Says how a cluster is, and fails if it is not healthy.
     Status(status::ShowStatus),
