@@ -87,6 +87,7 @@ the row says otherwise. What is still open is in [the known issues](../../docs/k
 
 | backups, the commands and Python | |
 |---|---|
+| [add-ignores-the-folder-variable](add-ignores-the-folder-variable.md) | With `ROUNDHOUSE_DIR`, `add` and `replace` demanded an address |
 | [a-drain-under-load-is-refused](a-drain-under-load-is-refused.md) | A drain under a moderate load was refused, although the graph fitted |
 | [backup-hangs-when-idle](backup-hangs-when-idle.md) | A backup hung for five minutes and failed, on a healthy and idle cluster |
 | [backup-is-outrun-by-a-full-log](backup-is-outrun-by-a-full-log.md) | Heavy writes kept a backup over a slow link from ever ending, once the log was half full. **Fixed in part** |

@@ -133,6 +133,15 @@ def test_a_flag_overrides_the_environment(cluster: Cluster, tmp_path: Path) -> N
     assert b"choose with" in subprocess.run([PROGRAM, "matching"], env=environment, capture_output=True).stderr
 
 
+def test_a_new_node_needs_an_address_only_in_a_cluster_that_is_given_by_its_configuration(cluster: Cluster) -> None:
+    environment, count = {**os.environ, "ROUNDHOUSE_DIR": str(cluster.folder)}, len(cluster.nodes)
+    for words in (["add"], ["add", "--count", "2"], ["replace", "--id", "0"]):
+        words += ["--config", str(cluster.folder / "config.json")]
+        assert subprocess.run([PROGRAM, *words], env=environment, timeout=PATIENCE_S).returncode == 2
+    subprocess.run([PROGRAM, "add"], env=environment, check=True, timeout=PATIENCE_S)
+    assert len(cluster.nodes) == count + 1
+
+
 def test_a_stopped_cluster_is_called_that_and_leaves_no_write_in_doubt(cluster: Cluster) -> None:
     cluster.run("down")
     assert b"is not running" in cluster.run("status", fails=True).stderr

@@ -23,9 +23,10 @@ const FINISHING_PATIENCE: Duration = Duration::from_secs(20);
 
 /// Where a new node runs.
 #[derive(clap::Args, Clone)]
+#[command(mut_arg("config", |config| config.requires("address")))]
 struct Place {
     /// The new node's host:port. Giving the same one again takes up an interrupted change.
-    #[arg(long, required_unless_present = "dir")]
+    #[arg(long)]
     address: Option<String>,
     /// Its machine, if that is not the host of its address.
     #[arg(long)]
@@ -43,7 +44,8 @@ pub struct Add {
     #[command(flatten)]
     place: Place,
     /// How many workers to add to a cluster on this machine.
-    #[arg(long, default_value_t = 1, conflicts_with = "address", value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(conflicts_with_all = ["address", "config"])]
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     count: u32,
 }
 
