@@ -46,7 +46,8 @@ fn assert_reads_right(results: &Results, maps: &[Map], since: usize, batch: usiz
     for table in 0..2 {
         let mut start = Some(Key::first(table, 0));
         while let Some(key) = start {
-            let page = results.scan(Batch(since as u64), Batch(batch as u64), key, 1 + 500 * batch).unwrap();
+            let mut page = results.scan(Batch(since as u64), Batch(batch as u64), key, 1 + 500 * batch).unwrap();
+            results.top_up(&mut page, Batch(since as u64), Batch(batch as u64), 1 + 500 * batch).unwrap();
             scanned.extend(page.changes.iter());
             start = page.next;
         }
@@ -222,4 +223,22 @@ fn a_large_view_takes_next_to_no_memory_and_finds_every_key() {
         (start, count) = (page.next, count + page.changes.iter().count() as u64);
     }
     assert_eq!(count, KEY_COUNT);
+}
+
+#[test]
+fn a_few_changes_that_were_merged_into_a_large_run_still_come_in_one_page() {
+    let mut history = History::new(SimDisk::new(1).mount());
+    let entry = |id| Change { key: Key::first(0, id), old: None, new: Some(id) };
+    let few = Vec::from_iter((0..100).map(|step| entry(1_500 * step + 1)));
+    let many = |rest| Vec::from_iter((0..50_000).map(|step| entry(3 * step + rest)));
+    for (batch, changes) in (1..).zip([many(0), few.clone(), many(2)]) {
+        history.begin(Batch(batch));
+        changes.into_iter().for_each(|change| history.record(change));
+        history.commit().unwrap();
+    }
+    let results = history.results();
+    let mut page = results.scan(Batch(1), Batch(2), Key::default(), 256).unwrap();
+    assert!(page.changes.iter().count() < 20);
+    while results.top_up(&mut page, Batch(1), Batch(2), 256).unwrap() {}
+    assert_eq!((Vec::from_iter(page.changes.iter()), page.next), (few, None));
 }

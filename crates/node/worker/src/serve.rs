@@ -33,6 +33,8 @@ const EDGE_READS_WAITING_MAX: usize = 256;
 /// At the cap, a request for messages or for a piece gets nothing, and is made again.
 const BULK_WAITING_MAX: usize = 256;
 const RESENT_BYTES_MAX: u32 = 1 << 20;
+/// How often a scan goes on with a page that is nearly empty. Each time saves its reader a round trip.
+const TOP_UPS_MAX: usize = 63;
 
 struct Server {
     shared: Arc<Shared>,
@@ -195,7 +197,14 @@ impl Server {
             let pinned = handle.pins.lock().renew(view.batch, Instant::now());
             return scan(&pinned.filter(|_| is_whole).ok_or(ReadError::Forgotten)?);
         }
-        let page = scan(&current)?;
+        let mut page = scan(&current)?;
+        for _ in 0..TOP_UPS_MAX {
+            let went_on = current.top_up(&mut page, since, view.batch, changes_max.into());
+            if !went_on.map_err(|error| self.ask_for_restart(&handle, &error))? {
+                break;
+            }
+            tokio::task::yield_now().await;
+        }
         if is_whole {
             handle.pins.lock().note(view.batch, &current, page.next.is_some(), Instant::now());
             crate::pins::expire_in_time(&handle.pins);

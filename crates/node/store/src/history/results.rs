@@ -62,6 +62,24 @@ impl Results {
         Ok(ScanPage { changes: PackedChanges::new(sent), next: rest.first().map(|change| change.key).or(next) })
     }
 
+    /// Goes on with the [scan](Self::scan) that gave `page`, if that stopped while it was under half full. Says whether it did.
+    ///
+    /// Once a batch's run is merged with a large one, its few changes lie among many pages' worth of other versions.
+    pub fn top_up(&self, page: &mut ScanPage, since: Batch, batch: Batch, changes_max: usize) -> io::Result<bool> {
+        let Some(start) = page.next else { return Ok(false) };
+        let (changes_max, packed) = (changes_max.min(ScanPage::CHANGES_MAX), &page.changes.0);
+        let used_count = packed.len().div_ceil(PackedChanges::allowance_bytes(since));
+        if 2 * used_count >= changes_max {
+            return Ok(false);
+        }
+        let left_count = changes_max.saturating_sub(used_count.max(page.changes.iter().count()));
+        if left_count > 0 {
+            let more = self.scan(since, batch, start, left_count)?;
+            *page = ScanPage { changes: PackedChanges([&packed[..], &more.changes.0].concat().into()), ..more };
+        }
+        Ok(left_count > 0)
+    }
+
     /// How much its runs take, in memory or on disk.
     pub(crate) fn len_bytes(&self) -> u64 {
         self.runs.iter().map(|run| run.len_bytes()).sum()
