@@ -15,6 +15,8 @@ Each figure here is from one run, on virtual machines whose traffic passes throu
 4. With the auction's searches rationed, and no whole checkpoints in a calm, is the program fit for the real size? This is the first rehearsal again.
 5. Does the whole brief meet its targets on 600 machines? No smaller cluster has its log's load, its 30 peers for a cell, or the slowest of 256 cells in every round.
 6. That run gave no figures for a real delay. What do the delay, a storm and the hub's leaving cost with many peers? This is the second rehearsal's cluster again.
+7. At the real size, what does the delay cost, and is every answer right while machines are lost? Only that size has the slowest of 256 cells in every round, and a tenth that takes both replicas of some.
+   A dozen machines rehearse its scripts first.
 
 ## The rehearsals
 

@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::io::Write;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -15,7 +16,7 @@ use roundhouse_workload::routes::Family;
 use serde::Serialize;
 use tokio::task::spawn_blocking;
 
-use crate::drive::{Feed, Load, Pace, Session, take_up};
+use crate::drive::{Feed, Load, Pace, Session, Trail, Trailing, take_up};
 use crate::neighbours::{Neighbours, NeighboursReport};
 use crate::record::{Milestones, PlantedRun, Record, Seen};
 use crate::report::{Counts, Readings, Report, RoutesAlone, Samples, Traffic};
@@ -62,6 +63,17 @@ async fn load_part(args: &Args, (part, parts): (usize, usize)) -> Result<()> {
     Ok(())
 }
 
+/// Mends the graph, if a run has died and left its trail at `path`.
+async fn mend(target: &Target, planted: &Planted, path: &Path, producers: usize) -> Result<()> {
+    let Some(trail) = Trail::read(path)? else { return Ok(()) };
+    let (session, mut background) = target.open(&Definition::matching(planted.is_weighted())).await?;
+    if session.newest.borrow().matching.edges > 0 {
+        remark!("mending what the last run left unfinished");
+        background.during(session.mend_planted(planted.clone(), trail, producers)).await?;
+    }
+    Ok(std::fs::remove_file(path)?)
+}
+
 async fn measure_routes_alone(args: &Args, shape: Family) -> Result<RoutesAlone> {
     let target = Target::find_or_start(&args.cluster, args.seed).await?;
     let (session, mut background) = target.open(&Definition::matching(false)).await?;
@@ -84,6 +96,9 @@ async fn measure_and_check(args: &Args) -> Result<Report> {
     let source = Source::generate(args).await?;
 
     let target = Target::find_or_start(&args.cluster, args.seed).await?;
+    if let (Source::Planted(planted), Some(path)) = (&source, &args.graph.trail) {
+        mend(&target, planted, path, args.producers).await?;
+    }
     let Measured { graph, record, milestones, readings, traffic, routes_clients, neighbours } =
         measure(args, &target, source).await?;
     if let Some(path) = &args.writes {
@@ -150,7 +165,8 @@ impl Source {
         }
     }
 
-    async fn load(self, session: &Session, producers: usize) -> Result<Loaded> {
+    async fn load(self, session: &Session, args: &Args) -> Result<Loaded> {
+        let producers = args.producers;
         let mut planted = match self {
             Self::Planted(planted) => *planted,
             Self::Markets(load, feeds) => {
@@ -167,7 +183,10 @@ impl Source {
             (planted, found) = spawn_blocking(find).await??;
         }
         let changing = Arc::new(Mutex::new(planted.clone()));
-        let feeds = vec![Box::new(changing.clone()) as _];
+        let feeds = match &args.graph.trail {
+            Some(path) => vec![Box::new(Trailing::new(changing.clone(), path)?) as _],
+            None => vec![Box::new(changing.clone()) as _],
+        };
         Ok(Loaded { first: session.caught_up().await?, feeds, planted: Some((found, planted, changing)) })
     }
 }
@@ -197,7 +216,7 @@ async fn measure(args: &Args, target: &Target, source: Source) -> Result<Measure
 
     remark!("loading");
     let (before_load, load_start) = (target.usage().await?, Instant::now());
-    let Loaded { first: loaded, feeds, planted } = background.during(source.load(&session, args.producers)).await?;
+    let Loaded { first: loaded, feeds, planted } = background.during(source.load(&session, args)).await?;
     let neighbours = background.during(Neighbours::load(&args.neighbours, args.seed, &session)).await?;
     remark!("settling");
     session.settle(args.settle).await;
@@ -216,7 +235,7 @@ async fn measure(args: &Args, target: &Target, source: Source) -> Result<Measure
     let pace = Pace { storm_every, storm_pairs, ..Pace::steady(args.rate, args.duration).with_lead(args.lead) };
     let claims = async {
         let Some(dispatchers) = &markets.dispatchers else { return Ok(()) };
-        dispatchers.book(&args.claims, pace).await
+        dispatchers.book(&args.claims, args.readers.readers, pace).await
     };
     let writes = async {
         tokio::try_join!(session.stream(markets.generators, pace, args.producers), claims)?;
@@ -251,6 +270,7 @@ async fn measure(args: &Args, target: &Target, source: Source) -> Result<Measure
     if let Some(dispatchers) = markets.dispatchers.filter(|_| record.planted.is_some()) {
         dispatchers.release_all().await?;
     }
+    args.graph.trail.iter().try_for_each(std::fs::remove_file)?;
     let milestones = Milestones { load_start, loaded, stream_start: pace.start };
     Ok(Measured { graph: session.graph, record, milestones, readings, traffic, routes_clients, neighbours })
 }

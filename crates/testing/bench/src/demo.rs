@@ -87,7 +87,7 @@ async fn show(Args { nodes, edges, rate, depots, duration }: Args) -> Result<()>
     background.spawn(routes.stream(ROUTES_RATE, Pace::steady(ROUTES_RATE, duration)));
     let dispatchers = markets.dispatchers.expect("they were asked for");
     let claims = ClaimArgs { claims: Some(CLAIMS_RATE), claimed_share: 0.0, offer_ms: None };
-    background.spawn(async move { dispatchers.book(&claims, Pace::steady(CLAIMS_RATE, duration)).await });
+    background.spawn(async move { dispatchers.book(&claims, 0, Pace::steady(CLAIMS_RATE, duration)).await });
     background.during(session.stream(markets.generators, Pace::steady(rate, duration), PRODUCERS)).await?;
     ensure!(!session.record.lock().gave_up, "the cluster did not keep up: try a lower --rate");
     Ok(())

@@ -1,5 +1,6 @@
 //! The planted workload knows its digest and its optimum, which the plain reference confirms.
 
+use roundhouse_model::Op;
 use roundhouse_workload::planted::{Part, Planted, Totals};
 use roundhouse_workload::reference::Graph;
 
@@ -79,5 +80,26 @@ fn the_totals_are_true_while_the_hub_leaves_and_returns() {
         apply(planted.finish(30), &mut graph, &mut totals);
         check(&graph, totals);
         assert_eq!(fresh.clone().seek(start, totals.digest, 10_000), Some(totals));
+    }
+}
+
+#[test]
+fn a_graph_that_got_only_some_parts_of_a_stream_is_mended_and_then_found() {
+    for is_weighted in [false, true] {
+        let fresh = Planted::with_degree(30_000, Some(10), is_weighted, 4);
+        let (mut planted, mut graph) = (fresh.clone().with_hub_leaving_after(60), Graph::new(is_weighted));
+        graph.extend(planted.inserts(0..planted.place_count()));
+        graph.extend((0..30).flat_map(|_| planted.stream(50).updates));
+        graph.problem().optimum().pairs.into_iter().for_each(|pair| planted.note(pair, true));
+        let (first_event, mut parts) = (planted.event_count(), planted.storm(100, 30));
+        parts.extend((0..50).map(|_| planted.stream(50)));
+        let cuts = parts.iter().flat_map(|part| &part.abridged).filter(|update| update.op == Op::Delete);
+        let cuts = Vec::from_iter(cuts.map(|update| (update.src, update.dst)));
+        graph.extend(parts.into_iter().filter(|part| part.number % 3 != 0).flat_map(|part| part.updates));
+
+        let start = fresh.totals(0..fresh.place_count());
+        assert_eq!(fresh.clone().seek(start, graph.digest(), 10_000), None);
+        graph.extend(fresh.clone().mend(first_event..planted.event_count(), &cuts));
+        check(&graph, fresh.clone().seek(start, graph.digest(), 10_000).unwrap());
     }
 }

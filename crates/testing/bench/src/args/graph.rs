@@ -60,6 +60,9 @@ pub struct GraphArgs {
     /// Only sends this part of planted, such as 2/3, and checks nothing: to load from several machines.
     #[arg(long, value_parser = parse_part)]
     pub load_part: Option<(usize, usize)>,
+    /// Notes in this file what planted is about to change. If the run dies, the next with that file mends the graph first.
+    #[arg(long, conflicts_with = "load_part")]
+    pub trail: Option<PathBuf>,
 }
 
 fn shapes() -> PossibleValuesParser {
@@ -97,6 +100,7 @@ impl GraphArgs {
     pub(crate) fn planted(&self, seed: u64) -> Result<Option<Planted>> {
         if self.shape != "planted" {
             ensure!(self.load_part.is_none(), "only planted can be loaded in parts");
+            ensure!(self.trail.is_none(), "only planted takes --trail");
             ensure!(self.degree.is_none(), "only planted takes --degree");
             return Ok(None);
         }

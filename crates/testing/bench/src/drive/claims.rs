@@ -8,7 +8,8 @@ use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use roundhouse_client::{At, Batch, Body, Change, Claim, ClaimTerms, Client, Pair, Producer};
 use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::sync::mpsc;
+use rustix::process::{Resource, getrlimit};
+use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{sleep, sleep_until};
 
 use super::{Background, Pace, Session};
@@ -24,6 +25,17 @@ const RELEASE_EVERY: Duration = Duration::from_millis(100);
 const RELEASES_MAX: usize = Body::UPDATES_MAX / 2;
 /// How many claims are in flight while that share is claimed, before the stream.
 const FIRST_CLAIMS_AT_ONCE: usize = 2_000;
+/// The open files that are left for all but readers and claims.
+const OTHER_FILES: usize = 1_000;
+/// A claim that is kept waiting is sent to so many gateways at once.
+const FILES_PER_CLAIM: usize = 3;
+
+/// How many claims may be in flight beside so many readers. Without a limit, a few seconds with no result would leave the
+/// writers no open file.
+fn in_flight_max(reader_count: usize) -> usize {
+    let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
+    (files.saturating_sub(reader_count + OTHER_FILES) / FILES_PER_CLAIM).clamp(256, Semaphore::MAX_PERMITS)
+}
 
 /// What the dispatchers know together, so that they do not race each other.
 #[derive(Default)]
@@ -137,15 +149,17 @@ impl Dispatchers {
         tasks.finish().await
     }
 
-    /// Claims and releases for as long as the stream lasts. Each claim is due at a fixed time.
-    pub async fn book(&self, args: &ClaimArgs, pace: Pace) -> Result<()> {
+    /// Claims and releases for as long as the stream lasts. Each claim is due at a fixed time, from which its latency counts.
+    pub async fn book(&self, args: &ClaimArgs, reader_count: usize, pace: Pace) -> Result<()> {
+        let turns = Arc::new(Semaphore::new(in_flight_max(reader_count)));
         let (mut tasks, claims_per_s) = (Background::default(), args.claims.unwrap_or_default() as f64);
         tasks.spawn(self.clone().release(claims_per_s, args.claimed_share, pace.start + pace.duration));
         for number in 0..(claims_per_s * pace.duration.as_secs_f64()) as u32 {
             let due = pace.start + Duration::from_secs_f64(f64::from(number) / claims_per_s);
             sleep_until(due.into()).await;
             tasks.reap()?;
-            tasks.spawn(self.clone().claim(due));
+            let (turn, claim) = (turns.clone().acquire_owned().await?, self.clone().claim(due));
+            tasks.spawn(async move { claim.await.map(|()| drop(turn)) });
         }
         tasks.finish().await
     }

@@ -7,6 +7,7 @@ mod readers;
 mod refresh;
 mod results;
 mod senders;
+mod trail;
 mod uuids;
 
 use std::sync::Arc;
@@ -27,6 +28,7 @@ pub use claims::Dispatchers;
 pub use generator::{Feed, Pace};
 pub use planted::take_up;
 pub use readers::Loads;
+pub use trail::{Trail, Trailing};
 
 /// How long a write, or the wait for its result, may take before the run fails.
 const PATIENCE: Duration = Duration::from_secs(180);

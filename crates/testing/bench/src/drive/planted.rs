@@ -6,13 +6,13 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
-use roundhouse_client::{Body, Change};
+use roundhouse_client::{At, Body, Change, Claim};
 use roundhouse_workload::planted::{Part, Planted, Totals};
 use tokio::task::spawn_blocking;
 
 use super::generator::Feed;
 use super::senders::{Request, send_all};
-use super::{Background, Session};
+use super::{Background, Session, Trail};
 use crate::record::Abridged;
 use crate::verify::{in_parallel, threads};
 
@@ -48,6 +48,21 @@ impl Session {
         let sent = generating.during(send_all(self, due, producers, &progress)).await;
         progress.finish_and_clear();
         sent.with_context(|| format!("the load stopped after {} edges", progress.position()))
+    }
+
+    /// Sends what the run that left `trail` may not have, and puts back what it cut. `planted` must be new.
+    pub async fn mend_planted(&self, mut planted: Planted, trail: Trail, producers: usize) -> Result<()> {
+        let claims = self.client(false)?.all_claims(At::Latest).await?.1;
+        let (queue, due) = async_channel::bounded(producers);
+        let generating = spawn_blocking(move || {
+            let mut updates = claims.into_iter().map(Claim::release).chain(planted.mend(trail.events, &trail.cuts));
+            let parts = std::iter::repeat_with(|| Vec::from_iter(updates.by_ref().take(Body::UPDATES_MAX / 2)));
+            let mut parts = parts.take_while(|updates| !updates.is_empty());
+            parts.all(|updates| queue.send_blocking(request(Part { updates, ..Part::default() })).is_ok())
+        });
+        send_all(self, due, producers, &ProgressBar::hidden()).await?;
+        generating.await?;
+        self.caught_up().await.map(drop)
     }
 }
 

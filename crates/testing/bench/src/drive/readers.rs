@@ -5,17 +5,21 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use roundhouse_client::{At, Change, Error, Pair, Vertex};
+use roundhouse_client::{At, Change, Client, Error, Options, Pair, Vertex};
 use roundhouse_workload::reference::digest;
 use tokio::time::timeout_at;
 
-use super::{Background, Pace, Session};
+use super::{Background, PATIENCE, Pace, Session};
 use crate::ReaderArgs;
 use crate::record::{EdgeRead, Fetched, Read};
 use crate::runtime::FollowerThreads;
 
 /// So many that no cache of answers helps.
 const LOADS_MAX: usize = 1 << 20;
+/// More readers than this have one connection each. A usual client opens several during a fault, and keeps them.
+const CROWD: usize = 2_000;
+/// How long such a reader tries one gateway.
+const CROWD_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Loads that are matched, or were lately, with their carriers.
 #[derive(Clone)]
@@ -58,7 +62,8 @@ impl Session {
         for reader in 0..args.readers {
             let first = pace.start + period.mul_f64(reader as f64 / args.readers as f64);
             let times = std::iter::successors(Some(first), move |due| Some(*due + period));
-            tasks.spawn(self.clone().look_up(loads.clone(), at, times.take_while(move |&due| due < end)));
+            let times = times.take_while(move |&due| due < end);
+            tasks.spawn(self.clone().look_up(loads.clone(), at, args.readers > CROWD, times));
         }
         let threads = FollowerThreads::start()?;
         for _ in 0..args.followers {
@@ -86,12 +91,23 @@ impl Session {
         tasks.finish().await
     }
 
-    async fn look_up(self, loads: Loads, at: At, times: impl Iterator<Item = Instant>) -> Result<()> {
-        let client = self.client(true)?;
+    /// A client that knows one gateway, drawn at random, and asks it once at a time.
+    fn client_of_one_gateway(&self) -> Result<Client> {
+        let options = Options { patience: CROWD_PATIENCE, hedge_after: PATIENCE, ..Options::default() };
+        Ok(Client::new(fastrand::choice(&*self.gateways))?.on(self.graph).with_options(options))
+    }
+
+    async fn look_up(self, loads: Loads, at: At, is_crowd: bool, times: impl Iterator<Item = Instant>) -> Result<()> {
+        let mut client = if is_crowd { self.client_of_one_gateway() } else { self.client(true) }?;
         for due in times {
             tokio::time::sleep_until(due.into()).await;
             let left = loads.pick();
-            let answer = client.left(left, at).await.context("a lookup failed")?;
+            let answer = loop {
+                match client.left(left, at).await {
+                    Err(Error::Unavailable(_)) if due.elapsed() < PATIENCE => client = self.client_of_one_gateway()?,
+                    answer => break answer.context("a lookup failed")?,
+                }
+            };
             self.record.lock().reads.push(Read { latency: due.elapsed(), left, answer });
         }
         Ok(())

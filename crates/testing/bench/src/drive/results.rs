@@ -6,6 +6,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use futures::stream::FuturesOrdered;
+use futures::{StreamExt, TryFutureExt};
 use parking_lot::Mutex;
 use roundhouse_client::{At, Batch, Change, Client, Error};
 use tokio::sync::{mpsc, watch};
@@ -15,6 +17,8 @@ use crate::record::{Record, Seen, Step};
 
 /// A follower that is further behind than this skips to the newest result.
 const FOLLOWER_LAG_MAX: Duration = Duration::from_secs(2);
+/// It fetches so many results at once, as on a slow network a fetch can take longer than a job.
+const FETCHES_MAX: usize = 4;
 
 /// Asks for the next result for ever.
 pub async fn watch(client: Client, record: Arc<Mutex<Record>>, newest: watch::Sender<Seen>) -> Result<()> {
@@ -73,20 +77,31 @@ impl Follower {
     }
 
     pub async fn run(mut self) -> Result<()> {
+        let (session, client, mut newest) = (&self.session, &self.client, self.session.newest.clone());
+        let (mut asked, mut fetches) = (*self.batch.borrow(), FuturesOrdered::new());
         loop {
-            let from = *self.batch.borrow();
-            let newest = self.session.newest.wait_for(|seen| seen.matching.batch > from).await?.matching.batch;
-            let next = self.session.record.lock().showing(from.next()).copied();
-            let batch =
-                next.filter(|seen| seen.at.elapsed() < FOLLOWER_LAG_MAX).map_or(newest, |seen| seen.matching.batch);
-            let fetched = fetch(&self.session, &self.client, Some(from), batch).await;
-            let [changes, recorded] =
-                fetched.with_context(|| format!("fetching the changes from batch {from} to {batch}"))?;
-            // A generator that has finished no longer listens.
-            self.listeners.retain(|listener| listener.send(changes.clone()).is_ok());
-            self.loads.refresh(&changes);
-            self.session.record.lock().steps.push(Step { batch, changes: recorded });
-            self.batch.send_replace(batch);
+            let (from, has_room) = (asked, fetches.len() < FETCHES_MAX);
+            let news = newest.wait_for(|seen| seen.matching.batch > from).map_ok(|seen| seen.matching.batch);
+            tokio::select! {
+                newest = news, if has_room => {
+                    let next = session.record.lock().showing(from.next()).copied();
+                    let next = next.filter(|seen| seen.at.elapsed() < FOLLOWER_LAG_MAX);
+                    let batch = next.map_or(newest?, |seen| seen.matching.batch);
+                    asked = batch;
+                    fetches.push_back(async move {
+                        let fetched = fetch(session, client, Some(from), batch).await.map(|changes| (batch, changes));
+                        fetched.with_context(|| format!("fetching the changes from batch {from} to {batch}"))
+                    });
+                }
+                Some(fetched) = fetches.next() => {
+                    let (batch, [changes, recorded]) = fetched?;
+                    // A generator that has finished no longer listens.
+                    self.listeners.retain(|listener| listener.send(changes.clone()).is_ok());
+                    self.loads.refresh(&changes);
+                    session.record.lock().steps.push(Step { batch, changes: recorded });
+                    self.batch.send_replace(batch);
+                }
+            }
         }
     }
 }

@@ -59,12 +59,14 @@ pub struct PairWait {
     pub freed: usize,
     /// How many of all these had not ended by the last result.
     pub unserved: usize,
+    /// How many results were seen and not fetched. A wait that ended in one of them counts until the next that was.
+    pub results_skipped: usize,
 }
 
 impl PairWait {
-    fn new(Waits { new, freed, unserved }: &Waits) -> Self {
+    fn new(Waits { new, freed, unserved }: &Waits, results_skipped: usize) -> Self {
         let [new_ms, freed_ms] = [new, freed].map(|waits| Spread::of(waits.iter().copied().map(millis)));
-        Self { new_ms, new: new.len(), freed_ms, freed: freed.len(), unserved: *unserved }
+        Self { new_ms, new: new.len(), freed_ms, freed: freed.len(), unserved: *unserved, results_skipped }
     }
 }
 
@@ -149,6 +151,11 @@ impl<'a> Timed<'a> {
         around.collect()
     }
 
+    fn skipped_count(&self) -> usize {
+        let is_fetched = |batch| self.record.steps.binary_search_by_key(&batch, |step| step.batch).is_ok();
+        self.seen.iter().filter(|seen| !is_fetched(seen.matching.batch)).count()
+    }
+
     /// The percentage of each result's pairs that it undid unforced.
     fn churn_percents(&self, unforced: &[u64]) -> Vec<f64> {
         let percent = |(step, &unforced): (&Step, _)| {
@@ -188,7 +195,7 @@ impl Stream {
             of_bound: Shares::of_bound(&timed.seen),
             of_planted: Shares::of_planted(&timed.seen, verified),
             gap_max_ms: timed.gap_max_ms(start..end),
-            pair_wait: PairWait::new(&verified.waits),
+            pair_wait: PairWait::new(&verified.waits, timed.skipped_count()),
             freshness_ms: timed.freshness_ms(start..end)?,
         })
     }

@@ -137,6 +137,9 @@ impl Display for PairWait {
             let spread = spread.map_or("-".into(), |spread| spread.to_string());
             line(f, "pair wait", format_args!("{kind}: {spread} (of {count})"))?;
         }
+        if let count @ 1.. = self.results_skipped {
+            line(f, "pair wait", format_args!("may be overstated, as the pairs of {count} results were not fetched"))?;
+        }
         match self.unserved {
             0 => Ok(()),
             unserved => line(f, "WARNING", format_args!("{unserved} of those were still waiting at the last result")),

@@ -94,6 +94,7 @@ pub struct Planted {
     parts: u32,
     loads_per_followed: u64,
     events: Dice,
+    event_count: u64,
     cuts: Dice,
 }
 
@@ -118,6 +119,7 @@ impl Planted {
             parts: 0,
             loads_per_followed: 1,
             events: Dice::new(seed, "planted events"),
+            event_count: 0,
             cuts: Dice::new(seed, "planted cuts"),
         }
     }
@@ -186,6 +188,29 @@ impl Planted {
             totals += part.change;
         }
         None
+    }
+
+    /// How many loads have been booked or repriced.
+    pub fn event_count(&self) -> u64 {
+        self.event_count
+    }
+
+    /// Moves a new graph on to the end of `events`. Returns the updates that take a cluster there, in any order, which has
+    /// all earlier events and some of these, and may lack any of `cuts` and of the hub's edges.
+    pub fn mend(&mut self, events: Range<u64>, cuts: &[Edge]) -> impl Iterator<Item = Update> {
+        let mut departures = Vec::new();
+        for event in 0..events.end {
+            let mut part = Part { number: events.contains(&event).into(), ..Part::default() };
+            self.event(&mut part);
+            departures.extend(part.abridged.iter().filter(|update| part.number > 0 && update.op == Op::DeleteLeft));
+        }
+        let (touched, this) = (std::mem::replace(&mut self.touched, vec![0; self.loads.len()]), &*self);
+        let cuts = cuts.iter().filter_map(|&edge| Some((edge.0, edge.1, this.weight(edge)?)));
+        let lone_edges = cuts.chain(this.loads.iter().filter_map(|&load| this.formula.hub_edge(load)));
+        let departures = departures.into_iter().filter(|update: &Update| this.find(update.src).is_none());
+        departures
+            .chain(this.inserts((0..touched.len()).filter(move |&place| touched[place] > 0)))
+            .chain(lone_edges.map(|(left, right, weight)| Update::weighted(left, right, weight)))
     }
 
     /// The next `count` or more updates of the stream, by at most 2,000.
@@ -314,6 +339,7 @@ impl Planted {
 
     /// Books or reprices one load. Half of the events are at the head of a ring, where they cause the most work.
     fn event(&mut self, part: &mut Part) {
+        self.event_count += 1;
         let place = self.events.below(self.loads.len());
         let place = if self.events.chance(0.5) { place - place % RING } else { place };
         let is_repricing = self.events.chance(REPRICING_SHARE) && self.is_weighted();
