@@ -43,6 +43,15 @@ A cell still gives one page in a round trip, so a far cluster of very few cells 
 On three real nodes with 820,000 pairs, 600 clients asked for them and read nothing. An honest reader right behind them had all
 pairs in 2.1 s, and 5 s later in 0.2 s. The gateway's peak went from 39 to 40 MiB (one run, load average 115).
 
+## Changes that lie in a large run
+
+The table's one round trip for `changes` was against scripted cells. A real cell ended a page after looking at 8,192 versions, however few of them were wanted. Runs are merged as they grow, so
+one batch's hundred changes can lie among all of a cell's 80,000 pairs, and then took ten round trips. A stream waits for its slowest cell, and the further a follower is behind, the more has been merged.
+[With a delay of 150 ms](real-size.md), the benchmark's follower could fetch only 78% of the results.
+
+A cell now lets other work run after those 8,192 versions, and goes on with the same page while that is under half full, up to 64 times. It looks at no more versions than before.
+An index by batch would save the looking too, and would need a second copy of every change.
+
 ## A stream that outlives its batch
 
 Holding back the view's horizon for a reader would make checkpoints depend on who reads. Asking the log to keep the batch would

@@ -230,7 +230,7 @@ fn a_few_changes_that_were_merged_into_a_large_run_still_come_in_one_page() {
     let mut history = History::new(SimDisk::new(1).mount());
     let entry = |id| Change { key: Key::first(0, id), old: None, new: Some(id) };
     let few = Vec::from_iter((0..100).map(|step| entry(1_500 * step + 1)));
-    let many = |rest| Vec::from_iter((0..50_000).map(|step| entry(3 * step + rest)));
+    let many = |rest: u64| Vec::from_iter((0..50_000).map(|step| entry(3 * step + rest)));
     for (batch, changes) in (1..).zip([many(0), few.clone(), many(2)]) {
         history.begin(Batch(batch));
         changes.into_iter().for_each(|change| history.record(change));
