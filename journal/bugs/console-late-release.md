@@ -11,6 +11,7 @@ Four faults were found together.
 
 **Cost.** Each `renew` costs the graph's other writers a round trip. A release has the gateway go through the graph's claims twice.
 
-**Left.** A held write stays valid until a console or another client renews the tickets. The look-up calls an offer "booked".
+**Two more.** A held release stayed valid until the next renewal, so it could end another client's booking for the same owner. The page now renews the tickets as soon as a write
+has no answer, and when it is closed. Until that has worked, it says that the request may still take effect. And the look-up called an offer "booked". The API does not tell the two apart, so it says "claimed".
 
 **Test.** One for each in `python/tests/test_console.py`, in Chromium.

@@ -123,7 +123,7 @@ def test_a_booking_beyond_the_first_options_is_shown_and_can_be_released(
     client.insert("bids", [(each, 40, 100) for each in range(1, 7)] + [(9, 50 + at, 900 - at) for at in range(12)])
     assert client.claim(load, carrier, 0, graph="bids")
     page.goto(f"/?matching=bids#left/{load}")
-    expect(option(page, carrier)).to_contain_text(f"{load} (booked by 0)")
+    expect(option(page, carrier)).to_contain_text(f"{load} (claimed by 0)")
     assert ("8 heaviest of its 12 edges" in page.locator("output").inner_text()) == (load == 9)
     page.once("dialog", lambda dialog: dialog.accept())
     option(page, carrier).get_by_role("button", name="Release").click()
@@ -222,6 +222,8 @@ def test_an_offer_runs_out_unless_it_is_confirmed(page: Page, client: Client) ->
 
     page.get_by_label("For how many seconds").fill("600")
     option(page, 42).get_by_role("button", name="Book").click()
+    expect(page.locator("#lookup output")).to_contain_text("Owner 7 has claimed it")
+    expect(page.locator("#lookup")).not_to_contain_text("booked")
     outcome.get_by_role("button", name="Confirm").click()
     expect(outcome).to_have_text("Booked load 1 on carrier 42.")
     assert list(client.claims(graph="bids")) == [(1, 42, 7)]
@@ -252,6 +254,29 @@ def test_a_release_that_a_proxy_has_held_does_not_end_a_later_booking(
     expect(outcome).to_have_text("Released load 1 on carrier 41.")
     option(page, 41).get_by_role("button", name="Book").click()
     expect(outcome).to_have_text("Booked load 1 on carrier 41.")
+
+    assert urllib3.request("POST", held[0].url, body=held[0].post_data, headers=held[0].headers).status == 412
+    assert list(client.claims(graph="bids")) == [(1, 41, 7)]
+
+
+def test_a_release_that_a_proxy_has_held_does_not_end_another_clients_booking(page: Page, client: Client) -> None:
+    held: list[Request] = []
+
+    def hold(route: Route) -> None:
+        held.append(route.request)
+        route.fulfill(status=504, body="timed out")
+
+    aim_at_booking_carrier_41(page, client)
+    outcome = page.locator("#outcome")
+    press_where_the_pointer_is(page)
+    expect(outcome).to_have_text("Booked load 1 on carrier 41.")
+    page.on("dialog", lambda dialog: dialog.accept())
+    # The first attempt to call it off fails too.
+    page.route("**/updates", hold, times=2)
+    page.get_by_role("button", name="Release").click()
+    expect(outcome).to_contain_text("The outcome is unknown.")
+    client.release(1, 41, 7, graph="bids")
+    assert client.claim(1, 41, 7, graph="bids")
 
     assert urllib3.request("POST", held[0].url, body=held[0].post_data, headers=held[0].headers).status == 412
     assert list(client.claims(graph="bids")) == [(1, 41, 7)]
@@ -327,7 +352,7 @@ def test_a_load_without_a_carrier_is_told_why(page: Page, client: Client) -> Non
     page.goto("/?matching=bids#left/1")
     expect(page.locator("output")).to_contain_text("have gone to other loads")
     assert client.claim(2, 40, 7, graph="bids")
-    expect(page.locator("output")).to_contain_text("fully booked")
+    expect(page.locator("output")).to_contain_text("fully claimed")
 
 
 def test_a_phone_shows_every_button_inside_its_card_and_does_not_scroll_sideways(page: Page, client: Client) -> None:

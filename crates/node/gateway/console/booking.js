@@ -4,6 +4,7 @@ import { getLines } from "/api.js";
 import { $, element } from "/page.js";
 
 const TIMEOUT_MS = 35000;
+const RETRY_MS = 1000;
 const TICKET = "Roundhouse-Ticket";
 const REASONS = {
   no_edge: "the edge no longer exists",
@@ -63,7 +64,7 @@ export async function release(graph, left, right, owner) {
   if (!receipt) return;
   const after = await read(`&min_batch=${receipt.batch}&wait_ms=30000`);
   if (after.error) return say(`The release is saved, but its outcome is unknown: ${after.error.message}.`);
-  say(isHeld(after) ? `Owner ${owner} has booked ${pair} again.` : `Released ${pair}.`);
+  say(isHeld(after) ? `Owner ${owner} has claimed ${pair} again.` : `Released ${pair}.`);
 }
 
 /** The answer, or nothing once the reason has been shown with the button to try `again`. The browser's own password may only read. */
@@ -71,18 +72,45 @@ async function post(path, body, again = "") {
   const token = form.token.value.trim();
   const headers = { "Content-Type": "application/json", ...(token && { Authorization: `Bearer ${token}` }) };
   say("Waiting…");
+  // With this ticket the request does nothing but void the others, so a copy that a proxy holds can no longer be applied.
+  const renewal = { method: "POST", headers: { ...headers, [TICKET]: "renew" }, body, keepalive: true };
+  const callOff = () => fetch(path, { ...renewal, signal: AbortSignal.timeout(TIMEOUT_MS) }).then(isFinal).catch(() => false);
+  const warn = (event) => event.preventDefault();
+  const inDoubt = new AbortController();
+  addEventListener("pagehide", callOff, { signal: inDoubt.signal });
+  try {
+    const { isKnown, answer } = await attemptPost(path, headers, body, again);
+    if (isKnown) return answer;
+    const notice = new Text("No answer. The request may still take effect, so keep this page open until it has been called off.");
+    say(notice);
+    addEventListener("beforeunload", warn, { signal: inDoubt.signal });
+    while (!(await callOff())) await new Promise((resolve) => setTimeout(resolve, RETRY_MS));
+    notice.replaceWith("The outcome is unknown. ", again || "Press again to find out.");
+  } finally {
+    inDoubt.abort();
+  }
+}
+
+/** Whether the cluster itself has said that the tickets are void, or that it takes no such request. */
+async function isFinal(response) {
+  if (response.status === 412) return response.headers.has(TICKET);
+  return [400, 401, 403, 404].includes(response.status) && "code" in (await response.json()).error;
+}
+
+async function attemptPost(path, headers, body, again) {
   try {
     const response = await sendInTurn(path, { method: "POST", headers, body, signal: AbortSignal.timeout(TIMEOUT_MS) });
     const answer = await response.json();
-    if (response.ok) return answer;
-    if (response.status !== 503) {
+    if (response.ok) return { isKnown: true, answer };
+    if (response.status < 500 || response.status === 507) {
       form.token.hidden &&= ![401, 403].includes(response.status);
-      return say(`${answer.error.message} `, again);
+      say(`${answer.error.message} `, again);
+      return { isKnown: true };
     }
   } catch {
     // It may have been saved, as after a 503.
   }
-  say("The outcome is unknown. ", again || "Press again to find out.");
+  return { isKnown: false };
 }
 
 /** Sends a write so that none of the page's earlier ones can be applied after it. */

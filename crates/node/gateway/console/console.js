@@ -114,7 +114,7 @@ function showFigures({ freshnessMs, rate, saved, error, batch, rounds, size, wei
     const notes = cost === undefined
       ? [weight !== size && `weight ${amount(weight)}`, quality]
       : [`cost ${amount(cost)}`, size > 0 && `${amount(Math.round((100 * cost) / size) / 100)} a pair`];
-    show("#size", count(size), [...notes, claimed > 0 && `${count(claimed)} booked`].filter(Boolean).join(" · "));
+    show("#size", count(size), [...notes, claimed > 0 && `${count(claimed)} claimed`].filter(Boolean).join(" · "));
   }
   chart("#freshness", (sample) => sample.freshnessMs, () => DEADLINE_MS.matching);
   chart("#rate", (sample) => sample.rate);
@@ -185,9 +185,9 @@ function whyUnmatched({ options }) {
   const isFull = ({ capacity, held_by: holders }) => holders.length >= (capacity ?? 1);
   if (options.some((option) => !isFull(option) && !option.held_by_more)) return "A carrier below has room, so a later batch may pair them.";
   if (options.every((option) => isFull(option) && option.held_by.every((pair) => pair.claimed))) {
-    return "Each carrier below is fully booked, or has no capacity.";
+    return "Each carrier below is fully claimed, or has no capacity.";
   }
-  return "The carriers below have gone to other loads. Booking one takes it from a load that has not booked it.";
+  return "The carriers below have gone to other loads. Booking one takes it from a load that has not claimed it.";
 }
 
 function describeCarrier({ known, right, lefts, capacity }) {
@@ -213,7 +213,7 @@ async function lookUp() {
     setText($("#lookup output"), [
       `${side === "left" ? describeLoad(found) : describeCarrier(found)} at batch ${count(batch)}.`,
       side === "left" && found.right === null && options.length > 0 && whyUnmatched(found),
-      owner && `Owner ${owner} has booked it.`,
+      owner && `Owner ${owner} has claimed it, as a booking or as an offer that may run out.`,
       degree > options.length && `The options are the ${options.length} ${samples.at(-1).cost === undefined ? "heaviest" : "cheapest"} of its ${count(degree)} edges.`,
     ].filter(Boolean).join(" "));
   }

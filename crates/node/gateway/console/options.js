@@ -75,7 +75,7 @@ function newRow() {
 }
 
 function showOption(row, graph, side, { left, right, weight, price, capacity, held_by: holders, held_by_more: hasMore }) {
-  const holder = (pair) => (side === "left" ? pair.left : pair.right) + (pair.claimed ? ` (booked by ${pair.owner})` : "");
+  const holder = (pair) => (side === "left" ? pair.left : pair.right) + (pair.claimed ? ` (claimed by ${pair.owner})` : "");
   const heldBy = holders.length === 0 ? "nobody" : holders.map(holder).join(", ") + (hasMore ? ", …" : "");
   const texts = [side === "left" ? right : left, weight, price?.toFixed(2) ?? "", capacity ?? "", heldBy];
   texts.forEach((text, at) => setText(row.cells[2 + at], text));
