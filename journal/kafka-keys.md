@@ -22,7 +22,34 @@ serial ids often equal the first loads'. A survey of the first 200,000 records c
 - If the key does not suit compaction, every transaction's marker is fetched again. How much that slows a feed was not measured. Tansu sends more than it is asked for, so there
   a marker looks like a hole, and such a topic needs the flag too. That is why walking the gaps was rejected before. A refusal is still better than a wrong graph.
 
+## The live rows
+
+Sound keys were not enough for Debezium. An edge with two rows went with the first. Without `REPLICA IDENTITY FULL`, an update of an end looked like one of the price. These options were weighed on paper too.
+
+| option | why, or why not |
+|---|---|
+| Check the table's catalogue through a `--postgres` address | Every feed would need a new flag and a login, and it serves one database. |
+| Count each edge's rows | Debezium repeats records after a crash. |
+| A set of rows, by a hash of all columns | Equal rows are one, as when a table of two columns swaps ends. After `ADD COLUMN`, no old row fits, and its edge would stay for ever. |
+| Take the graph as the record of rows that the topic has discarded | A connector can read only one vertex's edges at a time, and other clients change the graph too. |
+| Keep the file between runs | A connector could no longer start anywhere, and the file must agree with offsets that a restore puts back. |
+| **A list of rows for each edge, each with its place in the database's log, found again from the topic** | Chosen. The place tells a repeat from an equal row. An old row that fits none is the edge's only row with that key. |
+
+A delete that leaves other rows is remembered, so that its repeat takes none of them. At first it remembered the row that it took. Random histories with repeats found an edge that stayed,
+once in thousands, when a repeat was repeated. It now remembers the equal rows that it left.
+
+A checksum of the rows is saved with the offsets. One comparison then covers a discarded head, compaction, and a key that moved when partitions were added.
+A delete that has the ends and blanks for all else proves them a replica identity, which is unique and not deferrable. That is saved, and such a table costs nothing afterwards.
+
+The price is a flag, `--trust-table`, for sound feeds whose records are the same as an unsound one's: a table with the full identity once its topic has discarded a live row's record,
+a compacted topic, and a table keyed by its ends that has updates such as `status = 'open'` before its first delete. The connector warns of the first at its start, so that it is no surprise a week later.
+
+## A key in two partitions
+
+A table of two million hashes saw this only within one session. Now each record rules out those of murmur2, CRC32 and FNV-1a that would have put it elsewhere, given the present number of partitions.
+While one is left, all of a key's unread records are in one partition, so partitions that are added without lag stop nothing. The exact table is built, from the topic, only when none is left,
+or for a record that is older than one which was read before the partitions were added.
+
 ## What it cannot see
 
-One key in two partitions, as after partitions were added or with two partitioners, is noticed only within one session, by a table of two million hashes.
 Records without a key that a cleaner has dropped are noticed only if they leave a gap of two offsets or more, and the topic's settings can be read.

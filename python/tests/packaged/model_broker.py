@@ -60,6 +60,8 @@ class _Request:
 class Partition:
     batches: list[tuple[range, bytes]] = field(default_factory=list)
     """Each with its offsets."""
+    start: int = 0
+    """Earlier records count as discarded."""
     end: int = 0
     open_from: int | None = None
     aborted: list[range] = field(default_factory=list)
@@ -195,7 +197,7 @@ class ModelBroker(Kafka):
     def _fetch(self, request: _Request) -> bytes:
         def read(partition: Partition) -> bytes:
             (start, bytes_max), end = request.get("qi"), partition.visible_end(is_committed)
-            if start > partition.end:
+            if not partition.start <= start <= partition.end:
                 return _pack("hqqii", _OUT_OF_RANGE, -1, -1, 0, 0)
             batches = [batch for offsets, batch in partition.batches if start < offsets.stop <= end]
             # The first is sent whole whatever its size (KIP-74), and the last may be cut off.
@@ -211,7 +213,7 @@ class ModelBroker(Kafka):
     def _list_offsets(self, request: _Request) -> bytes:
         def offset(partition: Partition) -> bytes:
             is_oldest = request.get("q") == (-2,)
-            return _pack("hqq", 0, -1, 0 if is_oldest else partition.visible_end(is_committed))
+            return _pack("hqq", 0, -1, partition.start if is_oldest else partition.visible_end(is_committed))
 
         _, is_committed = request.get("i?")
         self.committed_look_count += is_committed

@@ -129,6 +129,7 @@ FORMATS: dict[str, tuple[list[str], list[tuple[str | None, str | None]]]] = {
             (None, json.dumps(change("r", None, (1, -1)))),
             (None, json.dumps({"schema": {}, "payload": change("c", None, (2, 3))})),
             (None, json.dumps(change("u", (2, 3), (2, 4)))),
+            ('{"load": 7, "carrier": 8}', json.dumps(change("c", None, (7, 8)))),
             ('{"load": 7, "carrier": 8}', json.dumps(change("u", None, (7, 8)))),
             (None, json.dumps(change("d", (7, 8), None))),
             ('{"id": 9}', None),

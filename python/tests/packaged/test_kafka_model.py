@@ -127,7 +127,8 @@ def test_a_gap_stops_only_the_graphs_that_have_yet_to_pass_it(
     broker.create("offers")
     for load in range(4):
         write(load)
-    words = ("from-kafka", *on(broker, "offers"), "--format", "debezium", "--graph-field", "market", "--graph")
+    flags = ("--format", "debezium", "--trust-table", "--graph-field", "market")
+    words = ("from-kafka", *on(broker, "offers"), *flags, "--graph")
     await_berlin(connect(cluster, *words, "berlin,compat"), 4)
     restored = {"offsets": [1], "caught_up_s": int(time.time()) - 3600 * hours_away}
     eventually("an older position", lambda: edit_position(cluster, "compat", "offers", **restored))
@@ -230,7 +231,10 @@ def test_a_delete_of_debezium_that_was_compacted_away_still_counts(
     broker.write("offers", [(key(1), json.dumps(change("d", (1, 40), None))), (key(1), None)])
     broker.topics["offers"][0].end += 1
     broker.write("offers", [(key(2), tombstone)])
-    connect(cluster, "from-kafka", *on(broker, "offers"), "--format", "debezium", "--src", "load", "--dst", "carrier")
+    words = ("from-kafka", *on(broker, "offers"), *DEBEZIUM)
+    # The gap may as well have had a second row's insert.
+    assert "--trust-table" in connect(cluster, *words).failure() and cluster.saved_updates() == 0
+    connect(cluster, *words, "--trust-table")
     eventually("the edges", lambda: client.matching().graph_digest == digest([(3, 40)]))
     assert cluster.saved_updates() == 5
 
@@ -358,6 +362,99 @@ def test_a_key_that_moved_among_inserts_stops_it_for_good_at_the_first_delete(
     assert "in another partition too" in connect(cluster, *words).failure()
     assert "stopped for good" in connect(cluster, *words).failure()
     assert cluster.saved_updates() == 2
+
+
+@pytest.mark.parametrize("cause", ["another partitioner", "new partitions"])
+def test_a_key_in_two_partitions_stops_it_although_a_restart_comes_between(
+    cluster: Cluster, broker: ModelBroker, connect: Connect, cause: str
+) -> None:
+    def write(op: str, **how: Any) -> None:
+        producer = Producer(broker.settings | {"partitioner": how.pop("partitioner", "murmur2")})
+        for load in range(20):
+            producer.produce("offers", f"{op},{load},40", f"{load},40", **how)
+        assert producer.flush(PATIENCE_S) == 0
+
+    broker.create("offers", 2)
+    write("insert")
+    words = ("from-kafka", *on(broker, "offers"), "--format", "csv")
+    connector = connect(cluster, *words)
+    eventually("the inserts", lambda: cluster.saved_updates() == 20)
+    connector.kill()
+    if cause == "new partitions":
+        broker.topics["offers"].append(Partition())
+        write("delete", timestamp=1000 * int(time.time() - 600))
+    else:
+        write("delete", partitioner="consistent")
+    assert "in another partition too" in connect(cluster, *words).failure()
+
+
+@pytest.mark.parametrize("partitioner", ["murmur2", "consistent", "fnv1a"])
+def test_a_usual_partitioner_needs_no_second_reading_although_partitions_are_added(
+    cluster: Cluster, broker: ModelBroker, connect: Connect, partitioner: str
+) -> None:
+    broker.settings["partitioner"] = partitioner
+    broker.create("offers", 3)
+    broker.write("offers", [(f"{load},40", f"insert,{load},40") for load in range(50)])
+    connector = connect(cluster, "from-kafka", *on(broker, "offers"), "--format", "csv")
+    eventually("the inserts", lambda: cluster.saved_updates() == 50)
+    broker.topics["offers"] += [Partition(), Partition()]
+    broker.write("offers", [(f"{load},40", f"delete,{load},40") for load in range(50)])
+    eventually("the deletes", lambda: cluster.saved_updates() == 100 or not connector.is_running)
+    assert connector.is_running and "records of offers again" not in connector.output
+
+
+def write_row(broker: ModelBroker, key: list[str], op: str, **row: int) -> None:
+    value = {"op": op, "before" if op == "d" else "after": row}
+    write_to(broker, 0, {name: row[name] for name in key}, value)
+
+
+@pytest.mark.parametrize("key", [["id"], ["load", "carrier"]])
+@pytest.mark.parametrize("is_upgrade", [False, True])
+def test_an_edge_goes_with_its_last_row_although_a_restart_comes_between(
+    cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect, key: list[str], is_upgrade: bool
+) -> None:
+    broker.create("offers")
+    for serial, load in enumerate([1, 1, 2, 2], 1):
+        write_row(broker, key, "c", id=serial, load=load, carrier=40)
+    words = ("from-kafka", *on(broker, "offers"), *DEBEZIUM)
+    # With that flag it saves what 0.1.0 did.
+    connector = connect(cluster, *words, *["--trust-keys"] * is_upgrade)
+    eventually("the inserts", lambda: cluster.saved_updates() == 4)
+    connector.kill()
+    for serial, load in enumerate([1, 1, 2], 1):
+        write_row(broker, key, "d", id=serial, load=load, carrier=40)
+    write_row(broker, key, "c", id=5, load=3, carrier=40)
+    connect(cluster, *words)
+    eventually("the edges", lambda: client.matching().graph_digest == digest([(2, 40), (3, 40)]))
+
+
+@pytest.mark.parametrize("are_ends_the_key", [False, True])
+def test_it_goes_on_without_the_records_of_live_rows_only_if_the_ends_are_known_to_be_the_key(
+    cluster: Cluster, broker: ModelBroker, connect: Connect, are_ends_the_key: bool
+) -> None:
+    broker.create("offers")
+    key, words = ["load", "carrier"], ("from-kafka", *on(broker, "offers"), *DEBEZIUM)
+    for op, load, price in [("c", 1, 900), ("c", 2, 900), ("d", 2, 0 if are_ends_the_key else 900)]:
+        write_row(broker, key, op, load=load, carrier=40, price=price)
+    connector = connect(cluster, *words)
+    eventually("the records", lambda: cluster.saved_updates() == 3)
+    connector.kill()
+    broker.topics["offers"][0].start = 2
+    write_row(broker, key, "c", load=3, carrier=40, price=900)
+    if not are_ends_the_key:
+        assert "--trust-table" in connect(cluster, *words).failure() and cluster.saved_updates() == 3
+    connect(cluster, *words, *["--trust-table"] * (not are_ends_the_key))
+    eventually("the next", lambda: cluster.saved_updates() == 4)
+
+
+def test_nothing_is_saved_if_an_update_without_its_old_row_changes_an_end(
+    cluster: Cluster, broker: ModelBroker, connect: Connect
+) -> None:
+    broker.create("offers")
+    for op, carrier in [("c", 40), ("u", 41)]:
+        write_row(broker, ["load", "carrier"], op, id=7, load=1, carrier=carrier)
+    why = connect(cluster, "from-kafka", *on(broker, "offers"), *DEBEZIUM).failure()
+    assert "may have changed an end" in why and cluster.saved_updates() == 0
 
 
 def test_debeziums_serial_key_is_refused_before_any_row_is_deleted(

@@ -1,6 +1,6 @@
 //! The connectors: processes that feed graphs from Kafka and Postgres, and write their results there.
 //!
-//! Each is an ordinary client of the cluster, and keeps nothing on its own disk.
+//! Each is an ordinary client of the cluster, and needs nothing from its own disk when it starts.
 //!
 //! - *Inward*, the position in the source is saved in the cluster's log, in one step with the updates that were read
 //!   before it. So each record is applied once, wherever a crash comes.

@@ -34,8 +34,6 @@ const NO_SCHEME: u8 = (1 << SCHEMES.len()) - 1;
 /// Its bit for a key that was seen in two partitions.
 #[cfg(feature = "kafka")]
 const MOVED_KEY: u8 = 1 << SCHEMES.len();
-/// Its bit for an insert of the edge from 0 to 0.
-const ZERO_EDGE: u8 = 2 << SCHEMES.len();
 
 /// One record's key.
 pub struct Key<'a> {
@@ -109,7 +107,7 @@ fn spell(numbers: &[u64], ids: &[u64]) -> bool {
         && numbers.iter().zip(ids).all(|(&number, &id)| number == id || number == id.wrapping_neg())
 }
 
-/// What a topic's keys have shown so far: a bit for each scheme that is ruled out, two more bits, and the first key's frame.
+/// What a topic's keys have shown so far: a bit for each scheme that is ruled out, one for a key that moved, and the first key's frame.
 ///
 /// It is saved with the offsets, or a restart would let through the record that was refused.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -130,17 +128,8 @@ impl Keying {
     /// Notes whether a record's key was last in another partition, and says whether any has been.
     #[cfg(feature = "kafka")]
     pub fn note_move(&mut self, has_moved: bool) -> bool {
-        self.note(MOVED_KEY, has_moved)
-    }
-
-    /// Notes whether a record inserts the edge from 0 to 0, and says whether any has.
-    pub fn note_zero_edge(&mut self, is_inserted: bool) -> bool {
-        self.note(ZERO_EDGE, is_inserted)
-    }
-
-    fn note(&mut self, bit: u8, is_seen: bool) -> bool {
-        self.0 |= if is_seen { bit } else { 0 };
-        self.0 & bit != 0
+        self.0 |= if has_moved { MOVED_KEY } else { 0 };
+        self.0 & MOVED_KEY != 0
     }
 
     /// What both have shown.

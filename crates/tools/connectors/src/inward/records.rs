@@ -1,5 +1,8 @@
 //! From the bytes of a Kafka record to updates.
 
+#[cfg(feature = "kafka")]
+pub mod images;
+
 use std::borrow::Cow;
 use std::collections::BTreeMap;
 
@@ -167,31 +170,23 @@ impl Decoder {
         updates.iter().try_fold(known, |known, (graph, update)| known.after(key.as_ref(), &self.graphs[*graph], update))
     }
 
-    /// Whether the ends of the record's old row are zeros that Debezium has put for columns that were not logged.
-    ///
-    /// A key that is made of the ends then has zeros too. So only the lack of an insert tells this from a true delete.
-    pub fn has_made_up_ends(&self, known: &mut Keying, value: Option<&[u8]>, updates: &[Routed]) -> bool {
-        let is_zero = |named: &NamedUpdate| {
-            named.names().map_or([named.update.src, named.update.dst] == [0; 2], |names| names == ["0"; 2])
-        };
-        let has = |op| updates.iter().any(|(_, named)| named.update.op == op && is_zero(named));
-        // If nothing else was logged, the ends are the primary key.
-        let has_other_column = || {
-            let before = value.and_then(|value| Object::payload(value).ok()?.object("before"));
-            before.is_some_and(|before| !before.0.values().copied().all(is_blank))
-        };
-        self.mapping.format == Format::Debezium
-            && !known.note_zero_edge(has(Op::Insert))
-            && has(Op::Delete)
-            && has_other_column()
+    /// The names of the fields that make an edge, as a list.
+    #[cfg(feature = "kafka")]
+    fn edge_fields(&self) -> String {
+        let Mapping { src, dst, graph_field, .. } = &self.mapping;
+        Vec::from_iter([src, dst].into_iter().chain(graph_field).map(String::as_str)).join(",")
+    }
+
+    fn is_of_edge(&self, name: &Name) -> bool {
+        let Mapping { src, dst, graph_field, .. } = &self.mapping;
+        [src, dst].into_iter().chain(graph_field).any(|field| field.eq_ignore_ascii_case(&name.0))
     }
 
     /// What to do about a topic that is refused for its keys.
     #[cfg(feature = "kafka")]
     pub fn how_to_key(&self) -> String {
-        let Mapping { format, src, dst, graph_field, .. } = &self.mapping;
-        let fields = Vec::from_iter([src, dst].into_iter().chain(graph_field).map(String::as_str)).join(",");
-        let (how, table) = match format {
+        let fields = self.edge_fields();
+        let (how, table) = match self.mapping.format {
             Format::Debezium => (
                 format!(": give Debezium message.key.columns=SCHEMA.TABLE:{fields}"),
                 format!(
@@ -210,17 +205,15 @@ impl Decoder {
     }
 
     fn key<'a>(&self, bytes: &'a [u8]) -> Key<'a> {
-        let Mapping { format, src, dst, graph_field, .. } = &self.mapping;
         let Some(Object(fields)) = bytes.starts_with(b"{").then(|| Object::payload(bytes).ok()).flatten() else {
             return Key { layout: Vec::new(), values: text(bytes).ok().map(Into::into) };
         };
         // A serial id may equal an end by chance, but Debezium's key has the names of the table's columns.
-        let is_of_edge =
-            |name: &Name| [src, dst].into_iter().chain(graph_field).any(|field| field.eq_ignore_ascii_case(&name.0));
+        let may_be_of_edge = self.mapping.format != Format::Debezium || fields.keys().all(|name| self.is_of_edge(name));
         let value = |value: &&RawValue| String::from_utf8_lossy(&unescaped(unquoted(value.get()))).into_owned() + " ";
         let values = || fields.values().map(value).collect();
         let layout = around(bytes, fields.values().map(|value| unquoted(value.get())).collect());
-        Key { layout, values: (*format != Format::Debezium || fields.keys().all(is_of_edge)).then(values) }
+        Key { layout, values: may_be_of_edge.then(values) }
     }
 
     fn json(&self, bytes: &[u8], op: Option<Op>, updates: &mut Vec<Routed>) -> Result<(), String> {
@@ -444,4 +437,4 @@ impl<'a> Object<'a> {
 }
 
 #[cfg(test)]
-mod tests;
+pub mod tests;

@@ -18,6 +18,10 @@ use rdkafka::producer::{DeliveryResult, ProducerContext};
 use rdkafka::topic_partition_list::TopicPartitionListElem;
 use rdkafka::{Message, Offset, TopicPartitionList};
 
+use crate::sessions::fatal;
+
+/// Their offsets fit a source's position, with up to 13 digits each.
+const PARTITIONS_MAX: usize = 250;
 /// How long a question to the brokers may take.
 pub const TIMEOUT: Duration = Duration::from_secs(10);
 /// `ROUNDHOUSE_KAFKA_SASL_PASSWORD` sets `sasl.password`.
@@ -91,6 +95,42 @@ impl BrokerFlags {
             }
         }
         Ok(consumer)
+    }
+
+    /// Hands `take` the committed records between each partition's offsets in `starts` and `ends`, each with the offset that
+    /// was expected next.
+    pub fn read_again(
+        &self,
+        starts: &[i64],
+        ends: &[i64],
+        mut take: impl FnMut(&BorrowedMessage, i64) -> Result<()>,
+    ) -> Result<()> {
+        let mut unfinished = BTreeSet::from_iter((0..starts.len()).filter(|&at| starts[at] < ends[at]));
+        if unfinished.is_empty() {
+            return Ok(());
+        }
+        let count: i64 = unfinished.iter().map(|&at| ends[at] - starts[at]).sum();
+        tracing::info!("reading up to {count} records of {} again, to check the next ones against them", self.topic);
+        let (consumer, mut next) = (self.consumer(&[("enable.partition.eof", "true")])?, starts.to_vec());
+        consumer.assign(&partitions_at(&self.topic, starts.iter().copied().map(Offset::Offset))?)?;
+        while !unfinished.is_empty() {
+            let finished =
+                match consumer.poll(3 * TIMEOUT).with_context(|| format!("cannot read {} again", self.topic))? {
+                    Ok(record) if record.offset() < ends[record.partition() as usize] => {
+                        take(&record, std::mem::replace(&mut next[record.partition() as usize], record.offset() + 1))?;
+                        continue;
+                    }
+                    Ok(record) => record.partition(),
+                    Err(KafkaError::PartitionEOF(partition)) => partition,
+                    Err(error) => bail!("cannot read {} again: {error}", self.topic),
+                };
+            if unfinished.remove(&(finished as usize)) {
+                let mut list = TopicPartitionList::new();
+                list.add_partition(&self.topic, finished);
+                consumer.pause(&list)?;
+            }
+        }
+        Ok(())
     }
 
     /// A client of any kind. The user's settings override the `usual` ones, and not the `fixed` ones.
@@ -169,6 +209,16 @@ pub fn first_contact(consumer: &Consumer, topic: &str) -> Result<Option<usize>> 
         }
         anyhow!(words)
     })
+}
+
+/// For each partition, the offsets of its oldest record and of the next to come.
+pub fn watermarks(consumer: &Consumer, topic: &str, partition_count: usize) -> Result<Vec<(i64, i64)>> {
+    if partition_count > PARTITIONS_MAX {
+        fatal!("{topic} has {partition_count} partitions, and a connector can keep the offsets of {PARTITIONS_MAX}");
+    }
+    (0..partition_count as i32)
+        .map(|partition| Ok(insist(|| consumer.fetch_watermarks(topic, partition, TIMEOUT))?))
+        .collect()
 }
 
 /// The partitions of which `consumer` has met a record or a marker, each with the offset after that.

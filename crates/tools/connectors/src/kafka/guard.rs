@@ -1,7 +1,5 @@
 //! Refusing a topic whose partitions or compaction would leave a wrong graph. [`crate::inward::keys`] has the rules.
 
-use std::hash::{DefaultHasher, Hasher};
-
 use anyhow::Result;
 use rdkafka::message::BorrowedMessage;
 use rdkafka::{Message, Offset};
@@ -9,6 +7,8 @@ use roundhouse_client::Op;
 
 use super::brokers::{BrokerFlags, COMMITTED};
 use super::gaps::Gaps;
+use super::moves::{Moves, Placing};
+use super::rows::{Doubt, RECORDS_GONE, Rows};
 use super::tombstones::Retention;
 use crate::inward::keys::Keying;
 use crate::inward::records::{Decoder, Routed};
@@ -16,74 +16,91 @@ use crate::sessions::{fatal, lost};
 
 /// A survey ends after this many records, which take about a second. Later ones are checked as they are read.
 const SURVEY_RECORDS_MAX: usize = 200_000;
-/// How many keys' partitions are remembered, in 8 bytes each. A new key takes the place of an old one.
-const KEY_SLOTS: usize = 1 << 21;
 
 /// Checks a topic's records, in the order in which they are read.
 pub struct Guard {
-    partition_count: usize,
     pub keying: Keying,
+    pub moves: Moves,
     pub retention: Retention,
     pub gaps: Gaps,
-    /// Hashes of keys, whose last byte is replaced by the partition.
-    recent_keys: Vec<u64>,
+    /// For Debezium, unless its table is trusted.
+    pub rows: Option<Rows>,
 }
 
 impl Guard {
-    pub fn new(partition_count: usize, keying: Keying) -> Self {
-        Self {
-            partition_count,
-            keying,
-            retention: Retention::default(),
-            gaps: Gaps::default(),
-            recent_keys: vec![0; KEY_SLOTS],
-        }
-    }
-
-    /// Notes a key's partition, and says whether it was last seen in another.
-    fn has_moved(&mut self, key: &[u8], partition: u8) -> bool {
-        let mut hasher = DefaultHasher::new();
-        hasher.write(key);
-        let entry = (hasher.finish() << 8) | u64::from(partition);
-        let earlier =
-            std::mem::replace(&mut self.recent_keys[hasher.finish().rotate_left(8) as usize % KEY_SLOTS], entry);
-        earlier != entry && earlier >> 8 == entry >> 8
+    pub fn new(keying: Keying, placing: Placing, rows: Option<Rows>) -> Self {
+        Self { keying, moves: Moves::new(placing), retention: Retention::default(), gaps: Gaps::default(), rows }
     }
 
     /// Checks the records that a topic has from `offsets` on, so that none is saved if the topic will be refused.
-    pub fn survey(brokers: &BrokerFlags, decoder: &mut Decoder, offsets: &[i64]) -> Result<()> {
-        let (mut guard, mut next) = (Self::new(offsets.len(), Keying::default()), offsets.to_vec());
-        let (mut updates, mut count) = (Vec::new(), 0);
+    /// Says whether they show that the ends are the key of Debezium's table.
+    pub fn survey(mut self, brokers: &BrokerFlags, decoder: &mut Decoder, offsets: &[i64]) -> Result<bool> {
+        let (mut updates, mut count, mut next, mut doubt) = (Vec::new(), 0, offsets.to_vec(), None);
         let outcome = brokers.read_to_end(COMMITTED, offsets.iter().copied().map(Offset::Offset).collect(), |record| {
             count += 1;
             anyhow::ensure!(count <= SURVEY_RECORDS_MAX, "enough is read");
             if decoder.decode(record.key(), record.payload(), &mut updates).is_err() {
                 updates.clear();
             }
-            let expected = std::mem::replace(&mut next[record.partition() as usize], record.offset() + 1);
-            if record.offset() > expected {
+            if record.offset() > next[record.partition() as usize] {
                 decoder.fill_gap(record.key(), record.payload(), &mut updates);
             }
-            match guard.check(brokers, decoder, record, &updates, expected)? {
-                Some(loss) => fatal!("{loss}"),
-                None => Ok(()),
+            if let Some(loss) = self.check(brokers, decoder, record, &updates, &next, 0)? {
+                fatal!("{loss}");
             }
+            // One doubt is enough, so no further gap is looked into.
+            let expected = if doubt.is_some() { record.offset() } else { next[record.partition() as usize] };
+            let found = self.follow_rows(brokers, decoder, record, expected, |_| true, &mut updates)?;
+            doubt = doubt.take().or(found);
+            next[record.partition() as usize] = record.offset() + 1;
+            Ok(())
         });
-        if count > SURVEY_RECORDS_MAX { Ok(()) } else { outcome.map(drop) }
+        if count <= SURVEY_RECORDS_MAX {
+            outcome?;
+        }
+        match (doubt, self.rows.is_some_and(|rows| rows.is_keyed())) {
+            (Some(doubt), false) => fatal!("{doubt}"),
+            (_, is_keyed) => Ok(is_keyed),
+        }
     }
 
-    /// Fails if the key of `record` does not suit the topic. Otherwise it says why, if the records from the `expected`
-    /// offset up to this one are lost.
+    /// Does [`Rows::take`], if rows are followed. Says why the feed must stop before this record, if it must.
+    pub fn follow_rows(
+        &mut self,
+        brokers: &BrokerFlags,
+        decoder: &Decoder,
+        record: &BorrowedMessage,
+        expected: i64,
+        is_due: impl Fn(usize) -> bool,
+        updates: &mut Vec<Routed>,
+    ) -> Result<Option<String>> {
+        let Some(rows) = &mut self.rows else { return Ok(None) };
+        let (topic, partition, offset) = (&brokers.topic, record.partition() as usize, record.offset());
+        let follows_hole = offset > expected
+            && !rows.is_keyed()
+            && self.gaps.has_lost_records(brokers, partition, expected..offset)?;
+        let doubt = rows.take(decoder, record.key(), record.payload(), is_due, updates)?;
+        Ok(follows_hole.then_some(RECORDS_GONE).or(doubt).map(|doubt: Doubt| {
+            format!(
+                "cannot follow {topic} at offset {offset} of partition {partition}: {doubt}. {}",
+                decoder.how_to_vouch()
+            )
+        }))
+    }
+
+    /// Fails if the key of `record` does not suit the topic. Otherwise it says why, if records just before this one are lost.
+    /// The reading has come to the offsets `next`, and to the timestamp `newest_ms`.
     pub fn check(
         &mut self,
         brokers: &BrokerFlags,
         decoder: &Decoder,
         record: &BorrowedMessage,
         updates: &[Routed],
-        expected: i64,
+        next: &[i64],
+        newest_ms: i64,
     ) -> Result<Option<String>> {
-        let (topic, partition, offset, count) =
-            (record.topic(), record.partition(), record.offset(), self.partition_count);
+        let (topic, partition, offset) = (&brokers.topic, record.partition(), record.offset());
+        let (expected, count) = (next[partition as usize], next.len());
         let key = || match record.key().map(String::from_utf8_lossy) {
             Some(key) => format!("the key `{key:.80}` at offset {offset} of partition {partition}"),
             None => format!("the missing key at offset {offset} of partition {partition}"),
@@ -112,14 +129,6 @@ impl Guard {
         {
             return Ok(Some(compacted()));
         }
-        if decoder.has_made_up_ends(&mut self.keying, record.payload(), updates) {
-            fatal!(
-                "the old row with {} of {topic} has zeros for its ends, and no such edge was inserted, so it does not say \
-                 which edge went. Give the table REPLICA IDENTITY FULL, and feed a new graph from a new topic. \
-                 If the table did have that row, give --trust-keys",
-                key()
-            );
-        }
         if count > 1 {
             let Some(keying) = decoder.keying_after(self.keying, record.key(), updates) else {
                 fatal!(
@@ -131,7 +140,7 @@ impl Guard {
             };
             self.keying = keying;
             let needs_order = updates.iter().any(|(_, it)| it.update.op == Op::Capacity || !keying.needs_no_order());
-            let has_moved = record.key().is_some_and(|key| self.has_moved(key, partition as u8));
+            let has_moved = self.moves.has_moved(brokers, record, next, newest_ms)?;
             // A move among inserts does no harm yet, but the delete that belongs between them may still be unread.
             if self.keying.note_move(has_moved) && needs_order {
                 lost!(

@@ -3,7 +3,10 @@
 mod brokers;
 mod gaps;
 mod guard;
+mod moves;
 mod partitioner;
+mod rows;
+mod scratch;
 mod sink;
 mod source;
 mod tombstones;

@@ -24,9 +24,11 @@ use tokio::task::{block_in_place, spawn_blocking};
 use tokio::time::timeout;
 
 use super::brokers::{
-    BrokerFlags, COMMITTED, Consumer, TIMEOUT, first_contact, insist, partition_count, partitions_at, positions,
+    BrokerFlags, COMMITTED, Consumer, first_contact, partition_count, partitions_at, positions, watermarks,
 };
 use super::guard::Guard;
+use super::moves::Placing;
+use super::rows::{Rows, Summary};
 use super::tombstones::{SAVED_STEP_S, now_s};
 use super::witness::{Probe, Witness};
 use crate::graphs::Graph;
@@ -36,8 +38,6 @@ use crate::inward::{Feed, Groups, IDLE_TICK, Place, RejectFlags, Rejects};
 use crate::sessions::{Lost, Retries, fatal, lost};
 use crate::{Context, Metrics};
 
-/// Their offsets fit a source's position, with up to 14 digits each.
-const PARTITIONS_MAX: usize = 250;
 /// How long it waits for a further record before it sends those that it has.
 const LINGER: Duration = Duration::from_millis(2);
 /// What to do once a graph can no longer be brought up to date.
@@ -65,6 +65,12 @@ pub struct FromKafka {
     // one partition, and none is compacted away by another edge's. There is no gain to measure. See journal/kafka-keys.md.
     #[arg(long)]
     trust_keys: bool,
+    /// Takes Debezium's table to have one row for each edge at every moment, and to log the ends of old rows.
+    // The connector then keeps no record of the rows, reads nothing again when it starts, and takes a topic that has discarded
+    // records. It is off because with another table the graph would silently be wrong. Turn it on for a table that is made as
+    // docs/connectors.md says. See journal/kafka-keys.md.
+    #[arg(long)]
+    trust_table: bool,
     #[command(flatten)]
     rejects: RejectFlags,
     #[command(flatten)]
@@ -89,6 +95,10 @@ struct Position {
     is_overtaken: bool,
     #[serde(default, skip_serializing_if = "Keying::is_unknown")]
     keys: Keying,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    placing: Option<Placing>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    rows: Option<Summary>,
 }
 
 /// It has no room for a second set of offsets. So a new session takes those deletes to reach as far as the topic does.
@@ -105,6 +115,13 @@ impl Place for Position {
 impl Position {
     fn offset(&self, partition: usize) -> i64 {
         self.offsets.get(partition).copied().unwrap_or(0)
+    }
+
+    /// What its records say of where keys are, now that the topic has `count` partitions.
+    fn placing(&self, count: usize) -> Placing {
+        let placing = self.placing.unwrap_or_default();
+        let is_checked = self.placing.is_some() && self.offsets.len() == count;
+        if is_checked { placing } else { Placing { unchecked_ms: self.newest_ms, ..placing } }
     }
 }
 
@@ -126,6 +143,8 @@ impl Gap {
 struct Chunk {
     /// For each graph.
     updates: Vec<Groups>,
+    /// For each graph, its rows after those.
+    rows: Vec<Option<Summary>>,
     offsets: Vec<i64>,
     newest_ms: i64,
     /// The last record of this session.
@@ -138,8 +157,8 @@ struct Chunk {
     watched: Arc<Mutex<Watched>>,
 }
 
-/// Updates for each graph, and the position after them.
-type Request = (Vec<Groups>, Position);
+/// Updates and a [`Position::rows`] for each graph, and the position after them.
+type Request = (Vec<(Groups, Option<Summary>)>, Position);
 
 #[derive(Default)]
 struct Watched {
@@ -167,6 +186,9 @@ struct Reader {
     rejects: Rejects,
     metrics: Metrics,
     trusts_keys: bool,
+    follows_rows: bool,
+    /// The rows as the last session left them, and the offsets that it had come to.
+    kept_rows: Option<(Rows, Vec<i64>)>,
 }
 
 impl FromKafka {
@@ -178,6 +200,8 @@ impl FromKafka {
         let topic = self.brokers.topic.clone();
         let source = self.source.unwrap_or_else(|| topic.clone());
         let mut reader = Reader {
+            follows_rows: decoder.is_debezium() && !self.trust_keys && !self.trust_table,
+            kept_rows: None,
             brokers: self.brokers,
             decoder,
             rejects,
@@ -185,7 +209,7 @@ impl FromKafka {
             trusts_keys: self.trust_keys,
         };
 
-        let (first, has_records) = block_in_place(|| reader.beginning())?;
+        let (mut first, has_records) = block_in_place(|| reader.beginning())?;
         let mut is_new = true;
         for graph in &graphs {
             // The claims are counted first, so that none is on an edge from a second connector that has begun meanwhile.
@@ -206,7 +230,10 @@ impl FromKafka {
             }
         }
         if is_new && has_records && !self.trust_keys {
-            block_in_place(|| Guard::survey(&reader.brokers, &mut reader.decoder, &first.offsets))?;
+            let rows = reader.follows_rows.then(|| Rows::new(graphs.len()));
+            let guard = Guard::new(first.keys, first.placing(first.offsets.len()), rows);
+            let is_keyed = block_in_place(|| guard.survey(&reader.brokers, &mut reader.decoder, &first.offsets))?;
+            first.rows = is_keyed.then_some(Summary::Keyed);
         }
         let mut feeds = Feed::take_over(&context, &graphs, &source, Some(first)).await?;
         let mut retries = Retries::new(&context.metrics);
@@ -240,12 +267,12 @@ async fn save(
         if is_for_all {
             all_saved = Instant::now();
         }
-        let due = feeds.iter_mut().zip(&updates).filter(|(_, updates)| is_for_all || !updates.is_empty());
-        try_join_all(due.map(|(feed, updates)| {
+        let due = feeds.iter_mut().zip(&updates).filter(|(_, (updates, _))| is_for_all || !updates.is_empty());
+        try_join_all(due.map(|(feed, (updates, rows))| {
             let saved = feed.position();
             let offsets =
                 read.offsets.iter().enumerate().map(|(partition, &offset)| offset.max(saved.offset(partition)));
-            let mut position = Position { offsets: offsets.collect(), ..read.clone() };
+            let mut position = Position { offsets: offsets.collect(), rows: *rows, ..read.clone() };
             // A graph that is ahead is no staler for another's being behind.
             if position.offsets != read.offsets {
                 position.caught_up_s = saved.caught_up_s;
@@ -284,6 +311,7 @@ impl Reader {
         let count = first_contact(&consumer, topic)?.with_context(|| format!("there is no topic {topic}"))?;
         let (offsets, ends): (Vec<i64>, Vec<i64>) = watermarks(&consumer, topic, count)?.into_iter().unzip();
         let has_records = offsets != ends;
+        let placing = Some(Placing { began: offsets.iter().sum(), ..Placing::default() });
         let (topic, caught_up_s) = (topic.clone(), now_s());
         Ok((
             Position {
@@ -294,6 +322,8 @@ impl Reader {
                 caught_up_s,
                 is_overtaken: false,
                 keys: Keying::default(),
+                placing,
+                rows: None,
             },
             has_records,
         ))
@@ -316,7 +346,19 @@ impl Reader {
         self.metrics.lag.set(lag(&ends, start));
         let carried = move || progress.has_changed().ok().map(|_| progress.borrow().unwrap_or(start));
         watch_topic(consumer.clone(), probe, &chunk, carried, self.metrics.clone());
+        let outcome = self.poll(&consumer, saved, &mut chunk, chunks);
+        self.kept_rows = chunk.guard.rows.map(|rows| (rows, chunk.offsets));
+        outcome
+    }
 
+    fn poll(
+        &mut self,
+        consumer: &Consumer,
+        saved: &[Position],
+        chunk: &mut Chunk,
+        chunks: &mpsc::Sender<Request>,
+    ) -> Result<()> {
+        let topic = self.brokers.topic.clone();
         let (mut routed, mut sent, mut is_empty) = (Vec::new(), Instant::now(), true);
         let mut passed = sent;
         while !lock(&chunk.watched).is_changed && !chunks.is_closed() {
@@ -325,7 +367,7 @@ impl Reader {
             }
             let polled = consumer.poll(if is_empty { IDLE_TICK / 10 } else { LINGER });
             let outcome = match &polled {
-                Some(Ok(record)) => self.take(record, saved, &mut routed, &mut chunk, chunks),
+                Some(Ok(record)) => self.take(record, saved, &mut routed, chunk, chunks),
                 Some(Err(error)) => outlast(error, &topic),
                 None => Ok(()),
             };
@@ -335,10 +377,10 @@ impl Reader {
             if outcome.is_err() || is_wanted || (polled.is_none() && sent.elapsed() >= IDLE_TICK) {
                 // One partition may end in a marker while the others never rest.
                 if outcome.is_ok() && (polled.is_none() || passed.elapsed() >= IDLE_TICK) {
-                    self.pass_markers(&consumer, &mut chunk)?;
+                    self.pass_markers(consumer, chunk)?;
                     passed = Instant::now();
                 }
-                self.send(&mut chunk, chunks)?;
+                self.send(chunk, chunks)?;
                 (sent, is_empty) = (Instant::now(), true);
             }
             outcome?;
@@ -347,7 +389,7 @@ impl Reader {
     }
 
     /// An empty chunk at the least of the `saved` offsets, unless the topic is not the one that they are of.
-    fn resume(&self, saved: &[Position], watermarks: &[(i64, i64)], probe: &Probe) -> Result<Chunk> {
+    fn resume(&mut self, saved: &[Position], watermarks: &[(i64, i64)], probe: &Probe) -> Result<Chunk> {
         let topic = &self.brokers.topic;
         if self.is_shorter_than(saved, watermarks)? {
             made_anew(topic)?;
@@ -364,7 +406,9 @@ impl Reader {
         if offsets.iter().zip(watermarks).any(|(offset, (low, _))| offset < low) {
             fatal!("{}", lacks_next(topic));
         }
+        let rows = self.follows_rows.then(|| self.rows_at(saved, &offsets, watermarks)).transpose()?;
         Ok(Chunk {
+            rows: (0..saved.len()).map(|graph| rows.as_ref().map(|rows| rows.summary(graph))).collect(),
             updates: vec![Groups::default(); saved.len()],
             offsets,
             newest_ms: saved.iter().map(|saved| saved.newest_ms).max().unwrap_or(0),
@@ -372,8 +416,9 @@ impl Reader {
             caught_up_s: saved.iter().map(|saved| saved.caught_up_s).min().unwrap_or(0),
             overtakers_ends: if saved.iter().any(Place::is_overtaken) { highs(watermarks) } else { Vec::new() },
             guard: Guard::new(
-                watermarks.len(),
                 saved.iter().map(|saved| saved.keys).fold(Keying::default(), Keying::and),
+                saved.iter().map(|saved| saved.placing(watermarks.len())).reduce(Placing::and).unwrap_or_default(),
+                rows,
             ),
             watched: Arc::new(Mutex::new(Watched {
                 trusted: witnesses.pop_last(),
@@ -381,6 +426,22 @@ impl Reader {
                 ..Watched::default()
             })),
         })
+    }
+
+    /// The rows of Debezium's table at the `saved` positions, the least of whose offsets are `least`.
+    fn rows_at(&mut self, saved: &[Position], least: &[i64], watermarks: &[(i64, i64)]) -> Result<Rows> {
+        if let Some((rows, _)) = self.kept_rows.take().filter(|(_, offsets)| least.starts_with(offsets)) {
+            return Ok(rows);
+        }
+        let lows = Vec::from_iter(watermarks.iter().map(|&(low, _)| low));
+        let offsets = |saved: &Position| (0..lows.len()).map(|partition| saved.offset(partition)).collect();
+        let saved = Vec::from_iter(saved.iter().map(|saved| (offsets(saved), saved.rows)));
+        let rows = Rows::recall(&self.brokers, &self.decoder, &lows, &saved)?;
+        if !rows.is_keyed() {
+            let (topic, how) = (&self.brokers.topic, self.decoder.how_to_vouch());
+            tracing::warn!("this connector may refuse to start again once {topic} has discarded records. {how}");
+        }
+        Ok(rows)
     }
 
     /// Whether the topic ends before one of the `saved` offsets.
@@ -469,18 +530,23 @@ impl Reader {
         }
         if !self.trusts_keys
             && let Some(loss) =
-                chunk.guard.check(&self.brokers, &self.decoder, record, routed, chunk.offsets[partition])?
+                chunk.guard.check(&self.brokers, &self.decoder, record, routed, &chunk.offsets, chunk.newest_ms)?
         {
             return Gap { partition, end: offset }.lost(&loss);
+        }
+        let (expected, is_due) = (chunk.offsets[partition], |graph: usize| offset >= saved[graph].offset(partition));
+        if let Some(doubt) = chunk.guard.follow_rows(&self.brokers, &self.decoder, record, expected, is_due, routed)? {
+            fatal!("{doubt}");
         }
         let size = NamedUpdate::size_of(routed.iter().map(|(_, update)| update));
         if chunk.updates.iter().any(|updates| updates.size() + size > Body::UPDATES_MAX) {
             self.send(chunk, chunks)?;
         }
-        routed.retain(|&(graph, _)| offset >= saved[graph].offset(partition));
+        routed.retain(|&(graph, _)| is_due(graph));
         routed.sort_by_key(|&(graph, _)| graph);
         for group in routed.chunk_by(|one, next| one.0 == next.0) {
             chunk.updates[group[0].0].push(group.iter().map(|(_, update)| update.clone()));
+            chunk.rows[group[0].0] = chunk.guard.rows.as_ref().map(|rows| rows.summary(group[0].0));
         }
         routed.clear();
         chunk.offsets[partition] = offset + 1;
@@ -490,7 +556,7 @@ impl Reader {
 
     fn send(&mut self, chunk: &mut Chunk, chunks: &mpsc::Sender<Request>) -> Result<()> {
         self.rejects.sync()?;
-        let updates = chunk.updates.iter_mut().map(std::mem::take).collect();
+        let updates = chunk.updates.iter_mut().map(std::mem::take).zip(chunk.rows.iter().copied()).collect();
         let witness = {
             let mut watched = lock(&chunk.watched);
             (watched.candidate, watched.trusted) = (chunk.latest, watched.trusted.or(chunk.latest));
@@ -510,6 +576,8 @@ impl Reader {
             caught_up_s,
             is_overtaken,
             keys: chunk.guard.keying,
+            placing: (!self.trusts_keys).then_some(chunk.guard.moves.placing),
+            rows: None,
         };
         chunks.blocking_send((updates, position)).ok().context("nothing is saved any more")
     }
@@ -535,16 +603,6 @@ fn outlast(error: &KafkaError, topic: &str) -> Result<()> {
 
 fn highs(watermarks: &[(i64, i64)]) -> Vec<i64> {
     watermarks.iter().map(|&(_, high)| high).collect()
-}
-
-/// For each partition, the offsets of its oldest record and of the next to come.
-fn watermarks(consumer: &Consumer, topic: &str, partition_count: usize) -> Result<Vec<(i64, i64)>> {
-    if partition_count > PARTITIONS_MAX {
-        fatal!("{topic} has {partition_count} partitions, and a connector can keep the offsets of {PARTITIONS_MAX}");
-    }
-    (0..partition_count as i32)
-        .map(|partition| Ok(insist(|| consumer.fetch_watermarks(topic, partition, TIMEOUT))?))
-        .collect()
 }
 
 /// How many records come after those whose offsets add up to `carried`.

@@ -8,7 +8,7 @@ use super::*;
 
 const DEBEZIUM: &str = r#"{"op":"u","before":{"src":1,"dst":2},"after":{"src":1,"dst":3,"weight":9}}"#;
 
-fn decoder(flags: &str) -> Decoder {
+pub fn decoder(flags: &str) -> Decoder {
     #[derive(Parser)]
     struct Flags {
         #[command(flatten)]
@@ -77,22 +77,6 @@ fn a_change_of_debezium_says_which_edge_went_or_is_refused() {
     ] {
         let value = format!(r#"{{"op":"{op}","before":{before},"after":{after}}}"#);
         assert_eq!(decode("--format debezium", key, &value), expected, "{key:?} {value}");
-    }
-}
-
-#[test]
-fn zeros_for_both_ends_are_believed_after_their_insert_or_as_the_primary_key() {
-    let (serial, bare) = (r#"{"id":7,"src":0,"dst":0}"#, r#"{"src":0,"dst":0,"price":0}"#);
-    for (ops, row, is_believed) in [("d", serial, false), ("cd", serial, true), ("d", bare, true)] {
-        for mut decoder in [decoder, text_decoder].map(|make| make("--format debezium")) {
-            let (mut known, mut updates) = (Keying::default(), Vec::new());
-            let is_refused = ops.chars().any(|op| {
-                let value = format!(r#"{{"op":"{op}","before":{row},"after":{row}}}"#);
-                decoder.decode(Some(br#"{"src":0,"dst":0}"#), Some(value.as_bytes()), &mut updates).unwrap();
-                decoder.has_made_up_ends(&mut known, Some(value.as_bytes()), &updates)
-            });
-            assert_eq!(!is_refused, is_believed, "{ops} {row}");
-        }
     }
 }
 

@@ -1,0 +1,118 @@
+//! What a record of Debezium's says of its rows, beyond their edges.
+
+use roundhouse_client::Op;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::{Decoder, Format, Object, Routed, is_blank, unless_null};
+
+/// The fields of `source` that say where a change is in the log of MySQL, SQL Server or Oracle.
+const LOG_PLACE: [&str; 4] = ["pos", "row", "change_lsn", "scn"];
+/// This bit is set in a [`Change::place`] that is a hash of those, and so has no order.
+const HASHED: u64 = 1 << 63;
+
+/// A change to one row. A row that is bad is left out.
+pub struct Change {
+    pub old: Option<Image>,
+    pub new: Option<Image>,
+    pub key: RowKey,
+    /// Its place in the database's log, which a repeat has too. It is 0 if the record does not say.
+    pub place: u64,
+    pub is_snapshot: bool,
+}
+
+impl Change {
+    /// Whether it is known to come before `place`.
+    pub fn is_before(&self, place: u64) -> bool {
+        0 < self.place && self.place < place && place < HASHED
+    }
+}
+
+/// What a record's key says of which row it is.
+#[derive(Clone, Copy, PartialEq, serde::Serialize, serde::Deserialize)]
+pub enum RowKey {
+    /// The table has no primary key.
+    Missing,
+    /// It has no columns but the edge's. That may be the primary key, or be chosen by `message.key.columns`.
+    OfEdge,
+    /// The hash of its other columns.
+    Other(u64),
+}
+
+/// A row before or after a change.
+pub struct Image {
+    /// The delete or the insert of its edge.
+    pub update: Routed,
+    /// All but the edge's, unless the record lacks the row.
+    pub columns: Option<Vec<Column>>,
+}
+
+pub struct Column {
+    pub name_hash: u64,
+    /// Of its name and its value.
+    pub hash: u64,
+    pub is_blank: bool,
+    /// A null or a weight is no part of a primary key.
+    pub may_be_key: bool,
+}
+
+impl Decoder {
+    pub fn is_debezium(&self) -> bool {
+        self.mapping.format == Format::Debezium
+    }
+
+    /// A hash of an update's edge and its graph.
+    pub fn edge_hash(&self, (graph, update): &Routed) -> u128 {
+        let (graph, [src, dst]) = (&self.graphs[*graph], update.ends());
+        let (src, dst) = graph.definition.shape().ordered(src, dst);
+        xxhash_rust::xxh3::xxh3_128(format!("{}\n{src}\n{dst}", graph.name()).as_bytes())
+    }
+
+    /// The change in a record of Debezium's, if it has one.
+    pub fn change(&self, key: Option<&[u8]>, value: Option<&[u8]>) -> Option<Change> {
+        let change = Object::payload(unless_null(value)?).ok()?;
+        let op = change.field("op")?;
+        let old = matches!(op, b"u" | b"d").then(|| self.old_row(key, &change).ok()).flatten();
+        let new = change.object("after").filter(|_| matches!(op, b"c" | b"r" | b"u")).and_then(|row| {
+            let update = self.update(Some(Op::Insert), |name| row.field(name)).ok()?;
+            Some(Image { update, columns: Some(self.columns(&row)) })
+        });
+        let key = match key.and_then(|key| Object::payload(key).ok()).map(|key| self.columns(&key)) {
+            None => RowKey::Missing,
+            Some(columns) if columns.is_empty() => RowKey::OfEdge,
+            Some(columns) => RowKey::Other(columns.iter().fold(0, |all, column| all ^ column.hash)),
+        };
+        let source = change.object("source");
+        let place = LOG_PLACE.iter().filter_map(|name| source.as_ref()?.field(name));
+        let lsn = source.as_ref().and_then(|source| str::from_utf8(source.field("lsn")?).ok()?.parse().ok());
+        Some(Change {
+            old: old.map(|update| Image { update, columns: change.object("before").map(|row| self.columns(&row)) }),
+            new,
+            key,
+            place: lsn.unwrap_or_else(|| place.fold(0, |hash, text| xxh3_64_with_seed(text, hash) | HASHED)),
+            is_snapshot: op == b"r",
+        })
+    }
+
+    fn columns(&self, row: &Object) -> Vec<Column> {
+        let weight = self.mapping.weight.as_deref().unwrap_or("weight");
+        let others = row.0.iter().filter(|(name, _)| !self.is_of_edge(name));
+        Vec::from_iter(others.map(|(name, value)| {
+            let name_hash = xxh3_64_with_seed(name.0.as_bytes(), 0);
+            Column {
+                name_hash,
+                hash: xxh3_64_with_seed(value.get().as_bytes(), name_hash),
+                is_blank: is_blank(value),
+                may_be_key: value.get() != "null" && !name.0.eq_ignore_ascii_case(weight),
+            }
+        }))
+    }
+
+    /// What to do if the records do not show which edges a table has.
+    pub fn how_to_vouch(&self) -> String {
+        format!(
+            "If the table's primary key is ({0}), or it has REPLICA IDENTITY FULL and a unique index on ({0}), and that key \
+             or index is not deferrable, give --trust-table. If not, make it so, and feed a new graph from a new topic",
+            self.edge_fields()
+        )
+    }
+}

@@ -1,0 +1,300 @@
+//! The live rows of Debezium's table, so that an edge goes with its last row, and a change that fits no row stops the feed.
+//!
+//! Only a checksum of them is saved with the offsets. A new connector finds them again by reading the topic up to those.
+//! None of this is needed once a delete has shown that the ends are the table's key.
+//!
+//! After a crash, Debezium repeats its records from some point on. An insert is known for a repeat by its place in the
+//! database's log. If a repeated delete takes a newer row, the repeat of that row's insert follows.
+
+use anyhow::Result;
+use rdkafka::Message;
+use roundhouse_client::{NamedUpdate, Op};
+use roundhouse_model::mix;
+use serde::{Deserialize, Serialize};
+
+use super::brokers::BrokerFlags;
+use super::gaps::Gaps;
+use super::scratch::Scratch;
+use crate::inward::records::images::{Change, Column, Image, RowKey};
+use crate::inward::records::{Decoder, Routed};
+use crate::sessions::fatal;
+
+/// How many removals an edge remembers, to know their repeats.
+const GONE_MAX: usize = 64;
+/// The size of [`Rows::values`], in words. A collision can only stop the feed.
+const VALUE_WORDS: usize = 1 << 22;
+
+/// Why the records do not say which edges the table has.
+pub type Doubt = &'static str;
+pub const RECORDS_GONE: Doubt = "it no longer has all the records that say which rows the table has";
+const ZEROS: Doubt = "an old row has zeros for an end, and fits no live row, as without REPLICA IDENTITY FULL";
+const MAY_HAVE_MOVED: Doubt = "an update has no old row, and may have changed an end";
+const WHICH_ROW: Doubt = "an old row fits none of its edge's several rows";
+const MAY_HAVE_TWIN: Doubt = "a row that is deleted came twice, and may have been two rows";
+
+/// What is saved of the rows, with a graph's offsets.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Summary {
+    /// The checksum of that graph's live rows.
+    Sum(u32),
+    /// The ends are the table's key.
+    Keyed,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Row {
+    key: RowKey,
+    /// Hashes of its columns, and of their names alone.
+    content: u64,
+    layout: u32,
+    /// The [`Change::place`] that wrote it.
+    place: u64,
+    weight: u32,
+    is_from_snapshot: bool,
+    /// It may be the same row as another of its edge.
+    is_doubtful: bool,
+    /// The hash of each column that may be part of a primary key which the records do not name.
+    values: Vec<u32>,
+}
+
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+struct Edge {
+    /// The one that was written last comes last, and gives the edge its weight.
+    rows: Vec<Row>,
+    /// For the latest rows that went: their content and the place that removed them, and the places of equal rows that stayed.
+    gone: Vec<([u64; 2], Vec<u64>)>,
+}
+
+pub struct Rows {
+    edges: Scratch<Edge>,
+    /// For each graph.
+    sums: Vec<u32>,
+    is_keyed: bool,
+    /// Whether an update has come without its old row, so that the table does not log whole rows.
+    lacks_old_rows: bool,
+    /// A bit for each of the [`Row::values`] that any row has had.
+    values: Vec<u64>,
+}
+
+/// The [`Row::content`] and the [`Row::layout`] of these columns.
+fn hashes(columns: &[Column]) -> (u64, u32) {
+    columns.iter().fold((0, 0), |(content, layout), column| (content ^ column.hash, layout ^ column.name_hash as u32))
+}
+
+fn zero_count(named: &NamedUpdate) -> usize {
+    let numbers = [named.update.src, named.update.dst].map(|id| id == 0);
+    named.names().map_or(numbers, |names| names.map(|name| name == "0")).into_iter().filter(|&is_zero| is_zero).count()
+}
+
+/// The word and the bit of [`Rows::values`] for a value.
+fn bit(value: u32) -> (usize, u64) {
+    (value as usize / 64 % VALUE_WORDS, 1 << (value % 64))
+}
+
+impl Row {
+    fn of(change: &Change, image: &Image) -> Self {
+        let columns = image.columns.as_deref().unwrap_or_default();
+        let values = columns.iter().filter(|column| column.may_be_key && change.key == RowKey::OfEdge);
+        let (content, layout) = hashes(columns);
+        Self {
+            key: change.key,
+            content,
+            layout,
+            place: change.place,
+            weight: image.update.1.update.weight,
+            is_from_snapshot: change.is_snapshot,
+            is_doubtful: false,
+            values: values.map(|column| column.hash as u32).collect(),
+        }
+    }
+}
+
+impl Edge {
+    fn sum(&self, hash: u128) -> u32 {
+        self.rows.iter().fold(0, |sum, row| sum.wrapping_add(mix(hash as u64 ^ row.content) as u32))
+    }
+
+    fn add(&mut self, mut row: Row) {
+        let is_named = matches!(row.key, RowKey::Other(_));
+        let twin = self.rows.iter().position(|live| (live.content, live.place) == (row.content, row.place));
+        let twin = twin.or_else(|| self.rows.iter().position(|live| live.content == row.content));
+        match twin.map(|at| (at, self.rows[at].place == row.place)) {
+            // A snapshot lists rows again, perhaps with other columns.
+            None if row.is_from_snapshot => {
+                self.rows.retain(|live| live.key != row.key || (live.place, live.layout) == (row.place, row.layout));
+            }
+            None => {}
+            Some((at, _)) if is_named => drop(self.rows.remove(at)),
+            // All the rows of a snapshot have one place, and so may those of a bulk insert.
+            Some((_, true)) if row.place != 0 && (row.is_from_snapshot || row.key == RowKey::Missing) => {
+                row.is_doubtful = true;
+            }
+            Some((at, is_repeat)) if is_repeat || row.is_from_snapshot => drop(self.rows.remove(at)),
+            // The changes may begin a little before the snapshot.
+            Some((at, _)) => self.rows[at].is_doubtful |= self.rows[at].is_from_snapshot,
+        }
+        self.rows.reserve_exact(1);
+        self.rows.push(row);
+    }
+
+    /// Removes the row that `old` is in every column. Says whether there is one, or was when this change first came.
+    fn remove_equal(&mut self, change: &Change, old: &Image) -> bool {
+        let Some((content, _)) = old.columns.as_deref().map(hashes) else { return false };
+        let stayed = self.gone.iter().find(|gone| gone.0 == [content, change.place]).map(|gone| &gone.1);
+        let fits = |row: &Row| row.content == content && stayed.is_none_or(|places| !places.contains(&row.place));
+        let Some(at) = self.rows.iter().rposition(fits) else { return stayed.is_some() };
+        self.rows.remove(at);
+        // Otherwise a repeat does no harm.
+        if stayed.is_none() && (!self.rows.is_empty() || zero_count(&old.update.1) > 0) {
+            let equals = self.rows.iter().filter(|row| row.content == content).map(|row| row.place);
+            self.gone.truncate(GONE_MAX - 1);
+            self.gone.insert(0, ([content, change.place], equals.filter(|_| change.place != 0).collect()));
+        }
+        true
+    }
+
+    /// Removes the only row that `old` can be, although its columns were not logged, or have been altered since.
+    fn remove_by_key(&mut self, change: &Change, old: &Image) -> Result<Option<Row>, Doubt> {
+        let may_be_it = |row: &mut Row| row.key == change.key && (row.is_from_snapshot || !change.is_before(row.place));
+        let mut candidates = Vec::from_iter(self.rows.extract_if(.., may_be_it));
+        let (row, columns) = (candidates.pop(), old.columns.as_deref().unwrap_or_default());
+        let has_logged_another = columns.iter().any(|column| !column.is_blank);
+        let may_be_filled_in = match zero_count(&old.update.1) {
+            0 => false,
+            count => row.as_ref().is_none_or(|row| {
+                row.layout == hashes(columns).1 && (has_logged_another || count == 2 && !row.values.is_empty())
+            }),
+        };
+        if may_be_filled_in && old.columns.is_some() {
+            return Err(ZEROS);
+        }
+        let may_be_repeat = self.gone.len() == GONE_MAX && row.is_some() && !matches!(change.key, RowKey::Other(_));
+        if may_be_repeat || !candidates.is_empty() { Err(WHICH_ROW) } else { Ok(row) }
+    }
+}
+
+impl Rows {
+    pub fn new(graph_count: usize) -> Self {
+        let (edges, sums, values) = (Scratch::default(), vec![0; graph_count], vec![0; VALUE_WORDS]);
+        Self { edges, sums, is_keyed: false, lacks_old_rows: false, values }
+    }
+
+    pub fn is_keyed(&self) -> bool {
+        self.is_keyed
+    }
+
+    pub fn summary(&self, graph: usize) -> Summary {
+        if self.is_keyed { Summary::Keyed } else { Summary::Sum(self.sums[graph]) }
+    }
+
+    /// Finds the rows again, for graphs with these offsets and summaries. The topic's records begin at `lows`.
+    pub fn recall(
+        brokers: &BrokerFlags,
+        decoder: &Decoder,
+        lows: &[i64],
+        saved: &[(Vec<i64>, Option<Summary>)],
+    ) -> Result<Self> {
+        let mut rows = Self::new(saved.len());
+        rows.is_keyed = saved.iter().any(|(_, summary)| *summary == Some(Summary::Keyed));
+        if rows.is_keyed {
+            return Ok(rows);
+        }
+        let ends = (0..lows.len()).map(|partition| saved.iter().map(|saved| saved.0[partition]).max().unwrap_or(0));
+        // Without a checksum, only a topic that is whole will do.
+        let is_unchecked = saved.iter().any(|(_, summary)| summary.is_none());
+        let (mut doubt, mut gaps) = (lows.iter().any(|&low| low > 0).then_some(RECORDS_GONE), Gaps::default());
+        brokers.read_again(lows, &Vec::from_iter(ends), |record, expected| {
+            let (partition, offset) = (record.partition() as usize, record.offset());
+            let must_look = is_unchecked && doubt.is_none() && !rows.is_keyed && offset > expected;
+            if must_look && gaps.has_lost_records(brokers, partition, expected..offset)? {
+                doubt = Some(RECORDS_GONE);
+            }
+            let is_due = |graph: usize| offset < saved[graph].0[partition];
+            doubt = doubt.or(rows.take(decoder, record.key(), record.payload(), is_due, &mut Vec::new())?);
+            Ok(())
+        })?;
+        let differs = |graph: usize| saved[graph].1.is_some_and(|summary| summary != rows.summary(graph));
+        match doubt.filter(|_| is_unchecked).or((0..saved.len()).any(differs).then_some(RECORDS_GONE)) {
+            Some(doubt) if !rows.is_keyed => {
+                fatal!("cannot follow {}: {doubt}. {}", brokers.topic, decoder.how_to_vouch())
+            }
+            _ => Ok(rows),
+        }
+    }
+
+    /// Applies a record to the rows of the graphs that it `is_due` for, and makes `updates` what it does to their edges.
+    pub fn take(
+        &mut self,
+        decoder: &Decoder,
+        key: Option<&[u8]>,
+        value: Option<&[u8]>,
+        is_due: impl Fn(usize) -> bool,
+        updates: &mut Vec<Routed>,
+    ) -> Result<Option<Doubt>> {
+        if self.is_keyed {
+            let has_other_key = !updates.is_empty() && (key.is_none() || !decoder.may_be_compacted(key, updates));
+            return Ok(has_other_key.then_some("the table's key is no longer the ends"));
+        }
+        updates.clear();
+        let Some(change) = decoder.change(key, value) else { return Ok(None) };
+        let [old, new] = [&change.old, &change.new].map(|image| {
+            image.as_ref().filter(|image| is_due(image.update.0)).map(|image| (image, decoder.edge_hash(&image.update)))
+        });
+        let mut doubt = None;
+        if let Some((old, hash)) = old {
+            doubt = self.remove(&change, old, hash)?;
+            // An edge that stays is not deleted, as that ends a claim.
+            if new.is_none_or(|(_, new_hash)| new_hash != hash) {
+                let (rows, mut update) = (&self.edges.entry(hash)?.rows, old.update.clone());
+                match rows.iter().rfind(|row| !row.is_doubtful) {
+                    Some(row) => (update.1.update.op, update.1.update.weight) = (Op::Insert, row.weight),
+                    None if rows.is_empty() => {}
+                    None => doubt = doubt.or(Some(MAY_HAVE_TWIN)),
+                }
+                updates.push(update);
+            }
+        }
+        if let Some((new, hash)) = new {
+            let row = Row::of(&change, new);
+            row.values.iter().map(|&value| bit(value)).for_each(|(word, bit)| self.values[word] |= bit);
+            self.edit(new.update.0, hash, |edge| edge.add(row))?;
+            updates.push(new.update.clone());
+        }
+        Ok(doubt)
+    }
+
+    fn remove(&mut self, change: &Change, old: &Image, hash: u128) -> Result<Option<Doubt>> {
+        let unequal = |edge: &mut Edge| (!edge.remove_equal(change, old)).then(|| edge.remove_by_key(change, old));
+        let row = match self.edit(old.update.0, hash, unequal)? {
+            None => return Ok(None),
+            Some(Err(doubt)) => return Ok(Some(doubt)),
+            Some(Ok(row)) => row,
+        };
+        if let Some(columns) = &old.columns {
+            // The database has logged the ends and nothing else, which it does only for a unique index that is checked at once.
+            let is_partial = self.lacks_old_rows || row.is_some_and(|row| row.layout == hashes(columns).1);
+            let has_only_ends = zero_count(&old.update.1) == 0 && columns.iter().all(|column| column.is_blank);
+            self.is_keyed = is_partial && has_only_ends && change.key == RowKey::OfEdge;
+            return Ok(None);
+        }
+        let Some(new) = &change.new else { return Ok(None) };
+        self.lacks_old_rows = true;
+        // A row that came from another edge would bring its primary key along.
+        let is_known = |value: &u32| self.values[bit(*value).0] & bit(*value).1 != 0;
+        let is_another =
+            |row: Row| Row::of(change, new).values.iter().any(|it| !row.values.contains(it) && is_known(it));
+        Ok(row.is_none_or(is_another).then_some(MAY_HAVE_MOVED))
+    }
+
+    fn edit<T>(&mut self, graph: usize, hash: u128, edit: impl FnOnce(&mut Edge) -> T) -> Result<T> {
+        let edge = self.edges.entry(hash)?;
+        let others = self.sums[graph].wrapping_sub(edge.sum(hash));
+        let outcome = edit(edge);
+        self.sums[graph] = others.wrapping_add(edge.sum(hash));
+        Ok(outcome)
+    }
+}
+
+#[cfg(test)]
+mod tests;
