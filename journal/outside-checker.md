@@ -116,6 +116,58 @@ with no result in their last 10 s.
 
 ## What the campaigns found
 
+### Seeds 85 to 141 in one table
+
+Someone who had written none of the engine chose these runs and wrote their judges. An author of the engine started those of seeds 95 and 97. All are of release builds, with several runs at a time.
+
+| commit | seed | the campaign's 108 runs | second recorder | recoveries from old logs |
+|---|--:|---|---|---|
+| `5181ef6e` | 141 | **108 of 108** | 15 of 15 | not run |
+| `6a427799` | 137 | **107 of 108** | 22 of 43 | not run |
+| `6a427799` | 97 | **13 of 13**: those with forced recoveries, replacements and failing disks | not run | 12 of 12 |
+| `40780d2f` | 95 | **108 of 108** | 21 of 21 | 12 of 12 |
+| `95db7b2d` | 91 | **24 of 24** passed, among them the largest. The rest were not run | 12 of 12 | 10 of 12 |
+| `ea2a7534`, `2138b4a1` | 87 | **107 of 107**, spread over the two | 20 of 21 | 15 of 16 |
+| `1839575c` | 85 | **107 of 108** | 21 of 21 | 7 of 10 |
+
+Eight small fixes came after `5181ef6e`, to forced recovery, `restore`, the Postgres connectors and Python. The campaign was not run again on those.
+The failures with seed 137 lost no data and showed no wrong result. Two were the recorder's own, and the rest are mended.
+
+With seeds 85, 87 and 91, each failure was
+either in a forced recovery or an error of the check itself. The last two columns are of programs that are not part of the project:
+
+- **A second recorder and judge** adds sources, `explain`, imports, writes that race with drops, and failing writes, renames and opens. Three runs in 21 also have the Python
+  client, the commands and all four connectors under the faults.
+- **A third program** forces three to five recoveries in a run, from a log that is older than the checkpoints. It has 3 to 16 nodes at the start, and claims, moves, creations, drops, adds and drains.
+  It names workers as lost too, and some runs damage checkpoints or fill the cluster. Each graph must go on from a start of its own history, with that start's claims, and all later answers must follow from it.
+
+**`95db7b2d` could lose all data once its log nodes had changed.** The third program met that in one run. So a fourth was written, which replaces, adds and drains nodes, interrupts those commands,
+and stops the cluster. It then starts the nodes in any order and up to 65 s apart, on empty, old or current disks, with or without a forced recovery, and twice in a run.
+
+| what was broken in `95db7b2d` | since |
+|---|---|
+| K3: a forced recovery did not wait for a surviving log node that had joined later, and lost what only that had, which could be everything | [mended](bugs/recovery-forgets-a-later-log-node.md) |
+| H10, B2: a cluster that had grown from one node began again, empty, on two emptied disks, and gave up the third | [mended](bugs/two-empty-disks-start-a-second-log.md) |
+| J6: a recovery from a log that had missed one replacement gave a vote to the new node of another, which could then never be finished | [mended](bugs/redone-replacement-takes-the-wrong-node.md) |
+| A recovery from a log that had missed a replacement waits for ever if another of its nodes is gone for good, although a majority runs. Nothing is lost | [mended](bugs/old-log-counts-a-replaced-node.md) |
+
+Of 100 runs without force on `95db7b2d`, 99 passed, and one met [a known issue](../docs/limits.md#faults): a first node that returns with the disk and the file of when it was alone.
+Of 72 with force, 14 failed, and those pass with the first two mends. In one more the program had left no whole checkpoint.
+Then came 108 runs with new seeds, on `6408678c` and `deea9121` in builds that are not for release, and **none lost data**. Two met the third bug, and pass with its mend. Three met the fourth.
+In two the program had again left no whole checkpoint, which the status said.
+
+**At full size,** on `95db7b2d` and ten cores, with nodes of 64 MiB whose folders were in memory. Each was run once, with `beside`:
+
+    roundhouse bench GRAPH --edges 50M --hub both --storm-every 8s --rate 200k --duration 50s --settle 3s --quality-samples 1 \
+        --fault kill,pause,wipe --victim worker,leader --fault-every 7s --followers 2 --seed N
+
+`dense`, on 160 nodes, met seven faults. The benchmark found all 76 results correct, and the judge no rule broken. The highest peak was 39.5 MiB.
+`wide` **did not fit 360 nodes**: it got 507 at 49.7 million edges, and so met no fault and was not judged. They give the matching 12×12 cells, and the hub's 5 million edges lie in twelve of them.
+On 480 nodes it met five faults. The benchmark found all 29 results correct, and the judge no rule broken. The highest peak was 45.3 MiB.
+`dense` was run again on `6a427799` and twelve cores. It met seven faults, all 236 results were correct, and the judge found no rule broken. The highest peak was 41.1 MiB.
+So it was on `65e6f237`, with 386 results and a peak of 43.1 MiB.
+[BENCHMARKS.md](../BENCHMARKS.md#with-the-hub-storms-and-faults) has the figures.
+
 ### Seed 141
 
 On `5181ef6e`, all 108 runs passed, and so did 15 of the second recorder, with its stricter rules.
@@ -134,7 +186,7 @@ Each fix was then given to a new tester. Many turned out to be incomplete or to 
 On `95db7b2d`, 24 runs of the campaign were made, and passed. They had all five of `great-batches`, both with 800,000 routes, and the three of forced recovery.
 Two of the third program's twelve runs failed. One was its own error, and passes now that this is corrected. In the other a recovery
 [forgot a log node that had joined later](bugs/recovery-forgets-a-later-log-node.md), and it passes with that mend. No story of the campaign had shown this.
-[promises.md](../docs/promises.md#last-result) has the search that followed.
+[The first section on these seeds](#seeds-85-to-141-in-one-table) has the search that followed.
 
 ### Seeds 85 and 87
 
