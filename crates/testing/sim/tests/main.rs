@@ -25,4 +25,5 @@ mod seeds;
 mod stalls;
 mod stories;
 mod text_ids;
+mod turns;
 mod zones;
