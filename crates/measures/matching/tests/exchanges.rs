@@ -87,6 +87,7 @@ fn results_go_on_through_storms_and_soon_have_nine_tenths() {
         while grid.quality() < 0.9 && first + rest <= limit {
             rest += grid.run_for(&mut workload, &[]).exchanges;
         }
+        eprintln!("PROBE stream {pairs} {first} {rest}");
         assert!(first <= 3 && first + rest <= limit, "{pairs} pairs: {first} and {rest} more");
     }
 }
@@ -249,10 +250,6 @@ fn stream_with_quality(families: &[(&str, f64)]) {
 
 #[test]
 fn quality_holds_while_clients_book_the_published_pairs() {
-    stream_with_quality(&[("dense", 0.985), ("fleets", 0.98), ("greedy-trap", 0.97), ("weighted-dense", 0.97)]);
+    stream_with_quality(&[("dense", 0.985), ("fleets", 0.98), ("greedy-trap", 0.97), ("weighted-dense", 0.98)]);
 }
 
-#[test]
-fn quality_holds_with_drifting_weights_too() {
-    stream_with_quality(&[("weighted-dense", 0.98)]);
-}

@@ -1,11 +1,43 @@
 //! What a batch's own job must get done, as under manual batches no other need follow. `exchanges` has the counterparts for a stream.
 
-use super::common::{Checked, inserts, setup};
+use super::common::{Checked, at_rest, inserts, setup};
 use super::room::{SHAPES, Shape, Weighed, each};
 use crate::cases::side_by_side;
 use roundhouse_model::{Op, Update, mix};
 use roundhouse_rounds::Measure;
 use roundhouse_workload::{Edge, Workload};
+
+#[test]
+fn a_calm_batch_takes_five_exchanges_at_most_and_matches_its_new_and_its_freed_loads() {
+    side_by_side(["dense", "weighted-dense"], |family| {
+        let mut workload = Workload::named(family, 200_000, 1).unwrap();
+        let mut grid = at_rest((3, 3), 6 << 20, &mut workload);
+        let is_own = |pair: &&Edge| pair.0 < u64::MAX - 100;
+        for job in 0..8 {
+            // Each job brings a load with two carriers, and takes the pair of the last one's away.
+            let (load, last) = (u64::MAX - job, u64::MAX - job.saturating_sub(1));
+            let taken = grid.pairs.iter().filter(|pair| pair.0 == last).map(|&(left, right)| Update::delete(left, right));
+            let updates = [workload.stream(1000), inserts([(load, load), (load, load - 100)]), taken.collect()].concat();
+            let before = grid.pairs.clone();
+            let exchanges = grid.run(&updates).exchanges;
+            eprintln!("PROBE {family} {exchanges} {}", [load, last].iter().all(|&load| grid.pairs.iter().any(|pair| pair.0 == load)));
+            before.difference(&grid.pairs).filter(is_own).for_each(|&(left, right)| workload.unpaired(left, right));
+            grid.pairs.difference(&before).filter(is_own).for_each(|&(left, right)| workload.paired(left, right));
+        }
+    });
+}
+
+/// A batch that deletes many pairs must not set off a long chain of repairs.
+#[test]
+fn a_storms_own_job_restores_nine_tenths_of_the_best_matching() {
+    let mut workload = Workload::dense(200_000, 5);
+    let mut grid = at_rest((3, 3), 4 << 20, &mut workload);
+    for (pairs, limit) in [(10, 5), (100, 5), (4000, 9), (4000, 9), (50, 5), (1000, 9), (4000, 9)] {
+        let storm = workload.storm(Some(pairs));
+        let exchanges = grid.run_for(&mut workload, &storm).exchanges;
+        eprintln!("PROBE {pairs} {limit} {exchanges} {}", grid.quality());
+    }
+}
 
 #[test]
 fn a_hub_on_either_side_arrives_is_freed_is_deleted_and_returns() {

@@ -235,3 +235,18 @@ fn a_batch_without_updates_loses_no_weight_after_claims_on_fleets() {
         }
     });
 }
+
+/// Every third job breaks many pairs: half of them at first, and a twentieth in the end.
+#[test]
+fn p4_holds_through_storms_of_every_size_between_calm_jobs() {
+    side_by_side([(2, 3), (4, 4), (3, 1)], |shape| {
+        let mut grid = Checked::new(setup(2, shape, 6 << 20));
+        let edges = |from: u64, count| inserts((from..from + count).map(|i| (mix(i) % 30_000, mix(!i) % 30_000)));
+        grid.run(&edges(0, 120_000));
+        for job in 0..30 {
+            let share = if job % 3 == 2 { 2 + job / 3 * 2 } else { 1000 };
+            let broken = grid.pairs.iter().step_by(share).map(|&(left, right)| Update::delete(left, right));
+            grid.run(&Vec::from_iter(broken.chain(edges(120_000 + 1000 * job as u64, 1000))));
+        }
+    });
+}

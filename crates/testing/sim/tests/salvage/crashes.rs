@@ -77,5 +77,5 @@ fn a_salvage_at_any_stage_of_a_move_gives_what_a_restart_would() {
 #[ignore = "takes some minutes"]
 fn a_salvage_gives_what_a_restart_would_for_many_seeds() {
     compare_seeds(Scenario::with_dispatchers, 80);
-    compare_seeds(Scenario::with_dispatchers_and_growth, 30);
+    compare_seeds(Scenario::with_dispatchers_and_growth, 40);
 }
