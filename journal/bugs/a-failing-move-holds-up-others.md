@@ -14,4 +14,4 @@ from, and now says so at once.
 **Cost.** A field in the status between nodes. The halted graph keeps the room of both layouts. Once it is mended, two graphs may move at a time.
 
 **Test.** `other_graphs_spread_while_the_import_of_one_keeps_failing` and `other_graphs_spread_while_the_export_of_one_keeps_failing` in `sim/tests/troubled`,
-`one_that_is_always_refused_keeps_no_other_graph_from_moving` in `sim/tests/moves/exports.rs`, and the unit test in `tools/backup/src/take.rs`.
+`an_import_that_is_always_refused_keeps_no_other_graph_from_moving` in `sim/tests/moves/exports.rs`, and the unit test in `tools/backup/src/take.rs`.

@@ -14,4 +14,4 @@ Meanwhile the cluster keeps them, with all their replicas, and a mended program 
 **Cost.** None.
 
 **Test.** `a_graph_whose_job_keeps_failing_can_be_backed_up` in `crates/tools/backup/src/take.rs` is expected to fail.
-`its_last_result_can_if_that_is_asked_for` is beside it.
+`the_last_result_of_a_halted_graph_can_be_backed_up_if_that_is_asked_for` is beside it.

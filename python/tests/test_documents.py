@@ -14,7 +14,7 @@ DOCUMENTS = [*ROOT.glob("*.md"), *ROOT.glob("docs/*.md"), *ROOT.glob("journal/**
 
 
 @pytest.mark.parametrize("document", ["README.md", "docs/clients.md", "docs/booking.md"])
-def test_its_examples_run(document: str, tmp_path: Path) -> None:
+def test_a_documents_examples_run(document: str, tmp_path: Path) -> None:
     text = (ROOT / document).read_text().replace("/tmp/freight", str(tmp_path))
     # CI has built and installed both already, and tests/bench.rs runs the demo.
     script = ["cargo() { :; }", "pip() { :; }"]
@@ -31,6 +31,6 @@ def test_its_examples_run(document: str, tmp_path: Path) -> None:
 
 
 @pytest.mark.parametrize("document", sorted(str(path.relative_to(ROOT)) for path in DOCUMENTS))
-def test_its_links_lead_somewhere(document: str) -> None:
+def test_a_documents_links_lead_somewhere(document: str) -> None:
     targets = re.findall(r"\]\((?!https?:)([^)#]+)", (ROOT / document).read_text())
     assert [target for target in targets if not ((ROOT / document).parent / target).exists()] == []

@@ -291,7 +291,7 @@ def test_a_refilled_buffer_behind_another_kind_of_column_changes_nothing(client:
 
 
 @KNOWN_ISSUE
-def test_it_goes_on_after_an_interrupt_within_the_lock_of_its_pool(client: Client) -> None:
+def test_a_client_goes_on_after_an_interrupt_within_the_lock_of_its_pool(client: Client) -> None:
     pool: Any = client._gateways._pool.connection_from_url(client._gateways._urls[0])
     caller = threading.Thread(target=client.graphs, daemon=True)
     # Such an interrupt leaves the lock held.

@@ -17,7 +17,7 @@
 //! than in proportion. Beyond 256 MiB, a quarter of that sixteenth, up to 128 MiB, buys the buffers that high rates need:
 //! equal parts for the connections, the log, the gateway and the cells' early messages. A gateway has a fifth such part for bodies.
 //!
-//! Half of the process's 12 is for the log's state, the cluster state. The program's own pages have it only until the node nears its cap,
+//! Half of the process's 12 is for the cluster state. The program's own pages have it only until the node nears its cap,
 //! and are then unmapped. What the cluster state promises clients fits that, on a node of any size. Beyond it, the cluster state has *leeway*
 //! for what only buys speed. The usual node takes that from its log's share, and the smallest has none.
 //!

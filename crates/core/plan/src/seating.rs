@@ -39,7 +39,7 @@ impl Seating {
                 Seat { node: node.id, machine: *machine, zone, is_shared, cells: 0, other_cells: 0, kept: 0 },
             ));
         }
-        // Machines take turns, or the last free seats would all be on one machine, where replicas cannot both sit.
+        // Machines take turns, or the last free seats would all be on one machine, where two replicas of a cell must not be.
         // Within a turn, the first half of them alternates with the second: replicas take adjacent seats, and machines that
         // are listed together often share a rack.
         let half = machines.len().div_ceil(2);

@@ -1,4 +1,4 @@
-//! Says many heartbeats in few bytes, by what they have in common and by what the leader has been told before.
+//! Encodes many heartbeats in few bytes. It leaves out what they have in common, and what the leader has been told before.
 //!
 //! Nothing is rounded or merged: each heartbeat comes back as its node made it, with its own beacon. Only its vitals are
 //! those that were last sent in full.
@@ -34,7 +34,7 @@ pub struct Abridged {
     keeping: Column<Change>,
 }
 
-/// One field of several heartbeats, with each value said once.
+/// One field of several heartbeats, with each value stored once.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Column<T> {
     usual: T,

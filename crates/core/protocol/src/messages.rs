@@ -97,7 +97,7 @@ impl Notice for Post {
     const KIND: u8 = 42;
 }
 
-/// From a copy to its peer replica: it has posted its messages of one stamp, so the peer replica need not stand in for it.
+/// From a copy to its peer replica: it has posted its messages of one stamp, so the other need not stand in for it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Posted {
     /// Whose grid.

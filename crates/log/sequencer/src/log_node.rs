@@ -30,7 +30,7 @@ const RARE_CALLS_MAX: usize = 64;
 /// The most that a call's future may take, since there may be so many. A rare path that needs more is boxed.
 const TASK_BYTES_MAX: usize = 4 << 10;
 
-/// The cluster state, as the log wants it.
+/// The cluster state, as the log's state machine.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Replicated(pub ClusterState);
 

@@ -56,18 +56,18 @@ fn assert_missed_at_most_once_in_ten(effort: Effort, method: Method) {
 }
 
 #[test]
-fn by_sources() {
+fn the_bound_by_sources_is_missed_at_most_once_in_ten() {
     let effort = Effort { samples_max: 200, pairs_max: 0, visits_per_cell: 1_500_000, ..PLAIN };
     assert_missed_at_most_once_in_ten(effort, Method::Sources);
 }
 
 #[test]
-fn by_pairs() {
+fn the_bound_by_pairs_is_missed_at_most_once_in_ten() {
     assert_missed_at_most_once_in_ten(Effort { pairs_max: 400, ..PLAIN }, Method::Pairs);
 }
 
 #[test]
-fn by_contraction() {
+fn the_bound_by_contraction_is_missed_at_most_once_in_ten() {
     let effort = Effort { visits_per_cell: 750_000, ..Effort::of_samples(200) };
     assert_missed_at_most_once_in_ten(effort, Method::Contraction);
 }

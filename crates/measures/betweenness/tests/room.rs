@@ -50,7 +50,7 @@ fn a_graph_of_a_thousand_edges_takes_little_room_and_no_disk() {
 }
 
 #[test]
-fn separate_edges() {
+fn cells_stay_within_their_room_with_separate_edges() {
     survive((0..EDGES).map(|at| (2 * at, 2 * at + 1, 1)).collect());
 }
 
@@ -116,7 +116,7 @@ fn one_hub_beside_separate_edges_on_a_lone_cell() {
 }
 
 #[test]
-fn one_hub() {
+fn cells_stay_within_their_room_with_one_hub() {
     survive((1..=EDGES).map(|at| (0, at, 1)).collect());
 }
 
@@ -126,27 +126,27 @@ fn two_hubs_with_the_same_spokes() {
 }
 
 #[test]
-fn one_long_path() {
+fn cells_stay_within_their_room_with_one_long_path() {
     survive((0..EDGES).map(|at| (at, at + 1, u32::MAX)).collect());
 }
 
 #[test]
-fn a_bushy_tree() {
+fn cells_stay_within_their_room_with_a_bushy_tree() {
     survive((1..=EDGES).map(|at| (at / 14, at, 5)).collect());
 }
 
 #[test]
-fn hubs_and_spokes() {
+fn cells_stay_within_their_room_with_hubs_and_spokes() {
     survive(routes::hub_and_spoke(EDGES as usize * 3 / 4, 1));
 }
 
 #[test]
-fn roads() {
+fn cells_stay_within_their_room_with_roads() {
     survive(routes::roads(EDGES as usize / 4, 1));
 }
 
 #[test]
-fn a_small_world() {
+fn cells_stay_within_their_room_with_a_small_world() {
     survive(routes::small_world(EDGES as usize / 2, 2, 5, 1));
 }
 

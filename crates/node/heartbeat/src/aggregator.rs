@@ -22,7 +22,7 @@ const FORWARDS_MAX: usize = 3;
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(1);
 /// An aggregator whose leader takes longer to answer does not rest, as slow heartbeats would leave too little time for their way.
 const PROMPT_ANSWER_MAX: Duration = Duration::from_millis(200);
-/// At rest a heartbeat group's heartbeats all come within about this time, and go on in one call.
+/// At rest a group's heartbeats all come within about this time, and go on in one call.
 const BURST: Duration = Duration::from_millis(40);
 
 /// Hands an aggregator one heartbeat.

@@ -1,4 +1,4 @@
-//! Words an aggregator's calls, so that they do not grow with its heartbeat group. No I/O, and no clock.
+//! Builds an aggregator's calls, so that they do not grow with its heartbeat group. No I/O, and no clock.
 //!
 //! A call builds on the newest one that the leader is known to have understood, and names it. So a call or an answer
 //! that is lost, repeated or overtaken misleads nobody: a leader either has that very roster, or says that it has not.

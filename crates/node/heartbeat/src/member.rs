@@ -49,7 +49,7 @@ impl Member {
         }
     }
 
-    /// Heartbeats to whichever aggregator has this `place`. All places count from one `start`, so that they share their wake-ups.
+    /// Sends heartbeats to whichever aggregator has this `place`. All places count from one `start`, so that they share their wake-ups.
     async fn keep_heartbeating(self: Arc<Self>, place: usize, start: Instant) {
         let mut ticks = interval_at(start, HEARTBEAT_PAUSE);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);

@@ -113,7 +113,7 @@ impl Shared {
         let _or_shutting_down = self.is_at_rest.clone().wait_for(|is_at_rest| !is_at_rest).await.is_err();
     }
 
-    /// Returns once it `is` so that the placement calls `measure` idle after the job `batch`.
+    /// Returns once the placement calls `measure` idle after the job `batch` or, if `is` is false, once it no longer does.
     pub(crate) async fn until_idle(&self, measure: LayoutId, batch: Batch, is: bool) {
         let idle_after = |placement: &Option<Arc<Placement>>| placement.as_ref()?.measures.get(&measure)?.idle_after;
         if self.placement.clone().wait_for(|placement| (idle_after(placement) == Some(batch)) == is).await.is_err() {

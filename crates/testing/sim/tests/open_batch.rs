@@ -41,7 +41,7 @@ fn lone_edges(request: u64, count: u64) -> Vec<Update> {
 
 /// Each request reserves for new edges, and together they reserve the room several times over.
 #[test]
-fn it_takes_edges_that_need_no_room_while_each_node_in_turn_loses_power() {
+fn an_open_batch_takes_edges_that_need_no_room_while_each_node_in_turn_loses_power() {
     for (node_count, is_routes) in [(1, false), (1, true), (3, false), (3, true), (9, false), (9, true)] {
         let mut sim = start(node_count);
         for request in 0..90 {
@@ -80,7 +80,7 @@ fn what_it_is_refused_does_not_fit_the_next_batch_either() {
 
 /// A replay would hold the old matching beside the new routes, so the matching must checkpoint without a close.
 #[test]
-fn it_gets_the_room_that_the_other_graph_has_given_up() {
+fn an_open_batch_gets_the_room_that_the_other_graph_has_given_up() {
     for node_count in [1, 3, 9] {
         let mut sim = start(node_count);
         let star = |id: u64| Vec::from_iter((0..2000).map(|load| Update::insert(id * 2000 + load, id)));

@@ -41,7 +41,7 @@ fn lose_the_log(sim: &mut Simulation) {
     take_away(sim, &sim.machines.log_nodes(), 4 * SECOND);
 }
 
-/// It is not a peer replica, so its cell is given to another node within seconds.
+/// Its cell has no other replica, so the cell is given to another node within seconds.
 fn lose_a_worker(sim: &mut Simulation) {
     let worker = sim.machines.plan.first_placement(2).measures[&BETWEENNESS].replica_nodes.last().unwrap()[0];
     take_away(sim, &[worker], 5 * SECOND);

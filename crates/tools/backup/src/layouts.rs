@@ -139,7 +139,7 @@ mod tests {
 
     #[test]
     fn the_replicas_of_a_cell_are_not_put_into_one_zone() {
-        // A message for each worker's zone, or a dot for none.
+        // A letter for each worker's zone, or a dot for none.
         let workers = |zones: &str| {
             let worker = |(id, zone): (u32, char)| {
                 let zone = (zone != '.').then(|| zone.to_string());

@@ -467,7 +467,7 @@ mod tests {
     }
 
     #[test]
-    fn its_last_result_can_if_that_is_asked_for() {
+    fn the_last_result_of_a_halted_graph_can_be_backed_up_if_that_is_asked_for() {
         let placement = Plan::new(&Cluster::of_size(3)).unwrap().first_placement(2);
         let (id, status) = (LayoutId(1), MeasureStatus { published: Batch(7), ..status_of_routes(true) });
         let outcome =

@@ -359,7 +359,7 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn one_that_may_have_been_forgotten_starts_afresh() {
+    async fn a_producer_that_may_have_been_forgotten_starts_afresh() {
         let client = Client::new(["127.0.0.1:1"]).unwrap();
         for (idle, next_seq) in [(IDLE_MAX / 2, 7), (IDLE_MAX * 2, 1)] {
             let mut producer = Producer { next_seq: 7, last_used: Some(SystemTime::now() - idle), ..client.producer() };

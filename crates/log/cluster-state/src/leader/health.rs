@@ -144,7 +144,7 @@ impl Survey<'_> {
         })
     }
 
-    /// A lost peer replica is given a successor at once if there is room, so one that is missing needs an operator.
+    /// A lost replica is given a successor at once if there is room, so one that is missing needs an operator.
     fn lost_replicas(&self) -> Option<String> {
         let is_short = |&assignment: &Assignment| {
             let left =
@@ -225,7 +225,7 @@ impl Survey<'_> {
 
     fn shortfall(&self, assignment: Assignment) -> Option<String> {
         let (doing, missing) = self.muster(assignment);
-        // A peer replica holds no saved data, so one that is lost for good, with no room to rebuild it, is no lasting problem.
+        // A cell's second replica holds no saved data, so one that is lost for good, with no room to rebuild it, is no lasting problem.
         let expected = self.holders_where(assignment, |node| self.is_trusted(node, assignment.task)).len();
         let is_done = match assignment.task {
             Task::Keep => self.is_enough(&doing),

@@ -27,7 +27,7 @@ const SHIFT_TRIES_MAX: usize = 16;
 /// Work is moved for the sake of balance only to a node that has been up for this long.
 const STEADY_MS: u64 = 3_000;
 
-/// How bad a place for an assignment is, counting the assignment itself.
+/// How badly a node suits an assignment, counting the assignment itself.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Rank {
     /// Another copy is in the same zone.
@@ -55,7 +55,7 @@ enum Need {
     Rescue,
     /// A checkpoint is short of copies, an operator wants a node back, or a job never gets to its end. Any room will do.
     Pressing,
-    /// A peer replica is lost. Its successor must leave a quarter of the room for inserts, or it would fill the cluster.
+    /// One of a cell's replicas is lost. Its successor must leave a quarter of the room for inserts, or it would fill the cluster.
     PeerReplica,
     /// A layout is new, and this copy may be on a node that is down: three nodes have no other for a third checkpoint.
     Reserve,
@@ -531,7 +531,7 @@ impl<'a> Planner<'a> {
 
     fn tend_checkpoint_replicas(&mut self, assignment: Assignment) {
         let survey = self.survey;
-        // A replica node that this plan adds is a checkpoint replica already, and the placement does not show it yet.
+        // A node to which this plan gives a cell holds its checkpoints too, and the placement does not show it yet.
         if self.moves.iter().any(|step| matches!(step, Move::Give(_, given) if given.with(Task::Keep) == assignment)) {
             return;
         }

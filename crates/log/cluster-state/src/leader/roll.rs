@@ -63,7 +63,7 @@ pub(super) struct Heard {
     leave_ms: u64,
     /// A time before it was made, if it quotes this leader.
     made_after_ms: Option<u64>,
-    /// For how long it has been heard with one of the signs of degraded.
+    /// For how long it has been heard with a sign of being degraded.
     unwell_ms: u64,
     /// Since when it has neither restarted nor been silent.
     pub steady_since_ms: u64,

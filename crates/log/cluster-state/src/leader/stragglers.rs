@@ -44,7 +44,7 @@ pub(super) struct Lag {
     /// Grows if it gains: minus the batches that a copy is behind, or the batch of the checkpoint that a checkpoint replica lacks.
     standing: i128,
     patience_ms: u64,
-    /// Whether it would gain by a slower pace, and its cell is short of a peer replica until it has.
+    /// Whether it would gain by a slower pace, and its cell is short of a replica until it has.
     wants_slack: bool,
 }
 
@@ -60,7 +60,7 @@ pub(super) struct Stragglers {
     wants_slack: bool,
 }
 
-/// A time of being behind in one assignment.
+/// A period during which a node is behind in one assignment.
 #[derive(Clone, Debug)]
 struct Spell {
     since_ms: u64,

@@ -15,7 +15,7 @@ const LAG_MS_MAX: u64 = 1_500;
 const TAKEOVER_LAG_MS_MAX: u64 = 300;
 /// A checkpoint replica that has been silent for this long is replaced. It holds up checkpoints, and is cheap to replace.
 const CHECKPOINT_REPLICA_PATIENCE_MS: u64 = 5_000;
-/// The same for a copy whose peer replica carries on. It is dear to replace, and its node is probably restarting.
+/// The same for a copy whose peer replica carries on. It is costly to replace, and its node is probably restarting.
 const PEER_REPLICA_PATIENCE_MS: u64 = 15_000;
 /// The same for the only copy of something that a job is waiting for.
 const WAITING_PATIENCE_MS: u64 = 700;
@@ -38,7 +38,7 @@ pub struct Survey<'a> {
     pub(super) cluster_state: &'a ClusterState,
     pub(super) roll: &'a Roll,
     pub(super) now_ms: u64,
-    /// How much longer than usual silence or degraded is put up with.
+    /// How much longer than usual the leader waits for a node that is silent or degraded.
     slack_ms: u64,
     /// The same for work that a job is waiting for, and that no node is doing.
     rescue_slack_ms: u64,
@@ -267,7 +267,7 @@ impl<'a> Survey<'a> {
     /// A job that has halted never ends, so a drain could not wait for that.
     pub(super) fn keeps_restarting(&self, node: NodeId, assignment: Assignment) -> bool {
         let earlier_ms = self.roll.heard(node).and_then(|heard| heard.restarted_ms[0]);
-        // A layout that is being placed has no layout state yet.
+        // A layout that is being placed has no state yet.
         let layout_state = self
             .cluster_state
             .states

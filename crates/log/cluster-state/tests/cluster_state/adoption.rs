@@ -382,7 +382,7 @@ fn a_repeat_is_applied_if_an_adopted_checkpoint_may_lack_the_request_and_only_th
 }
 
 #[test]
-fn one_of_a_later_generation_may_lack_even_a_request_that_was_published() {
+fn an_adopted_checkpoint_of_a_later_generation_may_lack_even_a_request_that_was_published() {
     let mut bench = checkpointed(false);
     let request = || from("p", 1, 0, delete(MATCHING));
     let first = bench.save(request()).unwrap();

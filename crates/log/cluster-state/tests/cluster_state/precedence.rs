@@ -80,7 +80,7 @@ fn writes_that_keep_the_open_batch_full_do_not_starve_a_large_one() {
 }
 
 #[test]
-fn one_that_waits_for_a_manual_close_leaves_the_open_batch_to_others() {
+fn a_request_that_waits_for_a_manual_close_leaves_the_open_batch_to_others() {
     let deletes = |count| Request { update_count: count, diagonal_updates: vec![count], ..delete(MATCHING) };
     let bench = Bench::new(Cluster { manual_batches: true, ..Cluster::of_size(1) });
     let mut led = Led { bench, waiters: Waiters::default() };

@@ -46,7 +46,7 @@ fn an_operator_can_end_the_wait() {
 }
 
 #[test]
-fn one_of_five_recovers_while_another_is_gone() {
+fn one_log_node_of_five_recovers_while_another_is_gone() {
     let mut group = Group::start(2, 5);
     let leader = group.wait_for_health();
     let (gone, wiped) = (group.others(leader)[0], group.others(leader)[1]);

@@ -254,7 +254,7 @@ impl Study {
         print!("  exchanges {}/{}", exchanges[rows.len() / 2], exchanges[rows.len() - 1]);
         let pair_exchanges = sum(|row| (row.summary.size * u64::from(row.exchanges)) as f64);
         print!("  churn in 5 of them {:.3}%", 500.0 * sum(|row| row.undone[1] as f64) / pair_exchanges);
-        // On average a result is read a collector and one job and a half after its batch, and updates have gone on breaking its pairs.
+        // On average a result is read a relay's hop and one job and a half after its batch, and updates have gone on breaking its pairs.
         let age = 1.0 + 1.5 * sum(|row| row.exchanges.into()) / rows.len() as f64;
         print!("  broken when read {:.3}%", 100.0 * age * sum(|row| row.undone[0] as f64) / pair_exchanges);
         print!("  {:.0} MB sent  cell {:.1} MB", sum(|row| row.sent_bytes as f64) / 1e6, last.cell_bytes as f64 / 1e6);

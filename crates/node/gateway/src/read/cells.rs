@@ -125,7 +125,7 @@ impl Cells {
     /// The nodes that run a cell, best first. Gateways start at different copies, to share out the work.
     fn copies(&self, view: Holding) -> Vec<NodeId> {
         let placement = self.placement();
-        // A cell that was stopped to make room for the next layout has left its view with its replica nodes, who are checkpoint replicas too.
+        // A cell that was stopped to make room for the next layout has left its view on its nodes, which hold its checkpoints too.
         let holders = |part: &LayoutPlacement| {
             part.replica_nodes.get(view.cell.index()).or(part.checkpoint_replicas.get(view.cell.index())).cloned()
         };

@@ -87,7 +87,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn it_finds_the_few_that_stand_behind_many_that_cancel_out() {
+    fn the_heaviest_edges_are_found_behind_many_heavier_ones_that_cancel_out() {
         let standing = Vec::from_iter((0..3_000).map(|id| Neighbour { id: mix(id), weight: 1 + id as u32 % 3 }));
         let passing = || (3_000..120_000).map(|id| Neighbour { id: mix(id), weight: 2 + id as u32 % 3 });
         for limit in [0, 100, 2_500, 10_000] {

@@ -162,7 +162,7 @@ mod tests {
     }
 
     #[test]
-    fn it_gives_every_change_since_a_batch_or_says_that_it_cannot() {
+    fn an_undo_log_gives_every_change_since_a_batch_or_says_that_it_cannot() {
         let changes_of = |job: u64| (0..[0, 3, 5_000][job as usize % 3]).map(move |number| change(job, number));
         let (mut log, mut held) = (UndoLog::new(SimDisk::new(0).mount(), Batch(8)), None);
         assert!(log.since(Batch(7)).is_none() && log.since(Batch(9)).is_none());

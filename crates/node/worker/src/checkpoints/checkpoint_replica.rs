@@ -95,7 +95,7 @@ async fn seek_pending(shared: &Arc<Shared>, which: Holding) {
 
 /// Whether a copy is left to make a checkpoint itself.
 ///
-/// One that is far behind its peer replica takes the peer replica's instead, and starts again from it once it is stable. On a busy
+/// One that is far behind its peer replica takes that one's file instead, and starts again from it once it is stable. On a busy
 /// cluster a replay gains on the others only slowly, and would hold up the checkpoint all that time.
 fn will_make(shared: &Shared, copy: &CopyHandle, which: Holding) -> bool {
     let has_peer_replica = shared.with_placement(which.measure, |placement| placement.copies(copy.sender).len() > 1);

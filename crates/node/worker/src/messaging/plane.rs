@@ -9,7 +9,7 @@ use super::post::GRACE;
 use crate::handle::CopyHandle;
 use crate::shared::Shared;
 
-/// The copies in the same place on the placement as this one. On a calm day its messages stay among them.
+/// The copies at the same position in the placement as this one. On a calm day its messages stay among them.
 #[derive(Default)]
 pub(super) struct Plane {
     /// Its version would not do, as one with stand-ins for a missing log node has the same.
@@ -31,7 +31,7 @@ pub(super) struct Way {
     pub(super) to: CellId,
     /// Those that this copy always posts to.
     pub(super) partners: Vec<NodeId>,
-    /// Those that its replicas post to.
+    /// Those that its cell's other replicas post to.
     pub(super) others: Vec<NodeId>,
 }
 

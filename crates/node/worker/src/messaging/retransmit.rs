@@ -69,7 +69,7 @@ impl Retransmit {
     pub(super) fn plan(&mut self, mailbox: &Mailbox, now: Instant, delays: Delays) -> (Vec<Ask>, Instant) {
         let mut due: Vec<Sender> =
             mailbox.missing().filter(|&from| self.due_at(mailbox, from, delays) <= now).collect();
-        // In a replay, prefetch up from every sender at once. Otherwise each would run dry, and cost a round trip, in turn.
+        // In a replay, prefetch from every sender at once. Otherwise each would run dry, and cost a round trip, in turn.
         if !due.is_empty() && self.asked.is_empty() {
             due.extend(mailbox.far_ahead());
             due.sort();

@@ -33,7 +33,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn it_follows_the_network_and_not_one_slow_node() {
+    fn the_estimated_round_trip_follows_the_network_and_not_one_slow_node() {
         let (mut round_trip, [fast, slow]) = (RoundTrip::default(), [1, 300].map(Duration::from_millis));
         let mut estimate_after = |count, took| {
             (0..count).for_each(|_| round_trip.note(took));

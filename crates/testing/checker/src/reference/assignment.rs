@@ -92,7 +92,7 @@ mod tests {
     }
 
     #[test]
-    fn it_agrees_with_trying_every_matching() {
+    fn the_best_assignment_agrees_with_trying_every_matching() {
         let mut rng = fastrand::Rng::with_seed(1);
         for weight_max in [1, 5, 1000, u32::MAX].into_iter().cycle().take(2000) {
             let room = [(); 4].map(|()| rng.usize(..4));

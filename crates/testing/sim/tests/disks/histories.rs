@@ -204,7 +204,7 @@ fn with_most_of_its_disks_put_back_from_old_copies_the_log_waits_for_a_forced_re
 
 /// The log has written nothing while it waited, so that the old copies do not outrank it.
 #[test]
-fn one_of_the_newer_disks_then_brings_everything_back() {
+fn one_newer_disk_brings_everything_back_to_a_log_that_waits_on_old_copies() {
     let mut sim = Simulation::start(&Cluster::of_size(9), 1);
     let (_, [(node, newest_disk), _]) = put_back_most(&mut sim, true);
     (0..3).for_each(|node| sim.machines.start(NodeId(node)));

@@ -10,7 +10,7 @@ fn client(cluster: &Cluster) -> Client {
 }
 
 #[tokio::test]
-async fn it_writes_and_reads_both_graphs() {
+async fn the_client_writes_and_reads_both_graphs() {
     let cluster = Cluster::new(1, "--manual-batches");
     let client = client(&cluster);
     let mut producer = client.producer();
@@ -34,7 +34,7 @@ async fn it_writes_and_reads_both_graphs() {
 }
 
 #[tokio::test]
-async fn it_carries_on_past_a_paused_gateway() {
+async fn the_client_carries_on_past_a_paused_gateway() {
     let cluster = Cluster::new(3, "");
     let client = client(&cluster);
     let mut producer = client.producer();

@@ -247,7 +247,7 @@ fn an_import_that_lacks_edges_is_refused_and_made_again() {
 }
 
 #[test]
-fn one_that_is_always_refused_keeps_no_other_graph_from_moving() {
+fn an_import_that_is_always_refused_keeps_no_other_graph_from_moving() {
     let mut story = flawed_story(Flaw::AlwaysLosesImportedEdges);
     assert_eq!(story.insist(Method::PUT, "graphs/other", r#"{"measure": "matching"}"#).0, 201);
     story.add_workers(3);
