@@ -75,9 +75,9 @@ def test_a_subscriber_whose_batch_was_lost_in_a_forced_recovery_gets_a_snapshot(
     assert changes.is_snapshot and changes.batch > lost and (777, 777) not in list(changes.added)
 
 
-@pytest.mark.parametrize(("has_bookmarks", "words"), [(True, "gone back"), (False, "another result")])
+@pytest.mark.parametrize(("has_bookmarks", "reason"), [(True, "gone back"), (False, "another result")])
 def test_no_client_shows_another_result_under_a_number_once_all_disks_are_put_back(
-    start: Start, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, has_bookmarks: bool, words: str
+    start: Start, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, has_bookmarks: bool, reason: str
 ) -> None:
     """A proxy may strip the bookmark from requests. The client must then notice by the results' digests."""
     if not has_bookmarks:
@@ -112,9 +112,9 @@ def test_no_client_shows_another_result_under_a_number_once_all_disks_are_put_ba
     with pytest.raises(HistoryChanged, match="gone back"):
         early.matching()
     for read, client in zip(reads, late, strict=True):
-        with pytest.raises(HistoryChanged, match=words):
+        with pytest.raises(HistoryChanged, match=reason):
             read(client)
-    with pytest.raises(HistoryChanged, match=words):
+    with pytest.raises(HistoryChanged, match=reason):
         next(stream)
     assert sorted(cluster.client().pairs()) == [(1, 1), (3, 3), (4, 4)]
 

@@ -20,6 +20,7 @@ import pyarrow as pa
 from urllib3 import BaseHTTPResponse
 from urllib3.exceptions import HTTPError
 
+from ._arrays import NameAmongNumbers
 from ._edges import Explanation, VertexEdges
 from ._errors import Refused, RoundhouseError
 from ._events import changes_of, claims_of, whole_batches
@@ -47,7 +48,6 @@ from ._tables import (
     Edges,
     Graph,
     Ignored,
-    NameAmongNumbers,
     Rows,
     Updates,
     capacity_updates,

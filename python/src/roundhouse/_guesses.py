@@ -1,0 +1,187 @@
+"""Tells which columns are the ends and the weights, and refuses a table that it could misread."""
+
+from __future__ import annotations
+
+import numbers
+from collections.abc import Iterable, Mapping, Sized
+from contextlib import suppress
+from datetime import date, timedelta
+from typing import Any, Literal
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from ._arrays import own_copy, read_ids
+from ._columns import array_of, belie_their_order, is_a, sequence_of
+from ._roles import (
+    DELETES,
+    INSERTS,
+    OP_LETTERS,
+    OPS,
+    SURE_ENDS,
+    Role,
+    are_vertices,
+    is_detail,
+    looks_like_a_state,
+    role_of,
+)
+from ._weights import Weights
+
+_MISSING_TEXTS = {"", "-", "na", "n/a", "#n/a", "<na>", "nan", "null", "none", "\\n"}
+
+
+def name_for(names: Iterable[str], role: Role) -> str | None:
+    """The name that has this role. The route's own goes first, so `src` wins over `source`."""
+    found = [name for name in names if role_of(name) == role]
+    if len(found) > 1 and role not in found:
+        raise ValueError(f"any of the columns {found} may be {role}: choose one, or rename the others")
+    return role if role in found else next(iter(found), None)
+
+
+def guess_ends(columns: Mapping[str, Any]) -> tuple[str, str]:
+    names = list(columns)
+    if len(names) == 3 and role_of(names[2]) in ("weight", "gain", "length") and not belie_their_order(*names):
+        return _as_ends(*names[:2])
+    if len(names) == 2 and [name.lower() for name in names] != ["dst", "src"]:
+        if belie_their_order(*names):
+            raise ValueError(f"choose src and dst: the columns {names} do not seem to be those, in that order")
+        return _as_ends(*names)
+    # Going by their places could load a table's index as its vertices.
+    if (src := name_for(names, "src")) is None or (dst := name_for(names, "dst")) is None:
+        raise ValueError(f"choose src and dst among the columns {names}")
+    # In `shipment, truck, origin, destination`, the last two need not be the ends that are meant.
+    are_sure = any(one in src.lower() and other in dst.lower() for one, other in SURE_ENDS)
+    if not are_sure and any(role_of(name) == "other" and _may_be_weights(name, columns[name]) for name in names):
+        raise ValueError(f"choose src and dst among the columns {names}")
+    return src, dst
+
+
+def _as_ends(src: str, dst: str) -> tuple[str, str]:
+    if not are_vertices(src, dst):
+        raise ValueError(
+            f"the names {src!r} and {dst!r} do not say that both are vertices. If the rows are edges, add "
+            f"src={src!r}, dst={dst!r}. If they are capacities, give them to `set_capacities`"
+        )
+    return src, dst
+
+
+def ensure_harmless(unused: Mapping[str, Any]) -> None:
+    """Raises if a column looks like a state, such as `active`."""
+
+    def is_harmless(name: str, values: Any) -> bool:
+        if (role := role_of(name)) in ("weight", "gain", "length", "capacity"):
+            first = _first(values)
+            return not isinstance(first, bool | str) or _has_digits(str(first)) or str(first).lower() in _MISSING_TEXTS
+        if role == "other" and not looks_like_a_state(name, str(_first(values))):
+            return True
+        # A named tuple's third field is there twice, as it is also the weight.
+        return role in ("src", "dst", "owner", "note", "index") or is_detail(name) or values is unused.get("weight")
+
+    if unknown := [name for name, values in unused.items() if role_of(name) != "op" and not is_harmless(name, values)]:
+        raise ValueError(
+            f"{' or '.join(map(repr, unknown))} may mark rows as deleted, or hold the weights, which weight= chooses. "
+            f"If every row counts as it is, add ignore={unknown}, or ignore=True. If not, leave such rows out, "
+            "or give the table to `apply`, with 'insert' or 'delete' in a column 'op'"
+        )
+
+
+def has_weight_and_cost(spare: Mapping[str, Any]) -> bool:
+    return any(name.lower() == "cost" for name in spare) and any(role_of(name) == "weight" for name in spare)
+
+
+def read_weights(spare: Mapping[str, Any], weight: str | Literal[False] | None, may_be_null: bool = False) -> Weights:
+    if weight is False:
+        return Weights()
+    named = weight or name_for(spare, "weight")
+    names = (named,) if named else tuple(name for name in spare if _may_be_weights(name, spare[name]))
+    if len(names) != 1:
+        return Weights(names)
+    try:
+        # A generator can be gone through only once.
+        spare = {names[0]: array_of(spare, names[0])}
+        return Weights(names, read_ids(spare, names[0], may_be_null), is_chosen=bool(weight))
+    except (TypeError, ValueError, pa.ArrowException) as error:
+        if isinstance(error, ValueError) and (fractions := _fractions(spare, names[0], may_be_null)) is not None:
+            return Weights(names, error, is_chosen=bool(weight), fractions=fractions)
+        if weight:
+            raise
+        return Weights(names, error)
+
+
+def _fractions(columns: Mapping[str, Any], name: str, may_be_null: bool) -> pa.Array | None:
+    """A copy of a column as doubles, if it has only positive numbers."""
+    with suppress(TypeError, ValueError, pa.ArrowException):
+        values = array_of(columns, name)
+        # By way of text, a decimal or a narrow float becomes the double that is nearest to how it is written.
+        values = values if values.type == pa.float64() else values.cast(pa.string()).cast(pa.float64())
+        are_positive = pc.all(pc.and_(pc.is_finite(values), pc.greater_equal(values, 0))).as_py()
+        if are_positive and (may_be_null or not values.null_count):
+            return own_copy(values)
+    return None
+
+
+def _may_be_weights(name: str, values: Any) -> bool:
+    if (role := role_of(name)) not in ("other", "capacity"):
+        return role in ("gain", "length")
+    first = _first(values)
+    if isinstance(first, bool | date):
+        return False
+    if isinstance(first, numbers.Number | timedelta) or str(first).lower() in _MISSING_TEXTS:
+        return True
+    if not isinstance(first, str):
+        return False
+    # Numbers may follow a word such as "TBD".
+    return _has_digits(first) or any(_has_digits(it) for it in _texts(values) if not any(map(str.isalpha, it)))
+
+
+def _has_digits(text: str) -> bool:
+    """A date does not count."""
+    return any(map(str.isdigit, text)) and text.count("-") + text.count("/") < 2
+
+
+def _texts(values: Any) -> set[str]:
+    """A column's values, as text in lower case."""
+    if hasattr(values, "to_pylist"):
+        values = [] if pa.types.is_nested(values.type) else pc.unique(values).to_pylist()
+    return {str(value).lower() for value in values}
+
+
+def _first(values: Any) -> Any:
+    """A column's first value, unless it would be used up by being looked at."""
+    first = next(iter(values), None) if isinstance(values, Iterable) and isinstance(values, Sized) else None
+    return first.as_py() if isinstance(first, pa.Scalar) else first
+
+
+def has_other_ops(columns: Mapping[str, Any], name: str, own: set[str]) -> bool:
+    """A column that neither is named nor begins like one of ops may still have a delete further down."""
+    values, first = columns[name], _first(columns[name])
+    holds_ops = role_of(name) == "op" or str(first).lower() in OPS
+    is_blank = first is None or str(first).lower() in _MISSING_TEXTS
+    if not holds_ops and not (
+        role_of(name) == "other" and isinstance(values, Sized) and (is_blank or isinstance(first, str))
+    ):
+        return False
+    found = _texts(sequence_of(columns, name) if holds_ops else values)
+    if found >= {"+", "-"} or (own == INSERTS and found & {"cancelled", "canceled"}):
+        return True
+    if (letters := found - _MISSING_TEXTS) <= OP_LETTERS and "d" in letters:
+        return holds_ops or own == INSERTS or letters != {"d"}
+    return bool((found if holds_ops else found & (INSERTS | DELETES)) - own)
+
+
+def ensure_no_matrix(edges: Any) -> None:
+    """A matrix of weights that is two or three columns wide has the form of a list of edges."""
+    is_square = isinstance(edges, list) and len(edges) == 3 and all(type(it) is list and len(it) == 3 for it in edges)
+    if is_square or (is_a(edges, "numpy", "ndarray") and edges.shape in ((2, 3), (3, 3))):
+        raise ValueError(
+            f"an array of shape {(len(edges), 3)} may be a matrix. If its rows are edges, add src='src', dst='dst'. "
+            "Give a matrix of weights as scipy.sparse.coo_array(matrix), and an edge_index transposed"
+        )
+    if is_a(edges, "pandas", "DataFrame") and [role_of(str(label)) for label in edges.columns] == ["other"] * 2:
+        labels = list(map(str, edges.columns))
+        are_ids = all(map(str.isdecimal, labels)) and labels != ["0", "1"]
+        if edges.columns.name is not None or (are_ids and not is_a(edges.index, "pandas", "RangeIndex")):
+            raise ValueError(
+                "the table may be a matrix, as `pivot` makes it: then give table.stack().reset_index(name='weight'). "
+                f"If its rows are edges, add src={labels[0]!r}, dst={labels[1]!r}"
+            )
