@@ -13,7 +13,7 @@ use roundhouse_protocol::{FetchPiece, GetPlacement, Holding, LayoutPlacement, Le
 use roundhouse_store::checkpoint;
 use tokio::time::{sleep, timeout};
 
-use crate::take::Chosen;
+use crate::source::Chosen;
 use crate::{Missed, Source};
 
 /// Each has one piece on its way, so no node is asked for much at once.

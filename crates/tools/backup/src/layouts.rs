@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Archive;
 use crate::archive::{Draft, Series};
-use crate::take::Chosen;
+use crate::source::Chosen;
 
 /// The graphs of an emptier cluster fit wherever they land.
 const FULLNESS_MIN: f64 = 0.5;
@@ -109,6 +109,11 @@ mod tests {
 
     use super::*;
 
+    fn one_cell_on(nodes: Vec<NodeId>) -> Placing {
+        let (grid, replica_nodes) = (Grid::new(1, 1), vec![nodes]);
+        Placing { grid, working_quota_bytes: 1, memory_bytes: 1, replica_nodes, relays: Vec::new(), is_lean: false }
+    }
+
     #[test]
     fn a_graph_goes_to_the_like_of_its_node_and_only_in_an_equal_cluster() {
         let workers = |nodes: &[(u32, &str, u64)]| {
@@ -121,15 +126,7 @@ mod tests {
             Vec::from_iter(nodes.iter().map(worker))
         };
         let node_in = |nodes: &[_]| {
-            let (grid, replica_nodes) = (Grid::new(1, 1), vec![vec![NodeId(7)]]);
-            let placing = Placing {
-                grid,
-                working_quota_bytes: 1,
-                memory_bytes: 1,
-                replica_nodes,
-                relays: Vec::new(),
-                is_lean: false,
-            };
+            let placing = one_cell_on(vec![NodeId(7)]);
             let layouts = Layouts { workers: workers(&[(3, "worker", 64), (7, "log", 64)]), placings: vec![placing] };
             layouts.among(workers(nodes)).map(|placings| placings[0].replica_nodes[0][0].0)
         };
@@ -148,15 +145,7 @@ mod tests {
             Vec::from_iter((0..).zip(zones.chars()).map(worker))
         };
         let twins = |old, new| {
-            let (grid, replica_nodes) = (Grid::new(1, 1), vec![vec![NodeId(0), NodeId(1)]]);
-            let placing = Placing {
-                grid,
-                working_quota_bytes: 1,
-                memory_bytes: 1,
-                replica_nodes,
-                relays: Vec::new(),
-                is_lean: false,
-            };
+            let placing = one_cell_on(vec![NodeId(0), NodeId(1)]);
             let placings = Layouts { workers: workers(old), placings: vec![placing] }.among(workers(new))?;
             Some([0, 1].map(|copy| placings[0].replica_nodes[0][copy].0))
         };

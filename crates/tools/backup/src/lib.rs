@@ -20,12 +20,15 @@ mod bookings;
 mod check;
 mod checkpoints;
 mod claims;
+mod describe;
 mod dictionary;
 mod graph;
 mod layouts;
 mod net;
+mod reach;
 mod restore;
 mod salvage;
+mod source;
 mod sources;
 mod tail;
 mod take;
@@ -33,7 +36,7 @@ mod take;
 pub use archive::{Archive, Contents, Manifest};
 pub use restore::Restore;
 pub use salvage::{Salvage, StoppedDisk};
-pub use take::Source;
+pub use source::Source;
 
 /// The cluster has replaced what was being copied by a newer checkpoint, or it is out of reach. Another try may do.
 #[derive(Debug, thiserror::Error)]
