@@ -3,16 +3,17 @@
 //! Every change is two steps: a copy is *added* where an assignment is short of copies or badly placed, and the worst copy is
 //! *dropped* once the others are doing the assignment in full. Silence alone never removes anything. So a wrong guess about a
 //! slow node costs a needless copy for a while, and never the last copy of anything.
-//!
-//! A copy is moved only to a place of strictly better [`Rank`], so a cluster at rest stops moving.
+
+mod planner;
 
 use std::cell::LazyCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use roundhouse_model::{CellId, LayoutId, NodeId};
 use roundhouse_plan::Policy;
-use roundhouse_protocol::{Migration, NodeEntry, Placing};
+use roundhouse_protocol::{Migration, Placing};
 
+use self::planner::{Need, Planner};
 use super::Survey;
 use crate::memory::reservations::Reservations;
 use crate::placement::member::Member;
@@ -20,61 +21,6 @@ use crate::{Assignment, Command, FirstPlacement, Move, NewGraph, Task};
 
 /// The most moves in one entry, which also bounds how many rebuilds start at once.
 const MOVES_MAX: usize = 64;
-/// How many copies beyond its number a cell or a relay may have before silent ones are dropped unreplaced.
-const SPARE_COPIES_MAX: usize = 2;
-/// How many nodes, from the emptiest, are tried for whether their cells could make way. Each try ranks all nodes.
-const SHIFT_TRIES_MAX: usize = 16;
-/// Work is moved for the sake of balance only to a node that has been up for this long.
-const STEADY_MS: u64 = 3_000;
-
-/// How badly a node suits an assignment, counting the assignment itself.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Rank {
-    /// Another copy is in the same zone.
-    shares_zone: bool,
-    /// Another copy is on the same machine.
-    shares_machine: bool,
-    /// Assignments of this task and measure. A measure's cells are all of one size, so two on a node halve its capacity.
-    siblings: usize,
-    /// For a cell: it is in another's first place. Without this pull back to the first placement, the only free node can be
-    /// left on the same machine as the replicas of a crowded node's cells, and then no single move helps.
-    squats: bool,
-    /// For a cell: the cells of all measures.
-    cells: usize,
-    /// For a cell: the node also holds the log or serves clients.
-    shares_node: bool,
-}
-
-const BEST_RANK: Rank =
-    Rank { shares_zone: false, shares_machine: false, siblings: 1, squats: false, cells: 1, shares_node: false };
-
-/// Why a copy is added.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Need {
-    /// Work has stopped, or has yet to begin. Any room will do, even on a node that is quarantined.
-    Rescue,
-    /// A checkpoint is short of copies, an operator wants a node back, or a job never gets to its end. Any room will do.
-    Pressing,
-    /// One of a cell's replicas is lost. Its successor must leave a quarter of the room for inserts, or it would fill the cluster.
-    PeerReplica,
-    /// A layout is new, and this copy may be on a node that is down: three nodes have no other for a third checkpoint.
-    Reserve,
-    /// There may be a better place.
-    Balance,
-}
-
-struct Planner<'a> {
-    survey: &'a Survey<'a>,
-    /// The members as they will be after `moves`.
-    members: BTreeMap<NodeId, Member>,
-    reservations: Reservations,
-    moves: Vec<Move>,
-    /// The nodes of cells and relays that are on the move. Their ranks count copies that are about to go, so moves for
-    /// the sake of balance leave them alone: two such moves could each undo the reason for the other, again and again.
-    unsettled: BTreeSet<NodeId>,
-    /// Whether a restore is putting its graphs where they were, which balance must not undo.
-    is_restoring: bool,
-}
 
 impl Survey<'_> {
     /// The moves that restart stopped work. Cheap when there are none, and meant to be asked for often.
@@ -106,7 +52,8 @@ impl Survey<'_> {
         };
         let orphans = Vec::from_iter(self.cluster_state.placement_state.assignments().filter(is_stopped));
         let rescues = |reservations| {
-            let mut planner = Planner { reservations, ..Planner::new(self) };
+            let mut planner = Planner::new(self);
+            planner.reservations = reservations;
             orphans.iter().for_each(|&assignment| planner.add_copy(assignment, Need::Rescue));
             let count = planner.moves.iter().filter(|step| matches!(step, Move::Give(..))).count();
             (count == orphans.len()).then_some(planner.moves)
@@ -198,7 +145,8 @@ impl Survey<'_> {
         placing: Option<&Placing>,
     ) -> Option<FirstPlacement> {
         let (measure, grid) = (self.cluster_state.placement().next_measure, policy.grid);
-        let mut planner = Planner { members, reservations, ..Planner::new(self) };
+        let mut planner = Planner::new(self);
+        (planner.members, planner.reservations) = (members, reservations);
         let mut placement = FirstPlacement::new();
         let up_count = planner.members.keys().filter(|&&node| self.is_at_hand(node)).count();
         let mut fill = |task, number, holders: &mut Vec<NodeId>, count: usize, preferred: &[NodeId]| {
@@ -344,309 +292,4 @@ impl Survey<'_> {
             && self.holds_up_a_drain(assignment)
             && !self.cluster_state.placement_state.holders(assignment).iter().any(is_ahead)
     }
-}
-
-impl<'a> Planner<'a> {
-    fn new(survey: &'a Survey<'a>) -> Self {
-        let (cluster_state, placement_state) = (survey.cluster_state, &survey.cluster_state.placement_state);
-        let is_moving = |&assignment: &Assignment| {
-            assignment.task != Task::Keep
-                && placement_state.holders(assignment).len()
-                    > cluster_state.layout_state(assignment.measure).policy.copies
-        };
-        let unsettled = placement_state
-            .assignments()
-            .filter(is_moving)
-            .flat_map(|assignment| placement_state.holders(assignment))
-            .copied()
-            .collect();
-        let (reservations, is_restoring) = (cluster_state.reservations(), cluster_state.has_promises());
-        Self {
-            survey,
-            members: placement_state.members.clone(),
-            reservations,
-            moves: Vec::new(),
-            unsettled,
-            is_restoring,
-        }
-    }
-
-    fn plan(
-        mut self,
-        assignments: impl Iterator<Item = Assignment>,
-        tend: impl Fn(&mut Self, Assignment),
-    ) -> Vec<Move> {
-        for assignment in assignments {
-            if self.moves.len() >= MOVES_MAX {
-                break;
-            }
-            tend(&mut self, assignment);
-        }
-        self.moves
-    }
-
-    /// Clears a node of spare copies if that makes room for the stopped `assignment`, and keeps this plan out of that room.
-    ///
-    /// A spare copy is there to take over from another. It could hold the room for ever, as its replay needs the stopped one.
-    /// So may the other's, and thus one of the two goes even if neither has caught up.
-    fn make_way_for(&mut self, assignment: Assignment) -> bool {
-        let survey = self.survey;
-        let ways = self.hosts_for(assignment).filter_map(|(node, member)| {
-            let spares = Vec::from_iter(member.assignments.iter().copied().filter(|&held| self.is_spare(node, held)));
-            self.has_room_without(member, &spares, assignment).then_some((spares, node))
-        });
-        let cost = |(spares, node): &(Vec<Assignment>, NodeId)| {
-            let is_missed = |&&spare: &&Assignment| survey.muster(spare).0 == [*node];
-            (spares.iter().filter(is_missed).count(), spares.len())
-        };
-        let Some((spares, node)) = ways.min_by_key(cost) else { return false };
-        spares.into_iter().for_each(|spare| self.take(node, spare));
-        self.members.entry(node).and_modify(|member| member.give(assignment));
-        true
-    }
-
-    /// Gives cells that are in the way of the stopped `assignment` a copy elsewhere, which makes them spare.
-    ///
-    /// The free room may lie in pieces that are too small for it, and large enough for other graphs' cells.
-    fn shift_for(&mut self, assignment: Assignment) {
-        let survey = self.survey;
-        let free_bytes = |member: &Member| member.quota_bytes().saturating_sub(self.reservations.on(member));
-        let mut hosts = Vec::from_iter(self.hosts_for(assignment).map(|(node, member)| (free_bytes(member), node)));
-        hosts.sort_unstable();
-        for (_, node) in hosts.into_iter().rev().take(SHIFT_TRIES_MAX) {
-            let member = self.members[&node].clone();
-            let (mut leaving, staying): (Vec<Assignment>, Vec<Assignment>) =
-                member.assignments.iter().partition(|&&held| self.is_spare(node, held));
-            let (mut shifts, mut before) = (Vec::new(), Vec::new());
-            let is_smaller =
-                |held: &Assignment| self.reservations.of(held.measure) < self.reservations.of(assignment.measure);
-            for held in Vec::from_iter(staying.into_iter().filter(|it| it.task == Task::Run && is_smaller(it))) {
-                let others = without(survey.cluster_state.placement_state.holders(held), node);
-                let Some(other) = self.best(held, &others, Need::Pressing) else { continue };
-                before.push((other, self.members[&other].clone()));
-                self.members.entry(other).and_modify(|member| member.give(held));
-                shifts.push((other, held));
-                leaving.push(held);
-                if self.has_room_without(&member, &leaving, assignment) {
-                    return shifts.into_iter().for_each(|(other, held)| self.give(other, held));
-                }
-            }
-            self.members.extend(before.into_iter().rev());
-        }
-    }
-
-    /// The nodes that could take up `assignment` now, if they had the room.
-    fn hosts_for(&self, assignment: Assignment) -> impl Iterator<Item = (NodeId, &Member)> {
-        let members = self.members.iter().map(|(&node, member)| (node, member));
-        members.filter(move |(node, member)| self.survey.is_at_hand(*node) && !member.assignments.contains(&assignment))
-    }
-
-    /// Whether `held` would have all its copies on nodes that are up, without the one on `node`.
-    fn is_spare(&self, node: NodeId, held: Assignment) -> bool {
-        let survey = self.survey;
-        let stays = |other| survey.is_live(other) && self.members[&other].assignments.contains(&held);
-        let others = survey.holders_where(held, |other| other != node && stays(other));
-        held.task != Task::Keep && others.len() >= survey.cluster_state.layout_state(held.measure).policy.copies
-    }
-
-    /// Whether `member` will have room for `assignment` once it has let go of `leaving`, and of what was taken from it before.
-    fn has_room_without(&self, member: &Member, leaving: &[Assignment], assignment: Assignment) -> bool {
-        let mut cleared = member.clone();
-        cleared.assignments.retain(|held| !leaving.contains(held));
-        cleared.vacated.clear();
-        self.has_room(&cleared, assignment, Need::Rescue)
-    }
-
-    fn tend_copies(&mut self, assignment: Assignment) {
-        let survey = self.survey;
-        let holders = survey.cluster_state.placement_state.holders(assignment);
-        let copies = survey.cluster_state.layout_state(assignment.measure).policy.copies;
-        let doing = survey.dependable(assignment);
-        // A cell of an adopted checkpoint may have no node. That is left to the rescues.
-        let Some(worst) = self.worst(assignment, holders) else { return };
-        let is_trusted = |node| survey.is_trusted(node, assignment.task) && !survey.keeps_restarting(node, assignment);
-        if survey.needs_successor(assignment) {
-            self.add_copy(assignment, Need::Pressing);
-        } else if survey.holders_where(assignment, is_trusted).len() < copies {
-            let is_pressing = holders
-                .iter()
-                .any(|&node| self.members[&node].is_draining || survey.keeps_restarting(node, assignment));
-            self.add_copy(assignment, if is_pressing { Need::Pressing } else { Need::PeerReplica });
-        } else if without(&doing, worst).len() >= copies {
-            self.take(worst, assignment);
-        } else if holders.len() == copies
-            && doing.len() == copies
-            && !self.is_restoring
-            && let Some(node) = holders.iter().find_map(|&holder| self.better_place(holder, assignment))
-        {
-            self.give(node, assignment);
-            let mut workers =
-                self.members.keys().filter(|&&worker| survey.cluster_state.placement_state.is_worker(worker));
-            if assignment.task == Task::Run && workers.all(|&worker| survey.is_reliable(worker, Task::Run)) {
-                self.moves.push(Move::NoteBalance(node));
-            }
-        }
-    }
-
-    /// A node that suits the copy on `holder` better.
-    fn better_place(&self, holder: NodeId, assignment: Assignment) -> Option<NodeId> {
-        let member = &self.members[&holder];
-        let is_guest = |&held: &Assignment| {
-            (held.measure, held.task) == (assignment.measure, Task::Run) && member.is_home_of_another(held)
-        };
-        // On a crowded node it is the guest that should leave, or both would have to move in the end.
-        if assignment.task == Task::Run && !is_guest(&assignment) && member.assignments.iter().any(is_guest) {
-            return None;
-        }
-        let others = without(self.survey.cluster_state.placement_state.holders(assignment), holder);
-        let rank = Some(self.rank(holder, assignment, &others))
-            .filter(|&rank| rank > BEST_RANK && !self.unsettled.contains(&holder))?;
-        self.best(assignment, &others, Need::Balance)
-            .filter(|&node| self.rank(node, assignment, &others) < rank && !self.is_tighter(node, holder, assignment))
-    }
-
-    /// Whether `node` has less memory than `holder`, and would leave the cell of `assignment` less room to grow.
-    fn is_tighter(&self, node: NodeId, holder: NodeId, assignment: Assignment) -> bool {
-        let memory_bytes = |node| self.survey.cluster_state.placement_state.entry(node).map(|entry| entry.memory_bytes);
-        let free_bytes = |node| {
-            let mut member = self.members[&node].clone();
-            member.give(assignment);
-            member.quota_bytes().saturating_sub(self.reservations.on(&member))
-        };
-        assignment.task == Task::Run
-            && memory_bytes(node) < memory_bytes(holder)
-            && free_bytes(node) < free_bytes(holder)
-    }
-
-    fn add_copy(&mut self, assignment: Assignment, need: Need) {
-        let survey = self.survey;
-        let holders = survey.cluster_state.placement_state.holders(assignment);
-        let staying = survey.holders_where(assignment, |node| survey.is_reliable(node, assignment.task));
-        let Some(node) = self.best(assignment, &staying, need) else { return };
-        self.give(node, assignment);
-        if holders.len() >= survey.cluster_state.layout_state(assignment.measure).policy.copies + SPARE_COPIES_MAX {
-            self.take(self.worst(assignment, holders).expect("there are spare copies"), assignment);
-        }
-    }
-
-    fn tend_checkpoint_replicas(&mut self, assignment: Assignment) {
-        let survey = self.survey;
-        // A node to which this plan gives a cell holds its checkpoints too, and the placement does not show it yet.
-        if self.moves.iter().any(|step| matches!(step, Move::Give(_, given) if given.with(Task::Keep) == assignment)) {
-            return;
-        }
-        let trusted = survey.holders_where(assignment, |node| survey.is_trusted(node, Task::Keep));
-        if !survey.is_enough(&trusted) {
-            let (now, least) = (survey.spread(&trusted), survey.least);
-            let helps = |&node: &NodeId| {
-                let then = survey.spread(&[&trusted[..], &[node]].concat());
-                now.nodes < survey.cluster_state.placement_state.replicas
-                    || now.machines < then.machines.min(least.machines)
-                    || now.zones < then.zones.min(least.zones)
-            };
-            if let Some(node) = self.best(assignment, &trusted, Need::Pressing).filter(helps) {
-                self.give(node, assignment);
-            }
-            return;
-        }
-        let doing = survey.dependable(assignment);
-        let pending = survey.cluster_state.pending(assignment.measure);
-        let has_pending =
-            survey.holders_where(assignment, |node| pending.is_some_and(|batch| survey.keeps(node, assignment, batch)));
-        let spare = survey.holders_where(assignment, |node| {
-            !self.members[&node].assignments.contains(&assignment.with(Task::Run))
-                && survey.is_enough(&without(&doing, node))
-                && (!has_pending.contains(&node) || survey.is_enough(&without(&has_pending, node)))
-        });
-        if let Some(node) = self.worst(assignment, &spare) {
-            self.take(node, assignment);
-        }
-    }
-
-    /// The one of `nodes` that would be missed least.
-    fn worst(&self, assignment: Assignment, nodes: &[NodeId]) -> Option<NodeId> {
-        let survey = self.survey;
-        let holders = survey.cluster_state.placement_state.holders(assignment);
-        nodes.iter().copied().max_by_key(|&node| {
-            let rank = self.rank(node, assignment, &without(holders, node));
-            let is_doubtful = !survey.is_reliable(node, assignment.task) || survey.keeps_restarting(node, assignment);
-            (!survey.is_live(node), is_doubtful, rank, !survey.is_doing(node, assignment))
-        })
-    }
-
-    /// The best node for a new copy beside those on `others`.
-    fn best(&self, assignment: Assignment, others: &[NodeId], need: Need) -> Option<NodeId> {
-        let survey = self.survey;
-        let is_steady =
-            |node| survey.roll.heard(node).is_some_and(|heard| heard.steady_since_ms + STEADY_MS <= survey.now_ms);
-        let candidates = self.members.iter().filter(|&(&node, member)| {
-            let is_suited = match need {
-                Need::Reserve => survey.cluster_state.placement_state.is_worker(node),
-                Need::Rescue => survey.is_at_hand(node),
-                Need::Pressing | Need::PeerReplica => survey.is_reliable(node, assignment.task),
-                Need::Balance => {
-                    survey.is_reliable(node, assignment.task) && is_steady(node) && !self.unsettled.contains(&node)
-                }
-            };
-            is_suited
-                && (need == Need::Rescue || !survey.keeps_restarting(node, assignment))
-                && !member.assignments.contains(&assignment)
-        });
-        // Among equals, a node that has the checkpoint starts sooner.
-        let mut ranked: Vec<_> = candidates
-            .map(|(&node, member)| {
-                let lacks_checkpoint = !member.assignments.contains(&assignment.with(Task::Keep));
-                let is_doubtful =
-                    !survey.is_reliable(node, assignment.task) || survey.keeps_restarting(node, assignment);
-                let rank = self.rank(node, assignment, others);
-                (is_doubtful, rank, assignment.task == Task::Run && lacks_checkpoint, member.assignments.len(), node)
-            })
-            .collect();
-        ranked.sort_unstable();
-        ranked.into_iter().map(|(.., node)| node).find(|node| self.has_room(&self.members[node], assignment, need))
-    }
-
-    fn has_room(&self, member: &Member, assignment: Assignment, need: Need) -> bool {
-        let mut after = member.clone();
-        after.give(assignment);
-        let is_doubling =
-            need == Need::PeerReplica && assignment.task == Task::Run && after.tenants(Task::Run).count() > 1;
-        let quota_bytes = if is_doubling { after.quota_bytes() / 4 * 3 } else { after.quota_bytes() };
-        assignment.task == Task::Keep || self.reservations.on(&after) <= quota_bytes
-    }
-
-    fn rank(&self, node: NodeId, assignment: Assignment, others: &[NodeId]) -> Rank {
-        let survey = self.survey;
-        let beside = || {
-            self.members[&node].assignments.iter().filter(|&&held| held != assignment && held.task == assignment.task)
-        };
-        let is_cell = assignment.task == Task::Run;
-        let entry = |node| survey.cluster_state.placement_state.entry(node).expect("only members are ranked");
-        let NodeEntry { machine, zone, roles, .. } = entry(node);
-        Rank {
-            shares_zone: zone.is_some() && others.iter().any(|&other| entry(other).zone == *zone),
-            shares_machine: others.iter().any(|&other| entry(other).machine == *machine),
-            siblings: 1 + beside().filter(|held| held.measure == assignment.measure).count(),
-            squats: is_cell && self.members[&node].is_home_of_another(assignment),
-            cells: 1 + if is_cell { beside().count() } else { 0 },
-            shares_node: is_cell && (roles.log || roles.gateway),
-        }
-    }
-
-    fn give(&mut self, node: NodeId, assignment: Assignment) {
-        self.members.entry(node).and_modify(|member| member.give(assignment));
-        self.moves.push(Move::Give(node, assignment));
-        if assignment.task != Task::Keep {
-            self.unsettled.extend(self.survey.cluster_state.placement_state.holders(assignment).iter().chain([&node]));
-        }
-    }
-
-    fn take(&mut self, node: NodeId, assignment: Assignment) {
-        self.members.entry(node).and_modify(|member| member.take(assignment));
-        self.moves.push(Move::Take(node, assignment));
-    }
-}
-
-fn without(nodes: &[NodeId], node: NodeId) -> Vec<NodeId> {
-    nodes.iter().copied().filter(|&other| other != node).collect()
 }
