@@ -15,7 +15,7 @@ use roundhouse_protocol::{
 };
 use roundhouse_rounds::Need;
 
-use crate::bench::{delete, from, insert, outcome, report};
+use crate::bench::{delete, empty_graph, from, insert, report};
 use crate::crew::Crew;
 
 const INSERT_BYTES_MAX: u64 = 3 * MIB;
@@ -210,7 +210,7 @@ impl Story {
         let (is_urgent, grid) = (self.below(3) > 0, Grid::new(1, 1 + self.below(3) as u16));
         let plan = self.crew.bench.plan.for_members(self.cluster_state().staying_members());
         let ((layout, policy), definition) = (plan.shape(is_urgent, grid), plan.first_graph(MATCHING).definition);
-        NewGraph { name: name.into(), definition, layout, policy, empty: outcome(0), ticket: None, placing: None }
+        empty_graph(name, definition, (layout, policy))
     }
 
     fn migration_plan(&mut self, from: LayoutId) -> Option<Command> {

@@ -1,10 +1,12 @@
 //! A cluster state with a clock and a log of its own.
 
-use roundhouse_cluster_state::{Answer, Closing, ClusterState, Command, Draft, Entry, Limits, Remains, Timestamp};
+use roundhouse_cluster_state::{
+    Answer, Closing, ClusterState, Command, Draft, Entry, Limits, NewGraph, Remains, Timestamp,
+};
 use roundhouse_model::{Batch, CellId, Grid, LayoutId, Records};
-use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING, Plan};
+use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING, Plan, Policy};
 use roundhouse_protocol::{Finished, NotedLayout, Producer, Provenance, Receipt, Refusal, Request};
-use roundhouse_rounds::Outcome;
+use roundhouse_rounds::{Definition, Layout, Outcome};
 
 pub struct Bench {
     pub plan: Plan,
@@ -134,4 +136,9 @@ pub fn insert(measure: LayoutId, bytes: u64) -> Request {
 
 pub fn from(name: &str, seq: u64, fingerprint: u128, request: Request) -> Request {
     Request { producer: Some(Producer { name: name.into(), seq, fingerprint }), ..request }
+}
+
+/// A graph to be created, with no ticket and no wish for its place.
+pub fn empty_graph(name: &str, definition: Definition, (layout, policy): (Layout, Policy)) -> NewGraph {
+    NewGraph { name: name.into(), definition, layout, policy, empty: outcome(0), ticket: None, placing: None }
 }

@@ -1,13 +1,13 @@
 //! P9: claims are judged before the updates of any later batch, so no job has both.
 
 use roundhouse_cluster_state::leader::{Pace, Turn};
-use roundhouse_cluster_state::{Answer, Closing, Command, Mark, NewGraph};
+use roundhouse_cluster_state::{Answer, Closing, Command, Mark};
 use roundhouse_model::{Batch, LayoutId};
 use roundhouse_plan::{Cluster, MATCHING};
 use roundhouse_protocol::{LogIndex, Request};
 use roundhouse_rounds::Definition;
 
-use crate::bench::{Bench, delete, outcome, report};
+use crate::bench::{Bench, delete, empty_graph, report};
 
 pub const OTHER: LayoutId = LayoutId(2);
 
@@ -18,8 +18,7 @@ fn claim() -> Request {
 fn create(bench: &mut Bench, name: &str) {
     let (layout, policy) = bench.cluster_state.first_shape(&bench.plan, true);
     let definition = Definition::new("matching", false);
-    let new =
-        NewGraph { name: name.into(), definition, layout, policy, empty: outcome(0), ticket: None, placing: None };
+    let new = empty_graph(name, definition, (layout, policy));
     assert!(matches!(bench.commit(Command::Create(Box::new(new), Vec::new())), Answer::Created(Ok(_))));
 }
 

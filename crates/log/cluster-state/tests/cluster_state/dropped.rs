@@ -6,7 +6,7 @@ use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 use roundhouse_protocol::{DropGraph, Request};
 
-use crate::bench::{delete, report};
+use crate::bench::{delete, empty_graph, report};
 use crate::crew::Crew;
 
 /// Writes to a graph and drops it. Its last job comes to `cell_bytes`, or else never ends.
@@ -26,9 +26,7 @@ fn create(crew: &mut Crew) -> LayoutId {
     let ((layout, policy), measure) =
         (cluster_state.first_shape(&bench.plan, true), cluster_state.placement().next_measure);
     let definition = cluster_state.placement().measures[&MATCHING].graph.definition.clone();
-    let (name, empty) = ("scratch".into(), crate::bench::outcome(0));
-    let new =
-        roundhouse_cluster_state::NewGraph { name, definition, layout, policy, empty, ticket: None, placing: None };
+    let new = empty_graph("scratch", definition, (layout, policy));
     let placement =
         roundhouse_cluster_state::leader::Survey::new(cluster_state, &crew.roll, bench.now_ms).place(&new).unwrap();
     crew.bench.commit(Command::Create(Box::new(new), placement));

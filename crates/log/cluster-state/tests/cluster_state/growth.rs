@@ -1,7 +1,7 @@
 //! The layouts that the leader chooses for a graph whose insert has found no room.
 
 use roundhouse_cluster_state::leader::{Candidate, Layouts, Survey};
-use roundhouse_cluster_state::{Answer, Command, NewGraph};
+use roundhouse_cluster_state::{Answer, Command};
 use roundhouse_degree::DegreeKind;
 use roundhouse_model::{Grid, LayoutId};
 use roundhouse_plan::budget::MIB;
@@ -9,7 +9,7 @@ use roundhouse_plan::{Cluster, MATCHING};
 use roundhouse_protocol::{RESTORE_PREFIX, Request};
 use roundhouse_rounds::{Definition, Kinds};
 
-use crate::bench::{from, insert, outcome};
+use crate::bench::{empty_graph, from, insert};
 use crate::crew::Crew;
 
 const QUOTA_BYTES: u64 = 16 * MIB;
@@ -25,7 +25,7 @@ fn beside_a_neighbour(thousandths: u64) -> Crew {
     let mut crew = Crew::new(cluster, QUOTA_BYTES * thousandths / 1_000);
     let ((layout, policy), definition) =
         (crew.bench.plan.shape(false, Grid::new(1, 1)), Definition::new("degree", true));
-    let new = NewGraph { name: "g".into(), definition, layout, policy, empty: outcome(0), ticket: None, placing: None };
+    let new = empty_graph("g", definition, (layout, policy));
     let placement = survey(&crew).place(&new).unwrap();
     assert!(matches!(crew.bench.commit(Command::Create(Box::new(new), placement)), Answer::Created(Ok(_))));
     crew

@@ -1,13 +1,13 @@
 //! Moving a graph to another layout.
 
-use roundhouse_cluster_state::{Answer, Closing, Command, Mark, MigrationPlan, NewGraph, Standing, Task};
+use roundhouse_cluster_state::{Answer, Closing, Command, Mark, MigrationPlan, Standing, Task};
 use roundhouse_model::{Batch, Grid, LayoutId, NodeId};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING};
 use roundhouse_protocol::{LogIndex, Migration, NodeEntry, Refusal, Request, Ticket};
 use roundhouse_rounds::Need;
 
-use crate::bench::{Bench, delete, insert, outcome, report};
+use crate::bench::{Bench, delete, empty_graph, insert, report};
 use crate::reclaim::weighed;
 
 pub const NEW: LayoutId = LayoutId(2);
@@ -222,8 +222,7 @@ fn a_graph_that_is_moving_counts_once_against_the_most_graphs() {
     let (layout, policy) = bench.plan.shape(true, Grid::new(1, 1));
     let definition = bench.plan.first_graph(MATCHING).definition;
     let is_created = |number: &u32| {
-        let (name, definition) = (format!("g{number}"), definition.clone());
-        let new = NewGraph { name, definition, layout, policy, empty: outcome(0), ticket: None, placing: None };
+        let new = empty_graph(&format!("g{number}"), definition.clone(), (layout, policy));
         matches!(bench.commit(Command::Create(Box::new(new), Vec::new())), Answer::Created(Ok(_)))
     };
     assert_eq!((2..).take_while(is_created).last(), Some(255));
@@ -243,15 +242,7 @@ fn a_graphs_id_its_void_tickets_and_the_job_of_its_claims_outlast_a_move_and_a_r
     let claimed = bench.save(Request { job_share: 1, ..delete(MATCHING) }).unwrap();
     let (layout, policy) = bench.cluster_state.first_shape(&bench.plan, false);
     let state = bench.cluster_state.graph_state("compat").unwrap();
-    let new = NewGraph {
-        name: "other".into(),
-        definition: state.definition.clone(),
-        layout,
-        policy,
-        empty: outcome(0),
-        ticket: None,
-        placing: None,
-    };
+    let new = empty_graph("other", state.definition.clone(), (layout, policy));
     assert!(matches!(bench.commit(Command::Create(Box::new(new), Vec::new())), Answer::Created(Ok(_))));
 
     assert_eq!(migration_plan(&mut bench, MIB), Answer::Noted);

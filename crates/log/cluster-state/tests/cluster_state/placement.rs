@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 
 use proptest::prelude::*;
 use roundhouse_cluster_state::leader::{Roll, Survey};
-use roundhouse_cluster_state::{Answer, Assignment, Command, Membership, Move, NewGraph, Task};
+use roundhouse_cluster_state::{Answer, Assignment, Command, Membership, Move, Task};
 use roundhouse_model::{Grid, LayoutId, NodeId};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{BETWEENNESS, Cluster, MATCHING, Plan};
 use roundhouse_protocol::{AdminError, NodeEntry, PlacementNews, Progress, Roles};
 
-use crate::bench::{insert, outcome};
+use crate::bench::{empty_graph, insert};
 use crate::crew::Crew;
 
 fn on_machines(node_count: u32, machine_count: u32) -> Cluster {
@@ -417,8 +417,7 @@ fn a_cell_that_has_moved_for_the_sake_of_balance_soon_excuses_no_refusal() {
         let mut crew = Crew::new(Cluster { quota_bytes_max: Some(MIB), ..Cluster::of_size(4) }, 1);
         let added = join_fifth(&mut crew);
         let (layout, policy) = crew.bench.plan.shape(true, Grid::new(1, 1));
-        let (name, definition) = ("g".into(), crew.bench.plan.first_graph(MATCHING).definition);
-        let new = NewGraph { name, definition, layout, policy, empty: outcome(0), ticket: None, placing: None };
+        let new = empty_graph("g", crew.bench.plan.first_graph(MATCHING).definition, (layout, policy));
         let assignments = [(added, Task::Run), (added, Task::Relay), (NodeId(0), Task::Keep), (NodeId(1), Task::Keep)];
         crew.bench.commit(Command::Create(Box::new(new), assignments.map(|(node, task)| (node, task, 0)).into()));
         crew.down.extend(is_one_down.then_some(NodeId(3)));

@@ -2,14 +2,14 @@
 
 use std::sync::LazyLock;
 
-use roundhouse_cluster_state::{Answer, Closing, Command, Mark, NewGraph, Obstacle};
+use roundhouse_cluster_state::{Answer, Closing, Command, Mark, Obstacle};
 use roundhouse_model::{Grid, LayoutId};
 use roundhouse_plan::budget::{CLUSTER_STATE_BYTES, MEMORY_BYTES_MIN, MIB};
 use roundhouse_plan::{Cluster, MATCHING};
 use roundhouse_protocol::{LogIndex, Request, SourceStep};
 use roundhouse_rounds::Definition;
 
-use crate::bench::{Bench, delete, from, outcome, report};
+use crate::bench::{Bench, delete, empty_graph, from, report};
 
 fn manual_graphs(count: u32) -> Bench {
     manual_graphs_in(Cluster::of_size(1), count)
@@ -24,15 +24,7 @@ pub fn graphs_in(cluster: Cluster, count: u32) -> Bench {
     for number in 2..count {
         let (layout, policy) = bench.plan.shape(true, Grid::new(1, 1));
         let definition = Definition::new("matching", false);
-        let new = NewGraph {
-            name: format!("g{number}"),
-            definition,
-            layout,
-            policy,
-            empty: outcome(0),
-            ticket: None,
-            placing: None,
-        };
+        let new = empty_graph(&format!("g{number}"), definition, (layout, policy));
         assert!(matches!(bench.commit(Command::Create(Box::new(new), Vec::new())), Answer::Created(Ok(_))));
     }
     bench

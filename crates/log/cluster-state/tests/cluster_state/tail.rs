@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use roundhouse_cluster_state::{Answer, Closing, Command, Mark, NewGraph, Task};
+use roundhouse_cluster_state::{Answer, Closing, Command, Mark, Task};
 use roundhouse_model::{Batch, Grid, LayoutId, NodeId};
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{BETWEENNESS, MATCHING};
 use roundhouse_protocol::{GraphEntry, LayoutPlacement, Receipt};
 
 use crate::adoption::{LOST_BATCH, checkpointed, recover, remains_of};
-use crate::bench::{Bench, delete, outcome, report};
+use crate::bench::{Bench, delete, empty_graph, report};
 use crate::migration::{NEW, migration_plan};
 
 /// A request in an entry of its own.
@@ -43,8 +43,7 @@ fn feed(bench: &Bench, measure: LayoutId, all: &[Saved]) -> (Vec<Saved>, Vec<Bat
 pub fn create(bench: &mut Bench, name: &str) -> LayoutId {
     let ((layout, policy), definition) =
         (bench.plan.shape(true, Grid::new(1, 1)), bench.plan.first_graph(MATCHING).definition);
-    let new =
-        NewGraph { name: name.into(), definition, layout, policy, empty: outcome(0), ticket: None, placing: None };
+    let new = empty_graph(name, definition, (layout, policy));
     let placement = [Task::Run, Task::Relay].map(|task| (NodeId(0), task, 0)).into();
     assert!(matches!(bench.commit(Command::Create(Box::new(new), placement)), Answer::Created(Ok(_))));
     bench.cluster_state.find(name).unwrap()

@@ -72,14 +72,19 @@ fn recover_without_the_other_logs(sim: &mut Simulation) {
 }
 
 /// The survivor's whole disk is old, so it still has the checkpoint that its log names.
-#[test]
-fn a_graph_whose_old_checkpoint_is_still_there_goes_on_from_a_later_one() {
+fn stopped_with_an_old_survivor() -> Simulation {
     let mut sim = start(Cluster::of_size(3));
     load(&mut sim, "compat", 0);
     let old_disk = sim.machines.world.disk(KEPT).copy();
     load(&mut sim, "compat", 100);
     sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.cut_power(node));
     sim.machines.world.disk(KEPT).restore(&old_disk);
+    sim
+}
+
+#[test]
+fn a_graph_whose_old_checkpoint_is_still_there_goes_on_from_a_later_one() {
+    let mut sim = stopped_with_an_old_survivor();
     recover_without_the_other_logs(&mut sim);
     assert_eq!(load(&mut sim, "compat", 200), 300);
 }
@@ -88,12 +93,7 @@ fn a_graph_whose_old_checkpoint_is_still_there_goes_on_from_a_later_one() {
 #[test]
 fn a_later_checkpoint_displaces_a_sound_one_only_if_it_has_a_sound_copy() {
     for (damaged, edges) in [(&[1][..], 300), (&[1, 2], 200)] {
-        let mut sim = start(Cluster::of_size(3));
-        load(&mut sim, "compat", 0);
-        let old_disk = sim.machines.world.disk(KEPT).copy();
-        load(&mut sim, "compat", 100);
-        sim.machines.nodes().into_iter().for_each(|node| sim.machines.world.cut_power(node));
-        sim.machines.world.disk(KEPT).restore(&old_disk);
+        let mut sim = stopped_with_an_old_survivor();
         damaged.iter().for_each(|&node| damage_checkpoints(&mut sim, NodeId(node)));
         recover_without_the_other_logs(&mut sim);
         assert_eq!(load(&mut sim, "compat", 200), edges);
