@@ -12,6 +12,6 @@ alone.
 
 **Cost.** None: one more look at a record that has just been read.
 
-**Test.** `p4_holds_when_one_column_samples_whole_and_the_others_split` in `measures/matching/tests/promises.rs` is the case. For its class,
+**Test.** `p4_holds_when_a_hub_brings_one_column_far_more_new_edges_than_the_others` in `measures/matching/tests/promises.rs` is the case. For its class,
 `every_result_is_right_and_every_job_ends_whatever_each_line_decides` in `measures/matching/tests/planted.rs` has every row and column toss a coin
 for each of its decisions, and compares every result with an exact solver's.

@@ -19,9 +19,11 @@ mod cluster;
 mod hosts;
 mod migration_plan;
 mod plan;
+mod policy;
 mod seating;
 mod shape;
 mod zones;
 
 pub use cluster::{Cluster, NodeConfig, Pending, PlanError};
-pub use plan::{BETWEENNESS, MATCHING, Plan, Policy, REPLICAS};
+pub use plan::{BETWEENNESS, MATCHING, Plan, REPLICAS};
+pub use policy::Policy;

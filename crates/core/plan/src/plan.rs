@@ -6,11 +6,10 @@ use std::sync::Arc;
 use roundhouse_model::{Batch, FormatVersion, Grid, LayoutId, NodeId, mix};
 use roundhouse_protocol::{GraphEntry, NodeEntry, Placement, Roles};
 use roundhouse_rounds::{Definition, Kinds, Layout, Measure, Setup};
-use serde::{Deserialize, Serialize};
 
 use crate::budget::{Budget, MEMORY_BYTES_MIN};
 use crate::seating::Seating;
-use crate::{Cluster, NodeConfig, Pending, PlanError, shape};
+use crate::{Cluster, NodeConfig, Pending, PlanError, Policy, shape};
 
 /// The `compat` graph that a new cluster has.
 pub const MATCHING: LayoutId = LayoutId(0);
@@ -24,22 +23,6 @@ const ONLY_WORKER: Roles = Roles { log: false, gateway: false, worker: true };
 pub const REPLICAS: usize = 3;
 /// A matching with no more cells than three nodes have gets no more working memory than they do.
 const FEW_CELLS_MAX: usize = 3;
-
-/// How one measure is run.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Policy {
-    /// The shape of its cells.
-    pub grid: Grid,
-    /// How many nodes run each cell and each relay.
-    pub copies: usize,
-    /// Whether it would have a job for every batch. It does if batches are manual, or if no other graph would too.
-    /// Without this, it has a job about once a second.
-    pub every_batch: bool,
-    /// How long a job may take before the cluster calls itself unhealthy.
-    pub overdue_ms: u64,
-    /// The same for the time from an update's being saved to its result, as the contract has it.
-    pub wait_ms_max: u64,
-}
 
 /// A checked [`Cluster`], and what follows from it.
 #[derive(Clone, Debug)]

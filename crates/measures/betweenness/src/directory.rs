@@ -8,7 +8,7 @@ use roundhouse_rounds::{Loader, Saver};
 use crate::fold::fold_runs;
 use crate::layout::Layout;
 use crate::link::{Link, Record, Rounds};
-use crate::order::Place;
+use crate::place::Place;
 use crate::store::{Store, Stored};
 use crate::table::{HASHED_SHELVES, Keyed, Table, grow};
 

@@ -64,6 +64,7 @@ mod measure;
 mod named;
 mod order;
 mod paged;
+mod place;
 mod plain;
 mod queue;
 mod ranking;

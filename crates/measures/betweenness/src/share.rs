@@ -2,12 +2,14 @@
 
 use std::io::{self, Read, Write};
 
+use roundhouse_model::Coin;
 use roundhouse_rounds::{Format, Loader, Saver};
 
 use crate::Summary;
+use crate::census::Censuses;
 use crate::directory::Directory;
 use crate::layout::Layout;
-use crate::plain::Retained;
+use crate::plain::{Plain, Retained};
 use crate::ranking::Ranked;
 use crate::regions::Regions;
 use crate::room::Shape;
@@ -85,5 +87,10 @@ impl Share {
         let retained = if has_retained == 1 { Some(Retained::load(&mut loader)?) } else { None };
         loader.finish()?;
         Ok(Self { layout, store, directory, regions, retained, summary, shape, ranking, patience, setbacks })
+    }
+
+    /// The graph as the searches without contraction need it. `lightest` is the least weight of any edge.
+    pub fn plain<'a>(&'a self, censuses: &'a Censuses, lightest: u32, coin: Coin) -> Plain<'a> {
+        Plain::new(self.layout, &self.store, &self.directory, censuses, lightest, coin)
     }
 }

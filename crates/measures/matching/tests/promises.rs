@@ -67,9 +67,8 @@ fn p4_and_p9_hold_with_weights_capacities_and_claims() {
     any_updates(true, true);
 }
 
-/// The hub's column finds so much of the graph new that it samples all of it. The others, and the row, use two collectors.
 #[test]
-fn p4_holds_when_one_column_samples_whole_and_the_others_split() {
+fn p4_holds_when_a_hub_brings_one_column_far_more_new_edges_than_the_others() {
     let mut grid = Checked::new(setup(1, (1, 3), 34 << 20));
     let sharing = (26_000..30_000).flat_map(|i| (0..4).map(move |j| (i, i / 4 * 4 + j)));
     grid.run(&inserts((0..26_000).map(|i| (i, i)).chain(sharing)));

@@ -15,8 +15,8 @@
 //! let keys = Keys::at(folder.path());
 //! keys.make_missing(&["ash".into(), "10.0.0.2".into()])?;
 //! let token = std::fs::read_to_string(folder.path().join("write.token"))?;
-//! assert_eq!(keys.tokens()?.right_of(token.trim().as_bytes()), Some(Right::Write));
-//! assert_eq!(keys.tokens()?.right_of(b""), None);
+//! assert_eq!(keys.tokens()?.grant_of(token.trim().as_bytes()).map(|grant| grant.right), Some(Right::Write));
+//! assert!(keys.tokens()?.grant_of(b"").is_none());
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 

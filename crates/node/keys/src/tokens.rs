@@ -78,11 +78,6 @@ impl Tokens {
         found.map(|(grant, _)| grant).max_by_key(|grant| grant.right).cloned()
     }
 
-    /// The same, without the graphs.
-    pub fn right_of(&self, offered: &[u8]) -> Option<Right> {
-        self.grant_of(offered).map(|grant| grant.right)
-    }
-
     /// Honours the `newer` tokens from now on, and no others.
     pub fn replace(&self, newer: Self) {
         *self.honoured.write() = newer.honoured.into_inner();

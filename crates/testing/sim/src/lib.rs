@@ -30,6 +30,7 @@ mod http;
 mod layouts;
 mod machines;
 mod operator;
+mod pick;
 mod record;
 mod scenario;
 mod simulation;

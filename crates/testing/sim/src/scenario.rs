@@ -16,6 +16,7 @@ use strum::VariantArray;
 
 use crate::clients::{Load, Planner, Producer, Reader, Surveyor};
 use crate::faults::{Fault, Mischief, Nemesis};
+use crate::pick::pick;
 use crate::tenants::Tenant;
 use crate::{Broken, Change, Promise, Report, Simulation};
 
@@ -363,8 +364,4 @@ fn holds_empty_cells(cluster: &Cluster) -> bool {
             .for_each(|node| needed_bytes[node.index()] += measure.empty().cell_bytes);
     }
     needed_bytes.into_iter().max() <= cluster.quota_bytes_max
-}
-
-pub(crate) fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
-    choices[rng.usize(..choices.len())]
 }

@@ -11,7 +11,7 @@ use roundhouse_model::{NodeId, Update, mix};
 use roundhouse_plan::Cluster;
 use roundhouse_sim_machine::Trouble;
 
-use crate::scenario::pick;
+use crate::pick::pick;
 use crate::{Answer, Ask, Broken, Promise, Report, Simulation, What, When};
 
 const SECOND: Duration = Duration::from_secs(1);

@@ -12,7 +12,7 @@ use roundhouse_model::{Op, Update, mix};
 use roundhouse_sim_machine::Task;
 use serde_json::{Value, json};
 
-use crate::scenario::pick;
+use crate::pick::pick;
 use crate::{Broken, Promise, Reply, Simulation, When};
 
 const VERTICES: u64 = 30;

@@ -3,7 +3,7 @@
 use roundhouse_model::Update;
 
 use crate::dice::Dice;
-use crate::workload::Market;
+use crate::market::Market;
 use crate::{Edge, Side};
 
 /// How many loads a car can reach, on average.

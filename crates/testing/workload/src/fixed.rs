@@ -6,7 +6,7 @@ use roundhouse_model::Update;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::dice::Dice;
-use crate::workload::Market;
+use crate::market::Market;
 use crate::{Edge, Side, WeightedEdge};
 
 /// One edge in this many is out at a time. More would wear away the structure that the list was chosen for.

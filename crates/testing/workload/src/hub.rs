@@ -3,7 +3,7 @@
 use roundhouse_model::Update;
 
 use crate::dice::{Dice, Tour};
-use crate::workload::Market;
+use crate::market::Market;
 use crate::{Edge, Side};
 
 /// While the hub arrives, it sends this many inserts for each update of the market.

@@ -29,6 +29,7 @@ mod fixed;
 mod hub;
 mod ids;
 mod lots;
+mod market;
 pub mod planted;
 mod prices;
 pub mod reference;

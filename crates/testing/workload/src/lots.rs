@@ -8,7 +8,7 @@ use std::ops::Range;
 use roundhouse_model::Update;
 
 use crate::dice::Dice;
-use crate::workload::Market;
+use crate::market::Market;
 use crate::{Edge, Side};
 
 /// One load is booked for so many that are posted.

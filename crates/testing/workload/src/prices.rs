@@ -12,7 +12,7 @@ use std::f64::consts::TAU;
 use roundhouse_model::{Coin, Op, Update};
 
 use crate::dice::{Dice, unit};
-use crate::workload::{Departure, Market};
+use crate::market::{Departure, Market};
 use crate::{Edge, Side};
 
 /// One update of a new price is sent for so many of the market's own.

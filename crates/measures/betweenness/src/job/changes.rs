@@ -3,7 +3,7 @@
 use super::Job;
 use super::opening::Openings;
 use crate::directory::{Directory, Ends};
-use crate::order::Place;
+use crate::place::Place;
 use crate::regions::Regions;
 
 /// New vertices only take a neighbour's place, so the order is renewed if more than one edge in this many is new.

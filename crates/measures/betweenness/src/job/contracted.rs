@@ -9,8 +9,9 @@ use crate::effort::USUAL_DEGREE_MAX;
 use crate::estimate::{EXACT_VERTICES_MAX, Estimate};
 use crate::gathered::Gathering;
 use crate::layout::{Layout, Purpose};
-use crate::order::{self, Place};
+use crate::order;
 use crate::paged::{Result, Spill};
+use crate::place::Place;
 use crate::regions::{Cut, Listed, Regions};
 
 /// The samples are cut to this part of the usual number at most. A search of the graph as it is does better than fewer.

@@ -25,7 +25,6 @@ use crate::estimate::{CONFIDENCE, EXACT_VERTICES_MAX, Estimate};
 use crate::layout::Purpose;
 use crate::link::Link;
 use crate::paged::Result;
-use crate::plain::Plain;
 use crate::ranking::{Best, Ranked};
 use crate::scores::Scores;
 use crate::share::Share;
@@ -141,7 +140,7 @@ impl Job<'_> {
         let layout = self.share.layout;
         let coin = layout.coin(Purpose::Source).with(0);
         let allowance = left_of(self.allowance, bare);
-        let plain = Plain::new(self.share, bare, self.total.lightest as u32, coin);
+        let plain = self.share.plain(bare, self.total.lightest as u32, coin);
         let (estimate, retained) = plain.search(self.link, allowance, self.scratch.clone(), pairs_min).await?.unzip();
         self.share.retained = retained.flatten();
         Ok(estimate)

@@ -9,7 +9,7 @@ use crate::directory::{Directory, Ends};
 use crate::estimate::{EXACT_VERTICES_MAX, Estimate};
 use crate::layout::Purpose;
 use crate::paged::Result;
-use crate::plain::{CHANGE_BYTES, Plain, Retained};
+use crate::plain::{CHANGE_BYTES, Retained};
 
 /// A revision is tried if the changes are no more than this part of one cell's edges. More mostly leave too many pairs stale.
 const EDGES_PER_CHANGE_MIN: u64 = 32;
@@ -62,15 +62,14 @@ impl Job<'_> {
         let (coin, lightest, mut revised) =
             (share.layout.coin(Purpose::Sample).with(*batch), total.lightest as u32, None);
         if new.vertices() > EXACT_VERTICES_MAX {
-            let union = Plain::new(share, &union, lightest, coin);
+            let union = share.plain(&union, lightest, coin);
             revised = union.revise(link, allowance, scratch.clone(), retained, newcomers).await?;
         }
         share.store.settle();
         share.directory.settle();
         let Some(retained) = revised else { return Ok(None) };
         share.shape = new.shape();
-        let estimate =
-            Plain::new(share, &new, lightest, coin).rank(link, allowance, scratch.clone(), &retained).await?;
+        let estimate = share.plain(&new, lightest, coin).rank(link, allowance, scratch.clone(), &retained).await?;
         (share.retained, share.setbacks) = (Some(retained), 0);
         Ok(Some(estimate))
     }

@@ -12,16 +12,14 @@
 mod level;
 mod merge;
 mod note;
-mod place;
 
 use bytemuck::{Pod, Zeroable};
 use roundhouse_model::Coin;
 
-pub(crate) use place::Place;
-
 use self::level::{Level, Nodes};
 use crate::allowance::Allowance;
 use crate::link::Link;
+use crate::place::Place;
 use crate::share::Share;
 
 /// A vertex of a higher degree is a hub. It is never contracted, and no cluster grows through it.

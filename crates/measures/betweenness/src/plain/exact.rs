@@ -3,7 +3,8 @@
 use super::edges::HopSums;
 use super::lists::{EDGE, Sorter};
 use super::reduced::Reduced;
-use super::sources::{Scaling, Search};
+use super::scaling::Scaling;
+use super::sources::Search;
 use crate::link::Link;
 use crate::paged::{Access, Memory, Result};
 use crate::ranking::{Best, RANKING_CELL, Ranked, RankedEdge};

@@ -20,6 +20,7 @@ mod pairs;
 mod reduced;
 mod retained;
 mod revision;
+mod scaling;
 mod sources;
 
 use std::ops::Range;
@@ -39,17 +40,17 @@ use self::reduced::Reduced;
 pub(crate) use self::retained::Retained;
 use self::retained::{Pair, StandIns};
 pub(crate) use self::revision::CHANGE_BYTES;
-use self::sources::{Scaling, Search};
+use self::scaling::Scaling;
+use self::sources::Search;
 use crate::allowance::Allowance;
 use crate::census::Censuses;
-use crate::directory::Ends;
+use crate::directory::{Directory, Ends};
 use crate::effort::Whole;
 use crate::estimate::{EXACT_VERTICES_MAX, Estimate};
 use crate::layout::Layout;
 use crate::link::Link;
 use crate::paged::{Access, Memory, Paged, Result, Sequence, VISITS_PER_TRANSFER};
 use crate::scores::Found;
-use crate::share::Share;
 use crate::store::Store;
 use crate::way::{Way, Ways};
 
@@ -77,9 +78,15 @@ pub(crate) struct Plain<'a> {
 }
 
 impl<'a> Plain<'a> {
-    pub fn new(share: &'a Share, censuses: &'a Censuses, lightest: u32, coin: Coin) -> Self {
-        let (layout, store) = (share.layout, &share.store);
-        let (numbering, shape) = (Numbering::new(layout, &share.directory, censuses), censuses.shape());
+    pub fn new(
+        layout: Layout,
+        store: &'a Store,
+        directory: &'a Directory,
+        censuses: &'a Censuses,
+        lightest: u32,
+        coin: Coin,
+    ) -> Self {
+        let (numbering, shape) = (Numbering::new(layout, directory, censuses), censuses.shape());
         let (vertices, edges) = (shape.vertices as usize, shape.edges as usize);
         Self { layout, store, censuses, numbering, vertices, edges, lightest, coin }
     }

@@ -9,7 +9,7 @@ use roundhouse_rounds::Scratch;
 
 use super::edges::{EdgeShare, EdgeShares};
 use super::lists::EDGE;
-use super::sources::Scaling;
+use super::scaling::Scaling;
 use super::{Plain, evenly_spread};
 use crate::Method;
 use crate::allowance::Allowance;

@@ -11,7 +11,8 @@ use super::meet::UNREACHED;
 use super::moments::Shares;
 use super::reduced::Reduced;
 use super::retained::{Pair, StandIns};
-use super::sources::{Scaling, Search};
+use super::scaling::Scaling;
+use super::sources::Search;
 use crate::paged::{Access, Memory, Paged, Result, Sequence, VISITS_PER_TRANSFER};
 use crate::way::Way;
 

@@ -7,27 +7,12 @@ use bytemuck::{Pod, Zeroable};
 use roundhouse_rounds::{Loader, Saver};
 
 use super::eliminate::{Region, Standing};
-use crate::count::Count;
+use super::shortcut::Shortcut;
 use crate::flow::Flow;
 use crate::paged::{Result, Spill};
 use crate::way::Ways;
 
 const UNUSED: u32 = u32::MAX;
-
-/// The shortest paths between two vertices that pass only through eliminated ones. An edge is a shortcut too.
-#[derive(Clone, Copy, Debug, PartialEq, Pod, Zeroable)]
-#[repr(C, packed(4))]
-pub(crate) struct Shortcut {
-    pub ends: [u64; 2],
-    pub length: u64,
-    pub count: Count,
-}
-
-impl Shortcut {
-    pub fn of_edge(a: u64, b: u64, weight: u32) -> Self {
-        Self { ends: [a, b], length: u64::from(weight), count: Count::ONE }
-    }
-}
 
 /// `share` of the flow in the slot `whole` passes through `via`, and so over both `parts`.
 #[derive(Clone, Copy, Pod, Zeroable)]

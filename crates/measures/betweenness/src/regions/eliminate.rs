@@ -9,7 +9,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use super::contraction::Shortcut;
+use super::shortcut::Shortcut;
 use crate::count::Count;
 use crate::way::Ways;
 

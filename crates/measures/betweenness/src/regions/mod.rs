@@ -10,6 +10,7 @@
 mod contraction;
 mod eliminate;
 mod news;
+mod shortcut;
 mod tree;
 
 use std::io;
@@ -18,15 +19,15 @@ use std::sync::Arc;
 use bytemuck::{Pod, Zeroable};
 use roundhouse_rounds::{Format, Loader, Saver, Scratch, ScratchFailed};
 
-pub(crate) use contraction::Shortcut;
+pub(crate) use shortcut::Shortcut;
 pub(crate) use tree::Passed;
 
 use self::eliminate::Standing;
 use self::tree::Tree;
 use crate::flow::Flow;
 use crate::layout::{Layout, Purpose};
-use crate::order::Place;
 use crate::paged::{Result, Spill};
+use crate::place::Place;
 use crate::store::Road;
 use crate::table::{HASHED_SHELVES, Keyed, Table, grow};
 

@@ -7,7 +7,7 @@ use super::{Member, PINNED, Regions};
 use crate::directory::{Directory, Ends};
 use crate::layout::Layout;
 use crate::link::Link;
-use crate::order::Place;
+use crate::place::Place;
 use crate::store::{Road, Store};
 
 /// News of an edge, or of a vertex if both ends are the same. A weight of zero says that it is gone.

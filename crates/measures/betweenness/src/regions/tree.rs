@@ -9,8 +9,9 @@ use std::ops::Range;
 
 use roundhouse_rounds::{Loader, Saver, Scratch};
 
-use super::contraction::{Contraction, Shortcut};
+use super::contraction::Contraction;
 use super::eliminate::Standing;
+use super::shortcut::Shortcut;
 use crate::flow::Flow;
 use crate::paged::{Result, Spill};
 use crate::way::Ways;

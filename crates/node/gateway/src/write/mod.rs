@@ -5,6 +5,7 @@
 //! source, as the log could not otherwise tell it from a new request.
 
 mod csv;
+mod format;
 mod json;
 mod json_bounds;
 mod pack;
@@ -30,10 +31,10 @@ use crate::graphs::Graphs;
 use crate::lender::outdated;
 use crate::pool::Pool;
 
+pub use format::{Format, parse_updates};
 pub(crate) use json::Number;
 pub(crate) use pack::{Packer, claim_lines};
 pub(crate) use parse::{BAD_NUMBER, BAD_WEIGHT, Fault, STAND_INS, decimal, written_weight};
-pub use parse::{Format, parse_updates};
 
 /// How long a request waits for memory before it is sent away.
 const TURN_TIMEOUT: Duration = Duration::from_secs(10);

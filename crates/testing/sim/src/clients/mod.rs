@@ -1,6 +1,7 @@
 //! The clients. Each has one request in flight, and chooses the next from what came back.
 
 mod dispatchers;
+mod load;
 mod readers;
 mod shared;
 mod writers;
@@ -12,9 +13,10 @@ use roundhouse_model::NodeId;
 use roundhouse_sim_machine::Task;
 
 use crate::{Answer, Ask, Exchange, Machines, Moment};
+pub(crate) use load::Load;
 pub(crate) use readers::{Auditor, Planner, Reader, Surveyor, Watcher};
 pub(crate) use shared::Shared;
-pub(crate) use writers::{Closer, Load, Producer};
+pub(crate) use writers::{Closer, Producer};
 
 /// A client gives up after a time in this range. Its request may still be carried out, long after the retry.
 const PATIENCE_MS: std::ops::Range<u64> = 400..6000;

@@ -15,7 +15,7 @@ use roundhouse_model::NodeId;
 use roundhouse_protocol::Admin;
 use roundhouse_sim_machine::DiskCopy;
 
-use crate::scenario::pick;
+use crate::pick::pick;
 use crate::{Change, Machines, Simulation};
 pub(crate) use fault::Fault;
 

@@ -19,7 +19,7 @@ use roundhouse_model::Update;
 use rustc_hash::FxHashSet;
 
 use crate::dice::{Dice, Tour};
-use crate::workload::{Departure, Market};
+use crate::market::{Departure, Market};
 use crate::{Edge, Side};
 use roster::{Occupant, Roster};
 use shape::Geography;

@@ -5,7 +5,7 @@
 //! one, and flips disjoint paths that climb those labels. Unlike the paper's, it does not stop at the shortest length,
 //! which saves phases. When a phase finds no path, there is none, and by Berge's theorem the matching is maximum.
 
-use super::indexed::Adjacency;
+use super::adjacency::Adjacency;
 
 /// In place of a partner.
 pub const FREE: u32 = u32::MAX;

@@ -2,37 +2,9 @@
 
 use rustc_hash::FxHashMap;
 
+use super::adjacency::Adjacency;
 use super::exact::{self, FREE};
 use crate::Edge;
-
-/// The neighbours of every vertex of one side.
-pub struct Adjacency {
-    starts: Vec<usize>,
-    neighbours: Vec<u32>,
-}
-
-impl Adjacency {
-    fn new(vertex_count: usize, edges: impl Iterator<Item = (u32, u32)> + Clone) -> Self {
-        let mut starts = vec![0; vertex_count + 1];
-        edges.clone().for_each(|(own, _)| starts[own as usize] += 1);
-        (1..=vertex_count).for_each(|vertex| starts[vertex] += starts[vertex - 1]);
-        // Each entry now marks its vertex's end, and filling the lists backwards moves it to the start.
-        let mut neighbours = vec![0; starts[vertex_count]];
-        for (own, other) in edges {
-            starts[own as usize] -= 1;
-            neighbours[starts[own as usize]] = other;
-        }
-        Self { starts, neighbours }
-    }
-
-    pub fn vertex_count(&self) -> usize {
-        self.starts.len() - 1
-    }
-
-    pub fn of(&self, vertex: u32) -> &[u32] {
-        &self.neighbours[self.starts[vertex as usize]..self.starts[vertex as usize + 1]]
-    }
-}
 
 /// A bipartite graph with its vertices numbered from 0. Edges may repeat.
 pub struct Indexed {
@@ -53,11 +25,6 @@ impl Indexed {
         };
         let edges = edges.into_iter().map(|(left, right)| (number(0, left), number(1, right))).collect();
         Self { ids, edges }
-    }
-
-    /// How many vertices there are, on both sides together.
-    pub fn vertex_count(&self) -> usize {
-        self.ids[0].len() + self.ids[1].len()
     }
 
     /// The maximal matching that takes every edge that it can, in the order in which they were given.

@@ -1,5 +1,6 @@
 //! Slow, obvious answers to compare the engine's with. Nothing here shares logic with the engine, not even the hash.
 
+mod adjacency;
 mod arcs;
 mod auction;
 mod estimate;
@@ -11,15 +12,17 @@ mod network;
 mod pairs;
 mod problem;
 mod random_paths;
+mod recall;
 mod timetable;
 
 pub use arcs::{Arcs, Centrality};
 pub use estimate::Estimate;
 pub use graph::Graph;
 pub use indexed::Indexed;
-pub use network::{Network, recall};
+pub use network::Network;
 pub use pairs::{Invalid, Pairs};
 pub use problem::{Problem, Solution};
+pub use recall::recall;
 pub use timetable::Timetable;
 
 use crate::Edge;
