@@ -81,13 +81,12 @@ fn a_storm_that_takes_every_pair_of_a_dense_graph_has_a_result_in_two_exchanges(
 fn results_go_on_through_storms_and_soon_have_nine_tenths() {
     let mut workload = Workload::dense(200_000, 5);
     let mut grid = at_rest((3, 3), 4 << 20, &mut workload);
-    for (pairs, limit) in [(10, 2), (100, 2), (4000, 12), (4000, 12), (50, 8), (1000, 12), (4000, 12)] {
+    for (pairs, limit) in [(10, 2), (100, 2), (4000, 10), (4000, 10), (50, 5), (1000, 9), (4000, 10)] {
         let storm = workload.storm(Some(pairs));
         let (first, mut rest) = (grid.run_for(&mut workload, &storm).exchanges, 0);
         while grid.quality() < 0.9 && first + rest <= limit {
             rest += grid.run_for(&mut workload, &[]).exchanges;
         }
-        eprintln!("PROBE stream {pairs} {first} {rest}");
         assert!(first <= 3 && first + rest <= limit, "{pairs} pairs: {first} and {rest} more");
     }
 }

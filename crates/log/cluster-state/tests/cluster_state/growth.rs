@@ -21,7 +21,7 @@ fn survey(crew: &Crew) -> Survey<'_> {
 
 /// Three nodes, of which the matching takes so many `thousandths` each, and an empty graph on one cell.
 fn beside_a_neighbour(thousandths: u64) -> Crew {
-    let cluster = Cluster { quota_bytes_max: Some(QUOTA_BYTES), spare_room: Some(false), ..Cluster::of_size(3) };
+    let cluster = Cluster { quota_bytes_max: Some(QUOTA_BYTES), ..Cluster::of_size(3) };
     let mut crew = Crew::new(cluster, QUOTA_BYTES * thousandths / 1_000);
     let ((layout, policy), definition) =
         (crew.bench.plan.shape(false, Grid::new(1, 1)), Definition::new("degree", true));
