@@ -107,6 +107,9 @@ fn no_cell_reports_a_job_that_another_finds_invalid() {
     for bug in [Bug::EvictionIgnored, Bug::MoveKeepsOldPair] {
         let stops = Vec::from_iter((0..60).filter_map(|seed| Some((seed, reports_an_invalid_job(bug, seed)?))));
         assert!(stops.len() >= 5, "{bug:?} shows in only {} seeds", stops.len());
-        assert!(stops.iter().all(|&(_, is_reported)| !is_reported), "{bug:?}: an invalid result is reported: {stops:?}");
+        assert!(
+            stops.iter().all(|&(_, is_reported)| !is_reported),
+            "{bug:?}: an invalid result is reported: {stops:?}"
+        );
     }
 }

@@ -56,7 +56,9 @@ fn p4_and_p9_hold_while_weights_go_from_nearly_equal_to_far_apart_and_back() {
                 Op::Insert => Update { weight: top - it.weight % spread, ..it },
                 _ => it,
             };
-            grid.run(&Vec::from_iter(grid.chaos(coin.with(0).with(batch), 300, 1500, seed % 4 > 1).into_iter().map(level)));
+            grid.run(&Vec::from_iter(
+                grid.chaos(coin.with(0).with(batch), 300, 1500, seed % 4 > 1).into_iter().map(level),
+            ));
         }
         grid.rest();
     });
@@ -65,7 +67,8 @@ fn p4_and_p9_hold_while_weights_go_from_nearly_equal_to_far_apart_and_back() {
 #[test]
 fn five_hundred_loads_that_each_fit_five_hundred_trucks_rest_at_the_least_distance() {
     let (mut grid, coin) = (Checked::with_weights(setup(1, (1, 2), 400 << 20), true), Coin::new(1));
-    let apart = |load, truck, axis| coin.with(axis).below(load, 1000).abs_diff(coin.with(axis).below(500 + truck, 1000));
+    let apart =
+        |load, truck, axis| coin.with(axis).below(load, 1000).abs_diff(coin.with(axis).below(500 + truck, 1000));
     let distance = |load, truck| (apart(load, truck, 0).pow(2) + apart(load, truck, 1).pow(2)).isqrt() as u32;
     let edge = |i: u64| Update::weighted(i / 500, i % 500, u32::MAX - distance(i / 500, i % 500));
     [0..240_000, 240_000..250_000].into_iter().for_each(|edges| drop(grid.run(&Vec::from_iter(edges.map(edge)))));
@@ -153,7 +156,13 @@ fn p4_and_p9_hold_on_graphs_that_are_solved_on_a_selection_of_their_edges() {
         let mut grid = Checked::with_costs(setup(seed, shape, 600 << 10), Some(u32::MAX), 0);
         for batch in 0..16 {
             let coin = coin.with(batch);
-            let edge = |at: u64| Update::weighted(coin.below(3 * at, 150), coin.below(3 * at + 1, 150), u32::MAX - coin.below(3 * at + 2, 500) as u32);
+            let edge = |at: u64| {
+                Update::weighted(
+                    coin.below(3 * at, 150),
+                    coin.below(3 * at + 1, 150),
+                    u32::MAX - coin.below(3 * at + 2, 500) as u32,
+                )
+            };
             let mut updates = grid.chaos(coin.with(0), 150, 200, true);
             updates.extend((0..[1500, 20][batch as usize % 2]).map(edge));
             grid.run(&updates);

@@ -27,7 +27,8 @@ fn every_job_of_a_stream_takes_two_exchanges_also_with_lower_capacities_and_new_
         for turn in 0..8 {
             // Each turn brings a load with two carriers, and takes the pair of the last one's away.
             let (load, last, mut waited) = (u64::MAX - turn, u64::MAX - turn.saturating_sub(1), 0);
-            let taken = grid.pairs.iter().filter(|pair| pair.0 == last).map(|&(left, right)| Update::delete(left, right));
+            let taken =
+                grid.pairs.iter().filter(|pair| pair.0 == last).map(|&(left, right)| Update::delete(left, right));
             let mut extra = [inserts([(load, load), (load, load - 100)]), taken.collect()].concat();
             while waited == 0 || ![load, last].iter().all(|&load| grid.pairs.iter().any(|pair| pair.0 == load)) {
                 let before = grid.pairs.clone();
@@ -167,16 +168,19 @@ fn a_hub_on_either_side_arrives_is_freed_is_deleted_and_returns() {
 #[test]
 fn lone_edges_that_overflow_the_quotas_are_all_matched_as_fast_as_those_allow_also_beside_older_pairs() {
     let shapes = [(1, 1), (1, 3), (2, 2), (3, 3)];
-    side_by_side(shapes.into_iter().flat_map(|shape| [3, 16, 22, 28, 33].map(|mib| (shape, mib))), |(shape, room_mib)| {
-        for ends in [&[0, 30_000][..], &[0, 20_000, 30_000]] {
-            let mut grid = Checked::new(setup(7, shape, room_mib << 20));
-            for ends in ends.windows(2) {
-                let is_done = |it: &Checked| [it.summary.size, it.summary.upper_bound] == [ends[1]; 2];
-                let exchanges = exchanges_until(&mut grid, &inserts((ends[0]..ends[1]).map(|i| (i, i))), is_done);
-                assert!(exchanges <= if room_mib == 3 { 50 } else { 20 }, "{shape:?}, {room_mib} MiB: {exchanges}");
+    side_by_side(
+        shapes.into_iter().flat_map(|shape| [3, 16, 22, 28, 33].map(|mib| (shape, mib))),
+        |(shape, room_mib)| {
+            for ends in [&[0, 30_000][..], &[0, 20_000, 30_000]] {
+                let mut grid = Checked::new(setup(7, shape, room_mib << 20));
+                for ends in ends.windows(2) {
+                    let is_done = |it: &Checked| [it.summary.size, it.summary.upper_bound] == [ends[1]; 2];
+                    let exchanges = exchanges_until(&mut grid, &inserts((ends[0]..ends[1]).map(|i| (i, i))), is_done);
+                    assert!(exchanges <= if room_mib == 3 { 50 } else { 20 }, "{shape:?}, {room_mib} MiB: {exchanges}");
+                }
             }
-        }
-    });
+        },
+    );
 }
 
 #[test]
@@ -217,16 +221,24 @@ fn the_grid_asks_for_jobs_until_the_room_of_deletes_is_back() {
 
 #[test]
 fn the_room_of_deletes_comes_back_within_six_jobs_of_a_stream() {
-    let cases = [(1, 3, SHAPES[0], 400_000), (2, 2, SHAPES[1], 400_000), (1, 3, SHAPES[4], 400_000), (1, 3, SHAPES[0], 5000)];
+    let cases =
+        [(1, 3, SHAPES[0], 400_000), (2, 2, SHAPES[1], 400_000), (1, 3, SHAPES[4], 400_000), (1, 3, SHAPES[0], 5000)];
     side_by_side(cases, |(rows, columns, shape, deleted)| {
         let (mut grid, inserted) = (Weighed::new(rows, columns, 28 << 20), 450_000..455_000);
         grid.run(&each(Update::insert, (0..450_000).map(shape)));
-        grid.run(&[each(Update::delete, (0..deleted).map(shape)), each(Update::insert, inserted.clone().map(shape))].concat());
+        grid.run(
+            &[each(Update::delete, (0..deleted).map(shape)), each(Update::insert, inserted.clone().map(shape))]
+                .concat(),
+        );
         (0..6).for_each(|_| _ = grid.run(&each(Update::insert, inserted.clone().map(shape))));
         let streaming_bytes = grid.outcome.cell_bytes;
         grid.rest();
         // A thousandth of the records may stay vacant for the next inserts.
-        assert!(streaming_bytes <= grid.outcome.cell_bytes + grid.outcome.cell_bytes / 1000, "{streaming_bytes}: {:?}", grid.outcome);
+        assert!(
+            streaming_bytes <= grid.outcome.cell_bytes + grid.outcome.cell_bytes / 1000,
+            "{streaming_bytes}: {:?}",
+            grid.outcome
+        );
     });
 }
 
@@ -251,4 +263,3 @@ fn stream_with_quality(families: &[(&str, f64)]) {
 fn quality_holds_while_clients_book_the_published_pairs() {
     stream_with_quality(&[("dense", 0.985), ("fleets", 0.98), ("greedy-trap", 0.97), ("weighted-dense", 0.98)]);
 }
-

@@ -36,7 +36,8 @@ impl Timed {
             plain.extend(self.model.batch(self.now_ms, updates));
         }
         let report = self.checked.run_as(&sent, &plain);
-        let is_granted = |it: &&Update| it.op.is_claim() && self.checked.claims.get(&(it.src, it.dst)) == Some(&it.owner);
+        let is_granted =
+            |it: &&Update| it.op.is_claim() && self.checked.claims.get(&(it.src, it.dst)) == Some(&it.owner);
         sent.iter().filter(is_granted).for_each(|&claim| self.model.grant(claim));
         if let Some(due_ms) = self.model.first_due_ms() {
             assert!(report.outcome.deadline_ms.is_some_and(|wake_ms| wake_ms <= due_ms), "no job would come in time");
@@ -87,7 +88,8 @@ fn any_mix_of_durations_is_kept_through_checkpoints_and_moves() {
     let shapes = [(1, 1), (1, 3), (2, 2), (3, 2)];
     side_by_side(0..24, |seed: u64| {
         let (coin, is_weighted) = (Coin::new(seed), !seed.is_multiple_of(3));
-        let setup_at = |turn: u64| setup(seed + turn, shapes[(seed + turn) as usize % 4], [ROOMY, TINY][seed as usize / 12]);
+        let setup_at =
+            |turn: u64| setup(seed + turn, shapes[(seed + turn) as usize % 4], [ROOMY, TINY][seed as usize / 12]);
         let mut grid = Timed::new(Checked::with_weights(setup_at(0), is_weighted));
         for job in 1..=90 {
             let (coin, vertices) = (coin.with(job), [6, 25, 120][seed as usize / 4 % 3]);

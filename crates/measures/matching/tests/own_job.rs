@@ -16,8 +16,10 @@ fn a_calm_batch_takes_eight_exchanges_at_most_and_matches_its_new_and_its_freed_
         for job in 0..8 {
             // Each job brings a load with two carriers, and takes the pair of the last one's away.
             let (load, last) = (u64::MAX - job, u64::MAX - job.saturating_sub(1));
-            let taken = grid.pairs.iter().filter(|pair| pair.0 == last).map(|&(left, right)| Update::delete(left, right));
-            let updates = [workload.stream(1000), inserts([(load, load), (load, load - 100)]), taken.collect()].concat();
+            let taken =
+                grid.pairs.iter().filter(|pair| pair.0 == last).map(|&(left, right)| Update::delete(left, right));
+            let updates =
+                [workload.stream(1000), inserts([(load, load), (load, load - 100)]), taken.collect()].concat();
             let before = grid.pairs.clone();
             let exchanges = grid.run(&updates).exchanges;
             assert!(exchanges <= 8, "{family}: {exchanges}");

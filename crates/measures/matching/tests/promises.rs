@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
-use crate::cases::side_by_side;
 use super::common::{Checked, ROOMY, TINY, inserts, matching, setup};
+use crate::cases::side_by_side;
 use roundhouse_matching::{Summary, Table};
 use roundhouse_model::{Batch, CellId, Coin, Op, Update, mix};
 use roundhouse_rounds::{Lockstep, Measure, Setup};
@@ -216,7 +216,8 @@ fn a_batch_without_updates_loses_no_weight_after_claims_on_fleets() {
         let mut grid = Checked::with_weights(setup(seed, (2, 2), ROOMY), true);
         let (coin, fleets) = (Coin::new(seed), 2_000);
         let edge = |coin: Coin, at| {
-            let [load, fleet, weight] = [(0, 2 * fleets), (1, fleets), (2, 999)].map(|(what, end)| coin.with(what).below(at, end));
+            let [load, fleet, weight] =
+                [(0, 2 * fleets), (1, fleets), (2, 999)].map(|(what, end)| coin.with(what).below(at, end));
             Update::weighted(load, fleet, 1 + weight as u32)
         };
         let edges = Vec::from_iter((0..12_000).map(|at| edge(coin, at)));

@@ -1,7 +1,7 @@
 //! How near the optimum the matching comes. `Checked` compares every result with the sequential model.
 
-use crate::cases::side_by_side;
 use super::common::{Checked, ROOMY, inserts, setup};
+use crate::cases::side_by_side;
 use roundhouse_model::Update;
 use roundhouse_workload::{Workload, adversarial};
 

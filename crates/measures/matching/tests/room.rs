@@ -59,8 +59,7 @@ impl Weighed {
 
     fn with_weights(rows: u16, columns: u16, cell_bytes_max: u64, is_weighted: bool) -> Self {
         let grid = Grid::new(rows, columns);
-        let measure =
-            matching(Setup { seed: 1, grid, cell_bytes_max, epsilon_thousandths: 100 }).weighted(is_weighted);
+        let measure = matching(Setup { seed: 1, grid, cell_bytes_max, epsilon_thousandths: 100 }).weighted(is_weighted);
         let cell = |id| {
             let (mut cell, mut account) =
                 (None, Account { quota_bytes: measure.empty().cell_bytes, ..Account::default() });

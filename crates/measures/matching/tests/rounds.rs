@@ -1,7 +1,7 @@
 //! How many exchanges a job takes, in calm and in storm. `Checked` compares every result with the sequential model.
 
-use crate::cases::side_by_side;
 use super::common::{Checked, ROOMY, inserts, setup};
+use crate::cases::side_by_side;
 use roundhouse_model::{Op, Update, mix};
 use roundhouse_workload::{Edge, adversarial};
 
