@@ -239,8 +239,16 @@ fn a_node_that_has_missed_a_drop_applies_no_update_that_was_given_the_room() {
 
 #[test]
 fn a_move_goes_on_when_a_worker_is_lost_in_the_middle() {
-    let mut sim =
-        Simulation::start(&Cluster { spare_room: Some(false), memory_bytes: 32 << 20, ..Cluster::of_size(3) }, 1);
+    for keeps_spare_room in [false, true] {
+        lose_a_worker_in_a_move(keeps_spare_room);
+    }
+}
+
+fn lose_a_worker_in_a_move(keeps_spare_room: bool) {
+    let mut sim = Simulation::start(
+        &Cluster { spare_room: Some(keeps_spare_room), memory_bytes: 32 << 20, ..Cluster::of_size(3) },
+        1,
+    );
     create(&mut sim, "g");
     let count = fill(&mut sim, "g", 0..170_000);
     sim.run_for(5 * SECOND);
@@ -254,7 +262,7 @@ fn a_move_goes_on_when_a_worker_is_lost_in_the_middle() {
     assert_eq!(migration(&sim).unwrap().saved_as, None, "six nodes have room for both layouts");
     sim.machines.destroy(NodeId(1));
     assert_eq!(published_edges(&mut sim, "g"), count);
-    assert!(migration(&sim).unwrap().saved_as.is_some(), "five have not");
+    assert!(keeps_spare_room || migration(&sim).unwrap().saved_as.is_some(), "five have not");
 }
 
 #[test]

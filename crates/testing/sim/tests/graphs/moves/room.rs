@@ -356,16 +356,23 @@ fn four_nodes_can_be_drained_to_three_with_nine_tenths_of_what_three_take() {
 
 #[test]
 fn a_drain_ends_although_more_updates_are_always_on_their_way_than_the_new_cells_could_hold() {
+    for keeps_spare_room in [false, true] {
+        drain_under_churn(keeps_spare_room);
+    }
+}
+
+fn drain_under_churn(keeps_spare_room: bool) {
     let cluster = Cluster {
         manual_batches: false,
-        spare_room: Some(false),
+        spare_room: Some(keeps_spare_room),
         round_delay_ms: 150,
         spread_from_bytes: Some(4096),
         ..small(4, 1)
     };
     let (mut story, edges) = (Story::new(&cluster, 1, "matching"), Vec::from_iter(lone_edges().take(70_000)));
     story.fill(edges.iter().copied());
-    story.await_that("it has spread", |story| story.present_layout().setup.grid.cell_count() == 4);
+    let cell_counts = if keeps_spare_room { 2..=4 } else { 4..=4 };
+    story.await_that("it has spread", |story| cell_counts.contains(&story.present_layout().setup.grid.cell_count()));
     story.await_that("it has moved", |story| story.migration().is_none());
     story.sim.begin(Change::Drain(NodeId(3)));
     let deadline = story.sim.machines.world.now() + PATIENCE / 2;

@@ -327,8 +327,14 @@ fn press(sim: &mut Simulation, count: &mut u64) -> bool {
 
 #[test]
 fn a_stand_in_that_can_never_catch_up_keeps_no_room_from_a_drain() {
+    for keeps_spare_room in [false, true] {
+        drain_beside_a_stuck_stand_in(keeps_spare_room);
+    }
+}
+
+fn drain_beside_a_stuck_stand_in(keeps_spare_room: bool) {
     let full = Cluster {
-        spare_room: Some(false),
+        spare_room: Some(keeps_spare_room),
         spread_from_bytes: Some(4096),
         quota_bytes_max: Some(4 << 20),
         ..Cluster::of_size(3)
@@ -341,7 +347,7 @@ fn a_stand_in_that_can_never_catch_up_keeps_no_room_from_a_drain() {
     press(&mut sim, &mut count);
     assert_status_names(&mut sim, "compat");
     assert!(
-        sim.machines.layouts.placement().unwrap().migrations[0].saved_as.is_some(),
+        keeps_spare_room || sim.machines.layouts.placement().unwrap().migrations[0].saved_as.is_some(),
         "there is room for both layouts"
     );
 
