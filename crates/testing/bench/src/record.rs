@@ -140,6 +140,8 @@ pub struct Record {
     pub generator_lag: Duration,
     /// Set once the cluster is so far behind that the rest of the stream is dropped.
     pub gave_up: bool,
+    /// When each storm was due.
+    pub storms: Vec<Instant>,
 }
 
 impl Record {

@@ -141,6 +141,7 @@ impl Generator {
                 return;
             }
             let mut record = record.lock();
+            record.storms.extend(storm.map(|_| due));
             record.generator_lag = record.generator_lag.max(due.elapsed());
         }
     }

@@ -73,6 +73,7 @@ struct Loading {
     /// From that result until one had 0.95 of the maximum, if one did before the stream began.
     quality_95_after_s: Option<f64>,
     quality_98_after_s: Option<f64>,
+    quality_99_after_s: Option<f64>,
 }
 
 #[derive(Serialize)]
@@ -149,6 +150,7 @@ impl Loading {
             first_quality: ratio(weight(&loaded.matching), maximum),
             quality_95_after_s: reached(0.95),
             quality_98_after_s: reached(0.98),
+            quality_99_after_s: reached(0.99),
         }
     }
 }

@@ -1,6 +1,7 @@
 //! How good the results were: some against the exact optimum, and every one against its bound.
 
 use std::fmt::{self, Display, Formatter};
+use std::time::{Duration, Instant};
 
 use indicatif::HumanCount;
 use roundhouse_client::{Batch, Matching};
@@ -166,6 +167,32 @@ impl Display for Shares {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
         let Self { min, median, first_tenth, last_tenth } = self;
         write!(f, "min {min:.4}, median {median:.4}; first tenth {first_tenth:.4}, last {last_tenth:.4}")
+    }
+}
+
+/// The share of its bound that the newest result had some time after a storm was due, for the worst storm.
+#[derive(Serialize)]
+pub struct AfterStorms {
+    after_2_s: f64,
+    after_4_s: f64,
+}
+
+impl AfterStorms {
+    /// None unless the results went on for 4 s after a storm.
+    pub fn new(storms: &[Instant], results: &[&Seen]) -> Option<Self> {
+        let end = results.last()?.at;
+        let after = |seconds| {
+            let moments = storms.iter().map(|&due| due + Duration::from_secs(seconds)).filter(|&moment| moment <= end);
+            let newest = moments.filter_map(|moment| results.iter().rfind(|seen| seen.at <= moment));
+            newest.map(|seen| proved(&seen.matching)).reduce(f64::min)
+        };
+        Some(Self { after_2_s: after(2)?, after_4_s: after(4)? })
+    }
+}
+
+impl Display for AfterStorms {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        write!(f, "at worst {:.4} of the bound after 2 s, and {:.4} after 4 s", self.after_2_s, self.after_4_s)
     }
 }
 

@@ -7,7 +7,7 @@ use roundhouse_model::NodeId;
 use serde::Serialize;
 
 use super::claims::Claims;
-use super::quality::Shares;
+use super::quality::{AfterStorms, Shares};
 use super::{Quality, Spread, millis, ratio, seconds};
 use crate::args::{Fault, Victim};
 use crate::record::{Record, Seen, Sent, Step};
@@ -42,6 +42,7 @@ pub struct Stream {
     /// Every result's weight over its `upper_bound`, and over the planted optimum if there is one.
     pub of_bound: Option<Shares>,
     pub of_planted: Option<Shares>,
+    pub of_bound_after_storms: Option<AfterStorms>,
     pub gap_max_ms: f64,
     pub pair_wait: PairWait,
     /// From due until readable.
@@ -194,6 +195,7 @@ impl Stream {
             quality_min: samples.iter().map(|sample| sample.quality).reduce(f64::min),
             of_bound: Shares::of_bound(&timed.seen),
             of_planted: Shares::of_planted(&timed.seen, verified),
+            of_bound_after_storms: AfterStorms::new(&record.storms, &timed.seen),
             gap_max_ms: timed.gap_max_ms(start..end),
             pair_wait: PairWait::new(&verified.waits, timed.skipped_count()),
             freshness_ms: timed.freshness_ms(start..end)?,

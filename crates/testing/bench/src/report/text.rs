@@ -70,9 +70,10 @@ impl Display for RoutesAlone {
 impl Display for Loading {
     fn fmt(&self, f: &mut Formatter) -> Result {
         let Self { published_s, first_quality, of_bound_min, .. } = self;
-        let [to_95, to_98] = [self.quality_95_after_s, self.quality_98_after_s].map(|s| or_dash(s, 1, " s"));
+        let times = [self.quality_95_after_s, self.quality_98_after_s, self.quality_99_after_s];
+        let [to_95, to_98, to_99] = times.map(|s| or_dash(s, 1, " s"));
         let text = format!("{published_s:.1} s, at quality {first_quality:.4}; 0.95 after {to_95}, 0.98 after {to_98}");
-        line(f, "load", format_args!("{text}; {of_bound_min:.4} of the bound at worst"))
+        line(f, "load", format_args!("{text}, 0.99 after {to_99}; {of_bound_min:.4} of the bound at worst"))
     }
 }
 
@@ -120,6 +121,7 @@ impl Stream {
         line(f, "churn", format_args!("{mean:.3}% of the pairs a result unforced, {max:.3}% at most"))?;
         self.of_bound.iter().try_for_each(|shares| line(f, "of bound", shares))?;
         self.of_planted.iter().try_for_each(|shares| line(f, "of optimum", shares))?;
+        self.of_bound_after_storms.iter().try_for_each(|shares| line(f, "storms", shares))?;
         if let Some(worst) = self.faults.iter().map(|fault| fault.freshness_max_ms).reduce(f64::max) {
             line(f, "faults", format_args!("{}, with freshness {worst:.0} ms at worst", self.faults.len()))?;
         }
