@@ -75,6 +75,30 @@ def test_a_subscriber_whose_batch_was_lost_in_a_forced_recovery_gets_a_snapshot(
     assert changes.is_snapshot and changes.batch > lost and (777, 777) not in list(changes.added)
 
 
+def recover_from(cluster: Cluster, snapshot: Path, generation: int = 1) -> None:
+    cluster.put_back(snapshot)
+    for _ in range(generation):
+        cluster.run("force-recovery", "--accept-data-loss")
+    cluster.run("up")
+
+
+def test_clients_go_on_after_each_forced_recovery_that_loses_their_last_write(start: Start, tmp_path: Path) -> None:
+    cluster = start(3)
+    writer, dispatcher = cluster.client(), cluster.client()
+    writer.insert("compat", [(1, 1)])
+    cluster.snapshot(tmp_path / "snapshot")
+    writer.insert("compat", [(2, 2)])
+    assert dispatcher.claim(2, 2, 7)
+    # The disks of the second recovery have missed the first.
+    for generation in 1, 2:
+        recover_from(cluster, tmp_path / "snapshot", generation)
+        with pytest.warns(RuntimeWarning, match="forced recovery has lost"):
+            receipt = writer.insert("compat", [(10 + generation, 10)])
+        with pytest.warns(RuntimeWarning, match="forced recovery has lost"):
+            assert dispatcher.claim(1, 1, generation)
+        assert sorted(writer.pairs(after=receipt)) == [(1, 1), (10 + generation, 10)]
+
+
 @pytest.mark.parametrize(("has_bookmarks", "reason"), [(True, "gone back"), (False, "another result")])
 def test_no_client_shows_another_result_under_a_number_once_all_disks_are_put_back(
     start: Start, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, has_bookmarks: bool, reason: str
@@ -186,6 +210,21 @@ def test_a_client_that_was_idle_until_the_old_disks_had_passed_its_batch_raises(
     with pytest.raises(HistoryChanged, match="gone back"):
         writer.matching(after=receipt)
     assert unharmed.matching() == other.matching()
+
+
+def test_a_load_whose_rows_a_forced_recovery_has_lost_does_not_advise_to_skip_them(start: Start, tmp_path: Path) -> None:
+    cluster = start(3)
+    cluster.snapshot(tmp_path / "snapshot")
+    words = cluster.words("load", "-", "--header", "false")
+    with subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, bufsize=0) as load:
+        assert load.stdin
+        load.stdin.write(b"11,11\n")
+        eventually("the first row", lambda: cluster.saved_updates() == 1)
+        load.stdin.write(b"12,12\n")
+        eventually("the second row", lambda: cluster.saved_updates() == 2)
+        recover_from(cluster, tmp_path / "snapshot")
+        said = load.communicate(b"13,13\n", timeout=PATIENCE_S)[0]
+    assert b"Load the whole file again" in said and b"--skip" not in said and cluster.saved_updates() == 0
 
 
 def test_a_load_that_was_idle_meanwhile_saves_no_more_rows_on_the_old_disks(start: Start, tmp_path: Path) -> None:

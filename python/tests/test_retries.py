@@ -81,6 +81,15 @@ def test_a_read_that_gets_429_tries_every_gateway_and_then_waits(monkeypatch: py
     assert len(pauses) == 2 and pauses[0] == 0 and 3 <= pauses[1] <= 6
 
 
+def test_a_table_whose_first_rows_a_forced_recovery_has_lost_counts_none_as_saved() -> None:
+    lost = answer(409, b'{"error": {"code": "conflict", "message": "its latest seq is 0: m"}}')
+    with scripted(RECEIPT, lost, RECEIPT) as (client, requests):
+        with pytest.raises(Refused, match="whole table again") as caught:
+            client.insert("compat", {"src": np.arange(30_000), "dst": np.arange(30_000) + 1})
+        client.insert("compat", [(1, 2)])
+    assert caught.value.saved_rows == 0 and [seq for _, seq in routes(requests)] == ["1", "2", "1"]
+
+
 def test_a_full_cluster_refuses_without_using_up_the_number() -> None:
     with scripted(answer(429), answer(507)) as (client, _), pytest.raises(Refused):
         client.insert("compat", [(1, 2)])

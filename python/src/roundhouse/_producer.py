@@ -2,9 +2,11 @@
 
 import json
 import os
+import re
 import secrets
 import threading
 import time
+import warnings
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import Future
 from contextlib import AbstractContextManager, contextmanager, suppress
@@ -275,6 +277,17 @@ class Producer:
             self.place = _fresh()
         self.place = replace(self.place, sent_at=time.time())
 
+    def _has_lost_its_place(self, error: BaseException) -> bool:
+        """Whether a forced recovery has lost its last request, so that it needs a new name. A user's is kept."""
+        latest = isinstance(error, Refused) and error.status == 409 and re.search(r"latest seq is (\d+):", error.message)
+        return self._is_anonymous and int(latest[1]) + 1 < self.place.next_seq if latest else False
+
+    def _rename(self) -> None:
+        """Has the call that is under way go on under a new name."""
+        self.place = replace(self.place, name=_fresh().name, next_seq=1, early_seq=0, sent_at=time.time())
+        message = "a forced recovery has lost this client's last writes or claims; send again those that matter"
+        warnings.warn(message, RuntimeWarning, stacklevel=2)
+
     def _target(self, graph: str, route: str, ahead: int = 0) -> str:
         return f"{graph_path(graph)}/{route}?producer={quote(self.place.name)}&seq={self.place.next_seq + ahead}"
 
@@ -294,7 +307,10 @@ class Producer:
                 writes_to=claim.graph,
                 shows_bookmark=True,
             )
-        except (Refused, Unreachable, Forgotten, HistoryChanged):
+        except (Refused, Unreachable, Forgotten, HistoryChanged) as error:
+            if self._has_lost_its_place(error):
+                self._rename()
+                return self._post_claim(in_doubt=False)
             self.place = replace(place, unanswered=None)
             raise
         except BaseException as error:
@@ -314,6 +330,13 @@ class Producer:
             return receipt
         except BaseException as error:
             saved_rows = self.place.saved_rows
+            if self._has_lost_its_place(error):
+                if not saved_rows:
+                    self._rename()
+                    return self._finish(in_doubt=False)
+                self.place = _fresh()
+                error.add_note("A forced recovery has lost rows that were saved. Send the whole table again.")
+                raise
             rows_in_doubt = self.place.request_rows * (1 + (self.place.early_seq > self.place.next_seq))
             if isinstance(error, RoundhouseError):
                 error.saved_rows = saved_rows

@@ -12,7 +12,7 @@ use crate::FromLeader;
 /// All requests up to some position. In one history, a later bookmark is greater, and so is its text.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Bookmark {
-    /// How many forced recoveries there had been.
+    /// How many forced recoveries there had been, also those which the surviving log has missed.
     pub recoveries: u16,
     /// That of the last request.
     pub position: u64,

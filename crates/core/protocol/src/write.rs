@@ -155,6 +155,7 @@ pub struct Receipt {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
     /// Its number is old, skips ahead, or was used for another body.
+    // Our clients read the number from this text.
     #[error("this producer's latest seq is {latest}: send the next, or repeat that one with the same body")]
     Conflict {
         /// The producer's latest applied number; 0 if it has none.

@@ -39,6 +39,19 @@ pub enum Error {
     BadInput(String),
 }
 
+impl Error {
+    /// The number of the producer's latest request that the cluster has, if a request was refused for its own number.
+    pub fn latest_seq(&self) -> Option<u64> {
+        let Self::Refused { status: 409, message, .. } = self else { return None };
+        message.split_once("latest seq is ")?.1.split_once(':')?.0.parse().ok()
+    }
+
+    /// Whether this refusal of the request `seq` shows that the cluster lacks earlier ones, as after a forced recovery.
+    pub fn shows_loss_before(&self, seq: u64) -> bool {
+        self.latest_seq().is_some_and(|latest| latest < seq.saturating_sub(1))
+    }
+}
+
 /// An error with all its causes. `reqwest` alone says little more than that sending failed.
 pub(crate) fn with_causes(error: &(dyn std::error::Error + 'static)) -> String {
     std::iter::successors(Some(error), |error| error.source()).map(ToString::to_string).collect::<Vec<_>>().join(": ")

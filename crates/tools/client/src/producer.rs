@@ -231,8 +231,8 @@ impl Producer {
             _ => self.at_seq(self.next_seq).post(post, repeat).await,
         };
         // A repeat is refused if the next request has been applied. That one's receipt then stands for both.
-        if let (Err(Error::Refused { status: 409, message, .. }), Some((next, _))) = (&outcome, &self.early)
-            && message.contains(&format!("latest seq is {}:", successor.next_seq))
+        if let (Err(error), Some((next, _))) = (&outcome, &self.early)
+            && error.latest_seq() == Some(successor.next_seq)
         {
             outcome = successor.repeat(next.clone()).await;
         }
@@ -245,6 +245,7 @@ impl Producer {
                 }
                 // It would be applied after whichever request got this one's number.
                 (Err(_), Some(_)) => self.start_afresh(),
+                (Err(error), None) if self.has_lost_its_place(error) => self.start_afresh(),
                 (_, None) => {}
             }
         }
@@ -255,6 +256,11 @@ impl Producer {
     fn at_seq(&mut self, next_seq: u64) -> Self {
         let sent_at = Some(*self.sent_at.get_or_insert_with(SystemTime::now));
         Self { sent_at, floor: self.floor, ..Self::new(self.client.clone(), self.name.clone(), next_seq) }
+    }
+
+    /// Whether a forced recovery has lost its last request, so that it must take a new name. A user's name is not replaced.
+    fn has_lost_its_place(&self, error: &Error) -> bool {
+        self.last_used.is_some() && error.shows_loss_before(self.next_seq)
     }
 
     fn start_afresh(&mut self) {
@@ -315,7 +321,21 @@ impl Producer {
         self.post(post, Repeat::Owed).await
     }
 
-    async fn post<T: DeserializeOwned>(
+    /// Sends a request, under a new name if need be. One that takes over fails instead, as its work must not have a gap.
+    async fn post<T: DeserializeOwned>(&mut self, post: Post, repeat: Repeat) -> Result<T, Error> {
+        let error = match self.post_as_numbered(post.clone(), repeat).await {
+            Err(error) if self.has_lost_its_place(&error) => error,
+            outcome => return outcome,
+        };
+        self.start_afresh();
+        if self.taken_over.is_some() {
+            return Err(error);
+        }
+        let repeat = self.open(&post)?;
+        self.post_as_numbered(post, repeat).await
+    }
+
+    async fn post_as_numbered<T: DeserializeOwned>(
         &mut self,
         Post { graph, path, body, is_slow }: Post,
         repeat: Repeat,

@@ -19,6 +19,8 @@ enum Reply {
     /// A 200 of batch 41. The chunk `!` cuts the connection.
     Chunks(&'static [&'static str]),
     Status(u16),
+    /// A 409 that names the producer's latest `seq`.
+    Latest(u64),
     /// The status, from a proxy and in its words.
     Foreign(u16),
     /// The same in the form of a gateway's error, with a code that no gateway has.
@@ -67,6 +69,10 @@ impl Script {
             }
             Reply::Status(status) | Reply::Overtaken(status) => {
                 response.status(status).body(r#"{"error": {"code": "conflict", "message": "m"}}"#.into())
+            }
+            Reply::Latest(seq) => {
+                let body = format!(r#"{{"error": {{"code": "conflict", "message": "its latest seq is {seq}: m"}}}}"#);
+                response.status(409).body(body.into())
             }
             Reply::Foreign(status) => response.status(status).body("no route".into()),
             Reply::Lookalike(status) => {
@@ -277,6 +283,20 @@ async fn a_proxys_own_refusal_ends_a_write_only_if_no_attempt_is_in_doubt() {
     }
     let (_, client) = Script::serve(&[Reply::Foreign(413)], unhurried()).await;
     assert!(matches!(client.producer().send(Graph::Compat, ONE_EDGE).await, Err(Error::Refused { status: 413, .. })));
+}
+
+#[tokio::test]
+async fn a_producer_whose_last_request_the_cluster_has_lost_goes_on_under_a_new_name() {
+    let (script, client) = Script::serve(&[SAVED, Reply::Latest(0), SAVED, Reply::Latest(0)], unhurried()).await;
+    let mut producer = client.producer();
+    let first_name = producer.name().to_owned();
+    for _ in 0..2 {
+        assert_eq!(producer.send(Graph::Compat, ONE_EDGE).await.unwrap(), RECEIPT);
+    }
+    assert_ne!(producer.name(), first_name);
+    let named = client.resume_producer("p", 5).unwrap().send(Graph::Compat, ONE_EDGE).await;
+    assert!(named.unwrap_err().shows_loss_before(5));
+    assert_eq!(script.seqs(), ["1", "2", "1", "5"]);
 }
 
 #[tokio::test]

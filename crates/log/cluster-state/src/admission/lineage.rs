@@ -36,7 +36,7 @@ impl ClusterState {
     /// Stands for all requests so far.
     pub fn bookmark(&self) -> Bookmark {
         let mark = self.lineage.mark_at(self.position).unwrap_or_default();
-        Bookmark { recoveries: self.lost_batches.len() as u16, position: self.position, mark }
+        Bookmark { recoveries: self.recovery_number(), position: self.position, mark }
     }
 
     /// Whether this history lacks requests that `seen` stands for. What an operator has given up does not count.

@@ -271,9 +271,10 @@ impl<'a> Layouts<'a> {
         shares.fold(self.survey.cluster_state.placement().measures[&id].graph.layout.setup.cell_bytes_max, u64::min)
     }
 
-    /// Smaller grids for the other large graphs that have a cell on every worker, if `full` is short of spare room.
+    /// Smaller grids for the other graphs that have a cell on every worker, if `full` is short of spare room.
     ///
     /// Some node must have room for a second cell of each of those. On fewer cells, the worker that it leaves has that room.
+    /// On small nodes even an empty graph is worth moving, for the overheads of that cell and of its relay.
     fn freeing_a_worker_for(&self, full: LayoutId) -> Vec<Prospect> {
         let cluster_state = self.survey.cluster_state;
         if !self.keeps_spare_room || !cluster_state.is_graph(full) {
@@ -288,8 +289,12 @@ impl<'a> Layouts<'a> {
         let is_short =
             cluster_state.takes_spare_room(&cluster_state.reservations().with(full, most_bytes - gain_bytes_min));
         let is_everywhere = |Policy { grid, copies, .. }| copies == 1 && grid.cell_count() >= self.plan.worker_count();
+        let budgets = cluster_state.placement_state.members.values().map(|member| member.budget);
+        let overhead_bytes = budgets.map(|it| it.quota_bytes(0, 0) - it.quota_bytes(1, 1)).max().unwrap_or(0);
         let would_help = |id| {
-            is_short && reservations.of(id) > gain_bytes_min && is_everywhere(cluster_state.layout_state(id).policy)
+            is_short
+                && reservations.of(id) + overhead_bytes > gain_bytes_min
+                && is_everywhere(cluster_state.layout_state(id).policy)
         };
         let others = cluster_state.graphs().filter(|&id| id != full && would_help(id));
         others.filter_map(|id| self.subject(id)).flat_map(|graph| self.worthwhile(&graph, Reason::Full)).collect()

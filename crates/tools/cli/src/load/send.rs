@@ -130,6 +130,7 @@ impl Sender {
                     .map(|seconds| HumanCount((self.report.saved_rows as f64 / seconds) as u64));
                 self.progress.set_message(format!("{saved} rows saved, {rate} a second"));
             }
+            Some(Err(error)) if error.shows_loss_before(seq) => self.report.is_void = true,
             // A doubt from an earlier load stays: a refusal speaks only of this attempt.
             Some(Err(Error::Refused { .. })) => {}
             Some(Err(Error::HistoryChanged(_))) => self.report.is_void = true,
