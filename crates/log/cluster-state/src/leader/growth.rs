@@ -27,7 +27,7 @@ use roundhouse_rounds::{Definition, Kind, Kinds, Layout, Measure};
 
 use super::{Prospect, Survey};
 use crate::memory::needs::Depth;
-use crate::memory::reservations::Reservations;
+use crate::memory::reservations::{MARGIN_PARTS, Reservations};
 use crate::placement::member::Member;
 use crate::{Assignment, ClusterState, MigrationPlan, Resized, Task};
 
@@ -285,7 +285,7 @@ impl<'a> Layouts<'a> {
             &cluster_state.reservations().with(full, 0),
             &cluster_state.placement_state.members,
         );
-        let (reservations, gain_bytes_min) = (cluster_state.reservations(), most_bytes / 20);
+        let (reservations, gain_bytes_min) = (cluster_state.reservations(), most_bytes / MARGIN_PARTS);
         let is_short =
             cluster_state.takes_spare_room(&cluster_state.reservations().with(full, most_bytes - gain_bytes_min));
         let is_everywhere = |Policy { grid, copies, .. }| copies == 1 && grid.cell_count() >= self.plan.worker_count();

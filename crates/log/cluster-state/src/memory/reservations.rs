@@ -8,7 +8,7 @@ use roundhouse_protocol::Migration;
 use crate::placement::member::{Member, Task};
 
 /// A node's last 3%, which is one part in so many, is its *margin*. Inserts stop once that is reached, unless they are a restore's.
-pub(super) const MARGIN_PARTS: u64 = 32;
+pub(crate) const MARGIN_PARTS: u64 = 32;
 
 /// For each measure, the reservation of one of its cells.
 #[derive(Clone)]

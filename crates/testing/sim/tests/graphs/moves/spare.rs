@@ -1,9 +1,12 @@
 //! A cluster takes only what it could serve with one node away.
 
+use std::collections::BTreeMap;
+
 use axum::http::Method;
 use roundhouse_model::NodeId;
 use roundhouse_plan::budget::MIB;
 use roundhouse_plan::{Cluster, Plan};
+use roundhouse_sim::Simulation;
 use serde_json::json;
 
 use super::Story;
@@ -74,6 +77,18 @@ fn a_graph_on_every_worker_leaves_one_so_that_its_neighbour_has_spare_room() {
     for node in story.sim.machines.nodes() {
         assert!(story.goes_on_without(node, ("g", "matching")) && story.goes_on_without(node, other), "node {node}");
     }
+}
+
+#[test]
+fn an_empty_graph_on_every_worker_leaves_three_nodes_with_replicas_room_for_half_a_million_edges() {
+    let mut sim = Simulation::start(&Cluster { replicas: Some(2), ..Cluster::of_size(3) }, 1);
+    sim.await_health();
+    let mut story = Story { sim, measure: "matching", edges: BTreeMap::new(), producer: "story", seq: 1, batch: 0 };
+    for first in (0..510_000).step_by(17_000) {
+        let lines = String::from_iter((first..first + 17_000).map(|id| format!("insert,{id},{id}\n")));
+        assert_eq!(story.insist(Method::POST, "graphs/compat/updates", &lines).0, 200, "after {first} edges");
+    }
+    assert!(!story.is_warned());
 }
 
 #[test]
