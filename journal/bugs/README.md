@@ -119,6 +119,7 @@ the row says otherwise. What is still open is in [the known issues](../../docs/k
 | [local-stops-another-cluster](local-stops-another-cluster.md) | `roundhouse.local(folder=)` stopped a running cluster that was not its own |
 | [long-placing-is-refused](long-placing-is-refused.md) | From about 600 cells up, a restore never put a full cluster's graphs where they were |
 | [lookup-json-lacks-empty-fields](lookup-json-lacks-empty-fields.md) | `matching --left --json` and `--right --json` left out the fields that were empty |
+| [lost-write-jams-a-client](lost-write-jams-a-client.md) | After a forced recovery, a running client got 409 for ever, or a false `HistoryChanged` |
 | [manual-restore-is-refused](manual-restore-is-refused.md) | Under manual batches, a full cluster's backup did not fit its equal |
 | [marks-that-only-later-rows-show](marks-that-only-later-rows-show.md) | Flags of deletes, headers of numbers and matrices were saved as edges |
 | [ops-seen-only-in-the-first-row](ops-seen-only-in-the-first-row.md) | A column of ops was noticed only by its name or its first row |
@@ -317,6 +318,7 @@ the row says otherwise. What is still open is in [the known issues](../../docs/k
 | [drops-starve-room](drops-starve-room.md) | A client that kept creating and dropping an empty graph gave another graph a false 507 |
 | [edges-unavailable-in-a-long-move](edges-unavailable-in-a-long-move.md) | A read of `edges` got 503 from a cluster with no fault, while its graph went by way of the disks |
 | [edited-addresses](edited-addresses.md) | A cluster whose addresses had been edited stopped publishing once nodes restarted |
+| [empty-graph-takes-the-spare-room](empty-graph-takes-the-spare-room.md) | Three nodes with two replicas were full at 486,000 edges |
 | [equal-clusters-differ-after-a-move](equal-clusters-differ-after-a-move.md) | Two equal clusters gave different results once a graph had moved |
 | [false-507-that-passes-by-itself](false-507-that-passes-by-itself.md) | A nearly full cluster answered 507, and later took the same insert though nothing was deleted |
 | [first-node-waits-for-one-that-never-started](first-node-waits-for-one-that-never-started.md) | After an `add` whose new node never started, a cluster of one did not come up again. **Fixed in part** |

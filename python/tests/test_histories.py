@@ -212,11 +212,15 @@ def test_a_client_that_was_idle_until_the_old_disks_had_passed_its_batch_raises(
     assert unharmed.matching() == other.matching()
 
 
-def test_a_load_whose_rows_a_forced_recovery_has_lost_does_not_advise_to_skip_them(start: Start, tmp_path: Path) -> None:
+def test_a_load_whose_rows_a_forced_recovery_has_lost_does_not_advise_to_skip_them(
+    start: Start, tmp_path: Path
+) -> None:
     cluster = start(3)
     cluster.snapshot(tmp_path / "snapshot")
     words = cluster.words("load", "-", "--header", "false")
-    with subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, bufsize=0) as load:
+    with subprocess.Popen(
+        words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, bufsize=0
+    ) as load:
         assert load.stdin
         load.stdin.write(b"11,11\n")
         eventually("the first row", lambda: cluster.saved_updates() == 1)

@@ -36,6 +36,18 @@ def gateway(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[str]:
         node.kill()
 
 
+def test_the_commands_take_gateways_and_keys_from_the_configuration_unless_given_a_token(gateway: str) -> None:
+    def run(words: str) -> subprocess.CompletedProcess[bytes]:
+        return subprocess.run(
+            [PROGRAM, *words.split(), "--config=config.json"], capture_output=True, timeout=PATIENCE_S
+        )
+
+    assert b"403" in run("create berlin --token-file keys/read.token --ca-file keys/ca.pem").stderr
+    for words in "create berlin", "backup copy", "drop berlin", "restore copy":
+        assert run(words).returncode == 0, words
+    assert b"berlin" in run("graphs").stdout
+
+
 def test_python_needs_the_right_token_and_a_known_issuer(gateway: str) -> None:
     writer, reader = (
         Client(gateway, token=Path(f"keys/{right}.token").read_text(), ca_file="keys/ca.pem")

@@ -4,6 +4,7 @@ import json
 import signal
 import subprocess
 from pathlib import Path
+from uuid import UUID
 
 import numpy as np
 import pytest
@@ -74,6 +75,27 @@ def test_plan_foretells_the_memory_of_a_real_cluster_within_a_fifth(start: Start
     words = f"plan --edges {edges} --vertices {lefts + rights} --right {rights} --memory 64MiB --nodes 4 --json"
     (planned,), status = json.loads(subprocess.check_output([PROGRAM, *words.split()]))["clusters"], cluster.status()
     assert planned["graph_memory_bytes"] == pytest.approx(status["memory_bytes"]["compat"], rel=0.2)
+
+
+def test_plan_counts_text_ids_and_the_smaller_grid_that_keeps_spare_room(start: Start) -> None:
+    cluster = start(3, "--memory", "64MiB")
+    client, names = cluster.client(), [str(UUID(int=number)) for number in range(150_000)]
+    client.drop_graph("compat")
+    client.create_graph("named", ids="text")
+    client.matching(graph="named", after=client.insert("named", {"src": names, "dst": names[::-1]}))
+    words = "plan --edges 150k --vertices 300k --ids text --memory 64MiB --nodes 3 --json"
+    (planned,) = json.loads(subprocess.check_output([PROGRAM, *words.split()]))["clusters"]
+    assert planned["rows"] * planned["columns"] == 2 and planned["survives_node_loss"]
+    assert planned["graph_memory_bytes"] == pytest.approx(cluster.status()["memory_bytes"]["named"], rel=0.2)
+
+
+def test_the_commands_name_a_silent_node_and_what_one_more_loss_would_stop(start: Start) -> None:
+    cluster = start(3)
+    cluster.signal(signal.SIGKILL, 2)
+    eventually("its silence", lambda: [node["live"] for node in cluster.json("nodes")["nodes"]] == [True, True, False])
+    assert [line.split()[4] for line in cluster.run("nodes").stdout.splitlines()] == [b"state", b"up", b"up", b"silent"]
+    eventually("its id", lambda: b"Silent nodes: 2" in cluster.attempt("status").stdout)
+    eventually("the risk", lambda: b"loss of a node: only 2 of the log's 3" in cluster.attempt("status").stdout)
 
 
 def test_plan_fails_for_a_cluster_of_half_the_size_that_it_advises() -> None:

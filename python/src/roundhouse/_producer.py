@@ -279,7 +279,9 @@ class Producer:
 
     def _has_lost_its_place(self, error: BaseException) -> bool:
         """Whether a forced recovery has lost its last request, so that it needs a new name. A user's is kept."""
-        latest = isinstance(error, Refused) and error.status == 409 and re.search(r"latest seq is (\d+):", error.message)
+        latest = (
+            isinstance(error, Refused) and error.status == 409 and re.search(r"latest seq is (\d+):", error.message)
+        )
         return self._is_anonymous and int(latest[1]) + 1 < self.place.next_seq if latest else False
 
     def _rename(self) -> None:

@@ -3,7 +3,7 @@
 //! All nodes share one certificate, and trust it alone. They trust each other with all data in any case, so one for each
 //! would protect nothing, and adding a node would need an issuer's key to be kept.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rustls::client::{Resumption, WantsClientCert};
@@ -64,7 +64,12 @@ impl Keys {
 impl Keys {
     /// How a client that has this folder knows the gateways, if they have TLS.
     pub fn client_tls(&self) -> Result<Option<ClientConfig>, KeyError> {
-        self.0.join(GATEWAY_FILE).exists().then(|| client_tls(Some(&self.0.join(crate::ISSUER_FILE)))).transpose()
+        self.0.join(GATEWAY_FILE).exists().then(|| client_tls(Some(&self.ca_file()))).transpose()
+    }
+
+    /// Where the issuer of the gateways' certificate is, if this folder has it.
+    pub fn ca_file(&self) -> PathBuf {
+        self.0.join(crate::ISSUER_FILE)
     }
 }
 

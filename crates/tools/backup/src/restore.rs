@@ -229,7 +229,9 @@ impl Restore {
             if !(self.is_repeat && is_the_same)
                 && let Some(held) = held_by(client, graph, &state).await?
             {
-                bail!("the cluster is not empty: {graph} has {held}");
+                bail!(
+                    "the cluster is not empty: {graph} has {held}. Drop it, or choose others with --graph. --again takes up a restore that was interrupted"
+                );
             }
             // A new cluster has its first two graphs, whatever had become of them in the old one.
             if !is_the_same {

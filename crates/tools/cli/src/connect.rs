@@ -21,6 +21,9 @@ pub struct Connect {
     /// The gateways of any cluster, each a host:port or a URL. [default: ROUNDHOUSE_GATEWAYS]
     #[arg(long, value_name = "A,B,..")]
     gateways: Vec<String>,
+    /// The configuration of any cluster. Unless a token is given, the strongest in its folder of keys is used.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["dir", "gateways"])]
+    config: Option<PathBuf>,
     /// A file with the token of a cluster that has keys. [default: the token in ROUNDHOUSE_TOKEN]
     #[arg(long, value_name = "FILE")]
     token_file: Option<PathBuf>,
@@ -35,26 +38,32 @@ pub struct Connect {
 impl Connect {
     /// A client of that cluster.
     pub fn client(&self) -> Result<Client> {
-        let gateways = match self.place() {
-            (Some(dir), None) => ClusterFile::read(&dir)?.gateways().map(String::from).collect(),
-            (None, Some(gateways)) => gateways.split(',').map(String::from).collect::<Vec<_>>(),
-            (None, None) => bail!("give --dir (ROUNDHOUSE_DIR) or --gateways (ROUNDHOUSE_GATEWAYS)"),
-            // Choosing either could write to the wrong cluster.
-            _ => bail!("both ROUNDHOUSE_DIR and ROUNDHOUSE_GATEWAYS are set: choose with --dir or --gateways"),
-        };
         let read = |path: &PathBuf| fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()));
         let usual = Access::from_environment();
         let access = Access {
             token: self.token_file.as_ref().map(read).transpose()?.or(usual.token),
             ca_file: self.ca_file.clone().or(usual.ca_file),
         };
-        let client = Client::with_access(gateways, &access)?;
+        let client = match &self.config {
+            Some(path) => crate::config::client(path, access)?,
+            None => Client::with_access(self.gateways()?, &access)?,
+        };
         let options = match self.patience {
             Some(patience) => Options { patience, ..Options::default() },
             None => Options { first_contact_patience: FIRST_CONTACT_PATIENCE, ..Options::default() },
         };
         tokio::spawn(explain_silence(client.clone(), options.patience));
         Ok(client.with_options(options))
+    }
+
+    fn gateways(&self) -> Result<Vec<String>> {
+        Ok(match self.place() {
+            (Some(dir), None) => ClusterFile::read(&dir)?.gateways().map(String::from).collect(),
+            (None, Some(gateways)) => gateways.split(',').map(String::from).collect(),
+            (None, None) => bail!("give --dir (ROUNDHOUSE_DIR), --gateways (ROUNDHOUSE_GATEWAYS) or --config"),
+            // Choosing either could write to the wrong cluster.
+            _ => bail!("both ROUNDHOUSE_DIR and ROUNDHOUSE_GATEWAYS are set: choose with --dir or --gateways"),
+        })
     }
 
     /// The folder and the gateways that the flags name or, if they name neither, the environment.

@@ -12,12 +12,14 @@
 mod words;
 
 mod claims;
+pub mod config;
 mod connect;
 mod doubt;
 mod dropped;
 mod edges;
 mod graphs;
 mod load;
+mod nodes;
 mod results;
 mod status;
 mod watch;
@@ -48,6 +50,8 @@ pub enum Command {
     Load(Box<load::Load>),
     /// Says how a cluster is, and fails if it is not healthy.
     Status(status::ShowStatus),
+    /// Lists the nodes, with their ids, roles, versions and memory.
+    Nodes(nodes::ListNodes),
     /// Prints the matching's summary, one vertex's partner, all the pairs, or all the claims.
     Matching(results::ShowMatching),
     /// Books a pair, which then stays in the matching. It fails if the claim is refused.
@@ -77,6 +81,7 @@ impl Command {
                 Self::Purge(dropped) => dropped.purge(out).await,
                 Self::Load(load) => load.run(out).await,
                 Self::Status(status) => status.run(out).await,
+                Self::Nodes(list) => list.run(out).await,
                 Self::Matching(matching) => matching.run(out).await,
                 Self::Claim(claim) => claim.run(out).await,
                 Self::Release(booking) => booking.release(out).await,

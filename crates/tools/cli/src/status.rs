@@ -41,6 +41,12 @@ fn describe(out: &mut impl Write, Status { healthy, leader, details }: Status) -
     for warning in details["warnings"].as_array().into_iter().flatten().filter_map(|warning| warning.as_str()) {
         writeln!(out, "Warning: {warning}")?;
     }
+    if let Some(why) = details["single_point_of_failure"].as_str().filter(|_| leader.is_some()) {
+        writeln!(out, "It would not survive the loss of a node: {why}")?;
+    }
+    if let Some(silent) = details["silent"].as_array().filter(|nodes| !nodes.is_empty()) {
+        writeln!(out, "Silent nodes: {}", Vec::from_iter(silent.iter().map(ToString::to_string)).join(", "))?;
+    }
     // The figures come from the leader.
     let Some(leader) = leader else { return Ok(()) };
     let fullness = details["fullness"].as_f64().unwrap_or_default();

@@ -165,12 +165,21 @@ pub struct Status {
 }
 
 /// One node of a cluster.
-#[derive(Clone, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     /// Its number.
     pub id: NodeId,
     /// Any of `gateway`, `log` and `worker`.
     pub roles: Vec<String>,
+    /// Nodes that name the same machine fail together.
+    #[serde(default)]
+    pub machine: String,
+    /// Whether it has been heard from lately. That is not known while the log has no leader.
+    #[serde(default)]
+    pub live: Option<bool>,
+    /// The version of its program, if it is live.
+    #[serde(default)]
+    pub version: Option<String>,
     /// Its zone, if the cluster has any.
     #[serde(default)]
     pub zone: Option<String>,
@@ -183,7 +192,7 @@ pub struct Member {
 }
 
 /// A node's memory, and its traffic with other nodes. Reads are not counted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Vitals {
     /// How much memory its process holds.
     pub resident_bytes: u64,

@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use roundhouse_backup::{Archive, Manifest, Source};
-use roundhouse_client::{Client, Graph, Options};
+use roundhouse_client::{Access, Graph, Options};
 use roundhouse_model::Batch;
 use roundhouse_node::kinds;
-use roundhouse_plan::{NodeConfig, Plan};
+use roundhouse_plan::Plan;
 use roundhouse_protocol::{GetStatus, LogClient};
 
 use crate::config;
@@ -73,13 +73,11 @@ impl Backup {
 impl Restore {
     /// Returns once the cluster gives the backup's digests.
     pub fn run(self) -> Result<()> {
-        let plan = Plan::new(&config::read(&self.target.config_path()?)?)?;
-        let gateways =
-            plan.cluster().present().filter(|node| plan.roles(node.id).gateway).map(NodeConfig::http_address);
-        let client = Client::new(gateways)?;
+        let path = self.target.config_path()?;
+        let client = config::client(&path, Access::from_environment())?;
         let client = client.with_options(Options { patience: self.target.patience, ..Options::default() });
         let restore = roundhouse_backup::Restore {
-            closes_batches: plan.cluster().manual_batches,
+            closes_batches: config::read(&path)?.manual_batches,
             is_repeat: self.again,
             only: self.graphs,
         };

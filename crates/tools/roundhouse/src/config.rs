@@ -1,18 +1,9 @@
 //! Reading the configuration file, and telling one cluster from another by it.
 
-use std::path::Path;
-
-use anyhow::{Context, Result};
+pub use roundhouse_cli::config::{client, keys, read};
 use roundhouse_linux::Identity;
 use roundhouse_model::{NodeId, mix};
-use roundhouse_plan::{Cluster, Plan};
-
-/// The cluster that the file at `path` describes.
-pub fn read(path: &Path) -> Result<Cluster> {
-    let text = std::fs::read_to_string(path).map_err(anyhow::Error::from);
-    let cluster = text.and_then(|text| Ok(Cluster::from_json(&text)?));
-    cluster.with_context(|| format!("cannot read the configuration {}", path.display()))
-}
+use roundhouse_plan::Plan;
 
 /// Who `node` says it is to others. It changes with a forced recovery, which so shuts out all that ran before it.
 pub fn identity_on_the_network(plan: &Plan, node: NodeId) -> Identity {
@@ -24,6 +15,8 @@ pub fn identity_on_the_network(plan: &Plan, node: NodeId) -> Identity {
 
 #[cfg(test)]
 mod tests {
+    use roundhouse_plan::Cluster;
+
     use super::*;
 
     #[test]

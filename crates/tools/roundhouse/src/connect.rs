@@ -6,13 +6,13 @@ use std::env;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow};
 use roundhouse_client::ClusterFile;
 use roundhouse_environment::Host;
 use roundhouse_linux::{Folder, Port};
 use roundhouse_model::NodeId;
 use roundhouse_plan::Plan;
-use roundhouse_protocol::LogClient;
+use roundhouse_protocol::{LogClient, NotServed};
 
 use crate::security::Security;
 use crate::{config, local};
@@ -64,6 +64,16 @@ pub fn as_guest<T>(plan: &Plan, config_path: &Path, work: impl AsyncFnOnce(Host,
         let port = security.for_nodes(port)?;
         let host = roundhouse_linux::start(identity, Folder::open(folder.path(), identity)?, port, NETWORK_BYTES, None);
         plan.cluster().present().for_each(|node| host.net().learn(node.id, &node.address));
-        work(host.clone(), LogClient::start(host, plan.log_contacts())).await
+        work(host.clone(), LogClient::start(host, plan.log_contacts())).await.map_err(explain)
     })
+}
+
+fn explain(error: anyhow::Error) -> anyhow::Error {
+    match error.downcast_ref() {
+        Some(NotServed::NotLeader(_)) if error.chain().count() == 1 => anyhow!(
+            "no leader of the log has answered. The cluster may be down, run another version than this command, or have a \
+             newer configuration than this one"
+        ),
+        _ => error,
+    }
 }

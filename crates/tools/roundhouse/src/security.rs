@@ -26,8 +26,7 @@ pub struct Security {
 impl Security {
     /// That of `cluster`, which was read from `config_path`.
     pub fn of(cluster: &Cluster, config_path: &Path) -> Self {
-        let keys = cluster.keys.as_ref().map(|folder| Keys::at(&config_path.with_file_name("").join(folder)));
-        Self { keys, is_waived: cluster.insecure }
+        Self { keys: config::keys(cluster, config_path), is_waived: cluster.insecure }
     }
 
     /// Whether the nodes are bound to be on this machine.

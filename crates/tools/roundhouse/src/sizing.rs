@@ -1,18 +1,22 @@
 //! `roundhouse plan`: the cluster that a matching needs, by the arithmetic with which a real one hands out its room.
 
+use std::num::NonZero;
+
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use roundhouse_bench::parse_count;
 use roundhouse_cluster_state::{ClusterState, Limits};
 use roundhouse_model::{Grid, RecordsBuilder, Update, mix};
 use roundhouse_plan::budget::MIB;
-use roundhouse_plan::{Cluster, MATCHING, Plan, Policy, REPLICAS};
-use roundhouse_rounds::{Measure, Outcome};
+use roundhouse_plan::{Cluster, Plan, Policy, REPLICAS};
+use roundhouse_rounds::{Definition, Layout, Measure, Outcome};
 use serde::Serialize;
 
 const USUAL_MEMORIES_MIB: [u64; 5] = [64, 256, 1 << 10, 4 << 10, 16 << 10];
 /// The rest is for hubs, for growth, and for what deletes free only at the next checkpoint.
 const FULLNESS_MAX: f64 = 0.8;
+/// A graph is split only if it then takes at most half of the room.
+const SPLIT_FULLNESS_MAX: f64 = 0.5;
 /// For how long an insert has room reserved: until its batch closes, and then until its job ends.
 const RESERVED_S: f64 = 0.5;
 /// The most nodes that the widest grid can use, with three replicas.
@@ -37,6 +41,12 @@ pub struct Sizing {
     /// Its edges have weights.
     #[arg(long)]
     weighted: bool,
+    /// What its vertices are called by. Texts are taken to be as long as a UUID.
+    #[arg(long, value_parser = ["number", "text"], default_value = "number")]
+    ids: String,
+    /// How many cores each node has. On large nodes, a busy graph is split among them and then takes more memory.
+    #[arg(long, default_value = "1")]
+    cores: NonZero<usize>,
     /// The memory of each node [default: several sizes].
     #[arg(long, value_name = "SIZE")]
     memory: Option<ByteSize>,
@@ -97,7 +107,7 @@ impl Sizing {
         [self.vertices.saturating_sub(rights) as u64, rights as u64]
     }
 
-    /// One more node can mean less room, as when cells get twins. But that ends once all roles have nodes of their own.
+    /// One more node can mean less room, as when cells get replicas. But that ends once all roles have nodes of their own.
     fn smallest(&self, memory_bytes: u64) -> Result<Option<Fit>> {
         let if_enough = |nodes| -> Result<Option<Fit>> {
             Ok(Some(self.fit(nodes, memory_bytes)?)
@@ -123,21 +133,45 @@ impl Sizing {
         Ok(Some(best))
     }
 
-    /// Founds a cluster state whose `compat` is the graph, and asks that.
+    /// The graph on the grid that it would move to: a split one if it has much room, and a smaller one if it lacks spare room.
+    /// If it is full there too, it gives up working memory.
     fn fit(&self, nodes: u32, memory_bytes: u64) -> Result<Fit> {
-        let (replicas, is_compat_weighted, rate) = (self.replicas, self.weighted, self.rate.unwrap_or(0) as f64);
-        let cluster = Cluster { memory_bytes, replicas, is_compat_weighted, ..Cluster::of_size(nodes) };
-        let plan = Plan::new(&cluster)?;
-        let [matching, routes] = plan.first_measures(&roundhouse_node::kinds(&cluster));
+        let (replicas, cores) = (self.replicas, Some(self.cores));
+        let plan = Plan::new(&Cluster { memory_bytes, replicas, cores, ..Cluster::of_size(nodes) })?;
+        if let Some(split) = plan.split_shape().map(|shape| self.fit_as(&plan, shape)).transpose()?
+            && split.fullness <= SPLIT_FULLNESS_MAX
+        {
+            return Ok(split);
+        }
+        let widest = self.fit_as(&plan, plan.widest_shape(true))?;
+        let smaller = plan.grids(true).into_iter().filter(|grid| grid.cell_count() < plan.worker_count());
+        let lacks_room = widest.replicas == 1 && !widest.survives_node_loss;
+        let Some(grid) = smaller.max_by_key(|grid| grid.cell_count()).filter(|_| lacks_room) else { return Ok(widest) };
+        let (layout, policy) = plan.shape(true, grid);
+        match self.fit_as(&plan, (layout, policy))? {
+            fit if fit.survives_node_loss => Ok(fit),
+            _ => self.fit_as(&plan, (Layout { is_lean: true, ..layout }, policy)),
+        }
+    }
+
+    /// Founds a cluster state whose `compat` is the graph in that shape, and asks that.
+    fn fit_as(&self, plan: &Plan, (layout, Policy { grid, copies, .. }): (Layout, Policy)) -> Result<Fit> {
+        let cluster = Cluster { matching_grid: Some(grid), ..plan.cluster().clone() };
+        let (plan, kinds, rate) =
+            (Plan::new(&cluster)?, roundhouse_node::kinds(&cluster), self.rate.unwrap_or(0) as f64);
+        let definition = Definition { has_text_ids: self.ids == "text", ..Definition::new("matching", self.weighted) };
+        let kind = kinds.get("matching").context("there is no matching")?;
+        let is_lean = layout.is_lean && kind.gains_by_being_lean(layout.setup);
+        let matching = kind.build(&definition, &Layout { is_lean, ..layout });
+        let [_, routes] = plan.first_measures(&kinds);
         let need = matching.typical_need(self.edges as u64, self.sides()).context("the matching has no estimate")?;
         let (reserved_bytes, logged_bytes) = self.costs_of_an_insert(&*matching);
         let cell_bytes = need.reservation_bytes((reserved_bytes * rate / 2.0 * RESERVED_S) as u64);
         let cluster_state = ClusterState::new(&plan, &[Outcome { cell_bytes, ..Outcome::default() }, routes.empty()]);
-        let Policy { grid, copies, .. } = plan.policy(MATCHING);
         let state_bytes = need.reservation_bytes(0) * grid.cell_count() as u64;
         Ok(Fit {
-            nodes,
-            node_memory_bytes: memory_bytes,
+            nodes: cluster.nodes.len() as u32,
+            node_memory_bytes: cluster.memory_bytes,
             rows: grid.rows,
             columns: grid.columns,
             replicas: copies,
