@@ -37,6 +37,10 @@ const SHORT_NAME_BYTES_MAX: usize = 3 + 8;
 /// Its text starts here.
 const SHORT_HEAD_BYTES: usize = HEAD_BYTES + 3;
 const SIFTED_AT_ONCE: usize = 128;
+/// A *plain* record inserts or deletes an edge of weight 1 at the last `src`.
+const PLAIN_BYTES: usize = HEAD_BYTES + 8;
+/// With fewer, a stream that mixes them with others would have branches that cannot be predicted.
+const PLAIN_AT_ONCE: usize = 8;
 
 /// An audience of cells, numbered by the measure: one cell, say, or a whole row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -226,21 +230,59 @@ impl Records {
     /// The records, in order. Bytes that are no record end the run.
     #[inline]
     pub fn iter(&self) -> impl Iterator<Item = Record> {
-        let (mut rest, mut ends, mut padded) = (self.as_bytes(), Ends::default(), [0; RECORD_BYTES_MAX]);
-        std::iter::from_fn(move || {
-            let bytes = rest.first_chunk().unwrap_or_else(|| {
-                padded[..rest.len()].copy_from_slice(rest);
-                &padded
-            });
-            let unpacked = ends.unpack(bytes).and_then(|(record, len)| Some((record, rest.get(len..)?)));
-            rest = unpacked.map_or(&[], |(_, rest)| rest);
-            unpacked.map(|(record, _)| record)
-        })
+        Reader::new(self)
     }
 
     /// The updates, in order.
     pub fn updates(&self) -> impl Iterator<Item = Update> {
         self.iter().map(|record| record.update)
+    }
+}
+
+/// A place in some [`Records`].
+struct Reader<'a> {
+    rest: &'a [u8],
+    ends: Ends,
+    padded: [u8; RECORD_BYTES_MAX],
+}
+
+impl<'a> Reader<'a> {
+    #[inline]
+    fn new(records: &'a Records) -> Self {
+        Self { rest: records.as_bytes(), ends: Ends::default(), padded: [0; RECORD_BYTES_MAX] }
+    }
+
+    /// The next few records, if all are plain. Their places are then known, so none waits for the length of the one before.
+    #[inline]
+    fn next_plain(&mut self) -> Option<impl Iterator<Item = Record> + use<'a>> {
+        let (few, rest) = self.rest.split_first_chunk::<{ PLAIN_AT_ONCE * PLAIN_BYTES }>()?;
+        let (few, src) = (few.as_chunks::<PLAIN_BYTES>().0, self.ends.src);
+        if few.iter().fold(0, |codes, bytes| codes | (bytes[2] ^ SAME_SRC)) > Op::Delete as u8 {
+            return None;
+        }
+        let unpack = move |&[low, high, code, ref dst @ ..]: &[u8; PLAIN_BYTES]| {
+            let op = if code == SAME_SRC { Op::Insert } else { Op::Delete };
+            let update = Update { op, ..Update::insert(src, u64::from_le_bytes(*dst)) };
+            Record { lane: Lane(u16::from_le_bytes([low, high])), update }
+        };
+        (self.rest, self.ends.dst) = (rest, unpack(&few[PLAIN_AT_ONCE - 1]).update.dst);
+        Some(few.iter().map(unpack))
+    }
+}
+
+impl Iterator for Reader<'_> {
+    type Item = Record;
+
+    #[inline]
+    fn next(&mut self) -> Option<Record> {
+        let Self { rest, ends, padded } = self;
+        let bytes = rest.first_chunk().unwrap_or_else(|| {
+            padded[..rest.len()].copy_from_slice(rest);
+            padded
+        });
+        let unpacked = ends.unpack(bytes).and_then(|(record, len)| Some((record, rest.get(len..)?)));
+        *rest = unpacked.map_or(&[], |(_, rest)| rest);
+        unpacked.map(|(record, _)| record)
     }
 }
 
@@ -265,13 +307,19 @@ impl RecordsBuilder {
     pub fn copy_for(&mut self, lanes: &LaneSet, records: &Records) {
         // Whether a record is wanted cannot be predicted, so some are sifted without a branch before any is copied.
         let mut wanted = [Record { lane: Lane(0), update: Update::insert(0, 0) }; SIFTED_AT_ONCE];
-        let mut rest = records.iter();
+        let mut rest = Reader::new(records);
         loop {
             let (mut seen_count, mut wanted_count) = (0, 0);
-            for record in rest.by_ref().take(SIFTED_AT_ONCE) {
+            let mut sift = |record: Record| {
                 wanted[wanted_count] = record;
                 wanted_count += usize::from(lanes.contains(record.lane));
                 seen_count += 1;
+            };
+            for _ in 0..SIFTED_AT_ONCE / PLAIN_AT_ONCE {
+                match rest.next_plain() {
+                    Some(plain) => plain.for_each(&mut sift),
+                    None => rest.by_ref().take(PLAIN_AT_ONCE).for_each(&mut sift),
+                }
             }
             wanted[..wanted_count].iter().for_each(|record| self.push(record.lane, record.update));
             if seen_count < SIFTED_AT_ONCE {
@@ -321,7 +369,24 @@ mod tests {
         }
     }
 
+    /// Edges of one load that come and go, and then any record.
+    fn run_of_one_load() -> impl Strategy<Value = Vec<Record>> {
+        let edges = prop::collection::vec((0..3_u16, any::<bool>(), 0..40_u64), 0..30);
+        (0..3_u64, edges, record()).prop_map(|(src, edges, last)| {
+            let update = |is_new, dst| if is_new { Update::insert(src, dst) } else { Update::delete(src, dst) };
+            let record = |(lane, is_new, dst)| Record { lane: Lane(lane), update: update(is_new, dst) };
+            edges.into_iter().map(record).chain([last]).collect()
+        })
+    }
+
     proptest! {
+        #[test]
+        fn long_runs_of_one_load_are_sifted_like_any_records(runs in prop::collection::vec(run_of_one_load(), 0..30)) {
+            let (records, mut sifted) = (runs.concat(), RecordsBuilder::default());
+            sifted.copy_for(&[Lane(1)].into_iter().collect(), &packed(&records));
+            prop_assert!(sifted.finish().iter().eq(records.into_iter().filter(|record| record.lane == Lane(1))));
+        }
+
         #[test]
         fn sifting_keeps_the_ends_that_the_dropped_records_named(records in prop::collection::vec(record(), 0..300)) {
             prop_assert!(packed(&records).iter().eq(records.iter().copied()));
