@@ -58,12 +58,8 @@ pub fn period(Unsaved { changed_bytes, whole_bytes }: Unsaved) -> u32 {
 /// assert_eq!([200, 400].map(|chain| period_max(chain << 10, 100 << 10)), [None, Some(1)]);
 /// ```
 pub fn period_max(chain_bytes: u64, whole_bytes: u64) -> Option<u32> {
-    match whole_bytes >= LARGE_CELL.0 {
-        true if chain_bytes <= 5 * whole_bytes => {
-            (2 * chain_bytes > 5 * whole_bytes).then_some(2 * LARGE_CELL.1 as u32)
-        }
-        _ => (chain_bytes > 3 * whole_bytes).then_some(1),
-    }
+    let is_gradual = whole_bytes >= LARGE_CELL.0 && chain_bytes <= 5 * whole_bytes;
+    (chain_bytes > 3 * whole_bytes).then_some(if is_gradual { 2 * LARGE_CELL.1 as u32 } else { 1 })
 }
 
 /// A segment's place in its chain.
