@@ -131,14 +131,6 @@ impl Budget {
         }
     }
 
-    /// What may be on its way. A log that has a large node to itself adds a quarter of what it has beyond the usual, as that
-    /// sets how much a follower takes for each sync, and how far behind it can be served from memory.
-    pub fn transit_bytes(&self) -> u64 {
-        let is_alone = self.gateway_bytes + self.work_bytes == 0;
-        let spare_bytes = self.log_bytes.min(AMPLE_FROM_BYTES).saturating_sub(USUAL_MEMORY_BYTES) / 4;
-        self.network_bytes + if is_alone { spare_bytes } else { 0 }
-    }
-
     /// What the heaps of a node's cells may add up to, when it runs `cells` of them and `relays` relays.
     pub fn quota_bytes(&self, cells: u64, relays: u64) -> u64 {
         let eighths = |count: u64| count + 7 * count.min(LARGE_COPIES_MAX);

@@ -79,7 +79,7 @@ impl Sequencer {
         #[cfg(feature = "planted-bugs")]
         let cluster_state = planted::plant(cluster_state);
         // Frames that the network has no room for are lost, and it sends from less than half of its share.
-        let buffer_bytes = plan.budget(host.id()).transit_bytes() as usize / 3;
+        let buffer_bytes = plan.budget(host.id()).network_bytes as usize / 3;
         let later_nodes = plan.log_contacts().into_iter().filter(|&node| node > host.id()).collect();
         let settings = Settings {
             first_voters: plan.log_nodes(),

@@ -142,7 +142,7 @@ impl Run {
         tracing::info!(address = port.address(), ?roles, "starting {identity}");
 
         let identity = config::identity_on_the_network(&plan, id);
-        let host = roundhouse_linux::start(identity, folder, port, plan.budget(id).transit_bytes() as usize, thrift);
+        let host = roundhouse_linux::start(identity, folder, port, plan.budget(id).network_bytes as usize, thrift);
         let (kinds, disk) = (kinds(plan.cluster()), host.disk().clone());
         let (memory_bytes, cores) = (plan.cluster().memory_bytes_of(id), plan.cluster().cores_of(config));
         let plan = Arc::new(plan);
