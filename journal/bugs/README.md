@@ -115,6 +115,7 @@ the row says otherwise. What is still open is in [the known issues](../../docs/k
 | [interrupt-leaves-the-pool-locked](interrupt-leaves-the-pool-locked.md) | After a Ctrl-C at a rare moment, Python's `resume()` hangs. **Open** |
 | [last-attempt-hides-the-reason](last-attempt-hides-the-reason.md) | Python's `Unavailable` could name a timeout of milliseconds in place of an unknown issuer |
 | [load-changes-updates](load-changes-updates.md) | `load` dropped the weights of lines of updates, and made claims of releases |
+| [load-of-text-claims-is-too-large](load-of-text-claims-is-too-large.md) | `load --owner` with text ids got 413 on small nodes |
 | [load-swapped-columns](load-swapped-columns.md) | `load` saved carriers as loads from a file headed `right,left` |
 | [local-stops-another-cluster](local-stops-another-cluster.md) | `roundhouse.local(folder=)` stopped a running cluster that was not its own |
 | [long-placing-is-refused](long-placing-is-refused.md) | From about 600 cells up, a restore never put a full cluster's graphs where they were |

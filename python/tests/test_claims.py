@@ -103,6 +103,20 @@ def test_the_commands_load_prices_and_fleets_and_book_a_pair(cluster: Cluster, c
     assert sorted(client.claims(graph="bids")) == [(1, 40, 9), (2, 40, 9)]
 
 
+def test_small_nodes_take_a_file_of_claims_with_text_ids(start: Start) -> None:
+    cluster = start(4, "--memory", "24MiB", "--manual-batches")  # Its first graphs start on all four nodes.
+    claims = [(f"load{index}", f"truck{index}", 9) for index in range(256)]
+    rows = "".join(f"{load},{truck},{owner}\n" for load, truck, owner in claims).encode()
+    flags = ["--graph", "named", "--header", "false", "--src", 1, "--dst", 2, "--owner", 3]
+    with cluster.client() as client, ThreadPoolExecutor() as pool:
+        client.create_graph("named", ids="text")
+        client.insert("named", [claim[:2] for claim in claims])
+        loading = pool.submit(cluster.run, "load", "-", *flags, stdin=rows)
+        eventually("the load's end", lambda: client.close_batch() and loading.done())
+        loading.result()
+        assert sorted(client.claims(graph="named", min_batch=client.close_batch())) == sorted(claims)
+
+
 def test_a_booking_is_released_though_the_write_that_broke_it_off_is_refused(client: Client) -> None:
     client.insert("compat", [(12, 40)])
     with pytest.raises(Refused, match="there is no graph"), client.booking(12, 40, 7) as outcome:

@@ -107,9 +107,14 @@ impl Cutter {
     }
 
     fn add(&mut self, row: Row) {
-        let has_claims = self.updates.first().is_some_and(|first| first.update.op == Op::Claim);
+        let size_max = match self.updates.first().filter(|first| first.update.op == Op::Claim) {
+            // A graph with text ids judges a quarter as many claims at once.
+            Some(claim) if claim.names().is_some() => Claim::IMPORTED_MAX / 4,
+            Some(_) => Claim::IMPORTED_MAX,
+            None => Body::UPDATES_MAX,
+        };
         let size = row.update().map_or(1, NamedUpdate::size);
-        if self.size + size > if has_claims { Claim::IMPORTED_MAX } else { Body::UPDATES_MAX } {
+        if self.size + size > size_max {
             self.cut(true);
         }
         self.size += size;
