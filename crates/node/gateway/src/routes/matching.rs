@@ -76,7 +76,8 @@ pub(super) fn figures(result: &Published) -> Result<Summary, Error> {
 
 /// The matching's size, bound and digests.
 #[utoipa::path(
-    get, path = "/v1/graphs/{graph}/matching", tag = "matching", operation_id = "matching", params(GraphName, Which),
+    get, path = "/v1/graphs/{graph}/matching", tag = "matching", operation_id = "matching",
+    params(GraphName, Which, ("k" = Option<usize>, Query, description = "Ignored, so that one query suits the result of any measure.")),
     responses((status = 200, description = "The result.", body = MatchingSummary), ReadErrors),
 )]
 pub(super) async fn summary(sought: Sought, wanted: Wanted) -> Result<Response, Error> {

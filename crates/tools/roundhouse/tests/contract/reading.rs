@@ -151,13 +151,21 @@ fn every_route_refuses_a_parameter_that_it_does_not_know_and_does_nothing() {
         }
     }
     // Other routes, or other methods of the same, know these.
-    for tail in ["?k=1", "?Batch=0", "/pairs?owner=7", "/claims?producer=p&seq=1", "/claims/changes?from=0&owner=7"] {
+    for tail in [
+        "?limit=1",
+        "/pairs?k=1",
+        "?Batch=0",
+        "/pairs?owner=7",
+        "/claims?producer=p&seq=1",
+        "/claims/changes?from=0&owner=7",
+    ] {
         assert_eq!(gateway.matching(tail).status, 400, "{tail}");
     }
     assert_eq!(["/?x", "/openapi.json?x", "/nowhere?x"].map(|path| gateway.get(path).status), [400, 400, 404]);
     assert_eq!(gateway.delete("/v1/graphs/compat/matching?batch=0").status, 405);
     assert!(gateway.matching("?minbatch=0").body.contains("it takes batch, min_batch, wait_ms"));
     assert_eq!(gateway.matching("?min%5Fbatch=0").status, 200);
+    assert_eq!(gateway.matching("?k=1").text(), gateway.matching("").text(), "the clients of 0.1.0 send this");
     ureq::head(format!("http://{}/v1/graphs/compat/matching?batch=0", gateway.address)).call().unwrap();
 
     assert_eq!(gateway.close_batch(), 1);
