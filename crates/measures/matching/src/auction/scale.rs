@@ -136,9 +136,11 @@ impl Heat {
     }
 
     /// It rises with each job that undoes a hundredth of the pairs, and falls with each other one.
-    pub fn after(self, totals: &Totals) -> Self {
-        let is_hot = totals.scale != Scale::default() && totals.counts.undone * 100 > totals.sums.pairs.count;
-        let quarters = if is_hot { (self.quarters + 1).min(19) } else { self.quarters.saturating_sub(1) };
+    pub fn after(self, totals: &Totals, last: u64) -> Self {
+        let fine = totals.scale != Scale::default(); let is_hot = if fine { totals.counts.undone * 100 > totals.sums.pairs.count } else {
+ let p = totals.sums.pairs; let u = totals.counts.undone as f64 / p.count as f64; let g = (p.weight as f64 - last as f64) / p.weight as f64; let ch = totals.counts.updates as f64 / totals.items() as f64;
+ u * k!(HT, 300) as f64 > 1.0 && u > g * k!(HG, 0) as f64 && u > ch * k!(HC, 0) as f64 };
+        let quarters = if is_hot { (self.quarters + 1).min(if fine {19} else {k!(HM, 0) as u32}) } else { self.quarters.saturating_sub(1) };
         let [loads, carriers] = totals.duals.map(|it| it.room);
         let is_short =
             totals.scale != Scale::default() && carriers < loads + if self.is_short[0] { loads / 32 } else { 0 };
