@@ -62,6 +62,18 @@ fn loads_that_are_too_many_undo_next_to_no_pairs_under_a_trickle_of_updates() {
     assert!(grid.quality() >= 0.999 && undone[30..].iter().sum::<usize>() <= 30, "{}: {undone:?}", grid.quality());
 }
 
+#[test]
+fn identical_loads_soon_stop_evicting_each_other_under_a_trickle_of_updates() {
+    let mut grid = Checked::with_weights(setup(1, (2, 2), 3 << 20), true);
+    Workload::named("tenders", 60_000, 1).unwrap().load(usize::MAX).chunks(6000).for_each(|it| drop(grid.run(it)));
+    let undone = Vec::from_iter((1..=60).map(|job| {
+        let before = grid.pairs.clone();
+        grid.run(&inserts([(job << 40, job << 40)]));
+        before.difference(&grid.pairs).count()
+    }));
+    assert!(grid.quality() >= 0.985 && undone[30..].iter().sum::<usize>() <= 6000, "{}: {undone:?}", grid.quality());
+}
+
 /// Each cell has too few edges of a load to restore half of the pairs by itself.
 #[test]
 fn a_storm_that_takes_every_pair_on_a_wide_grid_has_a_result_in_two_exchanges() {

@@ -117,7 +117,6 @@ impl<W: Weight> Market<W> {
                 }
                 push(&mut heads, Bid { outside: outside.into(), choices, age, kind });
                 push(&mut loads, load);
-match reason { Reason::Waiting => c!("bWait", 1), Reason::Awarded => c!("bAward", 1), Reason::Vacated => c!("bVac", 1), _ => c!("bMove", 1) } //DBG
                 // A bidder takes about as much of the judges' memory as an edge.
                 left = left.saturating_sub(best.edges.len().max(2));
             }
@@ -197,7 +196,7 @@ match reason { Reason::Waiting => c!("bWait", 1), Reason::Awarded => c!("bAward"
     pub fn hear_bids(&mut self, judging: &Judging, own: &[Slot], spares: bool, agenda: &mut Agenda<W>, rules: &Rules) {
         let here = self.here[Side::Right];
         let pairs_before = self.sums.pairs.count;
-let deg = if k!(SD,0) == 0 { 99 } else { (self.sums.edges.count / pairs_before.max(1) / k!(SD,0)).max(k!(SM,2)) }; let (sl, sr) = (deg.min(k!(SL,8)) as u32, deg.min(k!(SR,8)) as u32);
+        let sweep = if rules.scale == Default::default() { SWEEP } else { SWEEP << rules.heat };
         for (carrier, load, age) in judging.evicted_from(here) {
             let link = self.partner(Side::Left, load).expect("a seat stays until it has been judged");
             debug_assert_eq!(self.sides[Side::Right].ids.id(link.neighbour()), carrier);
@@ -222,9 +221,8 @@ let deg = if k!(SD,0) == 0 { 99 } else { (self.sums.edges.count / pairs_before.m
         };
         let reach = |market: &Self, slot, sale: &Sale| market.reach_of_pricing(Side::Right, slot, sale.price);
         self.walk_sure(Side::Right, judging.sales(), |sale| sale.carrier, reach, sell);
-        agenda.sweep[Side::Left][0] += (pairs_before - self.sums.pairs.count) as u32 * (sl << if rules.scale == Default::default() {0} else {rules.heat});
+        agenda.sweep[Side::Left][0] += (pairs_before - self.sums.pairs.count) as u32 * sweep;
         self.method.undone += pairs_before - self.sums.pairs.count;
-c!("evict", pairs_before - self.sums.pairs.count); //DBG
         agenda.demands = crate::lists::collect(|| judging.demands());
         for (&load, fate) in own.iter().zip(judging.fates_of(here)) {
             self.sides[Side::Left].queues.moving.clear(load);
@@ -237,10 +235,9 @@ c!("evict", pairs_before - self.sums.pairs.count); //DBG
                     if has_place {
                         self.confirm(slots, weight);
                     } else {
-                        agenda.sweep[Side::Right][0] += sr << if rules.scale == Default::default() {0} else {rules.heat};
+                        agenda.sweep[Side::Right][0] += sweep;
                         self.method.undone += 1;
-c!("move", 1); //DBG
-                        agenda.sweep[Side::Left][0] = agenda.sweep[Side::Left][0].saturating_sub(sl.min(SWEEP));
+                        agenda.sweep[Side::Left][0] = agenda.sweep[Side::Left][0].saturating_sub(SWEEP);
                     }
                     self.set_margin(load, BUSY);
                     let carriers = &mut self.sides[Side::Right];
@@ -268,7 +265,6 @@ c!("move", 1); //DBG
                 // A carrier may have gone to a lighter pair since.
                 let link = (side == Side::Right).then(|| market.partner(side, slot)).flatten();
                 let most = link.map_or(u64::MAX, |link| market.method.scale.value(link.weight()));
-if side == Side::Left { c!("nL", 1) } else { c!("nR", 1) } //DBG
                 outbox.broadcast(side, notices(), Notice { price: notice.price.get().min(most).into(), ..notice });
             }
         };

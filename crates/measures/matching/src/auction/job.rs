@@ -494,7 +494,7 @@ impl Job {
         };
         let is_rough = (self.selection.is_some() && passes_left > 0) || matches!(self.purpose, Purpose::Trading(_));
         let cells = measure.setup.grid.cell_count();
-        let is_rationed = (!W::IS_STORED || k!(WR, 0) > 0)
+        let is_rationed = !W::IS_STORED
             && measure.batching == Batching::Stream
             && (quiet_jobs < RATIONED_JOBS || Ration::holds_at_rest(pairs.count, gap, cells));
         *carried = Carried {
@@ -508,7 +508,7 @@ impl Job {
             unsolved: if self.has_gathered || counts.imported > 0 { 0 } else { carried.unsolved + counts.updates },
             idle_jobs,
             quiet_jobs,
-            heat: carried.heat.after(totals, carried.pairs.weight),
+            heat: carried.heat.after::<W>(totals, carried.pairs.weight),
             gap: if has_progress { gap } else { carried.gap },
         };
         let summary = Summary {

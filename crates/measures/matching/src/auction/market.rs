@@ -61,7 +61,6 @@ impl<W: Weight> Market<W> {
 
     /// The edge of a pair has gone. One end's links may be out of reach meanwhile.
     pub fn pair_deleted(&mut self, slots: [Slot; 2], weight: u32) {
-c!("broken", 1); //DBG
         self.end_claim(slots[Side::Left], weight);
         self.dissolve(slots, weight, 0);
     }
@@ -170,7 +169,7 @@ impl<W: Weight> Market<W> {
             true if gain > FALL_STEPS * step && self.is_narrow(slots) => Side::Left,
             true => return,
         };
-        let is_tired = self.method.is_rationed && !load.is(Flag::Full) && load.age() >= k!(TA, TIRED_AGE as u64) as u8;
+        let is_tired = self.method.is_rationed && !load.is(Flag::Full) && load.age() >= TIRED_AGE;
         let vertices = &mut self.sides[side];
         if is_new && !is_tired {
             vertices.uncounted(slots[side]).set_age(u8::from(load.is(Flag::Full) && side == Side::Left));

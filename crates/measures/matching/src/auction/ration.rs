@@ -15,7 +15,7 @@ use crate::weight::Weight;
 /// Shares of all pairs or edges, and a cell's searches, are counted in so many parts.
 const ONE: u64 = 1 << 20;
 /// With a wider gap, no search rests.
-#[allow(unused)] const GAP_MAX: u64 = ONE / 25;
+const GAP_MAX: u64 = ONE / 25;
 /// A job may undo as large a share of the pairs as this many times the square of the gap.
 const GAP_FACTOR: u64 = 100;
 /// That share is of at most so many pairs for each row. Otherwise the last hundredth of a huge graph would make every job long.
@@ -31,12 +31,12 @@ impl Ration {
     /// The ration after a job that ended with these `totals` and this `bound`, on so many `cells`. Without one, no search rests.
     pub fn after(totals: &Totals, bound: u64, cells: usize) -> Option<Self> {
         let (pairs, counts) = (totals.sums.pairs.count, totals.counts);
-        let gap = ((bound.saturating_sub(totals.sums.pairs.weight) as u128 * ONE as u128).checked_div(totals.sums.pairs.weight as u128)).map(|g| g as u64).filter(|&gap| gap < ONE / k!(GM, 25))?;
+        let gap = (bound.saturating_sub(pairs) * ONE).checked_div(pairs).filter(|&gap| gap < GAP_MAX)?;
         let changed = (counts.updates * ONE / totals.items()).min(ONE);
         // That part of the gap is made of the last batches' loads, which are still on their way.
-        let lasting = gap.saturating_sub(changed * 5 / 2).min(ONE * k!(LM, 1000) / 1000);
-        let for_gap = pairs.min(ROW_PAIRS_MAX * cells.isqrt() as u64) * (k!(GF, GAP_FACTOR) * lasting * lasting / ONE);
-        let allowed = for_gap.max(pairs * changed * k!(CF, 5) / 4);
+        let lasting = gap.saturating_sub(changed * 5 / 2);
+        let for_gap = pairs.min(ROW_PAIRS_MAX * cells.isqrt() as u64) * (GAP_FACTOR * lasting * lasting / ONE);
+        let allowed = for_gap.max(pairs * changed * 5 / 4);
         // The totals have what one of the job's two exchanges undid.
         Some(Self(allowed.saturating_sub(2 * counts.undone * ONE) / UNDONE_PER_SEARCH / cells as u64))
     }

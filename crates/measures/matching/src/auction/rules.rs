@@ -47,7 +47,7 @@ impl Rules {
     /// Whether a free load of this `age` takes only a spare place.
     #[inline]
     pub fn is_tired(&self, age: u8) -> bool {
-        self.ration.is_some() && age >= k!(TA, TIRED_AGE as u64) as u8
+        self.ration.is_some() && age >= TIRED_AGE
     }
 
     #[inline]

@@ -110,7 +110,9 @@ impl Scale {
     }
 }
 
-/// How much larger than a fine scale's own the steps are. Prices may have hundreds of those to go, when the scarce side changes.
+/// How much larger than the scale's own the steps are.
+///
+/// Where loads are too many, they evict each other until the prices have risen by a whole weight: dozens of steps, or hundreds on a fine scale.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Heat {
     /// In quarters of a doubling, now and at the most since it was last zero.
@@ -135,12 +137,28 @@ impl Heat {
         self.is_short == [false, true]
     }
 
-    /// It rises with each job that undoes a hundredth of the pairs, and falls with each other one.
-    pub fn after(self, totals: &Totals, last: u64) -> Self {
-        let fine = totals.scale != Scale::default(); let is_hot = if fine { totals.counts.undone * 100 > totals.sums.pairs.count } else {
- let p = totals.sums.pairs; let u = totals.counts.undone as f64 / p.count as f64; let g = (p.weight as f64 - last as f64) / p.weight as f64; let ch = totals.counts.updates as f64 / totals.items() as f64;
- u * k!(HT, 300) as f64 > 1.0 && u > g * k!(HG, 0) as f64 && u > ch * k!(HC, 0) as f64 };
-        let quarters = if is_hot { (self.quarters + 1).min(if fine {19} else {k!(HM, 0) as u32}) } else { self.quarters.saturating_sub(1) };
+    /// How far it may rise after a job with these `totals`, whose pairs weighed `old_weight` before.
+    ///
+    /// The default scale's steps are coarse already. They grow only while pairs are undone far faster than weight is gained or edges change.
+    /// A rest keeps the fine ones, as it has time, and readers see only its gains.
+    fn quarters_max<W: Weight>(totals: &Totals, old_weight: u64) -> u32 {
+        let (pairs, undone) = (totals.sums.pairs, u128::from(totals.counts.undone));
+        let undoes_over = |part: u128, whole: u64| undone * u128::from(whole) > part * u128::from(pairs.count);
+        let is_in_vain = totals.counts.updates > 0
+            && undoes_over(10 * u128::from(pairs.weight.saturating_sub(old_weight)), pairs.weight)
+            && undoes_over(3 * u128::from(totals.counts.updates), totals.items());
+        match totals.scale == Scale::default() {
+            false if undoes_over(1, 100) => 19,
+            true if is_in_vain && W::IS_STORED && undoes_over(1, 50) => 11,
+            true if is_in_vain && undoes_over(1, 300) => 7,
+            _ => 0,
+        }
+    }
+
+    /// It goes by a quarter towards what the job calls for.
+    pub fn after<W: Weight>(self, totals: &Totals, old_weight: u64) -> Self {
+        let quarters =
+            Self::quarters_max::<W>(totals, old_weight).clamp(self.quarters.saturating_sub(1), self.quarters + 1);
         let [loads, carriers] = totals.duals.map(|it| it.room);
         let is_short =
             totals.scale != Scale::default() && carriers < loads + if self.is_short[0] { loads / 32 } else { 0 };
