@@ -72,7 +72,7 @@ impl<W: Weight> Market<W> {
         }
         let (links, scale) = (near.adjacency.links(slot), self.method.scale);
         let lack = |link: Link<W>, other| uncovered(link.weight(), other, scale).saturating_sub(record.ask());
-        if record.is(Flag::Fleet) && (k!(FR,0) == 0 || u64::from(near.usage(slot).room()) * k!(FR,0) > near.adjacency.degree(slot) as u64) {
+        if record.is(Flag::Fleet) {
             links.for_each(|link| {
                 let other = far.record(link.neighbour());
                 if let raise @ 1.. = lack(link, other) {
@@ -120,7 +120,6 @@ impl<W: Weight> Market<W> {
             {
                 self.fetch_from(side, &self.sides[side].queues.raised, slot, Reach::Neighbours, &mut fetched);
                 left = left.saturating_sub(4 + self.sides[side].adjacency.degree(slot));
-c!("reviewed", 1); //DBG
                 let neediest = self.cover_edges(side, slot);
                 self.attend_link(side, slot, neediest);
             }

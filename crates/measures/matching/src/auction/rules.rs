@@ -40,7 +40,6 @@ pub struct Rules {
     pub taken: Flag,
     /// By how many steps a spare place leads.
     pub spare_lead: u64,
-    pub luck: u32,
     pub coin: Coin,
 }
 
@@ -81,7 +80,7 @@ impl Rules {
     /// What is added to an edge's worth when a load chooses: luck, so that equal loads spread, and some steps for a spare place.
     #[inline]
     pub fn lead(&self, weight: u32, is_open: bool, ends: [u32; 2]) -> u64 {
-        let luck = self.coin.toss((u64::from(ends[0]) << 32) | u64::from(ends[1])) >> (58 - self.luck);
+        let luck = self.coin.toss((u64::from(ends[0]) << 32) | u64::from(ends[1])) >> 58;
         let parts = luck + if is_open { 256 * self.spare_lead } else { 0 };
         if self.mode == Mode::Ascending { 0 } else { self.step(weight) * parts }
     }
