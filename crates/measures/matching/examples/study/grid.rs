@@ -42,7 +42,7 @@ pub struct Job {
     pub sent_bytes: usize,
     /// The CPU time that all cells together spent on applying updates, and on their steps.
     pub busy: [Duration; 2],
-    /// That of the slowest cell in each step, which is what the others wait for.
+    /// That of the slowest cell in applying them and in each step, which is what the others wait for.
     pub slowest: Vec<Duration>,
     /// The changes to the mates of left vertices.
     pub changes: Vec<Change>,
@@ -71,8 +71,9 @@ impl TimedGrid {
             let own: Vec<_> = own.map(|at| updates[at]).collect();
             seat.timed(|seat| seat.cell.apply(&own));
         });
+        let mut slowest = Vec::from_iter(self.seats.iter().map(|seat| seat.busy).max());
         let (applying, mut sent_bytes, mut round) = (self.take_busy(), 0, Round(0));
-        let (mut stepping, mut slowest) = (Duration::ZERO, Vec::new());
+        let mut stepping = Duration::ZERO;
         loop {
             let at = Moment { batch: self.batch, round };
             let steps: Vec<Step> = self.seats.par_iter_mut().map(|seat| seat.step(at)).collect();

@@ -53,6 +53,15 @@ struct Flags {
     /// During an exchange, the stream brings one update for this many edges. With 667, that is 1% a second at 150 ms.
     #[arg(long, default_value_t = 2500)]
     edges_per_update: usize,
+    /// In place of that, bring so many updates for each second that the last job's slowest cells took.
+    #[arg(long)]
+    rate: Option<f64>,
+    /// What each exchange adds to that time.
+    #[arg(long, default_value_t = 2.0)]
+    delay_ms: f64,
+    /// With a rate, checks are this far apart.
+    #[arg(long, default_value_t = 2.0)]
+    seconds: f64,
     /// A storm deletes this many published pairs [default: the benchmark's four sizes in turn].
     #[arg(long)]
     storm: Option<usize>,
@@ -84,6 +93,8 @@ struct Row {
     /// The pairs that ended with their edges, and those that ended although their edges stayed.
     undone: [usize; 2],
     busy_s: [f64; 2],
+    /// How long it would take with a core for each cell.
+    seconds: f64,
     sent_bytes: usize,
     cell_bytes: u64,
 }
@@ -113,7 +124,18 @@ impl Study {
             print!("  {weight} of at most {upper_bound}, {exchanges} exchanges, {unforced} undone, {busy_s:.3?} s");
             println!(", slowest cell {:?} ms", slowest.iter().map(Duration::as_millis).collect::<Vec<_>>());
         }
-        self.rows.push(Row { summary, exchanges, updates: updates.len(), undone, busy_s, sent_bytes, cell_bytes });
+        let waits_s = f64::from(exchanges) * self.flags.delay_ms / 1e3;
+        let seconds = slowest.iter().sum::<Duration>().as_secs_f64() + waits_s;
+        self.rows.push(Row {
+            summary,
+            exchanges,
+            updates: updates.len(),
+            undone,
+            busy_s,
+            seconds,
+            sent_bytes,
+            cell_bytes,
+        });
         self.unfinished = outcome.unfinished;
         Ok(())
     }
@@ -208,17 +230,21 @@ impl Study {
     fn stream(&mut self) -> Result<()> {
         let Flags { edges, edges_per_update, exchanges, checks, storm, storm_every, .. } = self.flags;
         let (storm_every, mut waited, mut calm) = (storm_every.or(storm.map(|_| 1)), 2, 0);
+        let (rate, seconds, mut waited_s) = (self.flags.rate, self.flags.seconds, 0.02);
         for _ in 0..checks {
-            while self.exchanges() < exchanges {
+            while rate
+                .map_or(self.exchanges() < exchanges, |_| self.rows.iter().map(|it| it.seconds).sum::<f64>() < seconds)
+            {
                 // A job has the updates that came during the last one.
-                let mut updates = self.workload.stream(waited * edges / edges_per_update);
+                let count = rate.map_or(waited * edges / edges_per_update, |rate| (rate * waited_s).ceil() as usize);
+                let mut updates = self.workload.stream(count);
                 calm += waited;
                 if storm_every.is_some_and(|every| calm >= every) {
                     updates.extend(self.workload.storm(storm));
                     calm = 0;
                 }
                 self.job(updates)?;
-                waited = self.rows.last().map_or(0, |row| row.exchanges as usize);
+                (waited, waited_s) = self.rows.last().map_or((0, 0.0), |row| (row.exchanges as usize, row.seconds));
             }
             self.report("stream")?;
         }
@@ -252,6 +278,8 @@ impl Study {
         print!("  waiting {}", self.waiting_count());
         print!("  wait for 3, 4, 5 results {:.1?}%", self.waits.take_percents([3, 4, 5]));
         print!("  exchanges {}/{}", exchanges[rows.len() / 2], exchanges[rows.len() - 1]);
+        let (all_s, longest_s) = (sum(|row| row.seconds), rows.iter().map(|row| row.seconds).fold(0.0, f64::max));
+        print!("  in {all_s:.2} s, longest job {:.0} ms", longest_s * 1e3);
         let pair_exchanges = sum(|row| (row.summary.size * u64::from(row.exchanges)) as f64);
         print!("  churn in 5 of them {:.3}%", 500.0 * sum(|row| row.undone[1] as f64) / pair_exchanges);
         // On average a result is read a relay's hop and one job and a half after its batch, and updates have gone on breaking its pairs.

@@ -69,9 +69,10 @@ impl<W: Weight> Market<W> {
         count
     }
 
-    /// Makes up to `most` of the calls that are waiting, first for the vertices that have room.
-    pub fn call(&mut self, side: Side, mut most: usize, counts: &mut Counts, outbox: &mut Outbox) {
+    /// Makes up to `most` of the calls that are waiting, first for the vertices that have room. At most `full_max` are for others.
+    pub fn call(&mut self, side: Side, mut most: usize, full_max: usize, counts: &mut Counts, outbox: &mut Outbox) {
         for is_full in [false, true] {
+            most = if is_full { most.min(full_max) } else { most };
             let mut lap = self.sides[side].queues.wanted.lap();
             while most > 0
                 && let Some(slot) = self.sides[side].queues.wanted.next(&mut lap)

@@ -3,6 +3,8 @@
 //! Without weights, only the last step of a search gains a pair, and every other step undoes one. The last free loads of a large graph are
 //! far from any free carrier, and some have none to find. So a search *rests* once it is tired, and meanwhile takes only a spare place.
 //! Resting searches are woken in turn, as far as the updates or the gap to the bound pay for them. When updates stop, all are.
+//!
+//! With or without weights, a large cell has more searches than a short job has time for. Its *effort* caps them, as updates wait meanwhile.
 
 use serde::{Deserialize, Serialize};
 
@@ -23,22 +25,47 @@ const ROW_PAIRS_MAX: u64 = 250_000;
 /// One more search in each exchange undoes about so many pairs in each job.
 const UNDONE_PER_SEARCH: u64 = 8;
 
-/// How many searches of each side a cell wakes in one exchange.
+/// So many searches or sweeps take a cell about ten milliseconds.
+const EFFORT_MIN: u64 = 1024;
+
+/// How many pairs a cell's searches should undo in one job, and how many vertices with pairs it may call in one step.
+///
+/// It grows with the cell's `updates`, and with the `quiet_jobs` since the last one.
+pub fn effort(updates: u64, quiet_jobs: u32) -> u64 {
+    EFFORT_MIN * (4 + u64::from(quiet_jobs)) / 4 + updates / 4
+}
+
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Ration(u64);
+pub struct Ration {
+    /// How many searches of each side a cell wakes in one exchange.
+    searches: u64,
+    /// Whether the pairs are near their bound. Otherwise only the effort holds the searches back.
+    pub is_near: bool,
+}
 
 impl Ration {
     /// The ration after a job that ended with these `totals` and this `bound`, on so many `cells`. Without one, no search rests.
-    pub fn after(totals: &Totals, bound: u64, cells: usize) -> Option<Self> {
+    ///
+    /// Only with a `bound` does the gap count.
+    pub fn after(totals: &Totals, bound: Option<u64>, cells: usize, quiet_jobs: u32) -> Option<Self> {
+        // The totals have what one of the job's two exchanges undid.
+        let (undone, count) = (2 * totals.counts.undone * ONE, cells as u64);
+        // The searches settle where half of the allowance is undone.
+        let most = (2 * ONE * count).saturating_mul(effort(totals.counts.updates / count, quiet_jobs));
+        let near = bound.and_then(|bound| Self::near_allowance(totals, bound, cells));
+        let allowed = near.or((undone > most / 4).then_some(most))?.min(most);
+        Some(Self { searches: allowed.saturating_sub(undone) / UNDONE_PER_SEARCH / count, is_near: near.is_some() })
+    }
+
+    /// How many pairs a job may undo, if they are near their `bound`.
+    fn near_allowance(totals: &Totals, bound: u64, cells: usize) -> Option<u64> {
         let (pairs, counts) = (totals.sums.pairs.count, totals.counts);
         let gap = (bound.saturating_sub(pairs) * ONE).checked_div(pairs).filter(|&gap| gap < GAP_MAX)?;
         let changed = (counts.updates * ONE / totals.items()).min(ONE);
         // That part of the gap is made of the last batches' loads, which are still on their way.
         let lasting = gap.saturating_sub(changed * 5 / 2);
         let for_gap = pairs.min(ROW_PAIRS_MAX * cells.isqrt() as u64) * (GAP_FACTOR * lasting * lasting / ONE);
-        let allowed = for_gap.max(pairs * changed * 5 / 4);
-        // The totals have what one of the job's two exchanges undid.
-        Some(Self(allowed.saturating_sub(2 * counts.undone * ONE) / UNDONE_PER_SEARCH / cells as u64))
+        Some(for_gap.max(pairs * changed * 5 / 4))
     }
 
     /// Whether a graph that is within a hundredth of its bound still has so many searches that a new update would wait long for a job.
@@ -48,7 +75,7 @@ impl Ration {
 
     /// It as a whole number, rounded up or down by `luck`.
     pub fn searches(self, luck: u64) -> u64 {
-        (self.0 + luck % ONE) / ONE
+        (self.searches + luck % ONE) / ONE
     }
 }
 

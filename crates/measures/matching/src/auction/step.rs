@@ -12,6 +12,7 @@ use super::market::Market;
 use super::messages::{Call, Notice, Surplus};
 use super::publish::Told;
 use super::quotas::Quotas;
+use super::ration::effort;
 use super::rules::{Mode, Rules};
 use super::totals::{self, Counts, Heard, Totals};
 use super::verdicts::{self, Verdicts};
@@ -357,29 +358,32 @@ impl<W: Weight> Turn<'_, W> {
         self.progress.bids = market.bid(most, seats, &mut self.naming, &rules, &quotas, outbox);
         let calls = Side::BOTH.map(|side| self.give_back(side));
 
-        let (State { market, agenda, applied, carried, .. }, outbox) = (&mut *self.state, &mut self.outbox);
+        let (State { market, agenda, applied, carried, measure, .. }, outbox) = (&mut *self.state, &mut self.outbox);
+        let is_paced =
+            measure.batching == Batching::Stream && rules.mode == Mode::Open && !self.progress.job.lacks_proof;
+        let effort = if is_paced { effort(applied.updates, carried.quiet_jobs) } else { u64::MAX };
         if rules.mode != Mode::Closing {
             let (share, least) = match rules.ration {
                 // The bound is near, so the raises hide little.
-                Some(_) => (4096, 512),
-                None if carried.is_quiet() => (8, 4096),
-                None => (256, 256),
+                Some(ration) if ration.is_near => (4096, 512),
+                _ if carried.is_quiet() => (8, 4096),
+                _ => (256, 256),
             };
-            let edges = applied.updates.max(market.sums.edges.count / share) + least;
+            let edges = applied.updates.max((market.sums.edges.count / share).min(effort.saturating_mul(32))) + least;
             market.review_raises(if self.progress.job.lacks_proof { usize::MAX } else { edges as usize });
         }
         if rules.mode == Mode::Open {
             for side in Side::BOTH {
                 // Sweeps would double a storm's traffic, and so the time that updates wait, and keep free loads from their turn.
                 let spared = if carried.is_quiet() { 0 } else { quotas.calls[side] * 3 / 4 };
-                market.sweep(side, &mut agenda.sweep[side], calls[side].saturating_sub(spared));
+                market.sweep(side, &mut agenda.sweep[side], calls[side].saturating_sub(spared).min(effort as usize));
             }
         }
         market.method.is_rationed = rules.ration.is_some();
         let luck = rules.coin.with(market.here[Side::Left].into()).toss(market.here[Side::Right].into());
         for side in Side::BOTH {
-            market.wake(side, rules.ration.map_or(u64::MAX, |ration| ration.searches(luck)));
-            market.call(side, calls[side], &mut self.counts, outbox);
+            market.wake(side, rules.ration.map_or(effort / 4, |ration| ration.searches(luck)));
+            market.call(side, calls[side], effort as usize, &mut self.counts, outbox);
             market.offer(side, &agenda.called[side], &rules, &quotas, outbox);
         }
     }

@@ -35,7 +35,12 @@ impl<T: Word + Default> Paged<T> {
     /// Starts fetching the value at `at` into the cache.
     #[inline]
     pub fn prefetch(&self, at: u32) {
-        prefetch_index(&self.pages[at as usize / PAGE_LEN][..], at as usize % PAGE_LEN);
+        let bytes = bytemuck::bytes_of(&self[at]);
+        prefetch_index(bytes, 0);
+        if !T::BYTES.is_power_of_two() {
+            // It may end in the next cache line.
+            prefetch_index(bytes, T::BYTES - 1);
+        }
     }
 
     /// Some values that lie on one page, as any 64 do that begin at a multiple of that.
