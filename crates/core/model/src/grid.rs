@@ -14,9 +14,6 @@ pub struct Grid {
 }
 
 impl Grid {
-    /// The most updates that one job hands to one diagonal.
-    pub const DIAGONAL_UPDATES_MAX: u32 = 262_144;
-
     /// The longest side. It lets a set of rows or columns be one `u32`.
     pub const SIDE_MAX: u16 = 32;
 

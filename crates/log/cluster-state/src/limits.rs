@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::ClusterState;
 
 /// The most updates that one job hands to one diagonal. Further requests are told to wait for the next batch.
-pub const DIAGONAL_UPDATES_MAX: u32 = roundhouse_model::Grid::DIAGONAL_UPDATES_MAX;
+pub const DIAGONAL_UPDATES_MAX: u32 = 262_144;
 /// The most requests in one entry, so that one word says which of them were applied.
 pub const REQUESTS_PER_ENTRY_MAX: usize = u64::BITS as usize;
 

@@ -1,11 +1,14 @@
 //! The exchanges of the auction in a stream, where later jobs finish what a batch has begun.
 //!
+use std::collections::BTreeSet;
+
 //! These are the counterparts of `own_job`, which has the limits for manual batches.
 
 use super::common::{Checked, ROOMY, at_rest, inserts, setup};
 use super::room::{SHAPES, Weighed, each};
 use crate::cases::side_by_side;
-use roundhouse_model::{Op, Update, mix};
+use roundhouse_matching::Table;
+use roundhouse_model::{Batch, Op, Update, mix};
 use roundhouse_workload::{Edge, Workload};
 
 /// Runs a batch, and then empty ones until `is_done`. Returns all their exchanges.
@@ -72,6 +75,20 @@ fn identical_loads_soon_stop_evicting_each_other_under_a_trickle_of_updates() {
         before.difference(&grid.pairs).count()
     }));
     assert!(grid.quality() >= 0.985 && undone[30..].iter().sum::<usize>() <= 6000, "{}: {undone:?}", grid.quality());
+}
+
+/// Updates wait for the job before theirs, whose time follows the pairs that it undoes.
+#[test]
+fn a_large_cell_with_far_too_many_loads_undoes_only_a_few_thousand_pairs_in_each_job() {
+    // The exact solver would take minutes over these ties.
+    let mut grid = Checked::with_weights(setup(1, (1, 1), 120 << 20), true).grid;
+    grid.run(Batch(1), &Vec::from_iter((0..480_000).map(|i| Update::weighted(i % 40_000, mix(i) % 28_000, 100))));
+    let results = Vec::from_iter((2..16).map(|job| {
+        grid.run(Batch(job), &inserts([(job << 40, job << 40)]));
+        BTreeSet::from_iter(grid.entries(Table::PairsByLeft as u8))
+    }));
+    let undone = Vec::from_iter(results.windows(2).map(|it| it[0].difference(&it[1]).count()));
+    assert!(results[13].len() >= 28_000 && undone[6..].iter().all(|&count| count <= 0), "{undone:?}");
 }
 
 /// Each cell has too few edges of a load to restore half of the pairs by itself.

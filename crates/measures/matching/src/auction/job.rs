@@ -3,7 +3,6 @@
 //! Totals take two exchanges, so a step knows them of the *cut* two steps before it. A job publishes the first cut that is good enough,
 //! which in a stream is that of its own first step. The auction does not stop for that: what it has done since is in the next result.
 
-use roundhouse_model::Grid;
 use roundhouse_rounds::Outcome;
 use serde::{Deserialize, Serialize};
 
@@ -67,8 +66,6 @@ pub struct Carried {
     idle_jobs: u32,
     /// The gap between the bound and the weight at that time.
     gap: u64,
-    /// Whether the last job had as many updates as one can.
-    was_full: bool,
     pub heat: Heat,
     pub ration: Option<Ration>,
 }
@@ -287,7 +284,7 @@ impl Job {
             && self.since == 0
             && !self.has_gathered
             && !self.has_rescaled
-            && !is_bulk_load(measure, totals, carried)
+            && !is_bulk_load(totals, carried)
             && !self.should_gather::<W>(measure, totals, carried);
         is_usual && is_settled(measure, totals) && self.proves(measure, totals, totals.sums.pairs.weight)
     }
@@ -370,7 +367,7 @@ impl Job {
         let stragglers = if cut > 2 * CHANCE_EXCHANGES { counts.work / 256 } else { 0 };
         let has_chances = counts.first_chances > stragglers && counts.imported == 0 && is_filling;
         let has_time = cut < BULK_CUT_MAX || totals.items() > 2 * carried.items;
-        if (measure.batching == Batching::Manual || (is_bulk_load(measure, totals, carried) && has_time))
+        if (measure.batching == Batching::Manual || (is_bulk_load(totals, carried) && has_time))
             && (has_chances || (counts.work > 0 && cut < 3 && !self.has_gathered))
         {
             return Some(self.enter(Phase::Trading, step, Order::None));
@@ -502,7 +499,6 @@ impl Job {
         *carried = Carried {
             ration: Ration::after(totals, is_thrifty.then_some(self.bound), cells, quiet_jobs)
                 .filter(|_| measure.batching == Batching::Stream),
-            was_full: is_full(measure, totals),
             is_rough: if self.has_gathered { is_rough } else { carried.is_rough || (counts.imported > 0 && has_costs) },
             passes_left,
             items,
@@ -537,17 +533,8 @@ impl Job {
 }
 
 /// Whoever loads a graph reads the result of the last batch, and would find much of it unmatched if its job ended with the proof.
-///
-/// In a run of full batches, the last is yet to come.
-fn is_bulk_load(measure: &Matching, totals: &Totals, carried: &Carried) -> bool {
-    totals.items() > carried.items + carried.items / BULK_SHARE
-        && totals.counts.imported == 0
-        && !(carried.was_full && is_full(measure, totals))
-}
-
-fn is_full(measure: &Matching, totals: &Totals) -> bool {
-    let most = u64::from(Grid::DIAGONAL_UPDATES_MAX) * u64::from(measure.setup.grid.diagonal_count());
-    (most / 8 * 7..=most).contains(&totals.counts.updates)
+fn is_bulk_load(totals: &Totals, carried: &Carried) -> bool {
+    totals.items() > carried.items + carried.items / BULK_SHARE && totals.counts.imported == 0
 }
 
 /// Whether the cut that has these `totals` is a matching that has taken in all of the batch, with a bound that is worth publishing.
@@ -568,6 +555,7 @@ pub fn small_edges_max<W: Weight>(measure: &Matching) -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use roundhouse_model::Grid;
     use roundhouse_rounds::Setup;
 
     use super::*;

@@ -43,7 +43,7 @@
 //!   takes larger steps. If it stalls, it starts an ascending auction from prices of zero. There each eviction raises a price by a
 //!   step, and no price passes a weight, so that ends; and it ends with every load within a step of its best edge.
 //! - **Steady.** Readers see the auction's pairs only if the batch has changed something, or the weight has risen (`publish`).
-//! - **Thrifty.** Near the bound, long searches take turns, so that work and churn follow the updates (`ration`).
+//! - **Thrifty.** Long searches take turns, so that jobs stay short, and near the bound churn follows the updates (`ration`).
 //! - **Bounded.** Everything that is sent has a quota, and every queue is one bit a vertex.
 //! - **Repeatable.** Every choice is a hash of the seed, the batch and the item.
 

@@ -44,9 +44,9 @@ pub struct Ration {
 }
 
 impl Ration {
-    /// The ration after a job that ended with these `totals` and this `bound`, on so many `cells`. Without one, no search rests.
+    /// The ration after a job that ended with these `totals`, on so many `cells`. Without one, no search rests.
     ///
-    /// Only with a `bound` does the gap count.
+    /// If it is given a `bound`, a narrow gap to that lowers it further.
     pub fn after(totals: &Totals, bound: Option<u64>, cells: usize, quiet_jobs: u32) -> Option<Self> {
         // The totals have what one of the job's two exchanges undid.
         let (undone, count) = (2 * totals.counts.undone * ONE, cells as u64);
