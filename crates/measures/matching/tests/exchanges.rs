@@ -1,8 +1,8 @@
 //! The exchanges of the auction in a stream, where later jobs finish what a batch has begun.
 //!
-use std::collections::BTreeSet;
-
 //! These are the counterparts of `own_job`, which has the limits for manual batches.
+
+use std::collections::BTreeSet;
 
 use super::common::{Checked, ROOMY, at_rest, inserts, setup};
 use super::room::{SHAPES, Weighed, each};
@@ -88,7 +88,7 @@ fn a_large_cell_with_far_too_many_loads_undoes_only_a_few_thousand_pairs_in_each
         BTreeSet::from_iter(grid.entries(Table::PairsByLeft as u8))
     }));
     let undone = Vec::from_iter(results.windows(2).map(|it| it[0].difference(&it[1]).count()));
-    assert!(results[13].len() >= 28_000 && undone[6..].iter().all(|&count| count <= 0), "{undone:?}");
+    assert!(results[13].len() >= 28_000 && undone[6..].iter().all(|&count| count <= 2000), "{undone:?}");
 }
 
 /// Each cell has too few edges of a load to restore half of the pairs by itself.
