@@ -9,7 +9,7 @@ profile=${PROFILE:-release}
 # Naming the target keeps the flag away from build scripts and macros, which cannot be static.
 triple=$(rustc --print host-tuple)
 cargo build --locked --profile "$profile" --features kafka --target "$triple" \
-    --config "profile.$profile.debug = false" --config 'build.rustflags = ["-C", "target-feature=+crt-static"]'
+    --config 'build.rustflags = ["-C", "target-feature=+crt-static"]'
 
 rm -rf dist
 mkdir dist
