@@ -34,6 +34,27 @@ was not measured. What is left is a chain: 33 s until `consensus` can start, 34 
 **Not tried.** Sixteen units everywhere would split the measures' inner loops, and those crates end early anyway. Copying Arrow's generated types into
 the tree would save two crates that are no longer waited for.
 
+## Shortening it again
+
+With the auction, text ids and salvage, the first command took 126 s on 32 idle cores. No idle machine was at hand for trials, so a wrapper around `rustc`
+recorded each thread's CPU time and when each crate's metadata was ready. From those follows the critical path with unlimited cores, which was 99 s.
+The figures are from that model, for one build before and one after all the changes.
+
+| change | before | after |
+|---|---|---|
+| The program's code is a library, with a `main` of one line. Cargo starts a library once the others' metadata is there, but a program only when they are finished | 22 s after the last other crate | 9 |
+| The commands have four codegen units | `cli` ended at 77 s | 50 |
+| `consensus`, the sequencer and the gateway have eight, not four | ended at 68, 76 and 75 s | 55, 60 and 59 |
+| No line tables, as in the packaged program. The crates that had no other change show the gain | `worker` 74 s of CPU, `bench` 65, `matching` 45 | 66, 57, 43 |
+| Three more of Arrow's unused crates are not optimised | `arrow-array` 18 s of CPU | under 11 |
+| **all: the critical path** | **99 s** | **69** |
+| seconds of CPU | 1,586 | 1,400 |
+| the program's file, and its text | 287 and 42.3 MB | 58 and 43.8 |
+
+`load --check` of six million rows, which is the commands' inner loop, took 0.95 to 1.11 s of CPU before and 0.79 to 0.93 after (three runs each, by turns).
+A full node of 24 MiB peaked at 20.5 and 20.6 MiB before, and at 21.1 and 20.8 after.
+What is left is a chain: serde and tokio for 16 s, checking openraft's types for 18, those of `consensus` and the sequencer for 12, and the program for 22.
+
 ## CI
 
 Cargo linked 59 test programs and ran them one after another, and the simulation's sweeps waited for a line in Cargo's output. Now each crate has one

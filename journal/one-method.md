@@ -11,7 +11,7 @@ Three of Rust's 1,433 tests, and one of Python's 797, which has the next section
 |---|---|---|
 | the golden bytes of cells | they were the sampled method's | renewed |
 | `a_full_cluster_that_gets_more_nodes_…` | it expected pairs for new edges in their own batch's result | it waits until every lone edge is a pair, where it asked for one |
-| `from_64_nodes_to_576` | a worker's bytes grew 6.4 times, where 4.5 are allowed | the product was mended |
+| `a_nodes_traffic_grows_within_the_root_from_64_nodes_to_576` | a worker's bytes grew 6.4 times, where 4.5 are allowed | the product was mended |
 
 In the last, a small graph took 8 exchanges on 16×17 cells, and 4 on 5×5. A cell with 20 new edges had to assume that all 272 had as many, and so kept them out of the gather.
 Now it answers only for its row, and the row, which has counted its edges, for the grid. My first guess was the figures about room, of which each message has one for every cell

@@ -12,4 +12,4 @@ Where they are even, that is what it was.
 
 **Cost.** A wider bound where strata are uneven. No score changes.
 
-**Test.** `by_a_contraction_whose_strata_are_uneven` (`measures/betweenness/tests/misses.rs`), and `a_set_hides_in_the_largest_strata` for the term alone.
+**Test.** `the_bound_by_a_contraction_whose_strata_are_uneven_is_missed_at_most_once_in_ten` (`measures/betweenness/tests/misses.rs`), and `a_set_hides_in_the_largest_strata` for the term alone.

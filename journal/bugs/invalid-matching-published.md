@@ -20,7 +20,7 @@ all cells. Both were tried, and both were undone, as each breaks a promise on ev
 | tried | what came of it |
 |---|---|
 | Each job ends with one silent exchange along each side of the grid. A cell that has panicked sends nothing. | It closes the gap: the test above passes. But a storm takes 12 rounds where the 2 s allow 10 (`deleting_thousands_of_matched_edges_costs_few_rounds`), and at 150 ms a round results no longer keep up with manual batches (`a_small_route_graph_keeps_up_…`). Four tests of exchanges fail too. |
-| Every cell reports to the leader. Only the sending was built. | In `from_64_nodes_to_576` a log node's peers grow from 63 to 573, where the root of the number of nodes is promised. |
+| Every cell reports to the leader. Only the sending was built. | In `a_nodes_traffic_grows_within_the_root_from_64_nodes_to_576` a log node's peers grow from 63 to 573, where the root of the number of nodes is promised. |
 
 **Cost.** One more look at an edge for each new pair.
 

@@ -73,7 +73,7 @@ fn the_bound_by_contraction_is_missed_at_most_once_in_ten() {
 }
 
 #[test]
-fn by_a_contraction_whose_strata_are_uneven() {
+fn the_bound_by_a_contraction_whose_strata_are_uneven_is_missed_at_most_once_in_ten() {
     let routes = few_crowded_strata();
     let (truth, updates) = (true_scores(&routes), inserts(routes));
     let run = |seed| Rig::new(measure(1, 1, seed).with_effort(Effort::of_samples(800))).run(&updates);
@@ -85,7 +85,7 @@ fn by_a_contraction_whose_strata_are_uneven() {
 
 /// A contraction is kept only if its noise comes out low. With this limit, that is so under some seeds and not others.
 #[test]
-fn by_a_contraction_that_may_be_given_up() {
+fn the_bound_by_a_contraction_that_may_be_given_up_is_missed_at_most_once_in_ten() {
     let routes = roundhouse_workload::routes::roads(4_300, 1);
     let (truth, updates) = (true_scores(&routes), inserts(routes));
     let effort = Effort { relative_error_percent_max: 42, visits_per_cell: 500_000, ..Effort::of_samples(200) };

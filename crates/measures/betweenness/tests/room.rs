@@ -61,7 +61,7 @@ fn ids_of_one_home() -> impl Iterator<Item = u64> {
 }
 
 #[test]
-fn ids_that_were_chosen_to_have_one_home() {
+fn cells_stay_within_their_room_with_ids_that_were_chosen_to_have_one_home() {
     let ids: Vec<u64> = ids_of_one_home().take(EDGES as usize).collect();
     side_by_side([(1, 3), (4, 4)], |(rows, columns)| {
         let lone: Vec<Route> = ids.chunks(2).map(|ends| (ends[0], ends[1], 1)).collect();
@@ -80,7 +80,7 @@ fn ids_that_were_chosen_to_have_one_home() {
 }
 
 #[test]
-fn edges_that_were_chosen_to_have_one_store() {
+fn cells_stay_within_their_room_with_edges_that_were_chosen_to_have_one_store() {
     side_by_side([cramped(4, 4, 1), cramped(4, 4, 1).lean(), measure(4, 4, 1)], |measure| {
         let all = (0..3_000).flat_map(|a| (3_000..3_700).map(move |b| Update::insert(a, b)));
         let chosen: Vec<Update> = all.filter(|update| measure.lane(update) == Lane(0)).collect();
@@ -104,7 +104,7 @@ fn a_usage_probe_charges_little_for_vertices_that_are_known_and_nothing_for_new_
 
 /// A lone cell is tightest with somewhat more vertices than edges.
 #[test]
-fn one_hub_beside_separate_edges_on_a_lone_cell() {
+fn cells_stay_within_their_room_with_one_hub_beside_separate_edges_on_a_lone_cell() {
     const EDGES: u64 = 240_000;
     for percent in [2, 18, 24, 28, 32, 50] {
         let edge = |at: u64| (if at % 100 < percent { 2 * at + 1 } else { 0 }, 2 * at + 2, 1);
@@ -121,7 +121,7 @@ fn cells_stay_within_their_room_with_one_hub() {
 }
 
 #[test]
-fn two_hubs_with_the_same_spokes() {
+fn cells_stay_within_their_room_with_two_hubs_with_the_same_spokes() {
     survive((0..EDGES).map(|at| (at % 2, 2 + at / 2, 1)).collect());
 }
 
@@ -151,19 +151,19 @@ fn cells_stay_within_their_room_with_a_small_world() {
 }
 
 #[test]
-fn a_grid_of_equal_weights() {
+fn cells_stay_within_their_room_with_a_grid_of_equal_weights() {
     survive(routes::grid(EDGES as usize / 2, 1, 1));
 }
 
 #[test]
-fn a_dense_graph_beside_lone_edges() {
+fn cells_stay_within_their_room_with_a_dense_graph_beside_lone_edges() {
     let lone = (0..EDGES / 20).map(|at| (1_000 + 2 * at, 1_001 + 2 * at, 1));
     survive(complete(450, 1_000).into_iter().chain(lone).collect());
 }
 
 /// Between the least room and a comfortable one, each stage in turn only just fits.
 #[test]
-fn every_room_between_the_least_and_the_comfortable() {
+fn cells_stay_within_every_room_between_the_least_and_the_comfortable() {
     let shapes = [
         routes::grid(30_000, 1, 1),
         routes::roads(50_000, 1),
@@ -184,7 +184,7 @@ fn every_room_between_the_least_and_the_comfortable() {
 
 /// The inserts are stored while the regions of the last job still fill all that is comfortable.
 #[test]
-fn a_great_batch_on_top_of_a_contracted_graph() {
+fn cells_stay_within_their_room_with_a_great_batch_on_top_of_a_contracted_graph() {
     side_by_side([5_000, 6_500, 8_000], |node_kib| {
         let mut rig = Rig::new(measure(1, 3, 1).on_shared_nodes(node_kib << 10, 0).with_effort(HASTY));
         rig.run(&inserts(routes::roads(40_000, 1)));
@@ -195,7 +195,7 @@ fn a_great_batch_on_top_of_a_contracted_graph() {
 }
 
 #[test]
-fn edges_that_come_and_go_within_a_job() {
+fn cells_stay_within_their_room_with_edges_that_come_and_go_within_a_job() {
     let mut rig = Rig::new(cramped(1, 3, 1).with_effort(HASTY));
     let come = inserts(routes::grid(EDGES as usize / 2, 1, 1));
     let go = come.iter().map(|edge| Update::delete(edge.src, edge.dst));
@@ -204,7 +204,7 @@ fn edges_that_come_and_go_within_a_job() {
 
 /// Somewhere among these sizes, sending all edges to all cells only just fits. A change of weight reserves next to nothing.
 #[test]
-fn every_size_of_a_small_graph() {
+fn cells_stay_within_their_room_with_every_size_of_a_small_graph() {
     for (rows, columns) in [(1, 1), (1, 3), (3, 3)] {
         for edges in [2_100, 6_000, 14_000, 32_768] {
             let apart = (0..edges).map(|at| (2 * at, 2 * at + 1, 1));

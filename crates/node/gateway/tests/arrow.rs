@@ -89,7 +89,7 @@ fn string_views_and_whole_decimals_are_read() {
 }
 
 #[test]
-fn what_is_wrong_is_named() {
+fn a_bad_arrow_stream_is_refused_with_what_is_wrong() {
     let whole = all_columns(false);
     for (body, named) in [
         (stream([("src", ids(&[1, 2, -3])), ("dst", ids(&[4, 5, 6]))]), "row 3: a number is negative"),

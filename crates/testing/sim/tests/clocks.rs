@@ -56,7 +56,7 @@ fn durations_keep_about_their_pace_after_all_calendars_were_a_day_ahead() {
 }
 
 #[test]
-fn downtime_counts() {
+fn downtime_counts_toward_the_end_of_an_offer() {
     let (mut sim, _) = healthy();
     let since = offer(&mut sim, 20_000);
     (0..3).for_each(|node| sim.machines.world.cut_power(NodeId(node)));

@@ -56,7 +56,7 @@ fn workers(sim: &Simulation) -> Vec<NodeId> {
 }
 
 #[test]
-fn a_copy_that_reaches_neither_peer_replica_of_a_peer_keeps_up() {
+fn a_copy_that_reaches_neither_replica_of_a_peer_keeps_up() {
     side_by_side([false, true], |is_one_way| {
         let mut sim = start(9, true);
         let cells = replica_nodes(&sim);

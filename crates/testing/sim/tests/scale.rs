@@ -99,12 +99,12 @@ fn assert_growth_within_the_root(small_count: u32, large_count: u32) {
 }
 
 #[test]
-fn from_64_nodes_to_576() {
+fn a_nodes_traffic_grows_within_the_root_from_64_nodes_to_576() {
     assert_growth_within_the_root(64, 576);
 }
 
 #[test]
 #[ignore = "slow"]
-fn from_256_nodes_to_1000() {
+fn a_nodes_traffic_grows_within_the_root_from_256_nodes_to_1000() {
     assert_growth_within_the_root(256, 1000);
 }

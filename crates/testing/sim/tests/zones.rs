@@ -179,7 +179,7 @@ fn a_fifth_is_cut_off_with_all_replicas_of_a_cell_and_others_take_over() {
 
 #[test]
 #[ignore = "slow"]
-fn on_600_nodes() {
+fn others_take_over_from_those_that_are_cut_off_on_600_nodes() {
     (1..=3).for_each(|seed| assert_others_take_over(600, 2, seed));
     let mut sim = start(in_three_zones(600), 1);
     let away = leaders_zone(&mut sim);

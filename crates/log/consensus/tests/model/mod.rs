@@ -104,7 +104,7 @@ fn weaker_rules_fail_with_three_nodes() {
 }
 
 #[test]
-fn subtler_ones_fail_with_five() {
+fn subtler_recovery_rules_can_lose_data_with_five_members() {
     let groups = [
         Group { rule: Rule::RecoveredMajority, ..FIVE },
         Group { rule: Rule::RecoveredMajorityWithLeader, ..FIVE },

@@ -97,7 +97,7 @@ mod tests {
     }
 
     #[test]
-    fn equals_exhaustive_search() {
+    fn the_maximum_matching_equals_that_of_exhaustive_search() {
         let mut rng = fastrand::Rng::with_seed(1);
         for _ in 0..2000 {
             let edges: BTreeSet<Pair> = (0..rng.usize(..18)).map(|_| (rng.u64(..8), rng.u64(..8))).collect();
