@@ -15,5 +15,5 @@
 Three more took [a record of every row or key](../kafka-keys.md#the-live-rows): an edge with two rows went with the first, an update of an end without its old row left the old edge,
 and a key's move was seen only within a session.
 
-**Tests.** All of `crates/tools/connectors/src/kafka/rows/tests.rs`. In `crates/tools/connectors/src/inward/records/tests.rs`: `either_form_of_tombstone_…`, and cases of the two tests of keys in partitions.
+**Tests.** All of `crates/tools/connectors/src/inward/rows/tests.rs`. In `crates/tools/connectors/src/inward/records/tests.rs`: `either_form_of_tombstone_…`, and cases of the two tests of keys in partitions.
 In `test_kafka_model.py`: `test_a_key_that_moved_among_inserts_…`, `test_debeziums_serial_key_…` and `test_nothing_is_saved_if_debezium_has_filled_…`.

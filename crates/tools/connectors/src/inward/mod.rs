@@ -1,7 +1,7 @@
 //! What the connectors that feed graphs share.
 
 mod backlog;
-// The tests of this, `keys` and `records` need no Kafka client.
+// The tests of these modules need no Kafka client.
 #[cfg(any(feature = "kafka", test))]
 mod debezium_decimals;
 mod feed;
@@ -11,6 +11,10 @@ pub mod keys;
 #[cfg(any(feature = "kafka", test))]
 pub mod records;
 mod rejects;
+#[cfg(any(feature = "kafka", test))]
+pub mod rows;
+#[cfg(any(feature = "kafka", test))]
+pub mod scratch;
 
 use std::time::Duration;
 

@@ -1,6 +1,5 @@
 //! From the bytes of a Kafka record to updates.
 
-#[cfg(feature = "kafka")]
 pub mod images;
 
 use std::borrow::Cow;

@@ -8,12 +8,13 @@ use roundhouse_client::Op;
 use super::brokers::{BrokerFlags, COMMITTED};
 use super::gaps::Gaps;
 use super::moves::{Moves, Placing};
-use super::rows::{Doubt, RECORDS_GONE, Rows};
 use super::tombstones::Retention;
 use crate::inward::keys::Keying;
 use crate::inward::records::{Decoder, Routed};
+use crate::inward::rows::{Doubt, Rows, Summary};
 use crate::sessions::{fatal, lost};
 
+const RECORDS_GONE: Doubt = "it no longer has all the records that say which rows the table has";
 /// A survey ends after this many records, which take about a second. Later ones are checked as they are read.
 const SURVEY_RECORDS_MAX: usize = 200_000;
 
@@ -151,5 +152,39 @@ impl Guard {
             }
         }
         Ok(None)
+    }
+}
+
+/// Finds the rows of Debezium's table again, for graphs with these offsets and summaries. The topic's records begin at `lows`.
+pub fn recall_rows(
+    brokers: &BrokerFlags,
+    decoder: &Decoder,
+    lows: &[i64],
+    saved: &[(Vec<i64>, Option<Summary>)],
+) -> Result<Rows> {
+    if saved.iter().any(|(_, summary)| *summary == Some(Summary::Keyed)) {
+        return Ok(Rows::keyed());
+    }
+    let mut rows = Rows::new(saved.len());
+    let ends = (0..lows.len()).map(|partition| saved.iter().map(|saved| saved.0[partition]).max().unwrap_or(0));
+    // Without a checksum, only a topic that is whole will do.
+    let is_unchecked = saved.iter().any(|(_, summary)| summary.is_none());
+    let (mut doubt, mut gaps) = (lows.iter().any(|&low| low > 0).then_some(RECORDS_GONE), Gaps::default());
+    brokers.read_again(lows, &Vec::from_iter(ends), |record, expected| {
+        let (partition, offset) = (record.partition() as usize, record.offset());
+        let must_look = is_unchecked && doubt.is_none() && !rows.is_keyed() && offset > expected;
+        if must_look && gaps.has_lost_records(brokers, partition, expected..offset)? {
+            doubt = Some(RECORDS_GONE);
+        }
+        let is_due = |graph: usize| offset < saved[graph].0[partition];
+        doubt = doubt.or(rows.take(decoder, record.key(), record.payload(), is_due, &mut Vec::new())?);
+        Ok(())
+    })?;
+    let differs = |graph: usize| saved[graph].1.is_some_and(|summary| summary != rows.summary(graph));
+    match doubt.filter(|_| is_unchecked).or((0..saved.len()).any(differs).then_some(RECORDS_GONE)) {
+        Some(doubt) if !rows.is_keyed() => {
+            fatal!("cannot follow {}: {doubt}. {}", brokers.topic, decoder.how_to_vouch())
+        }
+        _ => Ok(rows),
     }
 }

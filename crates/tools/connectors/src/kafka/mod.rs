@@ -5,8 +5,6 @@ mod gaps;
 mod guard;
 mod moves;
 mod partitioner;
-mod rows;
-mod scratch;
 mod sink;
 mod source;
 mod tombstones;

@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::brokers::{BrokerFlags, first_contact, watermarks};
 use super::partitioner::usual_partitions;
-use super::scratch::Scratch;
+use crate::inward::scratch::Scratch;
 use crate::sessions::fatal;
 
 /// What [`Keys::partitions`] has for a key that was in several.

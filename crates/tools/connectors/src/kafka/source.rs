@@ -26,14 +26,14 @@ use tokio::time::timeout;
 use super::brokers::{
     BrokerFlags, COMMITTED, Consumer, first_contact, partition_count, partitions_at, positions, watermarks,
 };
-use super::guard::Guard;
+use super::guard::{Guard, recall_rows};
 use super::moves::Placing;
-use super::rows::{Rows, Summary};
 use super::tombstones::{SAVED_STEP_S, now_s};
 use super::witness::{Probe, Witness};
 use crate::graphs::Graph;
 use crate::inward::keys::Keying;
 use crate::inward::records::{Decoder, Flaw, Mapping, Routed};
+use crate::inward::rows::{Rows, Summary};
 use crate::inward::{Feed, Groups, IDLE_TICK, Place, RejectFlags, Rejects};
 use crate::sessions::{Lost, Retries, fatal, lost};
 use crate::{Context, Metrics};
@@ -436,7 +436,7 @@ impl Reader {
         let lows = Vec::from_iter(watermarks.iter().map(|&(low, _)| low));
         let offsets = |saved: &Position| (0..lows.len()).map(|partition| saved.offset(partition)).collect();
         let saved = Vec::from_iter(saved.iter().map(|saved| (offsets(saved), saved.rows)));
-        let rows = Rows::recall(&self.brokers, &self.decoder, &lows, &saved)?;
+        let rows = recall_rows(&self.brokers, &self.decoder, &lows, &saved)?;
         if !rows.is_keyed() {
             let (topic, how) = (&self.brokers.topic, self.decoder.how_to_vouch());
             tracing::warn!("this connector may refuse to start again once {topic} has discarded records. {how}");

@@ -3,7 +3,7 @@
 use roundhouse_client::Op;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{Decoder, Format, Object, Routed, is_blank, unless_null};
+use super::{Decoder, Object, Routed, is_blank, unless_null};
 
 /// The fields of `source` that say where a change is in the log of MySQL, SQL Server or Oracle.
 const LOG_PLACE: [&str; 4] = ["pos", "row", "change_lsn", "scn"];
@@ -56,8 +56,9 @@ pub struct Column {
 }
 
 impl Decoder {
+    #[cfg(feature = "kafka")]
     pub fn is_debezium(&self) -> bool {
-        self.mapping.format == Format::Debezium
+        self.mapping.format == super::Format::Debezium
     }
 
     /// A hash of an update's edge and its graph.
@@ -108,6 +109,7 @@ impl Decoder {
     }
 
     /// What to do if the records do not show which edges a table has.
+    #[cfg(feature = "kafka")]
     pub fn how_to_vouch(&self) -> String {
         format!(
             "If the table's primary key is ({0}), or it has REPLICA IDENTITY FULL and a unique index on ({0}), and that key \

@@ -7,17 +7,13 @@
 //! database's log. If a repeated delete takes a newer row, the repeat of that row's insert follows.
 
 use anyhow::Result;
-use rdkafka::Message;
 use roundhouse_client::{NamedUpdate, Op};
 use roundhouse_model::mix;
 use serde::{Deserialize, Serialize};
 
-use super::brokers::BrokerFlags;
-use super::gaps::Gaps;
+use super::records::images::{Change, Column, Image, RowKey};
+use super::records::{Decoder, Routed};
 use super::scratch::Scratch;
-use crate::inward::records::images::{Change, Column, Image, RowKey};
-use crate::inward::records::{Decoder, Routed};
-use crate::sessions::fatal;
 
 /// How many removals an edge remembers, to know their repeats.
 const GONE_MAX: usize = 64;
@@ -26,7 +22,6 @@ const VALUE_WORDS: usize = 1 << 22;
 
 /// Why the records do not say which edges the table has.
 pub type Doubt = &'static str;
-pub const RECORDS_GONE: Doubt = "it no longer has all the records that say which rows the table has";
 const ZEROS: Doubt = "an old row has zeros for an end, and fits no live row, as without REPLICA IDENTITY FULL";
 const MAY_HAVE_MOVED: Doubt = "an update has no old row, and may have changed an end";
 const WHICH_ROW: Doubt = "an old row fits none of its edge's several rows";
@@ -180,47 +175,18 @@ impl Rows {
         Self { edges, sums, is_keyed: false, lacks_old_rows: false, values }
     }
 
+    /// For a table whose key is known to be the ends.
+    #[cfg(feature = "kafka")]
+    pub fn keyed() -> Self {
+        Self { is_keyed: true, ..Self::new(0) }
+    }
+
     pub fn is_keyed(&self) -> bool {
         self.is_keyed
     }
 
     pub fn summary(&self, graph: usize) -> Summary {
         if self.is_keyed { Summary::Keyed } else { Summary::Sum(self.sums[graph]) }
-    }
-
-    /// Finds the rows again, for graphs with these offsets and summaries. The topic's records begin at `lows`.
-    pub fn recall(
-        brokers: &BrokerFlags,
-        decoder: &Decoder,
-        lows: &[i64],
-        saved: &[(Vec<i64>, Option<Summary>)],
-    ) -> Result<Self> {
-        let mut rows = Self::new(saved.len());
-        rows.is_keyed = saved.iter().any(|(_, summary)| *summary == Some(Summary::Keyed));
-        if rows.is_keyed {
-            return Ok(rows);
-        }
-        let ends = (0..lows.len()).map(|partition| saved.iter().map(|saved| saved.0[partition]).max().unwrap_or(0));
-        // Without a checksum, only a topic that is whole will do.
-        let is_unchecked = saved.iter().any(|(_, summary)| summary.is_none());
-        let (mut doubt, mut gaps) = (lows.iter().any(|&low| low > 0).then_some(RECORDS_GONE), Gaps::default());
-        brokers.read_again(lows, &Vec::from_iter(ends), |record, expected| {
-            let (partition, offset) = (record.partition() as usize, record.offset());
-            let must_look = is_unchecked && doubt.is_none() && !rows.is_keyed && offset > expected;
-            if must_look && gaps.has_lost_records(brokers, partition, expected..offset)? {
-                doubt = Some(RECORDS_GONE);
-            }
-            let is_due = |graph: usize| offset < saved[graph].0[partition];
-            doubt = doubt.or(rows.take(decoder, record.key(), record.payload(), is_due, &mut Vec::new())?);
-            Ok(())
-        })?;
-        let differs = |graph: usize| saved[graph].1.is_some_and(|summary| summary != rows.summary(graph));
-        match doubt.filter(|_| is_unchecked).or((0..saved.len()).any(differs).then_some(RECORDS_GONE)) {
-            Some(doubt) if !rows.is_keyed => {
-                fatal!("cannot follow {}: {doubt}. {}", brokers.topic, decoder.how_to_vouch())
-            }
-            _ => Ok(rows),
-        }
     }
 
     /// Applies a record to the rows of the graphs that it `is_due` for, and makes `updates` what it does to their edges.

@@ -90,6 +90,14 @@ fn only_a_delete_that_logs_the_ends_alone_shows_that_they_are_the_key() {
     }
 }
 
+#[test]
+fn the_checksum_tells_whether_a_shorter_topic_has_all_the_live_rows() {
+    let summary = |changes| follow(ID, changes).unwrap().1.summary(0);
+    let whole = summary("c - 1:1:40, c - 2:1:40, d 1:1:40 -");
+    assert!(whole == summary("c - 2:1:40, d 1:1:40 -"));
+    assert!(whole != summary("d 1:1:40 -"));
+}
+
 proptest! {
     #[test]
     fn a_table_with_many_rows_for_an_edge_is_followed_although_debezium_repeats_records(
