@@ -5,12 +5,12 @@ The slot held the WAL back. A tester found it, on real processes.
 
 **Cause.** The replication library asks for UTF-8, so the server converts every column of every change, and ends the stream at one that it cannot.
 
-**Fix.** After that error, the connector asks for text as it is stored, until a session fails in another way. Ids and weights are ASCII in any
-encoding.
+**Fix.** After that error, the connector asks for text as it is stored, until a session fails in another way. It then converts names and values itself, by the 128 characters
+that it has the server convert. At first it converted nothing, as ids were ASCII. So a name such as `straße` still held the stream up, and with text ids, WIN1252's `Ã¼` was silently saved as `ü`.
+Going back to the server's conversion at such an id was tried, and fails: a new session gets the last commit again, with its bad value.
 
-**What is left.** The library's parser takes names only in UTF-8. So such a value still holds the stream up in a WIN1252 table that also
-has a name that is not ASCII. That is why the connector does not always ask for text as it is stored.
+**What is left.** An encoding such as EUC_JP has no such table. There a text id that is not ASCII holds the stream up after a bad value.
 
 **Cost.** One failed session at the first such value after each start.
 
-**Test.** `test_text_that_is_no_utf_8_in_another_column_holds_nothing_up` in `python/tests/packaged/test_postgres.py`.
+**Test.** `test_text_that_is_no_utf_8_in_another_column_holds_nothing_up` and the two after it, in `python/tests/packaged/test_postgres.py`.

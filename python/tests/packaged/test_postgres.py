@@ -391,7 +391,21 @@ def test_text_that_is_no_utf_8_in_another_column_holds_nothing_up(
         connector.kill()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="See docs/known-issues.md.")
+def test_text_ids_are_still_converted_after_bad_text_in_another_column(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    create = "CREATE DATABASE freight OWNER feed ENCODING 'WIN1252' LOCALE 'C' TEMPLATE template0"
+    postgres.administer("DROP DATABASE freight", create)
+    postgres.sql("CREATE TABLE edges (src text, dst text, city text, PRIMARY KEY (src, dst))")
+    client.create_graph("g", ids="text")
+    connect(cluster, *feeding(postgres), "--graph", "g")
+    # The last id's two bytes are also one letter of UTF-8.
+    for count, row in enumerate(["'a', 'x'", r"'b', 'y', E'M\x81nchen'", r"E'\xc3\xbc', 'z'"], 1):
+        postgres.sql(f"INSERT INTO edges VALUES ({row})")
+        eventually("the row", lambda: client.matching(graph="g").size == count)  # noqa: B023
+    assert set(client.pairs(graph="g")) == {("a", "x"), ("b", "y"), ("Ã¼", "z")}
+
+
 def test_bad_text_holds_nothing_up_beside_a_name_that_is_not_ascii(
     cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
 ) -> None:

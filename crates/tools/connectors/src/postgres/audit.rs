@@ -254,6 +254,7 @@ impl Reader {
         let (mut stream, slot_lsn) = self.replicate(&sql, position).await?;
         let (tally, mut rejects) = (Tally::noting_commits(), RejectFlags::default().open(&self.metrics)?);
         let mut changes = Changes::new(table, &tally, position.clone(), slot_lsn);
+        changes.alphabet = self.alphabet(&sql).await?;
         changes.suspects = Some(suspects);
         let mut end = census.as_ref().map_or(lsn, |census| census.lsn);
         loop {

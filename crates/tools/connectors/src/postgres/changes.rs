@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::take;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use pg_walstream::protocol::{ColumnInfo, LogicalReplicationMessage as Message, LogicalReplicationParser, TupleData};
 use pgwire_replication::{Lsn, ReplicationEvent};
 use roundhouse_client::{Body, NamedUpdate, Op};
@@ -17,6 +17,7 @@ use tokio_postgres::Client;
 use super::audit::Suspects;
 use super::history::{Commit, History, ensure_same_past};
 use super::origin::Origin;
+use super::raw::Alphabet;
 use super::stamp::{Doubts, Stamp};
 use super::table::{Row, Signs, Table};
 use super::tally::{Tally, term};
@@ -76,6 +77,8 @@ pub struct Changes<'a> {
     table: &'a Table,
     tally: &'a Tally,
     parser: LogicalReplicationParser,
+    /// It is there if the server leaves the text unconverted.
+    pub alphabet: Option<Alphabet>,
     /// Where the table's chosen columns are in its rows, up to the first that is missing.
     places: Vec<usize>,
     /// Whether the last message described the table. If it is partitioned, the next describes the partition that has changed.
@@ -130,6 +133,7 @@ impl<'a> Changes<'a> {
             table,
             tally,
             parser,
+            alphabet: None,
             places: Vec::new(),
             is_partition_next: false,
             lacking_ends: BTreeSet::new(),
@@ -203,6 +207,10 @@ impl<'a> Changes<'a> {
             }
             ReplicationEvent::Message { content, .. } => self.position.history.meet_mark(&content),
             ReplicationEvent::XLogData { data, .. } => {
+                let data = match &self.alphabet {
+                    Some(alphabet) => alphabet.convert(data).context("Postgres sent half a message")?,
+                    None => data,
+                };
                 let message = self.parser.parse_wal_message_bytes(data)?.message;
                 self.take_message(message, rejects)?;
             }
@@ -348,6 +356,10 @@ impl<'a> Changes<'a> {
         let gone = old.map(|(Old::Logged(tuple) | Old::SameKey(tuple))| tuple);
         let gone = gone.map(|tuple| row(&self.places, tuple));
         let come = new.map(|tuple| new_row(&self.places, tuple, gone));
+        let is_ascii = || gone.iter().chain(&come).flatten().flatten().all(|text| text.is_ascii());
+        if self.alphabet.as_ref().is_some_and(Alphabet::is_empty) && self.table.graph.has_text_ids() && !is_ascii() {
+            anyhow::bail!("after a value that is no text in the database's encoding, only ids in ASCII can be read");
+        }
         let [minus, plus] = [gone, come].map(|row| row.as_ref().map_or(0, term));
         open.terms = open.terms.wrapping_add(plus).wrapping_sub(minus);
         if self.position.part.is_some_and(|(lsn, saved_count)| lsn == commit_lsn && count <= saved_count) {

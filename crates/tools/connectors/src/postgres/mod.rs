@@ -5,6 +5,7 @@ mod changes;
 mod history;
 mod login;
 mod origin;
+mod raw;
 mod server;
 mod sink;
 mod source;

@@ -22,6 +22,7 @@ use tokio_postgres::Client;
 use super::changes::{Changes, Position, Request, START_AFRESH, Snapshot};
 use super::history::{History, ensure_same_past};
 use super::origin::Origin;
+use super::raw::Alphabet;
 use super::server::{ServerFlags, await_transactions, leave_mark, wal_end};
 use super::stamp::Stamp;
 use super::table::{Row, Signs, Table, TableFlags};
@@ -69,7 +70,7 @@ pub(super) struct Reader {
     pub metrics: Metrics,
     /// Whether the stream has had a change of a partition that is gone, and no audit has followed.
     pub has_lost_part: bool,
-    /// Whether to stream text as it is stored. That is not the rule, since names are then unreadable unless they are ASCII or UTF-8.
+    /// Whether to stream text as it is stored. That is not the rule, since only the server can convert every encoding.
     is_raw: bool,
 }
 
@@ -247,6 +248,11 @@ impl Reader {
         Ok((stream, self.check_slot(sql, position).await?))
     }
 
+    /// The [`Changes::alphabet`] of this session.
+    pub async fn alphabet(&self, sql: &Client) -> Result<Option<Alphabet>> {
+        if self.is_raw { Alphabet::of(sql).await } else { Ok(None) }
+    }
+
     /// Reads until something fails, or a new session must audit or copy the table, or go by other ancestors.
     async fn read(&mut self, requests: mpsc::Sender<Request>, saved: watch::Receiver<Position>) -> Result<()> {
         let (sql, mut position) = (self.server.connect().await?, saved.borrow().clone());
@@ -293,6 +299,7 @@ impl Reader {
             }
             let (stream, slot_lsn) = self.replicate(&sql, &position).await?;
             let mut changes = Changes::new(&table, &tally, position, slot_lsn);
+            changes.alphabet = self.alphabet(&sql).await?;
             changes.stamped_lsn = stamped_lsn;
             self.stream(&sql, stream, changes, &requests, saved).await
         };
