@@ -76,6 +76,9 @@ them. The sweeps use the cores that the builds leave idle. Packages are still in
 
 A wrong guess: after an aborted transaction the connector withdraws pairs that a consumer of committed records never had, on which the test's
 `del` would raise. But Tansu shows aborted records to all. A second, that Tansu takes a fenced producer's records, is wrong too: it refuses them.
+Faults were then aimed at each of a transaction's four requests: its answer lost, the request held for 3 s across a cut, and held across a takeover. Eleven of the twelve did no harm.
+A held `InitProducerId` [fences the only live connector](bugs/slow-commit-takes-the-topic-back.md), which ends, so the last batch never comes. The test's last fault kills a connector as it starts, and nothing
+starts another after its successor, so that would fail it. It is the only way found, but it is not shown to be the cause: 576 such endings on four busy cores all passed.
 The test is unchanged. CI runs it with the static release program, which was not tried here.
 
 ## Regrouping the crates

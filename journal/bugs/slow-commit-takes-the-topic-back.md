@@ -9,11 +9,11 @@ was fenced first.
 **Fix.** Both are repeated until they are answered, for up to 30 s less than `transaction.timeout.ms`.
 
 **What is left.** After that timeout a broker fences the producer by itself, with the error of a takeover. To wait longer would have a long
-outage end a lone connector, which is worse. So it then opens a new session, as before. Kafka has no way to open one only if nobody else
-has.
+outage end a lone connector, which is worse. So it then reads the topic from its own last commit, and ends if a summary has another process's header `run`. Otherwise it opens a new session.
+That misses a successor that has written nothing yet, and Kafka has no way to open a session only if nobody else has. Nor does a fenced producer learn who fenced it:
+if its own first `InitProducerId`, or a dead connector's, arrives late, it ends as if taken over.
 
 **Cost.** The repeats are logged, but do not count in the metric `retries`. And `transaction.timeout.ms` must now be a plain number, although
 the library takes `60000ms`. A tester found that the error did not name the setting, which it now does.
 
-**Test.** `test_a_connector_whose_commit_is_slow_does_not_take_the_topic_back` in `python/tests/packaged/test_kafka_model.py`. Its case with
-a short timeout is expected to fail. `test_a_timeout_that_is_no_plain_number_is_named` comes after it.
+**Test.** `test_a_connector_whose_commit_is_slow_does_not_take_the_topic_back` in `python/tests/packaged/test_kafka_model.py`. `test_a_timeout_that_is_no_plain_number_is_named` comes after it.

@@ -239,7 +239,6 @@ def test_a_delete_of_debezium_that_was_compacted_away_still_counts(
     assert cluster.saved_updates() == 5
 
 
-KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="See docs/known-issues.md.")
 DEBEZIUM = ("--format", "debezium", "--src", "load", "--dst", "carrier")
 
 
@@ -665,7 +664,7 @@ def test_no_key_moves_when_the_topic_gains_partitions(
     assert pairs(broker) == {left: 2 * left for left in lefts[::2]}
 
 
-@pytest.mark.parametrize("timeout_ms", ["300000", pytest.param("30000", marks=KNOWN_ISSUE)])
+@pytest.mark.parametrize("timeout_ms", ["300000", "30000"])
 def test_a_connector_whose_commit_is_slow_does_not_take_the_topic_back(
     cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect, timeout_ms: str
 ) -> None:

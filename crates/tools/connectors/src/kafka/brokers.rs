@@ -257,6 +257,11 @@ impl Listener {
         std::mem::replace(last, record.offset().max(*last)) < record.offset()
     }
 
+    /// For each partition, the greatest offset that was noted.
+    pub fn taken(&self) -> BTreeMap<i32, i64> {
+        self.taken.lock().expect("nobody panics with it").clone()
+    }
+
     /// Whether a record was given an offset that was taken. The topic has then been made anew, or has lost records.
     pub fn has_gone_back(&self) -> bool {
         self.has_gone_back.load(SeqCst)

@@ -6,9 +6,10 @@
 //! Each result is one transaction, which ends with a summary in every partition. The transactional id is the same for all
 //! connectors of a topic, so a new one has the broker refuse all that an older one still sends.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::hash::RandomState;
 use std::mem::take;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
@@ -36,6 +37,8 @@ const TRANSACTION_TIMEOUT_MS: (&str, &str) = ("transaction.timeout.ms", "300000"
 const USUAL_FOR_WRITING: &[(&str, &str)] = &[TRANSACTION_TIMEOUT_MS, ("compression.type", "lz4")];
 /// The header of a summary that says how many of the partitions have pairs.
 const KEYED_HEADER: &str = "partitions";
+/// The header of a summary or a top that has the [`Run::id`] of its writer.
+const RUN_HEADER: &str = "run";
 
 /// The flags of `roundhouse connect to-kafka`.
 #[derive(clap::Args)]
@@ -46,8 +49,40 @@ pub struct ToKafka {
     brokers: BrokerFlags,
 }
 
+/// What the sessions of one process share.
+struct Run {
+    id: String,
+    /// For each partition, the offset of its last record when this process last committed.
+    written: Mutex<BTreeMap<i32, i64>>,
+}
+
+impl Run {
+    /// Fails if another connector has written since this one did. A new session would take the topic back from it.
+    fn ensure_no_successor(&self, brokers: &BrokerFlags, consumer: &Consumer, partition_count: usize) -> Result<()> {
+        let (topic, written) = (&brokers.topic, self.written.lock().expect("nobody panics with it").clone());
+        if written.is_empty() {
+            return Ok(());
+        }
+        let start = |partition| {
+            let (low, high) = insist(|| consumer.fetch_watermarks(topic, partition, TIMEOUT))?;
+            Ok(Offset::Offset(written.get(&partition).map_or(low, |&last| last.clamp(low, high))))
+        };
+        let starts = (0..partition_count as i32).map(start).collect::<Result<_>>()?;
+        let reading = brokers.read_to_end(UNCOMMITTED, starts, |record| match header(record, RUN_HEADER) {
+            Some(id) if id != self.id => fatal!("{topic} was taken over by another connector"),
+            _ => Ok(()),
+        });
+        reading.map(drop)
+    }
+}
+
+fn header<'a>(record: &'a impl Message, name: &str) -> Option<&'a str> {
+    str::from_utf8(record.headers()?.iter().find(|header| header.key == name)?.value?).ok()
+}
+
 #[derive(Clone)]
 struct TopicSink {
+    run: Arc<Run>,
     brokers: BrokerFlags,
     producer: ThreadedProducer<Listener>,
     transaction_timeout: Duration,
@@ -64,15 +99,17 @@ struct TopicSink {
 
 impl ToKafka {
     pub(crate) async fn run(self, context: Context) -> Result<()> {
-        self.results.follow(&context, async |_| self.open().await).await
+        let run = Arc::new(Run { id: format!("{:x}", fastrand::u64(..)), written: Mutex::default() });
+        self.results.follow(&context, async |_| self.open(run.clone()).await).await
     }
 
-    async fn open(&self) -> Result<TopicSink> {
+    async fn open(&self, run: Arc<Run>) -> Result<TopicSink> {
         let brokers = self.brokers.clone();
         spawn_blocking(move || {
             let (consumer, topic) = (brokers.consumer(&[UNCOMMITTED])?, &brokers.topic);
-            if first_contact(&consumer, topic)?.is_none() {
-                create_topic(&brokers)?;
+            match first_contact(&consumer, topic)? {
+                Some(count) => run.ensure_no_successor(&brokers, &consumer, count)?,
+                None => create_topic(&brokers)?,
             }
             let id = format!("roundhouse-{topic}");
             let usual = [USUAL_FOR_WRITING, &[("transactional.id", &id)]].concat();
@@ -84,6 +121,7 @@ impl ToKafka {
             let needs = || format!("{} must be a plain number, not {timeout:?}", TRANSACTION_TIMEOUT_MS.0);
             Ok(TopicSink {
                 transaction_timeout: Duration::from_millis(timeout.trim().parse().with_context(needs)?),
+                run,
                 brokers,
                 producer,
                 partition_count,
@@ -213,13 +251,23 @@ impl TopicSink {
         if self.has_written {
             self.await_markers()?;
         }
-        let ((committed, _), (all, keyed_count)) = std::thread::scope(|scope| {
-            let all = scope.spawn(|| self.latest(UNCOMMITTED));
-            anyhow::Ok((self.latest(COMMITTED)?, all.join().expect("it does not panic")?))
+        // Maps with one hasher have one order, so comparing them seldom misses the cache.
+        let hasher = RandomState::new();
+        let ((committed, _), (mut all, keyed_count)) = std::thread::scope(|scope| {
+            let all = scope.spawn(|| self.latest(UNCOMMITTED, &hasher));
+            anyhow::Ok((self.latest(COMMITTED, &hasher)?, all.join().expect("it does not panic")?))
         })?;
         self.keyed_count = keyed_count;
-        self.strays = committed.symmetric_difference(&all).map(|(left, _)| left.clone()).collect();
-        Ok(committed.into_iter().filter(|pair| all.contains(pair)).collect())
+        let mut pairs = HashSet::with_capacity(committed.len());
+        self.strays.clear();
+        for (left, right) in committed {
+            match all.remove(&left).as_ref() == Some(&right) {
+                true => drop(pairs.insert((left, right))),
+                false => self.strays.push(left),
+            }
+        }
+        self.strays.extend(all.into_keys());
+        Ok(pairs)
     }
 
     /// A number of partitions among which `top` goes to the one that has it already, if any has.
@@ -250,16 +298,15 @@ impl TopicSink {
     }
 
     /// The pairs of a consumer that sets each key to its latest value, and how many partitions they are kept in.
-    fn latest(&self, isolation: (&str, &str)) -> Result<(HashSet<Pair>, usize)> {
+    fn latest(&self, isolation: (&str, &str), hasher: &RandomState) -> Result<(HashMap<Id, Id>, usize)> {
         #[derive(Deserialize)]
         struct Value {
             right: Id,
         }
-        let (mut partners, mut keyed_count) = (HashMap::new(), self.keyed_count);
+        let (mut partners, mut keyed_count) = (HashMap::with_hasher(hasher.clone()), self.keyed_count);
         self.brokers.read_to_end(isolation, vec![Offset::Beginning; self.partition_count], |record| {
             self.listener().note(record);
-            let header = record.headers().and_then(|headers| headers.iter().find(|header| header.key == KEYED_HEADER));
-            if let Some(count) = header.and_then(|header| str::from_utf8(header.value?).ok()?.parse::<usize>().ok()) {
+            if let Some(count) = header(record, KEYED_HEADER).and_then(|text| text.parse::<usize>().ok()) {
                 keyed_count = count.clamp(1, keyed_count);
             }
             if let Some(left) = record.key().and_then(|key| serde_json::from_slice::<Id>(key).ok()) {
@@ -271,7 +318,7 @@ impl TopicSink {
             }
             Ok(())
         })?;
-        Ok((partners.into_iter().collect(), keyed_count))
+        Ok((partners, keyed_count))
     }
 
     /// Sends records in one transaction. If a failure leaves that open, the next session aborts it.
@@ -288,7 +335,10 @@ impl TopicSink {
                 .inspect_err(|_| drop(until_answered(expiry, || producer.abort_transaction(TIMEOUT))))
         });
         match (outcome.await?, self.producer.client().fatal_error()) {
-            (Ok(()), _) => Ok(()),
+            (Ok(()), _) => {
+                *self.run.written.lock().expect("nobody panics with it") = self.listener().taken();
+                Ok(())
+            }
             (_, Some((RDKafkaErrorCode::Fenced | RDKafkaErrorCode::ProducerFenced, _))) => {
                 fatal!(
                     "{} was taken over by another connector, or this one stood still for too long",
@@ -304,6 +354,9 @@ impl TopicSink {
         let mut headers = OwnedHeaders::new().insert(Header { key: "batch", value: Some(&batch.to_string()) });
         if key == "summary" {
             headers = headers.insert(Header { key: KEYED_HEADER, value: Some(&self.keyed_count.to_string()) });
+        }
+        if ["summary", "top"].contains(&key) {
+            headers = headers.insert(Header { key: RUN_HEADER, value: Some(&self.run.id) });
         }
         let mut record = BaseRecord::<str, str>::to(&self.brokers.topic).key(key).headers(headers);
         (record.payload, record.partition) = (value, partition.or_else(|| Some(partition_of(key, self.keyed_count))));
