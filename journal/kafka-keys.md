@@ -38,6 +38,8 @@ Sound keys were not enough for Debezium. An edge with two rows went with the fir
 A delete that leaves other rows is remembered, so that its repeat takes none of them. At first it remembered the row that it took. Random histories with repeats found an edge that stayed,
 once in thousands, when a repeat was repeated. It now remembers the equal rows that it left.
 
+The rows of a snapshot or a bulk insert share a place. So an equal row is a repeat only if another place came between, and is otherwise in doubt.
+
 A checksum of the rows is saved with the offsets. One comparison then covers a discarded head, compaction, and a key that moved when partitions were added.
 A delete that has the ends and blanks for all else proves them a replica identity, which is unique and not deferrable. That is saved, and such a table costs nothing afterwards.
 

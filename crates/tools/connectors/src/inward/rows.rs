@@ -6,6 +6,8 @@
 //! After a crash, Debezium repeats its records from some point on. An insert is known for a repeat by its place in the
 //! database's log. If a repeated delete takes a newer row, the repeat of that row's insert follows.
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
 use roundhouse_client::{NamedUpdate, Op};
 use roundhouse_model::mix;
@@ -45,6 +47,8 @@ struct Row {
     layout: u32,
     /// The [`Change::place`] that wrote it.
     place: u64,
+    /// The number of its insert's [run](Rows::runs).
+    run: Option<u32>,
     weight: u32,
     is_from_snapshot: bool,
     /// It may be the same row as another of its edge.
@@ -70,6 +74,8 @@ pub struct Rows {
     lacks_old_rows: bool,
     /// A bit for each of the [`Row::values`] that any row has had.
     values: Vec<u64>,
+    /// For each partition, the latest place, and the number of the unbroken run of records that have it.
+    runs: BTreeMap<usize, (u64, u32)>,
 }
 
 /// The [`Row::content`] and the [`Row::layout`] of these columns.
@@ -97,6 +103,7 @@ impl Row {
             content,
             layout,
             place: change.place,
+            run: None,
             weight: image.update.1.update.weight,
             is_from_snapshot: change.is_snapshot,
             is_doubtful: false,
@@ -112,8 +119,8 @@ impl Edge {
 
     fn add(&mut self, mut row: Row) {
         let is_named = matches!(row.key, RowKey::Other(_));
-        let twin = self.rows.iter().position(|live| (live.content, live.place) == (row.content, row.place));
-        let twin = twin.or_else(|| self.rows.iter().position(|live| live.content == row.content));
+        let twin = self.rows.iter().rposition(|live| (live.content, live.place) == (row.content, row.place));
+        let twin = twin.or_else(|| self.rows.iter().rposition(|live| live.content == row.content));
         match twin.map(|at| (at, self.rows[at].place == row.place)) {
             // A snapshot lists rows again, perhaps with other columns.
             None if row.is_from_snapshot => {
@@ -121,11 +128,11 @@ impl Edge {
             }
             None => {}
             Some((at, _)) if is_named => drop(self.rows.remove(at)),
-            // All the rows of a snapshot have one place, and so may those of a bulk insert.
-            Some((_, true)) if row.place != 0 && (row.is_from_snapshot || row.key == RowKey::Missing) => {
-                row.is_doubtful = true;
+            // All the rows of a snapshot have one place, and so may those of a bulk insert. A delete takes the later one.
+            Some((at, _)) if row.run.is_some() && self.rows[at].run == row.run => self.rows[at].is_doubtful = true,
+            Some((at, is_repeat)) if is_repeat || row.is_from_snapshot => {
+                row.is_doubtful = self.rows.remove(at).is_doubtful
             }
-            Some((at, is_repeat)) if is_repeat || row.is_from_snapshot => drop(self.rows.remove(at)),
             // The changes may begin a little before the snapshot.
             Some((at, _)) => self.rows[at].is_doubtful |= self.rows[at].is_from_snapshot,
         }
@@ -172,7 +179,7 @@ impl Edge {
 impl Rows {
     pub fn new(graph_count: usize) -> Self {
         let (edges, sums, values) = (Scratch::default(), vec![0; graph_count], vec![0; VALUE_WORDS]);
-        Self { edges, sums, is_keyed: false, lacks_old_rows: false, values }
+        Self { edges, sums, is_keyed: false, lacks_old_rows: false, values, runs: BTreeMap::new() }
     }
 
     /// For a table whose key is known to be the ends.
@@ -193,6 +200,7 @@ impl Rows {
     pub fn take(
         &mut self,
         decoder: &Decoder,
+        partition: usize,
         key: Option<&[u8]>,
         value: Option<&[u8]>,
         is_due: impl Fn(usize) -> bool,
@@ -204,6 +212,9 @@ impl Rows {
         }
         updates.clear();
         let Some(change) = decoder.change(key, value) else { return Ok(None) };
+        let (place, run) = self.runs.entry(partition).or_default();
+        *run = run.wrapping_add((std::mem::replace(place, change.place) != change.place).into());
+        let run = Some(*run).filter(|_| change.place != 0 && change.old.is_none());
         let [old, new] = [&change.old, &change.new].map(|image| {
             image.as_ref().filter(|image| is_due(image.update.0)).map(|image| (image, decoder.edge_hash(&image.update)))
         });
@@ -222,7 +233,7 @@ impl Rows {
             }
         }
         if let Some((new, hash)) = new {
-            let row = Row::of(&change, new);
+            let row = Row { run, ..Row::of(&change, new) };
             row.values.iter().map(|&value| bit(value)).for_each(|(word, bit)| self.values[word] |= bit);
             self.edit(new.update.0, hash, |edge| edge.add(row))?;
             updates.push(new.update.clone());

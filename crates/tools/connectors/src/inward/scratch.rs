@@ -14,6 +14,7 @@ const TABLE: TableDefinition<u128, &[u8]> = TableDefinition::new("scratch");
 /// So many changes wait in memory, and are then written in order.
 const RECENT_MAX: usize = if cfg!(test) { 100 } else { 200_000 };
 const CACHE_BYTES: usize = 64 << 20;
+const FILTER_BITS: u128 = 1 << 27;
 
 /// Its keys are hashes. One that was never set has the default value, which takes no room.
 #[derive(Default)]
@@ -21,6 +22,13 @@ pub struct Scratch<V> {
     recent: HashMap<u128, V>,
     /// It has no name in the temporary folder, and a small map needs none.
     file: Option<(ReadOnlyTable<u128, &'static [u8]>, Database)>,
+    /// A bit for each key that was ever in the file, so that a new key is seldom looked for there.
+    filter: Vec<u8>,
+}
+
+/// A key's byte and bit in the filter.
+fn bit(key: u128) -> (usize, u8) {
+    ((key % FILTER_BITS / 8) as usize, 1 << (key % 8))
 }
 
 impl<V: Default + PartialEq + Serialize + DeserializeOwned> Scratch<V> {
@@ -32,7 +40,9 @@ impl<V: Default + PartialEq + Serialize + DeserializeOwned> Scratch<V> {
         Ok(match self.recent.entry(key) {
             Entry::Occupied(entry) => entry.into_mut(),
             Entry::Vacant(entry) => {
-                let stored = self.file.as_ref().map(|(table, _)| table.get(key)).transpose()?.flatten();
+                let (byte, bit) = bit(key);
+                let file = self.file.as_ref().filter(|_| self.filter[byte] & bit != 0);
+                let stored = file.map(|(table, _)| table.get(key)).transpose()?.flatten();
                 entry.insert(stored.map(|bytes| postcard::from_bytes(bytes.value())).transpose()?.unwrap_or_default())
             }
         })
@@ -49,7 +59,10 @@ impl<V: Default + PartialEq + Serialize + DeserializeOwned> Scratch<V> {
         changes.sort_unstable_by_key(|&(key, _)| key);
         let transaction = database.begin_write()?;
         let mut table = transaction.open_table(TABLE)?;
+        self.filter.resize(FILTER_BITS as usize / 8, 0);
         for (key, value) in changes {
+            let (byte, bit) = bit(key);
+            self.filter[byte] |= bit;
             match value == V::default() {
                 true => table.remove(key)?,
                 false => table.insert(key, &*postcard::to_stdvec(&value)?)?,

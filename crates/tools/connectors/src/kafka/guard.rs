@@ -80,7 +80,7 @@ impl Guard {
         let follows_hole = offset > expected
             && !rows.is_keyed()
             && self.gaps.has_lost_records(brokers, partition, expected..offset)?;
-        let doubt = rows.take(decoder, record.key(), record.payload(), is_due, updates)?;
+        let doubt = rows.take(decoder, partition, record.key(), record.payload(), is_due, updates)?;
         Ok(follows_hole.then_some(RECORDS_GONE).or(doubt).map(|doubt: Doubt| {
             format!(
                 "cannot follow {topic} at offset {offset} of partition {partition}: {doubt}. {}",
@@ -177,7 +177,7 @@ pub fn recall_rows(
             doubt = Some(RECORDS_GONE);
         }
         let is_due = |graph: usize| offset < saved[graph].0[partition];
-        doubt = doubt.or(rows.take(decoder, record.key(), record.payload(), is_due, &mut Vec::new())?);
+        doubt = doubt.or(rows.take(decoder, partition, record.key(), record.payload(), is_due, &mut Vec::new())?);
         Ok(())
     })?;
     let differs = |graph: usize| saved[graph].1.is_some_and(|summary| summary != rows.summary(graph));

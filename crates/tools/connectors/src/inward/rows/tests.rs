@@ -28,7 +28,7 @@ fn follow(key: &[&str], changes: &str) -> Result<(Edges, Rows), Doubt> {
             json!({ "op": op, "before": row(before), "after": row(after), "source": { "lsn": lsn } }).to_string();
         let (key, value, mut updates) = (Some(key.as_bytes()), Some(value.as_bytes()), Vec::new());
         decoder.decode(key, value, &mut updates).unwrap();
-        rows.take(&decoder, key, value, |_| true, &mut updates).unwrap().map_or(Ok(()), Err)?;
+        rows.take(&decoder, 0, key, value, |_| true, &mut updates).unwrap().map_or(Ok(()), Err)?;
         for update in updates.iter().map(|(_, named)| named.update) {
             match update.op {
                 Op::Insert => edges.insert((update.src, update.dst), update.weight),
@@ -49,7 +49,10 @@ fn the_graph_is_the_tables_or_the_feed_stops() {
         ("the older stays", ENDS, "c - 1:1:40:5, c - 2:1:40:6, d 2:1:40:6 -", Ok("1,40,5")),
         ("a swap", ID, "c - 1:1:40, c - 2:1:41, u 1:1:40 1:1:41, u 2:1:41 2:1:40", Ok("1,40,1 1,41,1")),
         ("equal rows", ENDS, "c - :1:40, c - :1:41, d :1:40 -, c - :1:41, d :1:41 -, c - :1:40", Ok("1,40,1 1,41,1")),
-        ("a repeat", ENDS, "c - 1:1:40 @1, c - 1:1:40 @1, d 1:1:40 -", Ok("")),
+        ("a repeat", ENDS, "c - 1:1:40 @1, c - 2:1:41 @2, c - 1:1:40 @1, c - 2:1:41 @2, d 1:1:40 -", Ok("1,41,1")),
+        ("one of the last record", ID, "c - 1:1:40 @1, c - 1:1:40 @1, d 1:1:40 -", Ok("")),
+        ("equal rows of a snapshot", ENDS, "r - :1:40 @1, r - :1:40 @1, d :1:40 -", Err(MAY_HAVE_TWIN)),
+        ("or equal rows of a bulk insert", ENDS, "c - :1:40 @1, c - :1:40 @1, d :1:40 -", Err(MAY_HAVE_TWIN)),
         ("a repeated delete", ENDS, "c - 1:1:40, c - 2:1:40, d 3:1:40 - @1", Ok("1,40,1")),
         (
             "repeats of repeats",
@@ -113,7 +116,12 @@ proptest! {
             sent.extend(log.last().cloned());
             sent.extend_from_slice(&log[log.len().saturating_sub(repeat_count.saturating_sub(16))..]);
         }
-        let (mut edges, _) = follow(key, &sent.join(", ")).map_err(|doubt| TestCaseError::fail(format!("{doubt}: {sent:?}")))?;
+        let outcome = follow(key, &sent.join(", "));
+        let may_have_twins = key == ENDS && sent.windows(2).any(|two| two[0] == two[1] && two[0].starts_with('c'));
+        if may_have_twins && matches!(outcome, Err(MAY_HAVE_TWIN)) {
+            return Ok(());
+        }
+        let (mut edges, _) = outcome.map_err(|doubt| TestCaseError::fail(format!("{doubt}: {sent:?}")))?;
         edges.remove(&(9, 9));
         prop_assert!(table.values().all(|&(dst, _)| edges.contains_key(&(1, dst))), "{sent:?}");
         prop_assert!(edges.iter().all(|(&(_, dst), &weight)| table.values().any(|&row| row == (dst, weight))), "{sent:?}");
