@@ -65,3 +65,24 @@ without plug-ins, so one static build serves the wheel and an image with nothing
   and ignoring the saved part of a large transaction not in its one run, as those need a kill at the right moment. Each now has a test without luck.
 
 [BENCHMARKS.md](../BENCHMARKS.md#connectors) has the speeds. One request is in flight while the next is read, and that was enough.
+
+## All four, against their limits
+
+`python/benchmarks/connectors.py` with `--updates 300` and `1500000`, in the dev profile. The source, three nodes and the connector shared four cores of a machine with a load over 200, so only the CPU says much.
+
+| | 300, s | 1.5 million, s | the connector's CPU for one, µs | its limit |
+|---|--:|--:|--:|---|
+| `from-kafka`, JSON | 0.44 | 6.6 | 2.8 | 1.9 µs with `--trust-keys` |
+| `from-kafka`, Debezium | 0.44 | 21 to 45 | 13.4 | 6.0 µs with `--trust-table` |
+| `from-postgres`: a third as the snapshot; the rest as changes | 0.84; 0.43 | 1.5; 8.0 | 0.8; 3.2 | not measured |
+| `to-kafka`: the first result; a restart | 0.78; 0.83 | 6.6 to 7.9; 6.5 to 7.3 | 6.0; 5.8 | not measured |
+| `to-postgres`: the same | 0.09; 0.09 | 4.0; 2.7 | 0.5; 1.6 | Postgres makes those rows by itself in 2.3 s |
+
+The worst gap is [the record of Debezium's rows](kafka-keys.md#the-live-rows). Its profile is flat, between the file's B-tree and parsing each record a second time. Two changes were each run three times, in turn with the old program.
+
+| change | CPU before, s | after |
+|---|--:|--:|
+| A filter spares a new edge its look-up in the file | 25.5, 22.5, 21.6 | 19.7, 20.0, 20.5 |
+| At a restart, `to-kafka` compares its two readings in one pass, and makes no sets of them | 12.0, 10.9, 12.0 | 9.1, 8.7, 8.6 |
+
+Most of Debezium's gap is left. The next step is to parse a record and its key once, for all the checks.
