@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use crate::layout::{Position, Side};
 use crate::mail::{Inbox, Outbox};
 use crate::messages::{JOINS, LEAVES};
-use crate::store::{Flag, Slot, Store, Vertices};
+use crate::store::{Flag, Slot, Store, Vertices, for_each_bunch};
 use crate::weight::Weight;
 
 /// The vertices about which a cell has asked each home of a line. Answers come in the same order, so they carry no ids.
@@ -78,29 +78,26 @@ pub fn join<W: Weight, M>(
 /// Counts the copies that have joined, and returns who asked about what.
 pub fn hear_joins<W: Weight, M>(store: &mut Store<W, M>, side: Side, inbox: &Inbox) -> Vec<(Position, Slot)> {
     let mut joined = Vec::with_capacity(inbox.read(side, JOINS).count());
-    store.for_each(
-        side,
-        inbox.with_senders(side, JOINS),
-        |&(_, id)| id,
-        |store, slot, (asker, id)| {
-            let slot = slot.unwrap_or_else(|| store.admit(side, id));
-            store.sides[side].edit(slot, |record| record.count_copies(1));
+    for_each_bunch(inbox.with_senders(side, JOINS), |bunch| {
+        let vertices = &store.sides[side];
+        vertices.ids.guess_bunch(bunch.iter().map(|&(_, id)| id), |_, slot| vertices.prefetch_record(slot));
+        for &(asker, id) in bunch {
+            let slot = store.sides[side].ids.find(id).unwrap_or_else(|| store.admit(side, id));
+            store.sides[side].uncounted(slot).count_copies(1);
             joined.push((asker, slot));
-        },
-    );
+        }
+    });
     joined
 }
 
 /// Counts the copies that have left.
 pub fn hear_leaves<W: Weight, M>(store: &mut Store<W, M>, side: Side, inbox: &Inbox) {
-    store.for_each(
-        side,
-        inbox.read(side, LEAVES),
-        |&id| id,
-        |store, slot, _| {
-            let (vertices, slot) = (&mut store.sides[side], slot.expect("a home knows the vertex of every copy"));
-            vertices.edit(slot, |record| record.count_copies(-1));
-            vertices.queues.idle.set(slot);
-        },
-    );
+    let mut unknown = inbox.read(side, LEAVES).count();
+    let count = |store: &mut Store<W, M>, slot, _| {
+        store.sides[side].uncounted(slot).count_copies(-1);
+        store.sides[side].queues.idle.set(slot);
+        unknown -= 1;
+    };
+    store.for_each(side, inbox.read(side, LEAVES), |&id| id, count);
+    assert_eq!(unknown, 0, "a home knows the vertex of every copy");
 }

@@ -17,6 +17,16 @@ pub fn collect<T, I: Iterator<Item = T>>(items: impl Fn() -> I) -> Vec<T> {
     list
 }
 
+/// The numbers of the bits that are set, from the lowest.
+#[inline]
+pub fn bits(mut word: u64) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let at = (word != 0).then(|| word.trailing_zeros() as usize)?;
+        word &= word - 1;
+        Some(at)
+    })
+}
+
 /// The least few of the items that it is offered.
 pub struct Shortlist<T> {
     items: BinaryHeap<T>,

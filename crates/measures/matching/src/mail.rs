@@ -8,10 +8,12 @@ use bytes::Bytes;
 use roundhouse_model::CellId;
 
 use crate::layout::{Layout, Position, Side};
+use crate::lists::bits;
 use crate::word::Word;
 
 /// A run begins with its topic and side (1) and its length in bytes (4).
 const HEAD_BYTES: usize = 5;
+const TAGS: usize = 128;
 
 /// A kind of record. All are listed in `messages`.
 #[derive(Clone, Copy)]
@@ -19,6 +21,7 @@ pub struct Topic<T>(u8, PhantomData<T>);
 
 impl<T> Topic<T> {
     pub const fn new(number: u8) -> Self {
+        assert!(2 * (number as usize) < TAGS);
         Self(number, PhantomData)
     }
 
@@ -45,10 +48,33 @@ impl Peers {
 /// What a cell has heard in one exchange. It is empty before a job's first step.
 pub struct Inbox<'a> {
     pub peers: &'a Peers,
-    pub messages: Vec<Bytes>,
+    messages: Vec<Bytes>,
+    /// For each tag, a bit for each position of its line that has sent such a run. Most topics are empty in most exchanges.
+    senders: [u64; TAGS],
 }
 
-impl Inbox<'_> {
+/// The tags and the bytes of a message's runs.
+fn runs_of(mut rest: &[u8]) -> impl Iterator<Item = (u8, &[u8])> {
+    std::iter::from_fn(move || {
+        let ([tag, len @ ..], after) = rest.split_first_chunk::<HEAD_BYTES>()?;
+        let run;
+        (run, rest) = after.split_at(u32::from_le_bytes(*len) as usize);
+        Some((*tag, run))
+    })
+}
+
+impl<'a> Inbox<'a> {
+    pub fn new(peers: &'a Peers, messages: Vec<Bytes>) -> Self {
+        let mut senders = [0; TAGS];
+        for side in Side::BOTH {
+            for (position, message) in peers.0[side].iter().filter_map(|&peer| messages.get(peer)).enumerate() {
+                let of_side = runs_of(message).filter(|(tag, _)| tag % 2 == side as u8);
+                of_side.for_each(|(tag, _)| senders[usize::from(tag)] |= 1 << position);
+            }
+        }
+        Self { peers, messages, senders }
+    }
+
     /// The records of one topic from one cell of a line.
     pub fn from<T: Word>(&self, side: Side, position: Position, topic: Topic<T>) -> impl Iterator<Item = T> {
         self.runs(side, position, topic).flat_map(|run| run.chunks_exact(T::BYTES).map(bytemuck::pod_read_unaligned))
@@ -60,19 +86,14 @@ impl Inbox<'_> {
     }
 
     fn runs<T: Word>(&self, side: Side, position: Position, topic: Topic<T>) -> impl Iterator<Item = &[u8]> {
-        let mut rest = self.messages.get(self.peers.0[side][usize::from(position)]).map_or(&[][..], |it| it);
-        let runs = std::iter::from_fn(move || {
-            let ([tag, len @ ..], after) = rest.split_first_chunk::<HEAD_BYTES>()?;
-            let run;
-            (run, rest) = after.split_at(u32::from_le_bytes(*len) as usize);
-            Some((*tag, run))
-        });
-        runs.filter(move |&(tag, _)| tag == topic.tag(side)).map(|(_, run)| run)
+        let has_any = (self.senders[usize::from(topic.tag(side))] >> position) & 1 == 1;
+        let message = if has_any { &self.messages[self.peers.0[side][usize::from(position)]][..] } else { &[] };
+        runs_of(message).filter(move |&(tag, _)| tag == topic.tag(side)).map(|(_, run)| run)
     }
 
     /// Those from the whole line, each with its sender. Every cell of the line reads a broadcast in the same order.
     pub fn with_senders<T: Word>(&self, side: Side, topic: Topic<T>) -> impl Iterator<Item = (Position, T)> {
-        let positions = 0..self.peers.0[side].len() as Position;
+        let positions = bits(self.senders[usize::from(topic.tag(side))]).map(|at| at as Position);
         positions.flat_map(move |position| self.from(side, position, topic).map(move |record| (position, record)))
     }
 
@@ -92,8 +113,9 @@ impl Runs {
     #[inline]
     fn push(&mut self, tag: u8, record: &[u8]) {
         if self.bytes.capacity() - self.bytes.len() < HEAD_BYTES + record.len() {
-            // Doubling would waste too much of a cell's room.
-            self.bytes.reserve_exact(HEAD_BYTES + record.len() + self.bytes.len() / 8 + 64);
+            // Doubling a long message would waste too much of a cell's room.
+            let len = self.bytes.len();
+            self.bytes.reserve_exact(HEAD_BYTES + record.len() + (len / 8).max(len.min(1024)) + 128);
         }
         if self.bytes.get(self.last) != Some(&tag) {
             self.last = self.bytes.len();

@@ -26,8 +26,12 @@ impl<W: Weight> Market<W> {
     /// Starts fetching all that a bunch will touch, and returns the likely slots of its ends on each side.
     fn warm(&self, bunch: &[Update]) -> [[Option<Slot>; BUNCH]; 2] {
         let guesses = Side::BOTH.map(|side| {
-            let vertices = &self.sides[side];
-            vertices.ids.guess_bunch(bunch.iter().map(|update| ends(update)[side]), |slot| vertices.prefetch(slot))
+            let (vertices, mut guesses) = (&self.sides[side], [None; BUNCH]);
+            vertices.ids.guess_bunch(bunch.iter().map(|update| ends(update)[side]), |at, slot| {
+                vertices.prefetch(slot);
+                guesses[at] = Some(slot);
+            });
+            guesses
         });
         for (at, update) in bunch.iter().enumerate() {
             let slots = [guesses[0][at], guesses[1][at]];

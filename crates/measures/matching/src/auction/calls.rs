@@ -115,9 +115,11 @@ impl<W: Weight> Market<W> {
     pub fn hear_calls(&mut self, side: Side, inbox: &Inbox) -> Vec<(Slot, u16)> {
         let calls = || inbox.read(side, VACATED).chain(inbox.read(side, CALLS));
         let (vacated_count, mut heard) = (inbox.read(side, VACATED).count(), Vec::with_capacity(calls().count()));
-        let visit = |market: &mut Self, slot: Option<Slot>, (number, call): (usize, Call)| {
+        let visit = |market: &mut Self, slot: Slot, (number, call): (usize, Call)| {
             // A copy that has asked its home will be sure by the time the offers come.
-            let Some(slot) = slot.filter(|&slot| !market.sides[side].queues.unasked.has(slot)) else { return };
+            if market.sides[side].queues.unasked.has(slot) {
+                return;
+            }
             if number < vacated_count && market.sides[side].record(slot).is(Flag::Sure) {
                 market.count_places(side, slot, -1);
             }

@@ -95,7 +95,7 @@ impl<W: Weight> Cell for AuctionCell<W> {
 
     fn step(&mut self, at: Moment, messages: Vec<Bytes>, view: &mut dyn View) -> Step {
         let job = self.job.get_or_insert_with(|| Progress::new(&mut self.state));
-        let step = job.step(&mut self.state, at, Inbox { peers: &self.peers, messages }, view);
+        let step = job.step(&mut self.state, at, Inbox::new(&self.peers, messages), view);
         if matches!(step, Step::Done(_)) {
             self.state.market.settle_claim_terms();
             (self.job, self.state.applied) = (None, Applied::from(self.state.market.contents()));

@@ -13,7 +13,7 @@ use crate::weight::Weight;
 impl<W: Weight> Market<W> {
     /// Visits what a line has heard about the vertices of which this cell has a sure copy. The others get it in their answers.
     #[inline]
-    pub fn for_each_sure<T>(
+    pub fn for_each_sure<T: Copy>(
         &mut self,
         side: Side,
         items: impl Iterator<Item = T>,
@@ -21,7 +21,7 @@ impl<W: Weight> Market<W> {
         mut visit: impl FnMut(&mut Self, Slot, T),
     ) {
         self.for_each(side, items, id, |market, slot, item| {
-            if let Some(slot) = slot.filter(|&slot| market.sides[side].record(slot).is(Flag::Sure)) {
+            if market.sides[side].record(slot).is(Flag::Sure) {
                 visit(market, slot, item);
             }
         });

@@ -79,6 +79,7 @@ pub enum Fate {
 }
 
 /// What has become of a carrier: its price, and how many places are newly given out. An ordinary carrier's may be revoked for that.
+#[derive(Clone, Copy)]
 pub struct Sale {
     pub carrier: u64,
     pub price: u64,
@@ -100,9 +101,9 @@ pub struct Judging {
 
 impl Judging {
     pub fn of<W: Weight>(rows: usize, rules: &Rules, inbox: &Inbox) -> Self {
-        let mut judging = Self::default();
         let bidder_count = inbox.read(Side::Right, bids::<W>()).count();
         let edge_count = inbox.read(Side::Right, choices::<W>()).count();
+        let mut judging = Self { ids: Ids::with_room(edge_count), ..Self::default() };
         judging.holders.reserve_exact(bidder_count + inbox.read(Side::Right, seats::<W>()).count());
         judging.edges.reserve_exact(edge_count);
         judging.lots.reserve_exact(edge_count);

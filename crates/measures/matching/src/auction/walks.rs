@@ -62,7 +62,7 @@ impl<W: Weight> Market<W> {
 
     /// Visits in order those `items` whose vertices this cell has, each with as much at hand as its `reach` says.
     #[inline]
-    pub fn walk<T>(
+    pub fn walk<T: Copy>(
         &mut self,
         side: Side,
         items: impl Iterator<Item = T>,
@@ -76,7 +76,7 @@ impl<W: Weight> Market<W> {
             bunch.drain(..).for_each(|(slot, _, item)| visit(market, slot, item));
         };
         self.for_each(side, items, id, |market, slot, item| {
-            bunch.extend(slot.map(|slot| (slot, reach(market, slot, &item), item)));
+            bunch.push((slot, reach(market, slot, &item), item));
             if bunch.len() == BUNCH {
                 flush(market, &mut bunch);
             }
@@ -86,7 +86,7 @@ impl<W: Weight> Market<W> {
 
     /// The same for the vertices of which it has a sure copy.
     #[inline]
-    pub fn walk_sure<T>(
+    pub fn walk_sure<T: Copy>(
         &mut self,
         side: Side,
         items: impl Iterator<Item = T>,

@@ -10,6 +10,7 @@ use roundhouse_model::Coin;
 use super::changes::Tracked;
 use super::index::Index;
 use super::{BUNCH, SLOTS_MAX, Slot};
+use crate::lists::bits;
 
 pub struct Ids {
     /// Secret even from those who know the cluster's seed, so that nobody can choose ids that crowd one bucket. It only
@@ -28,6 +29,11 @@ impl Default for Ids {
 }
 
 impl Ids {
+    /// An empty map whose index need not grow for `len` ids.
+    pub fn with_room(len: usize) -> Self {
+        Self { index: Index::with_room(len), ..Self::default() }
+    }
+
     /// How many slots there are, vacant ones included.
     pub fn slots(&self) -> Slot {
         self.ids.len()
@@ -49,19 +55,22 @@ impl Ids {
         guess.filter(|&slot| self.ids[slot] == id).or_else(|| self.find(id))
     }
 
-    /// The likely slots of up to [`BUNCH`] ids, from the index alone. Where it gives none, there is none.
+    /// Reports the likely slots of up to [`BUNCH`] ids, from the index alone. Where it has `found` none, there is none.
     #[inline]
-    pub fn guess_bunch(&self, ids: impl Iterator<Item = u64>, prefetch: impl Fn(Slot)) -> [Option<Slot>; BUNCH] {
-        let (mut hashes, mut guesses, mut len) = ([0; BUNCH], [None; BUNCH], 0);
+    pub fn guess_bunch(&self, ids: impl Iterator<Item = u64>, mut found: impl FnMut(usize, Slot)) {
+        let (mut hashes, mut len) = ([0; BUNCH], 0);
         for (hash, id) in hashes.iter_mut().zip(ids) {
             (*hash, len) = (self.hash(id), len + 1);
             self.index.prefetch(*hash);
         }
-        for (guess, &hash) in guesses.iter_mut().zip(&hashes[..len]) {
-            *guess = self.index.find(hash, |_| true).inspect(|&slot| self.ids.prefetch(slot));
-            guess.iter().for_each(|&slot| prefetch(slot));
+        // Most ids that a line names are not here, and no processor could foresee which.
+        let bit = |at: usize| u64::from(self.index.may_have(hashes[at])) << at;
+        for at in bits((0..len).map(bit).sum()) {
+            if let Some(slot) = self.index.find(hashes[at], |_| true) {
+                self.ids.prefetch(slot);
+                found(at, slot);
+            }
         }
-        guesses
     }
 
     #[inline]

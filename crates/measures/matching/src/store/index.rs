@@ -8,8 +8,10 @@
 //! keep four counts, for four classes of tags, so that a search seldom goes on for the sake of other entries.
 
 use prefetch_index::prefetch_index;
+use wide::u8x16;
 
 use super::Slot;
+use crate::lists::bits;
 
 const BUCKET_LEN: usize = 15;
 const CLASSES: usize = 4;
@@ -24,19 +26,16 @@ struct Bucket {
 }
 
 impl Bucket {
-    /// The entries that have `tag`, found by arithmetic on all the tags at once.
+    /// A bit for each entry that has `tag`.
+    #[inline]
+    fn hits(&self, tag: u8) -> u32 {
+        let tags = u8x16::from_array(*self.tags.first_chunk().expect("it is longer"));
+        tags.simd_eq(u8x16::splat(tag)).to_bitmask() & ((1 << BUCKET_LEN) - 1)
+    }
+
     #[inline]
     fn entries_with(&self, tag: u8) -> impl Iterator<Item = usize> + use<> {
-        const ONES: u128 = u128::MAX / 0xff;
-        const LOW_BITS: u128 = 0x7f * ONES;
-        let differences =
-            u128::from_le_bytes(*self.tags.first_chunk().expect("it is longer")) ^ (u128::from(tag) * ONES);
-        let mut hits = !(((differences & LOW_BITS) + LOW_BITS) | differences | LOW_BITS) & (u128::MAX >> 8);
-        std::iter::from_fn(move || {
-            let entry = (hits != 0).then(|| hits.trailing_zeros() as usize / 8)?;
-            hits &= hits - 1;
-            Some(entry)
-        })
+        bits(self.hits(tag).into())
     }
 
     #[inline]
@@ -102,6 +101,13 @@ impl Index {
             at = self.after(at);
         }
         None
+    }
+
+    /// Whether a search for `hash` could find anything. It takes no branch.
+    #[inline]
+    pub fn may_have(&self, hash: u32) -> bool {
+        let bucket = &self.buckets[self.first_bucket(hash)];
+        (bucket.hits(tag(hash)) != 0) | bucket.was_passed_by(tag(hash))
     }
 
     /// Starts fetching what a search for `hash` reads first.

@@ -21,6 +21,7 @@ mod vertices;
 use roundhouse_model::{CellId, Update};
 use roundhouse_rounds::Neighbour;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 pub use account::{Account, Duals, THRESHOLDS};
 pub use adjacency::{Adjacency, Link, Links};
@@ -173,16 +174,30 @@ impl<W: Weight, M> Store<W, M> {
         Some(carriers.usage(carriers.ids.find(right)?).capacity)
     }
 
-    /// Visits `items` in order, each with the slot of its vertex. `visit` may add records, but must remove none.
+    /// Visits in order those `items` whose vertices the cell has, each with its slot.
+    ///
+    /// Lookups are made a bunch ahead, so `visit` must neither add nor remove a record.
     #[inline]
-    pub fn for_each<T>(
+    pub fn for_each<T: Copy>(
         &mut self,
         side: Side,
         items: impl Iterator<Item = T>,
         id: impl Fn(&T) -> u64,
-        visit: impl FnMut(&mut Self, Option<Slot>, T),
+        mut visit: impl FnMut(&mut Self, Slot, T),
     ) {
-        vertices::for_each_found(self, |store| &store.sides[side], items, id, visit);
+        for_each_bunch(items, |bunch| {
+            let (mut guesses, mut len) = ([(0, 0); BUNCH], 0);
+            self.sides[side].ids.guess_bunch(bunch.iter().map(&id), |at, slot| {
+                self.sides[side].prefetch(slot);
+                (guesses[len], len) = ((at as u32, slot), len + 1);
+            });
+            for &(at, guess) in &guesses[..len] {
+                let item = bunch[at as usize];
+                if let Some(slot) = self.sides[side].ids.find_guessed(id(&item), Some(guess)) {
+                    visit(self, slot, item);
+                }
+            }
+        });
     }
 
     /// Starts fetching what it takes to walk the edges of the next few `slots`, each a stage further than the one after it.
@@ -379,5 +394,22 @@ impl<W: Weight, M> Store<W, M> {
         let carriers = &self.sides[Side::Right];
         let at_home = carriers.fleets().iter().filter(|&(slot, _)| carriers.record(slot).is(Flag::Home));
         at_home.map(|(slot, usage)| Update::capacity(carriers.ids.id(slot), usage.capacity))
+    }
+}
+
+/// Visits `items` a [`BUNCH`] at a time.
+#[inline]
+pub fn for_each_bunch<T>(items: impl Iterator<Item = T>, mut visit: impl FnMut(&[T])) {
+    let mut bunch = SmallVec::<[T; BUNCH]>::new();
+    // The items come through nested adapters, which run far faster in `for_each` than by `next`.
+    items.for_each(|item| {
+        bunch.push(item);
+        if bunch.len() == BUNCH {
+            visit(&bunch);
+            bunch.clear();
+        }
+    });
+    if !bunch.is_empty() {
+        visit(&bunch);
     }
 }

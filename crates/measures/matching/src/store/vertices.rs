@@ -3,13 +3,12 @@
 use std::io;
 
 use roundhouse_rounds::{Loader, Saver, ensure};
-use smallvec::SmallVec;
 
 use super::changes::{Edit, Striped, Tracked};
 use super::fleets::Fleets;
 use super::marks::{Gaps, Marks};
 use super::queues::Queues;
-use super::{Account, Adjacency, BUNCH, Flag, Ids, Link, Links, Record, Slot, Usage};
+use super::{Account, Adjacency, Flag, Ids, Link, Links, Record, Slot, Usage};
 use crate::weight::Weight;
 
 /// The marks grow by this many slots at a time.
@@ -285,32 +284,4 @@ impl<W: Weight> Vertices<W> {
         self.excess = at_home.map(|(_, usage)| (-usage.spare()).max(0) as u64).sum();
         Ok(())
     }
-}
-
-/// Visits `items` in order, each with the slot of its vertex among those that `vertices` picks from `state`.
-///
-/// Lookups are made a bunch ahead. `visit` may add records, but must remove none.
-#[inline]
-pub fn for_each_found<S, W: Weight, T>(
-    state: &mut S,
-    vertices: impl Fn(&S) -> &Vertices<W>,
-    items: impl Iterator<Item = T>,
-    id: impl Fn(&T) -> u64,
-    mut visit: impl FnMut(&mut S, Option<Slot>, T),
-) {
-    let mut bunch = SmallVec::new();
-    let mut visit_bunch = |bunch: &mut SmallVec<[T; BUNCH]>| {
-        let guesses = vertices(state).ids.guess_bunch(bunch.iter().map(&id), |slot| vertices(state).prefetch(slot));
-        for (item, guess) in bunch.drain(..).zip(guesses) {
-            visit(state, vertices(state).ids.find_guessed(id(&item), guess), item);
-        }
-    };
-    // The items come through nested adapters, which run far faster in `for_each` than by `next`.
-    items.for_each(|item| {
-        bunch.push(item);
-        if bunch.len() == BUNCH {
-            visit_bunch(&mut bunch);
-        }
-    });
-    visit_bunch(&mut bunch);
 }
