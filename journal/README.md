@@ -132,6 +132,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [workloads](workloads.md) | graphs and streams that do not flatter the engine, their references, and measuring pair wait |
 | [measuring](measuring.md) | measuring without disturbing |
 | [peers](peers.md) | making the peers as strong as they can be |
+| [earlier-figures](earlier-figures.md) | the benchmarks of earlier commits, on one machine and on up to 497 |
 
 ## Designs that are gone
 

@@ -6,7 +6,7 @@ freight network of 3M vertices in several tiers at 800 rounds and 0.27. There we
 before could not hold, and the last had room for two or three sources.
 
 Figures are single runs of `crates/measures/betweenness/examples/accuracy.rs` on three busy cores, unless they say otherwise. Trust the counts, and
-not the seconds. [BENCHMARKS.md](../BENCHMARKS.md#betweenness) has the commands and the sweep over families and sizes.
+not the seconds. [earlier-figures.md](earlier-figures.md#betweenness) has the commands and the sweep over families and sizes.
 
 ## The options
 

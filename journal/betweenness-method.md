@@ -80,7 +80,7 @@ workers that run only betweenness now lower their sessions. We have not timed th
 
 On an idle machine the worst freshness of each second showed another cause. All seconds over 2 s came in the first twelve after a
 short settling, while the matching was still growing from its load. Eight kills never took it past 1.85 s. With the usual settling
-the p99 was 1.74 s, in one run ([figures](../BENCHMARKS.md#betweenness)).
+the p99 was 1.74 s, in one run ([figures](earlier-figures.md#betweenness)).
 
 Later we ran that short settling with and without `roads`, on d9f4345 and a machine with a load average of 90: the p99 was 3.35 s
 and 3.13 s, one run each. In both the stream began at a quality of 0.91, and jobs took five or six rounds. An update can wait for

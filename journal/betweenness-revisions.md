@@ -4,7 +4,7 @@
 [Even pairs](betweenness-even-pairs.md) had steadied the ranking after one change, but 100 changes still put 9 new names into the top 1,000 of `tiered`, and 19 into that of `small-world`.
 
 Figures are single runs of `accuracy FAMILY --vertices 1000000 --own-nodes` on a very busy machine, with `--grid 4x5` unless they say otherwise.
-[BENCHMARKS.md](../BENCHMARKS.md#betweenness) has those for 3M vertices.
+[earlier-figures.md](earlier-figures.md#betweenness) has those for 3M vertices.
 
 ## What to keep
 

@@ -13,7 +13,7 @@ Every sampled estimate here uses that a path counts the same from either end. Th
 | **search each source forward and backward, at half the weight** | it is what one undirected search does, so every estimator and bound stays as it is |
 | one shortcut with two lengths | it would save memory on two-way streets, but change the stored regions, and need a second elimination |
 
-Bremen with a tenth of its streets made one-way has a core of 18,900 edges against 10,800, and a cold job takes 6 CPU-s against 4.2. [BENCHMARKS.md](../BENCHMARKS.md#betweenness) has the recall.
+Bremen with a tenth of its streets made one-way has a core of 18,900 edges against 10,800, and a cold job takes 6 CPU-s against 4.2. [earlier-figures.md](earlier-figures.md#betweenness) has the recall.
 
 ## Every vertex's score
 

@@ -64,7 +64,7 @@ without plug-ins, so one static build serves the wheel and an image with nothing
 - We planted three bugs. Not reading the destination back failed the fault test. Ignoring a graph's own offsets showed as a wrong count in 2 of 6 runs,
   and ignoring the saved part of a large transaction not in its one run, as those need a kill at the right moment. Each now has a test without luck.
 
-[BENCHMARKS.md](../BENCHMARKS.md#connectors) has the speeds. One request is in flight while the next is read, and that was enough.
+[earlier-figures.md](earlier-figures.md#connectors) has the speeds. One request is in flight while the next is read, and that was enough.
 
 ## All four, against their limits
 

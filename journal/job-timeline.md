@@ -48,7 +48,7 @@ So the leader's pacing is not why a storm is slow. An update that just misses th
 
 ## Where that left it
 
-[BENCHMARKS.md](../BENCHMARKS.md#with-replicas-that-take-turns) has three runs of each commit in turn. The one that had its cores to itself met every target of time. In the other two the host withheld
+[earlier-figures.md](earlier-figures.md#with-replicas-that-take-turns) has three runs of each commit in turn. The one that had its cores to itself met every target of time. In the other two the host withheld
 over 1,000 CPU-s, and they missed them all, so **the gain is not shown by three runs**. Giving way does nothing on machines of their own, which were not measured again.
 
 **CPU is still missed, at 23 to 27 s a million against 8.** At 25 jobs a second a replica spends 5.0 ms on each: 2.8 in steps, 0.4 applying, and 1.8 on messages, relays, views and heartbeats.

@@ -94,7 +94,7 @@ The study at 499b04a and at **b080c7f**, with exact maxima, two checks each. The
 
 The last two were made after the design, and only [the bound's threshold](matching-bound.md) was tried on them.
 
-On real clusters at cc0d6e1, by [BENCHMARKS.md](../BENCHMARKS.md)'s commands with seed 11, side by side on the busy machine. Every
+On real clusters at cc0d6e1, by [earlier-figures.md](earlier-figures.md)'s commands with seed 11, side by side on the busy machine. Every
 answer was correct.
 
 | | quality at worst | before | churn | before |

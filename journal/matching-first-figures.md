@@ -2,7 +2,7 @@
 
 These were the benchmarks of the first matching, which 3acb387 is the last commit to have. Most of its jobs published a batch without
 repairing it, so its freshness says little about how long a load waited for a pair.
-[BENCHMARKS.md](../BENCHMARKS.md#against-the-first-matching) sets it beside today's.
+[earlier-figures.md](earlier-figures.md#against-the-first-matching) sets it beside today's.
 
 ## At full size
 
@@ -20,7 +20,7 @@ on. Run `sync` before each. Every answer was correct, and no run that finished i
 | 3M | `dense --rate 3M --markets 3 --nice 19 --duration 60s --settle 5s` | 711704d | 71–73 |
 | readers | `dense --duration 20s --settle 10s --readers 10k --followers 20` | 789948f | 59, 63 |
 | tenth | *dense*, with `--edges 5M` | e3eef4a | 81–83 |
-| faults | [as in the benchmarks](../BENCHMARKS.md#faults) | 789948f | 62 |
+| faults | [as in the benchmarks](earlier-figures.md#faults) | 789948f | 62 |
 | hub | `wide --nodes 300 --duration 35s --settle 5s --quality-samples 0` | [earlier](one-disk.md#measured): about 32b8408, and c5e2379 | 41–43 |
 
 All are `--release` builds; `--profile production` saves about 7% of the CPU. A single run stands under *worst*, and the better
@@ -63,7 +63,7 @@ No node passed 39 MiB in *dense*, *delay* or *3M*. A result of *dense* takes
 as fast, and its churn is 0.45% to 0.54%. In turn with *delay*, 59b03c1 had a p99 of 1.61 to 1.66 s, so that may have become a
 little worse.
 
-![Freshness p99 of every run, against its target](../docs/freshness.svg)
+![Freshness p99 of every run, against its target](freshness.svg)
 
 ## The last commit, on a second machine
 
@@ -95,7 +95,7 @@ The figures follow the host. When it was busy, the baseline's p99 reached 1,541 
   took a fifth to a third off. Longer batches and one plane of letters were tried too ([cpu](cpu.md)).
 - **3M a second needs the machine to itself.** At 789948f, seed 58 waited 453 s for the host's processors, beside 2,264 s of work.
   It saved only 2.72M a second, with a p99 of 8.8 s, a quality of 0.953 and 0.94% of churn. The three runs above waited under 10 s,
-  which is probably most of the difference. [100 machines](../BENCHMARKS.md#the-highest-rate) hold 6M.
+  which is probably most of the difference. [100 machines](earlier-figures.md#the-highest-rate) hold 6M.
 - **Storms are at the edge of their targets.** They delete the edges that scarce vertices need, so each leaves a worse graph. A
   run's last sample was always its lowest, and single results between samples are lower still: 0.94 in one process. Earlier runs
   of 29 s had up to 0.75% of churn. `nested` stays near 0.90 while storms keep coming.

@@ -77,7 +77,7 @@ The study cannot show what a long job costs. On 128 real nodes, 1ffcce1 had a me
 and at 150 ms a round a pair wait of 2.6 to 2.8 s, which was no better than the first matching's 2.4. Jobs at full effort took 300 ms and more,
 and updates that came during one waited for it, even if it was a job of the rest before. So a job now gets a third of what solvers hold at rest,
 and a twelfth under updates, and solvers are filled to a third. `dense` then needs 24 jobs from its load to 0.98, not 11, and `weighted-dense`
-had 0.978 in the stream, not 0.985. [BENCHMARKS.md](../BENCHMARKS.md) has the waits.
+had 0.978 in the stream, not 0.985. [earlier-figures.md](earlier-figures.md) has the waits.
 
 We first let effort follow the pairs that solvers *undid*. Walking undoes pairs for no gain, so effort stayed at its top for ever, at 35 µs an update.
 

@@ -166,7 +166,7 @@ In two the program had again left no whole checkpoint, which the status said.
 On 480 nodes it met five faults. The benchmark found all 29 results correct, and the judge no rule broken. The highest peak was 45.3 MiB.
 `dense` was run again on `6a427799` and twelve cores. It met seven faults, all 236 results were correct, and the judge found no rule broken. The highest peak was 41.1 MiB.
 So it was on `65e6f237`, with 386 results and a peak of 43.1 MiB.
-[BENCHMARKS.md](../BENCHMARKS.md#with-the-hub-storms-and-faults) has the figures.
+[earlier-figures.md](earlier-figures.md#with-the-hub-storms-and-faults) has the figures.
 
 ### Seed 141
 

@@ -1,7 +1,7 @@
 # The brief at its real size, with the auction
 
 **With 2 billion edges on 600 nodes, a calm of five minutes met its targets, and so did the loss of a zone. The load, the memory and a takeover missed theirs.
-The delay was measured only at a quarter of the size, where pair wait missed.** [BENCHMARKS.md](../BENCHMARKS.md#at-2-billion-edges-with-the-auction) has every row.
+The delay was measured only at a quarter of the size, where pair wait missed.** [earlier-figures.md](earlier-figures.md#at-2-billion-edges-with-the-auction) has every row.
 Each figure here is from one run, on virtual machines whose traffic passes through tunnels on their own cores. Some lost half their CPU to their hosts.
 
 ## The questions

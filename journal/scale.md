@@ -1,6 +1,6 @@
 # What showed only on real machines
 
-[BENCHMARKS.md](../BENCHMARKS.md#on-real-machines) has the runs. Each figure here is from one of them.
+[earlier-figures.md](earlier-figures.md#on-real-machines) has the runs. Each figure here is from one of them.
 
 ## Judging a run at full size
 
@@ -111,7 +111,7 @@ this, as its cells compute in no time.
 
 ## Two billion edges
 
-[The figures](../BENCHMARKS.md#at-2-billion-edges) are from one run, in which we had the machines for 19 minutes. So the calm was short, nothing
+[The figures](earlier-figures.md#at-2-billion-edges) are from one run, in which we had the machines for 19 minutes. So the calm was short, nothing
 was profiled, and no miss has been mended or tried with another design. The causes below are read from timings.
 
 | miss | what we saw | what we take for its cause |

@@ -24,6 +24,6 @@ Eight later runs were all within a fifth, and seven of them had the auction. The
 The furthest off was the second row's, at 36 MiB. A graph that spreads while its load has much room reserved may keep a lone cell's working memory. That would make 5 to 6 MiB for each
 of the twelve cells above, which fits. It depends on timing, so the plan counts the larger amount, and errs on the safe side.
 
-For the [run at 2 billion edges](../BENCHMARKS.md#at-2-billion-edges) it gives 169 MiB a cell, if the graph has 40M vertices. The workers' resident memory peaked at 161 MiB at the median, and 170 at most.
+For the [run at 2 billion edges](earlier-figures.md#at-2-billion-edges) it gives 169 MiB a cell, if the graph has 40M vertices. The workers' resident memory peaked at 161 MiB at the median, and 170 at most.
 
-CPU is left out. Batches grow with the load, so [a million updates](../BENCHMARKS.md#the-matching-at-full-size) cost far less at a high rate, and no constant would hold.
+CPU is left out. Batches grow with the load, so [a million updates](earlier-figures.md#the-matching-at-full-size) cost far less at a high rate, and no constant would hold.

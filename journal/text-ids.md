@@ -55,7 +55,7 @@ Records, stores, letters, views and exports all have ids of 64 bits. A vertex ha
 
 ## What it costs
 
-[BENCHMARKS.md](../BENCHMARKS.md#text-ids) has the figures. No one place takes the time: the largest part is the kernel's, for the bytes.
+[earlier-figures.md](earlier-figures.md#text-ids) has the figures. No one place takes the time: the largest part is the kernel's, for the bytes.
 
 At first a UUID took two records, and its id was written again in the edge: 73 bytes for an edge to another carrier, against 11 with numbers. That kept
 0.39 of the rate. Now a UUID in lower case is logged as its 16 bytes, and a name's id counts as the last end of its side: 35 bytes, and about half the rate.

@@ -1,7 +1,7 @@
 # What an update costs
 
 **Problem.** Three nodes of 8 GiB took about 4M updates a second with the auction, for over 4 CPU-s a million, and loaded 50M edges in 11 s.
-The targets are 10M a second at 2 CPU-s a million, and 4 s. The rate [has since been reached](#ten-million-a-second), and **the CPU and the load are still missed.** [BENCHMARKS.md](../BENCHMARKS.md#large-nodes) has the figures.
+The targets are 10M a second at 2 CPU-s a million, and 4 s. The rate [has since been reached](#ten-million-a-second), and **the CPU and the load are still missed.** [earlier-figures.md](earlier-figures.md#large-nodes) has the figures.
 
 ## The profile and the roofline
 
@@ -38,7 +38,7 @@ Unless a row says otherwise, its figure is from single runs on eight busy cores.
 | A cell on a large node may keep 9 MiB of early pages. With 1.5 MiB it could not hold those of four queued jobs, and had to ask for them again | not measured alone |
 | Requests, entries and messages are decoded without a copy; large cells get pages four times as large; large slabs grow in larger steps; heaps keep 8 MiB at their ends | not measured alone. Decoding had a tenth of the event loops' time, and waiting for locks about 4% of all |
 | The auction fetches the edges of queued and noticed vertices ahead | its steps in `study`, two runs each: 1.00 and 0.99 µs an update before, 0.88 and 0.95 after |
-| [A request that is too many for the open batch is held](bugs/429-in-a-flood.md) | it came after the figures in BENCHMARKS.md, where the last 0.1M edges of one load took 0.6 s |
+| [A request that is too many for the open batch is held](bugs/429-in-a-flood.md) | it came after the figures in earlier-figures.md, where the last 0.1M edges of one load took 0.6 s |
 
 All but the first four and the last together took the load from 8.1–8.3 s to 5.7–7.6 s, in two sittings. Changes to the auction's rules came in the same time.
 
@@ -62,7 +62,7 @@ So the first 1,024 inserts of a cell leave none.
 
 ## What users call
 
-[BENCHMARKS.md](../BENCHMARKS.md#what-users-call) has the table. The worst gap was a backup, which packed, unpacked and checked every part on one thread.
+[earlier-figures.md](earlier-figures.md#what-users-call) has the table. The worst gap was a backup, which packed, unpacked and checked every part on one thread.
 With 16 parts at once it takes a third of the time. `load` handed each row from one thread to another, and in bunches it needs half the CPU: 2.6 and 2.9 s
 for 5M rows, against 5.0 and 5.2. It is no faster for that. Like a restore and Python's `insert`, it has one request on its way at a time, so that
 [what is saved is one number](loading.md), and a request of 15,000 rows takes about 10 ms. To go faster, the log would have to take a producer's requests in order while several are on their way.

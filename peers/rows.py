@@ -39,7 +39,7 @@ ROWS = {
     "claims": f"dense {DELAY} --claims 2500",
     "storm": f"storm {DELAY}",
     "recovery": f"storm {DELAY} --storm-every 8s --storm-pairs 500k --duration 22s --quality-samples 0",
-    "offers": "dense --claims 2500 --offer-ms 1000 --refresh-share 0.5",
+    "offers": "dense --claims 2500 --offer-ms 1000 --refresh-share 0.5 --markets 4",
     "faults": "dense --duration 65s --fault kill,pause,wipe --victim worker,leader",
     "weighted": "weighted-dense",
     "wide": "wide --nodes 400",
@@ -121,6 +121,7 @@ def find(value: Any, path: str) -> list[float]:
 FIGURES = [
     ("checked", 0, "results_checked routes.results_checked"),
     ("saved/s", 0, "stream.saved_per_s"),
+    ("generator_late_ms", 0, "stream.generator_lag_max_ms"),
     ("fresh_ms", 0, "stream.freshness_ms.p50 stream.freshness_ms.p99"),
     ("pair_ms", 0, "stream.pair_wait.new_ms.p99 stream.pair_wait.freed_ms.p99"),
     ("claim_ms", 0, "stream.claims.latency_ms.p99"),

@@ -17,7 +17,7 @@ All of it still counts operations, so results depend on neither the machine nor 
 
 **Cost.** Fewer samples, and so wider bounds, for graphs that do not contract. This one has about 200 sources in place of 1,200, and a bound of 0.10 beside a best
 score of 0.57. On three cells the budget is up to a half less, and on twenty up to six sevenths, at 1.5 million edges. From 4.4 million edges, which a network
-of 3 million depots has, twenty cells have what they had. Far hops took a third of this graph's sources, as they would on any cluster. On three nearly full nodes, two seeds now agree on [up to five in a hundred fewer](../../BENCHMARKS.md#graphs-that-do-not-contract-and-full-clusters) of the top 1,000, and on far fewer in a grid or a ring. Sampled scores differ from those of earlier versions. Contraction is as it was.
+of 3 million depots has, twenty cells have what they had. Far hops took a third of this graph's sources, as they would on any cluster. On three nearly full nodes, two seeds now agree on [up to five in a hundred fewer](../earlier-figures.md#graphs-that-do-not-contract-and-full-clusters) of the top 1,000, and on far fewer in a grid or a ring. Sampled scores differ from those of earlier versions. Contraction is as it was.
 Small graphs and maps have [since got their samples back](small-graphs-lost-their-samples.md).
 
 The run failed again on a slower day, for want of [one job fewer](three-jobs-after-a-restart.md).

@@ -9,6 +9,6 @@ A step of a pair's search was charged the same in every graph, although in a lar
 run passed, once. The work that a graph of over 1.4 million edges gets by its size is as it was.
 
 **Cost.** Up to half of the pairs, and so a bound up to 1.4 times as wide, in small worlds of more than about 50,000 vertices and fewer than 1.4 million edges.
-[The benchmarks](../../BENCHMARKS.md#graphs-that-do-not-contract-and-full-clusters) have what that does to the ranking. The wait is still two jobs long, so cells that are starved of CPU can pass any limit.
+[The benchmarks](../earlier-figures.md#graphs-that-do-not-contract-and-full-clusters) have what that does to the ranking. The wait is still two jobs long, so cells that are starved of CPU can pass any limit.
 
 **Test.** `pairs_pay_for_far_hops_unless_the_graph_is_large` (`effort.rs`) holds the budget. The run itself takes minutes, and is part of the checker's campaign.

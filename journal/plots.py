@@ -1,4 +1,4 @@
-"""Draws the plots of BENCHMARKS.md from the figures of its runs: pip install matplotlib && python docs/plots.py"""
+"""Draws the journal's plots from the figures of their runs: pip install matplotlib && python journal/plots.py"""
 
 from pathlib import Path
 
