@@ -396,6 +396,26 @@ mod tests {
         }
 
         #[test]
+        fn sifting_stretches_of_alike_records_agrees_with_reading_them_even_if_they_are_damaged(
+            stretches in prop::collection::vec((record(), 1..150_u64, 0..4_u64), 1..8),
+            damage: Option<(prop::sample::Index, u8, prop::sample::Index)>,
+        ) {
+            let alike = |(first, count, varied): (Record, u64, u64)| (0..count).map(move |place| {
+                let (src, dst) = (first.update.src ^ (place * (varied & 1)), first.update.dst ^ (place * (varied & 2)));
+                Record { lane: Lane((crate::mix(place ^ count) % 3) as u16), update: Update { src, dst, ..first.update } }
+            });
+            let mut bytes = packed(&Vec::from_iter(stretches.into_iter().flat_map(alike))).as_bytes().to_vec();
+            if let Some((place, flip, end)) = damage {
+                *place.get_mut(&mut bytes) ^= flip;
+                bytes.truncate(end.index(bytes.len()));
+            }
+            let (records, lanes) = (Records(bytes.into()), LaneSet::from_iter([Lane(1)]));
+            let mut sifted = RecordsBuilder::default();
+            sifted.copy_for(&lanes, &records);
+            prop_assert_eq!(sifted.finish(), packed(&Vec::from_iter(records.iter().filter(|it| lanes.contains(it.lane)))));
+        }
+
+        #[test]
         fn a_run_that_is_cut_short_loses_its_last_record_and_makes_up_none(
             records in prop::collection::vec(record(), 1..9),
         ) {
