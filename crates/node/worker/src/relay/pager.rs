@@ -4,7 +4,7 @@
 //! end, so every copy of a relay cuts the same pages.
 
 use bytes::Bytes;
-use roundhouse_model::{Batch, FormatVersion, Lane, LaneSet, RecordsBuilder};
+use roundhouse_model::{Batch, FormatVersion, Lane, RecordsBuilder};
 use roundhouse_protocol::{FeedItem, Job, LogIndex, Page, Stage, Stamp};
 use roundhouse_rounds::Setup;
 
@@ -24,7 +24,10 @@ pub(super) struct Pages {
 }
 
 pub(super) struct Pager {
-    cells: Vec<(LaneSet, RecordsBuilder)>,
+    cells: Vec<RecordsBuilder>,
+    /// For each lane, the places of the cells that listen to it.
+    audiences: Vec<Vec<usize>>,
+    all_cells: Vec<usize>,
     after: Batch,
     number: u32,
     /// That of the last update in the pages that are being filled.
@@ -36,8 +39,16 @@ pub(super) struct Pager {
 impl Pager {
     /// A pager for cells that listen to `lanes`, starting with the job after `after`.
     pub(super) fn new(lanes: Vec<Vec<Lane>>, after: Batch) -> Self {
-        let cells = lanes.into_iter().map(|own| (own.into_iter().collect(), RecordsBuilder::default())).collect();
-        Self { cells, after, number: 0, fence: 0, pending_bytes: 0, pages_bytes: PAGES_BYTES }
+        let mut audiences = Vec::new();
+        for (place, own) in lanes.iter().enumerate() {
+            for lane in own.iter().filter(|&&lane| lane != Lane::ALL_CELLS).map(|lane| usize::from(lane.0)) {
+                audiences.resize(audiences.len().max(lane + 1), Vec::new());
+                audiences[lane].push(place);
+                audiences[lane].dedup();
+            }
+        }
+        let (all_cells, cells) = (0..lanes.len()).map(|place| (place, RecordsBuilder::default())).unzip();
+        Self { cells, audiences, all_cells, after, number: 0, fence: 0, pending_bytes: 0, pages_bytes: PAGES_BYTES }
     }
 
     /// The same, with pages that suit the graph's grid and its cells.
@@ -59,7 +70,12 @@ impl Pager {
         };
         let mut complete = Vec::new();
         for record in records.iter() {
-            for (_, page) in self.cells.iter_mut().filter(|(lanes, _)| lanes.contains(record.lane)) {
+            let audience = match record.lane {
+                Lane::ALL_CELLS => &self.all_cells[..],
+                Lane(lane) => self.audiences.get(usize::from(lane)).map_or(&[][..], Vec::as_slice),
+            };
+            for &place in audience {
+                let page = &mut self.cells[place];
                 self.pending_bytes -= page.len_bytes();
                 page.push(record.lane, record.update);
                 self.fence = fence;
@@ -78,7 +94,7 @@ impl Pager {
         self.pending_bytes = 0;
         // A relay that starts from a checkpoint knows of no earlier fence.
         let fence = std::mem::take(&mut self.fence);
-        let body = |(_, records): &mut (_, RecordsBuilder)| {
+        let body = |records: &mut RecordsBuilder| {
             let page = Page { records: std::mem::take(records).finish(), fence, weigh, close };
             postcard::to_stdvec(&page).expect("a page is plain data").into_boxed_slice().into()
         };
