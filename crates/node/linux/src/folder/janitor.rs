@@ -22,12 +22,15 @@ use super::share::Share;
 const DOOMED_PATIENT_MAX: usize = 8;
 /// The machine's dirty pages are looked at whenever this node has written so much.
 const LOOK_EVERY_BYTES: u64 = 2 << 20;
+/// But no more often than this, as a look costs a tenth as much as those writes.
+const LOOK_PAUSE: Duration = Duration::from_millis(100);
 /// Scratch files get this much less of the device than checkpoints, which have to go there anyway.
 const SCRATCH_PAUSE_FACTOR: u32 = 2;
 
 pub(super) struct Janitor {
     pub(super) share: Share,
     written_bytes: AtomicU64,
+    next_look: Mutex<Instant>,
     chores: Mutex<Chores>,
 }
 
@@ -42,7 +45,12 @@ struct Chores {
 
 impl Janitor {
     pub(super) fn new(share: Share) -> Arc<Self> {
-        Arc::new(Self { share, written_bytes: AtomicU64::new(0), chores: Mutex::default() })
+        Arc::new(Self {
+            share,
+            written_bytes: AtomicU64::new(0),
+            next_look: Mutex::new(Instant::now()),
+            chores: Mutex::default(),
+        })
     }
 
     /// Looks after a new scratch file for as long as it is open.
@@ -60,9 +68,21 @@ impl Janitor {
 
     pub(super) fn note_written(self: &Arc<Self>, bytes: u64) {
         let before = self.written_bytes.fetch_add(bytes, Ordering::Relaxed);
-        if before / LOOK_EVERY_BYTES != (before + bytes) / LOOK_EVERY_BYTES && is_page_cache_crowded() {
+        if before / LOOK_EVERY_BYTES != (before + bytes) / LOOK_EVERY_BYTES
+            && self.take_look()
+            && is_page_cache_crowded()
+        {
             self.start();
         }
+    }
+
+    fn take_look(&self) -> bool {
+        let (mut next_look, now) = (self.next_look.lock(), Instant::now());
+        let is_due = now >= *next_look;
+        if is_due {
+            *next_look = now + LOOK_PAUSE;
+        }
+        is_due
     }
 
     fn start(self: &Arc<Self>) {
