@@ -26,6 +26,8 @@ const HEADROOM_BYTES_MIN: u64 = 24 * MIB;
 /// The pause after a refusal doubles up to this. The heap may just have shrunk, or the kernel may never be able to.
 const REFUSAL_PAUSE_MAX: Duration = Duration::from_secs(60);
 
+/// A smaller node has no slack for the holes that large blocks leave in its heap.
+pub(super) const LARGE_BLOCKS_FROM_BYTES: u64 = 64 * MIB;
 /// A node has no more heaps than it has this many bytes, as each has holes and an end of its own.
 const BYTES_PER_HEAP: u64 = 256 * MIB;
 /// Several heaps get huge pages while they span at most this part of the cap, and their holes this part of that.

@@ -70,14 +70,17 @@ impl Run {
         cluster.open_files_max = system::open_files_max();
         cluster.computer_cores = std::thread::available_parallelism().ok();
         let plan = Plan::new(&cluster)?;
-        system::stay_under(self.id.map_or(cluster.memory_bytes, |id| cluster.memory_bytes_of(NodeId(id))));
+        let memory_bytes = self.id.map_or(cluster.memory_bytes, |id| cluster.memory_bytes_of(NodeId(id)));
+        system::stay_under(memory_bytes);
         let is_json = plan.cluster().json_messages;
         output::begin(self.output.as_deref(), is_json)?;
         let roles = self.id.map(|id| plan.roles(NodeId(id))).unwrap_or_default();
         let cores = self.id.and_then(|id| cluster.node(NodeId(id))).map_or(1, |node| cluster.cores_of(node));
-        let heap_count = self.id.map_or(1, |id| heap::count(cluster.memory_bytes_of(NodeId(id)), cores));
+        let heap_count = heap::count(memory_bytes, cores);
         if heap_count > 1 {
             system::allow_heaps(heap_count);
+        } else if !roles.worker && memory_bytes >= heap::LARGE_BLOCKS_FROM_BYTES {
+            system::keep_large_blocks();
         }
         let is_standby = self.id.is_some_and(|id| plan.log_standbys().contains(&NodeId(id)));
         let is_thrifty = roles.is_only_worker() && cores == 1 && !is_standby;

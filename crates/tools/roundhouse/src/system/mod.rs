@@ -56,23 +56,32 @@ pub fn leads_its_session() -> bool {
 ///
 /// By default glibc keeps a heap for each thread, and stops handing large blocks back once it has seen one freed.
 pub fn tune_allocator() {
-    #[cfg(target_env = "gnu")]
-    for (setting, value) in
-        [(libc::M_ARENA_MAX, 1), (libc::M_MMAP_THRESHOLD, 256 << 10), (libc::M_TRIM_THRESHOLD, 1 << 20)]
-    {
-        // SAFETY: it only sets a number, and no other thread is allocating.
-        unsafe { libc::mallopt(setting, value) };
-    }
+    set_allocator(1, 256 << 10, 1 << 20);
+}
+
+/// Has bodies and the log's entries come from the heap, so that they are not mapped and unmapped each time. Call it before there is
+/// a second thread.
+///
+/// It is for a node without cells. Their many lasting blocks would break up the holes that such large ones leave.
+pub fn keep_large_blocks() {
+    set_allocator(1, 2 << 20, 4 << 20);
 }
 
 /// Lets up to `count` threads allocate at once, each from a heap of its own. Call it before there is a second thread.
 ///
 /// Each may keep 8 MiB at its end. Bodies and messages then fit a heap too, and are not mapped and unmapped each time.
 pub fn allow_heaps(count: u64) {
+    set_allocator(count as i32, 2 << 20, 8 << 20);
+}
+
+#[cfg_attr(not(target_env = "gnu"), expect(unused_variables))]
+fn set_allocator(heap_count: i32, mapped_bytes_min: i32, free_end_bytes_max: i32) {
     #[cfg(target_env = "gnu")]
-    for (setting, value) in
-        [(libc::M_ARENA_MAX, count as i32), (libc::M_MMAP_THRESHOLD, 2 << 20), (libc::M_TRIM_THRESHOLD, 8 << 20)]
-    {
+    for (setting, value) in [
+        (libc::M_ARENA_MAX, heap_count),
+        (libc::M_MMAP_THRESHOLD, mapped_bytes_min),
+        (libc::M_TRIM_THRESHOLD, free_end_bytes_max),
+    ] {
         // SAFETY: it only sets a number, and no other thread is allocating.
         unsafe { libc::mallopt(setting, value) };
     }
