@@ -8,7 +8,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use roundhouse_environment::File;
 
-/// The most that waits in memory.
+/// The most that waits in memory. Writes are whole multiples of it, for which Linux takes a few large pages and not many small ones.
 const TAIL_BYTES_MAX: usize = 64 << 10;
 
 /// It has one writer and any number of readers. After an error in writing it must be dropped.
@@ -30,18 +30,23 @@ impl Buffered {
         Self { file, tail: Mutex::default() }
     }
 
-    pub(crate) fn append(&self, bytes: &[u8]) -> io::Result<()> {
+    pub(crate) fn append(&self, mut bytes: &[u8]) -> io::Result<()> {
         let mut tail = self.tail.lock();
-        if tail.bytes.len() + bytes.len() > TAIL_BYTES_MAX {
-            tail.write_to(&*self.file)?;
-        }
-        if bytes.len() > TAIL_BYTES_MAX {
-            self.file.append(bytes)?;
-            tail.start += bytes.len() as u64;
-        } else {
-            let free_bytes = TAIL_BYTES_MAX - tail.bytes.len();
-            tail.bytes.reserve_exact(free_bytes);
-            tail.bytes.extend_from_slice(bytes);
+        while !bytes.is_empty() {
+            let part;
+            if tail.bytes.is_empty() && bytes.len() >= TAIL_BYTES_MAX {
+                (part, bytes) = bytes.split_at(bytes.len() - bytes.len() % TAIL_BYTES_MAX);
+                self.file.append(part)?;
+                tail.start += part.len() as u64;
+            } else {
+                let free_bytes = TAIL_BYTES_MAX - tail.bytes.len();
+                (part, bytes) = bytes.split_at(bytes.len().min(free_bytes));
+                tail.bytes.reserve_exact(free_bytes);
+                tail.bytes.extend_from_slice(part);
+                if part.len() == free_bytes {
+                    tail.write_to(&*self.file)?;
+                }
+            }
         }
         Ok(())
     }
