@@ -16,8 +16,12 @@ use crate::Outbox;
 
 /// At least this many jobs are kept while their batches can be read, and at most twice as many. A reader's batch is seldom more than five behind.
 const JOBS_KEPT: u32 = 32;
-/// A file ends with the job that takes it past this many blocks, so that those of a busy time can go without the next.
-const BLOCKS_PER_FILE: u32 = 128;
+/// A file ends with the job that takes it past this size, so that the changes of a busy time can go without the next.
+const FILE_BYTES_MAX: usize = 4 << 20;
+/// A smaller file than this goes on. All cells would begin their next in the same job, and queue at a shared file system.
+const FILE_BYTES_MIN: usize = 1 << 20;
+/// What a block counts for beside its changes, so that a file of empty ones ends too.
+const BLOCK_OVERHEAD_BYTES: usize = 512;
 /// About how much is written, or read, at a time. It leaves room for a last change in a buffer of 32 KiB.
 const BLOCK_BYTES: usize = 31 << 10;
 
@@ -27,8 +31,8 @@ pub struct UndoLog {
     /// The oldest batch that it leads back to, and what that will be next.
     horizons: [Batch; 2],
     job_count: u32,
-    /// How many blocks the newest file has.
-    block_count: u32,
+    /// About how large the newest file is.
+    file_bytes: usize,
     next: Stamp,
     unwritten: RecordsBuilder,
     /// A cell cannot be told of an error, so one waits here for the end of the piece.
@@ -47,7 +51,7 @@ impl UndoLog {
     pub fn new(disk: Arc<dyn Disk>, batch: Batch) -> Self {
         let (blocks, next) = (Arc::new(Outbox::new(disk)), Stamp::first_after(batch));
         let unwritten = RecordsBuilder::default();
-        Self { blocks, horizons: [batch; 2], job_count: 0, block_count: 0, next, unwritten, failure: None }
+        Self { blocks, horizons: [batch; 2], job_count: 0, file_bytes: 0, next, unwritten, failure: None }
     }
 
     /// Notes a change in the job that is under way.
@@ -64,8 +68,9 @@ impl UndoLog {
         let block = Bytes::from(std::mem::take(&mut self.unwritten).finish());
         // An outbox cannot be read from before its first stamp, so each job writes a block, even an empty one.
         if self.failure.is_none() && (!block.is_empty() || self.next == Stamp::first_after(self.next.after)) {
+            self.file_bytes += block.len() + BLOCK_OVERHEAD_BYTES;
             self.failure = self.blocks.append(self.next, vec![block]).err();
-            (self.next, self.block_count) = (self.next.next(), self.block_count + 1);
+            self.next = self.next.next();
         }
     }
 
@@ -74,8 +79,8 @@ impl UndoLog {
         self.flush();
         // The first job on a new grid runs the old grid's last batch again, and changes no edge.
         (self.next, self.job_count) = (self.next.max(Stamp::first_after(batch)), self.job_count + 1);
-        if self.job_count == JOBS_KEPT || self.block_count >= BLOCKS_PER_FILE {
-            self.block_count = 0;
+        if self.file_bytes >= if self.job_count == JOBS_KEPT { FILE_BYTES_MIN } else { FILE_BYTES_MAX } {
+            self.file_bytes = 0;
             self.blocks.seal();
         }
         if self.job_count == JOBS_KEPT {
