@@ -117,6 +117,7 @@ impl<W: Weight> Market<W> {
                 }
                 push(&mut heads, Bid { outside: outside.into(), choices, age, kind });
                 push(&mut loads, load);
+match reason { Reason::Waiting => c!("bWait", 1), Reason::Awarded => c!("bAward", 1), Reason::Vacated => c!("bVac", 1), _ => c!("bMove", 1) } //DBG
                 // A bidder takes about as much of the judges' memory as an edge.
                 left = left.saturating_sub(best.edges.len().max(2));
             }
@@ -150,7 +151,7 @@ impl<W: Weight> Market<W> {
             return None;
         }
         let mode = if reason != Reason::Moving && rules.is_tired(record.age()) { Mode::Closing } else { rules.mode };
-        let best = self.best_edges(load, length, &Rules { mode, ..*rules });
+        let best = self.best_edges(load, length, &Rules { mode, spare_lead: rules.spare_lead + if record.age() == 0 && reason == Reason::Awarded { k!(S0,0) } else {0}, ..*rules });
         let (mut outside, first) = (record.ask(), best.edges.first());
         match reason {
             Reason::Waiting | Reason::Awarded if first.is_none() => {
@@ -160,7 +161,7 @@ impl<W: Weight> Market<W> {
             Reason::Waiting | Reason::Awarded => {}
             Reason::Vacated => {
                 let is_guess = matches!(rules.taken, Flag::Holds);
-                first.filter(|&&(_, worth, link)| is_guess || worth + rules.slack(link.weight()) / 4 >= outside)?;
+                first.filter(|&&(_, worth, link)| is_guess || worth + rules.slack(link.weight()) * k!(VS,1) / 4 + if self.sides[Side::Right].record(link.neighbour()).is(Flag::Full) { 0 } else { rules.step(link.weight()) * k!(VO,0) / 2 } >= outside + rules.step(link.weight()) * k!(VN,0) / 2)?;
                 self.sides[Side::Left].queues.vacated.clear(load);
                 self.sides[Side::Left].queues.bidding.set(load);
             }
@@ -221,8 +222,9 @@ impl<W: Weight> Market<W> {
         };
         let reach = |market: &Self, slot, sale: &Sale| market.reach_of_pricing(Side::Right, slot, sale.price);
         self.walk_sure(Side::Right, judging.sales(), |sale| sale.carrier, reach, sell);
-        agenda.sweep[Side::Left][0] += (pairs_before - self.sums.pairs.count) as u32 * sweep;
+        agenda.sweep[Side::Left][0] += (pairs_before - self.sums.pairs.count) as u32 * sweep * k!(SL,8) as u32 / 8;
         self.method.undone += pairs_before - self.sums.pairs.count;
+c!("evict", pairs_before - self.sums.pairs.count); //DBG
         agenda.demands = crate::lists::collect(|| judging.demands());
         for (&load, fate) in own.iter().zip(judging.fates_of(here)) {
             self.sides[Side::Left].queues.moving.clear(load);
@@ -235,9 +237,10 @@ impl<W: Weight> Market<W> {
                     if has_place {
                         self.confirm(slots, weight);
                     } else {
-                        agenda.sweep[Side::Right][0] += sweep;
+                        agenda.sweep[Side::Right][0] += sweep * k!(SR,8) as u32 / 8;
                         self.method.undone += 1;
-                        agenda.sweep[Side::Left][0] = agenda.sweep[Side::Left][0].saturating_sub(SWEEP);
+c!("move", 1); //DBG
+                        agenda.sweep[Side::Left][0] = agenda.sweep[Side::Left][0].saturating_sub(k!(SL,8) as u32);
                     }
                     self.set_margin(load, BUSY);
                     let carriers = &mut self.sides[Side::Right];
@@ -265,6 +268,7 @@ impl<W: Weight> Market<W> {
                 // A carrier may have gone to a lighter pair since.
                 let link = (side == Side::Right).then(|| market.partner(side, slot)).flatten();
                 let most = link.map_or(u64::MAX, |link| market.method.scale.value(link.weight()));
+if side == Side::Left { c!("nL", 1) } else { c!("nR", 1) } //DBG
                 outbox.broadcast(side, notices(), Notice { price: notice.price.get().min(most).into(), ..notice });
             }
         };
