@@ -47,7 +47,6 @@
 //! we publish. So we prove the bound at run time, and promise a number of rounds only by measurement.
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
-#[macro_use] pub mod dbg; //DBG
 mod auction;
 mod budget;
 mod charged;

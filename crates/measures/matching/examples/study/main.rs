@@ -255,7 +255,6 @@ impl Study {
     fn report(&mut self, part: &str) -> Result<()> {
         let rows = std::mem::take(&mut self.rows);
         let Some(last) = rows.last() else { return Ok(()) };
-roundhouse_matching::dbg::dump(rows.iter().map(|r| r.updates).sum::<usize>().max(1000) as f64); //DBG
         let maximum = self.optimum() as f64;
         ensure!(last.summary.upper_bound as f64 >= maximum, "the upper bound is wrong");
         ensure!(self.graph.edges().filter(|&(l, r)| self.pairs.right_of(l) == Some(r)).count() == self.pairs.size());

@@ -117,7 +117,6 @@ impl<W: Weight> Market<W> {
                 }
                 push(&mut heads, Bid { outside: outside.into(), choices, age, kind });
                 push(&mut loads, load);
-match reason { Reason::Waiting => c!("bWait", 1), Reason::Awarded => c!("bAward", 1), Reason::Vacated => c!("bVac", 1), _ => c!("bMove", 1) } //DBG
                 // A bidder takes about as much of the judges' memory as an edge.
                 left = left.saturating_sub(best.edges.len().max(2));
             }
@@ -151,7 +150,7 @@ match reason { Reason::Waiting => c!("bWait", 1), Reason::Awarded => c!("bAward"
             return None;
         }
         let mode = if reason != Reason::Moving && rules.is_tired(record.age()) { Mode::Closing } else { rules.mode };
-        let best = self.best_edges(load, length, &Rules { mode, spare_lead: rules.spare_lead + if record.age() == 0 && reason == Reason::Awarded { k!(S0,0) } else {0}, ..*rules });
+        let best = self.best_edges(load, length, &Rules { mode, ..*rules });
         let (mut outside, first) = (record.ask(), best.edges.first());
         match reason {
             Reason::Waiting | Reason::Awarded if first.is_none() => {
@@ -161,7 +160,7 @@ match reason { Reason::Waiting => c!("bWait", 1), Reason::Awarded => c!("bAward"
             Reason::Waiting | Reason::Awarded => {}
             Reason::Vacated => {
                 let is_guess = matches!(rules.taken, Flag::Holds);
-                first.filter(|&&(_, worth, link)| is_guess || worth + rules.slack(link.weight()) * k!(VS,1) / 4 + if self.sides[Side::Right].record(link.neighbour()).is(Flag::Full) { 0 } else { rules.step(link.weight()) * k!(VO,0) / 2 } >= outside + rules.step(link.weight()) * k!(VN,0) / 2)?;
+                first.filter(|&&(_, worth, link)| is_guess || worth + rules.slack(link.weight()) / 4 >= outside)?;
                 self.sides[Side::Left].queues.vacated.clear(load);
                 self.sides[Side::Left].queues.bidding.set(load);
             }
@@ -222,9 +221,8 @@ match reason { Reason::Waiting => c!("bWait", 1), Reason::Awarded => c!("bAward"
         };
         let reach = |market: &Self, slot, sale: &Sale| market.reach_of_pricing(Side::Right, slot, sale.price);
         self.walk_sure(Side::Right, judging.sales(), |sale| sale.carrier, reach, sell);
-        agenda.sweep[Side::Left][0] += (pairs_before - self.sums.pairs.count) as u32 * sweep * k!(SL,8) as u32 / 8;
+        agenda.sweep[Side::Left][0] += (pairs_before - self.sums.pairs.count) as u32 * sweep;
         self.method.undone += pairs_before - self.sums.pairs.count;
-c!("evict", pairs_before - self.sums.pairs.count); //DBG
         agenda.demands = crate::lists::collect(|| judging.demands());
         for (&load, fate) in own.iter().zip(judging.fates_of(here)) {
             self.sides[Side::Left].queues.moving.clear(load);
@@ -237,10 +235,9 @@ c!("evict", pairs_before - self.sums.pairs.count); //DBG
                     if has_place {
                         self.confirm(slots, weight);
                     } else {
-                        agenda.sweep[Side::Right][0] += sweep * k!(SR,8) as u32 / 8;
+                        agenda.sweep[Side::Right][0] += sweep;
                         self.method.undone += 1;
-c!("move", 1); //DBG
-                        agenda.sweep[Side::Left][0] = agenda.sweep[Side::Left][0].saturating_sub(k!(SL,8) as u32);
+                        agenda.sweep[Side::Left][0] = agenda.sweep[Side::Left][0].saturating_sub(SWEEP);
                     }
                     self.set_margin(load, BUSY);
                     let carriers = &mut self.sides[Side::Right];
@@ -268,7 +265,6 @@ c!("move", 1); //DBG
                 // A carrier may have gone to a lighter pair since.
                 let link = (side == Side::Right).then(|| market.partner(side, slot)).flatten();
                 let most = link.map_or(u64::MAX, |link| market.method.scale.value(link.weight()));
-if side == Side::Left { c!("nL", 1) } else { c!("nR", 1) } //DBG
                 outbox.broadcast(side, notices(), Notice { price: notice.price.get().min(most).into(), ..notice });
             }
         };

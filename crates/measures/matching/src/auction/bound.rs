@@ -120,7 +120,6 @@ impl<W: Weight> Market<W> {
             {
                 self.fetch_from(side, &self.sides[side].queues.raised, slot, Reach::Neighbours, &mut fetched);
                 left = left.saturating_sub(4 + self.sides[side].adjacency.degree(slot));
-c!("reviewed", 1); //DBG
                 let neediest = self.cover_edges(side, slot);
                 self.attend_link(side, slot, neediest);
             }

@@ -95,7 +95,6 @@ impl<W: Weight> Market<W> {
         vertices.queues.wanted.clear(slot);
         let age = vertices.record(slot).age();
         counts.work += 1;
-match (side, is_vacated, vertices.record(slot).is(Flag::Full)) { (Side::Left, true, _) => c!("cLvac", 1), (Side::Left, _, true) => c!("cLfull", 1), (Side::Left, ..) => c!("cLfree", 1), (_, true, _) => c!("cRvac", 1), (_, _, true) => c!("cRfull", 1), _ => c!("cRfree", 1) } //DBG
         counts.first_chances += u64::from(age == 0 && (is_vacated || !vertices.record(slot).is(Flag::Full)));
         Call { id: vertices.ids.id(slot), age }
     }

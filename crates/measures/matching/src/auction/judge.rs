@@ -205,7 +205,7 @@ impl Judging {
         let is_awaited = age == 0 && rules.mode != Mode::Ascending;
         // The lead that brought it here must not keep it from the place, or it would come back in vain.
         let has_spare = self.lots.get(number as usize).is_some_and(|lot| lot.spare > 0);
-        let slack = if has_spare { rules.slack(weight) << u32::from(!W::IS_STORED) } else { rules.slack(weight) * k!(JS,4) / 4 };
+        let slack = rules.slack(weight) << u32::from(has_spare && !W::IS_STORED);
         let is_content = match [MOVING, MODEST].contains(&kind) {
             true => worth > outside && worth + rules.slack(weight) >= second,
             false => worth + slack >= if is_awaited || is_tired { unlisted } else { second },

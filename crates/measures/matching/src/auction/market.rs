@@ -61,7 +61,6 @@ impl<W: Weight> Market<W> {
 
     /// The edge of a pair has gone. One end's links may be out of reach meanwhile.
     pub fn pair_deleted(&mut self, slots: [Slot; 2], weight: u32) {
-c!("broken", 1); //DBG
         self.end_claim(slots[Side::Left], weight);
         self.dissolve(slots, weight, 0);
     }

@@ -79,8 +79,7 @@ impl<W: Weight> Market<W> {
         let (rules, taken) = match !record.is(Flag::Full) && rules.is_tired(record.age()) {
             // Any spare place comes first.
             true => (&Rules { spare_lead: 64, ..*rules }, DEFERRED),
-            false if record.age() == 0 && !record.is(Flag::Full) => (&Rules { spare_lead: rules.spare_lead + k!(S0,0), ..*rules }, TAKEN),
-false => (rules, TAKEN),
+            false => (rules, TAKEN),
         };
         let (mut best, mut guess) = ((0, 0, 0, taken), 0);
         let fetch = |carrier| carriers.prefetch_record(carrier);

@@ -63,9 +63,9 @@ impl Ration {
         let gap = (bound.saturating_sub(pairs) * ONE).checked_div(pairs).filter(|&gap| gap < GAP_MAX)?;
         let changed = (counts.updates * ONE / totals.items()).min(ONE);
         // That part of the gap is made of the last batches' loads, which are still on their way.
-        let lasting = gap.saturating_sub(changed * 5 / 2 + ONE * k!(TOL,0) / 1000);
+        let lasting = gap.saturating_sub(changed * 5 / 2);
         let for_gap = pairs.min(ROW_PAIRS_MAX * cells.isqrt() as u64) * (GAP_FACTOR * lasting * lasting / ONE);
-        Some(for_gap.max(pairs * changed * k!(CF, 5) / 4))
+        Some(for_gap.max(pairs * changed * 5 / 4))
     }
 
     /// Whether a graph that is within a hundredth of its bound still has so many searches that a new update would wait long for a job.

@@ -144,8 +144,8 @@ impl Heat {
     fn quarters_max<W: Weight>(totals: &Totals, old_weight: u64) -> u32 {
         let (pairs, undone) = (totals.sums.pairs, u128::from(totals.counts.undone));
         let undoes_over = |part: u128, whole: u64| undone * u128::from(whole) > part * u128::from(pairs.count);
-        let is_in_vain = (totals.counts.updates > 0 || k!(HQ,0) > 0)
-            && undoes_over(k!(HG,10) as u128 * u128::from(pairs.weight.saturating_sub(old_weight)), pairs.weight)
+        let is_in_vain = totals.counts.updates > 0
+            && undoes_over(10 * u128::from(pairs.weight.saturating_sub(old_weight)), pairs.weight)
             && undoes_over(3 * u128::from(totals.counts.updates), totals.items());
         match totals.scale == Scale::default() {
             false if undoes_over(1, 100) => 19,

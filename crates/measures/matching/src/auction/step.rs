@@ -77,7 +77,6 @@ impl<W: Weight> Progress<W> {
     }
 
     pub fn step(&mut self, state: &mut State<W>, at: Moment, inbox: Inbox, view: &mut dyn View) -> Step {
-crate::dbg::lap(); //DBG
         let (step, heard) = (at.round.0, Heard::from(&state.market.layout, &inbox));
         let (totals, told) = (&mut { heard.grid }, std::mem::take(&mut self.told));
         // Bids and offers are judged by the rules that they were made under.
@@ -111,17 +110,14 @@ crate::dbg::lap(); //DBG
         let quotas = quotas.scrambled(crate::planted::line_coins(last_rules.coin, state.market.here));
         let (naming, joined, counts) = Default::default();
         let mut turn = Turn { progress: self, state, at, inbox, outbox, quotas, naming, joined, counts };
-t!("head"); //DBG
         if step == 0 {
             turn.begin(&last_rules, view);
         } else {
             if order.is_some() && !was_gathering && !turn.progress.job.is_gathering_alone() {
                 turn.tell();
             }
-t!("tell"); //DBG
             turn.hear(&last_rules, order.is_none(), view);
         }
-t!("mend_tidy"); //DBG
         let Some(order) = order else {
             let State { measure, market, claims, carried, .. } = turn.state;
             claims.show_refusals(view);
@@ -144,7 +140,7 @@ t!("mend_tidy"); //DBG
             is_patient: state.measure.batching == Batching::Stream && !state.carried.is_quiet() && self.job.haste == 0,
             ration: state.carried.ration.filter(|_| self.job.haste == 0 && self.job.mode == Mode::Open),
             taken: Flag::Full,
-            spare_lead: if W::IS_STORED { 2 } else { k!(LD,3) },
+            spare_lead: if W::IS_STORED { 2 } else { 3 },
             coin,
         }
     }
@@ -179,42 +175,34 @@ impl<W: Weight> Turn<'_, W> {
             (&mut *self.progress, &self.inbox, &mut *self.state);
         let answered = Side::BOTH.map(|side| market.hear_answers(side, &mut progress.joins[side], inbox));
         self.joined = Side::BOTH.map(|side| homes::hear_joins(market, side, inbox));
-t!("h_joins"); //DBG
         market.hear_claimed(false, inbox, view);
         let calls = Side::BOTH.map(|side| market.hear_calls(side, inbox));
-t!("h_calls"); //DBG
         let surplus = fleets::surplus_in::<W>(inbox);
         market.hear_surplus(&surplus);
         let (is_first, judging) =
             (self.at.round.0 == 1, Judging::of::<W>(market.layout.line_len(Side::Right), rules, inbox));
-t!("judge"); //DBG
         market.hear_bids(&judging, &std::mem::take(&mut progress.bids), is_first, agenda, rules);
         if is_first {
             progress.early = Early::of(market.here[Side::Right], &judging, &surplus, inbox);
         }
         drop((judging, surplus));
-t!("h_bids"); //DBG
         market.hear_announcements(inbox);
         market.hear_claimed(true, inbox, view);
         Side::BOTH.into_iter().for_each(|side| market.hear_notices(side, inbox));
-t!("h_notices"); //DBG
         if progress.job.verdicts_at == Some(self.at.round.0) {
             progress.verdicts.carry_out(market, is_last, view);
         }
         Side::BOTH.into_iter().for_each(|side| market.hear_offers(side, agenda, rules, &self.quotas, inbox));
-t!("h_offers"); //DBG
         for (side, slots) in Side::BOTH.into_iter().zip(answered) {
             for (at, &slot) in slots.iter().enumerate() {
                 market.prefetch_ahead(side, &slots[at..]);
                 market.review(side, slot);
             }
         }
-t!("review_new"); //DBG
         for (side, calls) in Side::BOTH.into_iter().zip(calls) {
             agenda.called[side] = market.first_calls(side, calls);
             homes::hear_leaves(market, side, inbox);
         }
-t!("h_leaves"); //DBG
         claims.hear(&market.layout, market.here[Side::Left], inbox);
         progress.peak_stored_bytes = progress.peak_stored_bytes.max(measure.budget.stored_bytes(market.contents()));
         let names_slots = self.joined.iter().any(|it| !it.is_empty()) || progress.joins.iter().any(|it| !it.is_empty());
@@ -279,9 +267,7 @@ t!("h_leaves"); //DBG
         if step == 1 {
             self.progress.early.tell(&self.state.market, &mut self.outbox);
         }
-t!("obey"); //DBG
         let mut growth = self.send_due();
-t!("due"); //DBG
         if self.progress.job.phase == Phase::Trading {
             self.trade();
         } else {
@@ -296,7 +282,6 @@ t!("due"); //DBG
         }
         growth[Side::Left][usize::from(market.here[Side::Left])] += measure.budget.stored_bytes(market.contents());
         heard.answer(self.totals(), &growth, &mut self.outbox);
-t!("totals"); //DBG
         Step::Send(self.outbox.finish())
     }
 
@@ -368,11 +353,9 @@ t!("totals"); //DBG
         for side in Side::BOTH {
             market.notify(side, &mut agenda.notices[side], quotas.share(side, 40) / Notice::<W>::BYTES, outbox);
         }
-t!("notify"); //DBG
         let seats = market.list_seats(&std::mem::take(&mut agenda.demands), quotas.seats, &rules, outbox);
         let most = quotas.notices.saturating_sub(agenda.notices[Side::Left].len());
         self.progress.bids = market.bid(most, seats, &mut self.naming, &rules, &quotas, outbox);
-t!("bid"); //DBG
         let calls = Side::BOTH.map(|side| self.give_back(side));
 
         let (State { market, agenda, applied, carried, measure, .. }, outbox) = (&mut *self.state, &mut self.outbox);
@@ -386,15 +369,13 @@ t!("bid"); //DBG
                 _ if carried.is_quiet() => (8, 4096),
                 _ => (256, 256),
             };
-            let edges = (applied.updates / k!(RV,1)).max((market.sums.edges.count / share).min(effort.saturating_mul(32))) + least;
+            let edges = applied.updates.max((market.sums.edges.count / share).min(effort.saturating_mul(32))) + least;
             market.review_raises(if self.progress.job.lacks_proof { usize::MAX } else { edges as usize });
         }
-t!("raises"); //DBG
         if rules.mode == Mode::Open {
             for side in Side::BOTH {
                 // Sweeps would double a storm's traffic, and so the time that updates wait, and keep free loads from their turn.
                 let spared = if carried.is_quiet() { 0 } else { quotas.calls[side] * 3 / 4 };
-                if side == Side::Left { agenda.sweep[side][0] *= if carried.is_quiet() { k!(QS,1) } else if rules.ration.is_none() { k!(WS,1) } else { 1 } as u32; }
                 market.sweep(side, &mut agenda.sweep[side], calls[side].saturating_sub(spared).min(effort as usize));
             }
         }
@@ -403,9 +384,7 @@ t!("raises"); //DBG
         for side in Side::BOTH {
             market.wake(side, rules.ration.map_or(effort / 4, |ration| ration.searches(luck)));
             market.call(side, calls[side], effort as usize, &mut self.counts, outbox);
-t!("call"); //DBG
             market.offer(side, &agenda.called[side], &rules, &quotas, outbox);
-if side == Side::Left { t!("offerL") } else { t!("offerR") } //DBG
         }
     }
 
