@@ -30,6 +30,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [auction-claims](auction-claims.md) | judging claims within a job's two exchanges |
 | [auction-churn](auction-churn.md) | undoing fewer pairs, and what that costs in quality |
 | [auction-ration](auction-ration.md) | limiting long searches, so that work follows the updates |
+| [auction-effort](auction-effort.md) | shorter jobs and coarser steps on hard graphs, and what gathering a sample gains |
 | [auction-scale](auction-scale.md) | price steps that follow how much weights differ |
 | [costs](costs.md) | minimising costs, solving on a selection of the edges, and the switch cost |
 | [matching-storage](matching-storage.md) † | how a cell holds its edges, and how many it holds |

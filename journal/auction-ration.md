@@ -39,7 +39,7 @@ The second is taken of at most 250,000 pairs a row. On 144 machines, the 40 s af
 \* That row also had free loads as a carrier's first choice: see below.
 
 **It is a trade.** The ration costs 0.001 to 0.004 of quality during a stream, and takes 15% to 45% off the churn and the calls. At rest it costs nothing.
-Graphs with weights have none, as their bound is 3% to 6% high from the steps alone and so says little about what is left to gain.
+Graphs with weights have only [a cap](auction-effort.md), as their bound is 3% to 6% high from the steps alone and so says little about what is left to gain.
 
 On 3×3 real cells, each on a core of its own, it took the median freshness from 192 to 63 ms. Half of the program's time was then in the review of raises, which looked at a fixed
 share of the edges in every job. While searches are rationed that share is now 1/4096, and not 1/256 or, after an empty batch, 1/8. Six graphs in the study lost at most 0.0004 by that.

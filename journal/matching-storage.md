@@ -119,7 +119,8 @@ Keeping both forms would double the matching's code, which counts against every 
 
 Only the sampled method needs a record's group, `Vertices::coin`, `Method::HAS_GROUPS`, `Adjacency::some_links`, and the files `sampled.rs` and `duals.rs`.
 Deleting it frees no byte by itself: the auction keeps its flags and an age in the group's five bits, and a price of 40 bits in `price`, `dual` and `pair_cost`.
-But it leaves the record free to depend on the weights, and without them a price needs two bytes.
+But it leaves the record free to depend on the weights, and without them a price needs two bytes. That was not built: a claimed load keeps its owner in those bytes, so
+only two bytes a vertex would go, which is 5 of a real worker's 182 MiB.
 
 ## Ids that never repeat
 
