@@ -20,9 +20,11 @@ const LOOK_PAUSE: Duration = Duration::from_secs(2);
 /// The usual size on x86 and ARM. Where it is larger, asking for these does nothing.
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// The most free memory that stays resident for the sake of huge pages.
-const FREE_BYTES_MAX: u64 = 4 * MIB;
-/// None does if it would leave the node less than this below its cap.
-const HEADROOM_BYTES_MIN: u64 = 24 * MIB;
+const FREE_BYTES_MAX: u64 = 8 * MIB;
+/// None does in the last quarter of the cap, where the allocator hands free pages back. That headroom is at least the first
+/// of these, and need not pass the second.
+const HEADROOM_BYTES_MIN: u64 = 16 * MIB;
+const HEADROOM_BYTES_MAX: u64 = 24 * MIB;
 /// The pause after a refusal doubles up to this. The heap may just have shrunk, or the kernel may never be able to.
 const REFUSAL_PAUSE_MAX: Duration = Duration::from_secs(60);
 
@@ -84,8 +86,8 @@ pub(super) async fn look_after(host: Host, memory_bytes: u64, mut is_at_rest: Op
             let _or_shutting_down = is_at_rest.wait_for(|is_at_rest| !is_at_rest).await.is_err();
         }
         sleep(LOOK_PAUSE).await;
-        let room_bytes = || memory_bytes.saturating_sub(host.vitals().resident_bytes);
-        let pages = system::heap().filter(|_| Instant::now() >= next_try).and_then(|it| huge_pages(&it, room_bytes));
+        let affordable = |heap| huge_pages(&heap, memory_bytes, || host.vitals().resident_bytes);
+        let pages = system::heap().filter(|_| Instant::now() >= next_try).and_then(affordable);
         let is_huge = match pages.clone() {
             // The kernel copies each page, which takes a millisecond or more.
             Some(pages) if pages.end > huge_end => {
@@ -106,9 +108,11 @@ pub(super) async fn look_after(host: Host, memory_bytes: u64, mut is_at_rest: Op
 }
 
 /// The part of `heap` that should be in huge pages, if any.
-fn huge_pages(heap: &Heap, room_bytes: impl Fn() -> u64) -> Option<Range<usize>> {
+fn huge_pages(heap: &Heap, cap_bytes: u64, resident_bytes: impl Fn() -> u64) -> Option<Range<usize>> {
     let pages = whole_pages(heap.addresses.clone());
-    let is_affordable = || heap.free_bytes <= FREE_BYTES_MAX && heap.free_bytes + HEADROOM_BYTES_MIN <= room_bytes();
+    let headroom_bytes = (cap_bytes / 4).clamp(HEADROOM_BYTES_MIN, HEADROOM_BYTES_MAX);
+    let is_affordable =
+        || heap.free_bytes <= FREE_BYTES_MAX && resident_bytes() + heap.free_bytes + headroom_bytes <= cap_bytes;
     (pages.len() >= 2 * HUGE_PAGE_BYTES && is_affordable()).then_some(pages)
 }
 
@@ -118,11 +122,12 @@ mod tests {
 
     #[test]
     fn only_a_large_full_heap_far_from_the_cap_gets_huge_pages() {
-        let pages_mib = |end_mib: usize, free_mib, room_mib| {
+        let pages_mib = |end_mib: usize, free_mib, resident_mib, cap_mib| {
             let heap = Heap { addresses: 1 << 20..end_mib << 20, free_bytes: free_mib * MIB };
-            huge_pages(&heap, || room_mib * MIB).map(|pages| pages.start >> 20..pages.end >> 20)
+            huge_pages(&heap, cap_mib * MIB, || resident_mib * MIB).map(|pages| pages.start >> 20..pages.end >> 20)
         };
-        assert_eq!(pages_mib(17, 2, 40), Some(2..16));
-        assert_eq!([pages_mib(5, 0, 40), pages_mib(17, 5, 40), pages_mib(17, 2, 25)], [None, None, None]);
+        assert_eq!([pages_mib(17, 2, 24, 64), pages_mib(29, 8, 40, 64)], [Some(2..16), Some(2..28)]);
+        assert_eq!([pages_mib(5, 0, 24, 64), pages_mib(17, 9, 24, 64), pages_mib(17, 2, 47, 64)], [None, None, None]);
+        assert_eq!([pages_mib(7, 0, 17, 32), pages_mib(17, 2, 103, 128)], [None, None]);
     }
 }
