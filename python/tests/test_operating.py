@@ -77,13 +77,13 @@ def test_plan_foretells_the_memory_of_a_real_cluster_within_a_fifth(start: Start
     assert planned["graph_memory_bytes"] == pytest.approx(status["memory_bytes"]["compat"], rel=0.2)
 
 
-def test_plan_counts_text_ids_and_the_smaller_grid_that_keeps_spare_room(start: Start) -> None:
+def test_plan_counts_text_ids_and_the_lean_layout_that_keeps_spare_room(start: Start) -> None:
     cluster = start(3, "--memory", "64MiB")
-    client, names = cluster.client(), [str(UUID(int=number)) for number in range(150_000)]
+    client, names = cluster.client(), [str(UUID(int=number)) for number in range(190_000)]
     client.drop_graph("compat")
     client.create_graph("named", ids="text")
     client.matching(graph="named", after=client.insert("named", {"src": names, "dst": names[::-1]}))
-    words = "plan --edges 150k --vertices 300k --ids text --memory 64MiB --nodes 3 --json"
+    words = "plan --edges 190k --vertices 380k --ids text --memory 64MiB --nodes 3 --json"
     (planned,) = json.loads(subprocess.check_output([PROGRAM, *words.split()]))["clusters"]
     assert planned["rows"] * planned["columns"] == 2 and planned["survives_node_loss"]
     assert planned["graph_memory_bytes"] == pytest.approx(cluster.status()["memory_bytes"]["named"], rel=0.2)

@@ -138,9 +138,12 @@ async fn look(log_node: &LogNode) -> FromLeader<()> {
 
 /// Moves a graph to the first of `prospects` that it fits and that can be placed. Says whether there was one.
 async fn try_each(log_node: &LogNode, prospects: impl Iterator<Item = Prospect>) -> FromLeader<bool> {
-    let mut put_off = None;
+    let (mut put_off, mut reason, mut began) = (None, None, Instant::now());
     for prospect in prospects {
-        let began = Instant::now();
+        // A layout that is put off rests as long as the better one, or it would be the first to be tried again.
+        if reason.replace(prospect.reason) != Some(prospect.reason) || put_off != Some(prospect.from) {
+            began = Instant::now();
+        }
         log_node
             .lead(|_, tenure| tenure.growth.splitting = (prospect.reason == Reason::Busy).then_some(prospect.from))?;
         // A graph does not settle for a lesser layout while a better one is in doubt.
