@@ -12,9 +12,12 @@ use serde::{Deserialize, Serialize};
 
 use super::table::{SHARDS, Table};
 
-/// A job looks at so many names in any case while a round is owed: few if it has updates, and many if not.
+/// A job looks at so many names in any case while a round is owed: few if it has updates, and up to many if not.
 const BUSY_NAMES: u64 = 512;
 const QUIET_NAMES: u64 = 1 << 16;
+/// A job without updates looks at this many times what the round has covered. Every claim or delete begins a new round, so
+/// a trickle of those is not kept waiting by sweeps.
+const QUIET_GROWTH: u64 = 4;
 
 /// What a cell sends a peer.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -83,7 +86,8 @@ impl Sweep {
 
     /// The shards that this job sweeps. It goes twice as fast as names come, so under a third of them are unused.
     pub fn next_shards(&mut self, table: &Table, heard: Heard) -> Vec<usize> {
-        let base = if heard.all > 0 { BUSY_NAMES } else { QUIET_NAMES };
+        let covered = table.size().0 * (SHARDS as u64 - u64::from(self.owed)) / SHARDS as u64;
+        let base = if heard.all > 0 { BUSY_NAMES } else { (QUIET_GROWTH * covered).clamp(BUSY_NAMES, QUIET_NAMES) };
         self.credit += 2 * heard.admitted + heard.mentions + base * u64::from(self.is_owed());
         let mut shards = Vec::new();
         while let Some(credit) = self.credit.checked_sub(table.shards[usize::from(self.next)].count() as u64) {
@@ -99,3 +103,23 @@ impl Sweep {
 }
 
 const _: () = assert!(SHARDS == 1 << u8::BITS);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_round_begins_with_few_names_and_is_soon_over_if_no_updates_come() {
+        let tables = crate::NameTables::new(1);
+        let table = &mut tables.write()[0];
+        (0..100_000).for_each(|id| table.insert(id, id.to_string().as_bytes()));
+        let (mut sweep, mut counts) = (Sweep::default(), Vec::new());
+        sweep.owe_a_round();
+        while sweep.is_owed() {
+            let shards = sweep.next_shards(table, Heard::default());
+            counts.push(shards.into_iter().map(|number| table.shards[number].count()).sum::<usize>());
+        }
+        assert!(counts[0] + counts[1] < 4_000 && counts.len() <= 6, "{counts:?}");
+        assert!(counts.iter().sum::<usize>() >= 100_000);
+    }
+}
