@@ -12,13 +12,14 @@ use flate2::Compression;
 use flate2::read::GzDecoder;
 use flate2::write::GzEncoder;
 use futures::future::join_all;
+use futures::{StreamExt, stream};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{Certificate, ClientOptions, ObjectStore, ObjectStoreExt, PutMode};
 use roundhouse_client::{Body, Definition, Graph, Ids, NamedUpdate, Objective};
 use roundhouse_model::Batch;
-use roundhouse_model::{Rules, Shape};
+use roundhouse_model::{Rules, Shape, Update};
 use roundhouse_protocol::GraphEntry;
 use serde::{Deserialize, Serialize};
 use tokio::task::{JoinHandle, spawn_blocking};
@@ -391,6 +392,25 @@ impl<'a> Parts<'a> {
             }
             self.size += update.size();
             self.unwritten.push(update);
+        }
+        Ok(())
+    }
+
+    /// Adds what `name` makes of `updates`, in order. Other threads do that, as looking names up is mostly waiting for memory.
+    pub async fn extend_by(
+        &mut self,
+        updates: impl Iterator<Item = Update>,
+        name: impl Fn(Update) -> Option<NamedUpdate> + Clone + Send + 'static,
+    ) -> Result<()> {
+        let mut updates = updates.fuse();
+        let next_piece = || Some(Vec::from_iter(updates.by_ref().take(Body::UPDATES_MAX))).filter(|it| !it.is_empty());
+        let naming = std::iter::from_fn(next_piece).map(|piece| {
+            let name = name.clone();
+            spawn_blocking(move || Vec::from_iter(piece.into_iter().filter_map(name)))
+        });
+        let mut pieces = stream::iter(naming).buffered(PARTS_AT_ONCE);
+        while let Some(piece) = pieces.next().await {
+            self.extend(piece?.into_iter()).await?;
         }
         Ok(())
     }

@@ -47,13 +47,18 @@ impl Dictionary {
 
     /// `update` with its own numbers, unless it only gives a name, or has an end that was not named here.
     pub fn renumber(&mut self, update: Update) -> Option<Update> {
-        let Some(dst_side) = self.dst_side.filter(|_| update.op != Op::Time) else { return Some(update) };
-        if update.op == Op::Name {
+        if update.op == Op::Name && self.dst_side.is_some() {
             let (is_right, text) = self.reader.take(&update).map(|naming| (naming.is_right, naming.text.to_vec()))?;
             let number = self.number(&text);
             self.meanings[usize::from(is_right)].insert(update.src, number);
             return None;
         }
+        self.translate(update)
+    }
+
+    /// The same for an update that gives no name.
+    pub fn translate(&self, update: Update) -> Option<Update> {
+        let Some(dst_side) = self.dst_side.filter(|_| update.op != Op::Time) else { return Some(update) };
         let src = *self.meanings[usize::from(update.op.is_on_right())].get(&update.src)?;
         let dst = if update.op.is_on_edge() { *self.meanings[dst_side as usize].get(&update.dst)? } else { 0 };
         Some(Update { src, dst, ..update })

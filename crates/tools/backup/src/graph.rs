@@ -127,6 +127,7 @@ impl Makings<'_> {
                     let own = records.iter().filter(|it| lanes.contains(it.lane));
                     own.filter_map(|it| names.renumber(it.update)).for_each(|update| net.apply(update));
                 }
+                let (net, mut names) = (Arc::new(net), Arc::new(names));
                 // A whole column hears of a capacity, and in some measures two cells hear of an edge.
                 let is_news = |update: &Update| !heard_lanes.contains(&self.measure.lane(update));
                 if let Some((which, file)) = self.checkpoints.get(cell.index()) {
@@ -141,17 +142,21 @@ impl Makings<'_> {
                         }
                     } else {
                         let (saved, ..) = checkpoint::read(file, *which, self.measure, disk.clone())?;
-                        names.turn_to(&*saved);
-                        let kept =
-                            |update| names.renumber(update).filter(|it| net.spares(it)).map(|it| names.named(it));
-                        parts.extend(saved.edges().filter(|update| update.op != Op::Name).filter_map(kept)).await?;
+                        Arc::make_mut(&mut names).turn_to(&*saved);
+                        let kept = {
+                            let (net, names) = (net.clone(), names.clone());
+                            move |update| names.translate(update).filter(|it| net.spares(it)).map(|it| names.named(it))
+                        };
+                        parts.extend_by(saved.edges().filter(|update| update.op != Op::Name), kept).await?;
                         let deferred = saved.results().filter(|update| update.op.is_deferred());
                         deadlines
-                            .extend(deferred.filter_map(|it| names.renumber(it).map(|it| names.named(it))))
+                            .extend(deferred.filter_map(|it| names.translate(it).map(|it| names.named(it))))
                             .await?;
                     }
                 }
-                parts.extend(net.inserts().chain(net.capacities()).filter(is_news).map(|it| names.named(it))).await?;
+                parts
+                    .extend_by(net.inserts().chain(net.capacities()).filter(is_news), move |it| Some(names.named(it)))
+                    .await?;
                 heard_lanes.extend(self.measure.lanes_of(cell));
             }
         }
