@@ -4,6 +4,7 @@ import hashlib
 import subprocess
 import sys
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from itertools import pairwise
 from pathlib import Path
 from typing import Any
@@ -32,6 +33,15 @@ def test_two_clients_cannot_book_one_uuid_twice(cluster: Cluster, client: Client
     assert client.claim(load, 41, 1, graph="loads", renew=True)
     assert client.claim("unknown", 41, 1, graph="loads", renew=True).reason == "not_held"
     assert other.matching(graph="loads", after=other.delete("loads", [(load, 41), (load, 42)])).edges == 0
+
+
+def test_a_large_node_streams_many_named_pairs_to_more_readers_than_it_has_wide_streams(start: Start) -> None:
+    client = start(1, "--memory", "1GiB").client()
+    edges = [(str(UUID(int=number)), f"truck {number}") for number in range(30_000)]
+    receipt = client.insert("loads", edges, create="matching")
+    eventually("all pairs", lambda: client.matching(graph="loads", after=receipt).size == len(edges))
+    with ThreadPoolExecutor() as pool:
+        assert all(pool.map(lambda _: sorted(client.pairs(graph="loads")) == edges, range(3)))
 
 
 def test_a_new_graph_gets_what_its_data_needs(client: Client, capsys: pytest.CaptureFixture[str]) -> None:

@@ -15,7 +15,7 @@
 //! What remains is *room*, which the log hands out to cells before it acknowledges an insert. Of any more memory, a
 //! sixteenth is for the allocator's waste and the rest is room. With less, all but the process shrink, a little faster
 //! than in proportion. Beyond 256 MiB, a quarter of that sixteenth, up to 128 MiB, buys the buffers that high rates need:
-//! equal parts for the connections, the log, the gateway and the cells' early messages. A gateway has a fifth such part for bodies.
+//! equal parts for the connections, the log, the gateway and the cells' early messages. A gateway has two more such parts, for bodies and for wide streams.
 //!
 //! Half of the process's 12 is for the cluster state. The program's own pages have it only until the node nears its cap,
 //! and are then unmapped. What the cluster state promises clients fits that, on a node of any size. Beyond it, the cluster state has *leeway*
@@ -59,6 +59,7 @@ pub fn mail_bytes(memory_bytes: u64) -> u64 {
 }
 
 /// What a gateway with `memory_bytes` has for large bodies, beyond its share. Any more of them wait on the disk.
+/// It has as much again for wide streams of names.
 pub fn body_bytes(memory_bytes: u64) -> u64 {
     ample_bytes(memory_bytes) / 4
 }

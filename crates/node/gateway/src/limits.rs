@@ -11,6 +11,8 @@ pub const BODY_BYTES_MAX: usize = 1 << 20;
 
 /// A larger share would buy nothing, so it is left as slack.
 const USEFUL_BYTES_MAX: u64 = 32 * MIB;
+/// What a wide stream takes with the longest names.
+const WIDE_STREAM_BYTES: usize = 3 << 20;
 /// What a follower of one vertex takes, and what its TLS adds.
 const FOLLOWER_BYTES: u64 = 1_472;
 const TLS_BYTES: u64 = 5 << 10;
@@ -56,6 +58,8 @@ pub struct Limits {
     pub edges_bytes: usize,
     /// Text ids that have been asked for, by streams and again by other answers (512 KiB). More wait their turn, for a while.
     pub names_bytes: usize,
+    /// Streams of a whole result that look up thousands of text ids at a time, and not hundreds. Only large nodes have any.
+    pub wide_streams_max: usize,
     /// Pages that wait in memory for their streams (256 KiB). The rest wait on disk, in up to three files a stream.
     pub backlog_bytes: usize,
     /// Connections with TLS (1,024 of 5 KiB, and 17 KiB more for 112 that are stalled), which have a second
@@ -72,6 +76,7 @@ impl Limits {
         let body_bytes = body_bytes(plan.cluster().memory_bytes_of(node)) as usize;
         limits.spool_bytes += body_bytes / 2;
         limits.packing_bytes += body_bytes / 2;
+        limits.wide_streams_max = body_bytes / WIDE_STREAM_BYTES;
         // Followers have what is left of a large share. On a worker, they have the thirty-second of the room that only a restore
         // may fill.
         let spare_bytes = budget.gateway_bytes.saturating_sub(share_count * USEFUL_BYTES_MAX) + budget.work_bytes / 32;
@@ -135,6 +140,7 @@ impl Limits {
             fetching_bytes: scaled(5 * MIB / 4),
             edges_bytes: scaled(MIB),
             names_bytes: scaled(MIB / 2),
+            wide_streams_max: 0,
             backlog_bytes: scaled(MIB / 4),
             tls_max: scaled(1_024),
         }

@@ -17,6 +17,8 @@ use xxhash_rust::xxh3::xxh3_64;
 pub(crate) struct Backlogs {
     disk: Arc<dyn Disk>,
     allowance: Arc<Semaphore>,
+    /// The places of the streams that may name many rows at a time.
+    wide_streams: Arc<Semaphore>,
     /// A file is only appended to, so after this much the next is begun, and the old one goes with its last page.
     file_bytes_max: usize,
 }
@@ -35,7 +37,18 @@ enum Kept {
 
 impl Backlogs {
     pub fn new(disk: Arc<dyn Disk>, allowance_bytes: usize, file_bytes_max: usize) -> Self {
-        Self { disk, allowance: Arc::new(Semaphore::new(allowance_bytes)), file_bytes_max }
+        let [allowance, wide_streams] = [allowance_bytes, 0].map(|count| Arc::new(Semaphore::new(count)));
+        Self { disk, allowance, wide_streams, file_bytes_max }
+    }
+
+    /// The same with places for so many wide streams.
+    pub fn with_wide_streams(self, count: usize) -> Self {
+        self.wide_streams.add_permits(count);
+        self
+    }
+
+    pub(super) fn wide_place(&self) -> Option<OwnedSemaphorePermit> {
+        self.wide_streams.clone().try_acquire_owned().ok()
     }
 }
 

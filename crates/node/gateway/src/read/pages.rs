@@ -15,7 +15,7 @@ use futures::stream::FuturesUnordered;
 use roundhouse_model::{Batch, CellId};
 use roundhouse_protocol::{Holding, PackedChanges, Scan, ScanPage};
 use roundhouse_rounds::{Change, Key, Measure};
-use tokio::sync::watch;
+use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
@@ -53,6 +53,8 @@ pub(crate) struct Pages {
 /// What passes from the fetcher to the stream.
 struct Flow {
     handful_bytes: usize,
+    /// With this, changes that will get names are handed on in ordinary handfuls. Each takes a call to every cell.
+    wide_place: Option<OwnedSemaphorePermit>,
     backlog: Backlog,
     /// How the fetcher ended, once it has.
     end: Option<Result<(), Error>>,
@@ -74,7 +76,8 @@ impl Pages {
     /// Starts to fetch `span` from the cells of `graph`.
     pub fn start(graph: Arc<Graph>, shared: Backlogs, span: Span) -> Self {
         let handful_bytes = if span.is_named { NAMED_HANDFUL_BYTES } else { HANDFUL_BYTES };
-        let flow = watch::Sender::new(Flow { handful_bytes, backlog: Backlog::new(shared), end: None });
+        let wide_place = (span.is_named && span.since == Batch(0)).then(|| shared.wide_place()).flatten();
+        let flow = watch::Sender::new(Flow { handful_bytes, wide_place, backlog: Backlog::new(shared), end: None });
         let mut fetcher = Fetcher { graph, span, formers: Vec::new(), flow: flow.clone() };
         let fetching = async move {
             let end = fetcher.run().await;
@@ -113,8 +116,10 @@ impl Flow {
 
     fn take_handful(&mut self, sink: &mut impl FnMut(Change)) -> Result<bool, Error> {
         let has_ended = self.end.clone().transpose()?.is_some();
-        let mut taken_bytes = 0;
-        while taken_bytes < self.handful_bytes
+        // The last handful is never wide, as it may wait for its client after the place has gone to another stream.
+        let is_wide = self.wide_place.is_some() && self.backlog.len_bytes() >= 2 * HANDFUL_BYTES;
+        let (handful_bytes, mut taken_bytes) = (if is_wide { HANDFUL_BYTES } else { self.handful_bytes }, 0);
+        while taken_bytes < handful_bytes
             && let Some(page) = self.backlog.pop().map_err(cannot_keep)?
         {
             taken_bytes += page.0.len();
