@@ -115,6 +115,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [slow-clients](slow-clients.md) | why the HTTP server is our own |
 | [text-ids](text-ids.md) | decimals, and vertices with names |
 | [loading](loading.md) | loading files, and what it costs the nodes |
+| [users-calls](users-calls.md) | claims, `pairs` and backups with UUIDs, against those with numbers |
 | [reading-users-files](reading-users-files.md) | reading files and frames as people save them |
 | [connectors](connectors.md) | a position in our own log, a snapshot that survives a crash, and one static program |
 | [kafka-keys](kafka-keys.md) | topics whose key is not the edge |
@@ -127,6 +128,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 |---|---|
 | [simulation](simulation.md) | whole clusters from a seed, and the bugs that they showed |
 | [outside-checker](outside-checker.md) | judging a record in which some outcomes are unknown |
+| [old-reproductions](old-reproductions.md) | three scripts that can no longer set their case up, and the tests in their place |
 | [fuzzing](fuzzing.md) | samples from the real encoders, and why a cell may stop at a bad message |
 | [real-machines](real-machines.md) | power loss on real machines |
 | [a-node-that-ended](a-node-that-ended.md) | a failure in CI that looked like a rare race |

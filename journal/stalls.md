@@ -126,3 +126,17 @@ On the same cores, one run each.
 | the leader's syncs take 5 s | the longest write took 0.11 |
 | a starved worker | the longest delay was 1.1 |
 | a tenth of 30 nodes | 0.06 to 0.09 in three |
+
+## A gap of 616 ms around a planned stop
+
+The checker's `stalls` allows 500 ms there, and failed so once in a campaign with twelve clusters at a time. That record was lost. We looked for a cause in the system, and found none.
+
+| trial, on four cores of a machine with a load average of 200 to 300 | longest gap |
+|---|---|
+| 57 planned stops on five and nine nodes, 21 of them of the leader | 203 ms |
+| eight more, with 40 ms added to every sync | 412 ms, and 351 while the lead changed |
+| the story with the campaign's seed on five nodes, beside several other clusters on those cores | **555 ms**, four seconds after the stop. The lead did not change, no work moved, and even malformed requests took 68 and 118 ms |
+| the same on nine nodes | **3.2 s** for 2, after both replicas of a cell were killed. Reading 0.8 MB took 137 ms |
+
+So both failures that we have records of were a lack of CPU. A slow disk would do it too: handing over the lead takes five syncs in a row, as each of two nodes replaces its file of terms.
+Writing that file in place would save two of them. It was not built, since a torn write there could cost a vote's safety.
