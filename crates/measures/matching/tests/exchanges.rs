@@ -122,21 +122,6 @@ fn results_go_on_through_storms_and_soon_have_nine_tenths() {
 }
 
 #[test]
-fn p4_holds_in_short_jobs_while_ever_smaller_shares_of_the_pairs_are_broken() {
-    side_by_side([(2, 3), (4, 4), (3, 1)], |shape| {
-        let mut grid = Checked::new(setup(2, shape, 6 << 20));
-        let edges = |from: u64, count| inserts((from..from + count).map(|i| (mix(i) % 30_000, mix(!i) % 30_000)));
-        grid.run(&edges(0, 120_000));
-        for job in 0..30 {
-            let share = if job % 3 == 2 { 2 + job / 3 * 2 } else { 1000 };
-            let broken = grid.pairs.iter().step_by(share).map(|&(left, right)| Update::delete(left, right));
-            let exchanges = grid.run(&Vec::from_iter(broken.chain(edges(120_000 + 1000 * job as u64, 1000)))).exchanges;
-            assert!(exchanges <= if job == 2 { 9 } else { 5 }, "{shape:?}, job {job}: {exchanges}");
-        }
-    });
-}
-
-#[test]
 fn a_claim_displaces_both_pairs_in_its_way_and_ends_again_in_jobs_of_two_exchanges() {
     let mut grid = Checked::new(setup(3, (3, 3), ROOMY));
     grid.run(&inserts((0..10_000).flat_map(|i| [(i, i), (i, i + 1)]).filter(|&edge| edge != (9999, 10_000))));

@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use super::common::{Checked, ROOMY, TINY, inserts, matching, setup};
 use crate::cases::side_by_side;
-use roundhouse_matching::{Summary, Table};
+use roundhouse_matching::{Batching, Summary, Table};
 use roundhouse_model::{Batch, CellId, Coin, Op, Update, mix};
 use roundhouse_rounds::{Lockstep, Measure, Setup};
 use roundhouse_workload::adversarial;
@@ -236,9 +236,9 @@ fn a_batch_without_updates_loses_no_weight_after_claims_on_fleets() {
     });
 }
 
-/// Every third job breaks many pairs: half of them at first, and a twentieth in the end.
+/// Only a stream's jobs must be short, as a manual batch's job goes on until it has repaired the batch.
 #[test]
-fn p4_holds_through_storms_of_every_size_between_calm_jobs() {
+fn p4_holds_in_short_jobs_while_ever_smaller_shares_of_the_pairs_are_broken() {
     side_by_side([(2, 3), (4, 4), (3, 1)], |shape| {
         let mut grid = Checked::new(setup(2, shape, 6 << 20));
         let edges = |from: u64, count| inserts((from..from + count).map(|i| (mix(i) % 30_000, mix(!i) % 30_000)));
@@ -246,7 +246,9 @@ fn p4_holds_through_storms_of_every_size_between_calm_jobs() {
         for job in 0..30 {
             let share = if job % 3 == 2 { 2 + job / 3 * 2 } else { 1000 };
             let broken = grid.pairs.iter().step_by(share).map(|&(left, right)| Update::delete(left, right));
-            grid.run(&Vec::from_iter(broken.chain(edges(120_000 + 1000 * job as u64, 1000))));
+            let exchanges = grid.run(&Vec::from_iter(broken.chain(edges(120_000 + 1000 * job as u64, 1000)))).exchanges;
+            let is_manual = super::BATCHING == Batching::Manual;
+            assert!(is_manual || exchanges <= if job == 2 { 9 } else { 5 }, "{shape:?}, job {job}: {exchanges}");
         }
     });
 }
