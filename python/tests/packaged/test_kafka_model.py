@@ -402,7 +402,7 @@ def test_a_usual_partitioner_needs_no_second_reading_although_partitions_are_add
     assert connector.is_running and "records of offers again" not in connector.output
 
 
-def write_row(broker: ModelBroker, key: list[str], op: str, **row: int) -> None:
+def write_row(broker: ModelBroker, key: list[str], op: str, **row: object) -> None:
     value = {"op": op, "before" if op == "d" else "after": row}
     write_to(broker, 0, {name: row[name] for name in key}, value)
 
@@ -444,6 +444,19 @@ def test_it_goes_on_without_the_records_of_live_rows_only_if_the_ends_are_known_
         assert "--trust-table" in connect(cluster, *words).failure() and cluster.saved_updates() == 3
     connect(cluster, *words, *["--trust-table"] * (not are_ends_the_key))
     eventually("the next", lambda: cluster.saved_updates() == 4)
+
+
+def test_rows_with_a_numeric_weight_in_base64_are_followed_across_a_restart(
+    cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect
+) -> None:
+    broker.create("offers")
+    client.create_graph("bids", weighted=True)
+    words = ("from-kafka", *on(broker, "offers"), *DEBEZIUM, "--graph", "bids")
+    for op, serial, digits, weight in [("c", 1, "A4Q=", 900), ("c", 2, "BQ==", 5), ("d", 2, "BQ==", 900)]:
+        write_row(broker, ["id"], op, id=serial, load=1, carrier=40, weight={"scale": 0, "value": digits})
+        connector = connect(cluster, *words)
+        eventually("the weight", lambda: client.matching(graph="bids").weight == weight)  # noqa: B023
+        connector.kill()
 
 
 def test_nothing_is_saved_if_an_update_without_its_old_row_changes_an_end(

@@ -368,7 +368,11 @@ fn unless_null(value: Option<&[u8]>) -> Option<&[u8]> {
 
 /// Whether Debezium may have put this for a column that was not logged.
 fn is_blank(value: &RawValue) -> bool {
-    matches!(value.get(), "null" | "0" | "0.0" | "\"0\"" | "\"\"" | "false")
+    let text = value.get().trim_matches('"');
+    let is_zero = |text: &str| text.starts_with('0') && text.chars().all(|c| "0.-:Z".contains(c));
+    matches!(value.get(), "null" | "false" | "[]" | r#"{"scale":0,"value":"AA=="}"#)
+        || matches!(text, "" | "AA==" | "{}")
+        || is_zero(text.strip_prefix("1970-01-01T").unwrap_or(text))
 }
 
 /// What is left of `whole`, in order, without `parts`, which are disjoint slices of it.

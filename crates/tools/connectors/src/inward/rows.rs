@@ -6,7 +6,8 @@
 //! After a crash, Debezium repeats its records from some point on. An insert is known for a repeat by its place in the
 //! database's log. If a repeated delete takes a newer row, the repeat of that row's insert follows.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
+use std::collections::btree_map::{BTreeMap, Entry};
 
 use anyhow::Result;
 use roundhouse_client::{NamedUpdate, Op};
@@ -19,6 +20,8 @@ use super::scratch::Scratch;
 
 /// How many removals an edge remembers, to know their repeats.
 const GONE_MAX: usize = 64;
+/// How many edges go on remembering those once they have no row.
+const EMPTIED_MAX: usize = if cfg!(test) { 500 } else { 1_000_000 };
 /// The size of [`Rows::values`], in words. A collision can only stop the feed.
 const VALUE_WORDS: usize = 1 << 22;
 
@@ -28,6 +31,7 @@ const ZEROS: Doubt = "an old row has zeros for an end, and fits no live row, as 
 const MAY_HAVE_MOVED: Doubt = "an update has no old row, and may have changed an end";
 const WHICH_ROW: Doubt = "an old row fits none of its edge's several rows";
 const MAY_HAVE_TWIN: Doubt = "a row that is deleted came twice, and may have been two rows";
+const MAY_HAVE_REVERSE: Doubt = "a row has its greater end first, so its edge may have another row";
 
 /// What is saved of the rows, with a graph's offsets.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -42,14 +46,17 @@ pub enum Summary {
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Row {
     key: RowKey,
+    is_reversed: bool,
     /// Hashes of its columns, and of their names alone.
     content: u64,
     layout: u32,
-    /// The [`Change::place`] that wrote it.
+    /// The [`Change::place`] that wrote it, and when.
     place: u64,
+    time_ms: u64,
     /// The number of its insert's [run](Rows::runs).
     run: Option<u32>,
-    weight: u32,
+    /// A row that was set aside for its weight has none, and keeps no edge.
+    weight: Option<u32>,
     is_from_snapshot: bool,
     /// It may be the same row as another of its edge.
     is_doubtful: bool,
@@ -67,25 +74,47 @@ struct Edge {
 
 pub struct Rows {
     edges: Scratch<Edge>,
+    /// The hashes of the edges that have lost their last row, and remember removals. The oldest comes first.
+    emptied: VecDeque<u128>,
     /// For each graph.
     sums: Vec<u32>,
     is_keyed: bool,
+    /// Whether any row [was reversed](Image::is_reversed). A key of the ends then allows an edge two rows.
+    has_reversed: bool,
     /// Whether an update has come without its old row, so that the table does not log whole rows.
     lacks_old_rows: bool,
+    /// Whether it logs the ends all the same, so that no update changes them unseen.
+    logs_ends: bool,
+    /// The columns that are no part of the primary key, by their names' hashes. An update without its old row gave each a value
+    /// that no row had had. This has that value's hash, and the update's place and time.
+    beside_key: BTreeMap<u64, [u64; 3]>,
     /// A bit for each of the [`Row::values`] that any row has had.
     values: Vec<u64>,
     /// For each partition, the latest place, and the number of the unbroken run of records that have it.
     runs: BTreeMap<usize, (u64, u32)>,
 }
 
-/// The [`Row::content`] and the [`Row::layout`] of these columns.
-fn hashes(columns: &[Column]) -> (u64, u32) {
-    columns.iter().fold((0, 0), |(content, layout), column| (content ^ column.hash, layout ^ column.name_hash as u32))
+/// The [`Row::content`] and the [`Row::layout`] of a row.
+fn hashes(image: &Image) -> (u64, u32) {
+    let add = |(content, layout), column: &Column| (content ^ column.hash, layout ^ column.name_hash as u32);
+    image.columns.iter().flatten().fold((image.is_reversed.into(), 0), add)
+}
+
+/// The columns that may be part of a primary key which the records do not name.
+fn possible_key<'a>(change: &Change, image: &'a Image) -> impl Iterator<Item = &'a Column> {
+    image.columns.iter().flatten().filter(|column| column.may_be_key && change.key == RowKey::OfEdge)
+}
+
+/// Whether an old row has the ends of its key, and blanks for all else.
+fn has_only_ends(change: &Change, old: &Image) -> bool {
+    let is_blank = old.columns.as_ref().is_some_and(|columns| columns.iter().all(|column| column.is_blank));
+    is_blank && zero_count(&old.update.1) == 0 && change.key == RowKey::OfEdge
 }
 
 fn zero_count(named: &NamedUpdate) -> usize {
     let numbers = [named.update.src, named.update.dst].map(|id| id == 0);
-    named.names().map_or(numbers, |names| names.map(|name| name == "0")).into_iter().filter(|&is_zero| is_zero).count()
+    let is_zero = |name: &str| matches!(name, "0" | "00000000-0000-0000-0000-000000000000");
+    named.names().map_or(numbers, |names| names.map(is_zero)).into_iter().filter(|&is_zero| is_zero).count()
 }
 
 /// The word and the bit of [`Rows::values`] for a value.
@@ -95,26 +124,34 @@ fn bit(value: u32) -> (usize, u64) {
 
 impl Row {
     fn of(change: &Change, image: &Image) -> Self {
-        let columns = image.columns.as_deref().unwrap_or_default();
-        let values = columns.iter().filter(|column| column.may_be_key && change.key == RowKey::OfEdge);
-        let (content, layout) = hashes(columns);
+        let ((content, layout), update) = (hashes(image), image.update.1.update);
         Self {
             key: change.key,
+            is_reversed: image.is_reversed,
             content,
             layout,
             place: change.place,
+            time_ms: change.time_ms,
             run: None,
-            weight: image.update.1.update.weight,
+            weight: (update.op == Op::Insert).then_some(update.weight),
             is_from_snapshot: change.is_snapshot,
             is_doubtful: false,
-            values: values.map(|column| column.hash as u32).collect(),
+            values: possible_key(change, image).map(|column| column.hash as u32).collect(),
         }
+    }
+
+    fn has_key_of(&self, change: &Change, image: &Image) -> bool {
+        (self.key, self.is_reversed) == (change.key, image.is_reversed)
     }
 }
 
 impl Edge {
+    fn good_rows(&self) -> impl DoubleEndedIterator<Item = &Row> {
+        self.rows.iter().filter(|row| row.weight.is_some())
+    }
+
     fn sum(&self, hash: u128) -> u32 {
-        self.rows.iter().fold(0, |sum, row| sum.wrapping_add(mix(hash as u64 ^ row.content) as u32))
+        self.good_rows().fold(0, |sum, row| sum.wrapping_add(mix(hash as u64 ^ row.content) as u32))
     }
 
     fn add(&mut self, mut row: Row) {
@@ -122,11 +159,20 @@ impl Edge {
         let twin = self.rows.iter().rposition(|live| (live.content, live.place) == (row.content, row.place));
         let twin = twin.or_else(|| self.rows.iter().rposition(|live| live.content == row.content));
         match twin.map(|at| (at, self.rows[at].place == row.place)) {
+            None if row.weight.is_none() => {}
+            // An incremental snapshot may leave out a new row, and cannot be told from the one before it.
+            None if row.is_from_snapshot && row.place == 0 => {
+                self.rows.retain(|live| live.key != row.key || live.layout == row.layout);
+                for live in &mut self.rows {
+                    live.is_doubtful |= (live.key, live.is_reversed) == (row.key, row.is_reversed);
+                }
+            }
             // A snapshot lists rows again, perhaps with other columns.
             None if row.is_from_snapshot => {
                 self.rows.retain(|live| live.key != row.key || (live.place, live.layout) == (row.place, row.layout));
             }
-            None => {}
+            // So may a repeat have, if Debezium was restarted with other settings.
+            None => self.rows.retain(|live| row.place == 0 || live.place != row.place || live.layout == row.layout),
             Some((at, _)) if is_named => drop(self.rows.remove(at)),
             // All the rows of a snapshot have one place, and so may those of a bulk insert. A delete takes the later one.
             Some((at, _)) if row.run.is_some() && self.rows[at].run == row.run => self.rows[at].is_doubtful = true,
@@ -142,10 +188,12 @@ impl Edge {
 
     /// Removes the row that `old` is in every column. Says whether there is one, or was when this change first came.
     fn remove_equal(&mut self, change: &Change, old: &Image) -> bool {
-        let Some((content, _)) = old.columns.as_deref().map(hashes) else { return false };
+        let Some((content, _)) = old.columns.is_some().then(|| hashes(old)) else { return false };
         let stayed = self.gone.iter().find(|gone| gone.0 == [content, change.place]).map(|gone| &gone.1);
         let fits = |row: &Row| row.content == content && stayed.is_none_or(|places| !places.contains(&row.place));
-        let Some(at) = self.rows.iter().rposition(fits) else { return stayed.is_some() };
+        // The doubt must stay with the row that is left.
+        let sure = self.rows.iter().rposition(|row| fits(row) && !row.is_doubtful);
+        let Some(at) = sure.or_else(|| self.rows.iter().rposition(fits)) else { return stayed.is_some() };
         self.rows.remove(at);
         // Otherwise a repeat does no harm.
         if stayed.is_none() && (!self.rows.is_empty() || zero_count(&old.update.1) > 0) {
@@ -158,14 +206,19 @@ impl Edge {
 
     /// Removes the only row that `old` can be, although its columns were not logged, or have been altered since.
     fn remove_by_key(&mut self, change: &Change, old: &Image) -> Result<Option<Row>, Doubt> {
-        let may_be_it = |row: &mut Row| row.key == change.key && (row.is_from_snapshot || !change.is_before(row.place));
+        let may_be_it = |row: &mut Row| {
+            row.has_key_of(change, old) && (row.is_from_snapshot || !change.is_before(row.place, row.time_ms))
+        };
         let mut candidates = Vec::from_iter(self.rows.extract_if(.., may_be_it));
         let (row, columns) = (candidates.pop(), old.columns.as_deref().unwrap_or_default());
+        // A table that logs only its key has no equal rows, and if that key is the ends, no others at all. Those are repeats.
+        let is_equal = |other: &Row| row.as_ref().is_some_and(|row| row.content == other.content);
+        candidates.retain(|other| other.layout != hashes(old).1 || !(has_only_ends(change, old) || is_equal(other)));
         let has_logged_another = columns.iter().any(|column| !column.is_blank);
         let may_be_filled_in = match zero_count(&old.update.1) {
             0 => false,
             count => row.as_ref().is_none_or(|row| {
-                row.layout == hashes(columns).1 && (has_logged_another || count == 2 && !row.values.is_empty())
+                row.layout == hashes(old).1 && (has_logged_another || count == 2 && !row.values.is_empty())
             }),
         };
         if may_be_filled_in && old.columns.is_some() {
@@ -179,7 +232,18 @@ impl Edge {
 impl Rows {
     pub fn new(graph_count: usize) -> Self {
         let (edges, sums, values) = (Scratch::default(), vec![0; graph_count], vec![0; VALUE_WORDS]);
-        Self { edges, sums, is_keyed: false, lacks_old_rows: false, values, runs: BTreeMap::new() }
+        Self {
+            edges,
+            sums,
+            emptied: VecDeque::new(),
+            is_keyed: false,
+            has_reversed: false,
+            lacks_old_rows: false,
+            logs_ends: false,
+            beside_key: BTreeMap::new(),
+            values,
+            runs: BTreeMap::new(),
+        }
     }
 
     /// For a table whose key is known to be the ends.
@@ -208,7 +272,8 @@ impl Rows {
     ) -> Result<Option<Doubt>> {
         if self.is_keyed {
             let has_other_key = !updates.is_empty() && (key.is_none() || !decoder.may_be_compacted(key, updates));
-            return Ok(has_other_key.then_some("the table's key is no longer the ends"));
+            let reverse = updates.iter().any(|update| decoder.is_reversed(update)).then_some(MAY_HAVE_REVERSE);
+            return Ok(has_other_key.then_some("the table's key is no longer the ends").or(reverse));
         }
         updates.clear();
         let Some(change) = decoder.change(key, value) else { return Ok(None) };
@@ -218,26 +283,38 @@ impl Rows {
         let [old, new] = [&change.old, &change.new].map(|image| {
             image.as_ref().filter(|image| is_due(image.update.0)).map(|image| (image, decoder.edge_hash(&image.update)))
         });
-        let mut doubt = None;
+        let (mut doubt, insert) = (None, new.filter(|(new, _)| new.update.1.update.op == Op::Insert));
         if let Some((old, hash)) = old {
-            doubt = self.remove(&change, old, hash)?;
+            doubt = match &change.new {
+                Some(new) if old.columns.is_none() => self.remove_unseen(&change, new, hash)?,
+                _ => self.remove(&change, old, hash)?,
+            };
             // An edge that stays is not deleted, as that ends a claim.
-            if new.is_none_or(|(_, new_hash)| new_hash != hash) {
-                let (rows, mut update) = (&self.edges.entry(hash)?.rows, old.update.clone());
-                match rows.iter().rfind(|row| !row.is_doubtful) {
-                    Some(row) => (update.1.update.op, update.1.update.weight) = (Op::Insert, row.weight),
-                    None if rows.is_empty() => {}
-                    None => doubt = doubt.or(Some(MAY_HAVE_TWIN)),
+            if insert.is_none_or(|(_, new_hash)| new_hash != hash) {
+                let (edge, mut update) = (self.edges.entry(hash)?, old.update.clone());
+                match edge.good_rows().rfind(|row| !row.is_doubtful).and_then(|row| row.weight) {
+                    Some(weight) => (update.1.update.op, update.1.update.weight) = (Op::Insert, weight),
+                    None => doubt = doubt.or(edge.good_rows().next().map(|_| MAY_HAVE_TWIN)),
                 }
                 updates.push(update);
             }
         }
         if let Some((new, hash)) = new {
-            let row = Row { run, ..Row::of(&change, new) };
-            row.values.iter().map(|&value| bit(value)).for_each(|(word, bit)| self.values[word] |= bit);
-            self.edit(new.update.0, hash, |edge| edge.add(row))?;
-            updates.push(new.update.clone());
+            for column in possible_key(&change, new) {
+                let (word, bit) = bit(column.hash as u32);
+                self.values[word] |= bit;
+                // The value was not new after all: another partition had it.
+                if let Some(&[value, place, time_ms]) = self.beside_key.get(&column.name_hash)
+                    && (value == column.hash && change.old.is_none() && !self.logs_ends)
+                    && change.is_before(place, time_ms)
+                {
+                    doubt = Some(MAY_HAVE_MOVED);
+                }
+            }
+            self.has_reversed |= new.is_reversed;
+            self.edit(new.update.0, hash, |edge| edge.add(Row { run, ..Row::of(&change, new) }))?;
         }
+        updates.extend(insert.map(|(new, _)| new.update.clone()));
         Ok(doubt)
     }
 
@@ -248,27 +325,53 @@ impl Rows {
             Some(Err(doubt)) => return Ok(Some(doubt)),
             Some(Ok(row)) => row,
         };
-        if let Some(columns) = &old.columns {
-            // The database has logged the ends and nothing else, which it does only for a unique index that is checked at once.
-            let is_partial = self.lacks_old_rows || row.is_some_and(|row| row.layout == hashes(columns).1);
-            let has_only_ends = zero_count(&old.update.1) == 0 && columns.iter().all(|column| column.is_blank);
-            self.is_keyed = is_partial && has_only_ends && change.key == RowKey::OfEdge;
-            return Ok(None);
+        let has_ends = row.is_some() && old.columns.is_some() && zero_count(&old.update.1) == 0;
+        self.logs_ends |= self.lacks_old_rows && has_ends;
+        // The database has logged the ends and nothing else, which it does only for a unique index that is checked at once.
+        let is_partial = self.lacks_old_rows || row.is_some_and(|row| row.layout == hashes(old).1);
+        if is_partial && has_only_ends(change, old) {
+            (self.logs_ends, self.is_keyed) = (true, !self.has_reversed);
         }
-        let Some(new) = &change.new else { return Ok(None) };
+        Ok(None)
+    }
+
+    /// Removes the row that an update without its old row has made into `new`.
+    fn remove_unseen(&mut self, change: &Change, new: &Image, hash: u128) -> Result<Option<Doubt>> {
         self.lacks_old_rows = true;
         // A row that came from another edge would bring its primary key along.
-        let is_known = |value: &u32| self.values[bit(*value).0] & bit(*value).1 != 0;
-        let is_another =
-            |row: Row| Row::of(change, new).values.iter().any(|it| !row.values.contains(it) && is_known(it));
-        Ok(row.is_none_or(is_another).then_some(MAY_HAVE_MOVED))
+        let mut key = Vec::new();
+        for column in possible_key(change, new) {
+            let (word, bit) = bit(column.hash as u32);
+            match self.beside_key.entry(column.name_hash) {
+                Entry::Occupied(_) => {}
+                Entry::Vacant(_) if self.values[word] & bit != 0 => key.push(column.hash as u32),
+                Entry::Vacant(entry) => _ = entry.insert([column.hash, change.place, change.time_ms]),
+            }
+        }
+        let is_it = |row: &Row| row.has_key_of(change, new) && key.iter().all(|value| row.values.contains(value));
+        let is_found = self.edit(new.update.0, hash, |edge| {
+            // Several rows with one primary key are repeats.
+            let is_found = edge.rows.iter().any(is_it);
+            edge.rows.retain(|row| if is_found { !is_it(row) } else { !row.has_key_of(change, new) });
+            is_found
+        })?;
+        Ok((!is_found && !self.logs_ends).then_some(MAY_HAVE_MOVED))
     }
 
     fn edit<T>(&mut self, graph: usize, hash: u128, edit: impl FnOnce(&mut Edge) -> T) -> Result<T> {
         let edge = self.edges.entry(hash)?;
         let others = self.sums[graph].wrapping_sub(edge.sum(hash));
-        let outcome = edit(edge);
+        let (had_rows, outcome) = (!edge.rows.is_empty(), edit(edge));
         self.sums[graph] = others.wrapping_add(edge.sum(hash));
+        if had_rows && edge.rows.is_empty() && !edge.gone.is_empty() {
+            self.emptied.push_back(hash);
+        }
+        for oldest in self.emptied.drain(..self.emptied.len().saturating_sub(EMPTIED_MAX)) {
+            let edge = self.edges.entry(oldest)?;
+            if edge.rows.is_empty() {
+                edge.gone.clear();
+            }
+        }
         Ok(outcome)
     }
 }

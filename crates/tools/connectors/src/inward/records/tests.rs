@@ -231,7 +231,13 @@ fn a_graph_with_costs_takes_a_cost_before_a_weight() {
     assert_eq!(updates, [(0, Update::weighted(1, 2, 99).into()), (0, Update::weighted(1, 3, 95).into())]);
 }
 
-fn text_decoder(flags: &str) -> Decoder {
+pub fn undirected_decoder(flags: &str) -> Decoder {
+    let mut decoder = decoder(flags);
+    decoder.graphs[0].definition.measure = "betweenness".into();
+    decoder
+}
+
+pub fn text_decoder(flags: &str) -> Decoder {
     let mut decoder = decoder(flags);
     decoder.graphs[0].definition.ids = Ids::Text;
     decoder
