@@ -14,4 +14,6 @@ Four faults were found together.
 **Two more.** A held release stayed valid until the next renewal, so it could end another client's booking for the same owner. The page now renews the tickets as soon as a write
 has no answer, and when it is closed. Until that has worked, it says that the request may still take effect. And the look-up called an offer "booked". The API does not tell the two apart, so it says "claimed".
 
+Behind a proxy that drops the ticket's header, that renewal is the write itself, and was sent again every second for as long as the page was open. A receipt now ends it.
+
 **Test.** One for each in `python/tests/test_console.py`, in Chromium.

@@ -282,6 +282,20 @@ def test_a_release_that_a_proxy_has_held_does_not_end_another_clients_booking(pa
     assert list(client.claims(graph="bids")) == [(1, 41, 7)]
 
 
+def test_a_release_is_not_repeated_without_end_behind_a_proxy_that_drops_tickets(page: Page, client: Client) -> None:
+    def drop_ticket(route: Route) -> None:
+        route.continue_(headers={name: it for name, it in route.request.headers.items() if "ticket" not in name})
+
+    aim_at_booking_carrier_41(page, client)
+    press_where_the_pointer_is(page)
+    expect(page.locator("#outcome")).to_have_text("Booked load 1 on carrier 41.")
+    page.on("dialog", lambda dialog: dialog.accept())
+    page.route("**/updates", drop_ticket)
+    page.route("**/updates", lambda route: route.fulfill(status=504, body="timed out"), times=1)
+    page.get_by_role("button", name="Release").click()
+    expect(page.locator("#outcome")).to_contain_text("The outcome is unknown.")
+
+
 def test_a_tap_on_a_row_that_has_just_gone_to_another_option_does_nothing(page: Page, client: Client) -> None:
     def advance_the_stopped_clock(ms: int) -> None:
         page.evaluate("ms => { const now = performance.now() + ms; performance.now = () => now; }", ms)

@@ -91,8 +91,10 @@ async function post(path, body, again = "") {
   }
 }
 
-/** Whether the cluster itself has said that the tickets are void, or that it takes no such request. */
+/** Whether the cluster itself has said that the tickets are void, or that it takes no such request, or has taken this one. */
 async function isFinal(response) {
+  // A proxy has then dropped the ticket, and each further attempt would be applied too.
+  if (response.ok) return "batch" in (await response.json());
   if (response.status === 412) return response.headers.has(TICKET);
   return [400, 401, 403, 404].includes(response.status) && "code" in (await response.json()).error;
 }
