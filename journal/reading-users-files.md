@@ -76,6 +76,6 @@ made all its ids texts, and is now a bad row. Names that differ in case or in Un
 
 A state column with an unknown name, such as `Zustand`, was looked at again for a rule that needs no words. There is none that spares ordinary files. `1,40,neu` and `1,40,weg` differ from
 `1,40,Bahn` and `1,40,Lkw` only in their words, so even the narrowest rule, one edge with two values of a column that has few, refuses every table of routes by two modes. And it misses a
-row that is cancelled and listed once. So a row is an insert unless a column of ops says otherwise, and `load` names the columns that it ignores.
+row that is cancelled and listed once. That rule is [used all the same](bugs/history-in-another-language.md), since a refusal costs one flag. Otherwise a row is an insert, and `load` names the columns that it ignores.
 
 Two columns without a header are edges, whatever they were meant to be, and a tall matrix of three is a list of weighted edges. A `note` that says "cancelled" is only a note.

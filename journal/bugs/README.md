@@ -34,6 +34,7 @@ the row says otherwise. What is still open is in [the known issues](../../docs/k
 | [copy-undoes-an-unseen-commit](copy-undoes-an-unseen-commit.md) | From-postgres brought a deleted edge back when it copied a table again |
 | [debezium-delete-compacted](debezium-delete-compacted.md) | From-kafka missed a delete of Debezium's that compaction had replaced by its tombstone |
 | [debezium-ends-only-in-the-key](debezium-ends-only-in-the-key.md) | From-kafka set a delete of Debezium's aside, and kept its edge, though the key had both ends |
+| [debezium-rows-mistaken](debezium-rows-mistaken.md) | From-kafka dropped every row with a `numeric` weight, and mistook some rows for others |
 | [debezium-update-compacted](debezium-update-compacted.md) | From-kafka kept an old edge when compaction had discarded Debezium's change to it |
 | [debezium-update-keeps-old-edge](debezium-update-keeps-old-edge.md) | An update of Debezium's without its old row left the old edge in the graph |
 | [exchanged-or-unlogged-rows](exchanged-or-unlogged-rows.md) | From-postgres missed what a table did while it was unlogged, and the weights of a partition that was exchanged |
@@ -111,6 +112,7 @@ the row says otherwise. What is still open is in [the known issues](../../docs/k
 | [full-backup-without-its-layouts](full-backup-without-its-layouts.md) | A nearly full backup does not fit an equal cluster if its graphs cannot be put where they were. **Open** |
 | [full-cluster-does-not-fit-its-equal](full-cluster-does-not-fit-its-equal.md) | The backup of a nearly full cluster with several graphs did not fit an equal one. **Fixed in part** |
 | [given-up-restore-keeps-the-room](given-up-restore-keeps-the-room.md) | After a restore that was given up, an empty cluster said that it was full |
+| [history-in-another-language](history-in-another-language.md) | `load` and Python saved the deletes of a column such as `Zustand` as inserts. **Fixed in part** |
 | [hubs-do-not-restore](hubs-do-not-restore.md) | A backup with large hubs did not restore into an equal cluster |
 | [interrupt-leaves-the-pool-locked](interrupt-leaves-the-pool-locked.md) | After a Ctrl-C at a rare moment, Python's `resume()` hangs. **Open** |
 | [last-attempt-hides-the-reason](last-attempt-hides-the-reason.md) | Python's `Unavailable` could name a timeout of milliseconds in place of an unknown issuer |

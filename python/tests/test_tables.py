@@ -382,6 +382,17 @@ def test_deletes_weights_and_matrices_in_other_forms_are_not_saved_as_plain_edge
     assert set(client.pairs(after=client.insert("compat", [("007", "7")]))) == {(0, 1), (2, 3), (7, 7)}
 
 
+def test_an_edge_that_comes_again_with_another_word_is_refused(client: Client) -> None:
+    history: dict[str, Any] = {"src": [1, 2, 1], "dst": [40, 41, 40], "Zustand": ["neu", "neu", "weg"]}
+    tables: list[Any] = [history, pd.DataFrame(history), pl.DataFrame(history), pa.table(history)]
+    for table in tables:
+        with pytest.raises(ValueError, match="differ in 'Zustand'"):
+            client.insert("compat", table)
+    assert client.next_seq == 1
+    client.insert("compat", history | {"Zustand": ["Lkw", "Bahn", "Lkw"], "Gebot": ["A1", "A2", "A3"]})
+    assert client.matching(after=client.insert("compat", history, ignore=["Zustand"])).size == 2
+
+
 def test_load_refuses_parquet_with_a_column_that_may_mark_deletes(cluster: Cluster, tmp_path: Path) -> None:
     marks: dict[str, Any] = {"deleted": [False, True], "change": ["I", "D"], "deleted_at": [None, pd.Timestamp(10**18)]}
     for name, values in marks.items():

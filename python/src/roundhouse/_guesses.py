@@ -85,6 +85,28 @@ def ensure_harmless(unused: Mapping[str, Any]) -> None:
         )
 
 
+def ensure_no_history(ends: pa.Table, unused: Mapping[str, Any]) -> None:
+    """Raises if an edge comes again with another word in a column that is not known, as states do in any language."""
+
+    def word(text: str) -> str:
+        return "0" if any(map(str.isdigit, text)) else text
+
+    for name, values in unused.items():
+        first = _first(values)
+        may_have_words = isinstance(first, str | bool) or str(first).lower() in _MISSING_TEXTS
+        if role_of(name) != "other" or is_detail(name) or not (isinstance(values, Sized) and may_have_words):
+            continue
+        if (edge_count := len(ends.group_by(["src", "dst"]).aggregate([]))) == len(ends):
+            return
+        listed = unused[name].to_pylist() if hasattr(values, "to_pylist") else unused[name]
+        rows = ends.append_column("word", pa.array([word(str(value)) for value in listed]))
+        if len(rows.group_by(rows.column_names).aggregate([])) > edge_count:
+            raise ValueError(
+                f"an edge has rows that differ in {name!r}, which may mark rows as deleted. If every row counts, add "
+                f"ignore={[name]}. If not, give the table to `apply`, with 'insert' or 'delete' in a column 'op'"
+            )
+
+
 def has_weight_and_cost(spare: Mapping[str, Any]) -> bool:
     return any(name.lower() == "cost" for name in spare) and any(role_of(name) == "weight" for name in spare)
 

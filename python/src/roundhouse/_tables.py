@@ -15,6 +15,7 @@ from ._arrays import OWN_NAMES, own_copy, read_ends, read_ids, with_graphs_ids
 from ._columns import NO_END, Triples, array_of, attributes_of, columns_of, columns_of_matrix, is_a
 from ._guesses import (
     ensure_harmless,
+    ensure_no_history,
     ensure_no_matrix,
     guess_ends,
     has_other_ops,
@@ -119,13 +120,13 @@ def read_edges(
                 "with 'insert' or 'delete' in a column 'op', or else leave that column out"
             )
     # What a graph has is an edge, whatever its attributes are.
-    if op == "insert" and not is_a(edges, "networkx.classes.reportviews", "OutEdgeView"):
+    may_have_states = op == "insert" and not is_a(edges, "networkx.classes.reportviews", "OutEdgeView")
+    if may_have_states:
         ensure_harmless(unused)
-    table = partial(
-        with_graphs_ids,
-        pa.table({"src": read_ends(columns, src), "dst": read_ends(columns, dst)}),
-        {"src": src, "dst": dst},
-    )
+    ends = pa.table({"src": read_ends(columns, src), "dst": read_ends(columns, dst)})
+    if may_have_states and repeats is None:
+        ensure_no_history(ends, unused)
+    table = partial(with_graphs_ids, ends, {"src": src, "dst": dst})
     weights = read_weights(columns if weight else spare, weight)
     weights = replace(weights, is_beside_costs=not weight and has_weight_and_cost(spare))
     return Rows(op, table, replace(weights, is_third_field=isinstance(columns, Triples)), repeats)

@@ -23,6 +23,7 @@ mod requests;
 mod second_header;
 mod send;
 mod source;
+mod states;
 mod timetable;
 
 use std::io::Write;

@@ -15,6 +15,7 @@ use super::input::{self, Place, Table};
 use super::layout::Layout;
 use super::repeats::{Key, Repeats, Rule};
 use super::second_header::ensure_same_order;
+use super::states::States;
 use super::timetable::Timetable;
 use crate::graphs::Settings;
 
@@ -235,10 +236,13 @@ impl Source {
     ) -> Result<()> {
         let (mut repeats, mut sides) = (self.repeats_for(layout)?, Default::default());
         let mut update = |table: &dyn Table| layout.update(table, self.dialect.decimal_point, &mut sides);
+        let mut states = States::new(layout, table.heading()).filter(|_| self.repeats.is_none());
         for skipped in 0..self.skip {
             ensure!(table.advance()?, "it has only {skipped} rows to skip");
             // They still count as earlier rows, so that a load in two parts ends as one does.
-            if let (Ok(Some(mut insert)), Some(repeats)) = (update(table), &mut repeats) {
+            let Ok(Some(mut insert)) = update(table) else { continue };
+            states.iter_mut().for_each(|states| drop(states.ensure_same(table, &insert)));
+            if let Some(repeats) = &mut repeats {
                 drop(repeats.settle(repeats.key(&insert), &mut insert));
             }
         }
@@ -250,8 +254,10 @@ impl Source {
             count += 1;
             layout.ensure_not_deleted(table, &mut seen)?;
             let outcome = update(table).with_context(|| table.place());
-            if outcome.is_err() {
-                ensure_same_order(table, layout)?;
+            match (&outcome, &mut states) {
+                (Err(_), _) => ensure_same_order(table, layout)?,
+                (Ok(Some(insert)), Some(states)) => states.ensure_same(table, insert)?,
+                _ => {}
             }
             let row = match outcome {
                 Ok(update) => update.map_or(Row::SelfLoop, Row::Update),

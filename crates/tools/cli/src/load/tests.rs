@@ -605,3 +605,18 @@ fn a_new_graph_gets_text_ids_if_the_file_has_names() {
         assert!(outcome.contains(advice), "{outcome}");
     }
 }
+
+#[test]
+fn an_edge_that_comes_again_with_another_word_ends_the_load() {
+    let history = "load,carrier,Zustand\n1,40,neu\n2,40,neu\n1,40,weg\n";
+    let refusal = "! line 4: an earlier row has this edge with another `Zustand`";
+    check_starts(&[
+        ("", history, &format!("insert,1,40 insert,2,40 {refusal}")),
+        ("--skip 2 --skip-bad-rows", history, refusal),
+        ("", "load,carrier,storniert\n1,40,\n1,40,2024-05-01\n", "insert,1,40 ! line 3: an earlier row"),
+    ]);
+    check(&[
+        ("--ignore 3", history, "insert,1,40 insert,2,40 insert,1,40"),
+        ("", "load,carrier,Art,Gebot\n1,40,Lkw,A1\n2,40,Bahn,A2\n1,40,Lkw,A3\n", "insert,1,40 insert,2,40 insert,1,40"),
+    ]);
+}
