@@ -46,7 +46,7 @@ A delete that has the ends and blanks for all else proves them a replica identit
 The price is a flag, `--trust-table`, for sound feeds whose records are the same as an unsound one's: a table with the full identity once its topic has discarded a live row's record,
 a compacted topic, and a table keyed by its ends that has updates such as `status = 'open'` before its first delete. The connector warns of the first at its start, so that it is no surprise a week later.
 
-A second reader then found [nine wrong graphs and five needless stops](bugs/debezium-rows-mistaken.md).
+A second reader then found [ten wrong graphs and five needless stops](bugs/debezium-rows-mistaken.md).
 
 ## A key in two partitions
 

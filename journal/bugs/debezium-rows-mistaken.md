@@ -11,6 +11,9 @@ Each was found by reading [that design](../kafka-keys.md#the-live-rows), and sho
 | A row that `--rejects` set aside | Its delete took the edge's good row | It is tracked without a weight |
 | A new server, whose log begins lower | A delete was taken for a repeat | A repeat is no later in time either |
 
+A tenth came from 30,000 random histories in place of 256. A repeated delete took a doubtful row, whose repeated insert then brought it back without its doubt, and its edge stayed.
+A removal now also remembers the doubts of the rows that it left.
+
 A table whose primary key is the ends stopped for no need before its first delete: at Debezium's repeats, from the insert or from an update, at one `updated_at` for two rows, and at the second
 placeholder of a TOASTed value. It also stopped by chance, as the filter of values filled. A column that an update without its old row gives a new value is no part of the primary key,
 so it is now left out from then on. The blanks of timestamps, UUIDs and decimals now count as blanks. And an edge that once had two rows kept its list of removals for ever. Now only the latest million do.

@@ -68,8 +68,8 @@ struct Row {
 struct Edge {
     /// The one that was written last comes last, and gives the edge its weight.
     rows: Vec<Row>,
-    /// For the latest rows that went: their content and the place that removed them, and the places of equal rows that stayed.
-    gone: Vec<([u64; 2], Vec<u64>)>,
+    /// For the latest rows that went: their content and the place that removed them, and the place and the doubt of each equal row that stayed.
+    gone: Vec<([u64; 2], BTreeMap<u64, bool>)>,
 }
 
 pub struct Rows {
@@ -190,14 +190,18 @@ impl Edge {
     fn remove_equal(&mut self, change: &Change, old: &Image) -> bool {
         let Some((content, _)) = old.columns.is_some().then(|| hashes(old)) else { return false };
         let stayed = self.gone.iter().find(|gone| gone.0 == [content, change.place]).map(|gone| &gone.1);
-        let fits = |row: &Row| row.content == content && stayed.is_none_or(|places| !places.contains(&row.place));
+        // Such a row may have been taken and inserted again by repeats.
+        for row in self.rows.iter_mut().filter(|row| row.content == content) {
+            row.is_doubtful |= stayed.is_some_and(|places| places.get(&row.place) == Some(&true));
+        }
+        let fits = |row: &Row| row.content == content && stayed.is_none_or(|places| !places.contains_key(&row.place));
         // The doubt must stay with the row that is left.
         let sure = self.rows.iter().rposition(|row| fits(row) && !row.is_doubtful);
         let Some(at) = sure.or_else(|| self.rows.iter().rposition(fits)) else { return stayed.is_some() };
         self.rows.remove(at);
         // Otherwise a repeat does no harm.
         if stayed.is_none() && (!self.rows.is_empty() || zero_count(&old.update.1) > 0) {
-            let equals = self.rows.iter().filter(|row| row.content == content).map(|row| row.place);
+            let equals = self.rows.iter().filter(|row| row.content == content).map(|row| (row.place, row.is_doubtful));
             self.gone.truncate(GONE_MAX - 1);
             self.gone.insert(0, ([content, change.place], equals.filter(|_| change.place != 0).collect()));
         }

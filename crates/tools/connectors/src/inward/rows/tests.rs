@@ -75,6 +75,13 @@ fn the_graph_is_the_tables_or_the_feed_stops() {
              c - 1:1:40 @1, u 1:1:40 1:1:40 @2, c - 2:1:40 @3, d 1:1:40 -, d 2:1:40 -",
             Ok(""),
         ),
+        (
+            "a doubt that repeats must not end",
+            ENDS,
+            "c - 1:1:40 @1, d 1:1:40 - @2, c - 1:1:40 @3, c - 1:1:40 @3, u 1:1:40 1:1:40:5 @4, \
+             d 1:1:40 - @2, c - 1:1:40 @3, u 1:1:40 1:1:40:5 @4, d 1:1:40:5 -",
+            Err(MAY_HAVE_TWIN),
+        ),
         ("a new column", ENDS, "c - 1:1:40:5, d 1:1:40:5:9 -", Ok("")),
         ("a second snapshot", ENDS, "r - 1:1:40:5, r - 1:1:40:5, r - 1:1:40:5:9, d 1:1:40:5:9 -", Ok("")),
         ("two in a snapshot", ENDS, "r - 1:1:40 @1, r - 2:1:40 @1, d 2:1:40 -", Ok("1,40,1")),
