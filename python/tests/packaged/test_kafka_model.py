@@ -104,8 +104,9 @@ def test_it_stops_at_a_gap_if_deletes_may_have_expired(
 
 
 @pytest.mark.parametrize("hours_away", [25, 0], ids=["expired", "compacted"])
+@pytest.mark.parametrize("is_trusted", [False, True])
 def test_a_gap_stops_only_the_graphs_that_have_yet_to_pass_it(
-    cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect, hours_away: int
+    cluster: Cluster, client: Client, broker: ModelBroker, connect: Connect, hours_away: int, is_trusted: bool
 ) -> None:
     """As when one of a topic's graphs is restored from a backup."""
 
@@ -125,12 +126,13 @@ def test_a_gap_stops_only_the_graphs_that_have_yet_to_pass_it(
     client.create_graph("berlin")
     broker.topic_settings["cleanup.policy"] = "compact" if hours_away else "delete"
     broker.create("offers")
-    for load in range(4):
+    # Unless the table is trusted, the row of the record that goes must still have another.
+    for load in range(4) if is_trusted else [0, 2, 2, 3]:
         write(load)
-    flags = ("--format", "debezium", "--trust-table", "--graph-field", "market")
+    flags = ("--format", "debezium", *["--trust-table"] * is_trusted, "--graph-field", "market")
     words = ("from-kafka", *on(broker, "offers"), *flags, "--graph")
     await_berlin(connect(cluster, *words, "berlin,compat"), 4)
-    restored = {"offsets": [1], "caught_up_s": int(time.time()) - 3600 * hours_away}
+    restored = {"offsets": [1], "caught_up_s": int(time.time()) - 3600 * hours_away, "rows": {"sum": 0}}
     eventually("an older position", lambda: edit_position(cluster, "compat", "offers", **restored))
     del broker.topics["offers"][0].batches[1]
     why = connect(cluster, *words, "berlin,compat").failure()
