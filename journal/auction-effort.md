@@ -36,7 +36,7 @@ Here `study --rate` sizes each batch by the time that the last job took, on two 
 | `sparse` | 44 | 40 | 0.982 | 0.982 |
 
 On the fast network it lost no quality, as shorter jobs are more jobs. On the slow one a cap of 512 lost another 0.002 on two graphs. The leader knows which network it has,
-but a result may not depend on timing, so one figure must serve both.
+but a result may not depend on timing, so one figure must serve both. A rest of `sparse` with 4M edges in one cell now takes 28 jobs to 0.98, and not 10. It ends at the same 0.9999.
 
 ## Lookups that find nothing
 

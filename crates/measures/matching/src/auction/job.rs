@@ -415,11 +415,13 @@ impl Job {
                         && (self.mode == Mode::Closing || carried.is_rough)
                         && carried.is_solve_due::<W>(measure))
             }
-            // Hot prices have far to go, and a solution takes them there at once.
+            // Hot prices of a fine scale have far to go, and a solution takes them there at once.
             _ => {
                 updates * 4 >= items
                     || items <= SMALL_EDGES_MAX
-                    || (carried.heat.doublings() > 0 && carried.unsolved * 4 >= items)
+                    || (totals.scale != Scale::default()
+                        && carried.heat.doublings() > 0
+                        && carried.unsolved * 4 >= items)
             }
         };
         let may_select = selection::<W>(measure, totals, carried, is_resting).is_some();

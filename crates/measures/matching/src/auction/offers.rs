@@ -77,7 +77,7 @@ impl<W: Weight> Market<W> {
             return;
         }
         let (rules, taken) = match !record.is(Flag::Full) && rules.is_tired(record.age()) {
-            // Any spare place comes first.
+            // A spare place comes first, unless an eviction is worth far more.
             true => (&Rules { spare_lead: 64, ..*rules }, DEFERRED),
             false => (rules, TAKEN),
         };
