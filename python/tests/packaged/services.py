@@ -194,12 +194,12 @@ class Kafka:
         admin = AdminClient(self.settings)
         admin.create_topics([NewTopic(topic, partition_count, 1)])[topic].result(PATIENCE_S)
 
-    def write(self, topic: str, records: Iterable[tuple[str | None, str | None]]) -> None:
-        """Appends (key, value) pairs. Those with one key go to one partition."""
+    def write(self, topic: str, records: Iterable[tuple[str | None, str | None]], time_ms: int = 0) -> None:
+        """Appends (key, value) pairs, each at its own time by default. Those with one key go to one partition."""
         producer = Producer({**self.settings, "queue.buffering.max.messages": 0})
         failures: set[KafkaError | None] = set()
         for key, value in records:
-            producer.produce(topic, value, key, on_delivery=lambda error, _: failures.add(error))
+            producer.produce(topic, value, key, timestamp=time_ms, on_delivery=lambda error, _: failures.add(error))
         assert producer.flush(PATIENCE_S) == 0 and failures <= {None}
 
     def read(self, topic: str, partition: int = 0, isolation: str = "read_committed") -> list[Message]:

@@ -399,7 +399,8 @@ def test_a_usual_partitioner_needs_no_second_reading_although_partitions_are_add
     connector = connect(cluster, "from-kafka", *on(broker, "offers"), "--format", "csv")
     eventually("the inserts", lambda: cluster.saved_updates() == 50)
     broker.topics["offers"] += [Partition(), Partition()]
-    broker.write("offers", [(f"{load},40", f"delete,{load},40") for load in range(50)])
+    # They share a time. Having read a later one first, it could not tell that the others came after the growth.
+    broker.write("offers", [(f"{load},40", f"delete,{load},40") for load in range(50)], time.time_ns() // 10**6)
     eventually("the deletes", lambda: cluster.saved_updates() == 100 or not connector.is_running)
     assert connector.is_running and "records of offers again" not in connector.output
 
