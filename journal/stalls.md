@@ -137,6 +137,7 @@ The checker's `stalls` allows 500 ms there, and failed so once in a campaign wit
 | eight more, with 40 ms added to every sync | 412 ms, and 351 while the lead changed |
 | the story with the campaign's seed on five nodes, beside several other clusters on those cores | **555 ms**, four seconds after the stop. The lead did not change, no work moved, and even malformed requests took 68 and 118 ms |
 | the same on nine nodes | **3.2 s** for 2, after both replicas of a cell were killed. Reading 0.8 MB took 137 ms |
+| both seeds on a later commit with no change for this, each alone on those cores, at a load average of 50 to 130 | both within their limits; 570 and 542 ms where 2 s are allowed |
 
 So both failures that we have records of were a lack of CPU. A slow disk would do it too: handing over the lead takes five syncs in a row, as each of two nodes replaces its file of terms.
 Writing that file in place would save two of them. It was not built, since a torn write there could cost a vote's safety.
