@@ -74,6 +74,7 @@ A † marks a decision that still stands, but whose figures are from before the 
 | [job-cost](job-cost.md) | what a job of the auction costs, against its floor, and what did not make it cheaper |
 | [job-timeline](job-timeline.md) | where an update waits, replicas that take turns on shared cores, and a storm's early messages |
 | [update-cost](update-cost.md) | what an update costs on large nodes, against the hardware's limit |
+| [runtime-cost](runtime-cost.md) | what all but the matching costs in a stream and in a load, and where each target of speed stands |
 | [cpu](cpu.md) † | where the CPU went, and what longer batches and huge pages save |
 | [wake-ups](wake-ups.md) † | what a message costs, and sleeping through most of them |
 | [rest](rest.md) | what an idle cluster still has to say |
