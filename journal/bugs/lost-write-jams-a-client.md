@@ -6,11 +6,10 @@
 **Cause.** The cluster expected the lost request's `seq` again, and the client was one further. And a bookmark counted the recoveries that the surviving log had been through,
 so two histories could both count one.
 
-**Fix.** A producer with a random name takes a new one when the refusal names an earlier `seq` than its last, and sends the request again. Python warns.
-The old request cannot be applied later, since the recovery has voided the tickets of those before it. Work that must not have a gap fails instead:
-`load`, and an `insert` whose first rows were acknowledged. Both then say to send all rows again. A bookmark now has the recovery's number from the configuration.
+**Fix.** A producer with a random name takes a new one when the refusal names an earlier `seq` than its last. That one call fails, and says that earlier writes were lost.
+`load` says to send all rows again. A bookmark now has the recovery's number from the configuration.
 
-**Cost.** A request that was in doubt may be applied twice, if a checkpoint that the recovery adopted has it. That was so of any repeat.
+The first fix sent the request again at once. That hid the loss from the one party that could make it good, and a request in doubt could be applied twice.
 
-**Test.** `test_clients_go_on_after_each_forced_recovery_that_loses_their_last_write` and `test_a_load_whose_rows_a_forced_recovery_has_lost_…` in `python/tests/test_histories.py`,
-and `a_producer_whose_last_request_the_cluster_has_lost_goes_on_under_a_new_name` among the Rust client's.
+**Test.** `test_clients_fail_once_and_go_on_…` and `test_a_load_whose_rows_a_forced_recovery_has_lost_…` in `python/tests/test_histories.py`,
+and `a_producer_whose_last_request_the_cluster_has_lost_…` among the Rust client's.

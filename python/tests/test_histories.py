@@ -10,7 +10,7 @@ import pytest
 import urllib3
 from conftest import PATIENCE_S, Cluster, Start, eventually
 
-from roundhouse import Client, HistoryChanged
+from roundhouse import Client, HistoryChanged, Refused
 
 
 def publish(cluster: Cluster, *loads: int) -> int:
@@ -82,7 +82,9 @@ def recover_from(cluster: Cluster, snapshot: Path, generation: int = 1) -> None:
     cluster.run("up")
 
 
-def test_clients_go_on_after_each_forced_recovery_that_loses_their_last_write(start: Start, tmp_path: Path) -> None:
+def test_clients_fail_once_and_go_on_after_each_forced_recovery_that_loses_their_last_write(
+    start: Start, tmp_path: Path
+) -> None:
     cluster = start(3)
     writer, dispatcher = cluster.client(), cluster.client()
     writer.insert("compat", [(1, 1)])
@@ -92,10 +94,12 @@ def test_clients_go_on_after_each_forced_recovery_that_loses_their_last_write(st
     # The disks of the second recovery have missed the first.
     for generation in 1, 2:
         recover_from(cluster, tmp_path / "snapshot", generation)
-        with pytest.warns(RuntimeWarning, match="forced recovery has lost"):
-            receipt = writer.insert("compat", [(10 + generation, 10)])
-        with pytest.warns(RuntimeWarning, match="forced recovery has lost"):
-            assert dispatcher.claim(1, 1, generation)
+        with pytest.raises(Refused, match="forced recovery has lost"):
+            writer.insert("compat", [(9, 9)])
+        with pytest.raises(Refused, match="forced recovery has lost"):
+            dispatcher.claim(1, 1, 9)
+        receipt = writer.insert("compat", [(10 + generation, 10)])
+        assert dispatcher.claim(1, 1, generation)
         assert sorted(writer.pairs(after=receipt)) == [(1, 1), (10 + generation, 10)]
 
 

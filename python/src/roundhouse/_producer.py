@@ -6,7 +6,6 @@ import re
 import secrets
 import threading
 import time
-import warnings
 from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import Future
 from contextlib import AbstractContextManager, contextmanager, suppress
@@ -284,12 +283,6 @@ class Producer:
         )
         return self._is_anonymous and int(latest[1]) + 1 < self.place.next_seq if latest else False
 
-    def _rename(self) -> None:
-        """Has the call that is under way go on under a new name."""
-        self.place = replace(self.place, name=_fresh().name, next_seq=1, early_seq=0, sent_at=time.time())
-        message = "a forced recovery has lost this client's last writes or claims; send again those that matter"
-        warnings.warn(message, RuntimeWarning, stacklevel=2)
-
     def _target(self, graph: str, route: str, ahead: int = 0) -> str:
         return f"{graph_path(graph)}/{route}?producer={quote(self.place.name)}&seq={self.place.next_seq + ahead}"
 
@@ -311,8 +304,9 @@ class Producer:
             )
         except (Refused, Unreachable, Forgotten, HistoryChanged) as error:
             if self._has_lost_its_place(error):
-                self._rename()
-                return self._post_claim(in_doubt=False)
+                self.place = _fresh()
+                error.add_note("A forced recovery has lost earlier writes or claims. Send those that matter again.")
+                raise
             self.place = replace(place, unanswered=None)
             raise
         except BaseException as error:
@@ -333,11 +327,8 @@ class Producer:
         except BaseException as error:
             saved_rows = self.place.saved_rows
             if self._has_lost_its_place(error):
-                if not saved_rows:
-                    self._rename()
-                    return self._finish(in_doubt=False)
                 self.place = _fresh()
-                error.add_note("A forced recovery has lost rows that were saved. Send the whole table again.")
+                error.add_note("A forced recovery has lost earlier writes. Send those, and the whole table again.")
                 raise
             rows_in_doubt = self.place.request_rows * (1 + (self.place.early_seq > self.place.next_seq))
             if isinstance(error, RoundhouseError):

@@ -245,8 +245,7 @@ impl Producer {
                 }
                 // It would be applied after whichever request got this one's number.
                 (Err(_), Some(_)) => self.start_afresh(),
-                (Err(error), None) if self.has_lost_its_place(error) => self.start_afresh(),
-                (_, None) => {}
+                (_, None) => outcome = outcome.map_err(|error| self.after_refusal(error)),
             }
         }
         outcome.inspect(|_| self.note_saved(graph, sent_at))
@@ -258,9 +257,18 @@ impl Producer {
         Self { sent_at, floor: self.floor, ..Self::new(self.client.clone(), self.name.clone(), next_seq) }
     }
 
-    /// Whether a forced recovery has lost its last request, so that it must take a new name. A user's name is not replaced.
-    fn has_lost_its_place(&self, error: &Error) -> bool {
-        self.last_used.is_some() && error.shows_loss_before(self.next_seq)
+    /// Takes a new name, and says so in the `error`, if a forced recovery has lost its last request. A user's name is kept.
+    fn after_refusal(&mut self, mut error: Error) -> Error {
+        if self.last_used.is_some()
+            && error.shows_loss_before(self.next_seq)
+            && let Error::Refused { message, .. } = &mut error
+        {
+            message.push_str(
+                ". A forced recovery has lost earlier writes: send those that matter again, and then this one",
+            );
+            self.start_afresh();
+        }
+        error
     }
 
     fn start_afresh(&mut self) {
@@ -321,21 +329,7 @@ impl Producer {
         self.post(post, Repeat::Owed).await
     }
 
-    /// Sends a request, under a new name if need be. One that takes over fails instead, as its work must not have a gap.
-    async fn post<T: DeserializeOwned>(&mut self, post: Post, repeat: Repeat) -> Result<T, Error> {
-        let error = match self.post_as_numbered(post.clone(), repeat).await {
-            Err(error) if self.has_lost_its_place(&error) => error,
-            outcome => return outcome,
-        };
-        self.start_afresh();
-        if self.taken_over.is_some() {
-            return Err(error);
-        }
-        let repeat = self.open(&post)?;
-        self.post_as_numbered(post, repeat).await
-    }
-
-    async fn post_as_numbered<T: DeserializeOwned>(
+    async fn post<T: DeserializeOwned>(
         &mut self,
         Post { graph, path, body, is_slow }: Post,
         repeat: Repeat,
@@ -358,7 +352,7 @@ impl Producer {
             (self.unsettled, self.sent_at) = (None, None);
             self.next_seq += u64::from(outcome.is_ok());
         }
-        let (answer, batch, headers) = outcome?;
+        let (answer, batch, headers) = outcome.map_err(|error| self.after_refusal(error))?;
         let asked = Asked { graph, floor: self.floor, from: None };
         self.client.shared.seen.lock().check_write(asked, batch, &headers).map(|()| answer)
     }

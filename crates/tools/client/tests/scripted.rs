@@ -286,13 +286,13 @@ async fn a_proxys_own_refusal_ends_a_write_only_if_no_attempt_is_in_doubt() {
 }
 
 #[tokio::test]
-async fn a_producer_whose_last_request_the_cluster_has_lost_goes_on_under_a_new_name() {
+async fn a_producer_whose_last_request_the_cluster_has_lost_fails_once_and_goes_on_under_a_new_name() {
     let (script, client) = Script::serve(&[SAVED, Reply::Latest(0), SAVED, Reply::Latest(0)], unhurried()).await;
     let mut producer = client.producer();
     let first_name = producer.name().to_owned();
-    for _ in 0..2 {
-        assert_eq!(producer.send(Graph::Compat, ONE_EDGE).await.unwrap(), RECEIPT);
-    }
+    assert_eq!(producer.send(Graph::Compat, ONE_EDGE).await.unwrap(), RECEIPT);
+    assert!(producer.send(Graph::Compat, ONE_EDGE).await.unwrap_err().to_string().contains("forced recovery has lost"));
+    assert_eq!(producer.send(Graph::Compat, ONE_EDGE).await.unwrap(), RECEIPT);
     assert_ne!(producer.name(), first_name);
     let named = client.resume_producer("p", 5).unwrap().send(Graph::Compat, ONE_EDGE).await;
     assert!(named.unwrap_err().shows_loss_before(5));
