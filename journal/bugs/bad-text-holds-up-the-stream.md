@@ -9,8 +9,10 @@ The slot held the WAL back. A tester found it, on real processes.
 that it has the server convert. At first it converted nothing, as ids were ASCII. So a name such as `straße` still held the stream up, and with text ids, WIN1252's `Ã¼` was silently saved as `ü`.
 Going back to the server's conversion at such an id was tried, and fails: a new session gets the last commit again, with its bad value.
 
+Such a byte in an id also had each copy or audit of the table fail and begin again, for ever. That now ends the connector, with the byte's value.
+
 **What is left.** An encoding such as EUC_JP has no such table. There a text id that is not ASCII holds the stream up after a bad value.
 
 **Cost.** One failed session at the first such value after each start.
 
-**Test.** `test_text_that_is_no_utf_8_in_another_column_holds_nothing_up` and the two after it, in `python/tests/packaged/test_postgres.py`.
+**Test.** `test_text_that_is_no_utf_8_in_another_column_holds_nothing_up` and the three after it, in `python/tests/packaged/test_postgres.py`.

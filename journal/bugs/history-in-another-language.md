@@ -9,6 +9,7 @@
 
 **Cost.** A table of routes by two modes needs `--ignore` or `--repeats`.
 
-**What is left.** A cancelled row that is listed once looks like any other, and so does a state that is a number.
+**What is left.** A cancelled row that is listed once looks like any other, and so does a state that is a number. Of Parquet's unknown columns, only those of text are read.
+An id without a digit counts as a word. A pandas column of times, empty for the live rows, was passed over at first, and is now refused as in CSV.
 
 **Test.** `an_edge_that_comes_again_with_another_word_ends_the_load`, and `test_an_edge_that_comes_again_with_another_word_is_refused`.

@@ -385,6 +385,7 @@ def test_deletes_weights_and_matrices_in_other_forms_are_not_saved_as_plain_edge
 def test_an_edge_that_comes_again_with_another_word_is_refused(client: Client) -> None:
     history: dict[str, Any] = {"src": [1, 2, 1], "dst": [40, 41, 40], "Zustand": ["neu", "neu", "weg"]}
     tables: list[Any] = [history, pd.DataFrame(history), pl.DataFrame(history), pa.table(history)]
+    tables.append(pd.DataFrame(history | {"Zustand": [None, None, pd.Timestamp(10**18)]}))
     for table in tables:
         with pytest.raises(ValueError, match="differ in 'Zustand'"):
             client.insert("compat", table)

@@ -93,7 +93,7 @@ def ensure_no_history(ends: pa.Table, unused: Mapping[str, Any]) -> None:
 
     for name, values in unused.items():
         first = _first(values)
-        may_have_words = isinstance(first, str | bool) or str(first).lower() in _MISSING_TEXTS
+        may_have_words = isinstance(first, str | bool | date) or str(first).lower() in _MISSING_TEXTS
         if role_of(name) != "other" or is_detail(name) or not (isinstance(values, Sized) and may_have_words):
             continue
         if (edge_count := len(ends.group_by(["src", "dst"]).aggregate([]))) == len(ends):

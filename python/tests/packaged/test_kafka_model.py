@@ -472,6 +472,16 @@ def test_nothing_is_saved_if_an_update_without_its_old_row_changes_an_end(
     assert "may have changed an end" in why and cluster.saved_updates() == 0
 
 
+def test_a_key_that_the_table_gets_later_excuses_no_earlier_move(
+    cluster: Cluster, broker: ModelBroker, connect: Connect
+) -> None:
+    broker.create("offers")
+    for op, serial, carrier in [("c", 7, 40), ("u", 7, 41), ("d", 0, 41)]:
+        write_row(broker, ["load", "carrier"], op, id=serial, load=1, carrier=carrier)
+    why = connect(cluster, "from-kafka", *on(broker, "offers"), *DEBEZIUM).failure()
+    assert "may have changed an end" in why and cluster.saved_updates() == 0
+
+
 def test_debeziums_serial_key_is_refused_before_any_row_is_deleted(
     cluster: Cluster, broker: ModelBroker, connect: Connect
 ) -> None:

@@ -406,6 +406,20 @@ def test_text_ids_are_still_converted_after_bad_text_in_another_column(
     assert set(client.pairs(graph="g")) == {("a", "x"), ("b", "y"), ("Ã¼", "z")}
 
 
+def test_a_copy_stops_at_an_id_that_is_no_text_until_that_is_corrected(
+    cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
+) -> None:
+    create = "CREATE DATABASE freight OWNER feed ENCODING 'WIN1252' LOCALE 'C' TEMPLATE template0"
+    postgres.administer("DROP DATABASE freight", create)
+    postgres.sql("CREATE TABLE edges (src text, dst text, PRIMARY KEY (src, dst))")
+    postgres.sql(r"INSERT INTO edges VALUES (E'M\x81nchen', 'x')")
+    client.create_graph("g", ids="text")
+    assert "Correct or delete that row" in connect(cluster, *feeding(postgres), "--graph", "g").failure()
+    postgres.sql("UPDATE edges SET src = 'München'")
+    connect(cluster, *feeding(postgres), "--graph", "g", "--rejects", cluster.folder / "rejects")
+    eventually("the row", lambda: list(client.pairs(graph="g")) == [("München", "x")])
+
+
 def test_bad_text_holds_nothing_up_beside_a_name_that_is_not_ascii(
     cluster: Cluster, client: Client, postgres: Postgres, connect: Connect
 ) -> None:

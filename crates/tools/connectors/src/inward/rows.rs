@@ -32,6 +32,7 @@ const MAY_HAVE_MOVED: Doubt = "an update has no old row, and may have changed an
 const WHICH_ROW: Doubt = "an old row fits none of its edge's several rows";
 const MAY_HAVE_TWIN: Doubt = "a row that is deleted came twice, and may have been two rows";
 const MAY_HAVE_REVERSE: Doubt = "a row has its greater end first, so its edge may have another row";
+const LOGS_MORE: Doubt = "an old row has more than the ends, unlike another, so those may not always be the key";
 
 /// What is saved of the rows, with a graph's offsets.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -81,6 +82,10 @@ pub struct Rows {
     is_keyed: bool,
     /// Whether any row [was reversed](Image::is_reversed). A key of the ends then allows an edge two rows.
     has_reversed: bool,
+    /// Whether an old row has had more than the ends. A key of the ends then came later, and says nothing of earlier records.
+    has_logged_more: bool,
+    /// Whether an update without its old row has come for an edge that had no row.
+    pub has_unlisted_row: bool,
     /// Whether an update has come without its old row, so that the table does not log whole rows.
     lacks_old_rows: bool,
     /// Whether it logs the ends all the same, so that no update changes them unseen.
@@ -107,8 +112,11 @@ fn possible_key<'a>(change: &Change, image: &'a Image) -> impl Iterator<Item = &
 
 /// Whether an old row has the ends of its key, and blanks for all else.
 fn has_only_ends(change: &Change, old: &Image) -> bool {
-    let is_blank = old.columns.as_ref().is_some_and(|columns| columns.iter().all(|column| column.is_blank));
-    is_blank && zero_count(&old.update.1) == 0 && change.key == RowKey::OfEdge
+    old.columns.is_some() && !has_more_than_ends(old) && zero_count(&old.update.1) == 0 && change.key == RowKey::OfEdge
+}
+
+fn has_more_than_ends(old: &Image) -> bool {
+    old.columns.iter().flatten().any(|column| !column.is_blank)
 }
 
 fn zero_count(named: &NamedUpdate) -> usize {
@@ -162,9 +170,12 @@ impl Edge {
             None if row.weight.is_none() => {}
             // An incremental snapshot may leave out a new row, and cannot be told from the one before it.
             None if row.is_from_snapshot && row.place == 0 => {
-                self.rows.retain(|live| live.key != row.key || live.layout == row.layout);
+                let may_be_it = |live: &Row| (live.key, live.is_reversed) == (row.key, row.is_reversed);
+                if let Some(at) = self.rows.iter().position(|live| may_be_it(live) && live.layout != row.layout) {
+                    self.rows.remove(at);
+                }
                 for live in &mut self.rows {
-                    live.is_doubtful |= (live.key, live.is_reversed) == (row.key, row.is_reversed);
+                    live.is_doubtful |= may_be_it(live);
                 }
             }
             // A snapshot lists rows again, perhaps with other columns.
@@ -190,18 +201,22 @@ impl Edge {
     fn remove_equal(&mut self, change: &Change, old: &Image) -> bool {
         let Some((content, _)) = old.columns.is_some().then(|| hashes(old)) else { return false };
         let stayed = self.gone.iter().find(|gone| gone.0 == [content, change.place]).map(|gone| &gone.1);
+        // A column may have been added since the row was written.
+        let is_equal = |row: &Row| {
+            row.content == content || old.columns.iter().flatten().any(|added| row.content ^ added.hash == content)
+        };
         // Such a row may have been taken and inserted again by repeats.
-        for row in self.rows.iter_mut().filter(|row| row.content == content) {
+        for row in self.rows.iter_mut().filter(|row| is_equal(row)) {
             row.is_doubtful |= stayed.is_some_and(|places| places.get(&row.place) == Some(&true));
         }
-        let fits = |row: &Row| row.content == content && stayed.is_none_or(|places| !places.contains_key(&row.place));
+        let fits = |row: &Row| is_equal(row) && stayed.is_none_or(|places| !places.contains_key(&row.place));
         // The doubt must stay with the row that is left.
         let sure = self.rows.iter().rposition(|row| fits(row) && !row.is_doubtful);
         let Some(at) = sure.or_else(|| self.rows.iter().rposition(fits)) else { return stayed.is_some() };
         self.rows.remove(at);
         // Otherwise a repeat does no harm.
         if stayed.is_none() && (!self.rows.is_empty() || zero_count(&old.update.1) > 0) {
-            let equals = self.rows.iter().filter(|row| row.content == content).map(|row| (row.place, row.is_doubtful));
+            let equals = self.rows.iter().filter(|row| is_equal(row)).map(|row| (row.place, row.is_doubtful));
             self.gone.truncate(GONE_MAX - 1);
             self.gone.insert(0, ([content, change.place], equals.filter(|_| change.place != 0).collect()));
         }
@@ -214,11 +229,11 @@ impl Edge {
             row.has_key_of(change, old) && (row.is_from_snapshot || !change.is_before(row.place, row.time_ms))
         };
         let mut candidates = Vec::from_iter(self.rows.extract_if(.., may_be_it));
-        let (row, columns) = (candidates.pop(), old.columns.as_deref().unwrap_or_default());
+        let row = candidates.pop();
         // A table that logs only its key has no equal rows, and if that key is the ends, no others at all. Those are repeats.
         let is_equal = |other: &Row| row.as_ref().is_some_and(|row| row.content == other.content);
         candidates.retain(|other| other.layout != hashes(old).1 || !(has_only_ends(change, old) || is_equal(other)));
-        let has_logged_another = columns.iter().any(|column| !column.is_blank);
+        let has_logged_another = has_more_than_ends(old);
         let may_be_filled_in = match zero_count(&old.update.1) {
             0 => false,
             count => row.as_ref().is_none_or(|row| {
@@ -228,8 +243,14 @@ impl Edge {
         if may_be_filled_in && old.columns.is_some() {
             return Err(ZEROS);
         }
-        let may_be_repeat = self.gone.len() == GONE_MAX && row.is_some() && !matches!(change.key, RowKey::Other(_));
-        if may_be_repeat || !candidates.is_empty() { Err(WHICH_ROW) } else { Ok(row) }
+        // The changes may begin with the delete of a row that the snapshot no longer had.
+        let may_be_unlisted = |row: &Row| {
+            let is_other = has_logged_another && row.layout == hashes(old).1;
+            is_other && change.new.is_none() && change.is_before(row.place, row.time_ms)
+        };
+        let may_be_another = row.as_ref().is_some_and(|row| self.gone.len() == GONE_MAX || may_be_unlisted(row));
+        let is_unsure = may_be_another && !matches!(change.key, RowKey::Other(_));
+        if is_unsure || !candidates.is_empty() { Err(WHICH_ROW) } else { Ok(row) }
     }
 }
 
@@ -242,6 +263,8 @@ impl Rows {
             emptied: VecDeque::new(),
             is_keyed: false,
             has_reversed: false,
+            has_logged_more: false,
+            has_unlisted_row: false,
             lacks_old_rows: false,
             logs_ends: false,
             beside_key: BTreeMap::new(),
@@ -277,7 +300,10 @@ impl Rows {
         if self.is_keyed {
             let has_other_key = !updates.is_empty() && (key.is_none() || !decoder.may_be_compacted(key, updates));
             let reverse = updates.iter().any(|update| decoder.is_reversed(update)).then_some(MAY_HAVE_REVERSE);
-            return Ok(has_other_key.then_some("the table's key is no longer the ends").or(reverse));
+            let deletes = updates.iter().any(|(_, named)| named.update.op == Op::Delete);
+            let old = deletes.then(|| decoder.change(key, value)?.old).flatten();
+            let more = old.filter(has_more_than_ends).map(|_| LOGS_MORE);
+            return Ok(has_other_key.then_some("the table's key is no longer the ends").or(reverse).or(more));
         }
         updates.clear();
         let Some(change) = decoder.change(key, value) else { return Ok(None) };
@@ -324,7 +350,11 @@ impl Rows {
 
     fn remove(&mut self, change: &Change, old: &Image, hash: u128) -> Result<Option<Doubt>> {
         let unequal = |edge: &mut Edge| (!edge.remove_equal(change, old)).then(|| edge.remove_by_key(change, old));
-        let row = match self.edit(old.update.0, hash, unequal)? {
+        let outcome = self.edit(old.update.0, hash, unequal)?;
+        // A whole row may be all nulls.
+        let had_twin = outcome.is_none() && !self.edges.entry(hash)?.rows.is_empty();
+        self.has_logged_more |= had_twin || has_more_than_ends(old);
+        let row = match outcome {
             None => return Ok(None),
             Some(Err(doubt)) => return Ok(Some(doubt)),
             Some(Ok(row)) => row,
@@ -332,9 +362,12 @@ impl Rows {
         let has_ends = row.is_some() && old.columns.is_some() && zero_count(&old.update.1) == 0;
         self.logs_ends |= self.lacks_old_rows && has_ends;
         // The database has logged the ends and nothing else, which it does only for a unique index that is checked at once.
-        let is_partial = self.lacks_old_rows || row.is_some_and(|row| row.layout == hashes(old).1);
+        // A repeat also differs from the row that it meets.
+        let is_new = |row: &Row| change.place == 0 || row.is_from_snapshot || change.is_after(row.place, row.time_ms);
+        let is_partial = self.lacks_old_rows
+            || change.new.is_none() && row.is_some_and(|row| row.layout == hashes(old).1 && is_new(&row));
         if is_partial && has_only_ends(change, old) {
-            (self.logs_ends, self.is_keyed) = (true, !self.has_reversed);
+            (self.logs_ends, self.is_keyed) = (true, !self.has_reversed && !self.has_logged_more);
         }
         Ok(None)
     }
@@ -342,6 +375,7 @@ impl Rows {
     /// Removes the row that an update without its old row has made into `new`.
     fn remove_unseen(&mut self, change: &Change, new: &Image, hash: u128) -> Result<Option<Doubt>> {
         self.lacks_old_rows = true;
+        self.has_unlisted_row |= self.edges.entry(hash)?.rows.is_empty();
         // A row that came from another edge would bring its primary key along.
         let mut key = Vec::new();
         for column in possible_key(change, new) {

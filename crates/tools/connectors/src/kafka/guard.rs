@@ -37,6 +37,7 @@ impl Guard {
     /// Says whether they show that the ends are the key of Debezium's table.
     pub fn survey(mut self, brokers: &BrokerFlags, decoder: &mut Decoder, offsets: &[i64]) -> Result<bool> {
         let (mut updates, mut count, mut next, mut doubt) = (Vec::new(), 0, offsets.to_vec(), None);
+        let (mut is_whole, mut has_moved_row) = (offsets.iter().all(|&offset| offset == 0), false);
         let outcome = brokers.read_to_end(COMMITTED, offsets.iter().copied().map(Offset::Offset).collect(), |record| {
             count += 1;
             anyhow::ensure!(count <= SURVEY_RECORDS_MAX, "enough is read");
@@ -44,6 +45,7 @@ impl Guard {
                 updates.clear();
             }
             if record.offset() > next[record.partition() as usize] {
+                is_whole = false;
                 decoder.fill_gap(record.key(), record.payload(), &mut updates);
             }
             if let Some(loss) = self.check(brokers, decoder, record, &updates, &next, 0)? {
@@ -53,13 +55,15 @@ impl Guard {
             let expected = if doubt.is_some() { record.offset() } else { next[record.partition() as usize] };
             let found = self.follow_rows(brokers, decoder, record, expected, |_| true, &mut updates)?;
             doubt = doubt.take().or(found);
+            // The ends were not the key then, whatever they are later.
+            has_moved_row |= is_whole && self.rows.as_ref().is_some_and(|rows| rows.has_unlisted_row);
             next[record.partition() as usize] = record.offset() + 1;
             Ok(())
         });
         if count <= SURVEY_RECORDS_MAX {
             outcome?;
         }
-        match (doubt, self.rows.is_some_and(|rows| rows.is_keyed())) {
+        match (doubt, !has_moved_row && self.rows.is_some_and(|rows| rows.is_keyed())) {
             (Some(doubt), false) => fatal!("{doubt}"),
             (_, is_keyed) => Ok(is_keyed),
         }

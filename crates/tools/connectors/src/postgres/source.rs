@@ -27,7 +27,7 @@ use super::server::{ServerFlags, await_transactions, leave_mark, wal_end};
 use super::stamp::Stamp;
 use super::table::{Row, Signs, Table, TableFlags};
 use super::tally::Tally;
-use super::tunnel::is_bad_text;
+use super::tunnel::{BAD_TEXT_CODES, is_bad_text};
 use crate::graphs::Graph;
 use crate::inward::{Feed, Groups, IDLE_TICK, RejectFlags, Rejects};
 use crate::sessions::{Retries, fatal, lost};
@@ -101,11 +101,21 @@ impl FromPostgres {
         let mut feed = Feed::take_over(&context, &[graph], &reader.slot, first).await?.remove(0);
         let mut retries = Retries::new(&context.metrics);
         loop {
-            let outcome = session(&mut reader, &mut feed).await;
+            let outcome = session(&mut reader, &mut feed).await.or_else(stop_at_bad_row);
             reader.is_raw = outcome.as_ref().err().map_or(reader.is_raw, is_bad_text);
             feed.conclude(&outcome).await?;
             retries.outlast(outcome).await?;
         }
+    }
+}
+
+/// Unlike the stream, a query cannot pass over a row that is no text.
+fn stop_at_bad_row(error: anyhow::Error) -> Result<()> {
+    match error.downcast_ref().and_then(tokio_postgres::Error::as_db_error) {
+        Some(why) if BAD_TEXT_CODES.contains(&why.code().code()) => {
+            fatal!("cannot read a row's ends or weight: {}. Correct or delete that row", why.message())
+        }
+        _ => Err(error),
     }
 }
 

@@ -10,11 +10,12 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, copy, copy_b
 /// How the library's command to stream ends, and how it must end for version 13.
 const ENDINGS: [&[u8]; 2] = [b", messages 'true')\0", b")\0"];
 const AUTHENTICATION_OK: &[u8] = b"R\0\0\0\x08\0\0\0\0";
+pub const BAD_TEXT_CODES: [&str; 2] = ["22021", "22P05"];
 
 /// Whether a stream has failed at text that the server cannot turn into UTF-8.
 pub fn is_bad_text(error: &anyhow::Error) -> bool {
     let words = format!("{error:#}");
-    ["(SQLSTATE 22021)", "(SQLSTATE 22P05)"].iter().any(|code| words.contains(code))
+    BAD_TEXT_CODES.iter().any(|code| words.contains(&format!("(SQLSTATE {code})")))
 }
 
 /// Answers the library's own login, and then carries bytes both ways until the connection ends.

@@ -28,6 +28,11 @@ impl Change {
     pub fn is_before(&self, place: u64, time_ms: u64) -> bool {
         0 < self.place && self.place < place && place < HASHED && self.time_ms <= time_ms
     }
+
+    /// Whether it is known to come after such a change.
+    pub fn is_after(&self, place: u64, time_ms: u64) -> bool {
+        place < self.place && self.place < HASHED && time_ms <= self.time_ms
+    }
 }
 
 /// What a record's key says of which row it is.
@@ -120,7 +125,8 @@ impl Decoder {
     }
 
     fn columns(&self, row: &Object) -> Vec<Column> {
-        let weight = self.mapping.weight.as_deref().unwrap_or("weight");
+        let has_cost = self.graphs.iter().all(|graph| graph.has_costs()) && row.field("cost").is_some();
+        let weight = self.mapping.weight.as_deref().unwrap_or(if has_cost { "cost" } else { "weight" });
         let others = row.0.iter().filter(|(name, _)| !self.is_of_edge(name));
         Vec::from_iter(others.map(|(name, value)| {
             let name_hash = xxh3_64_with_seed(name.0.as_bytes(), 0);

@@ -223,9 +223,7 @@ fn a_graph_with_decimals_gets_weights_in_its_smallest_unit() {
 
 #[test]
 fn a_graph_with_costs_takes_a_cost_before_a_weight() {
-    let (mut decoder, mut updates) = (decoder(""), Vec::new());
-    let definition = &mut decoder.graphs[0].definition;
-    (definition.objective, definition.unmatched_cost) = (Objective::MinCost, Some(100.into()));
+    let (mut decoder, mut updates) = (cost_decoder(""), Vec::new());
     let records = br#"{"src":1,"dst":2,"weight":90,"cost":1} {"src":1,"dst":3,"weight":5}"#;
     decoder.decode(None, Some(records), &mut updates).unwrap();
     assert_eq!(updates, [(0, Update::weighted(1, 2, 99).into()), (0, Update::weighted(1, 3, 95).into())]);
@@ -234,6 +232,13 @@ fn a_graph_with_costs_takes_a_cost_before_a_weight() {
 pub fn undirected_decoder(flags: &str) -> Decoder {
     let mut decoder = decoder(flags);
     decoder.graphs[0].definition.measure = "betweenness".into();
+    decoder
+}
+
+pub fn cost_decoder(flags: &str) -> Decoder {
+    let mut decoder = decoder(flags);
+    let definition = &mut decoder.graphs[0].definition;
+    (definition.objective, definition.unmatched_cost) = (Objective::MinCost, Some(100.into()));
     decoder
 }
 

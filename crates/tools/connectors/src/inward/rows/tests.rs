@@ -6,7 +6,7 @@ use proptest::prelude::*;
 use serde_json::{Value, json};
 
 use super::*;
-use crate::inward::records::tests::{decoder, text_decoder, undirected_decoder};
+use crate::inward::records::tests::{cost_decoder, decoder, text_decoder, undirected_decoder};
 
 type Edges = BTreeMap<(u64, u64), u32>;
 
@@ -87,7 +87,11 @@ fn the_graph_is_the_tables_or_the_feed_stops() {
         ("two in a snapshot", ENDS, "r - 1:1:40 @1, r - 2:1:40 @1, d 2:1:40 -", Ok("1,40,1")),
         ("an insert that the snapshot has", ID, "r - 1:1:40, c - 1:1:40, d 1:1:40 -", Ok("")),
         ("or an equal row", ENDS, "r - :1:40, c - :1:40, d :1:40 -", Err(MAY_HAVE_TWIN)),
-        ("two altered rows", ENDS, "c - 1:1:40:5, c - 2:1:40:5, d 1:1:40:5:9 -", Err(WHICH_ROW)),
+        ("two rows with a new column", ENDS, "c - 1:1:40:5, c - 2:1:40:6, d 2:1:40:6:9 -", Ok("1,40,5")),
+        ("two altered rows", ENDS, "c - 1:1:40, c - 2:1:40, d 1:1:40:5:9 -", Err(WHICH_ROW)),
+        ("one is listed again", ENDS, "c - 1:1:40, c - 2:1:40, r - 1:1:40:5:9 @0, d 2:1:40:5:9 -", Err(WHICH_ROW)),
+        ("a delete that the snapshot has", ENDS, "r - 1:1:40 @5, d 2:1:40 - @4", Err(WHICH_ROW)),
+        ("a key that is given up", ENDS, "c - 3:2:41, d 0:2:41 -, c - 1:1:40, c - 2:1:40, d 2:1:40 -", Err(LOGS_MORE)),
         ("a new price", ENDS, "c - :1:40:5:8, c - :1:41:6:8, u - :1:40:6:9", Ok("1,40,6 1,41,6")),
         ("a hidden move", ENDS, "c - 1:1:40, u - 1:1:41", Err(MAY_HAVE_MOVED)),
         ("one to a live edge", ENDS, "c - 1:1:40, c - 2:1:41, u - 1:1:41", Err(MAY_HAVE_MOVED)),
@@ -184,11 +188,23 @@ fn what_debezium_puts_for_a_column_that_was_not_logged_is_blank_in_each_type() {
 
 #[test]
 fn only_a_delete_that_logs_the_ends_alone_shows_that_they_are_the_key() {
-    for (changes, is_keyed) in
-        [("c - :1:40:5, d :1:40:0 -", true), ("c - :1:40:5, d :1:40:5 -", false), ("c - :1:40, d :1:40 -", false)]
-    {
+    for (changes, is_keyed) in [
+        ("c - :1:40:5, d :1:40:0 -", true),
+        ("c - :1:40:5, d :1:40:5 -", false),
+        ("c - :1:40, d :1:40 -", false),
+        ("c - 1:1:40, c - 2:1:40, d 2:1:40 -, c - 3:2:41, d 0:2:41 -", false),
+        ("c - :1:40:null, c - :1:40:5, d :1:40:null -, c - :2:41:5, d :2:41:null -", false),
+        ("c - :1:40:null @1, u :1:40:null :1:40:5 @2, u :1:40:null :1:40:5 @2", false),
+        ("c - :1:40:null @1/1, d :1:40:null - @3/2, c - :1:40:5 @2/3, d :1:40:null - @3/2", false),
+    ] {
         assert_eq!(follow(ENDS, changes).unwrap().1.is_keyed(), is_keyed, "{changes}");
     }
+}
+
+#[test]
+fn a_cost_is_no_part_of_the_primary_key() {
+    let change = cost_decoder(FLAGS).change(None, Some(br#"{"op":"c","after":{"src":1,"dst":2,"cost":5}}"#));
+    assert!(!change.unwrap().new.unwrap().columns.unwrap()[0].may_be_key);
 }
 
 #[test]
