@@ -9,7 +9,7 @@
 
 **Cost.** A table of routes by two modes needs `--ignore` or `--repeats`.
 
-**What is left.** A cancelled row that is listed once looks like any other, and so does a state that is a number. Of Parquet's unknown columns, only those of text are read.
+**What is left.** A cancelled row that is listed once looks like any other, and so does a state that is a number. Parquet's lists and nested optional columns are not read. At first its booleans, times and numbers were not either.
 An id without a digit counts as a word. A pandas column of times, empty for the live rows, was passed over at first, and is now refused as in CSV.
 
-**Test.** `an_edge_that_comes_again_with_another_word_ends_the_load`, and `test_an_edge_that_comes_again_with_another_word_is_refused`.
+**Test.** `an_edge_that_comes_again_with_another_word_ends_the_load`, `test_parquet_and_csv_agree_on_an_edge_that_comes_again`, and `test_an_edge_that_comes_again_with_another_word_is_refused`.

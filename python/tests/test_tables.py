@@ -403,3 +403,17 @@ def test_load_refuses_parquet_with_a_column_that_may_mark_deletes(cluster: Clust
     pd.DataFrame({"src": [1, 1], "dst": [2, 3], "kind": ["new", "cancelled"]}).to_parquet(tmp_path / "edges")
     done = subprocess.run(cluster.words("load", tmp_path / "edges", "--check"), capture_output=True, check=False)
     assert done.returncode == 1 and "row 2: `kind` marks the row" in done.stderr.decode()
+
+
+def test_parquet_and_csv_agree_on_an_edge_that_comes_again(cluster: Cluster, tmp_path: Path) -> None:
+    time = pd.Timestamp(10**18)
+    marks: list[Any] = [[False, True], [None, True], [None, time], [None, time.date()], [None, 7]]
+    details: list[Any] = [[True, True], [time, pd.Timestamp(0)], [1, 2], [None, None]]
+    for values in marks + details:
+        frame = pd.DataFrame({"src": [1, 1], "dst": [40, 40], "weight": [1, 1], "storniert": values})
+        frame.to_csv(tmp_path / "csv", index=False)
+        frame.to_parquet(tmp_path / "parquet")
+        frame.to_parquet(tmp_path / "spark", use_deprecated_int96_timestamps=True)
+        for name in "csv", "parquet", "spark":
+            done = cluster.run("load", tmp_path / name, "--check", fails=values in marks)
+            assert (b"with another" in done.stderr) == (values in marks), (name, values)

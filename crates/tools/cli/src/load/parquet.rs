@@ -133,7 +133,13 @@ impl Column {
             Some(ColumnReader::FixedLenByteArrayColumnReader(reader)) => {
                 read_values(reader, rows, |fixed| bytes(fixed.into()))
             }
-            _ => unreachable!("a row group is open, and other types were refused"),
+            Some(ColumnReader::BoolColumnReader(reader)) => {
+                read_values(reader, rows, |is_true| Value::Other(Field::Text(if is_true { b"true" } else { b"false" })))
+            }
+            Some(ColumnReader::Int96ColumnReader(reader)) => {
+                read_values(reader, rows, |time| Value::Other(Field::Integer(time.to_seconds().into())))
+            }
+            None => unreachable!("a row group is open"),
         }?;
         Ok(())
     }
@@ -184,9 +190,10 @@ impl Table for ParquetTable {
         }
         for &position in &layout.unknown {
             let descriptor = self.file.metadata().file_metadata().schema_descr().column(position);
-            let is_text =
-                |column: &Column| descriptor.physical_type() == Physical::BYTE_ARRAY && column.places.is_none();
-            self.columns.extend(Column::of(&descriptor).filter(is_text).map(|column| (position, column)));
+            // Of a time, it only matters whether a row has one.
+            if is_flat(&descriptor) {
+                self.columns.insert(position, Column::of(&descriptor).unwrap_or_default());
+            }
         }
         Ok(())
     }

@@ -35,7 +35,9 @@ impl States {
         let word = |&at: &usize| match table.field(at) {
             Some(Field::Text(text)) if text.iter().any(u8::is_ascii_digit) => &b"0"[..],
             Some(Field::Text(text)) => text,
-            _ => b"",
+            Some(Field::Real(real)) if real.is_nan() => b"",
+            None | Some(Field::Missing) => b"",
+            Some(_) => b"0",
         };
         let words = self.columns.iter().map(word).fold(0, |hash, word| xxh3_64_with_seed(word, hash));
         let edge = xxh3_64(&self.keys.key(insert));
