@@ -19,6 +19,18 @@ Two stops were needless. A `cost` was taken for a possible part of the primary k
 **Cost.** Debezium fills a column that was not logged with its default. So a sound table that gains such a column now needs `--trust-table`. Remembering the older columns would spare it,
 but would miss a whole row in which those are null. Each delete is also parsed once more after the tracking has ended.
 
-**What is left.** The records of two histories are those of a sound table: rows that swap their edges unseen before the table gets its key, and the delete of a twin that is all nulls after it has lost it.
+A third reading found four more, which now stop the feed:
+
+- A twin that an incremental snapshot had yet to list was changed, and taken for the listed row.
+- The changes began with an update of a twin that the snapshot no longer had.
+- Two equal rows were taken for repeats after a column's type had changed.
+- An end that was not logged came as its default, so the delete named another edge. This is noticed only if that edge has no row, the key has only ends, and the delete cannot be a repeat.
+
+Of 300 random histories, 69 now stop, up from 47, and none gives a wrong graph. The added stops are all of sound tables whose key is the ends, with a default that is not blank and an incremental snapshot.
+
+**What is left** is in [the limits](../../docs/limits.md#debezium). Three histories have the records of a sound table: a row that visits another's edge unseen before the table gets its key (a plain swap ends well),
+an equal twin's delete that the snapshot already shows, and equal twins of one bulk insert whose column changes its type.
+Two others follow the loss of the key: a blank twin's delete, and an unseen move. No sound table has their second insert of a live edge, or their update of a missing one.
+But only the tracking could see those, and it has ended by then so that a feed can outlast its topic's retention.
 
 **Test.** `inward/rows/tests.rs`, and `test_a_key_that_the_table_gets_later_excuses_no_earlier_move`.

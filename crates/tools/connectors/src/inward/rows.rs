@@ -28,6 +28,7 @@ const VALUE_WORDS: usize = 1 << 22;
 /// Why the records do not say which edges the table has.
 pub type Doubt = &'static str;
 const ZEROS: Doubt = "an old row has zeros for an end, and fits no live row, as without REPLICA IDENTITY FULL";
+const NO_ROW: Doubt = "an old row fits no live row, as when an end that was not logged has a default";
 const MAY_HAVE_MOVED: Doubt = "an update has no old row, and may have changed an end";
 const WHICH_ROW: Doubt = "an old row fits none of its edge's several rows";
 const MAY_HAVE_TWIN: Doubt = "a row that is deleted came twice, and may have been two rows";
@@ -97,6 +98,8 @@ pub struct Rows {
     values: Vec<u64>,
     /// For each partition, the latest place, and the number of the unbroken run of records that have it.
     runs: BTreeMap<usize, (u64, u32)>,
+    /// For each partition, the greatest place so far. A change beyond it is no repeat.
+    furthest: BTreeMap<usize, u64>,
 }
 
 /// The [`Row::content`] and the [`Row::layout`] of a row.
@@ -146,6 +149,12 @@ impl Row {
             is_doubtful: false,
             values: possible_key(change, image).map(|column| column.hash as u32).collect(),
         }
+    }
+
+    /// Two equal rows of a snapshot, or of two places in the log, are not one row.
+    fn may_repeat(&self, other: &Self) -> bool {
+        let is_one_change = !self.is_from_snapshot && self.place == other.place;
+        self.content == other.content && (is_one_change || self.is_from_snapshot != other.is_from_snapshot)
     }
 
     fn has_key_of(&self, change: &Change, image: &Image) -> bool {
@@ -231,8 +240,8 @@ impl Edge {
         let mut candidates = Vec::from_iter(self.rows.extract_if(.., may_be_it));
         let row = candidates.pop();
         // A table that logs only its key has no equal rows, and if that key is the ends, no others at all. Those are repeats.
-        let is_equal = |other: &Row| row.as_ref().is_some_and(|row| row.content == other.content);
-        candidates.retain(|other| other.layout != hashes(old).1 || !(has_only_ends(change, old) || is_equal(other)));
+        let is_repeat = |other: &Row| row.as_ref().is_some_and(|row| row.may_repeat(other));
+        candidates.retain(|other| other.layout != hashes(old).1 || !(has_only_ends(change, old) || is_repeat(other)));
         let has_logged_another = has_more_than_ends(old);
         let may_be_filled_in = match zero_count(&old.update.1) {
             0 => false,
@@ -243,10 +252,10 @@ impl Edge {
         if may_be_filled_in && old.columns.is_some() {
             return Err(ZEROS);
         }
-        // The changes may begin with the delete of a row that the snapshot no longer had.
+        // The changes may be to a row that the snapshot no longer had, or that an incremental one has yet to list.
         let may_be_unlisted = |row: &Row| {
-            let is_other = has_logged_another && row.layout == hashes(old).1;
-            is_other && change.new.is_none() && change.is_before(row.place, row.time_ms)
+            let is_other = has_logged_another && change.new.as_ref().is_none_or(|new| hashes(new).0 != row.content);
+            is_other && (row.is_from_snapshot && row.place == 0 || change.is_before(row.place, row.time_ms))
         };
         let may_be_another = row.as_ref().is_some_and(|row| self.gone.len() == GONE_MAX || may_be_unlisted(row));
         let is_unsure = may_be_another && !matches!(change.key, RowKey::Other(_));
@@ -270,6 +279,7 @@ impl Rows {
             beside_key: BTreeMap::new(),
             values,
             runs: BTreeMap::new(),
+            furthest: BTreeMap::new(),
         }
     }
 
@@ -310,6 +320,9 @@ impl Rows {
         let (place, run) = self.runs.entry(partition).or_default();
         *run = run.wrapping_add((std::mem::replace(place, change.place) != change.place).into());
         let run = Some(*run).filter(|_| change.place != 0 && change.old.is_none());
+        let furthest = self.furthest.entry(partition).or_default();
+        let is_first_sent = change.is_after(*furthest, 0);
+        *furthest = change.place.max(*furthest);
         let [old, new] = [&change.old, &change.new].map(|image| {
             image.as_ref().filter(|image| is_due(image.update.0)).map(|image| (image, decoder.edge_hash(&image.update)))
         });
@@ -317,7 +330,7 @@ impl Rows {
         if let Some((old, hash)) = old {
             doubt = match &change.new {
                 Some(new) if old.columns.is_none() => self.remove_unseen(&change, new, hash)?,
-                _ => self.remove(&change, old, hash)?,
+                _ => self.remove(&change, old, hash, is_first_sent)?,
             };
             // An edge that stays is not deleted, as that ends a claim.
             if insert.is_none_or(|(_, new_hash)| new_hash != hash) {
@@ -348,7 +361,7 @@ impl Rows {
         Ok(doubt)
     }
 
-    fn remove(&mut self, change: &Change, old: &Image, hash: u128) -> Result<Option<Doubt>> {
+    fn remove(&mut self, change: &Change, old: &Image, hash: u128, is_first_sent: bool) -> Result<Option<Doubt>> {
         let unequal = |edge: &mut Edge| (!edge.remove_equal(change, old)).then(|| edge.remove_by_key(change, old));
         let outcome = self.edit(old.update.0, hash, unequal)?;
         // A whole row may be all nulls.
@@ -357,6 +370,7 @@ impl Rows {
         let row = match outcome {
             None => return Ok(None),
             Some(Err(doubt)) => return Ok(Some(doubt)),
+            Some(Ok(None)) if is_first_sent && change.key == RowKey::OfEdge => return Ok(Some(NO_ROW)),
             Some(Ok(row)) => row,
         };
         let has_ends = row.is_some() && old.columns.is_some() && zero_count(&old.update.1) == 0;
