@@ -34,7 +34,7 @@ the row says otherwise. What is still open is in [the known issues](../../docs/k
 | [copy-undoes-an-unseen-commit](copy-undoes-an-unseen-commit.md) | From-postgres brought a deleted edge back when it copied a table again |
 | [debezium-delete-compacted](debezium-delete-compacted.md) | From-kafka missed a delete of Debezium's that compaction had replaced by its tombstone |
 | [debezium-ends-only-in-the-key](debezium-ends-only-in-the-key.md) | From-kafka set a delete of Debezium's aside, and kept its edge, though the key had both ends |
-| [debezium-key-believed-for-all-time](debezium-key-believed-for-all-time.md) | From-kafka took one delete for proof that the ends were the table's key before and after it |
+| [debezium-key-believed-for-all-time](debezium-key-believed-for-all-time.md) | From-kafka took one delete for proof that the ends were the table's key before and after it. **Fixed in part** |
 | [debezium-rows-mistaken](debezium-rows-mistaken.md) | From-kafka dropped every row with a `numeric` weight, and mistook some rows for others |
 | [debezium-update-compacted](debezium-update-compacted.md) | From-kafka kept an old edge when compaction had discarded Debezium's change to it |
 | [debezium-update-keeps-old-edge](debezium-update-keeps-old-edge.md) | An update of Debezium's without its old row left the old edge in the graph |

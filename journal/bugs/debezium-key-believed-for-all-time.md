@@ -28,8 +28,12 @@ A third reading found four more, which now stop the feed:
 
 Of 300 random histories, 69 now stop, up from 47, and none gives a wrong graph. The added stops are all of sound tables whose key is the ends, with a default that is not blank and an incremental snapshot.
 
-**What is left** is in [the limits](../../docs/limits.md#debezium). Three histories have the records of a sound table: a row that visits another's edge unseen before the table gets its key (a plain swap ends well),
-an equal twin's delete that the snapshot already shows, and equal twins of one bulk insert whose column changes its type.
+An equal twin's delete that the snapshot already shows, and equal twins of one bulk insert whose column changes its type, have the records of a sound table. The first stops the feed all the same. Stopping at the second would also stop an ordinary table after a repeat.
+
+**Inference is the wrong root.** Three readings in a row found ten, eight and seven wrong graphs. The sure way is to read the table's catalogue, and to refuse a feed that gives no address for it.
+That would stop every feed of release 0.1.0 until it is given one, and was not built.
+
+**What is left** is in [the known issues](../../docs/known-issues.md#debezium). A row that visits another's edge unseen, before the table gets its key, has the records of a sound table.
 Two others follow the loss of the key: a blank twin's delete, and an unseen move. No sound table has their second insert of a live edge, or their update of a missing one.
 But only the tracking could see those, and it has ended by then so that a feed can outlast its topic's retention.
 

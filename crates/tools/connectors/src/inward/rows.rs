@@ -362,6 +362,13 @@ impl Rows {
     }
 
     fn remove(&mut self, change: &Change, old: &Image, hash: u128, is_first_sent: bool) -> Result<Option<Doubt>> {
+        // The snapshot may list only the equal row that this change left behind.
+        let may_be_twin = |row: &Row| {
+            row.is_from_snapshot && row.content == hashes(old).0 && change.is_before(row.place, row.time_ms)
+        };
+        if !matches!(change.key, RowKey::Other(_)) && self.edges.entry(hash)?.rows.iter().any(may_be_twin) {
+            return Ok(Some(WHICH_ROW));
+        }
         let unequal = |edge: &mut Edge| (!edge.remove_equal(change, old)).then(|| edge.remove_by_key(change, old));
         let outcome = self.edit(old.update.0, hash, unequal)?;
         // A whole row may be all nulls.

@@ -97,6 +97,7 @@ fn the_graph_is_the_tables_or_the_feed_stops() {
         ("and has a new column", ENDS, "r - 1:1:40:5 @0, d 2:1:40:5:9 -", Err(WHICH_ROW)),
         ("equal rows with a new type", ENDS, r#"c - :1:40:5:9, c - :1:40:5:9, d :1:40:5:"9" -"#, Err(WHICH_ROW)),
         ("those of a snapshot", ENDS, r#"r - :1:40:5:9 @1, r - :1:40:5:9 @1, d :1:40:5:"9" -"#, Err(WHICH_ROW)),
+        ("an equal row that went before the snapshot", ENDS, "r - :1:40:5 @5, d :1:40:5 - @4", Err(WHICH_ROW)),
         ("a default for an end", ENDS, "c - :1:40, d :1:99 -", Err(NO_ROW)),
         ("a key that is given up", ENDS, "c - 3:2:41, d 0:2:41 -, c - 1:1:40, c - 2:1:40, d 2:1:40 -", Err(LOGS_MORE)),
         ("a new price", ENDS, "c - :1:40:5:8, c - :1:41:6:8, u - :1:40:6:9", Ok("1,40,6 1,41,6")),
