@@ -132,9 +132,10 @@ const CAMPAIGN: &[&str] = &[
     "frenzy --nodes 9 --seconds 48 --loads 3000 --rides --spread-from 20000 -- --checkpoint-every 256KiB",
     "frenzy --nodes 5 --seconds 36 --loads 3000 --rides --spread-from 20000 -- --manual-batches",
     "grow --nodes 3 --seconds 40 --loads 3000 --rides --spread-from 20000",
-    "full --nodes 3 --loads 3000 --rides",
+    "full-of-routes --nodes 3 --loads 3000 --rides",
     "power-cuts --nodes 5 --seconds 50 --loads 3000 --rides --spread-from 20000 -- --checkpoint-every 256KiB",
     "upgrade --nodes 5 --seconds 40 --loads 3000 --rides",
+    "full --nodes 3 --loads 600 --rides",
 ];
 
 /// The runs of the whole campaign. Each has its own seed, made from this one, and clients that subscribe and speak Arrow.
