@@ -114,7 +114,72 @@ in that time, and a plain read after the status still gives the old one. Between
 **A cut that leaves every node some peers** may make results stale, so going on is not a rule. The judge counts the cuts of 40 s that end
 with no result in their last 10 s.
 
+## Text ids and costs, without a second judge
+
+The rules for named graphs are about numbers. Making them generic would have touched the record, the reference and every rule. So under `--rides` each number has one
+awkward text, which begins with its hex digits and thus keeps its order, and a cost is a number of cents. Answers are recorded as they came, and the judge turns them back into numbers.
+An id that differs by a byte is a breach. Only digests and a pair's worth needed new code. The first run failed on the judge's own mistake: a capacity's term takes the FNV of its id too.
+Texts whose FNV collides cannot be had this way. The second recorder below has them.
+
+## The soak
+
+An earlier soak had seen nodes grow by up to 3.4 MiB in 35 minutes. This one ran for 70, on `753aaae5`, with nodes of 64 MiB and no faults.
+Two matchings, one with numbers and one with text ids and costs, each stayed at 54,000 edges while every load, truck and owner was new. Loads left by delete, expiry or retirement.
+Offers ran out, or were confirmed or released. `routes` had ever-new vertices, followers came and went, and a graph with a new name was made and purged every 5 s.
+Each cluster took 27.7 million updates. The one of three nodes also took 430,000 claims, and the one of eight, with two replicas and spread graphs, 271,000.
+
+| median anonymous memory in MiB, in the ten minutes from | 0 | 10 | 20 | 30 | 40 | 50 | 60 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| three nodes: node 0, the leader | 14.5 | 14.9 | 14.6 | 14.6 | 14.1 | 14.9 | 14.3 |
+| node 1 | 16.5 | 17.4 | 17.8 | 18.1 | 18.6 | 19.1 | 19.4 |
+| node 2 | 11.6 | 12.0 | 12.8 | 13.3 | 13.3 | 13.2 | 14.0 |
+| eight nodes: the mean of the log's three | 14.0 | 14.9 | 14.8 | 15.0 | 15.1 | 15.4 | 15.2 |
+| the mean of the other five | 8.2 | 8.4 | 8.5 | 8.5 | 8.6 | 8.7 | 8.7 |
+
+The highest peak was 42.4 MiB. Open files and disks did not grow, and the status was always healthy. Once all vertices had been deleted, each graph's digest was 0.
+
+**Eight nodes levelled off, but two of the three still rose by 0.4 MiB in ten minutes.** Resident pages cannot tell a leak from the allocator's slack. So three nodes were run again, on `c65b5a0c`, reading `mallinfo2` twice a second.
+
+| what was counted | what it did |
+|---|---|
+| the bytes in use | SOAKL |
+| the same with glibc's thread caches off | 4.7, 6.3 and 2.9 MiB, level from the second minute to the sixteenth, when it was stopped |
+| live blocks by their stacks, one sample in 8 KiB | no stack grew by more than 50 KiB between the third minute and the twelfth |
+| 750 graphs, made and purged in a minute | under 0.3 KiB each after the first 300 |
+
+So the bytes that the program holds do not grow. What grows is the caches of freed blocks, which glibc keeps for each thread and counts as in use: about 4.5 MiB a node.
+The three nodes went from 42 threads to 49, and their pools are bounded. That those blocks also pin pages, and so cause the rest of the rise, is a guess.
+Near its cap a node hands free pages back, which these never needed to. The first suspect had been the graphs that come and go.
+
 ## What the campaigns found
+
+### Seed 5201
+
+On `753aaae5`, with five runs at a time on six cores, of which the soak took about half. **115 of 123 runs passed, and none lost data or showed a wrong result.**
+
+| failed | how | what followed |
+|---|---|---|
+| both of `stalls` | gaps of up to 1.5 and 2.4 s | They need cores to spare, and had none |
+| `frenzy` on 24 nodes, `great-batches` on 9 | not healthy in 90 s | With the same seeds and fewer runs beside them, both passed. The second's own folders healed in 42 s, with about 75 CPU-s of replay |
+| `chaos` and `repeat` with 800,000 routes | betweenness was over 90 s late | Both failed again on those cores, where a job took 40 to 50 s. On ten cores `chaos` healed in 52 s, and 0.1.0 in 24 s, a few minutes later and with less load. Two jobs on a smaller world took 49 CPU-s with either program |
+| `great-batches` on 16 nodes | an insert got 507, and was taken later with nothing deleted | In between, a cell had left the fullest node for one without relays. It looks like a rescue from a node that was starved for a moment. So room depends a little on where cells lie. Not mended |
+| `full --loads 3000 --rides` | `compat` was full at 421,000 edges. Then small graphs moved to and fro, and it was not healthy in 90 s | The first was the run's mistake, as four more graphs shared the room. It became `full-of-routes` with that load, and `full` with 600 loads. The second did not come again, and is [a known issue](../docs/known-issues.md) |
+
+Programs that are not part of the project, with a model of their own, tried what the checker cannot:
+
+| program | what it does | held |
+|---|---|--:|
+| a second recorder | follows every batch and claim of graphs with costs, colliding text ids and overlapping deadlines, under storms with hubs and outbidding. Nodes are killed, paused, slowed, cut off, wiped, added, drained and upgraded one by one. Backups and salvages are restored | 8 of 8 |
+| the same | one log node's clock is off by 5 s to 116 days | 2 of 2 |
+| an upgrade from `5c9c6afd` | writers, sources and dispatchers go on while the old cluster is stopped or killed: full, moving, or with an old or empty disk. Nodes are killed during the conversion | 30 of 30 |
+| odd shapes | chains, blocks and fleets with extreme weights and costs, thousands of claims, and ε down to 0.01 | 7 of 8 |
+| the same | with `undrop` amid kills; and P6 between a calm and a crashing cluster | 8 of 8 |
+| full graphs | a graph with 1,500 claims is filled, meets storms, loses a disk, and is restored into an equal cluster | 6 of 6 |
+
+Three of those runs first failed by the program's own mistakes, and were run again with their seeds: it had relied on the order of pairs, and read the peak of a process that had only just started.
+The one that did not hold showed that an import of 100 claims with text ids can get 413, and so [could `load`](bugs/load-of-text-claims-is-too-large.md).
+Once, a graph with costs published over 400 results of one weight after its last update, and had not come to rest after a minute. The auction allows itself 500 such jobs.
+The release's own clients showed [one break](bugs/unknown-parameter.md), and reading its contract showed that a batch no longer always takes 1,000 claims.
 
 ### Seeds 85 to 141 in one table
 
