@@ -138,12 +138,12 @@ Each cluster took 27.7 million updates. The one of three nodes also took 430,000
 
 The highest peak was 42.4 MiB. Open files and disks did not grow, and the status was always healthy. Once all vertices had been deleted, each graph's digest was 0.
 
-**Eight nodes levelled off, but two of the three still rose by 0.4 MiB in ten minutes.** Resident pages cannot tell a leak from the allocator's slack. So three nodes were run again, on `c65b5a0c`, reading `mallinfo2` twice a second.
+**Eight nodes levelled off, but two of the three still rose by 0.4 MiB in ten minutes.** Resident pages cannot tell a leak from the allocator's slack. So three nodes were run again, for 62 minutes and 24.6 million updates, on `c65b5a0c`, reading `mallinfo2` twice a second.
 
 | what was counted | what it did |
 |---|---|
-| the bytes in use | SOAKL |
-| the same with glibc's thread caches off | 4.7, 6.3 and 2.9 MiB, level from the second minute to the sixteenth, when it was stopped |
+| the bytes in use | rose by 1 to 1.3 MiB in the first half hour, and by under 0.07 in the second. Anonymous memory was level from the tenth minute, at 14, 17 and 12 MiB |
+| the same with glibc's thread caches off | 4.8, 6.4 and 2.9 MiB, level from the second minute to the fourteenth, when it was stopped |
 | live blocks by their stacks, one sample in 8 KiB | no stack grew by more than 50 KiB between the third minute and the twelfth |
 | 750 graphs, made and purged in a minute | under 0.3 KiB each after the first 300 |
 

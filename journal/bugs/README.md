@@ -150,6 +150,7 @@ the row says otherwise. What is still open is in [the known issues](../../docs/k
 | [resume-forgets-a-call](resume-forgets-a-call.md) | Python's `resume()` returned as if done, with an insert not sent or a pair not released |
 | [resume-overtaken-by-a-thread](resume-overtaken-by-a-thread.md) | Python's `resume()` returned while another thread was still resuming the write, and a deleted edge stayed |
 | [resume-saves-a-refilled-buffer](resume-saves-a-refilled-buffer.md) | Python's `resume()` saved what the caller's buffer held by then |
+| [salvage-refuses-a-running-expiry](salvage-refuses-a-running-expiry.md) | `salvage` refused sound folders if something was just running out |
 | [slow-backup-never-ends](slow-backup-never-ends.md) | A cluster that was written to gave no backup if the copy took over half a minute |
 | [small-hubs-do-not-restore](small-hubs-do-not-restore.md) | A full cluster's backup did not fit its equal if small hubs met under the new hash |
 | [smallest-nodes-keep-no-room](smallest-nodes-keep-no-room.md) | On nodes of 24 MiB, a full cluster's backup often did not fit its equal |

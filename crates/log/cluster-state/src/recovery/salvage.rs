@@ -77,6 +77,7 @@ impl ClusterState {
     pub fn final_summary(&self, measure: LayoutId) -> Option<&[u8]> {
         let graph = self.graph(measure);
         let is_final = graph.unpublished_updates() == 0 && !graph.has_updates && !self.has_adopted(measure);
-        is_final.then(|| graph.results.newest_summary())
+        // A job without updates changes the graph too, if something runs out in it.
+        (is_final && self.layout_state(measure).in_flight.is_empty()).then(|| graph.results.newest_summary())
     }
 }

@@ -123,3 +123,18 @@ fn no_insert_takes_the_room_that_a_full_cluster_keeps_for_retirements_and_offers
     }
     assert!(bench.cluster_state.fullness() <= 1.0);
 }
+
+#[test]
+fn a_salvage_is_not_held_to_a_result_that_a_running_expiry_has_overtaken() {
+    let mut bench = two_matchings();
+    tick(&mut bench, 10);
+    bench.save(timed(Durations::Others, delete(MATCHING))).unwrap();
+    let batch = close(&mut bench, MATCHING);
+    publish(&mut bench, batch, Some(40));
+    assert!(bench.cluster_state.final_summary(MATCHING).is_some());
+    tick(&mut bench, 50);
+    let batch = close(&mut bench, MATCHING);
+    assert!(bench.cluster_state.final_summary(MATCHING).is_none());
+    publish(&mut bench, batch, None);
+    assert!(bench.cluster_state.final_summary(MATCHING).is_some());
+}
