@@ -153,6 +153,19 @@ Near its cap a node hands free pages back, which these never needed to. The firs
 
 ## What the campaigns found
 
+### Seed 5202
+
+On `96a68fa4`, in an optimised build that is not for release, on 22 cores. **122 of 124 runs passed, and none lost data or showed a wrong result.**
+Both of `stalls` had four cores without another run, and passed. So did the three of `upgrade`.
+
+| failed | how | what followed |
+|---|---|---|
+| `full-of-routes`, seed 520233 | No room came back within 90 s of the deletes, as their job had not ended. The replay before it took 40 s, beside ten other runs | With that seed, alone on four cores, it passed |
+| `full-of-routes --loads 3000 --rides`, seed 520320 | As the cluster filled up and restarted, small graphs moved nine times in 31 s, and three stayed on two cells. Half of `routes` was then deleted, and that graph took inserts again. But writes of 3,000 and 5,682 rows to two small graphs got 507 for 90 s, with the fullest node at 68% | **Not mended,** and [a known issue](../docs/known-issues.md). It is no matter of time. Probably the second cells' working memory takes the spare room |
+
+The other programs, which the next section describes, held in 31 of 33 runs with new seeds. One met the 413 on an import again.
+In the other, [`salvage` refused sound folders](bugs/salvage-refuses-a-running-expiry.md). With the mend, those folders give the digest that the recorder's own model has.
+
 ### Seed 5201
 
 On `753aaae5`, with five runs at a time on six cores, of which the soak took about half. **115 of 123 runs passed, and none lost data or showed a wrong result.**
@@ -163,7 +176,7 @@ On `753aaae5`, with five runs at a time on six cores, of which the soak took abo
 | `frenzy` on 24 nodes, `great-batches` on 9 | not healthy in 90 s | With the same seeds and fewer runs beside them, both passed. The second's own folders healed in 42 s, with about 75 CPU-s of replay |
 | `chaos` and `repeat` with 800,000 routes | betweenness was over 90 s late | Both failed again on those cores, where a job took 40 to 50 s. On ten cores `chaos` healed in 52 s, and 0.1.0 in 24 s, a few minutes later and with less load. Two jobs on a smaller world took 49 CPU-s with either program |
 | `great-batches` on 16 nodes | an insert got 507, and was taken later with nothing deleted | In between, a cell had left the fullest node for one without relays. It looks like a rescue from a node that was starved for a moment. So room depends a little on where cells lie. Not mended |
-| `full --loads 3000 --rides` | `compat` was full at 421,000 edges. Then small graphs moved to and fro, and it was not healthy in 90 s | The first was the run's mistake, as four more graphs shared the room. It became `full-of-routes` with that load, and `full` with 600 loads. The second did not come again, and is [a known issue](../docs/known-issues.md) |
+| `full --loads 3000 --rides` | `compat` was full at 421,000 edges. Then small graphs moved to and fro, and it was not healthy in 90 s | The first was the run's mistake, as four more graphs shared the room. It became `full-of-routes` with that load, and `full` with 600 loads. The second did not come again with that seed, and is [a known issue](../docs/known-issues.md) |
 
 Programs that are not part of the project, with a model of their own, tried what the checker cannot:
 
