@@ -46,3 +46,9 @@ leave it in time, but would cancel every write for ever once acknowledgements to
 starts a second attempt on another gateway after 500 ms, and keeps the first. Producers' numbers make that safe. A
 gateway that was slow rests for 3 s and is then tried by a single request, so a long pause holds up one request in that
 time and not a third of them. The benchmark measures through this client, so these delays count in its figures.
+
+## One generator for refreshes
+
+At 99b3fffa, `dense --claims 2500 --offer-ms 1000 --refresh-share 0.5` at full size saved only 324,000 updates a second, with a freshness p99 of 8.1 s, although no gap between results
+was over 0.19 s. An earlier run had not ended when it was stopped after 147 s. For refreshes, the generator's one thread also keeps a reference graph of all 50M edges, which we take for the cause.
+With `--markets 4`, at 28c70786, all 500,000 were saved with a p99 of 0.18 s. `peers/rows.py` now prints how late the generator was.
