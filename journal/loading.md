@@ -41,6 +41,8 @@ takes at least 5.2 ms, of which 1.3 are fixed and the rest are uploading, parsin
 - A repeat of n gets 409 once n + 1 is applied. The client then repeats n + 1, whose receipt proves both. The first version did so after any 409. With `--settle` and another file, that would have applied n + 1.
 - After a refusal of n, the producer takes a new name. Or n + 1 could land behind whatever got the number n next.
 - Only a full request is followed early. So the sum of both requests' rows is enough to cut them again, and `--settle` keeps its form.
+- A file's requests are always filled. At first they were cut after 20 ms without rows, like a pipe's, so a starved reader lost the overlap.
+  That failed `a_load_that_has_left_two_requests_in_doubt_…` once in seven runs of all tests.
 
 All figures are of the dev profile, with three nodes and the client on three cores of a busy machine. Inserts are limited by the nodes' CPU there, so the first two rows send deletes
 to an empty graph, in alternating runs. The others are single runs.

@@ -91,8 +91,9 @@ impl Load {
         let mut sender = Sender::new(&client, graph, report, progress.clone())?;
         let outcome = async {
             let definition = sender.stop.unless(prepare(&client, &self.source)).await??;
+            let is_file = self.source.can_be_read_twice();
             sender
-                .send_all(self.source.start(definition.clone(), progress.clone()), definition.rules())
+                .send_all(self.source.start(definition.clone(), progress.clone()), definition.rules(), is_file)
                 .await
                 .map(|()| definition)
         };

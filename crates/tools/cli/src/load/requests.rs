@@ -10,7 +10,7 @@ use tokio::sync::mpsc::{self, Receiver, Sender};
 
 use super::source::Row;
 
-/// A request waits so often for more rows, so that a fast file fills it and a slow pipe is not held up.
+/// A request waits so often for more rows, so that a fast pipe fills it and a slow one is not held up.
 const PAUSES_MAX: u32 = 20;
 const PAUSE: Duration = Duration::from_millis(1);
 
@@ -50,11 +50,18 @@ impl Counts {
 }
 
 /// The requests for `bunches` of rows, up to the first error. The first `repeated_rows` are cut just as an earlier load has cut them.
-pub fn start(bunches: Receiver<Result<Vec<Row>>>, rules: Rules, repeated_rows: usize) -> Receiver<Result<Request>> {
+///
+/// If the input `is_file`, its next row is sure to come, so each request waits until it is full.
+pub fn start(
+    bunches: Receiver<Result<Vec<Row>>>,
+    rules: Rules,
+    is_file: bool,
+    repeated_rows: usize,
+) -> Receiver<Result<Request>> {
     let (queue, requests) = mpsc::channel(2);
     std::thread::spawn(move || {
         let mut cutter = Cutter { queue, rules, updates: Vec::new(), counts: Counts::default(), size: 0, pauses: 0 };
-        if let Err(error) = cutter.run(bunches, repeated_rows) {
+        if let Err(error) = cutter.run(bunches, is_file, repeated_rows) {
             let _or_stopped = cutter.queue.blocking_send(Err(error));
         }
     });
@@ -72,10 +79,10 @@ struct Cutter {
 }
 
 impl Cutter {
-    fn run(&mut self, mut bunches: Receiver<Result<Vec<Row>>>, mut repeated_rows: usize) -> Result<()> {
+    fn run(&mut self, mut bunches: Receiver<Result<Vec<Row>>>, is_file: bool, mut repeated_rows: usize) -> Result<()> {
         let outcome = loop {
             let bunch = match bunches.try_recv() {
-                Err(TryRecvError::Empty) if self.size == 0 || repeated_rows > 0 => bunches.blocking_recv(),
+                Err(TryRecvError::Empty) if is_file || self.size == 0 || repeated_rows > 0 => bunches.blocking_recv(),
                 Err(TryRecvError::Empty) => {
                     self.pause();
                     continue;

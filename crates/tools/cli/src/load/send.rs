@@ -57,8 +57,8 @@ impl Sender {
     }
 
     /// Sends every update up to the first error.
-    pub async fn send_all(&mut self, bunches: Receiver<Result<Vec<Row>>>, rules: Rules) -> Result<()> {
-        let mut requests = requests::start(bunches, rules, self.rows_in_doubt());
+    pub async fn send_all(&mut self, bunches: Receiver<Result<Vec<Row>>>, rules: Rules, is_file: bool) -> Result<()> {
+        let mut requests = requests::start(bunches, rules, is_file, self.rows_in_doubt());
         let mut ahead = None;
         loop {
             let request = match ahead.take() {

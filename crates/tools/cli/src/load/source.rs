@@ -223,7 +223,7 @@ impl Source {
         if self.can_be_read_twice() { 512 } else { 1 }
     }
 
-    fn can_be_read_twice(&self) -> bool {
+    pub(super) fn can_be_read_twice(&self) -> bool {
         self.file.as_os_str() != "-" && self.file.is_file()
     }
 
