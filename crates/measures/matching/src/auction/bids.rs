@@ -181,6 +181,25 @@ impl<W: Weight> Market<W> {
         Choice { carrier: carriers.ids.id(slot), weight: W::new(link.weight()), price: record.ask().into(), spare }
     }
 
+    /// Gives up whatever places this cell holds for a load's bid. No bid may be on its way to the judges.
+    pub fn withdraw_bid(&mut self, load: Slot) {
+        if self.sides[Side::Left].record(load).is(Flag::Reserved) {
+            self.give_up(load);
+        }
+        self.sides[Side::Left].queues.moving.clear(load);
+        self.lose_bid(load);
+    }
+
+    /// The same for the loads that have lost their last edge here, whose records could otherwise go only while the auction runs.
+    pub fn withdraw_bare_bids(&mut self) {
+        let mut lap = self.sides[Side::Left].queues.idle.lap();
+        while let Some(load) = self.sides[Side::Left].queues.idle.next(&mut lap) {
+            if self.sides[Side::Left].queues.bidding.has(load) && self.sides[Side::Left].adjacency.is_bare(load) {
+                self.withdraw_bid(load);
+            }
+        }
+    }
+
     fn lose_bid(&mut self, load: Slot) {
         let loads = &mut self.sides[Side::Left];
         if loads.queues.bidding.has(load) {

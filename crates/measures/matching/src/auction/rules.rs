@@ -17,7 +17,7 @@ pub enum Mode {
     Open,
     /// Only free loads bid, and only for spare places. Every such bid gains weight, so they come to an end.
     Closing,
-    /// Only free loads bid, exactly, and prices only rise. This is the auction of the textbooks, which is known to end.
+    /// Only free loads bid, exactly, and prices only rise. Only jobs of format 15 come to this.
     Ascending,
 }
 
