@@ -136,6 +136,7 @@ pub struct Producer {
     early: Option<(Post, Sending)>,
     /// That task, once its request is the `unsettled` one.
     sending: Sending,
+    is_restoring: bool,
 }
 
 impl<I: VertexId> Client<I> {
@@ -160,7 +161,19 @@ impl<I: VertexId> Client<I> {
 impl Producer {
     fn new(client: Client, name: String, next_seq: u64) -> Self {
         let (unsettled, sent_at, floor, last_used, taken_over, early, sending) = Default::default();
-        Self { client, name, next_seq, unsettled, sent_at, floor, last_used, taken_over, early, sending }
+        Self {
+            client,
+            name,
+            next_seq,
+            unsettled,
+            sent_at,
+            floor,
+            last_used,
+            taken_over,
+            early,
+            sending,
+            is_restoring: false,
+        }
     }
 
     /// The same producer, for a program that may be doing a killed one's work again. Whatever that one still has on its way to
@@ -168,6 +181,13 @@ impl Producer {
     #[must_use]
     pub fn taking_over(self) -> Self {
         Self { taken_over: Some(BTreeSet::new()), ..self }
+    }
+
+    /// The same producer, for a restore. With the admin's token, it may take the room that is kept for those.
+    #[doc(hidden)]
+    #[must_use]
+    pub fn restoring(self) -> Self {
+        Self { is_restoring: true, ..self }
     }
 
     /// The same producer, whose next request repeats one that an earlier run has left in doubt, with that run's [`Self::sent_at`].
@@ -335,7 +355,8 @@ impl Producer {
         repeat: Repeat,
     ) -> Result<T, Error> {
         self.sending = Sending::new();
-        let target = format!("{path}?producer={}&seq={}", self.name, self.next_seq);
+        let restore = if self.is_restoring { "&restore=true" } else { "" };
+        let target = format!("{path}?producer={}&seq={}{restore}", self.name, self.next_seq);
         let mut client = self.client.clone();
         client.options.hedge_after *= if is_slow { 2 } else { 1 };
         let numbered = Some((self.next_seq, *self.sent_at.get_or_insert_with(SystemTime::now)));
