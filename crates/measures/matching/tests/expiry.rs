@@ -159,3 +159,20 @@ fn time_that_passes_keeps_no_grid_from_resting_and_the_last_deadline_ends_its_te
     assert_eq!(rest.expect("it never rests").deadline_ms, Some(START_MS + 60_000));
     assert_eq!(grid.run(60_000, &[]).outcome.deadline_ms, None);
 }
+
+#[test]
+fn a_claim_outlives_the_expire_claim_of_its_batch_whatever_other_deadlines_there_are() {
+    for others in [vec![], vec![Update::on_edge(Op::Block, 8, 9).lasting(60_000)]] {
+        let (mut grid, claim) = (Timed::on((1, 1)), Update::claim(12, 40, 7));
+        grid.run(0, &[vec![Update::insert(12, 40), claim], others].concat());
+        grid.run(1, &[claim, Update::on_edge(Op::ExpireClaim, 12, 40).lasting(100)]);
+        assert_eq!(grid.counts(500, &[]), [1, 1]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the insert was swallowed")]
+fn a_block_whose_fixed_time_has_passed_bars_no_insert_of_its_batch() {
+    let block = Update::on_edge(Op::Block, 1, 2).until(START_MS - 1);
+    assert_eq!(Timed::on((1, 1)).counts(0, &[block, Update::insert(1, 2)]), [1, 0], "the insert was swallowed");
+}

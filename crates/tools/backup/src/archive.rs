@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use tokio::task::{JoinHandle, spawn_blocking};
 
 /// The second has a run in the names of its parts. The first is still written where that is not needed.
-/// The third has deadlines, which a program that reads only the others would drop.
+/// The third has deadlines or further settings, which a program that reads only the others would drop.
 const FORMATS: [u32; 3] = [1, 2, 3];
 /// Whoever makes this file may give its parts names without a run. It stays if that command is killed.
 const BEGUN: &str = "backup.begun";
@@ -94,6 +94,15 @@ pub struct Contents {
 }
 
 impl Contents {
+    /// Whether release 0.1.0, which skips the fields that it does not know, would restore another graph.
+    fn needs_third_format(&self) -> bool {
+        let has_new_meaning = |it: &Definition| {
+            let has_amounts = it.decimals.is_some() || it.switch_cost.is_some();
+            has_amounts || it.objective == Objective::MinCost || it.ids == Ids::Text || it.directed
+        };
+        self.deadline_parts > 0 || self.definition.as_ref().is_some_and(has_new_meaning)
+    }
+
     /// How its weights are written.
     pub(crate) fn ids(&self) -> Ids {
         self.definition.as_ref().map_or(Ids::Number, |definition| definition.ids)
@@ -321,8 +330,8 @@ impl Draft {
     pub async fn seal(self, batch: Batch, graphs: Vec<Contents>) -> Result<Manifest> {
         let (archive, run) = (&self.archive, self.archive.run);
         let has_layouts = self.part_counts.lock().expect("nothing panics").contains_key(&Series::Layouts);
-        let has_deadlines = graphs.iter().any(|contents| contents.deadline_parts > 0);
-        let format = FORMATS[if has_deadlines { 2 } else { usize::from(run.is_some()) }];
+        let needs_third = graphs.iter().any(Contents::needs_third_format);
+        let format = FORMATS[if needs_third { 2 } else { usize::from(run.is_some()) }];
         let manifest = Manifest { format, run, batch, is_unordered: true, has_layouts, graphs };
         let bytes = serde_json::to_vec_pretty(&manifest)?;
         // The failure may be of a repeat of this very write, or of a store that knows no conditions.
@@ -438,5 +447,20 @@ impl<'a> Parts<'a> {
         };
         // All end before an error is passed on, so that none comes after the draft has been removed.
         join_all(std::mem::take(&mut self.packing).into_iter().zip(count..).map(write)).await.into_iter().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_graph_that_the_first_release_would_misread_needs_the_third_format() {
+        let needs_it = |more: &str| {
+            let usual = r#""graph":"g","measure":"matching","weighted":true,"parts":0,"edges":0,"graph_digest":"0""#;
+            serde_json::from_str::<Contents>(&format!("{{{usual}{more}}}")).unwrap().needs_third_format()
+        };
+        assert!(!needs_it(""));
+        assert!([r#","objective":"min_cost""#, r#","directed":true"#, r#","ids":"text""#].into_iter().all(needs_it));
     }
 }

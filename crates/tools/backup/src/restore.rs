@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use roundhouse_client::{At, Body, Client, Definition, Error, Graph, GraphState, Member, Producer, Status};
-use roundhouse_model::{Update, mix};
+use roundhouse_model::{Batch, Update, mix};
 use roundhouse_protocol::{Placing, RESTORE_PREFIX};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
@@ -17,6 +17,8 @@ use crate::{Archive, Contents, Manifest, sources};
 
 /// How long a silent worker is waited for. The graphs of a full cluster may not fit without it.
 const WORKER_WAIT: Duration = Duration::from_secs(15);
+const CLOSE_TRIES: u32 = 10;
+const CLOSE_PAUSE: Duration = Duration::from_millis(500);
 const PARTS_AHEAD: usize = 8;
 /// This many parts always fit the open batch.
 const PARTS_PER_BATCH: u64 = 10;
@@ -51,7 +53,7 @@ impl Restore {
         self.make_way(&manifest, client).await?;
         client.skip_batches_past(manifest.batch).await.context("cannot go on above the backup's batch")?;
         if self.closes_batches {
-            client.close_batch().await?;
+            close_batch(client).await?;
         }
         let is_laid_out =
             manifest.has_layouts && self.only.is_empty() && self.lay_out(archive, &manifest, client).await?;
@@ -76,6 +78,10 @@ impl Restore {
             self.set_deadlines(archive, contents, client, &mut producer).await?;
             sources::restore(archive, contents, client).await?;
         }
+        // A backup has no source that is still in an open manual batch.
+        if self.closes_batches && manifest.graphs.iter().any(|contents| contents.sources > 0) {
+            close_batch(client).await?;
+        }
         Ok(manifest)
     }
 
@@ -86,11 +92,20 @@ impl Restore {
         client: &Client,
         producer: &mut Producer,
     ) -> Result<()> {
-        for number in 0..contents.deadline_parts {
+        // A deadline that has passed ends its claim in the next batch, and `delete_on_release` would then do nothing.
+        // So a first pass sends only those.
+        let passes = [true, false].into_iter().flat_map(|pass| std::iter::repeat(pass).zip(0..contents.deadline_parts));
+        for (is_first_pass, number) in passes {
             let part = archive.read(Series::Deadlines(contents.graph), number).await?;
-            let at = send_in_pieces(producer, contents.graph, part.as_ref(), async || Ok(false)).await?;
+            let lines = part.as_ref().split_inclusive(|&byte| byte == b'\n');
+            let csv =
+                Vec::from_iter(lines.filter(|it| it.starts_with(b"delete_on_release,") == is_first_pass)).concat();
+            if csv.is_empty() {
+                continue;
+            }
+            let at = send_in_pieces(producer, contents.graph, &csv, async || Ok(false)).await?;
             if self.closes_batches {
-                client.close_batch().await?;
+                close_batch(client).await?;
             }
             shown(contents, client, at).await?;
         }
@@ -137,7 +152,7 @@ impl Restore {
         let id = contents.graph_digest.bytes().fold(0, |id, digit| mix(id ^ u64::from(digit)));
         let receipt = producer.send(contents.graph, &[Update::delete(id, mix(id))]).await?;
         if self.closes_batches {
-            client.close_batch().await?;
+            close_batch(client).await?;
         }
         Ok(At::showing(receipt))
     }
@@ -205,13 +220,13 @@ impl Restore {
             }
             let settle = async || {
                 if self.closes_batches {
-                    shown(At::AtLeast(client.close_batch().await?)).await?;
+                    shown(At::AtLeast(close_batch(client).await?)).await?;
                 }
                 Ok(self.closes_batches)
             };
             at = send_in_pieces(producer, graph, body.as_ref(), settle).await?;
             if self.closes_batches && (count % PARTS_PER_BATCH == 0 || count == contents.parts) {
-                client.close_batch().await?;
+                close_batch(client).await?;
             }
         }
         if contents.claims > 0 {
@@ -247,6 +262,19 @@ impl Restore {
         }
         Ok(())
     }
+}
+
+/// Closes a manual batch. The client does not repeat a close whose outcome is unknown, but a second one does a restore no harm.
+pub(crate) async fn close_batch(client: &Client) -> Result<Batch, Error> {
+    for _ in 1..CLOSE_TRIES {
+        match client.close_batch().await {
+            ended @ (Ok(_) | Err(Error::Refused { status: 400..500, .. })) => return ended,
+            Err(_) => sleep(CLOSE_PAUSE).await,
+        }
+        // This waits for a leader, as patiently as any read.
+        client.graph_state(Graph::Compat).await?;
+    }
+    client.close_batch().await
 }
 
 fn new_producer(client: &Client) -> Result<Producer> {
@@ -299,6 +327,7 @@ async fn held_by(client: &Client, graph: Graph, state: &GraphState) -> Result<Op
         (state.sources.into(), "sources"),
     ];
     let counted = counts.iter().find(|&&(count, _)| count > 0).map(|(count, what)| format!("{count} {what}"));
+    let counted = counted.or_else(|| state.has_deadlines.then(|| "deadlines that are still running".into()));
     Ok(counted.or_else(|| (result.graph_digest != 0).then(|| "capacities".into())))
 }
 

@@ -257,6 +257,9 @@ pub struct GraphState {
     pub unpublished_updates: u64,
     /// How many sources it has.
     pub sources: u32,
+    /// Whether anything in it is yet to run out.
+    #[serde(default)]
+    pub has_deadlines: bool,
 }
 
 impl<I: VertexId> Client<I> {

@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::batches::results::READABLE_MS;
 use crate::{ClusterState, Timestamp};
 
+/// From this format on, neither a drop nor a usage probe gives a batch a second time, or tells its time twice.
+pub(crate) const ONE_TIME_PER_BATCH: FormatVersion = FormatVersion(16);
 /// Readings fall by less than this from the delays of a network, or from a leader whose clock runs fast. The time then only stands still.
 const JITTER_MS: u64 = 950;
 /// A time that is ahead loses a millisecond in so many.
@@ -120,6 +122,11 @@ impl ClusterState {
             self.states.graphs.values_mut().for_each(|graph| graph.results.date_all(time_ms));
             self.states.layouts.values_mut().flat_map(|it| &mut it.in_flight).for_each(|job| job.time_ms = time_ms);
         }
+    }
+
+    /// Whether the batches' time is ahead of `wall_ms` by more than delays explain.
+    pub fn is_ahead_of(&self, wall_ms: u64) -> bool {
+        wall_ms + JITTER_MS < self.clock.latest.time_ms
     }
 
     /// Whether any entry has had a calendar time.

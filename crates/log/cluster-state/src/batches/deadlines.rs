@@ -4,7 +4,7 @@
 //! no relay is fed them until their batch has ended, and then its time comes first. A job may cover several batches, each with its time.
 //! Other graphs are fed as their updates are saved, and are never told the time.
 
-use roundhouse_model::LayoutId;
+use roundhouse_model::{LayoutId, Since};
 use roundhouse_protocol::LogIndex;
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,9 @@ pub(crate) struct BatchTimes {
     held_from: Option<u64>,
     /// Since the stable checkpoint: the entries before which the cells are told a time, and that time.
     told: Vec<(u64, u64)>,
+    /// The open batch's time, if the cells have it already. Told again, it would end deadlines in the middle of that batch.
+    #[serde(with = "Since::<16>")]
+    told_early_ms: Option<u64>,
 }
 
 impl BatchTimes {
@@ -35,7 +38,14 @@ impl BatchTimes {
 
     /// Lets the held updates go, as their batch has the time `time_ms`.
     pub fn release(&mut self, time_ms: u64) {
-        self.told.extend(self.held_from.take().map(|index| (index, time_ms)));
+        let is_news = self.told_early_ms.take() != Some(time_ms);
+        self.told.extend(self.held_from.take().filter(|_| is_news).map(|index| (index, time_ms)));
+    }
+
+    /// The same for a batch that stays open. Its time is not told again.
+    pub fn release_early(&mut self, time_ms: u64) {
+        self.release(time_ms);
+        self.told_early_ms = Some(time_ms);
     }
 
     /// Forgets the entries through `index`.

@@ -3,7 +3,7 @@
 //! No message is needed. A claim's deadline and a blocked edge are kept in the edge's cell, and a vertex's deadline in every cell of its
 //! line. All cells are told the same times at the same places among the updates, so each does its own share of an expiry.
 
-use roundhouse_model::{Op, Update};
+use roundhouse_model::{FormatVersion, Op, Update};
 use roundhouse_rounds::EdgeChange;
 
 use super::market::Market;
@@ -14,6 +14,8 @@ use crate::weight::Weight;
 
 /// A vertex that has claims is cleared so many edges at a time.
 const CLEARED_AT_ONCE: usize = 2048;
+/// From this format on, a claim without a duration outlives its batch's `expire_claim` even in a cell with no other deadline.
+const EVERY_CLAIM_SETS_ITS_TERM: FormatVersion = FormatVersion(16);
 
 impl<W: Weight> Market<W> {
     /// Applies an update that is about deadlines or spares claims. `found` has the slots of the vertices that it names.
@@ -102,9 +104,11 @@ impl<W: Weight> Market<W> {
     }
 
     fn note_claim_term(&mut self, claim: &Update) {
-        let may_matter = claim.term().is_some() || self.expiry.charged_count() > 0;
-        if !may_matter || self.layout.cell_of(claim.src, claim.dst) != self.cell() {
+        if self.layout.cell_of(claim.src, claim.dst) != self.cell() {
             return;
+        }
+        if claim.term().is_none() && self.expiry.charged_count() == 0 {
+            return push(&mut self.expiry.plain_claims, *claim);
         }
         let Expiry { claims, offer_count, first_offer_ms, now_ms, .. } = &mut self.expiry;
         push(claims, *claim);
@@ -119,7 +123,11 @@ impl<W: Weight> Market<W> {
     /// That is all there is to a renewal, which is granted if its owner turns out to hold the pair.
     pub fn settle_claim_terms(&mut self) {
         (self.expiry.offer_count, self.expiry.first_offer_ms) = (0, None);
-        for claim in std::mem::take(&mut self.expiry.claims) {
+        let mut plain_claims = std::mem::take(&mut self.expiry.plain_claims);
+        if FormatVersion::in_use() < EVERY_CLAIM_SETS_ITS_TERM || self.expiry.deadlines.count() == 0 {
+            plain_claims.clear();
+        }
+        for claim in plain_claims.into_iter().chain(std::mem::take(&mut self.expiry.claims)) {
             let ids = [claim.src, claim.dst];
             if self.find(ids).is_some_and(|it| self.is_claimed(it) && self.owner(it[Side::Left]) == Some(claim.owner)) {
                 match claim.term().map(|term| term.deadline_ms(self.expiry.now_ms)) {

@@ -18,6 +18,8 @@ pub struct Expiry {
     /// How many of those have a duration, and when the first would run out.
     pub offer_count: u64,
     pub first_offer_ms: Option<u64>,
+    /// The claims before those. None has a duration, but each undoes an `expire_claim` that follows it in its batch.
+    pub plain_claims: Vec<Update>,
     /// How many deadlines have run out since this was last taken.
     pub ran_out: u64,
 }

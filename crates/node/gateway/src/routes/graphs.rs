@@ -350,6 +350,9 @@ pub(super) struct Held {
     sources: u32,
     /// No claim has been saved in a later batch. So none is judged after a release that is in one.
     claims_through: u64,
+    /// Whether anything in it is yet to run out. It is left out if not.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_deadlines: bool,
 }
 
 /// One graph's state in the log.
@@ -366,7 +369,25 @@ pub(super) async fn graph_state(State(gateway): Shared, Segment(name): Segment) 
         return Err(Error::no_graph(&name));
     }
     let state = gateway.log.ask(&GetGraph(name.clone()), LOG_TIMEOUT).await?.ok_or_else(|| Error::no_graph(&name))?;
-    let GraphInfo { id, definition, max_bytes, saved_updates, unpublished_updates, sources, claims_through } = state;
+    let GraphInfo {
+        id,
+        definition,
+        max_bytes,
+        saved_updates,
+        unpublished_updates,
+        sources,
+        has_deadlines,
+        claims_through,
+    } = state;
     let (definition, claims_through) = (Described::new(&definition, &gateway.graphs.kinds), claims_through.0);
-    Ok(Json(Held { id, definition, max_bytes, saved_updates, unpublished_updates, sources, claims_through }))
+    Ok(Json(Held {
+        id,
+        definition,
+        max_bytes,
+        saved_updates,
+        unpublished_updates,
+        sources,
+        has_deadlines,
+        claims_through,
+    }))
 }

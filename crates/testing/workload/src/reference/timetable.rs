@@ -63,6 +63,10 @@ impl Timetable {
             Op::RetireRight => self.pass_on(Update::on_vertex(Op::DeleteRight, src), plain),
             Op::Block => self.pass_on(Update::delete(src, dst), plain),
             Op::ExpireLeft | Op::ExpireRight => {}
+            Op::ExpireClaim => {
+                let due_ms = self.due_ms(update).filter(|_| self.owners.contains_key(&(src, dst)));
+                return self.offers.extend(due_ms.map(|due_ms| ((src, dst), due_ms)));
+            }
             Op::Release if self.owners.get(&(src, dst)) == Some(&owner) => {
                 self.pass_on(update, plain);
                 if self.end_claim((src, dst)) {
