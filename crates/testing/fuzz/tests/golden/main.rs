@@ -1,7 +1,9 @@
 //! What nodes store and send, held against the files in this folder.
 //!
 //! The encoding is positional, so a field that is added, moved or retyped makes old bytes mean something else.
+//! The files in `15/` have what release 0.2.0 did, and nothing rewrites them. The others are of the newest format.
 
+mod jobs;
 mod schema;
 mod verdicts;
 
@@ -9,7 +11,7 @@ use expect_test::{ExpectFile, expect_file};
 use roundhouse_cluster_state::{ClusterState, Entry};
 use roundhouse_environment::{Call, Notice};
 use roundhouse_fuzz::Target;
-use roundhouse_model::{Lane, Op, RecordsBuilder, Update};
+use roundhouse_model::{FormatVersion, Lane, Op, RecordsBuilder, Update};
 use roundhouse_protocol::*;
 
 use self::schema::Schema;
@@ -25,6 +27,22 @@ fn assert_golden(file: ExpectFile, text: &str) {
     assert!(std::panic::catch_unwind(|| file.assert_eq(text)).is_ok(), "{AFTER_A_PLANNED_CHANGE}");
 }
 
+/// The format of release 0.2.0.
+const RELEASED: FormatVersion = FormatVersion(15);
+
+/// Every `released` line must be among those that `describe` gives in that format. Calls and variants may have been appended.
+fn assert_released(released: &str, describe: impl FnOnce() -> String) {
+    let text = RELEASED.applying_to(describe);
+    let beyond = |one: &str, other: &str| {
+        Vec::from_iter(one.lines().filter(|line| !other.lines().any(|it| it == *line))).join("\n")
+    };
+    let (lost, new) = (beyond(released, &text), beyond(&text, released));
+    assert!(
+        !released.is_empty() && lost.is_empty(),
+        "Format {RELEASED} is released, and must not change: see docs/formats.md. It had\n{lost}\nand now has\n{new}\n"
+    );
+}
+
 fn stored_types() -> Schema {
     Schema::default().with::<Entry>().with::<ClusterState>().with::<NotedLayout>().with::<Provenance>()
 }
@@ -36,6 +54,20 @@ fn entries_and_snapshots_have_their_golden_schema() {
 
 #[test]
 fn messages_have_their_golden_numbers_and_schema() {
+    assert_golden(expect_file!["messages.txt"], &messages());
+}
+
+#[test]
+fn the_released_format_keeps_its_calls_variants_and_fields_and_gains_no_field() {
+    let released = concat!(include_str!("15/stored.txt"), include_str!("15/messages.txt"));
+    assert_released(released, || {
+        let text = stored_types().describe_beyond(&Schema::default()) + &messages();
+        assert_eq!(schema::added_fields(released, &text), [""; 0], "a new field needs `Since`: see docs/formats.md");
+        text
+    });
+}
+
+fn messages() -> String {
     let (mut schema, mut text) = (Schema::default(), String::new());
     macro_rules! calls {
         ($($call:ty),*) => {$(
@@ -55,7 +87,7 @@ fn messages_have_their_golden_numbers_and_schema() {
     calls![GetSource, ListSources, PositionsAt, CheckpointPositions, GetLogObstacle, WeighCheckpoint];
     text += &format!("notices: Post {}, Posted {}, BoardNews {}\n", Post::KIND, Posted::KIND, PlacementNews::KIND);
     let schema = schema.with::<Post>().with::<Posted>().with::<PlacementNews>().with::<Page>();
-    assert_golden(expect_file!["messages.txt"], &(text + &schema.describe_beyond(&stored_types())));
+    text + &schema.describe_beyond(&stored_types())
 }
 
 /// This covers what is packed by hand. A replay must come to the same messages and checkpoints as the first run, so
@@ -69,7 +101,7 @@ fn log_files_checkpoints_and_the_messages_of_cells_have_their_golden_bytes() {
         format!("{name}: {} bytes, hash {:016x}\n", bytes.len(), xxhash_rust::xxh3::xxh3_64(&bytes))
     };
     let lines = names.chain(["betweenness_checkpoints", "betweenness_letters"]).map(line);
-    assert_golden(expect_file!["bytes.txt"], &String::from_iter(lines));
+    assert_released(include_str!("15/bytes.txt"), || String::from_iter(lines));
 }
 
 /// These types are private, and partly a library's. So this notes how much of many seeded inputs each decoder needs.
@@ -83,7 +115,7 @@ fn the_messages_of_consensus_decode_as_the_golden_ones_did() {
         format!("decoder {place}: {:016x}\n", xxhash_rust::xxh3::xxh3_64(&lengths))
     };
     let lines = roundhouse_consensus::decoders().into_iter().enumerate().map(line);
-    assert_golden(expect_file!["consensus.txt"], &String::from_iter(lines));
+    assert_released(include_str!("15/consensus.txt"), || String::from_iter(lines));
 }
 
 #[test]
@@ -94,5 +126,6 @@ fn every_operation_packs_to_its_golden_bytes() {
         records.push(Lane(6), Update { weight: 1, owner: 0, ..update });
         format!("{op:?}: {:02x?}\n", records.finish().as_bytes()).replace(", ", "")
     };
+    assert_released(include_str!("15/updates.txt"), || String::from_iter(Op::ALL.map(line)));
     assert_golden(expect_file!["updates.txt"], &String::from_iter(Op::ALL.map(line)));
 }

@@ -35,6 +35,23 @@ impl Schema {
     }
 }
 
+/// The lines of the `new` description that give a type of the `old` one another field, which is not marked with `Since`.
+pub fn added_fields<'a>(old: &str, new: &'a str) -> Vec<&'a str> {
+    let split = |line: &str| {
+        let mut words = line.split(' ').map(String::from);
+        let owner = Vec::from_iter(words.by_ref().take_while(|word| word.parse::<usize>().is_err()));
+        (owner, Vec::from_iter(words))
+    };
+    let old_parts = BTreeMap::from_iter(old.lines().map(split));
+    let is_added = |line: &&str| {
+        let (owner, part) = split(line);
+        // One word is a variant, unless it is in a variant.
+        let is_field = part.len() > 1 || owner.concat().contains("::");
+        is_field && old_parts.contains_key(&owner) && !line.contains("__DeserializeWith")
+    };
+    new.lines().filter(|line| !old.lines().any(|it| it == *line)).filter(is_added).collect()
+}
+
 struct Tracer {
     schema: Schema,
     rng: fastrand::Rng,

@@ -68,7 +68,7 @@ fn read_json<T: serde::de::DeserializeOwned>(path: &Path) -> T {
 }
 
 fn unpack(story: &str, dir: &Path) -> Record {
-    let file = File::open(format!("{}/tests/fixtures/0.1.0/{story}.tar.zst", env!("CARGO_MANIFEST_DIR"))).unwrap();
+    let file = File::open(format!("{}/tests/fixtures/{story}.tar.zst", env!("CARGO_MANIFEST_DIR"))).unwrap();
     tar::Archive::new(zstd::Decoder::new(file).unwrap()).unpack(dir).unwrap();
     read_json(&dir.join("record.json"))
 }
@@ -230,47 +230,62 @@ fn opens_whole(story: &str) {
 
 #[test]
 fn a_released_folder_whose_log_was_never_cut_opens_whole() {
-    opens_whole("young");
+    opens_whole("0.1.0/young");
 }
 
 #[test]
 fn a_released_folder_with_checkpoints_opens_whole() {
-    opens_whole("single");
+    opens_whole("0.1.0/single");
 }
 
 #[test]
 fn released_folders_with_an_open_manual_batch_open_whole() {
-    opens_whole("manual");
+    opens_whole("0.1.0/manual");
 }
 
 #[test]
 fn released_folders_with_grids_replicas_and_zones_open_whole() {
-    opens_whole("grid");
+    opens_whole("0.1.0/grid");
 }
 
 #[test]
 fn released_folders_open_whole_after_a_forced_recovery_and_changes_of_members() {
-    opens_whole("recovered");
+    opens_whole("0.1.0/recovered");
 }
 
 #[test]
 fn released_folders_open_whole_at_the_start_of_a_move() {
-    opens_whole("moving");
+    opens_whole("0.1.0/moving");
 }
 
 #[test]
 fn released_folders_open_whole_near_the_end_of_a_move() {
-    opens_whole("importing");
+    opens_whole("0.1.0/importing");
 }
 
 #[test]
 fn released_folders_open_whole_in_a_move_by_way_of_the_disks() {
-    opens_whole("saving");
+    opens_whole("0.1.0/saving");
+}
+
+#[test]
+fn folders_of_format_15_with_an_open_manual_batch_open_whole() {
+    opens_whole("0.2.0/manual");
+}
+
+#[test]
+fn folders_of_format_15_with_grids_replicas_and_zones_open_whole() {
+    opens_whole("0.2.0/grid");
+}
+
+#[test]
+fn folders_of_format_15_open_whole_near_the_end_of_a_move() {
+    opens_whole("0.2.0/importing");
 }
 
 #[test]
 fn a_released_folder_that_is_full_opens_whole_within_its_cap_and_takes_claims_and_deletes() {
-    let (mut cluster, mut record) = stopped_cluster("full");
+    let (mut cluster, mut record) = stopped_cluster("0.1.0/full");
     cluster.up();
     record.check(&cluster);
     let (gateway, compat) = (cluster.gateway(0), record.graphs.get_mut("compat").unwrap());
@@ -290,7 +305,7 @@ fn a_released_folder_that_is_full_opens_whole_within_its_cap_and_takes_claims_an
 
 #[test]
 fn released_folders_open_whole_although_a_zone_has_lost_its_disks() {
-    let (cluster, record) = stopped_cluster("grid");
+    let (cluster, record) = stopped_cluster("0.1.0/grid");
     for node in [0, 3, 6] {
         fs::remove_dir_all(cluster.dir.path().join(format!("node-{node}"))).unwrap();
     }
@@ -338,21 +353,21 @@ impl Drop for Running {
 
 #[test]
 fn released_folders_open_whole_although_nodes_are_killed_throughout_the_upgrade() {
-    let (cluster, record) = stopped_cluster("grid");
+    let (cluster, record) = stopped_cluster("0.1.0/grid");
     interrupt_upgrade(&cluster);
     check_whole(cluster, record);
 }
 
 #[test]
 fn released_folders_in_a_move_open_whole_although_nodes_are_killed_throughout_the_upgrade() {
-    let (cluster, record) = stopped_cluster("importing");
+    let (cluster, record) = stopped_cluster("0.1.0/importing");
     interrupt_upgrade(&cluster);
     check_whole(cluster, record);
 }
 
 #[test]
 fn no_result_of_the_release_is_shown_again_and_its_checkpoints_stay_until_new_ones_are_stable() {
-    let (mut cluster, record) = stopped_cluster("manual");
+    let (mut cluster, record) = stopped_cluster("0.1.0/manual");
     let files = fs::read_dir(cluster.dir.path().join("node-0/files")).unwrap().map(|file| file.unwrap().path());
     let compat = |path: &PathBuf| path.file_name().unwrap().to_str().unwrap().starts_with("0-0-");
     let checkpoints = Vec::from_iter(files.filter(compat));
@@ -378,7 +393,7 @@ fn released_backups_of_both_formats_restore_whole() {
     for format in [1, 2] {
         let cluster = Cluster::new(1, "");
         let (dir, gateway) = (cluster.dir.path(), cluster.gateway(0));
-        let mut record = unpack("backups", dir);
+        let mut record = unpack("0.1.0/backups", dir);
         let mut restore = Command::new(env!("CARGO_BIN_EXE_roundhouse"));
         let output = restore.arg("restore").arg(dir.join(format!("backup-{format}"))).arg("--dir").arg(dir).output();
         assert!(output.as_ref().unwrap().status.success(), "{output:?}");
@@ -415,7 +430,7 @@ fn contents(cluster: &Cluster, record: &Record) -> Vec<Value> {
 
 #[test]
 fn a_forced_recovery_adopts_released_checkpoints_that_are_ahead_of_the_log() {
-    let (mut cluster, record) = stopped_cluster("outdated");
+    let (mut cluster, record) = stopped_cluster("0.1.0/outdated");
     cluster.up();
     for (name, graph) in &record.graphs {
         let get = |tail: &str| insist(|| cluster.gateway(0).get(&format!("/v1/graphs/{name}/{tail}")));
@@ -430,7 +445,7 @@ fn a_forced_recovery_adopts_released_checkpoints_that_are_ahead_of_the_log() {
 
 #[test]
 fn a_forced_recovery_from_a_released_log_adopts_checkpoints_from_after_the_upgrade() {
-    let (mut cluster, record) = stopped_cluster("single");
+    let (mut cluster, record) = stopped_cluster("0.1.0/single");
     let folder = cluster.dir.path().join("node-0/files");
     let files = |is_wanted: fn(&str) -> bool| {
         let paths = folder.read_dir().unwrap().map(|it| it.unwrap().path());
@@ -469,13 +484,13 @@ fn restored_at_once(story: &str) -> (Cluster, Record, Cluster) {
 
 #[test]
 fn released_folders_are_backed_up_while_they_are_converted() {
-    let (old, record, new) = restored_at_once("grid");
+    let (old, record, new) = restored_at_once("0.1.0/grid");
     assert_eq!(contents(&new, &record), contents(&old, &record));
 }
 
 #[test]
 fn the_last_result_of_the_release_is_backed_up_while_a_manual_batch_is_open() {
-    let (old, record, new) = restored_at_once("manual");
+    let (old, record, new) = restored_at_once("0.1.0/manual");
     assert_eq!(old.gateway(0).get("/v1/graphs/compat/matching").status, 410);
     for (name, Graph { measure, shown, .. }) in &record.graphs {
         let found = insist(|| new.gateway(0).get(&format!("/v1/graphs/{name}/{measure}"))).json();
@@ -485,7 +500,7 @@ fn the_last_result_of_the_release_is_backed_up_while_a_manual_batch_is_open() {
 
 #[test]
 fn a_graph_that_is_dropped_before_it_is_converted_comes_back_whole() {
-    let (mut cluster, mut record) = stopped_cluster("manual");
+    let (mut cluster, mut record) = stopped_cluster("0.1.0/manual");
     cluster.up();
     let run = |verb| {
         for name in record.graphs.keys().filter(|name| *name != "empty") {
@@ -513,23 +528,23 @@ fn is_salvaged_whole(story: &str) {
 
 #[test]
 fn released_folders_with_an_open_manual_batch_are_salvaged_whole() {
-    is_salvaged_whole("manual");
+    is_salvaged_whole("0.1.0/manual");
 }
 
 #[test]
 fn released_folders_with_grids_are_salvaged_whole() {
-    is_salvaged_whole("grid");
+    is_salvaged_whole("0.1.0/grid");
 }
 
 #[test]
 fn released_folders_in_a_move_by_way_of_the_disks_are_salvaged_whole() {
-    is_salvaged_whole("saving");
+    is_salvaged_whole("0.1.0/saving");
 }
 
 #[test]
 fn a_salvage_of_one_folder_in_three_writes_nothing_without_the_operators_word() {
     let dir = tempfile::tempdir().unwrap();
-    let (_, place) = (unpack("manual", dir.path()), dir.path().join("salvaged"));
+    let (_, place) = (unpack("0.1.0/manual", dir.path()), dir.path().join("salvaged"));
     let salvage = |flags| roundhouse(&format!("salvage {} {flags}", place.display()), &dir.path().join("node-1"));
     let refused = salvage("");
     assert!(String::from_utf8_lossy(&refused.stderr).contains("the logs of nodes [0, 2] are missing"), "{refused:?}");
