@@ -298,7 +298,11 @@ impl SavedCell {
 
     /// The cell.
     pub fn load(&self, measure: &dyn Measure) -> io::Result<Box<dyn Cell>> {
-        self.format.applying_to(|| measure.load_cell(self.which.cell, &mut self.reader()))
+        let cell = self.format.applying_to(|| measure.load_cell(self.which.cell, &mut self.reader()))?;
+        if let Some(names) = cell.names() {
+            names.loaded_from(self.which.batch);
+        }
+        Ok(cell)
     }
 
     /// Its history, and what its next checkpoint goes on from.

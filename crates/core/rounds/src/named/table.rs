@@ -58,10 +58,11 @@ impl<'a> Entry<'a> {
         self.0[FLAGS] & IS_MARKED != 0
     }
 
-    /// Batches are kept modulo 2^32, so a very old name may pass for a new one. Its reader then goes to the view.
-    fn is_older_than(self, batch: Batch) -> bool {
+    /// The last batch up to `newest` that can have admitted it. Only 32 bits of that are kept, so once in 2^32 batches an old
+    /// name passes for a new one, and its reader goes to the view. A new one never passes for old, however far batches jump.
+    fn born_by(self, newest: Batch) -> Batch {
         let born = u32::from_le_bytes(self.0[BORN].try_into().expect("it is four bytes"));
-        (batch.0 as u32).wrapping_sub(born) < 1 << 31
+        Batch(newest.0.checked_sub((newest.0 as u32).wrapping_sub(born).into()).unwrap_or(newest.0))
     }
 }
 
@@ -109,11 +110,13 @@ pub(super) struct Table {
     pub shards: Vec<Shard>,
     /// No name has the id of a later attempt.
     attempt_max: u32,
+    /// No settled name was admitted by a later batch. It is not saved, as a checkpoint names its batch.
+    newest: Batch,
 }
 
 impl Table {
     fn new(coin: Coin) -> Self {
-        Self { coin, shards: (0..SHARDS).map(|_| Shard::default()).collect(), attempt_max: 0 }
+        Self { coin, shards: (0..SHARDS).map(|_| Shard::default()).collect(), attempt_max: 0, newest: Batch(u64::MAX) }
     }
 
     /// The shard of `id`, and its hash there. An index reads the lowest bits and the highest.
@@ -245,6 +248,7 @@ impl Table {
 
     /// Dates the names that have come since the last job, and shows them to `visit`.
     pub fn settle(&mut self, batch: Batch, mut visit: impl FnMut(Entry)) {
+        self.newest = batch;
         for Shard { bytes, settled_bytes, .. } in &mut self.shards {
             while *settled_bytes < bytes.len() {
                 bytes[*settled_bytes..][BORN].copy_from_slice(&(batch.0 as u32).to_le_bytes());
@@ -294,6 +298,11 @@ impl NameTables {
         Self(Arc::new(RwLock::new([(); 2].map(|()| Table::new(coin)))))
     }
 
+    /// Says which batch's checkpoint they were loaded from. Without that, readers get none of them until the next job.
+    pub fn loaded_from(&self, batch: Batch) {
+        self.write().iter_mut().for_each(|table| table.newest = batch);
+    }
+
     /// The cell's work waits until this is dropped.
     pub fn read(&self) -> LiveNames<'_> {
         LiveNames(self.0.read())
@@ -330,7 +339,7 @@ impl LiveNames<'_> {
         let table = &self.0[side as usize];
         let (number, start) = table.start_of(id)?;
         let (shard, entry) = (&table.shards[number], Entry::at(&table.shards[number].bytes, start));
-        (start < shard.settled_bytes && entry.is_older_than(batch)).then(|| entry.text())
+        (start < shard.settled_bytes && entry.born_by(table.newest) <= batch).then(|| entry.text())
     }
 
     /// Makes the next few hundred calls of [`Self::text`] faster.
@@ -346,5 +355,25 @@ impl LiveNames<'_> {
     /// All ids of one side, with their names.
     pub fn all(&self, side: Side) -> impl Iterator<Item = (u64, &[u8])> {
         self.0[side as usize].entries().map(|entry| (entry.id(), entry.text()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_is_known_from_its_batch_on_however_far_the_numbers_jump() {
+        for eighths in 0..8 {
+            let (tables, before, after) = (NameTables::new(1), Batch(7), Batch(1_000_000_000_000 + (eighths << 29)));
+            for (text, batch) in [(b"old", before), (b"new", after)] {
+                let table = &mut tables.write()[0];
+                table.insert(fnv(text), text);
+                table.settle(batch, |_| {});
+            }
+            let is_known = |text: &[u8], batch| tables.read().text(Side::Left, fnv(text), batch) == Some(text);
+            assert!(is_known(b"old", after) && is_known(b"new", after), "{after:?}");
+            assert!(!is_known(b"new", before) && !is_known(b"new", Batch(after.0 - 1)), "{after:?}");
+        }
     }
 }
