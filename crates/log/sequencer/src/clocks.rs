@@ -60,6 +60,11 @@ async fn read_clock(log_node: Arc<LogNode>, voter: NodeId) {
 impl LogNode {
     /// The milliseconds since 1970, if this node leads and has heard enough clocks lately.
     pub fn wall_ms(&self) -> Option<u64> {
+        self.reading().map(|(wall_ms, _)| wall_ms)
+    }
+
+    /// The same, and whether a majority's clocks agree.
+    fn reading(&self) -> Option<(u64, bool)> {
         let (voters, readings) = (self.status.borrow().voters.clone(), self.readings.borrow());
         let reading_of = |voter: &NodeId| match readings.latest.get(voter) {
             _ if *voter == self.host.id() => Some(self.host.wall_clock_ms()),
@@ -68,11 +73,12 @@ impl LogNode {
         };
         let (mut times_ms, majority) = (Vec::from_iter(voters.iter().filter_map(reading_of)), voters.len() / 2 + 1);
         times_ms.sort_unstable();
+        let is_agreed = times_ms.windows(majority).any(|near| near[majority - 1] - near[0] <= AGREEMENT_MS);
         // After downtime, a slow clock among the first to answer would give a batch a time from before it.
         let is_settled = times_ms.len() == voters.len()
-            || times_ms.windows(majority).any(|near| near[majority - 1] - near[0] <= AGREEMENT_MS)
+            || is_agreed
             || readings.since.is_some_and(|since| since.elapsed() >= READINGS_WAIT);
-        Some(times_ms[times_ms.len().checked_sub(majority)?]).filter(|_| is_settled)
+        Some((times_ms[times_ms.len().checked_sub(majority)?], is_agreed)).filter(|_| is_settled)
     }
 
     /// The same, after a wait if it must. A cluster that has never known the time takes this node's rather than none.
@@ -85,7 +91,11 @@ impl LogNode {
             let known = async { while self.wall_ms().is_none() && readings.changed().await.is_ok() {} };
             let _or_without = timeout(READINGS_WAIT, known).await;
         }
-        self.wall_ms().or_else(|| self.read(|it| !it.knows_time()).then(|| self.host.wall_clock_ms()))
+        // A time that is ahead moves by the differences between readings. If one slow clock could give those, its step
+        // forward, or the return of a right clock, would count as time that has passed.
+        let is_credible = |&(wall_ms, is_agreed): &(u64, bool)| is_agreed || !self.read(|it| it.is_ahead_of(wall_ms));
+        let wall_ms = self.reading().filter(is_credible).map(|(wall_ms, _)| wall_ms);
+        wall_ms.or_else(|| self.read(|it| !it.knows_time()).then(|| self.host.wall_clock_ms()))
     }
 }
 

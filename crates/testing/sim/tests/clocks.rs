@@ -83,3 +83,20 @@ fn an_offer_in_a_graph_that_has_gone_idle_runs_out_on_time() {
         assert_eq!(call(&mut sim, Method::GET, "/matching", "")["claimed"], claimed);
     }
 }
+
+#[test]
+fn a_slow_calendar_that_steps_while_a_right_one_is_away_ends_no_offer_early() {
+    let (mut sim, leader) = healthy();
+    let away = NodeId(if leader == NodeId(1) { 2 } else { 1 });
+    let since = offer(&mut sim, 20_000);
+    sim.machines.world.cut_power(away);
+    for error_ms in [-2 * DAY_MS, -DAY_MS] {
+        sim.machines.world.set_clock_error(NodeId(0), error_ms);
+        sim.run_for(Duration::from_secs(3));
+        sim.save(vec![Update::insert(1, 1)]);
+        sim.run_for(Duration::from_secs(1));
+    }
+    sim.machines.start_all();
+    assert!((19_800..20_400).contains(&ends_after_ms(&mut sim, since)));
+    sim.finish().unwrap();
+}

@@ -122,6 +122,11 @@ impl ClusterState {
         }
     }
 
+    /// Whether the batches' time is ahead of `wall_ms` by more than delays explain.
+    pub fn is_ahead_of(&self, wall_ms: u64) -> bool {
+        wall_ms + JITTER_MS < self.clock.latest.time_ms
+    }
+
     /// Whether any entry has had a calendar time.
     pub fn knows_time(&self) -> bool {
         self.clock.latest.time_ms > 0
