@@ -6,12 +6,13 @@ use anyhow::Result;
 use indicatif::HumanCount;
 use roundhouse_client::{
     At, Batch, Betweenness, Claim, Client, EdgeScore, Explanation, Graph, Id, Lookup, Matching, Objective, Pair, Rows,
-    Score, VertexId, VertexScore,
+    Score, VertexScore,
 };
 use serde_json::json;
 
 use crate::connect::Connect;
 use crate::edges::describe_options;
+use crate::load::csv_field;
 use crate::write_json;
 
 /// Which batch answers. Without either flag, the latest does.
@@ -73,8 +74,9 @@ pub struct ShowMatching {
 async fn copy_pairs(out: &mut impl Write, mut rows: Rows<Pair<Id>>) -> Result<()> {
     remark!("Batch {}:", rows.batch());
     writeln!(out, "left,right")?;
-    while let Some(lines) = rows.next_lines().await? {
-        out.write_all(lines.as_bytes())?;
+    while let Some(pairs) = rows.next().await? {
+        let lines = pairs.iter().map(|(left, right)| format!("{},{}\n", csv_field(left), csv_field(right)));
+        out.write_all(String::from_iter(lines).as_bytes())?;
     }
     Ok(())
 }
@@ -151,7 +153,7 @@ impl ShowMatching {
                 if self.json {
                     write_json(out, claim)
                 } else {
-                    writeln!(out, "{},{},{owner}", left.to_csv(), right.to_csv())
+                    writeln!(out, "{},{},{owner}", csv_field(left), csv_field(right))
                 }?;
             }
         }

@@ -136,6 +136,8 @@ pub struct Producer {
     early: Option<(Post, Sending)>,
     /// That task, once its request is the `unsettled` one.
     sending: Sending,
+    /// A name, and the id of the only graph that its updates may go to.
+    kept_to: Option<(Graph, u64)>,
 }
 
 impl<I: VertexId> Client<I> {
@@ -160,7 +162,12 @@ impl<I: VertexId> Client<I> {
 impl Producer {
     fn new(client: Client, name: String, next_seq: u64) -> Self {
         let (unsettled, sent_at, floor, last_used, taken_over, early, sending) = Default::default();
-        Self { client, name, next_seq, unsettled, sent_at, floor, last_used, taken_over, early, sending }
+        Self { client, name, next_seq, unsettled, sent_at, floor, last_used, taken_over, early, sending, kept_to: None }
+    }
+
+    /// Has its updates of `graph` refused once that name no longer stands for the graph with this [id](crate::GraphState::id).
+    pub fn keep_to(&mut self, graph: Graph, id: u64) {
+        self.kept_to = Some((graph, id));
     }
 
     /// The same producer, for a program that may be doing a killed one's work again. Whatever that one still has on its way to
@@ -254,7 +261,12 @@ impl Producer {
     /// A copy that sends one request, whose number is `next_seq`.
     fn at_seq(&mut self, next_seq: u64) -> Self {
         let sent_at = Some(*self.sent_at.get_or_insert_with(SystemTime::now));
-        Self { sent_at, floor: self.floor, ..Self::new(self.client.clone(), self.name.clone(), next_seq) }
+        Self {
+            sent_at,
+            floor: self.floor,
+            kept_to: self.kept_to,
+            ..Self::new(self.client.clone(), self.name.clone(), next_seq)
+        }
     }
 
     /// Takes a new name, and says so in the `error`, if a forced recovery has lost its last request. A user's name is kept.
@@ -272,7 +284,7 @@ impl Producer {
     }
 
     fn start_afresh(&mut self) {
-        *self = Self { taken_over: self.taken_over.take(), ..self.client.producer() };
+        *self = Self { taken_over: self.taken_over.take(), kept_to: self.kept_to, ..self.client.producer() };
     }
 
     /// Sends a new request.
@@ -335,7 +347,9 @@ impl Producer {
         repeat: Repeat,
     ) -> Result<T, Error> {
         self.sending = Sending::new();
-        let target = format!("{path}?producer={}&seq={}", self.name, self.next_seq);
+        let kept_to = self.kept_to.filter(|kept| kept.0 == graph && path.ends_with("/updates"));
+        let graph_id = kept_to.map(|(_, id)| format!("&graph_id={id}")).unwrap_or_default();
+        let target = format!("{path}?producer={}&seq={}{graph_id}", self.name, self.next_seq);
         let mut client = self.client.clone();
         client.options.hedge_after *= if is_slow { 2 } else { 1 };
         let numbered = Some((self.next_seq, *self.sent_at.get_or_insert_with(SystemTime::now)));

@@ -186,6 +186,11 @@ impl Choice {
                 &[(vertex, Src | Dst | Other), (capacity, Capacity)]
                 | &[(capacity, Capacity), (vertex, Src | Dst | Other)],
             ) if is_plain => {
+                let name = heading.name(vertex);
+                ensure!(
+                    heading.role(vertex) != Src || name.eq_ignore_ascii_case("`src`"),
+                    "only right vertices have capacities. If {name} holds those, choose with --src and --capacity"
+                );
                 (layout.src, layout.capacity) = (vertex, Some(capacity));
                 None
             }
@@ -334,6 +339,12 @@ impl<'a> Spare<'a> {
         };
         // Beside a cost, a `weight` is more likely that of the freight.
         let cost = self.columns.iter().map(|it| it.0).find(|&at| heading.name(at).eq_ignore_ascii_case("`cost`"));
+        let has = |role| self.columns.iter().any(|it| it.1 == role);
+        ensure!(
+            rules.unmatched_cost.is_none() || cost.is_some() || !(has(Role::Weight) && has(Role::Length)),
+            "several columns may hold the costs, so choose one with --weight: {}",
+            offer(heading)
+        );
         if let Some(column) = cost.filter(|_| rules.unmatched_cost.is_some()) {
             return Ok(Some(self.take(column)));
         }

@@ -7,7 +7,7 @@ use super::formats::{Format, Opening};
 use super::input::{Field, Heading, Place, Table};
 use super::layout::Layout;
 use super::lines::{Lines, ROW_BYTES_MAX};
-use super::names::Role;
+use super::names::{Role, is_vertex};
 use super::preamble::{self, is_no_row, is_numeric};
 use super::record::{Delimiter, Record};
 
@@ -33,6 +33,9 @@ pub struct Dialect {
     // journal/reading-users-files.md.
     #[arg(long)]
     pub decimal_point: bool,
+    /// Whether the graph has text ids, with which any words may be a row.
+    #[arg(skip)]
+    pub has_text_ids: bool,
 }
 
 impl Dialect {
@@ -57,6 +60,8 @@ pub struct CsvTable {
     row_count: u64,
     /// The outcome of reading the first row, which is done early so that it can be sampled.
     first: Option<Result<bool>>,
+    /// Whether `row` reads as a comment too, as `# 5 dock,Acme` does.
+    may_be_comment: bool,
     trusts_quotes: bool,
     may_be_matrix: bool,
     has_short_rows: bool,
@@ -87,9 +92,10 @@ impl CsvTable {
             row_line: 0,
             row_count: 0,
             first: None,
+            may_be_comment: false,
             trusts_quotes: dialect.quotes.is_some(),
             has_short_rows: false,
-            has_text_ids: false,
+            has_text_ids: dialect.has_text_ids,
             chosen: Vec::new(),
             ends: Vec::new(),
         };
@@ -101,12 +107,15 @@ impl CsvTable {
         self.row.clear();
         while self.lines.take(&mut self.line)? {
             self.row_line = self.lines.number;
+            let is_edge = self.opening.as_ref().is_some_and(|opening| opening.format.is_edge(&self.line));
             if let Some(opening) = &self.opening {
                 opening.format.rewrite(&mut self.line).with_context(|| self.place())?;
             }
-            if is_no_row(&self.line) && !self.is_row_with_a_note() && !self.is_row_of_names() {
+            let is_like_a_comment = is_no_row(&self.line) && !is_edge && !self.is_row_with_a_note();
+            if is_like_a_comment && !self.is_row_of_names() {
                 continue;
             }
+            self.may_be_comment = is_like_a_comment && !preamble::begins_with_a_tag(&self.line);
             while !self.row.push(&self.line) {
                 let goes_on = self.row.byte_count() <= ROW_BYTES_MAX && self.lines.take(&mut self.line)?;
                 ensure!(goes_on, "{}: a quote is never closed", self.place());
@@ -135,7 +144,14 @@ impl CsvTable {
     /// Whether a line that begins like a comment is a row whose first name does, as `#general,alice` is.
     fn is_row_of_names(&self) -> bool {
         let has_width = || self.row.delimiter.split(&String::from_utf8_lossy(&self.line)).len() == self.heading.width();
-        self.has_text_ids && matches!(self.line[..], [b'#' | b'%', next, ..] if !b" #%".contains(&next)) && has_width()
+        let (is_tag, is_delimited) = (preamble::begins_with_a_tag(&self.line), self.row.delimiter != Delimiter::Spaces);
+        // Until a row has shown numbers, this may be the one that shows names.
+        let may_be_row = if self.has_text_ids {
+            is_tag || is_delimited
+        } else {
+            is_tag && is_delimited && self.row_count == 0 && !self.line.contains(&b' ')
+        };
+        may_be_row && !self.line.trim_ascii().is_empty() && has_width()
     }
 
     /// Fails if several of the row's lines look like rows. Two stray quotes make one field of all the rows between them.
@@ -148,7 +164,7 @@ impl CsvTable {
             let surplus = if self.ends.contains(&0) { 0 } else { fields.len().saturating_sub(self.heading.width()) };
             let has_ends =
                 |shift: usize| self.ends.iter().all(|end| fields.get(end + shift).is_some_and(|it| is_numeric(it)));
-            has_ends(0) || has_ends(surplus)
+            has_ends(0) || has_ends(surplus) || self.has_text_ids && fields.len() >= self.heading.width()
         };
         ensure!(
             String::from_utf8_lossy(&text).lines().filter(is_row).count() <= 1,
@@ -175,7 +191,12 @@ impl Table for CsvTable {
     }
 
     fn may_lack_header(&self) -> bool {
-        let is_telling = |at| self.heading.role(at) != Role::Other || self.sample(at).is_some_and(|it| is_numeric(&it));
+        let is_telling = |at| {
+            let is_over_a_number = self.sample(at).is_some_and(|it| is_numeric(&it));
+            // A column of text ids may have numbers among its names.
+            self.heading.role(at) != Role::Other
+                || is_over_a_number && (!self.has_text_ids || at > 1 || is_vertex(&self.heading.name(at)))
+        };
         matches!(&self.heading, Heading::Names(names) if !(0..names.len()).any(is_telling))
     }
 
@@ -201,6 +222,10 @@ impl Table for CsvTable {
     }
 
     fn check_width(&self) -> Result<()> {
+        ensure!(
+            !self.may_be_comment,
+            "it may be a comment or a row: put its first field in quotes, or leave it out with --skip-bad-rows"
+        );
         let (found, usual) = (self.row.iter().len(), self.heading.width());
         // If the last column may be empty, so may the field that a stray delimiter has pushed out of it.
         let is_padded = || {
@@ -213,6 +238,10 @@ impl Table for CsvTable {
 
     fn field(&self, column: usize) -> Option<Field<'_>> {
         self.row.get(column).map(|text| if text.is_empty() { Field::Missing } else { Field::Text(text) })
+    }
+
+    fn quoted(&self, column: usize) -> Option<Field<'_>> {
+        self.row.quoted(column).filter(|text| !text.is_empty()).map(Field::Text)
     }
 
     fn place(&self) -> Place {

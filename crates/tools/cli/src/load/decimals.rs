@@ -1,8 +1,10 @@
 //! How many decimals a new graph needs for a file's weights.
 
-use roundhouse_model::{Decimal, Rules};
+use roundhouse_model::{Decimal, Op, Rules};
 
 use super::input::{Field, Table};
+use super::layout::Layout;
+use super::names::op_spelt;
 use super::numbers::{DecimalMark, decimal};
 
 /// If this many rows have no fraction, the rest of the file is not read twice to look for one.
@@ -15,11 +17,15 @@ const HEADROOM: f64 = 10.;
 /// Enough decimals for all weights in `column` to be exact, as far as the largest allows. None if they are whole.
 ///
 /// Bad rows are left for the load itself to name.
-pub fn needed(table: &mut dyn Table, column: usize, has_decimal_point: bool) -> Option<u8> {
+pub fn needed(table: &mut dyn Table, layout: &Layout, has_decimal_point: bool) -> Option<u8> {
+    let column = layout.weight?;
     let (mut places, mut largest, mut is_sure, mut count) = (0, 0f64, false, 0);
     let mark = DecimalMark::default();
     while (is_sure || count < WHOLE_ROWS_MAX) && table.advance().unwrap_or(false) {
         count += 1;
+        if matches!(layout.op.and_then(|at| table.field(at)), Some(Field::Text(op)) if op_spelt(op) != Ok(Op::Insert)) {
+            continue;
+        }
         let Some((field, weight)) = table.field(column).and_then(|field| Some((field, decimal(field)?))) else {
             continue;
         };
@@ -36,6 +42,17 @@ pub fn needed(table: &mut dyn Table, column: usize, has_decimal_point: bool) -> 
     is_sure.then(|| exact.unwrap_or(rounded.unwrap_or(0).max(DECIMALS_MIN)))
 }
 
+/// The mark that the first weights in `column` show to be decimal, so that `1.250` may come before `9.5`.
+pub fn mark_in(table: &mut dyn Table, column: usize) -> DecimalMark {
+    let mark = DecimalMark::default();
+    for _ in 0..WHOLE_ROWS_MAX {
+        if mark.is_point() || !table.advance().unwrap_or(false) || mark.check(table.field(column)).is_err() {
+            break;
+        }
+    }
+    mark
+}
+
 /// A sum of doubles gives 5.140000000000001, which is meant to have two.
 fn places_meant(weight: Decimal) -> u8 {
     let (places, real) = (weight.places_needed(), weight.to_f64());
@@ -45,6 +62,6 @@ fn places_meant(weight: Decimal) -> u8 {
 }
 
 /// Whether it is like `1.250`, which in many countries is a whole number.
-fn may_be_thousands(field: Field) -> bool {
+pub fn may_be_thousands(field: Field) -> bool {
     matches!(field, Field::Text(text @ [b'1'..=b'9', .., b'.', _, _, _]) if text.len() <= 7)
 }

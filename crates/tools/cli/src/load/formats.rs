@@ -4,7 +4,7 @@ use anyhow::{Context, Result, bail, ensure};
 
 use super::input::Heading;
 use super::lines::Lines;
-use super::preamble::is_no_row;
+use super::preamble::{begins_with_a_tag, is_no_row};
 
 /// How many of DIMACS's comments may come before its `p` line.
 const COMMENT_LINES_MAX: usize = 1000;
@@ -45,7 +45,7 @@ impl Opening {
                     return Ok(Some(Self { format: Format::Dimacs, has_weights, row_count: count.parse().ok() }));
                 }
                 ["c", ..] => {}
-                _ if is_no_row(line.as_bytes()) => {}
+                _ if is_no_row(line.as_bytes()) && !Format::EdgeList.is_edge(line.as_bytes()) => {}
                 [src, _, data, ..]
                     if data.starts_with('{') && !src.contains([',', ';', '|']) && !line.contains('\t') =>
                 {
@@ -82,13 +82,18 @@ impl Opening {
 }
 
 impl Format {
+    /// Whether `line` is an edge though it begins like a comment, as `#rust ann {}` does.
+    pub fn is_edge(self, line: &[u8]) -> bool {
+        self == Self::EdgeList && begins_with_a_tag(line) && line.trim_ascii_end().ends_with(b"}")
+    }
+
     /// Leaves the row in `line`, with spaces between its fields, or nothing if it has no edge.
     pub fn rewrite(self, line: &mut Vec<u8>) -> Result<()> {
         line.iter_mut().filter(|byte| **byte == b'\t').for_each(|byte| *byte = b' ');
         match (self, &line[..]) {
             (Self::Dimacs, [b'c', ..] | [b'n', b' ', ..]) => line.clear(),
             (Self::Dimacs, [b'a' | b'e', b' ', ..]) => line[0] = b' ',
-            (Self::EdgeList, _) if !is_no_row(line) => {
+            (Self::EdgeList, _) if !is_no_row(line) || self.is_edge(line) => {
                 let text = String::from_utf8_lossy(line);
                 let (ends, data) = text.trim().split_once('{').unwrap_or((&text, "}"));
                 let weight = data.split_once("'weight':").and_then(|(_, rest)| Some(rest.split_once([',', '}'])?.0));

@@ -44,6 +44,10 @@ pub trait Table {
     fn check_width(&self) -> Result<()>;
     /// The value in this column, unless the row ends before it.
     fn field(&self, column: usize) -> Option<Field<'_>>;
+    /// The value in this column if it is marked as text, and so is meant as it stands.
+    fn quoted(&self, column: usize) -> Option<Field<'_>> {
+        self.field(column)
+    }
     /// Where a person finds the row.
     fn place(&self) -> Place;
 }
@@ -151,8 +155,10 @@ pub fn open(path: &Path, dialect: &Dialect, progress: &ProgressBar) -> Result<Bo
 /// A copy of an archive's only file, or of a transit feed's timetable. Its checksum has then been checked.
 fn unzipped(file: File) -> Result<File> {
     let mut archive = zip::ZipArchive::new(file)?;
-    let is_wanted = |name: &&str| archive.len() == 1 || name.rsplit('/').next() == Some(super::timetable::FILE_NAME);
-    let names = Vec::from_iter(archive.file_names().filter(is_wanted).map(String::from));
+    let files = || archive.file_names().filter(|name| !name.ends_with('/') && !name.starts_with("__MACOSX/"));
+    let is_single = files().count() == 1;
+    let is_wanted = |name: &&str| is_single || name.rsplit('/').next() == Some(super::timetable::FILE_NAME);
+    let names = Vec::from_iter(files().filter(is_wanted).map(String::from));
     let [name] = &names[..] else { bail!("unpack it, and choose a file") };
     let mut copy = tempfile::tempfile().context("cannot make a temporary file")?;
     io::copy(&mut archive.by_name(name)?, &mut copy)?;

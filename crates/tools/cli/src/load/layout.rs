@@ -4,7 +4,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use roundhouse_client::{Graph, NamedUpdate, Op, Update};
 use roundhouse_model::{Fields, Rules, Shape};
 
-use super::ids::{is_word, name};
+use super::ids::{is_word, name, unquoted_name};
 use super::input::{Field, Heading, Table};
 use super::names::{Seen, op_spelt};
 use super::numbers::{DecimalMark, Padding, weight, whole};
@@ -127,7 +127,10 @@ impl Layout {
         };
         let mut names = None;
         let (src, dst) = if self.has_text_ids {
-            let text = |role, column| name(role, field(column).unwrap_or(Field::Missing));
+            let text = |role, column: Option<usize>| match column.and_then(|at| table.quoted(at)) {
+                Some(quoted) => name(role, quoted),
+                None => unquoted_name(role, field(column).unwrap_or(Field::Missing)),
+            };
             let dst = op.is_on_edge().then(|| text("dst", self.dst)).transpose()?;
             let [src, dst] = names.insert([text("src", Some(self.src))?, dst.unwrap_or_default()]);
             // These numbers stand in for the names, and are equal if those are.
@@ -154,7 +157,7 @@ impl Layout {
             self.mark.check(written)?;
         }
         let weight = match op {
-            Op::Insert => weight(self.rules(), written, has_decimal_point)?,
+            Op::Insert => weight(self.rules(), written, has_decimal_point || self.mark.is_point())?,
             _ => number("weight", self.weight)?,
         };
         if op == Op::Insert && written.is_none() && self.weight.is_some() && self.shape != Shape::Bipartite {

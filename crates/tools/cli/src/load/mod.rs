@@ -27,11 +27,13 @@ mod states;
 mod timetable;
 
 use std::io::Write;
+use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
-use roundhouse_client::{At, Client, Decimal, Definition, Ids, NamedUpdate};
+use roundhouse_client::{At, Client, Decimal, Definition, Graph, Ids, NamedUpdate};
 
+pub(crate) use self::ids::csv_field;
 use self::report::{Doubt, Report};
 use self::send::Sender;
 use self::source::Source;
@@ -91,6 +93,9 @@ impl Load {
         let mut sender = Sender::new(&client, graph, report, progress.clone())?;
         let outcome = async {
             let definition = sender.stop.unless(prepare(&client, &self.source)).await??;
+            let state = sender.stop.unless(client.graph_state(graph)).await??;
+            let state = state.filter(|state| state.definition.rules() == definition.rules());
+            sender.producer.keep_to(graph, state.context("the graph has been dropped")?.id);
             let is_file = self.source.can_be_read_twice();
             sender
                 .send_all(self.source.start(definition.clone(), progress.clone()), definition.rules(), is_file)
@@ -102,6 +107,7 @@ impl Load {
 
         let mut report = sender.report;
         report.error = outcome.as_ref().err().map(|error| format!("{error:#}"));
+        report.needs_rule = outcome.as_ref().is_err_and(|error| error.is::<repeats::NeedsRule>());
         let printed = if self.json { write_json(out, &report) } else { writeln!(out, "{report}") };
         let printed = printed.and_then(|()| out.flush());
         let definition = outcome?;
@@ -109,8 +115,24 @@ impl Load {
             let client = client.on(graph);
             let shown = client.headline(&definition.measure, At::AtLeast(batch));
             sender.stop.unless(shown).await.context("the rows are saved, but no result shows them yet")??;
+        } else if self.wait {
+            sender.stop.unless(all_shown(&client, graph)).await.context("no result shows the skipped rows yet")??;
         }
         Ok(printed?)
+    }
+}
+
+/// Returns once a result shows all that `graph` has saved by now, such as the rows of an earlier load.
+async fn all_shown(client: &Client, graph: Graph) -> Result<()> {
+    let mut first = None;
+    loop {
+        let state = client.graph_state(graph).await?.context("the graph has been dropped")?;
+        let (id, saved) = *first.get_or_insert((state.id, state.saved_updates));
+        ensure!(state.id == id, "the graph has been dropped");
+        if state.saved_updates >= saved + state.unpublished_updates {
+            return Ok(());
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
     }
 }
 

@@ -105,8 +105,12 @@ pub fn are_vertices(names: &[String; 2]) -> bool {
         let name = in_snake_case(name).replace(|c: char| c.is_ascii_digit(), "");
         Vec::from_iter(name.split('_').filter(|word| word.len() > 1)).join("_")
     });
-    let is_vertex = |stem: &String| matches!(Role::of(stem), Role::Src | Role::Dst) || ends_in(stem, VERTICES);
-    stems[0] == stems[1] || stems.iter().all(is_vertex)
+    stems[0] == stems[1] || stems.iter().all(|stem| is_vertex(stem))
+}
+
+/// Whether a name says that its column has vertices.
+pub fn is_vertex(name: &str) -> bool {
+    matches!(Role::of(name), Role::Src | Role::Dst) || ends_in(&in_snake_case(name), VERTICES)
 }
 
 /// Whether a name that has no [`Role`] is known to say nothing of whether its row counts.

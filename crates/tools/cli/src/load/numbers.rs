@@ -6,6 +6,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use roundhouse_client::{Decimal, Op, REAL_EXACT_BELOW, Update, whole_number};
 use roundhouse_model::Rules;
 
+use super::decimals::may_be_thousands;
 use super::input::Field;
 
 /// From here on, a spreadsheet rounds a number when it writes it with an exponent.
@@ -64,7 +65,10 @@ pub fn decimal(field: Field) -> Option<Decimal> {
         Field::Missing => None,
         Field::Text(text) => Decimal::parse(text.strip_prefix(b"+").unwrap_or(text)).or_else(|| {
             // Before three digits, a comma may also stand between thousands.
-            let comma = text.iter().position(|&byte| byte == b',').filter(|at| at + 4 != text.len())?;
+            let comma = text
+                .iter()
+                .position(|&byte| byte == b',')
+                .filter(|at| at + 4 != text.len() || text.starts_with(b"0,"))?;
             Decimal::parse(&[&text[..comma], b".", &text[comma + 1..]].concat())
         }),
         Field::Integer(integer) => Some(Decimal::of(integer, 0)),
@@ -75,17 +79,26 @@ pub fn decimal(field: Field) -> Option<Decimal> {
 
 /// The point or the comma that a column's numbers have. Beside `12,50`, the point of `1.250` stands between thousands.
 #[derive(Default)]
-pub struct DecimalMark(Cell<Option<u8>>);
+pub struct DecimalMark {
+    shown: Cell<Option<u8>>,
+    /// Whether the user has said that this file has fractions.
+    pub has_fractions: bool,
+}
 
 impl DecimalMark {
+    /// Whether the user or a number such as `9.5` has shown that points are decimal.
+    pub fn is_point(&self) -> bool {
+        self.shown.get().map_or(self.has_fractions, |mark| mark == b'.')
+    }
+
     pub fn check(&self, field: Option<Field>) -> Result<()> {
         let Some(field @ Field::Text(text)) = field else { return Ok(()) };
         let Some(&mark) = text.iter().rfind(|byte| matches!(byte, b'.' | b',')) else { return Ok(()) };
-        if self.0.get().is_none() && decimal(field).is_some() {
-            self.0.set(Some(mark));
+        if self.shown.get().is_none() && decimal(field).is_some() && !may_be_thousands(field) {
+            self.shown.set(Some(mark));
         }
         ensure!(
-            self.0.get().is_none_or(|first| first == mark),
+            self.shown.get().is_none_or(|first| first == mark),
             "weight is {field}, so the weights have both points and commas: remove the marks between thousands"
         );
         Ok(())
@@ -106,6 +119,10 @@ pub fn weight(rules: Rules, field: Option<Field>, has_decimal_point: bool) -> Re
         };
     }
     let advice = || format!("weight is {field}: write it like 1234.5, with no unit, sign or mark between thousands");
+    ensure!(
+        has_decimal_point || !may_be_thousands(field),
+        "weight is {field}, whose point may stand between thousands. If it is a decimal point, add --decimal-point"
+    );
     let written = decimal(field).with_context(advice)?;
     rules.weight(Op::Insert, Some(written)).map_err(|fault| anyhow!("weight is {field}, and {fault}"))
 }

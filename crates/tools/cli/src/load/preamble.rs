@@ -1,13 +1,15 @@
 //! What comes before the rows of a text file: comments, titles and the header.
 
-use anyhow::{Result, ensure};
+use std::ops::RangeInclusive;
+
+use anyhow::{Result, bail, ensure};
 use roundhouse_client::Op;
 
 use super::csv::Dialect;
 use super::first_line;
 use super::input::Heading;
 use super::lines::Lines;
-use super::names::{Role, op_spelt};
+use super::names::{Role, is_vertex, op_spelt};
 use super::record::Delimiter;
 
 /// How far down a header is looked for, after the comments.
@@ -27,6 +29,12 @@ pub fn is_no_row(line: &[u8]) -> bool {
     }
 }
 
+/// Whether a line's first word is like `#rust` or `##ing`, and so may be a name.
+pub fn begins_with_a_tag(line: &[u8]) -> bool {
+    let line = line.trim_ascii_start();
+    line.iter().position(|byte| !b"#%".contains(byte)).is_some_and(|at| at > 0 && line[at] != b' ')
+}
+
 /// Whether a field is a number in some spelling, such as `1 000` or `$5`, and so no column's name.
 pub fn is_numeric(field: &str) -> bool {
     field.contains(|c: char| c.is_ascii_digit())
@@ -35,12 +43,23 @@ pub fn is_numeric(field: &str) -> bool {
 
 /// Takes all lines before the first row, and says what they and that row tell of the columns.
 pub fn read(lines: &mut Lines, dialect: &Dialect) -> Result<(Heading, Delimiter)> {
-    let mut comment = String::new();
+    let (mut comment, mut tagged) = (String::new(), None);
     while let Some(line) = lines.peek(0)?.filter(|line| is_no_row(line.as_bytes()) || is_empty_cells(line)) {
+        if dialect.has_text_ids && begins_with_a_tag(line.as_bytes()) {
+            tagged = Some((lines.number + 1, line.clone()));
+        }
         comment = if is_empty_cells(&line) { comment } else { line };
         lines.skip(1)?;
     }
-    let Some(first) = lines.peek(0)? else { return Ok((Heading::Bare(0), Delimiter::Spaces)) };
+    let ensure_no_row = |widths: RangeInclusive<usize>| match &tagged {
+        Some((number, line)) if widths.contains(&dialect.delimiter_of(line).split(line).len()) => {
+            bail!("line {number} may be a comment or a row: put its first field in quotes, or remove it")
+        }
+        _ => Ok(()),
+    };
+    let Some(first) = lines.peek(0)? else {
+        return ensure_no_row(2..=3).map(|()| (Heading::Bare(0), Delimiter::Spaces));
+    };
     ensure_text(&first, dialect)?;
     if dialect.header != Some(false) {
         let count = title_lines(lines, dialect)?;
@@ -76,6 +95,9 @@ pub fn read(lines: &mut Lines, dialect: &Dialect) -> Result<(Heading, Delimiter)
             header_in(&comment, delimiter).filter(|names| names.len() == fields.len() && dialect.header.is_none());
         names.map_or(Heading::Bare(fields.len()), Heading::Names)
     };
+    if let Heading::Bare(width) = heading {
+        ensure_no_row(width..=width)?;
+    }
     Ok((heading, delimiter))
 }
 
@@ -133,6 +155,17 @@ fn title_lines(lines: &mut Lines, dialect: &Dialect) -> Result<usize> {
             }
             if above.iter().all(is_title) {
                 count = above.len();
+                // With text ids, the next line is a row if it has this one's width, whatever its words are.
+                let is_like_it = |next: String| {
+                    let next = delimiter.split(&next);
+                    next.len() == fields.len() && filled(&next) <= filled(&fields)
+                };
+                if dialect.has_text_ids
+                    && filled(&fields) == fields.len()
+                    && lines.look_ahead(count + 1).is_some_and(is_like_it)
+                {
+                    return Ok(count);
+                }
             }
         }
         above.push(line);
@@ -170,5 +203,7 @@ fn header_in(comment: &str, delimiter: Delimiter) -> Option<Vec<String>> {
     let names = delimiter.split(comment.trim_start().trim_start_matches(['#', '%']));
     // Between spaces, a word such as `price` is more likely prose.
     let tells = |role| role == Role::Capacity || role != Role::Other && delimiter != Delimiter::Spaces;
-    (names_the_columns(&names) || names.iter().any(|name| tells(Role::of(name)))).then_some(names)
+    let has_vertices =
+        delimiter != Delimiter::Spaces && names.iter().any(|name| !name.contains(' ') && is_vertex(name));
+    (names_the_columns(&names) || has_vertices || names.iter().any(|name| tells(Role::of(name)))).then_some(names)
 }

@@ -39,18 +39,31 @@ pub struct Record {
     pub delimiter: Delimiter,
     bytes: Vec<u8>,
     ends: Vec<usize>,
-    fields: Vec<Range<usize>>,
+    has_quotes: bool,
+    /// For each of the `ends`, and for a field that is still open.
+    are_quoted: Vec<bool>,
+    /// Each with whether it is quoted.
+    fields: Vec<(Range<usize>, bool)>,
 }
 
 impl Record {
     pub fn new(delimiter: Delimiter, has_quotes: bool) -> Self {
         let reader = ReaderBuilder::new().delimiter(delimiter.byte()).quoting(has_quotes).build();
-        Self { reader, delimiter, bytes: Vec::new(), ends: Vec::new(), fields: Vec::new() }
+        Self {
+            reader,
+            delimiter,
+            has_quotes,
+            are_quoted: Vec::new(),
+            bytes: Vec::new(),
+            ends: Vec::new(),
+            fields: Vec::new(),
+        }
     }
 
     pub fn clear(&mut self) {
         self.bytes.clear();
         self.ends.clear();
+        self.are_quoted.clear();
         self.fields.clear();
     }
 
@@ -63,8 +76,15 @@ impl Record {
         let (mut length, mut count, mut state) = (self.bytes.len(), self.ends.len(), ReadRecordResult::InputEmpty);
         self.bytes.resize(length + line.len() + 2, 0);
         self.ends.resize(count + line.len() + 2, 0);
-        // To the reader, an empty piece is the end of the file.
-        for piece in [line, b"\n"].into_iter().filter(|piece| !piece.is_empty()) {
+        // The reader gets one field at a time, as it neither tells of quotes nor sees one behind a space.
+        let delimiter = self.delimiter.byte();
+        for mut piece in line.split_inclusive(|&byte| byte == delimiter).chain([&b"\n"[..]]) {
+            if self.are_quoted.len() == count {
+                let rest = &piece[piece.iter().take_while(|&&byte| byte == b' ').count()..];
+                let is_quoted = self.has_quotes && rest.starts_with(b"\"");
+                piece = if is_quoted { rest } else { piece };
+                self.are_quoted.push(is_quoted);
+            }
             let (written, ended);
             (state, _, written, ended) =
                 self.reader.read_record(piece, &mut self.bytes[length..], &mut self.ends[count..]);
@@ -76,7 +96,11 @@ impl Record {
             return false;
         }
         let fields = [0].iter().chain(&self.ends).zip(&self.ends).map(|(&start, &end)| start..end);
-        self.fields.extend(fields.filter(|field| self.delimiter != Delimiter::Spaces || !field.is_empty()));
+        self.fields.extend(
+            fields
+                .zip(self.are_quoted.drain(..))
+                .filter(|(field, _)| self.delimiter != Delimiter::Spaces || !field.is_empty()),
+        );
         true
     }
 
@@ -86,7 +110,7 @@ impl Record {
         let mut start = 0;
         for end in memchr::memchr_iter(self.delimiter.byte(), line).chain([line.len()]) {
             if self.delimiter != Delimiter::Spaces || start < end {
-                self.fields.push(start..end);
+                self.fields.push((start..end, false));
             }
             start = end + 1;
         }
@@ -97,12 +121,17 @@ impl Record {
     }
 
     pub fn get(&self, column: usize) -> Option<&[u8]> {
-        Some(self.bytes[self.fields.get(column)?.clone()].trim_ascii())
+        Some(self.bytes[self.fields.get(column)?.0.clone()].trim_ascii())
+    }
+
+    /// A field with all the space that its quotes enclose, if it has any quotes.
+    pub fn quoted(&self, column: usize) -> Option<&[u8]> {
+        self.fields.get(column).filter(|field| field.1).map(|field| &self.bytes[field.0.clone()])
     }
 
     /// The fields with the space around them.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &[u8]> {
-        self.fields.iter().map(|field| &self.bytes[field.clone()])
+        self.fields.iter().map(|field| &self.bytes[field.0.clone()])
     }
 
     pub fn texts(&self) -> Vec<String> {

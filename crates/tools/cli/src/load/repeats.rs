@@ -22,6 +22,16 @@ pub enum Rule {
     Last,
 }
 
+/// Two rows differ, and no [`Rule`] is given. A sum changes what the saved rows come to, so they must not be skipped.
+#[derive(Debug)]
+pub struct NeedsRule(String);
+
+impl std::fmt::Display for NeedsRule {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{}. Say which counts with --repeats min, max, sum, first or last", self.0)
+    }
+}
+
 /// The weight that each edge has so far.
 pub struct Repeats {
     rule: Option<Rule>,
@@ -81,13 +91,11 @@ impl Repeats {
             Some(Rule::Max) => old.max(new),
             Some(Rule::Sum) => old.checked_add(new).context("the edge's weights add up to over 4294967295")?,
             Some(Rule::First) => old,
-            None if old != new && is_capacity => bail!(
-                "the vertex {src} has the capacity {new} here, and {old} in an earlier row. \
-                 Say which counts with --repeats min, max, sum, first or last"
-            ),
-            None if old != new => bail!(
-                "the edge {src},{dst} has the weight {} here, and {} in an earlier row{}. \
-                 Say which counts with --repeats min, max, sum, first or last",
+            None if old != new && is_capacity => {
+                bail!(NeedsRule(format!("the vertex {src} has the capacity {new} here, and {old} in an earlier row")))
+            }
+            None if old != new => bail!(NeedsRule(format!(
+                "the edge {src},{dst} has the weight {} here, and {} in an earlier row{}",
                 rules.decimal(new),
                 rules.decimal(old),
                 if rules.shape == Shape::Undirected {
@@ -95,7 +103,7 @@ impl Repeats {
                 } else {
                     ""
                 }
-            ),
+            ))),
             Some(Rule::Last) | None => new,
         };
         let most = Update::CAPACITY_MAX;

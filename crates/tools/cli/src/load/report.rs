@@ -28,6 +28,9 @@ pub struct Report {
     /// Whether the cluster's history has changed, so that `--skip` would leave a gap.
     #[serde(skip)]
     pub is_void: bool,
+    /// Whether it stopped for want of `--repeats`.
+    #[serde(skip)]
+    pub needs_rule: bool,
 }
 
 /// All that it takes to make the same request again from the same file, and the next one if it has more rows than fit.
@@ -55,6 +58,7 @@ impl Report {
             in_doubt,
             error: None,
             is_void: false,
+            needs_rule: false,
         }
     }
 
@@ -97,6 +101,9 @@ impl fmt::Display for Report {
                  To go on, run this again within an hour with --skip {done} --settle {doubt}",
                 rows(done, doubt.rows as u64)
             ),
+            None if self.needs_rule => {
+                write!(f, " No later row is saved.\nTo go on, load the whole file again with --repeats")
+            }
             None if self.error.is_some() && self.saved_rows > 0 => {
                 write!(f, " No later row is saved.\nTo go on, run this again with --skip {done}")
             }

@@ -7,6 +7,24 @@ use super::layout::Layout;
 use super::names::Role;
 use super::preamble::is_numeric;
 
+/// Fails if the current row's ends repeat names of the header, or underline them. Text ids could be either.
+pub fn ensure_no_header(table: &dyn Table, layout: &Layout) -> Result<()> {
+    let Heading::Names(names) = table.heading() else { return Ok(()) };
+    let is_of_header = |column| match table.field(column) {
+        Some(Field::Text(text)) => {
+            let text = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text);
+            names.iter().any(|name| name.as_bytes().eq_ignore_ascii_case(text))
+                || text.len() > 1 && text.iter().all(|byte| b"-=:".contains(byte))
+        }
+        _ => false,
+    };
+    ensure!(
+        ![layout.src].into_iter().chain(layout.dst.or(layout.capacity)).chain(layout.weight).all(is_of_header),
+        "it is a second header, or a line under one: add --skip-bad-rows. If it is an edge, remove the header and add --header false"
+    );
+    Ok(())
+}
+
 /// Fails if the current row, which is bad, is the header of a further file whose columns are in another order.
 pub fn ensure_same_order(table: &dyn Table, layout: &Layout) -> Result<()> {
     let names = if let Heading::Names(names) = table.heading() { &names[..] } else { &[] };

@@ -36,7 +36,7 @@ impl Stop {
 }
 
 pub struct Sender {
-    producer: Producer,
+    pub producer: Producer,
     graph: Graph,
     progress: ProgressBar,
     started: Instant,

@@ -14,7 +14,7 @@ use super::csv::Dialect;
 use super::input::{self, Place, Table};
 use super::layout::Layout;
 use super::repeats::{Key, Repeats, Rule};
-use super::second_header::ensure_same_order;
+use super::second_header::{ensure_no_header, ensure_same_order};
 use super::states::States;
 use super::timetable::Timetable;
 use crate::graphs::Settings;
@@ -96,7 +96,7 @@ impl Source {
     /// The decimals that a new graph needs for the file's weights. A pipe cannot be read twice, and gets none.
     pub fn decimals_needed(&self, definition: &Definition) -> Option<u8> {
         let (mut table, layout) = self.preview(definition).filter(|_| definition.weighted)?;
-        super::decimals::needed(&mut *table, layout.weight?, self.dialect.decimal_point)
+        super::decimals::needed(&mut *table, &layout, self.dialect.decimal_point)
     }
 
     pub fn may_choose_ids(&self) -> bool {
@@ -179,7 +179,13 @@ impl Source {
         say: impl FnOnce(String),
         take: impl FnMut(Row) -> bool,
     ) -> Result<()> {
-        let Some((mut table, layout)) = self.open(definition, progress)? else { return Ok(()) };
+        let Some((mut table, mut layout)) = self.open(definition, progress)? else { return Ok(()) };
+        if let Some(column) = layout.weight.filter(|_| layout.decimals.is_some())
+            && let Some((mut ahead, _)) = self.preview(definition)
+        {
+            layout.mark = super::decimals::mark_in(&mut *ahead, column);
+        }
+        layout.mark.has_fractions = self.decimals.is_some();
         say(layout.describe(table.heading(), self.graph));
         self.read_rows(&mut *table, &layout, progress, take)
     }
@@ -191,7 +197,9 @@ impl Source {
 
     /// The file and how to take its columns, unless it is empty.
     fn open(&self, definition: &Definition, progress: &ProgressBar) -> Result<Option<(Box<dyn Table>, Layout)>> {
-        let mut table = input::open(&self.file, &self.dialect, progress)?;
+        let mut dialect = self.dialect.clone();
+        dialect.has_text_ids = definition.ids == Ids::Text;
+        let mut table = input::open(&self.file, &dialect, progress)?;
         if table.heading().is_empty() && self.skip == 0 {
             return Ok(None);
         }
@@ -235,7 +243,12 @@ impl Source {
         mut take: impl FnMut(Row) -> bool,
     ) -> Result<()> {
         let (mut repeats, mut sides) = (self.repeats_for(layout)?, Default::default());
-        let mut update = |table: &dyn Table| layout.update(table, self.dialect.decimal_point, &mut sides);
+        let mut update = |table: &dyn Table| {
+            if layout.has_text_ids {
+                ensure_no_header(table, layout)?;
+            }
+            layout.update(table, self.dialect.decimal_point, &mut sides)
+        };
         let mut states = States::new(layout, table.heading()).filter(|_| self.repeats.is_none());
         for skipped in 0..self.skip {
             ensure!(table.advance()?, "it has only {skipped} rows to skip");
@@ -305,6 +318,13 @@ impl Source {
         ensure!(
             layout.op.is_none() || matches!(self.repeats, None | Some(Rule::Last)),
             "its rows name their own ops and apply in order, so --repeats does not apply"
+        );
+        ensure!(
+            self.repeats != Some(Rule::Sum)
+                || layout.weight.is_some()
+                || layout.usual_op != Op::Insert
+                || layout.shape == Shape::Bipartite,
+            "--repeats sum has no weights to add up: choose them with --weight. To count rows, add a column of ones"
         );
         Ok(((is_table_of_weights || layout.usual_op == Op::Capacity) && self.repeats != Some(Rule::Last))
             .then(|| Repeats::new(self.repeats, layout.rules())))
