@@ -245,13 +245,19 @@ class Client:
                 decimals and directions that the edges need, and standard error is told which.
         """
         rows = read_edges("insert", edges, src, dst, weight, repeats, ignore)
-        if create is not None and graph not in self.graphs():
-            chosen = fitting_definition(edges, rows, create)
-            self.create_graph(graph, create, **chosen)
-            words = "".join(f", {name}={value!r}" for name, value in chosen.items())
-            print(f"Created the graph as by create_graph({graph!r}, {create!r}{words}).", file=sys.stderr)
+        return self._insert(graph, rows, create, is_network(edges))
+
+    def _insert(self, graph: Graph, rows: Rows, create: str | None, is_of_network: bool) -> Receipt:
+        if create is not None:
+            self._producer.ensure_settled()
+            with self._producer.owing(partial(self._insert, graph, rows, create, is_of_network)):
+                if graph not in self.graphs():
+                    chosen = fitting_definition(rows, create)
+                    self.create_graph(graph, create, **chosen)
+                    words = "".join(f", {name}={value!r}" for name, value in chosen.items())
+                    print(f"Created the graph as by create_graph({graph!r}, {create!r}{words}).", file=sys.stderr)
         # In a table, a text among numbers is as likely a mistake.
-        asked = self._created_without_ids.pop(graph, None) if is_network(edges) else None
+        asked = self._created_without_ids.pop(graph, None) if is_of_network else None
         try:
             return self._send_rows(graph, rows)
         except NameAmongNumbers:
@@ -594,8 +600,8 @@ class Client:
                     state.update(self._state(graph))
             return Definition._of(state)
 
-        updates = edge_updates(rows, definition)
-        return self._producer.send(graph, updates, state.get("id"))
+        updates, are_callers_rows = edge_updates(rows, definition)
+        return self._producer.send(graph, updates, state.get("id"), are_callers_rows=are_callers_rows)
 
     def _read(
         self, graph: Graph, route: str, at: At, query: Mapping[str, int | str] | None = None, accept: str = "*/*"

@@ -42,8 +42,7 @@ def columns_of(data: Any, ends: Sequence[str | None] = ()) -> dict[str, Any]:
         table = pa.table(data)
         return _by_name(zip(table.column_names, table.columns, strict=True))
     if hasattr(data, "tocoo"):
-        matrix = data.tocoo(copy=True)
-        matrix.sum_duplicates()
+        matrix = summed(data)
         matrix.eliminate_zeros()
         return columns_of_matrix(matrix)
     if is_a(data, "networkx.classes.reportviews", "OutEdgeView"):
@@ -65,9 +64,17 @@ def _by_name(columns: Iterable[tuple[object, Any]]) -> dict[str, Any]:
     return found
 
 
+def summed(matrix: Any) -> Any:
+    """A copy of a sparse array, with one value in each place. Narrow integers would wrap around."""
+    is_narrow = matrix.dtype.kind in "iu" and matrix.dtype.itemsize < 8
+    matrix = matrix.tocoo(copy=True)
+    matrix.data = matrix.data.astype("int64") if is_narrow else matrix.data
+    matrix.sum_duplicates()
+    return matrix
+
+
 def columns_of_matrix(matrix: Any) -> dict[str, Any]:
     """A sparse array of SciPy's has an edge from row to column wherever it stores a value."""
-    matrix.sum_duplicates()
     return {"src": matrix.row, "dst": matrix.col} | ({} if matrix.dtype == bool else {"weight": matrix.data})
 
 
@@ -149,4 +156,7 @@ def array_of(columns: Mapping[str, Any], name: str) -> Any:
         except OverflowError:
             # Python's integers are taken for signed ones unless we say otherwise.
             values = pa.array([None if value is None else str(value) for value in values])
+    if pa.types.is_dictionary(values.type) and values.type.value_type == pa.string_view():
+        # Arrow cannot look up the views that Polars keeps its categories in.
+        values = values.cast(pa.dictionary(values.type.index_type, pa.large_string()))
     return values.cast(values.type.value_type) if pa.types.is_dictionary(values.type) else values

@@ -4,8 +4,11 @@
 class RoundhouseError(Exception):
     """A call failed."""
 
-    saved_rows: int = 0
-    """For a write, how many rows are saved. They are the table's first."""
+    saved_rows: int | None = 0
+    """For a write, how many rows are saved. They are the table's first.
+
+    It is None if some are saved, but rows were merged, left out or doubled before they were sent.
+    """
 
 
 class Refused(RoundhouseError):

@@ -39,7 +39,8 @@ def _table(lines: bytes, columns: dict[str, pa.DataType]) -> pa.Table:
     if not lines:
         return pa.schema(columns).empty_table()
     names, types = pa.csv.ReadOptions(column_names=list(columns)), pa.csv.ConvertOptions(column_types=columns)
-    return pa.csv.read_csv(pa.py_buffer(lines), names, convert_options=types)
+    # At the very start, Arrow would take an id's U+FEFF for a byte order mark.
+    return pa.csv.read_csv(pa.py_buffer(b"\n" + lines), names, convert_options=types)
 
 
 def whole_batches(stream: Iterable[bytes], ids: pa.DataType) -> Iterator[tuple[Changes, bytes]]:

@@ -108,7 +108,7 @@ def ensure_no_history(ends: pa.Table, unused: Mapping[str, Any]) -> None:
 
 
 def has_weight_and_cost(spare: Mapping[str, Any]) -> bool:
-    return any(name.lower() == "cost" for name in spare) and any(role_of(name) == "weight" for name in spare)
+    return any(role_of(name) == "length" for name in spare) and any(role_of(name) == "weight" for name in spare)
 
 
 def read_weights(spare: Mapping[str, Any], weight: str | Literal[False] | None, may_be_null: bool = False) -> Weights:
@@ -197,7 +197,8 @@ def ensure_no_matrix(edges: Any) -> None:
     if is_square or (is_a(edges, "numpy", "ndarray") and edges.shape in ((2, 3), (3, 3))):
         raise ValueError(
             f"an array of shape {(len(edges), 3)} may be a matrix. If its rows are edges, add src='src', dst='dst'. "
-            "Give a matrix of weights as scipy.sparse.coo_array(matrix), and an edge_index transposed"
+            "Give a matrix of weights as [(*ends, value) for ends, value in numpy.ndenumerate(matrix)], "
+            "without the zeros that stand for no edge. Give an edge_index transposed"
         )
     if is_a(edges, "pandas", "DataFrame") and [role_of(str(label)) for label in edges.columns] == ["other"] * 2:
         labels = list(map(str, edges.columns))

@@ -22,10 +22,13 @@ from ._results import ClaimOutcome, Receipt
 from ._seen import Seen
 
 REQUEST_ROWS_MAX = 20_000
-"""With the longest op and every column, this many rows fit the 1 MiB that a request may have."""
+"""Unless a mix of updates needs nearly every column, this many rows fit the 1 MiB that a request may have."""
 
 _ROW_BYTES = 52
 """What such a row takes, if its ids are numbers."""
+
+_ROWS_BYTES_MAX = 2**20 - 2048
+"""What a request has room for, beside its schema."""
 
 _IDLE_MAX_S = 30 * 60
 """A cluster may forget a producer after an hour, and then refuses its next `seq`."""
@@ -70,6 +73,7 @@ class _Place:
     unsaved: tuple[bytes, ...] | None = None
     request_rows: int = REQUEST_ROWS_MAX
     saved_rows: int = 0
+    are_callers_rows: bool = True
     # What the call has left to do once `unsaved` is saved.
     then: Callable[[Receipt], Receipt] | None = None
     unanswered: Claim | None = None
@@ -101,7 +105,11 @@ def _request_rows(updates: pa.Table) -> int:
     """How many rows go into one request. Text ids are longer than numbers."""
     texts = [updates[end] for end in ("src", "dst") if end in updates.column_names and updates[end].type == pa.string()]
     more_bytes = sum(max((pc.max(pc.binary_length(column)).as_py() or 0) - 4, 0) for column in texts)
-    return max(REQUEST_ROWS_MAX * _ROW_BYTES // (_ROW_BYTES + more_bytes), 1)
+    rows = max(REQUEST_ROWS_MAX * _ROW_BYTES // (_ROW_BYTES + more_bytes), 1)
+    # A mix of updates may have more columns than that allows for.
+    while any(updates.slice(at, rows).nbytes > _ROWS_BYTES_MAX for at in range(0, len(updates), rows)):
+        rows = rows * 9 // 10
+    return rows
 
 
 def _encoded(rows: pa.Table) -> bytes:
@@ -125,6 +133,8 @@ class Producer:
         self.turn = threading.RLock()
         self._sending = threading.Lock()
         self._owed: list[_Owed] = []
+        # A read after a write of no rows must show the earlier writes.
+        self._last_receipts: dict[str, Receipt] = {}
         self.place = _fresh() if name is None else _Place(name, next_seq, time.time())
 
     def send(
@@ -134,6 +144,7 @@ class Producer:
         graph_id: int | None = None,
         takes_over: bool = False,
         then: Callable[[Receipt], Receipt] | None = None,
+        are_callers_rows: bool = True,
     ) -> Receipt:
         """Saves the updates in order, and returns the last request's receipt. `graph_id` rules out a namesake.
 
@@ -146,11 +157,18 @@ class Producer:
         with self.turn, self._alone():
             self._begin(graph)
             if not bodies:
-                return Receipt(0, 0)
+                return self._last_receipts.get(graph, Receipt(0, 0))
             if takes_over:
                 self._gateways.take_over(graph)
             self.place = replace(
-                self.place, graph=graph, graph_id=graph_id, unsaved=bodies, request_rows=rows, saved_rows=0, then=then
+                self.place,
+                graph=graph,
+                graph_id=graph_id,
+                unsaved=bodies,
+                request_rows=rows,
+                saved_rows=0,
+                then=then,
+                are_callers_rows=are_callers_rows,
             )
             return self._finish(in_doubt=False)
 
@@ -331,8 +349,11 @@ class Producer:
                 error.add_note("A forced recovery has lost earlier writes. Send those, and the whole table again.")
                 raise
             rows_in_doubt = self.place.request_rows * (1 + (self.place.early_seq > self.place.next_seq))
+            is_countable = self.place.are_callers_rows or not saved_rows
             if isinstance(error, RoundhouseError):
-                error.saved_rows = saved_rows
+                error.saved_rows = saved_rows if is_countable else None
+            if not is_countable:
+                error.add_note("Rows were merged, left out or doubled, so the count below is no place in your table.")
             if isinstance(error, Unreachable):
                 self.place = replace(self.place, unsaved=None)
             elif isinstance(error, HistoryChanged):
@@ -400,4 +421,5 @@ class Producer:
             rows = pa.ipc.open_stream(place.unsaved[0]).read_all().num_rows
             self.place = replace(self.place, unsaved=None, saved_rows=place.saved_rows + rows)
             raise
+        self._last_receipts[place.graph] = receipt
         return receipt

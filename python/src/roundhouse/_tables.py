@@ -12,7 +12,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from ._arrays import OWN_NAMES, own_copy, read_ends, read_ids, with_graphs_ids
-from ._columns import NO_END, Triples, array_of, attributes_of, columns_of, columns_of_matrix, is_a
+from ._columns import NO_END, Triples, array_of, attributes_of, columns_of, columns_of_matrix, is_a, summed
 from ._guesses import (
     ensure_harmless,
     ensure_no_history,
@@ -27,7 +27,7 @@ from ._ids import Vertex
 from ._mixed import columns_of_lines
 from ._networks import graph_ends, node_ids
 from ._results import Definition
-from ._roles import DELETES, INSERTS, Role, role_of
+from ._roles import DELETES, INSERTS, Role, are_vertices, role_of
 from ._weights import Repeats, Weights, one_weight_each
 
 if TYPE_CHECKING:
@@ -72,6 +72,8 @@ class Rows:
     repeats: Repeats | None
     is_two_way: bool = False
     """Whether each row is two edges of a directed graph, as in an undirected graph of NetworkX."""
+    has_directions: bool = False
+    """Whether its source says that edges go one way, as a DiGraph does."""
     with_zeros: Rows | None = None
     """The rows for a graph with costs, in which the zeros that a sparse array stores are edges too."""
 
@@ -93,12 +95,18 @@ def read_edges(
         given, sides = list(network.edges(data=True)), dict(network.nodes(data="bipartite"))
         pairs = [(one, other) for one, other, _ in given]
         ends = partial(graph_ends, pairs, sides, network.is_directed(), repeats is not None or op != "insert")
-        return Rows(op, ends, read_weights(attributes_of(given, weight), weight), repeats, not network.is_directed())
-    if hasattr(edges, "tocoo") and (matrix := edges.tocoo()).dtype != bool and not matrix.data.all():
+        weights, is_directed = read_weights(attributes_of(given, weight), weight), network.is_directed()
+        return Rows(op, ends, weights, repeats, is_two_way=not is_directed, has_directions=is_directed)
+    if hasattr(edges, "tocoo"):
+        matrix = summed(edges) if repeats is None else edges.tocoo(copy=True)
         nonzero = matrix.copy()
         nonzero.eliminate_zeros()
-        with_zeros = read_edges(op, columns_of_matrix(matrix.copy()), src, dst, weight, repeats)
-        return replace(read_edges(op, nonzero, src, dst, weight, repeats), with_zeros=with_zeros)
+        read = partial(read_edges, op, src=src, dst=dst, weight=weight, repeats=repeats, ignore=ignore)
+        with_zeros = read(columns_of_matrix(matrix)) if matrix.dtype != bool and not matrix.data.all() else None
+        # One triangle is a usual way to write an undirected graph.
+        is_full = len(set(matrix.shape)) == 1 and (matrix.row < matrix.col).any() and (matrix.row > matrix.col).any()
+        has_directions = bool(is_full and (matrix != matrix.T).nnz)
+        return replace(read(columns_of_matrix(nonzero)), with_zeros=with_zeros, has_directions=has_directions)
     columns = columns_of(edges, ends=(src, dst))
     for name in [] if isinstance(ignore, bool) else [ignore] if isinstance(ignore, str) else ignore:
         if name not in columns or name in (src, dst, weight):
@@ -127,6 +135,12 @@ def read_edges(
     if may_have_states and repeats is None:
         ensure_no_history(ends, unused)
     table = partial(with_graphs_ids, ends, {"src": src, "dst": dst})
+    if is_a(edges, "networkx.classes.reportviews", "OutEdgeView"):
+        network = cast("Any", edges)._graph
+        sides = dict(network.nodes(data="bipartite"))
+        # The ends of such edges come in any order.
+        if not network.is_directed() and any(side is not None for side in sides.values()):
+            table = partial(graph_ends, list(network.edges()), sides, False, True)
     weights = read_weights(columns if weight else spare, weight)
     weights = replace(weights, is_beside_costs=not weight and has_weight_and_cost(spare))
     return Rows(op, table, replace(weights, is_third_field=isinstance(columns, Triples)), repeats)
@@ -153,8 +167,11 @@ def read_mixed(updates: Updates) -> Rows:
     return Rows(None, table, replace(weights, is_beside_costs=has_weight_and_cost(spare)), "last")
 
 
-def edge_updates(rows: Rows, definition: Callable[[], Definition]) -> pa.Table:
-    """The updates that `rows` are for one graph. Its `definition` is asked for only if it matters."""
+def edge_updates(rows: Rows, definition: Callable[[], Definition]) -> tuple[pa.Table, bool]:
+    """The updates that `rows` are for one graph, and whether each row is one of them, in order.
+
+    The graph's `definition` is asked for only if it matters.
+    """
     if rows.with_zeros and definition().objective == "min_cost":
         rows = rows.with_zeros
     table = rows.table(definition)
@@ -166,17 +183,22 @@ def edge_updates(rows: Rows, definition: Callable[[], Definition]) -> pa.Table:
             if at >= 0 and definition().weighted:
                 raise ValueError(f"{rows.weights.names[0]!r} is missing at position {at}, which is an insert")
     if rows.op is None:
-        return table
+        return table, True
+    if rows.repeats == "sum" and weights is None and len(table) and definition().weighted:
+        raise ValueError("repeats='sum' has no weights to add up. To count rows, give each the weight 1")
+    lengths = {len(table)}
     loops = pc.equal(table["src"], table["dst"])
     if (count := pc.sum(loops).as_py()) and definition().measure != "matching":
         warnings.warn(f"self-loops left out, as they are on no shortest path: {count}", stacklevel=4)
         table = table.filter(pc.invert(loops))
+        lengths.add(len(table))
     if rows.is_two_way and definition().directed:
         back = table.rename_columns(["dst", "src", *table.column_names[2:]]).select(table.column_names)
         table = pa.concat_tables([table, back])
+        lengths.add(len(table))
     if weights is not None and len(table) > 1:
         table = one_weight_each(table, rows.repeats, definition())
-    return table if rows.op == "insert" else _with_op(rows.op, table)
+    return table if rows.op == "insert" else _with_op(rows.op, table), lengths == {len(table)}
 
 
 def is_network(edges: Edges) -> bool:
@@ -184,15 +206,20 @@ def is_network(edges: Edges) -> bool:
     return is_a(edges, "networkx", "Graph")
 
 
-def fitting_definition(edges: Edges, rows: Rows, measure: str) -> dict[str, Any]:
-    """What a new graph needs for `edges` and their `rows`, as the arguments of `create_graph`."""
+def fitting_definition(rows: Rows, measure: str) -> dict[str, Any]:
+    """What a new graph needs for `rows`, as the arguments of `create_graph`."""
     weights = rows.weights
     is_weighted = measure != "matching" or weights.is_chosen
     is_weighted |= any(role_of(name) in ("weight", "gain") for name in weights.names)
+    if not is_weighted and (costs := [name for name in weights.names if role_of(name) == "length"]):
+        raise ValueError(
+            f"{costs[0]!r} may hold costs. If so, first call create_graph with objective='min_cost'. "
+            "If it does not matter, add weight=False"
+        )
     table = rows.table(lambda: Definition(measure, is_weighted, ids="text"))
     chosen: dict[str, Any] = {"ids": "text"} if table["src"].type == pa.string() else {}
     chosen |= {"weighted": True} if is_weighted and measure == "matching" else {}
-    if measure == "betweenness" and is_network(edges) and not rows.is_two_way:
+    if measure == "betweenness" and rows.has_directions:
         chosen["directed"] = True
     return chosen | ({"decimals": weights.decimals_needed()} if is_weighted and weights.fractions is not None else {})
 
@@ -200,7 +227,10 @@ def fitting_definition(edges: Edges, rows: Rows, measure: str) -> dict[str, Any]
 def vertex_updates(op: str, vertices: Iterable[Vertex]) -> Rows:
     """The same `op` for every vertex."""
     # A table would give the labels of its columns.
-    if isinstance(vertices, str | bytes | bytearray) or is_a(vertices, "pandas", "DataFrame"):
+    has_columns = isinstance(vertices, dict) and any(
+        isinstance(it, list) or getattr(it, "ndim", 0) for it in vertices.values()
+    )
+    if isinstance(vertices, str | bytes | bytearray) or is_a(vertices, "pandas", "DataFrame") or has_columns:
         raise TypeError("the vertices are a list of ids")
     table = _with_op(op, pa.table({"src": read_ends({"vertices": list(vertices)}, "vertices")}))
     return Rows(None, partial(with_graphs_ids, table, {"src": "vertices"}), Weights(), None)
@@ -219,7 +249,7 @@ def capacity_updates(capacities: Capacities) -> Rows:
     columns = columns_of(capacities)
     if len(columns) != 2:
         raise ValueError(f"capacities have two columns, the vertex and its capacity, not {list(columns)}")
-    vertex, capacity = sorted(columns, key=lambda name: role_of(name) == "capacity")
+    vertex, capacity = sorted(columns, key=lambda name: (role_of(name) == "capacity", not are_vertices("src", name)))
     # Plain tuples come as (src, dst).
     is_misplaced = vertex.lower() in {"left", *NO_END} or capacity.lower() == "vertex"
     is_misplaced |= role_of(capacity) in ("src", "dst")

@@ -27,7 +27,7 @@ class Weights:
     """Weights that the caller asked for go to a graph without weights too, which refuses them."""
     is_third_field: bool = False
     is_beside_costs: bool = False
-    """Whether they were taken for their name, though another column is named `cost`."""
+    """Whether they were taken for their name, though another column is named like a cost."""
     fractions: pa.Array | None = None
     """The values, if all that is wrong with them is that they are not whole."""
 
@@ -36,7 +36,9 @@ class Weights:
         largest = pc.max(self.fractions).as_py()
         fitting = [places for places in range(2, 7) if largest * 10**places < 2**32] or [2]
         is_exact = (pc.all(pc.equal(pc.round(self.fractions, places), self.fractions)).as_py() for places in fitting)
-        return next(itertools.compress(fitting, is_exact), fitting[max(len(fitting) - 2, 0)])
+        # If they must be rounded anyway, later ones may be ten times as large.
+        rounded = max((places for places in fitting if 10 * largest * 10**places < 2**32), default=2)
+        return next(itertools.compress(fitting, is_exact), rounded)
 
     def for_graph(self, definition: Callable[[], Definition]) -> pa.Array | None:
         """The weights to send. It raises where the alternative is to make them all 1 unasked."""
@@ -49,7 +51,8 @@ class Weights:
             return None
         if self.is_beside_costs and definition().objective == "min_cost":
             raise ValueError(
-                f"the costs may be in {self.names[0]!r} or 'cost': leave one out, or give `insert` its name as weight="
+                f"the costs may be in {self.names[0]!r} or 'cost' or the like: "
+                "leave one out, or give `insert` its name as weight="
             )
         if not self.is_chosen:
             has_costs = definition().objective == "min_cost"

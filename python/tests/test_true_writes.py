@@ -1,0 +1,69 @@
+"""A write saves what it was given, and says truly what it saved."""
+
+import signal
+
+import networkx
+import pandas
+import polars
+import pytest
+import scipy.sparse
+from conftest import Cluster
+
+from roundhouse import Client, Unavailable
+from roundhouse._results import Definition
+from roundhouse._tables import edge_updates, read_edges
+
+
+def test_an_insert_that_creates_is_resumed(cluster: Cluster) -> None:
+    client = cluster.client(patience_s=3)
+    client.graphs()
+    cluster.signal(signal.SIGSTOP, 0)
+    try:
+        with pytest.raises(Unavailable):
+            client.insert("new", [(5, 6)], create="matching")
+    finally:
+        cluster.signal(signal.SIGCONT, 0)
+    cluster.status()
+    assert (receipt := client.resume())
+    assert list(cluster.client().pairs(graph="new", after=receipt)) == [(5, 6)]
+
+
+def test_a_write_of_no_rows_has_the_last_receipt(client: Client) -> None:
+    assert client.insert("compat", [(5, 6)]) == client.insert("compat", [])
+
+
+def test_merged_rows_are_not_counted_as_the_callers() -> None:
+    rows = read_edges("insert", scipy.sparse.coo_array(([8, 3], ([0, 0], [1, 1]))), None, None, None, "min")
+    updates, are_callers_rows = edge_updates(rows, lambda: Definition("matching", True))
+    assert (updates["weight"].to_pylist(), are_callers_rows) == ([3], False)
+
+
+def test_a_new_graph_loses_no_costs_directions_or_decimals(client: Client) -> None:
+    with pytest.raises(ValueError, match="may hold costs"):
+        client.insert("a", {"src": [1], "dst": [2], "cost": [3]}, create="matching")
+    client.insert("b", scipy.sparse.coo_array([[0, 1 / 7], [2, 0]]), create="betweenness")
+    assert (client.graphs()["b"].directed, client.graphs()["b"].decimals) == (True, 6)
+
+
+def test_columns_and_sides_are_not_mixed_up(client: Client) -> None:
+    client.insert("compat", [(1, 9)])
+    receipt = client.set_capacities("compat", pandas.DataFrame({"seats": [4], "driver": [9]}))
+    assert client.explain("right", 9, after=receipt).capacity == 4
+    network = networkx.Graph([(9, 2)])
+    networkx.set_node_attributes(network, {9: 1, 2: 0}, "bipartite")
+    assert (2, 9) in list(client.pairs(graph="a", after=client.insert("a", network.edges, create="matching")))
+    client.create_graph("b", objective="min_cost")
+    with pytest.raises(ValueError, match="the costs may be in"):
+        client.insert("b", {"src": [1], "dst": [2], "weight": [3], "cost_usd": [4]})
+
+
+def test_categories_and_marks_come_back_as_written(client: Client) -> None:
+    table = polars.DataFrame({"src": polars.Series(["\ufeffa"], dtype=polars.Categorical), "dst": ["x"]})
+    client.insert("new", table, create="matching")
+    assert client.claim("\ufeffa", "x", 1, graph="new")
+    assert list(client.claims(graph="new")) == [("\ufeffa", "x", 1)]
+
+
+def test_a_load_that_needs_a_rule_does_not_advise_skipping(cluster: Cluster) -> None:
+    said = cluster.run("load", "-", "--graph", "routes", stdin=b"5,6,2\n5,6,2\n5,6,3\n", fails=True).stdout
+    assert b"whole file" in said and b"--skip" not in said
