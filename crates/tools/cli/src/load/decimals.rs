@@ -20,7 +20,7 @@ const HEADROOM: f64 = 10.;
 pub fn needed(table: &mut dyn Table, layout: &Layout, has_decimal_point: bool) -> Option<u8> {
     let column = layout.weight?;
     let (mut places, mut largest, mut is_sure, mut count) = (0, 0f64, false, 0);
-    let mark = DecimalMark::default();
+    let (mut has_point, mut has_comma) = (false, false);
     while (is_sure || count < WHOLE_ROWS_MAX) && table.advance().unwrap_or(false) {
         count += 1;
         if matches!(layout.op.and_then(|at| table.field(at)), Some(Field::Text(op)) if op_spelt(op) != Ok(Op::Insert)) {
@@ -29,10 +29,16 @@ pub fn needed(table: &mut dyn Table, layout: &Layout, has_decimal_point: bool) -
         let Some((field, weight)) = table.field(column).and_then(|field| Some((field, decimal(field)?))) else {
             continue;
         };
-        mark.check(Some(field)).ok()?;
+        if let Field::Text(text) = field {
+            has_point |= text.contains(&b'.');
+            has_comma |= text.contains(&b',');
+        }
+        if has_point && has_comma {
+            return None;
+        }
         (places, largest) = (places.max(places_meant(weight)), largest.max(weight.to_f64()));
         is_sure |= weight.places_needed() > 0 && (has_decimal_point || !may_be_thousands(field));
-        is_sure |= matches!(field, Field::Text(text) if text.contains(&b','));
+        is_sure |= has_comma;
     }
     let fits = |places: u8, weight: f64| weight * 10f64.powi(places.into()) <= u32::MAX.into();
     let exact =
@@ -46,7 +52,7 @@ pub fn needed(table: &mut dyn Table, layout: &Layout, has_decimal_point: bool) -
 pub fn mark_in(table: &mut dyn Table, column: usize) -> DecimalMark {
     let mark = DecimalMark::default();
     for _ in 0..WHOLE_ROWS_MAX {
-        if mark.is_point() || !table.advance().unwrap_or(false) || mark.check(table.field(column)).is_err() {
+        if mark.is_point_in(None) || !table.advance().unwrap_or(false) || mark.check(table.field(column)).is_err() {
             break;
         }
     }

@@ -157,7 +157,7 @@ impl Layout {
             self.mark.check(written)?;
         }
         let weight = match op {
-            Op::Insert => weight(self.rules(), written, has_decimal_point || self.mark.is_point())?,
+            Op::Insert => weight(self.rules(), written, has_decimal_point || self.mark.is_point_in(written))?,
             _ => number("weight", self.weight)?,
         };
         if op == Op::Insert && written.is_none() && self.weight.is_some() && self.shape != Shape::Bipartite {

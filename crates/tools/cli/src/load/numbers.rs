@@ -86,9 +86,10 @@ pub struct DecimalMark {
 }
 
 impl DecimalMark {
-    /// Whether the user or a number such as `9.5` has shown that points are decimal.
-    pub fn is_point(&self) -> bool {
-        self.shown.get().map_or(self.has_fractions, |mark| mark == b'.')
+    /// Whether the user or a number such as `9.5` has shown that a point in `field` is decimal.
+    pub fn is_point_in(&self, field: Option<Field>) -> bool {
+        let is_whole = matches!(field, Some(Field::Text(text)) if text.ends_with(b".000"));
+        self.shown.get().map_or(self.has_fractions && !is_whole, |mark| mark == b'.')
     }
 
     pub fn check(&self, field: Option<Field>) -> Result<()> {
