@@ -1,0 +1,8 @@
+# `load` lost or invented rows of names, and succeeded
+
+- **Found by** a tester of the clients.
+- **How it showed:** Rows such as `#rust,ann` were dropped, as were those above `left,right` or between stray quotes. Second headers and `#N/A` became vertices, and printed pairs did not load back.
+- **Cause:** Rows were told from other lines by their numbers, and text ids have none.
+- **Fix:** The reader is given the kind of ids first. What is quoted is taken as it stands, and output is quoted to suit.
+- **Cost:** Text ids such as `17.0` or `NULL` need quotes.
+- **Test:** `no_row_of_names_is_passed_over`, `what_is_no_name_becomes_no_vertex`, `printed_ids_load_back`
