@@ -6,7 +6,8 @@
 
 **Cause.** An interrupt within `threading.Condition` leaves its lock held.
 
-**Still open.** We had an interrupted request give up the pool. Another tester showed that it then hangs in urllib3's own clean-up, so that was undone.
-A pool whose queue has no lock might do, and was not tried.
+**Fix.** The pool's queue has no lock (`_pools.py`). At first we had an interrupted request give up the pool. Another tester showed that it then hangs in urllib3's own clean-up, so that was undone.
 
-**Test.** `test_a_client_goes_on_after_an_interrupt_within_the_lock_of_its_pool` in `python/tests/test_retries.py` is expected to fail.
+**Cost.** None.
+
+**Test.** `test_a_client_goes_on_after_an_interrupt_within_the_lock_of_its_pool` in `python/tests/test_retries.py`.

@@ -29,7 +29,6 @@ def answer(status: int, body: bytes = b'{"error": {"code": "conflict", "message"
 
 
 HANG_UP = b""
-KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="See docs/known-issues.md.")
 RECEIPT = answer(200, b'{"batch": 7, "position": 1}')
 
 
@@ -299,7 +298,6 @@ def test_a_refilled_buffer_behind_another_kind_of_column_changes_nothing(client:
     assert list(client.edges("routes", 1, after=receipt)) == [(1, 2, 30)]
 
 
-@KNOWN_ISSUE
 def test_a_client_goes_on_after_an_interrupt_within_the_lock_of_its_pool(client: Client) -> None:
     pool: Any = client._gateways._pool.connection_from_url(client._gateways._urls[0])
     caller = threading.Thread(target=client.graphs, daemon=True)

@@ -47,8 +47,8 @@ def test_a_new_graph_loses_no_costs_directions_or_decimals(client: Client) -> No
 
 def test_columns_and_sides_are_not_mixed_up(client: Client) -> None:
     client.insert("compat", [(1, 9)])
-    receipt = client.set_capacities("compat", pandas.DataFrame({"seats": [4], "driver": [9]}))
-    assert client.explain("right", 9, after=receipt).capacity == 4
+    with pytest.raises(ValueError, match="do not seem to be in the order"):
+        client.set_capacities("compat", pandas.DataFrame({"seats": [4], "driver": [9]}))
     network = networkx.Graph([(9, 2)])
     networkx.set_node_attributes(network, {9: 1, 2: 0}, "bipartite")
     assert (2, 9) in list(client.pairs(graph="a", after=client.insert("a", network.edges, create="matching")))
@@ -67,3 +67,25 @@ def test_categories_and_marks_come_back_as_written(client: Client) -> None:
 def test_a_load_that_needs_a_rule_does_not_advise_skipping(cluster: Cluster) -> None:
     said = cluster.run("load", "-", "--graph", "routes", stdin=b"5,6,2\n5,6,2\n5,6,3\n", fails=True).stdout
     assert b"whole file" in said and b"--skip" not in said
+
+
+def test_twenty_thousand_updates_of_every_kind_are_one_request(client: Client) -> None:
+    client.create_graph("new", decimals=2)
+    mix = [("insert", 1, 2, 9.5), ("capacity", 2, 3), ("release", 1, 2, 7)]
+    rest = [("retire_right", truck, 600_000) for truck in range(19_997)]
+    receipt = client.apply("new", [*mix, *rest])
+    assert client.next_seq == 2 and list(client.edges("left", 1, graph="new", after=receipt)) == [(1, 2, 9.5)]
+    with pytest.raises(ValueError, match="one atomic request"):
+        client.apply("new", [*mix, *[("expire_claim", 2**63, 2**63, 600_000)] * 19_997])
+
+
+def test_a_repeated_claim_is_not_granted_once_the_pair_is_anothers(cluster: Cluster, client: Client) -> None:
+    client.insert("compat", [(12, 40)])
+    late = cluster.client(producer="dispatcher", patience_s=0)
+    with pytest.raises(Unavailable):
+        late.claim(12, 40, 7)
+    assert cluster.client(producer="dispatcher").claim(12, 40, 7), "its request arrives after all"
+    client.release(12, 40, 7)
+    assert client.claim(12, 40, 8)
+    late._gateways.patience_s = 60
+    assert late.claim(12, 40, 7).reason == "not_held"

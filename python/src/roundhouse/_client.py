@@ -25,9 +25,10 @@ from ._edges import Explanation, VertexEdges
 from ._errors import Refused, RoundhouseError
 from ._events import changes_of, claims_of, whole_batches
 from ._folders import gateways_in
-from ._gateways import ARROW, FIRST_TIMEOUT_S, Gateways, graph_path
+from ._gateways import FIRST_TIMEOUT_S, Gateways, graph_path
 from ._ids import Ids, Vertex, id_type, text_of
 from ._producer import Claim, Producer
+from ._requests import ARROW
 from ._results import (
     Betweenness,
     Changes,
@@ -318,8 +319,16 @@ class Client:
         still holds the pair. So `renew` without `ttl_ms` confirms an offer, unless that has run out.
         """
         terms = ({} if ttl_ms is None else {"ttl_ms": operator.index(ttl_ms)}) | ({"renew": True} if renew else {})
-        outcome = self._producer.claim(replace(self._claim(graph, left, right, owner), terms=terms))
+        claim = replace(self._claim(graph, left, right, owner), terms=terms)
+        with self._producer.turn:
+            earlier = self._producer.place.unanswered
+            outcome = self._producer.claim(claim)
         self._seen.note(graph, outcome.batch)
+        # A repeat gets the first answer, and the pair may be another's by now.
+        if outcome and earlier and earlier.terms == terms:
+            batch, is_held = self._look_up(claim, {})
+            if not is_held:
+                return replace(outcome, batch=batch, granted=False, reason="not_held")
         return outcome
 
     def release(self, left: Vertex, right: Vertex, owner: int, *, graph: Graph = "compat") -> Receipt:
@@ -559,24 +568,24 @@ class Client:
         """It is never kept: someone else may drop the graph at any time, and make another of its name."""
         return self._gateways.call(f"{graph_path(graph)}/state", BaseHTTPResponse.json)
 
+    def _look_up(self, claim: Claim, at: At) -> tuple[int, bool]:
+        """A batch, and whether it has the claim."""
+        batch, body, _ = self._read(claim.graph, f"matching/left/{_segment(claim.left)}", at)
+        shown = json.loads(body)
+        right = int(claim.right) if isinstance(shown["right"], int) else claim.right
+        return batch, (shown["right"], shown["owner"]) == (right, claim.owner)
+
     def _outlasts(self, claim: Claim, release: Receipt) -> bool:
         """Whether a pair is held after its release. A claim that is saved in the same batch is judged after it."""
         if release.batch > self._state(claim.graph).get("claims_through", release.batch):
             return False
-
-        def look_up(at: At) -> tuple[int, bool]:
-            batch, body, _ = self._read(claim.graph, f"matching/left/{_segment(claim.left)}", at)
-            shown = json.loads(body)
-            right = int(claim.right) if isinstance(shown["right"], int) else claim.right
-            return batch, (shown["right"], shown["owner"]) == (right, claim.owner)
-
-        newest, is_held = look_up({"after": release})
+        newest, is_held = self._look_up(claim, {"after": release})
         # Only the first result that shows the release counts. After that, the owner may have claimed the pair anew.
         earlier = range(release.batch, newest if is_held else 0)
         is_known = len(earlier) <= _SKIPPED_BATCHES_MAX
         for batch in earlier[:_SKIPPED_BATCHES_MAX]:
             try:
-                return look_up({"batch": batch})[1]
+                return self._look_up(claim, {"batch": batch})[1]
             except Refused as refusal:
                 if refusal.status == 410:
                     is_known = False

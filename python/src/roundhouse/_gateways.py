@@ -24,9 +24,10 @@ from urllib3 import BaseHTTPResponse
 from urllib3.exceptions import ConnectTimeoutError, HTTPError, ReadTimeoutError
 
 from ._errors import Forgotten, Refused, Unavailable, Unreachable
+from ._pools import pools
+from ._requests import media_type
 from ._seen import Seen
 
-ARROW = "application/vnd.apache.arrow.stream"
 FIRST_TIMEOUT_S = 2.0
 _PATIENCE_S = 60.0
 _FIRST_CONTACT_PATIENCE_S = 2.0
@@ -77,7 +78,7 @@ class Gateways:
             raise ValueError("a client needs the address of at least one gateway")
         self._turn = random.SystemRandom().randrange(len(self._urls))
         self._headers = {"Authorization": f"Bearer {token.strip()}"} if token else {}
-        self._ca_file = ca_file and os.fspath(ca_file)
+        self._ca_file = os.fspath(ca_file) if ca_file else None
         self._pools: dict[int, urllib3.PoolManager] = {}
         self.patience_s = _PATIENCE_S if patience_s is None else patience_s
         self._gives_up_early = patience_s is None
@@ -89,8 +90,7 @@ class Gateways:
     def _pool(self) -> urllib3.PoolManager:
         """This process's own. On a connection that a fork has shared, either side may read the other's answer."""
         if (process := os.getpid()) not in self._pools:
-            pool = urllib3.PoolManager(len(self._urls), ca_certs=self._ca_file, maxsize=4, retries=False)
-            self._pools = {process: pool}
+            self._pools = {process: pools(len(self._urls), self._ca_file)}
         return self._pools[process]
 
     def close(self) -> None:
@@ -112,7 +112,7 @@ class Gateways:
     def post_meanwhile(self, target: str, body: bytes) -> Future[BaseHTTPResponse | None]:
         """Makes one attempt at a write, on another thread. Without a response, its outcome is unknown."""
         url, outcome = self._urls[self._turn % len(self._urls)] + target, Future[BaseHTTPResponse | None]()
-        headers = {**self._headers, **self._bookmark(), _TICKET: self._ticket, "Content-Type": ARROW}
+        headers = {**self._headers, **self._bookmark(), _TICKET: self._ticket, "Content-Type": media_type(body)}
 
         def attempt() -> None:
             response = None

@@ -13,22 +13,13 @@ from dataclasses import dataclass, field, replace
 from urllib.parse import quote
 
 import pyarrow as pa
-import pyarrow.compute as pc
 from urllib3 import BaseHTTPResponse
 
 from ._errors import Forgotten, HistoryChanged, Refused, RoundhouseError, Unavailable, Unreachable
-from ._gateways import ARROW, Gateways, graph_path
+from ._gateways import Gateways, graph_path
+from ._requests import REQUEST_ROWS_MAX, bodies_of, media_type
 from ._results import ClaimOutcome, Receipt
 from ._seen import Seen
-
-REQUEST_ROWS_MAX = 20_000
-"""Unless a mix of updates needs nearly every column, this many rows fit the 1 MiB that a request may have."""
-
-_ROW_BYTES = 52
-"""What such a row takes, if its ids are numbers."""
-
-_ROWS_BYTES_MAX = 2**20 - 2048
-"""What a request has room for, beside its schema."""
 
 _IDLE_MAX_S = 30 * 60
 """A cluster may forget a producer after an hour, and then refuses its next `seq`."""
@@ -101,24 +92,6 @@ def _fresh() -> _Place:
     return _Place(f"python-{secrets.token_hex(8)}", 1, time.time())
 
 
-def _request_rows(updates: pa.Table) -> int:
-    """How many rows go into one request. Text ids are longer than numbers."""
-    texts = [updates[end] for end in ("src", "dst") if end in updates.column_names and updates[end].type == pa.string()]
-    more_bytes = sum(max((pc.max(pc.binary_length(column)).as_py() or 0) - 4, 0) for column in texts)
-    rows = max(REQUEST_ROWS_MAX * _ROW_BYTES // (_ROW_BYTES + more_bytes), 1)
-    # A mix of updates may have more columns than that allows for.
-    while any(updates.slice(at, rows).nbytes > _ROWS_BYTES_MAX for at in range(0, len(updates), rows)):
-        rows = rows * 9 // 10
-    return rows
-
-
-def _encoded(rows: pa.Table) -> bytes:
-    sink = pa.BufferOutputStream()
-    with pa.ipc.new_stream(sink, rows.schema) as writer:
-        writer.write_table(rows.combine_chunks())
-    return bytes(sink.getvalue())
-
-
 class Producer:
     """A sender of numbered requests, in order."""
 
@@ -152,8 +125,7 @@ class Producer:
         If it is broken off, `resume` hands the receipt to `then`.
         """
         graph_path(graph)  # A bad name must not leave a write to be resumed.
-        rows = _request_rows(updates)
-        bodies = tuple(_encoded(updates.slice(at, rows)) for at in range(0, len(updates), rows))
+        bodies, rows = bodies_of(updates)
         with self.turn, self._alone():
             self._begin(graph)
             if not bodies:
@@ -382,7 +354,7 @@ class Producer:
             return self._gateways.call(
                 self._updates_target(ahead),
                 _receipt_in,
-                headers={"Content-Type": ARROW},
+                headers={"Content-Type": media_type(place.unsaved[ahead])},
                 body=place.unsaved[ahead],
                 in_doubt=in_doubt,
                 numbered=(place.next_seq + ahead, place.sent_at),

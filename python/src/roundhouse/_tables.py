@@ -249,10 +249,13 @@ def capacity_updates(capacities: Capacities) -> Rows:
     columns = columns_of(capacities)
     if len(columns) != 2:
         raise ValueError(f"capacities have two columns, the vertex and its capacity, not {list(columns)}")
-    vertex, capacity = sorted(columns, key=lambda name: (role_of(name) == "capacity", not are_vertices("src", name)))
+    vertex, capacity = sorted(columns, key=lambda name: role_of(name) == "capacity")
     # Plain tuples come as (src, dst).
     is_misplaced = vertex.lower() in {"left", *NO_END} or capacity.lower() == "vertex"
     is_misplaced |= role_of(capacity) in ("src", "dst")
+    is_misplaced |= (
+        role_of(capacity) != "capacity" and are_vertices("src", capacity) and not are_vertices("src", vertex)
+    )
     if is_misplaced and (vertex, capacity) != ("src", "dst"):
         raise ValueError(f"the columns {list(columns)} do not seem to be in the order (right vertex, capacity)")
     table = pa.table({"src": read_ends(columns, vertex), "capacity": read_ids(columns, capacity)})

@@ -89,17 +89,14 @@ impl Booking {
         let Self { left, right, owner, graph, json, connect } = self;
         let client = connect.client()?;
         let mut producer = client.producer().taking_over();
+        let claim = Claim { left: left.clone(), right: right.clone(), owner };
         // A killed command's claim may be saved in the release's own batch, and is then judged after it.
         let (receipt, shown) = loop {
-            let release = Claim { left: left.clone(), right: right.clone(), owner }.named_release();
-            let receipt = producer.send_body(graph, Body::named(&[release])).await?;
+            let receipt = producer.send_body(graph, Body::named(&[claim.named_release()])).await?;
             let shown = first_showing(&client.with_ids().on(graph), &left, receipt).await;
             let (shown, is_first) =
                 shown.context("it is saved, but no result shows yet whether the claim has ended")?;
-            // The command line has texts, of which a graph of numbers takes `040` for 40.
-            let is_it =
-                |id: &Id| *id == right || right.to_string().parse().is_ok_and(|number| *id == Id::Number(number));
-            if shown.owner != Some(owner) || !shown.right.as_ref().is_some_and(is_it) {
+            if !claim.is_held_in(&shown) {
                 break (receipt, shown);
             }
             ensure!(is_first, "it is saved, but the pair is held, and it is too late to tell by which claim");

@@ -5,7 +5,7 @@ use roundhouse_model::{Batch, Update};
 use serde::{Deserialize, Serialize};
 
 use crate::producer::Post;
-use crate::{Error, Graph, Ids, NamedUpdate, Pair, Producer, Receipt, Row, VertexId};
+use crate::{At, Error, Graph, Id, Ids, Lookup, NamedUpdate, Pair, Producer, Receipt, Row, VertexId};
 
 /// How often [`Producer::book`] is judged at most. Each time, an earlier claim on the same vertex has had its turn.
 const BOOKING_ATTEMPTS_MAX: usize = 20;
@@ -38,6 +38,14 @@ impl<I: VertexId> Claim<I> {
     /// As [`Claim::release`], whatever its ids are.
     pub fn named_release(&self) -> NamedUpdate {
         NamedUpdate::new(Update::release(0, 0, self.owner), &self.left.to_string(), &self.right.to_string())
+    }
+
+    /// Whether a look-up of its left vertex shows it.
+    pub fn is_held_in(&self, shown: &Lookup<Id>) -> bool {
+        let right = self.right.to_string();
+        // A graph of numbers takes `040` for 40.
+        let is_it = |id: &Id| id.to_string() == right || right.parse().is_ok_and(|number| *id == Id::Number(number));
+        shown.owner == Some(self.owner) && shown.right.as_ref().is_some_and(is_it)
     }
 }
 
@@ -111,7 +119,7 @@ impl Producer {
     /// Has `claim` judged once, and waits for the outcome.
     ///
     /// After [`Error::Unavailable`], or if the future is dropped, the pair may be held. Make the same claim again to learn
-    /// whether it is: that is a repeat, and is not judged twice.
+    /// whether it is: that is a repeat, and is not judged twice. A grant that has ended since gives [`Reason::NotHeld`].
     pub async fn claim<I: VertexId>(&mut self, graph: Graph, claim: Claim<I>) -> Result<ClaimOutcome, Error> {
         self.claim_with(graph, claim, ClaimTerms::default()).await
     }
@@ -123,12 +131,20 @@ impl Producer {
         claim: Claim<I>,
         terms: ClaimTerms,
     ) -> Result<ClaimOutcome, Error> {
-        let body = serde_json::to_vec(&Asking { claim, terms }).expect("a claim is plain data").into();
+        let body = serde_json::to_vec(&Asking { claim: &claim, terms }).expect("a claim is plain data").into();
         let mut post = Post::new(graph, "matching/claims", body);
         post.is_slow = true;
+        let is_repeat = self.sent_at().is_some();
         let outcome: ClaimOutcome =
             if self.is_owing(&post) { self.repeat(post).await } else { self.begin(post).await }?;
         self.client.shared.seen.lock().note(graph, outcome.batch);
+        // A repeat gets the first answer, and the pair may be another's by now.
+        if is_repeat && outcome.granted {
+            let now = self.client.with_ids().on(graph).left(Id::from(&*claim.left.to_string()), At::Latest).await?;
+            if !claim.is_held_in(&now) {
+                return Ok(ClaimOutcome { batch: now.batch, granted: false, reason: Some(Reason::NotHeld) });
+            }
+        }
         Ok(outcome)
     }
 

@@ -240,14 +240,19 @@ async fn a_booking_repeats_what_is_unknown_and_tries_anew_what_is_contended() {
 
 #[tokio::test]
 async fn a_claim_of_unknown_outcome_cannot_be_released_until_it_is_repeated() {
-    let options = Options { patience: Duration::from_secs(2), ..unhurried() };
-    let (script, client) =
-        Script::serve(&[Reply::Silence, Reply::Chunks(&[r#"{"batch": 4, "granted": true}"#])], options).await;
-    let (mut producer, claim) = (client.resume_producer("p", 1).unwrap(), Claim { left: 12, right: 40, owner: 7 });
-    assert!(matches!(producer.claim(Graph::Compat, claim).await, Err(Error::Unavailable(_))));
-    assert!(matches!(producer.send(Graph::Compat, &[claim.release()]).await, Err(Error::BadInput(_))));
-    assert!(producer.claim(Graph::Compat, claim).await.unwrap().granted);
-    assert_eq!((script.seqs(), producer.next_seq()), (vec!["1".into(); 2], 2));
+    let held = Reply::Chunks(&[r#"{"batch": 9, "left": 12, "right": 40, "owner": 7}"#]);
+    let anothers = Reply::Chunks(&[r#"{"batch": 9, "left": 12, "right": 40, "owner": 8}"#]);
+    for (now, is_held) in [(held, true), (anothers, false)] {
+        let options = Options { patience: Duration::from_secs(2), ..unhurried() };
+        let (script, client) =
+            Script::serve(&[Reply::Silence, Reply::Chunks(&[r#"{"batch": 4, "granted": true}"#]), now], options).await;
+        let (mut producer, claim) = (client.resume_producer("p", 1).unwrap(), Claim { left: 12, right: 40, owner: 7 });
+        assert!(matches!(producer.claim(Graph::Compat, claim).await, Err(Error::Unavailable(_))));
+        assert!(matches!(producer.send(Graph::Compat, &[claim.release()]).await, Err(Error::BadInput(_))));
+        assert_eq!(producer.claim(Graph::Compat, claim).await.unwrap().granted, is_held);
+        assert!(script.requests.lock().pop().unwrap().1.contains("/left/12"));
+        assert_eq!((script.seqs(), producer.next_seq()), (vec!["1".into(); 2], 2));
+    }
 }
 
 #[tokio::test]
