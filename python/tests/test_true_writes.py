@@ -72,7 +72,7 @@ def test_a_load_that_needs_a_rule_does_not_advise_skipping(cluster: Cluster) -> 
 def test_twenty_thousand_updates_of_every_kind_are_one_request(client: Client) -> None:
     client.create_graph("new", decimals=2)
     mix = [("insert", 1, 2, 9.5), ("capacity", 2, 3), ("release", 1, 2, 7)]
-    rest = [("retire_right", truck, 600_000) for truck in range(19_997)]
+    rest = [("expire_right", truck, 600_000) for truck in range(19_997)]
     receipt = client.apply("new", [*mix, *rest])
     assert client.next_seq == 2 and list(client.edges("left", 1, graph="new", after=receipt)) == [(1, 2, 9.5)]
     with pytest.raises(ValueError, match="one atomic request"):
