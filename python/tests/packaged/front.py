@@ -4,6 +4,7 @@ import socket
 import ssl
 import struct
 import threading
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
@@ -18,6 +19,8 @@ class Front:
         self._listener, self.broker_port = socket.create_server(("127.0.0.1", port)), broker_port
         self._login, self._tls = f"\0feed\0{password}".encode(), None
         self._open: set[socket.socket] = set()
+        self.edit: Callable[[bytes], bytes] = lambda request: request
+        """What the broker gets in place of a request."""
         if folder:
             self._tls = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
             self._tls.load_cert_chain(folder / "server.crt", folder / "server.key")
@@ -54,7 +57,7 @@ class Front:
                     is_admitted = request.endswith(self._login)
                     reply = struct.pack(">ihhiq", number, 0 if is_admitted else _AUTHENTICATION_FAILED, -1, 0, 0)
                 elif is_admitted or key == 18:  # ApiVersions comes first.
-                    _send(broker, request)
+                    _send(broker, self.edit(request))
                     reply = _receive(broker)
                 else:
                     break

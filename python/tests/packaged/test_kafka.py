@@ -15,6 +15,7 @@ import pytest
 from confluent_kafka import Producer
 from conftest import PATIENCE_S, PROGRAM, Cluster, Start, eventually
 from front import Front
+from model_broker import ModelBroker
 from services import PASSWORD, Connect, Connector, Kafka, certify, digest, free_port, harass, while_running
 from services import connect as connect
 
@@ -248,21 +249,42 @@ def test_old_deletes_end_no_claim_of_a_restored_graph(
     eventually("the replay", lambda: client.matching().claimed == 0)
 
 
-def test_it_notices_new_partitions(
-    cluster: Cluster, kafka: Kafka, front: Front, front_port: int, connect: Connect
-) -> None:
-    """Another broker takes the first one's place, with a wider topic of the same name."""
-    with closing(Kafka(advertised_port=front_port)) as wider:
-        front.broker_port = wider.port
-        wider.create("offers", 4)
-        wider.write("offers", [(str(number), json.dumps({"src": number, "dst": 1})) for number in range(40)])
-        front.broker_port = kafka.port
-        kafka.create("offers", 1)
-        connector = connect(cluster, "from-kafka", *on(kafka, "offers"))
+@pytest.mark.parametrize("is_cut", [True, False])
+def test_it_notices_new_partitions(cluster: Cluster, front_port: int, connect: Connect, is_cut: bool) -> None:
+    """It takes the model of a broker, whose topic stays the same one as it grows."""
+    with closing(ModelBroker()) as broker, closing(Front(front_port, broker.port)) as front:
+        broker.port, broker.address = front_port, f"127.0.0.1:{front_port}"
+        broker.create("wider", 4)
+        broker.write("wider", [(str(number), json.dumps({"src": number, "dst": 1})) for number in range(40)])
+        broker.create("offers", 1)
+        connector = connect(cluster, "from-kafka", *on(broker, "offers"))
         eventually("an idle connector", lambda: connector.metric("progress_timestamp_seconds"))
-        front.broker_port = wider.port
-        front.cut()
+        broker.topics["offers"] = broker.topics["wider"]
+        if is_cut:
+            front.cut()
         eventually("every partition's records", lambda: cluster.saved_updates() == 40)
+
+
+@pytest.mark.xfail(strict=True, raises=ChildProcessError, reason="journal/bugs/tansu-crashes-the-kafka-library.md")
+def test_it_outlives_a_fetch_of_a_topic_that_tansu_no_longer_has(
+    cluster: Cluster, kafka: Kafka, front: Front, connect: Connect
+) -> None:
+    edited: list[bytes] = []
+
+    def with_another_topic_id(request: bytes) -> bytes:
+        if int.from_bytes(request[:2]) != 1:  # The key of a fetch.
+            return request
+        edited.append(request)
+        return request[:45] + bytes([request[45] ^ 1]) + request[46:]
+
+    kafka.create("offers")
+    connector = connect(cluster, "from-kafka", *on(kafka, "offers"))
+    eventually("an idle connector", lambda: connector.metric("progress_timestamp_seconds"))
+    front.edit = with_another_topic_id
+    eventually("some fetches", lambda: len(edited) > 20 or not connector.is_running)
+    if connector.process.poll() == -signal.SIGSEGV:
+        raise ChildProcessError
+    assert connector.is_running
 
 
 def test_it_lags_and_then_stops_if_records_are_discarded_unread(cluster: Cluster, connect: Connect) -> None:
