@@ -73,7 +73,8 @@ def test_a_server_that_is_less_safe_than_the_url_asks_is_refused(
     assert "channel binding" in failure(postgres.url + "?channel_binding=require")
     postgres.administer("ALTER SYSTEM SET ssl = off")
     postgres.restart()
-    assert "does not offer TLS" in failure(f"host=localhost port={postgres.port} user=feed sslmode=require")
+    for setting in (" sslmode=require", " sslmode = require", "\nsslmode='require'"):
+        assert "does not offer TLS" in failure(f"host=localhost port={postgres.port} user=feed{setting}")
 
 
 @pytest.mark.parametrize("method", ["password", "md5"])
@@ -102,6 +103,20 @@ def test_a_login_is_bound_to_a_certificate_as_the_manual_of_postgres_makes_it(
     postgres.restart()
     connector = feed(cluster, connect, postgres.url + "?channel_binding=require")
     assert_it_streams(cluster, postgres, connector, is_encrypted=True)
+
+
+def test_a_failure_of_tls_is_no_reason_for_plain_text(cluster: Cluster, postgres: Postgres, connect: Connect) -> None:
+    assert "without" not in feed(cluster, connect, postgres.url, PGPASSWORD="wrong").failure()
+    key = "-newkey ec -pkeyopt ec_paramgen_curve:P-521"
+    openssl(postgres, f"req -x509 -nodes -out server.crt -keyout server.key -subj /CN=localhost {key}")
+    postgres.restart()
+    assert "cannot begin TLS" in feed(cluster, connect, postgres.url).failure()
+
+
+def test_a_server_may_insist_on_a_large_curve(cluster: Cluster, postgres: Postgres, connect: Connect) -> None:
+    postgres.administer("ALTER SYSTEM SET ssl_ecdh_curve = secp384r1")
+    postgres.restart()
+    assert_it_streams(cluster, postgres, feed(cluster, connect, postgres.url), is_encrypted=True)
 
 
 def test_a_user_may_log_in_by_a_certificate(cluster: Cluster, postgres: Postgres, connect: Connect) -> None:

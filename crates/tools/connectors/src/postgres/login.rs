@@ -9,12 +9,18 @@ use postgres_protocol::message::frontend;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_postgres::Config;
 use tokio_postgres::config::ChannelBinding;
+use tokio_postgres::error::SqlState;
 use tokio_postgres::fallible_iterator::FallibleIterator;
 
 use super::server::Stream;
 
 /// A login's messages are far shorter.
 const MESSAGE_BYTES_MAX: usize = 64 << 10;
+
+/// The server's rules have no place for this user on this kind of connection. A wrong password is something else.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct NotAdmitted(String);
 
 /// Opens a session, up to the message that accepts the user. `end_point` is that of the stream's TLS, if it has one.
 pub async fn log_in(
@@ -92,7 +98,12 @@ async fn receive(server: &mut dyn Stream) -> Result<Message> {
     match Message::parse(&mut bytes)?.context("the server is no Postgres")? {
         Message::ErrorResponse(error) => {
             let text = error.fields().find(|field| Ok(field.type_() == b'M'))?.context("the server refuses")?;
-            bail!("{}", String::from_utf8_lossy(text.value_bytes()))
+            let text = String::from_utf8_lossy(text.value_bytes()).into_owned();
+            let code = SqlState::INVALID_AUTHORIZATION_SPECIFICATION;
+            if error.fields().any(|field| Ok(field.type_() == b'C' && field.value_bytes() == code.code().as_bytes()))? {
+                bail!(NotAdmitted(text));
+            }
+            bail!(text)
         }
         message => Ok(message),
     }

@@ -20,7 +20,7 @@ use tokio_postgres::{Client, Config, NoTls};
 use tokio_rustls::TlsConnector;
 
 use super::history::{Mark, Sign};
-use super::login::log_in;
+use super::login::{NotAdmitted, log_in};
 use super::tls::{Mode, Tls, end_point};
 use super::tunnel::relay;
 
@@ -140,7 +140,7 @@ impl ServerFlags {
             if server.read_u8().await? == b'S' {
                 match encrypted(server, host, &tls, &config, parameters).await {
                     // A server may offer TLS, and let this user in only without it.
-                    Err(error) if tls.mode == Mode::Prefer => refusal = Some(error),
+                    Err(error) if tls.mode == Mode::Prefer && error.is::<NotAdmitted>() => refusal = Some(error),
                     outcome => return outcome,
                 }
                 (server, _) = dial(&config).await?;
@@ -149,7 +149,11 @@ impl ServerFlags {
         }
         match (log_in(&mut server, &config, parameters, None).await, refusal) {
             (Err(error), Some(refusal)) => bail!("with TLS: {refusal:#}; without: {error:#}"),
-            (outcome, _) => outcome.map(|()| server),
+            (Ok(()), Some(refusal)) => {
+                tracing::warn!("the connection to Postgres is not encrypted, since with TLS it says: {refusal}");
+                Ok(server)
+            }
+            (outcome, None) => outcome.map(|()| server),
         }
     }
 }
@@ -180,7 +184,13 @@ async fn encrypted(
     config: &Config,
     parameters: &[(&str, &str)],
 ) -> Result<Box<dyn Stream>> {
-    let mut server = TlsConnector::from(Arc::new(tls.config()?)).connect(host.to_owned().try_into()?, plain).await?;
+    let shaking = TlsConnector::from(Arc::new(tls.config()?)).connect(host.to_owned().try_into()?, plain);
+    let mut server = shaking.await.context(match tls.mode {
+        Mode::Prefer | Mode::Require => {
+            "cannot begin TLS, for which the server's key must be RSA, Ed25519, P-256 or P-384"
+        }
+        _ => "cannot begin TLS",
+    })?;
     let end_point = server.get_ref().1.peer_certificates().and_then(|chain| end_point(chain.first()?));
     log_in(&mut server, config, parameters, end_point).await?;
     Ok(Box::new(server))

@@ -43,17 +43,11 @@ impl Tls {
     pub fn take_from(address: &str, ca_file: Option<&Path>) -> Result<(Self, String)> {
         let variables = PARAMETERS.iter().filter_map(|&(name, variable)| Some((name, env::var(variable).ok()?)));
         let mut found = BTreeMap::from_iter(variables);
-        let is_url = ["postgres://", "postgresql://"].iter().any(|scheme| address.starts_with(scheme));
-        let (start, separator) =
-            if is_url { (address.find('?').map_or(address.len(), |at| at + 1), "&") } else { (0, " ") };
-        let mut rest = Vec::new();
-        for pair in address[start..].split(separator) {
-            match pair.split_once('=').filter(|(name, _)| PARAMETERS.iter().any(|known| known.0 == *name)) {
-                Some((name, value)) if is_url => {
-                    drop(found.insert(name, percent_decode_str(value).decode_utf8()?.into()))
-                }
-                Some((name, value)) => drop(found.insert(name, value.trim_matches('\'').into())),
-                None => rest.push(pair),
+        let (mut rest, settings) = settings_of(address).context("--postgres is no URL that is understood here")?;
+        for Setting { name, value, written } in settings {
+            match PARAMETERS.iter().find(|known| known.0 == name) {
+                Some(known) => drop(found.insert(known.0, value)),
+                None => rest += written,
             }
         }
         let mut take = |name| found.remove(name).filter(|value| !value.is_empty());
@@ -77,11 +71,13 @@ impl Tls {
         // Anyone can get a certificate from a public issuer, for a name of their own.
         ensure!(mode != Mode::VerifyCa || issuers.is_some(), "sslmode=verify-ca needs sslrootcert=FILE");
         let identity = take("sslcert").map(|chain| (chain.clone(), take("sslkey").unwrap_or(chain)));
-        Ok((Self { mode, issuers, identity }, address[..start].to_owned() + &rest.join(separator)))
+        Ok((Self { mode, issuers, identity }, rest))
     }
 
     pub fn config(&self) -> Result<ClientConfig> {
-        let cryptography = roundhouse_keys::cryptography();
+        // A server's `ssl_ecdh_curve` may allow only P-384.
+        let mut cryptography = roundhouse_keys::cryptography();
+        Arc::make_mut(&mut cryptography).kx_groups.push(rustls::crypto::ring::kx_group::SECP384R1);
         let trusted = match &self.issuers {
             _ if self.mode < Mode::VerifyCa => Vec::new(),
             Some(path) => certificates(path)?,
@@ -95,6 +91,54 @@ impl Tls {
         let key = PrivateKeyDer::from_pem_file(key).with_context(|| format!("cannot read {key}"))?;
         Ok(builder.with_client_auth_cert(certificates(chain.as_ref())?, key)?)
     }
+}
+
+struct Setting<'a> {
+    name: String,
+    value: String,
+    /// Its part of the address, with the separator after it.
+    written: &'a str,
+}
+
+/// What comes before the settings of a URL or a list, and those.
+fn settings_of(address: &str) -> Option<(String, Vec<Setting<'_>>)> {
+    let mut settings = Vec::new();
+    if ["postgres://", "postgresql://"].iter().any(|scheme| address.starts_with(scheme)) {
+        // A user's name may have a question mark.
+        let authority = address.find("//")? + 2;
+        let host = authority + address[authority..].split('/').next()?.find('@').unwrap_or(0);
+        let (start, query) = address.split_at(address[host..].find('?').map_or(address.len(), |at| host + at + 1));
+        let decoded = |text| Some(percent_decode_str(text).decode_utf8().ok()?.into_owned());
+        for written in query.split_inclusive('&') {
+            let (name, value) = written.trim_end_matches('&').split_once('=')?;
+            settings.push(Setting { name: decoded(name)?, value: decoded(value)?, written });
+        }
+        return Some((start.into(), settings));
+    }
+    let mut list = address.trim_start();
+    while !list.is_empty() {
+        let (name, after) = list.split_once('=').filter(|(name, _)| !name.is_empty())?;
+        let (value, after) = first_value(after.trim_start())?;
+        settings.push(Setting { name: name.trim_end().into(), value, written: &list[..list.len() - after.len()] });
+        list = after;
+    }
+    Some((String::new(), settings))
+}
+
+/// The value that `text` begins with, by libpq's rules for quotes and backslashes, and the settings after it.
+fn first_value(text: &str) -> Option<(String, &str)> {
+    let quoted = text.strip_prefix('\'');
+    let (mut value, mut rest) = (String::new(), quoted.unwrap_or(text).chars());
+    loop {
+        match (rest.next(), quoted.is_some()) {
+            (None, true) => return None,
+            (None, false) | (Some('\''), true) => break,
+            (Some(space), false) if space.is_whitespace() => break,
+            (Some('\\'), _) => value.extend(rest.next()),
+            (Some(other), _) => value.push(other),
+        }
+    }
+    Some((value, rest.as_str().trim_start()))
 }
 
 fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>> {
@@ -178,4 +222,34 @@ pub fn end_point(certificate: &[u8]) -> Option<Vec<u8>> {
         [1, 2, 840, 113549, 1, 1, 13] | [1, 2, 840, 10045, 4, 3, 4] => Sha512::digest(certificate).to_vec(),
         _ => return None,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio_postgres::Config;
+
+    use super::*;
+
+    #[test]
+    fn sslmode_counts_however_it_is_written() {
+        for (address, user) in [
+            ("host=h sslmode = require user=u", "u"),
+            ("host=h\nsslmode=require\tuser=u", "u"),
+            (" host='h'sslmode= 'require' user = u ", "u"),
+            (r"host=h sslmode=requir\e user='u\' sslmode=disable '", "u' sslmode=disable "),
+            ("postgres://u@h/d?port=1&ssl%6dode=require", "u"),
+            ("postgres://u?@h/d?sslmode=require&port=1", "u?"),
+        ] {
+            let (tls, rest) = Tls::take_from(address, None).unwrap();
+            assert!(tls.mode >= Mode::Require, "{address}");
+            assert_eq!(rest.parse::<Config>().unwrap().get_user(), Some(user), "{address}");
+        }
+    }
+
+    #[test]
+    fn a_list_that_cannot_be_read_to_its_end_is_refused() {
+        for address in ["host=h = sslmode=require", "host=h sslmode", "host=h user='u sslmode=require"] {
+            assert!(Tls::take_from(address, None).is_err(), "{address}");
+        }
+    }
 }
