@@ -1,13 +1,16 @@
 """A write saves what it was given, and says truly what it saved."""
 
+import re
 import signal
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import networkx
+import numpy
 import pandas
 import polars
 import pytest
 import scipy.sparse
-from conftest import Cluster
+from conftest import Cluster, Start
 
 from roundhouse import Client, Unavailable
 from roundhouse._results import Definition
@@ -89,3 +92,39 @@ def test_a_repeated_claim_is_not_granted_once_the_pair_is_anothers(cluster: Clus
     assert client.claim(12, 40, 8)
     late._gateways.patience_s = 60
     assert late.claim(12, 40, 7).reason == "not_held"
+
+
+def test_a_resumed_load_waits_for_the_rows_that_it_skips(start: Start) -> None:
+    cluster, text = start(1, "--manual-batches"), b"5,6\nx,y\n"
+    cluster.run("load", "-", stdin=text, fails=True)
+    with ThreadPoolExecutor() as pool:
+        load = pool.submit(cluster.run, "load", "-", "--skip", 1, "--skip-bad-rows", "--wait", stdin=text)
+        assert not wait([load], timeout=2).done
+        cluster.client().close_batch()
+        load.result()
+
+
+def test_the_advice_for_a_matrix_keeps_its_costs_of_zero(client: Client) -> None:
+    client.create_graph("new", objective="min_cost")
+    matrix = 5 - 5 * numpy.eye(3, dtype=int)
+    with pytest.raises(ValueError, match="may be a matrix") as caught:
+        client.insert("new", matrix)
+    edges = eval(re.findall(r"\[.*\]", str(caught.value))[0], {"numpy": numpy, "matrix": matrix})
+    assert sorted(client.pairs(graph="new", after=client.insert("new", edges))) == [(0, 0), (1, 1), (2, 2)]
+
+
+def test_arrays_with_two_readings_are_refused(client: Client) -> None:
+    with pytest.raises(ValueError, match="one triangle"):
+        client.insert("new", scipy.sparse.coo_array([[0, 1], [0, 0]]), create="betweenness")
+    with pytest.raises(ValueError, match="may be a matrix"):
+        client.insert("new", numpy.array([[4, 1], [2, 3]]), create="matching")
+    with pytest.raises(ValueError, match="missing value"):
+        client.insert("new", numpy.array([["steel", numpy.nan]]), create="matching")
+    assert "new" not in client.graphs()
+
+
+def test_dicts_of_columns_and_lists_of_dicts_are_tables(client: Client) -> None:
+    client.insert("compat", [{"dst": 9, "src": 1}, {"src": 2, "dst": 9}])
+    assert client.matching(after=client.set_capacities("compat", {"carrier": [9], "capacity": [2]})).size == 2
+    with pytest.raises(TypeError, match="list of ids"):
+        client.delete_vertices("left", {"load": [1]})

@@ -47,6 +47,8 @@ def columns_of(data: Any, ends: Sequence[str | None] = ()) -> dict[str, Any]:
         return columns_of_matrix(matrix)
     if is_a(data, "networkx.classes.reportviews", "OutEdgeView"):
         data = data(data=True)
+    if is_a(data, "numpy", "ndarray") and data.dtype.kind == "U" and (data == "nan").any():
+        raise ValueError("the array has 'nan', as NumPy writes a missing value. If it is a name, give array.tolist()")
     if isinstance(data, str | os.PathLike):
         raise TypeError("the edges are a table or tuples: read the file first, or give it to `roundhouse load`")
     if isinstance(data, Mapping) and all(isinstance(name, str) for name in data):
@@ -89,6 +91,9 @@ def _columns_of_rows(rows: list[Any], ends: Sequence[str | None]) -> dict[str, A
     # Text has a length and items too, so that "12" would pass for the edge (1, 2).
     if any(issubclass(kind, str | bytes) or not issubclass(kind, Sized) for kind in kinds):
         raise TypeError("each edge must be a tuple: (src, dst), or (src, dst, weight)")
+    if kinds == {dict}:
+        names = dict.fromkeys(name for row in rows for name in row)
+        return _by_name((name, [row.get(name) for row in rows]) for name in names)
     labels = {()} if kinds <= {tuple, list} else set(map(_field_names, rows))
     is_pair = len(labels) == 1 and all(len(fields) == len(set(fields)) == 2 for fields in labels)
     if telling := [fields for fields in labels if is_pair or {"src", "dst", "capacity"} & set(fields)]:

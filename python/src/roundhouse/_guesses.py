@@ -27,6 +27,7 @@ from ._roles import (
 )
 from ._weights import Weights
 
+_CANCELLED = {"cancelled", "canceled"}
 _MISSING_TEXTS = {"", "-", "na", "n/a", "#n/a", "<na>", "nan", "null", "none", "\\n"}
 
 
@@ -180,15 +181,29 @@ def has_other_ops(columns: Mapping[str, Any], name: str, own: set[str]) -> bool:
     holds_ops = role_of(name) == "op" or str(first).lower() in OPS
     is_blank = first is None or str(first).lower() in _MISSING_TEXTS
     if not holds_ops and not (
-        role_of(name) == "other" and isinstance(values, Sized) and (is_blank or isinstance(first, str))
+        role_of(name) in ("other", "note") and isinstance(values, Sized) and (is_blank or isinstance(first, str))
     ):
         return False
     found = _texts(sequence_of(columns, name) if holds_ops else values)
-    if found >= {"+", "-"} or (own == INSERTS and found & {"cancelled", "canceled"}):
+    if found >= {"+", "-"} or (own == INSERTS and found & _CANCELLED):
         return True
-    if (letters := found - _MISSING_TEXTS) <= OP_LETTERS and "d" in letters:
+    if (letters := found - _MISSING_TEXTS) <= OP_LETTERS and "d" in letters and role_of(name) != "note":
         return holds_ops or own == INSERTS or letters != {"d"}
     return bool((found if holds_ops else found & (INSERTS | DELETES)) - own)
+
+
+def ensure_none_cancelled(spare: Mapping[str, Any], ops: pa.Array) -> None:
+    """Raises if a spare column says of an insert that it is deleted."""
+    for name in [name for name in spare if role_of(name) in ("other", "note")]:
+        values = spare[name].to_pylist() if hasattr(spare[name], "to_pylist") else spare[name]
+        rows = zip(ops.to_pylist(), values, strict=False) if isinstance(values, Iterable) else ()
+        if any(op == "insert" and str(value).lower() in _CANCELLED | DELETES for op, value in rows):
+            raise ValueError(f"the column {name!r} marks an insert as deleted: leave such rows or that column out")
+
+
+def says_directed(spare: Mapping[str, Any]) -> bool:
+    """Whether a column says so, as Gephi writes it."""
+    return any(str(_first(values)).lower() == "directed" for values in spare.values())
 
 
 def ensure_no_matrix(edges: Any) -> None:

@@ -14,8 +14,8 @@ DELETES = {"delete", "deleted", "remove", "removed"}
 OP_LETTERS = {"i", "u", "d", "c", "r"}
 """Those of a change feed: I, U and D, or Debezium's c, r, u and d."""
 FIELDS = {
-    "insert": ("src", "dst", "weight"),
-    "delete": ("src", "dst"),
+    **dict.fromkeys(["insert", "add"], ("src", "dst", "weight")),
+    **dict.fromkeys(["delete", "remove"], ("src", "dst")),
     "capacity": ("src", "capacity"),
     "release": ("src", "dst", "owner"),
     **dict.fromkeys(["block", "expire_claim"], ("src", "dst", "ttl_ms")),

@@ -13,15 +13,18 @@ import pyarrow.compute as pc
 
 from ._arrays import OWN_NAMES, own_copy, read_ends, read_ids, with_graphs_ids
 from ._columns import NO_END, Triples, array_of, attributes_of, columns_of, columns_of_matrix, is_a, summed
+from ._doubts import Doubt, ensure_no_doubt
 from ._guesses import (
     ensure_harmless,
     ensure_no_history,
     ensure_no_matrix,
+    ensure_none_cancelled,
     guess_ends,
     has_other_ops,
     has_weight_and_cost,
     name_for,
     read_weights,
+    says_directed,
 )
 from ._ids import Vertex
 from ._mixed import columns_of_lines
@@ -44,7 +47,9 @@ class ArrowStream(Protocol):
 Graph: TypeAlias = str
 """A graph's name. A new cluster has `compat`, with a matching, and `routes`, with weights and betweenness."""
 
-Edges: TypeAlias = "ArrowStream | pandas.DataFrame | Mapping[str, Any] | networkx.Graph[Any] | Iterable[Sequence[Any]]"
+_Row: TypeAlias = Sequence[Any] | dict[str, Any]
+
+Edges: TypeAlias = "ArrowStream | pandas.DataFrame | Mapping[str, Any] | networkx.Graph[Any] | Iterable[_Row]"
 """A table, a dict of columns, a NetworkX graph, a sparse array, or tuples of (src, dst) or (src, dst, weight)."""
 
 Updates: TypeAlias = "ArrowStream | pandas.DataFrame | Mapping[str, Any] | Iterable[Sequence[Any]]"
@@ -74,6 +79,8 @@ class Rows:
     """Whether each row is two edges of a directed graph, as in an undirected graph of NetworkX."""
     has_directions: bool = False
     """Whether its source says that edges go one way, as a DiGraph does."""
+    doubt: Doubt | None = None
+    """What else the rows may be. Whether that matters depends on the graph."""
     with_zeros: Rows | None = None
     """The rows for a graph with costs, in which the zeros that a sparse array stores are edges too."""
 
@@ -103,10 +110,10 @@ def read_edges(
         nonzero.eliminate_zeros()
         read = partial(read_edges, op, src=src, dst=dst, weight=weight, repeats=repeats, ignore=ignore)
         with_zeros = read(columns_of_matrix(matrix)) if matrix.dtype != bool and not matrix.data.all() else None
-        # One triangle is a usual way to write an undirected graph.
-        is_full = len(set(matrix.shape)) == 1 and (matrix.row < matrix.col).any() and (matrix.row > matrix.col).any()
-        has_directions = bool(is_full and (matrix != matrix.T).nnz)
-        return replace(read(columns_of_matrix(nonzero)), with_zeros=with_zeros, has_directions=has_directions)
+        has_directions = len(set(matrix.shape)) == 1 and bool((matrix != matrix.T).nnz)
+        is_triangle = has_directions and ((matrix.row <= matrix.col).all() or (matrix.row >= matrix.col).all())
+        rows = replace(read(columns_of_matrix(nonzero)), with_zeros=with_zeros, has_directions=has_directions)
+        return replace(rows, doubt="triangle" if is_triangle else None)
     columns = columns_of(edges, ends=(src, dst))
     for name in [] if isinstance(ignore, bool) else [ignore] if isinstance(ignore, str) else ignore:
         if name not in columns or name in (src, dst, weight):
@@ -114,7 +121,9 @@ def read_edges(
         del columns[name]
     if (src is None) != (dst is None):
         raise ValueError("give both src and dst, or neither")
+    doubt: Doubt | None = None
     if src is None or dst is None:
+        doubt = "matrix" if is_a(edges, "numpy", "ndarray") and cast("Any", edges).shape == (2, 2) else None
         ensure_no_matrix(edges)
         src, dst = guess_ends({name: values for name, values in columns.items() if name != weight})
     if "capacity" in (role_of(src), role_of(dst)):
@@ -143,7 +152,12 @@ def read_edges(
             table = partial(graph_ends, list(network.edges()), sides, False, True)
     weights = read_weights(columns if weight else spare, weight)
     weights = replace(weights, is_beside_costs=not weight and has_weight_and_cost(spare))
-    return Rows(op, table, replace(weights, is_third_field=isinstance(columns, Triples)), repeats)
+    weights = replace(weights, is_third_field=isinstance(columns, Triples))
+    if says_directed(unused):
+        return Rows(op, table, weights, repeats, has_directions=True, doubt="directed")
+    if weight is None and list(map(role_of, unused)) == ["owner"]:
+        doubt = "claims"
+    return Rows(op, table, weights, repeats, doubt=doubt)
 
 
 def read_mixed(updates: Updates) -> Rows:
@@ -154,6 +168,8 @@ def read_mixed(updates: Updates) -> Rows:
     taken: dict[str, Any] = {role: spare.pop(name) for role in roles if (name := name_for(spare, role))}
     taken |= {"until_ms": spare.pop("until_ms")} if "until_ms" in spare else {}
     ops = pc.utf8_lower(array_of(spare | taken, "op").cast(pa.string()))
+    ops = pc.replace_substring_regex(pc.replace_substring_regex(ops, "^add$", "insert"), "^remove$", "delete")
+    ensure_none_cancelled(spare, ops)
     # The narrow types keep a request of the most rows within its size, and so does leaving out empty columns.
     kinds = {"capacity": pa.uint32(), "owner": pa.uint64(), "ttl_ms": pa.uint32(), "until_ms": pa.uint64()}
     ids = {name: read_ids(taken, name, may_be_null=True).cast(kind) for name, kind in kinds.items() if name in taken}
@@ -172,6 +188,8 @@ def edge_updates(rows: Rows, definition: Callable[[], Definition]) -> tuple[pa.T
 
     The graph's `definition` is asked for only if it matters.
     """
+    if rows.doubt and rows.op == "insert":
+        ensure_no_doubt(rows.doubt, definition(), is_new=False)
     if rows.with_zeros and definition().objective == "min_cost":
         rows = rows.with_zeros
     table = rows.table(definition)
@@ -221,16 +239,15 @@ def fitting_definition(rows: Rows, measure: str) -> dict[str, Any]:
     chosen |= {"weighted": True} if is_weighted and measure == "matching" else {}
     if measure == "betweenness" and rows.has_directions:
         chosen["directed"] = True
+    if rows.doubt:
+        ensure_no_doubt(rows.doubt, Definition(measure, is_weighted, directed="directed" in chosen), is_new=True)
     return chosen | ({"decimals": weights.decimals_needed()} if is_weighted and weights.fractions is not None else {})
 
 
 def vertex_updates(op: str, vertices: Iterable[Vertex]) -> Rows:
     """The same `op` for every vertex."""
     # A table would give the labels of its columns.
-    has_columns = isinstance(vertices, dict) and any(
-        isinstance(it, list) or getattr(it, "ndim", 0) for it in vertices.values()
-    )
-    if isinstance(vertices, str | bytes | bytearray) or is_a(vertices, "pandas", "DataFrame") or has_columns:
+    if isinstance(vertices, str | bytes | bytearray) or is_a(vertices, "pandas", "DataFrame") or _has_columns(vertices):
         raise TypeError("the vertices are a list of ids")
     table = _with_op(op, pa.table({"src": read_ends({"vertices": list(vertices)}, "vertices")}))
     return Rows(None, partial(with_graphs_ids, table, {"src": "vertices"}), Weights(), None)
@@ -244,7 +261,7 @@ def capacity_updates(capacities: Capacities) -> Rows:
         if any(data.get("bipartite") == 0 for data in chosen.values()):
             raise ValueError("only right vertices (bipartite=1) have a capacity")
         capacities = {text: chosen[node]["capacity"] for node, text in node_ids(chosen, "right").items()}
-    if isinstance(capacities, Mapping) or is_a(capacities, "pandas", "Series"):
+    if (isinstance(capacities, Mapping) and not _has_columns(capacities)) or is_a(capacities, "pandas", "Series"):
         capacities = list(cast("Mapping[int, int]", capacities).items())
     columns = columns_of(capacities)
     if len(columns) != 2:
@@ -271,6 +288,10 @@ def capacity_updates(capacities: Capacities) -> Rows:
 def release_update(left: str, right: str, owner: int) -> pa.Table:
     """The end of one claim."""
     return _with_op("release", pa.table({"src": [left], "dst": [right], "owner": pa.array([owner], pa.uint64())}))
+
+
+def _has_columns(given: object) -> bool:
+    return isinstance(given, dict) and any(isinstance(it, list) or getattr(it, "ndim", 0) for it in given.values())
 
 
 def _with_op(op: str, table: pa.Table) -> pa.Table:

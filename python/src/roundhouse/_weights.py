@@ -92,14 +92,19 @@ def one_weight_each(edges: pa.Table, rule: Repeats | None, definition: Definitio
     if rule == "last" or len(edges) < 2:
         return edges
     ends, weights = [edges["src"], edges["dst"]], edges["weight"]
-    if weights.type == pa.float64():
+    if weights.type == pa.float64() and rule == "sum":
+        # They are added as they are written, and the cluster rounds only the sum.
+        weights = weights.cast(pa.string()).cast(pa.decimal128(38, 20), safe=False)
+    elif weights.type == pa.float64():
         decimals = definition.decimals or 0
         weights = pc.divide(_in_smallest_units(weights, decimals), 10.0**decimals)
     if is_undirected := definition.measure != "matching" and not definition.directed:
         ends = [pc.min_element_wise(*ends), pc.max_element_wise(*ends)]
     groups = pa.table([*ends, weights], ["src", "dst", "weight"]).group_by(["src", "dst"], use_threads=False)
     if rule is not None:
-        return groups.aggregate([("weight", rule)]).rename_columns(["src", "dst", "weight"])
+        src, dst, merged = groups.aggregate([("weight", rule)]).columns
+        merged = merged.cast(pa.string()).cast(pa.float64()) if pa.types.is_decimal(merged.type) else merged
+        return pa.table({"src": src, "dst": dst, "weight": merged})
     spans = groups.aggregate([("weight", "min"), ("weight", "max")])
     for edge in spans.filter(pc.not_equal(spans["weight_min"], spans["weight_max"]))[:1].to_pylist():
         both = " (the graph is not directed, so both directions are one edge)" * is_undirected

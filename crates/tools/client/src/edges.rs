@@ -3,7 +3,7 @@
 use roundhouse_model::Batch;
 use serde::{Deserialize, Serialize};
 
-use crate::ids::encoded;
+use crate::ids::{encoded, last_segment};
 use crate::{At, Client, Decimal, Error, Graph, Lookup, VertexId};
 
 /// A vertex of any graph.
@@ -107,11 +107,11 @@ impl<I: VertexId> Client<I> {
 
     /// As [`Self::left`], with the vertex's best edges and who holds their other ends.
     pub async fn explain_left(&self, id: I, at: At) -> Result<Explanation<I>, Error> {
-        self.read(Graph::Compat, &format!("matching/left/{}?explain=true&", encoded(&id)), at).await
+        self.read(Graph::Compat, &format!("matching/left/{}explain=true&", last_segment(&id)), at).await
     }
 
     /// The same for a right vertex.
     pub async fn explain_right(&self, id: I, at: At) -> Result<Explanation<I>, Error> {
-        self.read(Graph::Compat, &format!("matching/right/{}?explain=true&", encoded(&id)), at).await
+        self.read(Graph::Compat, &format!("matching/right/{}explain=true&", last_segment(&id)), at).await
     }
 }

@@ -97,6 +97,14 @@ pub(crate) fn encoded(id: &impl VertexId) -> String {
     utf8_percent_encode(&id.to_string(), NON_ALPHANUMERIC).to_string()
 }
 
+/// `id` as the end of a path, and the start of a query. Dots there would be taken for steps, however they are encoded.
+pub(crate) fn last_segment(id: &impl VertexId) -> String {
+    match &*id.to_string() {
+        dots @ ("." | "..") => format!("-?vertex={dots}&"),
+        _ => encoded(id) + "?",
+    }
+}
+
 /// An update whose ends may be texts.
 ///
 /// ```

@@ -7,7 +7,7 @@ use roundhouse_model::Batch;
 use serde::de::DeserializeOwned;
 
 use crate::call::Call;
-use crate::ids::encoded;
+use crate::ids::last_segment;
 use crate::seen::Asked;
 use crate::{
     Betweenness, Change, Claim, Client, EdgeScore, Error, Graph, Headline, Lookup, Matching, Pair, Receipt, Row, Rows,
@@ -46,12 +46,12 @@ impl<I: VertexId> Client<I> {
 
     /// The partner of a left vertex.
     pub async fn left(&self, id: I, at: At) -> Result<Lookup<I>, Error> {
-        self.read(Graph::Compat, &format!("matching/left/{}?", encoded(&id)), at).await
+        self.read(Graph::Compat, &format!("matching/left/{}", last_segment(&id)), at).await
     }
 
     /// The partners of a right vertex.
     pub async fn right(&self, id: I, at: At) -> Result<Lookup<I>, Error> {
-        self.read(Graph::Compat, &format!("matching/right/{}?", encoded(&id)), at).await
+        self.read(Graph::Compat, &format!("matching/right/{}", last_segment(&id)), at).await
     }
 
     /// The `k` most central vertices.
@@ -66,7 +66,7 @@ impl<I: VertexId> Client<I> {
 
     /// Any vertex's betweenness.
     pub async fn score(&self, vertex: I, at: At) -> Result<VertexScore<I>, Error> {
-        self.read(Graph::Routes, &format!("betweenness/vertex/{}?", encoded(&vertex)), at).await
+        self.read(Graph::Routes, &format!("betweenness/vertex/{}", last_segment(&vertex)), at).await
     }
 
     /// The whole matching, as a stream.

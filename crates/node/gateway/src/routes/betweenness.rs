@@ -15,7 +15,7 @@ use roundhouse_rounds::{Key, Side};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-use super::extract::{GraphName, Params, ReadErrors, Segment, Sought, Which};
+use super::extract::{GraphName, InQuery, Params, ReadErrors, Sought, VertexSegment, Which};
 use super::{Shared, hex, labelled};
 use crate::Gateway;
 use crate::error::Error;
@@ -183,12 +183,12 @@ pub(super) async fn top_edges(
 /// Any vertex's score.
 #[utoipa::path(
     get, path = "/v1/graphs/{graph}/betweenness/vertex/{id}", tag = "betweenness", operation_id = "vertex_betweenness",
-    params(GraphName, ("id" = Id, Path), Which), responses((status = 200, description = "Its score.", body = VertexScore), ReadErrors),
+    params(GraphName, ("id" = Id, Path), InQuery, Which), responses((status = 200, description = "Its score.", body = VertexScore), ReadErrors),
 )]
 pub(super) async fn vertex(
     State(gateway): Shared,
     sought: Sought,
-    Segment(id): Segment,
+    VertexSegment(id): VertexSegment,
     wanted: Wanted,
 ) -> Result<Response, Error> {
     let graph = sought.graph(wanted).await?;

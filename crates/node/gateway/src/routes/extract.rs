@@ -54,6 +54,29 @@ impl<S: Send + Sync> FromRequestParts<S> for Segment {
     }
 }
 
+/// The vertex that the path ends in.
+pub(super) struct VertexSegment(pub String);
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub(super) struct InQuery {
+    /// The id, if the path has `-` in its place. Browsers and many libraries cannot put `.` or `..` in a path.
+    vertex: Option<String>,
+}
+
+impl<S: Send + Sync> FromRequestParts<S> for VertexSegment {
+    type Rejection = Error;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Error> {
+        let Segment(id) = Segment::from_request_parts(parts, state).await?;
+        match Params::<InQuery>::from_request_parts(parts, state).await?.0.vertex {
+            None => Ok(Self(id)),
+            Some(vertex) if id == "-" && vertex.len() <= SEGMENT_BYTES_MAX => Ok(Self(vertex)),
+            Some(_) => Err(Error::bad_request("`vertex` is an id, and takes the place of a `-` in the path")),
+        }
+    }
+}
+
 /// All the variable segments of the path.
 pub(super) struct Segments(pub Vec<String>);
 

@@ -12,7 +12,7 @@ use serde::Serialize;
 use utoipa::ToSchema;
 
 use super::explain::{Explain, explained};
-use super::extract::{GraphName, Params, ReadErrors, Segment, Sought, Which};
+use super::extract::{GraphName, InQuery, Params, ReadErrors, Sought, VertexSegment, Which};
 use super::partners::{LeftVertex, RightVertex, pair_in};
 use super::weight::Weight;
 use super::{Shared, hex, labelled};
@@ -88,13 +88,13 @@ pub(super) async fn summary(sought: Sought, wanted: Wanted) -> Result<Response, 
 
 /// The mate of a left vertex, such as a load.
 #[utoipa::path(
-    get, path = "/v1/graphs/{graph}/matching/left/{id}", tag = "matching", params(GraphName, ("id" = Id, Path), Which, Explain),
+    get, path = "/v1/graphs/{graph}/matching/left/{id}", tag = "matching", params(GraphName, ("id" = Id, Path), InQuery, Which, Explain),
     responses((status = 200, description = "The pair.", body = LeftVertex), ReadErrors),
 )]
 pub(super) async fn left(
     State(gateway): Shared,
     sought: Sought,
-    Segment(id): Segment,
+    VertexSegment(id): VertexSegment,
     Params(Explain { explain }): Params<Explain>,
     wanted: Wanted,
 ) -> Result<Response, Error> {
@@ -104,13 +104,13 @@ pub(super) async fn left(
 
 /// The partners of a right vertex, such as a carrier.
 #[utoipa::path(
-    get, path = "/v1/graphs/{graph}/matching/right/{id}", tag = "matching", params(GraphName, ("id" = Id, Path), Which, Explain),
+    get, path = "/v1/graphs/{graph}/matching/right/{id}", tag = "matching", params(GraphName, ("id" = Id, Path), InQuery, Which, Explain),
     responses((status = 200, description = "The pair.", body = RightVertex), ReadErrors),
 )]
 pub(super) async fn right(
     State(gateway): Shared,
     sought: Sought,
-    Segment(id): Segment,
+    VertexSegment(id): VertexSegment,
     Params(Explain { explain }): Params<Explain>,
     wanted: Wanted,
 ) -> Result<Response, Error> {

@@ -78,9 +78,16 @@ impl Choice {
         let lacks_weights =
             layout.weight.is_none() && layout.shape != Shape::Bipartite && layout.usual_op == Op::Insert;
         if !self.delete && !self.ignore_rest && (layout.op.is_none() || lacks_weights) {
+            ensure!(
+                !(lacks_weights && layout.op.is_none() && matches!(spare.columns[..], [(_, Role::Owner)])),
+                "its rows may be claims: choose with --src, --dst and --owner. To insert them with the weight 1, add --ignore-rest"
+            );
             spare.ensure_harmless(lacks_weights)?;
             layout.padding = spare.columns.iter().map(|it| it.0).filter(|&at| spare.is_padding(at)).collect();
-            let is_unknown = |&&(_, role): &&(usize, Role)| role == Role::Other && layout.op.is_none();
+        }
+        if !self.delete && !self.ignore_rest {
+            spare.ensure_no_directions(&layout)?;
+            let is_unknown = |&&(_, role): &&(usize, Role)| matches!(role, Role::Other | Role::Note);
             layout.unknown = spare.columns.iter().filter(is_unknown).map(|it| it.0).collect();
         }
         Ok(layout)
@@ -106,6 +113,7 @@ impl Choice {
             capacity: capacity?,
             owner: owner?,
             ttl_ms: None,
+            until_ms: None,
             weight: weight?,
             op: op?,
             padding: Vec::new(),
@@ -134,14 +142,14 @@ impl Choice {
             ensure!(layout.op.is_none(), "its rows name their own ops, so --owner cannot make claims of them");
             ensure!(definition.is_matching(), "only a matching has claims");
             ensure!(
-                spare.named(Role::Ttl)?.is_none(),
+                spare.named(Role::Ttl)?.or(spare.named(Role::Until)?).is_none(),
                 "a file's claims have no durations: use `claim --ttl-ms`, or --ignore"
             );
             return Ok(Layout { usual_op: Op::Claim, ..layout });
         }
         if layout.op.is_some() {
             (layout.capacity, layout.owner) = (spare.named(Role::Capacity)?, spare.named(Role::Owner)?);
-            layout.ttl_ms = spare.named(Role::Ttl)?;
+            (layout.ttl_ms, layout.until_ms) = (spare.named(Role::Ttl)?, spare.named(Role::Until)?);
         }
         if layout.weight.is_none() && !self.delete {
             layout.weight = spare.weight(layout.rules())?;
@@ -288,6 +296,15 @@ impl<'a> Spare<'a> {
         Ok(())
     }
 
+    /// Fails if a column says `Directed`, as Gephi writes it, and the graph is not.
+    fn ensure_no_directions(&self, layout: &Layout) -> Result<()> {
+        let says_so = |&at: &usize| self.table.sample(at).is_some_and(|it| it.eq_ignore_ascii_case("directed"));
+        match self.columns.iter().map(|it| it.0).filter(|_| layout.is_undirected()).find(says_so) {
+            Some(at) => bail!("the edges are directed: create the graph with --directed, or add --ignore {}", at + 1),
+            None => Ok(()),
+        }
+    }
+
     /// Whether a column may have ids, and has a name that says nothing of them.
     fn may_have_an_end(&self, layout: &Layout) -> bool {
         let has_ids = |column| self.table.sample(column).is_some_and(|it| layout.has_text_ids || may_be_number(&it));
@@ -356,7 +373,7 @@ impl<'a> Spare<'a> {
             _ if is_bare && column == 2 && self.is_padding(column) => true,
             Role::Gain | Role::Length => true,
             Role::Index if column == 0 || heading.name(column) != "``" => false,
-            Role::Note | Role::Deleted | Role::Owner | Role::Ttl | Role::Src | Role::Dst => false,
+            Role::Note | Role::Deleted | Role::Owner | Role::Ttl | Role::Until | Role::Src | Role::Dst => false,
             _ => !self.is_padding(column) && self.table.sample(column).is_some_and(|sample| may_be_number(&sample)),
         };
         match Vec::from_iter(self.columns.iter().copied().filter(may_be_weight))[..] {

@@ -8,6 +8,7 @@ use super::input::{Field, Heading, Place, Table};
 use super::layout::Layout;
 use super::lines::{Lines, ROW_BYTES_MAX};
 use super::names::{Role, is_vertex};
+use super::numbers::decimal;
 use super::preamble::{self, is_no_row, is_numeric};
 use super::record::{Delimiter, Record};
 
@@ -33,9 +34,17 @@ pub struct Dialect {
     // journal/reading-users-files.md.
     #[arg(long)]
     pub decimal_point: bool,
+    /// Takes text ids such as NULL, #N/A and 17.0 as they stand. Without it, they are bad rows unless they are in quotes.
+    // It is off because those are mostly what an export has left of a missing value or a number. Turn it on if they are names.
+    // There is no gain to measure. See journal/bugs/load-loses-rows-of-names.md.
+    #[arg(long)]
+    verbatim_ids: bool,
     /// Whether the graph has text ids, with which any words may be a row.
     #[arg(skip)]
     pub has_text_ids: bool,
+    /// Whether the graph has costs.
+    #[arg(skip)]
+    pub has_costs: bool,
 }
 
 impl Dialect {
@@ -63,6 +72,7 @@ pub struct CsvTable {
     /// Whether `row` reads as a comment too, as `# 5 dock,Acme` does.
     may_be_comment: bool,
     trusts_quotes: bool,
+    trusts_ids: bool,
     may_be_matrix: bool,
     has_short_rows: bool,
     has_text_ids: bool,
@@ -73,9 +83,9 @@ pub struct CsvTable {
 
 impl CsvTable {
     pub fn open(mut lines: Lines, dialect: &Dialect) -> Result<Self> {
-        let opening = Opening::read(&mut lines)?;
+        let opening = Opening::read(&mut lines, dialect.has_costs)?;
         let (heading, delimiter) = match &opening {
-            Some(opening) => (opening.heading(), Delimiter::Spaces),
+            Some(opening) => (opening.heading(), opening.format.delimiter()),
             None => preamble::read(&mut lines, dialect)?,
         };
         let may_be_matrix = opening.is_none()
@@ -94,6 +104,7 @@ impl CsvTable {
             first: None,
             may_be_comment: false,
             trusts_quotes: dialect.quotes.is_some(),
+            trusts_ids: dialect.verbatim_ids,
             has_short_rows: false,
             has_text_ids: dialect.has_text_ids,
             chosen: Vec::new(),
@@ -113,6 +124,7 @@ impl CsvTable {
             }
             let is_like_a_comment = is_no_row(&self.line) && !is_edge && !self.is_row_with_a_note();
             if is_like_a_comment && !self.is_row_of_names() {
+                self.lines.note_passed(&self.line);
                 continue;
             }
             self.may_be_comment = is_like_a_comment && !preamble::begins_with_a_tag(&self.line);
@@ -120,7 +132,8 @@ impl CsvTable {
                 let goes_on = self.row.byte_count() <= ROW_BYTES_MAX && self.lines.take(&mut self.line)?;
                 ensure!(goes_on, "{}: a quote is never closed", self.place());
             }
-            if self.row.iter().any(|field| !field.trim_ascii().is_empty()) {
+            let has_name = || self.has_text_ids && self.row.quoted(0).is_some_and(|name| !name.is_empty());
+            if self.row.iter().any(|field| !field.trim_ascii().is_empty()) || has_name() {
                 self.row_count += 1;
                 return Ok(true);
             }
@@ -152,6 +165,22 @@ impl CsvTable {
             is_tag && is_delimited && self.row_count == 0 && !self.line.contains(&b' ')
         };
         may_be_row && !self.line.trim_ascii().is_empty() && has_width()
+    }
+
+    /// Whether a `line` above the rows would make an edge of names.
+    fn may_be_row(&self, line: &str, layout: &Layout) -> bool {
+        let (fields, is_bare) = (self.row.delimiter.split(line), matches!(self.heading, Heading::Bare(_)));
+        let is_delimited = self.row.delimiter != Delimiter::Spaces;
+        let fits = |at: usize| match Some(at) == layout.weight || Some(at) == layout.capacity {
+            true => decimal(Field::Text(fields[at].as_bytes())).is_some(),
+            false => !fields[at].is_empty(),
+        };
+        layout.has_text_ids
+            && layout.op.is_none()
+            && (!is_no_row(line.as_bytes())
+                || is_bare && (is_delimited || preamble::begins_with_a_tag(line.as_bytes())))
+            && fields.len() == self.heading.width()
+            && layout.columns().all(fits)
     }
 
     /// Fails if several of the row's lines look like rows. Two stray quotes make one field of all the rows between them.
@@ -210,7 +239,7 @@ impl Table for CsvTable {
         self.has_text_ids = layout.has_text_ids;
         self.chosen = layout.columns().collect();
         self.ends = [layout.src].into_iter().chain(layout.dst.filter(|_| !self.has_short_rows)).collect();
-        Ok(())
+        preamble::ensure_none_passed(&self.lines, |line| self.may_be_row(line, layout))
     }
 
     fn advance(&mut self) -> Result<bool> {
@@ -241,7 +270,24 @@ impl Table for CsvTable {
     }
 
     fn quoted(&self, column: usize) -> Option<Field<'_>> {
-        self.row.quoted(column).filter(|text| !text.is_empty()).map(Field::Text)
+        let quoted = self.row.quoted(column).filter(|text| !text.is_empty()).map(Field::Text);
+        quoted.or_else(|| self.field(column).filter(|_| self.trusts_ids))
+    }
+
+    fn is_marked_as_names(&self) -> bool {
+        !self.lines.has_skipped_quote
+            && matches!(self.heading, Heading::Names(_))
+            && self.ends.iter().any(|&end| self.row.quoted(end).is_some())
+    }
+
+    fn has_decimal_point(&self) -> bool {
+        self.opening.is_some()
+    }
+
+    fn passed_over(&self) -> Option<String> {
+        let ((number, first), count) = (self.lines.passed.first()?, self.lines.passed_count);
+        let first = Field::Text(first.as_bytes());
+        Some(format!("Lines taken for titles or comments: {count}. The first is line {number}, {first}."))
     }
 
     fn place(&self) -> Place {

@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 
 use super::lines::Lines;
 use super::names::{Role, is_placeholder};
@@ -24,6 +24,18 @@ pub fn ensure_no_labels(number: usize, fields: &[String]) -> Result<()> {
          If it is, add --header true --src 0 --dst 1. If it is an edge, add --header false"
     );
     Ok(())
+}
+
+/// Fails if a file's first line has two readings, as `steel Acme 9,50` and `a|b,40` have.
+pub fn ensure_one_delimiter(number: usize, line: &str) -> Result<()> {
+    let [before, after] = Vec::from_iter(line.trim().splitn(3, ','))[..] else { return Ok(()) };
+    let is_number = |text: &str| text.parse::<u64>().is_ok();
+    let other = match Vec::from_iter(line.matches([';', '|', '\t', '"']).take(2))[..] {
+        [] if is_number(after) && before.split_whitespace().skip(2).last().is_some_and(is_number) => " ",
+        [other @ (";" | "|")] if !after.starts_with(' ') => other,
+        _ => return Ok(()),
+    };
+    bail!("line {number} may be split in two ways: add --delimiter ',' or --delimiter '{other}'")
 }
 
 /// Fails if the rows after the next line, which has `fields`, suggest that it counts them.

@@ -2,9 +2,11 @@
 
 use anyhow::{Context, Result, bail, ensure};
 
+use super::edge_list::EdgeList;
 use super::input::Heading;
 use super::lines::Lines;
 use super::preamble::{begins_with_a_tag, is_no_row};
+use super::record::Delimiter;
 
 /// How many of DIMACS's comments may come before its `p` line.
 const COMMENT_LINES_MAX: usize = 1000;
@@ -16,7 +18,7 @@ pub enum Format {
     },
     Dimacs,
     /// `1 2 {'weight': 30}`, as NetworkX writes it.
-    EdgeList,
+    EdgeList(EdgeList),
 }
 
 /// What the start of such a file says.
@@ -28,7 +30,7 @@ pub struct Opening {
 
 impl Opening {
     /// Takes the lines before the first row, if the file has one of the formats.
-    pub fn read(lines: &mut Lines) -> Result<Option<Self>> {
+    pub fn read(lines: &mut Lines, has_costs: bool) -> Result<Option<Self>> {
         for at in 0..COMMENT_LINES_MAX {
             let Some(line) = lines.peek(at)?.map(|line| line.to_lowercase()) else { break };
             match Vec::from_iter(line.split_whitespace())[..] {
@@ -44,14 +46,16 @@ impl Opening {
                     let has_weights = matches!(problem, "sp" | "asn");
                     return Ok(Some(Self { format: Format::Dimacs, has_weights, row_count: count.parse().ok() }));
                 }
-                ["c", ..] => {}
-                _ if is_no_row(line.as_bytes()) && !Format::EdgeList.is_edge(line.as_bytes()) => {}
-                [src, _, data, ..]
-                    if data.starts_with('{') && !src.contains([',', ';', '|']) && !line.contains('\t') =>
-                {
-                    return Ok(Some(Self { format: Format::EdgeList, has_weights: data != "{}", row_count: None }));
+                ["c", ..] if !line.trim_end().ends_with('}') => {}
+                _ if is_no_row(line.as_bytes()) && !is_tagged_edge(line.as_bytes()) => {}
+                _ => {
+                    let list = EdgeList::beginning_with(line.as_bytes(), has_costs);
+                    return Ok(list.map(|(list, has_weights)| Self {
+                        format: Format::EdgeList(list),
+                        has_weights,
+                        row_count: None,
+                    }));
                 }
-                _ => break,
             }
         }
         Ok(None)
@@ -82,29 +86,32 @@ impl Opening {
 }
 
 impl Format {
-    /// Whether `line` is an edge though it begins like a comment, as `#rust ann {}` does.
+    /// Whether `line` is an edge though it begins like a comment.
     pub fn is_edge(self, line: &[u8]) -> bool {
-        self == Self::EdgeList && begins_with_a_tag(line) && line.trim_ascii_end().ends_with(b"}")
+        matches!(self, Self::EdgeList(_)) && is_tagged_edge(line)
     }
 
-    /// Leaves the row in `line`, with spaces between its fields, or nothing if it has no edge.
+    pub fn delimiter(self) -> Delimiter {
+        match self {
+            Self::EdgeList(list) if list.delimiter != b' ' => Delimiter::Byte(list.delimiter),
+            _ => Delimiter::Spaces,
+        }
+    }
+
+    /// Leaves the row in `line`, with that delimiter between its fields, or nothing if it has no edge.
     pub fn rewrite(self, line: &mut Vec<u8>) -> Result<()> {
-        line.iter_mut().filter(|byte| **byte == b'\t').for_each(|byte| *byte = b' ');
+        line.iter_mut().filter(|byte| **byte == b'\t').for_each(|byte| *byte = self.delimiter().byte());
         match (self, &line[..]) {
             (Self::Dimacs, [b'c', ..] | [b'n', b' ', ..]) => line.clear(),
             (Self::Dimacs, [b'a' | b'e', b' ', ..]) => line[0] = b' ',
-            (Self::EdgeList, _) if !is_no_row(line) || self.is_edge(line) => {
-                let text = String::from_utf8_lossy(line);
-                let (ends, data) = text.trim().split_once('{').unwrap_or((&text, "}"));
-                let weight = data.split_once("'weight':").and_then(|(_, rest)| Some(rest.split_once([',', '}'])?.0));
-                ensure!(
-                    weight.is_some() || data == "}",
-                    "the edge has attributes, and none is `weight`. Choose one with write_edgelist(G, path, data=[NAME])"
-                );
-                *line = format!("{ends} {}", weight.unwrap_or_default()).into();
-            }
+            (Self::EdgeList(list), _) if !is_no_row(line) || is_tagged_edge(line) => *line = list.row(line)?,
             _ => {}
         }
         Ok(())
     }
+}
+
+/// Whether it is like `#rust ann {}`.
+fn is_tagged_edge(line: &[u8]) -> bool {
+    begins_with_a_tag(line) && line.trim_ascii_end().ends_with(b"}")
 }

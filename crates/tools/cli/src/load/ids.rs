@@ -8,10 +8,10 @@ use roundhouse_model::checked_name;
 
 use super::input::{Field, Table};
 use super::layout::Layout;
-use super::names::is_placeholder;
+use super::names::{is_among, is_placeholder};
 use super::numbers::{Padding, whole};
 use super::preamble::is_numeric;
-use super::second_header::ensure_no_header;
+use super::second_header::{ensure_no_header, is_underline};
 
 /// If this many rows have only numbers, the rest of the file is not read twice to look for a name.
 const ROWS_MAX: u64 = 100_000;
@@ -31,7 +31,7 @@ pub fn unquoted_name<'a>(role: &str, field: Field<'a>) -> Result<Cow<'a, str>> {
     let name = name(role, field)?;
     if is_doubtful(&name) {
         bail!(
-            "{role} is {field}, which may be a missing value or a number that has lost its spelling. If it is a name, put it in quotes"
+            "{role} is {field}, which may be a missing value or a number that has lost its spelling. If it is a name, put it in quotes, or add --verbatim-ids"
         );
     }
     Ok(name)
@@ -39,17 +39,28 @@ pub fn unquoted_name<'a>(role: &str, field: Field<'a>) -> Result<Cow<'a, str>> {
 
 /// Whether it is like `#N/A`, `\N`, `17.0` or `1.23457E+11`.
 fn is_doubtful(name: &str) -> bool {
-    const MISSING: &[&str] = &["\\N", "NULL", "#N/A", "#REF!", "#VALUE!", "#DIV/0!", "#NAME?", "#NUM!", "#NULL!"];
-    MISSING.contains(&name)
-        || (name.ends_with(".0") || name.contains("E+") || name.contains("e+")) && name.parse::<f64>().is_ok()
+    const MISSING: &[&str] = &["\\N", "NULL", "null", "None", "nan", "NaN", "<NA>", "N/A", "n/a", "#N/A", "#NV"];
+    let is_spreadsheets_error = matches!(name.as_bytes(), [b'#', b'A'..=b'Z', .., b'A'..=b'Z' | b'0', b'!' | b'?']);
+    let is_float = || {
+        let has_zeros = name.ends_with('0') && name.trim_end_matches('0').ends_with('.');
+        (has_zeros || name.contains("E+") || name.contains("e+")) && name.replace(',', ".").parse::<f64>().is_ok()
+    };
+    MISSING.contains(&name) || is_spreadsheets_error || name.starts_with(|c: char| c.is_ascii_digit()) && is_float()
 }
 
 /// `id` as a field of CSV that a load reads back as the same vertex.
 pub fn csv_field(id: &Id) -> String {
+    let needs_quotes = |name: &str| {
+        name.starts_with(['#', '%', '`', ' ', '\u{feff}'])
+            || name.ends_with(' ')
+            || is_doubtful(name)
+            || is_underline(name.as_bytes())
+            || is_placeholder(name.as_bytes())
+            || is_among(name.as_bytes(), &["left", "right", "owner"])
+            || name.parse::<f64>().is_ok() && !name.bytes().all(|byte| byte.is_ascii_digit())
+    };
     match id {
-        Id::Text(name)
-            if name.starts_with(['#', '%', '`', ' ', '\u{feff}']) || name.ends_with(' ') || is_doubtful(name) =>
-        {
+        Id::Text(name) if needs_quotes(name) => {
             format!("\"{}\"", name.replace('"', "\"\""))
         }
         _ => id.to_csv(),
@@ -74,11 +85,15 @@ pub fn first_name(table: &mut dyn Table, layout: &Layout) -> Option<String> {
             continue;
         }
         for (side, column) in ends.into_iter().enumerate().filter(|_| table.check_width().is_ok()) {
-            let Some((column, field @ Field::Text(bytes))) = column.and_then(|at| Some((at, table.field(at)?))) else {
+            let marked = column.and_then(|at| table.quoted(at)).filter(|_| table.is_marked_as_names());
+            let Some((column, field @ Field::Text(bytes))) =
+                column.and_then(|at| Some((at, marked.or(table.field(at))?)))
+            else {
                 continue;
             };
             let Ok(text) = checked_name(bytes) else { continue };
             let is_name = match whole("src", field, true) {
+                _ if marked.is_some() && !text.contains(',') && !bytes.iter().all(u8::is_ascii_digit) => true,
                 // A code such as `2E4`. Programs write an exponent with its sign.
                 Ok(_) if text.contains(['e', 'E']) && !text.contains(['+', '-', '.']) => true,
                 Ok(id) => sides[side * usize::from(layout.shape.has_sides())].check(Some(field), id).is_err(),

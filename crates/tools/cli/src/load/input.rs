@@ -48,6 +48,18 @@ pub trait Table {
     fn quoted(&self, column: usize) -> Option<Field<'_>> {
         self.field(column)
     }
+    /// Whether the row has an end in quotes, though the header needs none.
+    fn is_marked_as_names(&self) -> bool {
+        false
+    }
+    /// Whether its format rules out a point between thousands.
+    fn has_decimal_point(&self) -> bool {
+        false
+    }
+    /// What to say of the lines that were no rows, if there were any.
+    fn passed_over(&self) -> Option<String> {
+        None
+    }
     /// Where a person finds the row.
     fn place(&self) -> Place;
 }

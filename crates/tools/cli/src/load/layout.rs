@@ -25,9 +25,10 @@ pub struct Layout {
     pub capacity: Option<usize>,
     pub owner: Option<usize>,
     pub ttl_ms: Option<usize>,
+    pub until_ms: Option<usize>,
     /// Columns without a name or a first value, as a delimiter at the end of each line makes.
     pub padding: Vec<usize>,
-    /// Columns with unknown names that are passed over unasked.
+    /// Notes, and columns with unknown names, that are passed over unasked.
     pub unknown: Vec<usize>,
 }
 
@@ -36,6 +37,9 @@ impl Layout {
     ///
     /// `seen` has what each such column's earlier rows were like.
     pub fn ensure_not_deleted(&self, table: &dyn Table, seen: &mut [Seen]) -> Result<()> {
+        if matches!(self.op.and_then(|at| table.field(at)), Some(Field::Text(op)) if op_spelt(op) != Ok(Op::Insert)) {
+            return Ok(());
+        }
         let says_so = |(&at, seen): (&usize, &mut Seen)| {
             matches!(table.field(at), Some(Field::Text(text)) if seen.is_delete(text)).then_some(at)
         };
@@ -54,7 +58,9 @@ impl Layout {
     }
 
     pub fn columns(&self) -> impl Iterator<Item = usize> {
-        [self.op, Some(self.src), self.dst, self.weight, self.capacity, self.owner, self.ttl_ms].into_iter().flatten()
+        [self.op, Some(self.src), self.dst, self.weight, self.capacity, self.owner, self.ttl_ms, self.until_ms]
+            .into_iter()
+            .flatten()
     }
 
     /// Says which columns are taken for what, and which are not, so that a wrong guess or a forgotten flag is noticed.
@@ -79,6 +85,7 @@ impl Layout {
             (self.capacity, "the capacity"),
             (self.owner, "the owner"),
             (self.ttl_ms, "the duration"),
+            (self.until_ms, "the deadline"),
         ];
         let taken: Vec<_> =
             roles.iter().filter_map(|&(column, role)| Some(format!("{} as {role}", name(column?)))).collect();
@@ -125,66 +132,66 @@ impl Layout {
             None | Some(Field::Missing) => Ok(None),
             Some(field) => whole(role, field, has_decimal_point).map(Some),
         };
+        // Only in the API's lines do a capacity, an owner and a duration take the place of dst or the weight.
+        let mut places = [self.dst, self.weight];
+        let is_positional = self.op.is_some() && !matches!(table.heading(), Heading::Names(_));
+        let mut column = |is_needed: bool, own: Option<usize>| {
+            if is_needed && is_positional { places[usize::from(op.is_on_edge())].take() } else { own }
+        };
+        let capacity = column(op == Op::Capacity, self.capacity.filter(|_| op == Op::Capacity));
+        let owner = column(op == Op::Release, self.owner.filter(|_| matches!(op, Op::Claim | Op::Release)));
+        let term = column(op.needs_term(), self.ttl_ms);
+        let [dst_column, weight_column] = places;
         let mut names = None;
         let (src, dst) = if self.has_text_ids {
             let text = |role, column: Option<usize>| match column.and_then(|at| table.quoted(at)) {
                 Some(quoted) => name(role, quoted),
                 None => unquoted_name(role, field(column).unwrap_or(Field::Missing)),
             };
-            let dst = op.is_on_edge().then(|| text("dst", self.dst)).transpose()?;
+            let has_dst = op.is_on_edge() || !matches!(field(dst_column), None | Some(Field::Missing));
+            let dst = has_dst.then(|| text("dst", dst_column)).transpose()?;
             let [src, dst] = names.insert([text("src", Some(self.src))?, dst.unwrap_or_default()]);
             // These numbers stand in for the names, and are equal if those are.
-            (0, if op.is_on_edge() { Some(u64::from(src != dst)) } else { number("dst", self.dst)? })
+            (0, has_dst.then_some(u64::from(src != dst)))
         } else {
             let advice =
-                |error: anyhow::Error| match [Some(self.src), self.dst].into_iter().any(|it| is_word(field(it))) {
+                |error: anyhow::Error| match [Some(self.src), dst_column].into_iter().any(|it| is_word(field(it))) {
                     true => anyhow!("{error}. For names, create the graph with --ids text"),
                     false => error,
                 };
             let src = number("src", Some(self.src)).map_err(advice)?.context("src is missing")?;
-            let dst = number("dst", self.dst).map_err(advice)?;
+            let dst = number("dst", dst_column).map_err(advice)?;
             sides[usize::from(op.is_on_right())].check(field(Some(self.src)), src)?;
             if let Some(dst) = dst.filter(|_| op.is_on_edge()) {
-                sides[usize::from(self.shape.has_sides())].check(field(self.dst), dst)?;
+                sides[usize::from(self.shape.has_sides())].check(field(dst_column), dst)?;
             }
             (src, dst)
         };
         if !self.shape.has_sides() && dst == Some(src) && matches!(op, Op::Insert | Op::Delete) {
             return Ok(None);
         }
-        let written = field(self.weight).filter(|field| !matches!(field, Field::Missing));
+        let written = field(weight_column).filter(|field| !matches!(field, Field::Missing));
         if self.decimals.is_some() {
             self.mark.check(written)?;
         }
         let weight = match op {
             Op::Insert => weight(self.rules(), written, has_decimal_point || self.mark.is_point_in(written))?,
-            _ => number("weight", self.weight)?,
+            _ => number("weight", weight_column)?,
         };
         if op == Op::Insert && written.is_none() && self.weight.is_some() && self.shape != Shape::Bipartite {
             // In the API's lines, `insert,1,2` has the weight 1.
             ensure!(matches!(table.heading(), Heading::Updates) && field(self.weight).is_none(), "weight is missing");
         }
-        let update = match (op, self.capacity, self.owner) {
-            _ if let ttl_ms @ Some(_) = number("ttl_ms", self.ttl_ms)? => {
-                self.shape.update_of(op, src, Fields { dst, weight, ttl_ms, ..Fields::default() })
+        let (ttl_ms, until_ms) = match field(term) {
+            Some(Field::Text([b'@', time @ ..])) => (None, Some(whole("until_ms", Field::Text(time), false)?)),
+            _ => (number("ttl_ms", term)?, number("until_ms", self.until_ms)?),
+        };
+        let (capacity, owner) = (number("capacity", capacity)?, number("owner", owner)?);
+        let update = match op {
+            Op::Claim if self.op.is_none() => {
+                Ok(Update::claim(src, dst.context("dst is missing")?, owner.context("owner is missing")?))
             }
-            (Op::Capacity, Some(column), _) => self.shape.update_of(
-                op,
-                src,
-                Fields { dst, weight, capacity: number("capacity", Some(column))?, ..Fields::default() },
-            ),
-            (Op::Claim, _, owner) => Ok(Update::claim(
-                src,
-                dst.context("dst is missing")?,
-                number("owner", owner)?.context("owner is missing")?,
-            )),
-            (Op::Release, _, Some(column)) => self.shape.update_of(
-                op,
-                src,
-                Fields { dst, weight, owner: number("owner", Some(column))?, ..Fields::default() },
-            ),
-            // Without a column of its own, such a number stands where it does in the API's lines.
-            _ => self.shape.update(op, src, dst, weight),
+            _ => self.shape.update_of(op, src, Fields { dst, weight, capacity, owner, ttl_ms, until_ms }),
         };
         let update = update.map_err(|fault| anyhow!(fault))?;
         Ok(Some(names.map_or(update.into(), |[src, dst]| NamedUpdate::new(update, &src, &dst))))

@@ -8,6 +8,13 @@ use encoding_rs_io::DecodeReaderBytesBuilder;
 
 /// Without a cap, a stray quote would read the rest of the file into memory.
 pub const ROW_BYTES_MAX: usize = 16 << 20;
+/// So much is kept of the lines that are passed over.
+const PASSED_LINES_MAX: usize = 1_000;
+const PASSED_BYTES_MAX: usize = 4_096;
+
+pub fn is_empty_cells(line: &[u8]) -> bool {
+    line.iter().all(|byte| b",;|\t ".contains(byte))
+}
 
 pub struct Lines {
     bytes: BufReader<Box<dyn Read>>,
@@ -19,6 +26,11 @@ pub struct Lines {
     failure: Option<anyhow::Error>,
     /// That of the last line taken, from 1.
     pub number: usize,
+    /// The first few lines that were taken for titles or comments, with their numbers.
+    pub passed: Vec<(usize, String)>,
+    pub passed_count: u64,
+    /// Whether the last line that was skipped, such as the header, has a quote.
+    pub has_skipped_quote: bool,
 }
 
 impl Lines {
@@ -32,6 +44,9 @@ impl Lines {
             peeked: VecDeque::new(),
             failure: None,
             number: 0,
+            passed: Vec::new(),
+            passed_count: 0,
+            has_skipped_quote: false,
         }
     }
 
@@ -49,7 +64,29 @@ impl Lines {
     }
 
     pub fn skip(&mut self, count: usize) -> Result<()> {
-        (0..count).try_for_each(|_| self.take(&mut Vec::new()).map(drop))
+        let mut line = Vec::new();
+        (0..count).try_for_each(|_| self.take(&mut line).map(drop))?;
+        self.has_skipped_quote = line.contains(&b'"');
+        Ok(())
+    }
+
+    /// Takes the next line for a title or a comment.
+    pub fn pass_over(&mut self) -> Result<()> {
+        let mut line = Vec::new();
+        self.take(&mut line)?;
+        self.note_passed(&line);
+        Ok(())
+    }
+
+    /// Counts the last `line` taken as one, unless it has only empty cells.
+    pub fn note_passed(&mut self, line: &[u8]) {
+        if !is_empty_cells(line) {
+            self.passed_count += 1;
+            if self.passed.len() < PASSED_LINES_MAX {
+                let start = &line[..line.len().min(PASSED_BYTES_MAX)];
+                self.passed.push((self.number, String::from_utf8_lossy(start).into()));
+            }
+        }
     }
 
     /// The line that comes after the next `count`.

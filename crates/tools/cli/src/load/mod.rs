@@ -6,6 +6,7 @@
 mod columns;
 mod csv;
 mod decimals;
+mod edge_list;
 mod first_line;
 mod formats;
 mod ids;
@@ -34,7 +35,7 @@ use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use roundhouse_client::{At, Client, Decimal, Definition, Graph, Ids, NamedUpdate};
 
 pub(crate) use self::ids::csv_field;
-use self::report::{Doubt, Report};
+use self::report::{Doubt, Report, StartOver};
 use self::send::Sender;
 use self::source::Source;
 use crate::connect::Connect;
@@ -107,7 +108,7 @@ impl Load {
 
         let mut report = sender.report;
         report.error = outcome.as_ref().err().map(|error| format!("{error:#}"));
-        report.needs_rule = outcome.as_ref().is_err_and(|error| error.is::<repeats::NeedsRule>());
+        report.must_start_over = outcome.as_ref().is_err_and(|error| error.is::<StartOver>());
         let printed = if self.json { write_json(out, &report) } else { writeln!(out, "{report}") };
         let printed = printed.and_then(|()| out.flush());
         let definition = outcome?;

@@ -59,6 +59,7 @@ pub enum Role {
     Capacity,
     Owner,
     Ttl,
+    Until,
     /// The numbers of a table's rows.
     Index,
     Note,
@@ -74,6 +75,7 @@ impl Role {
             ["dst" | "target" | "to" | "right" | "dest" | "destination" | "carrier" | "do"] => Self::Dst,
             ["owner"] => Self::Owner,
             ["ttl", "ms"] => Self::Ttl,
+            ["until", "ms"] => Self::Until,
             // `operation_id` and `bid_id` may well be vertices.
             _ if name.ends_with("_id") => Self::Other,
             ["op" | "operation" | "action"] => Self::Op,
@@ -129,7 +131,6 @@ pub fn looks_like_a_state(name: &str, first: &str) -> bool {
 }
 
 /// What the values of an unknown column have been like so far.
-#[derive(Clone, Default)]
 pub struct Seen {
     /// Whether any was not a letter of a change feed: I, U and D, or Debezium's c, r, u and d.
     has_other_values: bool,
@@ -138,6 +139,11 @@ pub struct Seen {
 }
 
 impl Seen {
+    /// For a column with this role. In a note, only words count.
+    pub fn of(role: Role) -> Self {
+        Self { has_other_values: role == Role::Note, has_plus: false }
+    }
+
     /// Takes in the next value, and says whether it marks its row as deleted.
     pub fn is_delete(&mut self, text: &[u8]) -> bool {
         self.has_other_values =

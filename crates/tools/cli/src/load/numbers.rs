@@ -8,6 +8,7 @@ use roundhouse_model::Rules;
 
 use super::decimals::may_be_thousands;
 use super::input::Field;
+use super::report::StartOver;
 
 /// From here on, a spreadsheet rounds a number when it writes it with an exponent.
 const SPREADSHEET_EXACT_BELOW: u64 = 100_000_000_000;
@@ -95,12 +96,17 @@ impl DecimalMark {
     pub fn check(&self, field: Option<Field>) -> Result<()> {
         let Some(field @ Field::Text(text)) = field else { return Ok(()) };
         let Some(&mark) = text.iter().rfind(|byte| matches!(byte, b'.' | b',')) else { return Ok(()) };
-        if self.shown.get().is_none() && decimal(field).is_some() && !may_be_thousands(field) {
+        if self.shown.get().is_none()
+            && decimal(field).is_some()
+            && (!may_be_thousands(field) || self.is_point_in(Some(field)))
+        {
             self.shown.set(Some(mark));
         }
         ensure!(
             self.shown.get().is_none_or(|first| first == mark),
-            "weight is {field}, so the weights have both points and commas: remove the marks between thousands"
+            StartOver(format!(
+                "weight is {field}, so the weights have both points and commas: remove the marks between thousands"
+            ))
         );
         Ok(())
     }

@@ -38,6 +38,7 @@ struct Column {
     is_unsigned: bool,
     /// A decimal is kept as an integer, with this many places.
     places: Option<u8>,
+    is_uuid: bool,
     reader: Option<ColumnReader>,
     slice: Vec<Value>,
 }
@@ -93,12 +94,15 @@ impl Column {
             (None, UINT_8 | UINT_16 | UINT_32 | UINT_64) => true,
             (None, NONE | INT_8 | INT_16 | INT_32 | INT_64 | UTF8) => false,
             (Some(LogicalType::String | LogicalType::Enum | LogicalType::Unknown), _) => false,
+            (Some(LogicalType::Uuid), _) => {
+                return is_flat(descriptor).then(|| Self { is_uuid: true, ..Self::default() });
+            }
             _ => return None,
         };
         let is_known = places.is_some()
             || [Physical::INT32, Physical::INT64, Physical::FLOAT, Physical::DOUBLE, Physical::BYTE_ARRAY]
                 .contains(&descriptor.physical_type());
-        (is_known && is_flat(descriptor)).then_some(Self { is_unsigned, places, reader: None, slice: Vec::new() })
+        (is_known && is_flat(descriptor)).then_some(Self { is_unsigned, places, ..Self::default() })
     }
 
     fn read(&mut self, rows: usize) -> Result<()> {
@@ -113,6 +117,7 @@ impl Column {
         let bytes = |bytes: ByteArray| match self.places {
             Some(places) => Decimal::from_be_bytes(bytes.data().iter().copied(), places)
                 .map_or(Value::Other(Field::Real(f64::INFINITY)), decimal),
+            None if self.is_uuid => Value::Text(uuid_text(bytes.data()).into_bytes().into()),
             None => Value::Text(bytes),
         };
         self.slice = match &mut self.reader {
@@ -143,6 +148,11 @@ impl Column {
         }?;
         Ok(())
     }
+}
+
+fn uuid_text(bytes: &[u8]) -> String {
+    let dash = |at| if matches!(at, 4 | 6 | 8 | 10) { "-" } else { "" };
+    Vec::from_iter(bytes.iter().enumerate().map(|(at, byte)| format!("{}{byte:02x}", dash(at)))).concat()
 }
 
 fn is_flat(descriptor: &ColumnDescriptor) -> bool {

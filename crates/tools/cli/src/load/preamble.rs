@@ -1,15 +1,14 @@
 //! What comes before the rows of a text file: comments, titles and the header.
 
-use std::ops::RangeInclusive;
-
 use anyhow::{Result, bail, ensure};
 use roundhouse_client::Op;
 
 use super::csv::Dialect;
 use super::first_line;
-use super::input::Heading;
-use super::lines::Lines;
+use super::input::{Field, Heading};
+use super::lines::{Lines, is_empty_cells};
 use super::names::{Role, is_vertex, op_spelt};
+use super::numbers::decimal;
 use super::record::Delimiter;
 
 /// How far down a header is looked for, after the comments.
@@ -43,32 +42,31 @@ pub fn is_numeric(field: &str) -> bool {
 
 /// Takes all lines before the first row, and says what they and that row tell of the columns.
 pub fn read(lines: &mut Lines, dialect: &Dialect) -> Result<(Heading, Delimiter)> {
-    let (mut comment, mut tagged) = (String::new(), None);
-    while let Some(line) = lines.peek(0)?.filter(|line| is_no_row(line.as_bytes()) || is_empty_cells(line)) {
-        if dialect.has_text_ids && begins_with_a_tag(line.as_bytes()) {
-            tagged = Some((lines.number + 1, line.clone()));
-        }
-        comment = if is_empty_cells(&line) { comment } else { line };
-        lines.skip(1)?;
+    let mut comment = String::new();
+    let is_above = |line: &String| is_no_row(line.as_bytes()) || is_empty_cells(line.as_bytes());
+    while let Some(line) = lines.peek(0)?.filter(is_above) {
+        comment = if is_empty_cells(line.as_bytes()) { comment } else { line };
+        lines.pass_over()?;
     }
-    let ensure_no_row = |widths: RangeInclusive<usize>| match &tagged {
-        Some((number, line)) if widths.contains(&dialect.delimiter_of(line).split(line).len()) => {
-            bail!("line {number} may be a comment or a row: put its first field in quotes, or remove it")
-        }
-        _ => Ok(()),
-    };
     let Some(first) = lines.peek(0)? else {
-        return ensure_no_row(2..=3).map(|()| (Heading::Bare(0), Delimiter::Spaces));
+        let is_row = |line: &str| {
+            begins_with_a_tag(line.as_bytes())
+                && (dialect.has_text_ids || !line.contains(' '))
+                && (2..=3).contains(&dialect.delimiter_of(line).split(line).len())
+        };
+        return ensure_none_passed(lines, is_row).map(|()| (Heading::Bare(0), Delimiter::Spaces));
     };
     ensure_text(&first, dialect)?;
     if dialect.header != Some(false) {
-        let count = title_lines(lines, dialect)?;
-        lines.skip(count)?;
+        (0..title_lines(lines, dialect)?).try_for_each(|_| lines.pass_over())?;
     }
     let line = lines.peek(0)?.unwrap_or_default();
     let delimiter = dialect.delimiter_of(&line);
     let fields = delimiter.split(&line);
     ensure!(!fields.is_empty(), "line {}: a quote is not closed within the file's first row", lines.number + 1);
+    if dialect.delimiter.is_none() {
+        first_line::ensure_one_delimiter(lines.number + 1, &line)?;
+    }
     // pandas writes no comments.
     if dialect.header.is_none() && comment.is_empty() {
         first_line::ensure_no_labels(lines.number + 1, &fields)?;
@@ -95,19 +93,23 @@ pub fn read(lines: &mut Lines, dialect: &Dialect) -> Result<(Heading, Delimiter)
             header_in(&comment, delimiter).filter(|names| names.len() == fields.len() && dialect.header.is_none());
         names.map_or(Heading::Bare(fields.len()), Heading::Names)
     };
-    if let Heading::Bare(width) = heading {
-        ensure_no_row(width..=width)?;
-    }
     Ok((heading, delimiter))
+}
+
+/// Fails if a line that was passed over `is_row`.
+pub fn ensure_none_passed(lines: &Lines, is_row: impl Fn(&str) -> bool) -> Result<()> {
+    match lines.passed.iter().find(|(_, line)| is_row(line)) {
+        Some((number, line)) if is_no_row(line.as_bytes()) => {
+            bail!("line {number} may be a comment or a row: put its first field in quotes, or remove it")
+        }
+        Some((number, _)) => bail!("line {number} may be a title or a row: remove it, or add --header false"),
+        None => Ok(()),
+    }
 }
 
 /// Whether later rows may be asked what the first one is. A pipe's first row must not wait for them.
 pub fn may_look_ahead(lines: &Lines, dialect: &Dialect) -> bool {
     dialect.header.is_none() && !lines.may_be_cut && !dialect.no_final_newline
-}
-
-fn is_empty_cells(line: &str) -> bool {
-    line.chars().all(|c| ",;|\t ".contains(c))
 }
 
 fn ensure_text(first_line: &str, dialect: &Dialect) -> Result<()> {
@@ -148,6 +150,15 @@ fn title_lines(lines: &mut Lines, dialect: &Dialect) -> Result<usize> {
         if is_update(&fields) || is_row(&fields, delimiter) {
             let has_no_header = dialect.header.is_none() && above.iter().all(is_title);
             return Ok(if has_no_header { above.len() } else { count });
+        }
+        // The rows of a pipe must not wait for a better header.
+        if dialect.has_text_ids && (lines.may_be_cut || dialect.no_final_newline) && above.iter().all(is_title) {
+            let is_weighted =
+                matches!(&fields[..], [_, _, weight] if decimal(Field::Text(weight.as_bytes())).is_some());
+            let is_unweighted = delimiter != Delimiter::Spaces && fields.len() == 2 && filled(&fields) == 2;
+            if is_weighted || is_unweighted || fields.iter().filter(|name| is_vertex(name)).count() > 1 {
+                return Ok(above.len());
+            }
         }
         if is_header(&fields) && filled(&fields) > 1 {
             if names_the_columns(&fields) && (delimiter != Delimiter::Spaces || Role::of(&fields[0]) != Role::Other) {

@@ -3,14 +3,17 @@
 //! The graph holds one weight for an edge, and the last insert sets it. But a timetable has a row for each trip, and a
 //! street map one for each direction, and their order means nothing.
 
+use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 
 use anyhow::{Context, Result, bail, ensure};
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 use roundhouse_client::{NamedUpdate, Op, Update};
-use roundhouse_model::{Rules, Shape, mix};
+use roundhouse_model::{Decimal, Rules, Shape, mix};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
+
+use super::report::StartOver;
 
 /// Which of an edge's weights counts.
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -22,14 +25,12 @@ pub enum Rule {
     Last,
 }
 
-/// Two rows differ, and no [`Rule`] is given. A sum changes what the saved rows come to, so they must not be skipped.
-#[derive(Debug)]
-pub struct NeedsRule(String);
+/// Weights are added up with so many more places than their graph has. A sum of 32 bits then still fits 64.
+const FINER_PLACES: u8 = 9;
 
-impl std::fmt::Display for NeedsRule {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "{}. Say which counts with --repeats min, max, sum, first or last", self.0)
-    }
+/// A sum changes what the saved rows come to, so they must not be skipped.
+fn needs_rule(cause: String) -> StartOver {
+    StartOver(cause + ". Say which counts with --repeats min, max, sum, first or last")
 }
 
 /// The weight that each edge has so far.
@@ -37,6 +38,8 @@ pub struct Repeats {
     rule: Option<Rule>,
     rules: Rules,
     weights: HashTable<(Key, u32)>,
+    /// What rounding has taken off the sums that are not exact, in those finer places.
+    remainders: HashMap<Key, i64>,
     /// A secret for the hashes of names.
     seed: u64,
 }
@@ -51,7 +54,13 @@ fn hash(key: Key) -> u64 {
 
 impl Repeats {
     pub fn new(rule: Option<Rule>, rules: Rules) -> Self {
-        Self { rule, rules, weights: HashTable::new(), seed: RandomState::new().hash_one(()) }
+        Self {
+            rule,
+            rules,
+            weights: HashTable::new(),
+            remainders: HashMap::new(),
+            seed: RandomState::new().hash_one(()),
+        }
     }
 
     pub fn key(&self, named: &NamedUpdate) -> Key {
@@ -74,14 +83,20 @@ impl Repeats {
     }
 
     /// Gives an insert the weight that its edge has after it. So rows are sent as they come, and a second load changes nothing.
-    pub fn settle(&mut self, key: Key, named: &mut NamedUpdate) -> Result<()> {
+    ///
+    /// `exact` is its weight before it was rounded.
+    pub fn settle(&mut self, key: Key, named: &mut NamedUpdate, exact: Option<Decimal>) -> Result<()> {
         let is_capacity = named.update.op == Op::Capacity;
         let rules = Rules { unmatched_cost: self.rules.unmatched_cost.filter(|_| !is_capacity), ..self.rules };
         let new = rules.written(named.update.weight);
+        let unit = 10i64.pow(FINER_PLACES.into());
+        let finer = exact.zip(rules.decimals).and_then(|(exact, places)| exact.scaled(places + FINER_PLACES));
+        let remainder = finer.map_or(0, |finer| finer as i64 - i64::from(new) * unit);
         let weight = match self.weights.entry(hash(key), |known| known.0 == key, |known| hash(known.0)) {
             Entry::Occupied(known) => &mut known.into_mut().1,
             Entry::Vacant(place) => {
                 place.insert((key, new));
+                self.remainders.extend((remainder != 0).then_some((key, remainder)));
                 return Ok(());
             }
         };
@@ -89,12 +104,20 @@ impl Repeats {
         *weight = match self.rule {
             Some(Rule::Min) => old.min(new),
             Some(Rule::Max) => old.max(new),
-            Some(Rule::Sum) => old.checked_add(new).context("the edge's weights add up to over 4294967295")?,
+            Some(Rule::Sum) => {
+                let remainder = remainder + self.remainders.remove(&key).unwrap_or(0);
+                let sum = (i64::from(old) + i64::from(new)) * unit + remainder;
+                let rounded = Decimal::of(sum, FINER_PLACES).scaled(0).and_then(|it| u32::try_from(it).ok());
+                let rounded = rounded.context("the edge's weights add up to over 4294967295")?;
+                let remainder = sum - i64::from(rounded) * unit;
+                self.remainders.extend((remainder != 0).then_some((key, remainder)));
+                rounded
+            }
             Some(Rule::First) => old,
             None if old != new && is_capacity => {
-                bail!(NeedsRule(format!("the vertex {src} has the capacity {new} here, and {old} in an earlier row")))
+                bail!(needs_rule(format!("the vertex {src} has the capacity {new} here, and {old} in an earlier row")))
             }
-            None if old != new => bail!(NeedsRule(format!(
+            None if old != new => bail!(needs_rule(format!(
                 "the edge {src},{dst} has the weight {} here, and {} in an earlier row{}",
                 rules.decimal(new),
                 rules.decimal(old),

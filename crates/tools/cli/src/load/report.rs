@@ -28,9 +28,19 @@ pub struct Report {
     /// Whether the cluster's history has changed, so that `--skip` would leave a gap.
     #[serde(skip)]
     pub is_void: bool,
-    /// Whether it stopped for want of `--repeats`.
+    /// Whether it stopped with [`StartOver`].
     #[serde(skip)]
-    pub needs_rule: bool,
+    pub must_start_over: bool,
+}
+
+/// A fault whose remedy may change what the saved rows mean, so that `--skip` would keep them wrong.
+#[derive(Debug)]
+pub struct StartOver(pub String);
+
+impl fmt::Display for StartOver {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
 }
 
 /// All that it takes to make the same request again from the same file, and the next one if it has more rows than fit.
@@ -58,7 +68,7 @@ impl Report {
             in_doubt,
             error: None,
             is_void: false,
-            needs_rule: false,
+            must_start_over: false,
         }
     }
 
@@ -101,8 +111,8 @@ impl fmt::Display for Report {
                  To go on, run this again within an hour with --skip {done} --settle {doubt}",
                 rows(done, doubt.rows as u64)
             ),
-            None if self.needs_rule => {
-                write!(f, " No later row is saved.\nTo go on, load the whole file again with --repeats")
+            None if self.must_start_over && done > 0 => {
+                write!(f, " No later row is saved.\nTo go on, mend that, and load the whole file again")
             }
             None if self.error.is_some() && self.saved_rows > 0 => {
                 write!(f, " No later row is saved.\nTo go on, run this again with --skip {done}")

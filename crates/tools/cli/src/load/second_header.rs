@@ -7,20 +7,24 @@ use super::layout::Layout;
 use super::names::Role;
 use super::preamble::is_numeric;
 
+pub fn is_underline(text: &[u8]) -> bool {
+    text.iter().all(|byte| b"-=:_".contains(byte))
+}
+
 /// Fails if the current row's ends repeat names of the header, or underline them. Text ids could be either.
 pub fn ensure_no_header(table: &dyn Table, layout: &Layout) -> Result<()> {
     let Heading::Names(names) = table.heading() else { return Ok(()) };
     let is_of_header = |column| match table.field(column) {
         Some(Field::Text(text)) => {
             let text = text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(text);
-            names.iter().any(|name| name.as_bytes().eq_ignore_ascii_case(text))
-                || text.len() > 1 && text.iter().all(|byte| b"-=:".contains(byte))
+            names.iter().any(|name| name.as_bytes().eq_ignore_ascii_case(text)) || is_underline(text)
         }
         _ => false,
     };
     ensure!(
-        ![layout.src].into_iter().chain(layout.dst.or(layout.capacity)).chain(layout.weight).all(is_of_header),
-        "it is a second header, or a line under one: add --skip-bad-rows. If it is an edge, remove the header and add --header false"
+        table.is_marked_as_names()
+            || ![layout.src].into_iter().chain(layout.dst.or(layout.capacity)).chain(layout.weight).all(is_of_header),
+        "it is a second header, or a line under one: add --skip-bad-rows. If it is an edge, put its ends in quotes, and the header in none"
     );
     Ok(())
 }

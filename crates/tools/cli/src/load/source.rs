@@ -13,6 +13,8 @@ use super::columns::Choice;
 use super::csv::Dialect;
 use super::input::{self, Place, Table};
 use super::layout::Layout;
+use super::names::Seen;
+use super::numbers::decimal;
 use super::repeats::{Key, Repeats, Rule};
 use super::second_header::{ensure_no_header, ensure_same_order};
 use super::states::States;
@@ -96,7 +98,8 @@ impl Source {
     /// The decimals that a new graph needs for the file's weights. A pipe cannot be read twice, and gets none.
     pub fn decimals_needed(&self, definition: &Definition) -> Option<u8> {
         let (mut table, layout) = self.preview(definition).filter(|_| definition.weighted)?;
-        super::decimals::needed(&mut *table, &layout, self.dialect.decimal_point)
+        let has_decimal_point = self.dialect.decimal_point || table.has_decimal_point();
+        super::decimals::needed(&mut *table, &layout, has_decimal_point)
     }
 
     pub fn may_choose_ids(&self) -> bool {
@@ -111,7 +114,7 @@ impl Source {
 
     /// The file, for a look before it is loaded.
     fn preview(&self, definition: &Definition) -> Option<(Box<dyn Table>, Layout)> {
-        self.can_be_read_twice().then(|| self.open(definition, &ProgressBar::hidden()).ok()?)?
+        self.can_be_read_twice().then(|| self.open(definition, &ProgressBar::hidden(), drop).ok()?)?
     }
 
     /// Reads the rows as they come.
@@ -171,15 +174,15 @@ impl Source {
     }
 
     /// Hands the rows to `take` in order, until it says no, the file ends or an error ends the load.
-    /// `say` is told how the columns are taken.
+    /// `say` is told how the columns are taken, and which lines were no rows.
     pub fn read(
         &self,
         definition: &Definition,
         progress: &ProgressBar,
-        say: impl FnOnce(String),
+        say: impl Fn(String),
         take: impl FnMut(Row) -> bool,
     ) -> Result<()> {
-        let Some((mut table, mut layout)) = self.open(definition, progress)? else { return Ok(()) };
+        let Some((mut table, mut layout)) = self.open(definition, progress, &say)? else { return Ok(()) };
         if let Some(column) = layout.weight.filter(|_| layout.decimals.is_some())
             && let Some((mut ahead, _)) = self.preview(definition)
         {
@@ -187,20 +190,29 @@ impl Source {
         }
         layout.mark.has_fractions = self.decimals.is_some();
         say(layout.describe(table.heading(), self.graph));
-        self.read_rows(&mut *table, &layout, progress, take)
+        let outcome = self.read_rows(&mut *table, &layout, progress, take);
+        table.passed_over().into_iter().for_each(say);
+        outcome
     }
 
     /// Fails if the file would be refused before its first row. A pipe cannot be asked.
     pub fn ensure_readable(&self, definition: &Definition) -> Result<()> {
-        if self.can_be_read_twice() { self.open(definition, &ProgressBar::hidden()).map(drop) } else { Ok(()) }
+        if self.can_be_read_twice() { self.open(definition, &ProgressBar::hidden(), drop).map(drop) } else { Ok(()) }
     }
 
     /// The file and how to take its columns, unless it is empty.
-    fn open(&self, definition: &Definition, progress: &ProgressBar) -> Result<Option<(Box<dyn Table>, Layout)>> {
+    fn open(
+        &self,
+        definition: &Definition,
+        progress: &ProgressBar,
+        say: impl Fn(String),
+    ) -> Result<Option<(Box<dyn Table>, Layout)>> {
         let mut dialect = self.dialect.clone();
         dialect.has_text_ids = definition.ids == Ids::Text;
+        dialect.has_costs = definition.rules().unmatched_cost.is_some();
         let mut table = input::open(&self.file, &dialect, progress)?;
         if table.heading().is_empty() && self.skip == 0 {
+            table.passed_over().into_iter().for_each(say);
             return Ok(None);
         }
         let shape = definition.rules().shape;
@@ -247,8 +259,10 @@ impl Source {
             if layout.has_text_ids {
                 ensure_no_header(table, layout)?;
             }
-            layout.update(table, self.dialect.decimal_point, &mut sides)
+            layout.update(table, self.dialect.decimal_point || table.has_decimal_point(), &mut sides)
         };
+        let exact =
+            |table: &dyn Table| decimal(table.field(layout.weight.filter(|_| self.repeats == Some(Rule::Sum))?)?);
         let mut states = States::new(layout, table.heading()).filter(|_| self.repeats.is_none());
         for skipped in 0..self.skip {
             ensure!(table.advance()?, "it has only {skipped} rows to skip");
@@ -256,10 +270,11 @@ impl Source {
             let Ok(Some(mut insert)) = update(table) else { continue };
             states.iter_mut().for_each(|states| drop(states.ensure_same(table, &insert)));
             if let Some(repeats) = &mut repeats {
-                drop(repeats.settle(repeats.key(&insert), &mut insert));
+                drop(repeats.settle(repeats.key(&insert), &mut insert, exact(table)));
             }
         }
-        let (mut count, mut bad_count, mut seen) = (0, 0, vec![Default::default(); layout.unknown.len()]);
+        let mut seen = Vec::from_iter(layout.unknown.iter().map(|&at| Seen::of(table.heading().role(at))));
+        let (mut count, mut bad_count) = (0, 0);
         let mut next_row = || {
             if !table.advance()? {
                 return Ok(None);
@@ -283,14 +298,14 @@ impl Source {
                 }
                 Err(error) => return Err(error),
             };
-            Ok(Some((row, table.place())))
+            Ok(Some((row, table.place(), exact(table))))
         };
-        let (bunch_len, mut bunch, mut end) = (self.bunch_len(), Vec::<(Row, Place, Key)>::new(), None);
+        let (bunch_len, mut bunch, mut end) = (self.bunch_len(), Vec::<(Row, Place, Key, _)>::new(), None);
         while end.is_none() {
             match next_row() {
-                Ok(Some((row, place))) => {
+                Ok(Some((row, place, exact))) => {
                     let key = repeats.as_ref().zip(row.update()).map(|(repeats, update)| repeats.key(update));
-                    bunch.push((row, place, key.unwrap_or_default()));
+                    bunch.push((row, place, key.unwrap_or_default(), exact));
                 }
                 last => end = Some(last),
             }
@@ -298,9 +313,9 @@ impl Source {
                 continue;
             }
             repeats.iter().for_each(|repeats| repeats.fetch(bunch.iter().map(|it| it.2)));
-            for (mut row, place, key) in bunch.drain(..) {
+            for (mut row, place, key, exact) in bunch.drain(..) {
                 if let (Row::Update(update), Some(repeats)) = (&mut row, &mut repeats) {
-                    repeats.settle(key, update).context(place)?;
+                    repeats.settle(key, update, exact).context(place)?;
                 }
                 if !take(row) {
                     return Ok(());

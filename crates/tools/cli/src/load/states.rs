@@ -6,7 +6,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::input::{Field, Heading, Table};
 use super::layout::Layout;
-use super::names::is_detail;
+use super::names::{Role, is_detail};
 use super::repeats::Repeats;
 
 /// It remembers about as many of the latest edges, in 32 MiB.
@@ -22,8 +22,9 @@ pub struct States {
 
 impl States {
     pub fn new(layout: &Layout, heading: &Heading) -> Option<Self> {
-        let columns = Vec::from_iter(layout.unknown.iter().copied().filter(|&at| !is_detail(&heading.name(at))));
-        (layout.usual_op == Op::Insert && !columns.is_empty()).then(|| Self {
+        let may_have_states = |&at: &usize| heading.role(at) == Role::Other && !is_detail(&heading.name(at));
+        let columns = Vec::from_iter(layout.unknown.iter().copied().filter(may_have_states));
+        (layout.op.is_none() && layout.usual_op == Op::Insert && !columns.is_empty()).then(|| Self {
             columns,
             keys: Repeats::new(None, layout.rules()),
             slots: vec![0; SLOT_COUNT as usize],

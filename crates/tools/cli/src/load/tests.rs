@@ -1,5 +1,7 @@
 //! Files in, updates out. Parquet from real writers is loaded by the tests in `python/`.
 
+mod accounts;
+
 use std::io::Write;
 
 use clap::Parser;
@@ -618,65 +620,5 @@ fn an_edge_that_comes_again_with_another_word_ends_the_load() {
     check(&[
         ("--ignore 3", history, "insert,1,40 insert,2,40 insert,1,40"),
         ("", "load,carrier,Art,Gebot\n1,40,Lkw,A1\n2,40,Bahn,A2\n1,40,Lkw,A3\n", "insert,1,40 insert,2,40 insert,1,40"),
-    ]);
-}
-
-const NEW: &str = "--graph g --create matching";
-const NAMES: &str = "--graph g --create matching --ids text";
-
-#[test]
-fn no_row_of_names_is_passed_over() {
-    check(&[
-        (NEW, "from,to\n#a,x\n##b,y\n", "insert,#a,x insert,##b,y"),
-        (NEW, "#a x {}\nb y {}\n#c z {}\n", "insert,#a,x insert,b,y insert,#c,z"),
-        (&format!("{NEW} --header true"), "w1,w2\nin,out\nfrom,to\nx,y\n", "insert,in,out insert,from,to insert,x,y"),
-    ]);
-    check_starts(&[
-        (NAMES, "from,to\n# 1 quay,x\n", "! line 2: it may be a comment or a row"),
-        (&format!("{NAMES} --header false"), "#a,x\nb,y\n", "! line 1 may be a comment or a row"),
-        (NAMES, "src,dst,note\na,x,\"big\nb,y,no\nc,z,3\"\n", "! line 2: a quote is closed only in line 4"),
-        (&format!("{NEW} --src 1 --dst 2"), "OSL,HAM\nHAM,12\n", "! its first line may be an edge"),
-    ]);
-}
-
-#[test]
-fn what_is_no_name_becomes_no_vertex() {
-    for row in ["to,from", "from,to", "----,--", "b,#N/A", "b,\\N", "8.0,y", "4.5E+12,y"] {
-        check_starts(&[(NEW, &format!("from,to\na,x\n{row}\n"), "insert,a,x ! line 3")]);
-    }
-    check_starts(&[(NEW, "from,to\n1,2\nto,from\n", "insert,1,2 ! line 3: a second header")]);
-    check(&[
-        (NEW, "from,to\na, \"x\"\n\"8.0\",\"#N/A\"\n", "insert,a,x insert,8.0,#N/A"),
-        (NEW, "from,to\n1,3E2\n1,300\n", "insert,1,3E2 insert,1,300"),
-        (NEW, "from,to\n26-01,5\n", "insert,26-01,5"),
-    ]);
-}
-
-#[test]
-fn printed_ids_load_back() {
-    let parts = ["#", "%", " ", "a", "1", ".0", ",", "\"", "```", "\u{feff}", "N/A", ";"];
-    for name in parts.iter().flat_map(|one| parts.map(|other| format!("{one}{other}"))) {
-        let field = csv_field(&name.as_str().into());
-        let edges = [NamedUpdate::insert(&name, "x"), NamedUpdate::insert("y", &name), NamedUpdate::insert("y", "x")];
-        check(&[(
-            NAMES,
-            &format!("left,right\n{field},x\ny,{field}\ny,x\n"),
-            &edges.map(|it| it.to_string()).join(" "),
-        )]);
-    }
-}
-
-#[test]
-fn numbers_with_two_meanings_are_refused() {
-    let cents = &*format!("{NEW} --decimals 2");
-    check_starts(&[
-        (cents, "1;2;3.500\n2;3;7,25\n", "! line 1"),
-        (cents, "1;2;3.000\n", "! line 1"),
-        (cents, "1;2;3.500\n2;3;7.25\n", "insert,1,2,350 insert,2,3,725"),
-        (BIDS, "insert,1,2,0.0625\nblock,3,4,9000000\n", "insert,1,2,625 "),
-        ("", "left,capacity\n5,2\n", "! only right vertices"),
-        ("", "# driver,seats\n5,2\n", "! the names "),
-        ("--graph routes --repeats sum", "5,6\n5,6\n", "! --repeats sum has no weights"),
-        (&format!("{NEW} --objective min_cost"), "src,dst,weight,cost_usd\n1,2,3,4\n", "! several columns may hold"),
     ]);
 }
