@@ -85,8 +85,10 @@ def test_python_settles_repeats_on_the_weights_that_the_cluster_rounds_to(cluste
     prices = [Decimal(chance.randrange(2, 10**9) * 5) / 1000 for _ in range(2000)]
     client.create_graph("g", decimals=2)
     receipt = client.insert("g", 2 * [(at, at, float(price)) for at, price in enumerate(prices)], repeats="sum")
-    expected = digest_of_whole(cluster, [2 * round(price * 100) for price in prices])
+    expected = digest_of_whole(cluster, [round(2 * price * 100) for price in prices])
     assert client.matching(graph="g", after=receipt).graph_digest == expected
+    # Without a rule, two rows agree if the cluster rounds them alike.
+    client.insert("g", [(at, at, float(it)) for at, price in enumerate(prices) for it in (price, round(price, 2))])
     client.insert("g", [(1, 2, 0.1 + 0.2), (1, 2, 0.3)])
     with pytest.raises(ValueError, match=r"0\.001 at position 1"):
         client.insert("g", [(1, 2, Decimal("1.5")), (1, 3, Decimal("0.001"))])

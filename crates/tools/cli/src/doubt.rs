@@ -10,8 +10,8 @@ pub fn sent_at(producer: &Producer) -> u64 {
     sent_at.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
 }
 
-/// The producer that repeats such a request. Without its time, it may be of any age.
+/// The producer that repeats such a request.
 pub fn resume(client: &Client, name: &str, seq: u64, sent_at: Option<u64>) -> Result<Producer, Error> {
-    let sent_at = UNIX_EPOCH.checked_add(Duration::from_secs(sent_at.unwrap_or(0)));
+    let sent_at = sent_at.and_then(|seconds| UNIX_EPOCH.checked_add(Duration::from_secs(seconds)));
     Ok(client.resume_producer(name, seq)?.in_doubt_since(sent_at))
 }

@@ -79,7 +79,10 @@ impl Choice {
             layout.weight.is_none() && layout.shape != Shape::Bipartite && layout.usual_op == Op::Insert;
         if !self.delete && !self.ignore_rest && (layout.op.is_none() || lacks_weights) {
             ensure!(
-                !(lacks_weights && layout.op.is_none() && matches!(spare.columns[..], [(_, Role::Owner)])),
+                !(lacks_weights
+                    && layout.shape.has_sides()
+                    && layout.op.is_none()
+                    && matches!(spare.columns[..], [(_, Role::Owner)])),
                 "its rows may be claims: choose with --src, --dst and --owner. To insert them with the weight 1, add --ignore-rest"
             );
             spare.ensure_harmless(lacks_weights)?;
